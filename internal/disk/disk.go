@@ -1,0 +1,95 @@
+// Package disk states what the protocol core asks of durable storage.
+// Package store provides it on real files, and the simulator on a disk that forgets.
+package disk
+
+import "errors"
+
+// ErrDamaged marks an error that comes from stored bytes being wrong, as opposed
+// to a disk that is full or failing to answer.
+var ErrDamaged = errors.New("stored data is damaged")
+
+// Storage is one Body's share of a host's disk.
+type Storage struct {
+	Log     Log
+	State   State
+	Lineage Lineage
+}
+
+// Lineage changes, durably and before anything else is written, each time a store
+// finds evidence against its own files. A replica saves the lineage that it trusts,
+// so no restart can wash the doubt away.
+type Lineage struct {
+	// Copied is redrawn when the files are not the originals.
+	Copied uint64
+	// Behind is redrawn when the files hold fewer syncs than this machine saw completed.
+	Behind uint64
+}
+
+// Entry is one position of a log.
+type Entry struct {
+	Index, Term uint64
+	Type        uint8
+	Data        []byte
+}
+
+// Batch is one atomic write: after a crash, all of it is there or none.
+type Batch struct {
+	// Meta replaces the log's metadata. It is never empty.
+	Meta []byte
+	// Reset discards every entry first; the next may then have any index.
+	Reset bool
+	// Entries are consecutive, and replace everything from the first one's index on.
+	Entries []Entry
+}
+
+// Extent describes one stored entry without its data.
+type Extent struct {
+	Index, Term uint64
+	Size        int
+}
+
+// Log is a Raft log with a little metadata. Its methods are called from one goroutine at a time.
+type Log interface {
+	// Load returns the newest metadata, nil if there is none, and the retained entries in order.
+	// It waits for earlier appends.
+	Load() (meta []byte, entries []Extent, err error)
+	// Append queues b and returns at once. Batches become durable in order, and done is called
+	// for each in that order, from any goroutine, after its sync; done must not block.
+	// After one error every later batch fails too. The caller does not modify b afterwards.
+	Append(b Batch, done func(error))
+	// Entries reads durable entries from lo up to but excluding hi. It stops before the
+	// entry that would take their data past maxBytes, but returns at least one.
+	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)
+	// Trim allows the entries up to and including index to be dropped. It does not block,
+	// and a crash may bring some of them back, still consecutive with the rest.
+	Trim(index uint64)
+}
+
+// Reader reads ordered keys.
+type Reader interface {
+	// Get returns a copy of the value, or nil if the key is absent. Values are never empty.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys from lo up to but excluding hi, in order, until visit returns
+	// false. The slices are valid only during the call.
+	Scan(lo, hi []byte, visit func(key, value []byte) bool) error
+}
+
+// Snapshot is a Reader fixed at one moment.
+type Snapshot interface {
+	Reader
+	Close()
+}
+
+// Change sets Key to Value, deletes Key if Value is nil, or, if End is set, deletes
+// every key from Key up to but excluding End.
+type Change struct {
+	Key, Value, End []byte
+}
+
+// State is an ordered key-value store. It is safe for concurrent use.
+type State interface {
+	Reader
+	// Write applies the changes in order, atomically, and returns once they are synced.
+	Write(changes []Change) error
+	Snapshot() Snapshot
+}

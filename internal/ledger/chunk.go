@@ -1,0 +1,38 @@
+package ledger
+
+import "github.com/hearthnet/bodyline/internal/wire"
+
+// Chunk is consecutive values of one stream, from one record.
+type Chunk struct {
+	First uint64
+	Count int
+	// Epoch and Member say whose step wrote the values, at Time, in Unix nanoseconds.
+	Epoch  uint64
+	Member MemberID
+	Time   int64
+	// Values holds Count values, each appended with wire.AppendBytes.
+	Values []byte
+}
+
+// Last is the sequence number of the chunk's last value.
+func (c Chunk) Last() uint64 { return c.First + uint64(c.Count) - 1 }
+
+// From returns the chunk without the values before seq.
+func (c Chunk) From(seq uint64) Chunk {
+	if seq > c.First {
+		skip := int(min(seq-c.First, uint64(c.Count)))
+		c.First, c.Count, c.Values = c.First+uint64(skip), c.Count-skip, wire.Skip(c.Values, skip)
+	}
+	return c
+}
+
+// Append encodes the chunk.
+func (c Chunk) Append(dst []byte) []byte {
+	dst = wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time))
+	return wire.AppendBytes(dst, c.Values)
+}
+
+// ReadChunk decodes what Append wrote.
+func ReadChunk(r *wire.Reader) Chunk {
+	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint()), Values: r.Bytes()}
+}

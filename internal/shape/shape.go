@@ -1,0 +1,78 @@
+// Package shape describes a checked program without its behaviour.
+//
+// The log stores a program's shape beside its source, so replicas judge steps
+// and the planner places components without compiling anything, and agree even
+// when they were built with different component kinds.
+package shape
+
+import "time"
+
+// Limits of one Body.
+const (
+	MaxMembers    = 16
+	MaxComponents = 10_000
+	MaxValueBytes = 16 << 20
+)
+
+// Errors names the output that every Body has for values that made a component fail.
+// Its values are JSON text, not the binary form of a type.
+const Errors = "errors"
+
+// Program is a checked program.
+type Program struct {
+	Name     string `json:"name,omitempty"`
+	Filename string `json:"filename,omitempty"`
+	Source   string `json:"source"`
+	// Files travel with the program, such as WebAssembly modules.
+	Files map[string][]byte `json:"files,omitempty"`
+	// Components are ordered so that each follows those it reads, feedback aside.
+	Components []Component `json:"components"`
+}
+
+// Edge says how a component meets the world outside the Body.
+type Edge uint8
+
+// The edges. A component is at most one of them.
+const (
+	Inner  Edge = iota
+	Input       // clients send to its inbox
+	Output      // clients receive from its outbox
+	Source      // its host fills its inbox with readings
+	Effect      // its host acts on its outbox, and puts any results in its inbox
+)
+
+// Component is one node of the graph. Types are in the text form that value.ParseType reads.
+type Component struct {
+	Name  string   `json:"name"`
+	Kind  string   `json:"kind"`
+	Needs []string `json:"needs,omitempty"`
+	From  []Link   `json:"from,omitempty"`
+	Ports []Port   `json:"ports,omitempty"`
+
+	Edge   Edge   `json:"edge,omitempty"`
+	Inbox  string `json:"inbox,omitempty"`
+	Outbox string `json:"outbox,omitempty"`
+	// Repeatable marks an effect that is safe to perform twice.
+	Repeatable bool `json:"repeatable,omitempty"`
+	// KeepCount and KeepFor, when set, bound what an outbox retains unacknowledged.
+	KeepCount uint64        `json:"keep_count,omitempty"`
+	KeepFor   time.Duration `json:"keep_for,omitempty"`
+
+	// State fingerprints the layout and meaning of saved state and timers, and is empty if
+	// there are none. A deploy keeps them only while Name, Kind and State stay the same.
+	State string `json:"state,omitempty"`
+	// Config fingerprints everything that the component was built from.
+	Config string `json:"config,omitempty"`
+}
+
+// Link names the port that a component reads.
+type Link struct {
+	Component int `json:"c"`
+	Port      int `json:"p,omitempty"`
+}
+
+// Port is one typed stream that a component emits. The main port has no name.
+type Port struct {
+	Name string `json:"name,omitempty"`
+	Type string `json:"type"`
+}

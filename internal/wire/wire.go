@@ -1,0 +1,145 @@
+// Package wire reads and writes the compact binary fields of hot records and messages.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+)
+
+// ErrMalformed reports bytes that do not hold what the reader expected.
+var ErrMalformed = errors.New("malformed record")
+
+// AppendUints appends each number as a varint.
+func AppendUints(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+// AppendInt appends a signed varint.
+func AppendInt(dst []byte, n int64) []byte { return binary.AppendVarint(dst, n) }
+
+// AppendBool appends one byte.
+func AppendBool(dst []byte, b bool) []byte {
+	if b {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+// AppendBytes appends b after its length.
+func AppendBytes[T []byte | string](dst []byte, b T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// Each yields the fields of packed, which AppendBytes wrote, and stops at a malformed one.
+func Each(packed []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for r := NewReader(packed); r.More(); {
+			if field := r.Bytes(); r.bad || !yield(field) {
+				return
+			}
+		}
+	}
+}
+
+// Skip returns packed without its first n fields.
+func Skip(packed []byte, n int) []byte {
+	r := NewReader(packed)
+	for ; n > 0 && r.More(); n-- {
+		r.Bytes()
+	}
+	return r.Rest()
+}
+
+// Holds reports whether packed is exactly count fields, none longer than limit.
+func Holds(packed []byte, count, limit int) bool {
+	r := NewReader(packed)
+	for ; r.More(); count-- {
+		if len(r.Bytes()) > limit {
+			return false
+		}
+	}
+	return count == 0 && !r.bad
+}
+
+// Reader takes fields off a byte slice. After one malformed field all reads give zero, so a
+// caller checks Err once at the end.
+type Reader struct {
+	rest []byte
+	bad  bool
+}
+
+// NewReader reads from data, which the slices that it returns share.
+func NewReader(data []byte) Reader { return Reader{rest: data} }
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		n := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(n)
+	}
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		return r.fail()
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// Int reads a signed varint.
+func (r *Reader) Int() int64 {
+	n := r.Uint()
+	return int64(n>>1) ^ -int64(n&1)
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.Uint() != 0 }
+
+// Small reads a varint that fits an int on every platform.
+func (r *Reader) Small() int {
+	n := r.Uint()
+	if n >= 1<<31 {
+		return int(r.fail())
+	}
+	return int(n)
+}
+
+// Count reads the number of items that follow, each at least a byte long.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		return int(r.fail())
+	}
+	return int(n)
+}
+
+// Bytes reads what AppendBytes wrote.
+func (r *Reader) Bytes() []byte {
+	n := r.Count()
+	field := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return field
+}
+
+// Rest returns what is unread.
+func (r *Reader) Rest() []byte { return r.rest }
+
+// More reports whether anything is unread.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Err returns ErrMalformed if any read failed.
+func (r *Reader) Err() error {
+	if r.bad {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (r *Reader) fail() uint64 {
+	r.rest, r.bad = nil, true
+	return 0
+}
