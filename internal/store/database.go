@@ -1,0 +1,204 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	memTableSize = 2 << 20
+	cacheSize    = 1 << 20
+	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
+	maxSublevels = 16
+)
+
+var (
+	// stampKey holds the newest commit's stamp, and its number.
+	stampKey = []byte("!stamp")
+	// tallyKey counts the commits that are present. Pebble takes a shortened MANIFEST or
+	// a missing journal for the result of a crash, and would open with a hole in its history.
+	tallyKey = []byte("!tally")
+)
+
+// database is a Pebble that is small, sleeps when idle, and neither exits nor hangs on errors.
+type database struct {
+	*pebble.DB
+	fuse    *fuse
+	commits uint64
+	flushed atomic.Bool
+}
+
+func createDatabase(files *watchedFS, dir string, opts Options, first stamp) error {
+	db, err := startDatabase(files, dir, opts.Logger, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.commit(db.NewBatch(), first), db.Close())
+}
+
+func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp, error) {
+	db, err := startDatabase(files, dir, opts.Logger, true)
+	if err != nil {
+		return nil, stamp{}, readFailure(err)
+	}
+	last, err := db.lastStamp()
+	if err != nil {
+		_ = db.Close()
+		return nil, stamp{}, err
+	}
+	return db, last, nil
+}
+
+func startDatabase(files *watchedFS, dir string, logger *slog.Logger, mustExist bool) (db *database, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // Pebble asserts much of what it reads
+			db, err = nil, fmt.Errorf("pebble: %v", cause)
+		}
+	}()
+	db = &database{fuse: files.fuse}
+	fail := func(err error) { files.fuse.blow(readFailure(err)) }
+	options := &pebble.Options{
+		FS:                    muffledFS{files},
+		ErrorIfNotExists:      mustExist,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		Logger:                pebbleLogger{logger, files.fuse},
+		Merger:                tallyMerger,
+		CacheSize:             cacheSize,
+		MemTableSize:          memTableSize,
+		MaxManifestFileSize:   1 << 20,
+		MaxOpenFiles:          128,
+		LBaseMaxBytes:         16 << 20,
+		L0StopWritesThreshold: math.MaxInt32, // see awaitCompactions
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) },
+			FlushEnd:       func(pebble.FlushInfo) { db.flushed.Store(true) },
+		},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
+	options.Experimental.CompactionScheduler = &scheduler{fuse: files.fuse}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
+	})
+	db.DB, err = pebble.Open(dir, options)
+	return db, err
+}
+
+func (db *database) lastStamp() (stamp, error) {
+	last, stampErr := get(db, stampKey)
+	tally, tallyErr := get(db, tallyKey)
+	if err := errors.Join(stampErr, tallyErr); err != nil {
+		return stamp{}, err
+	}
+	if len(last) != stampSize+8 || !bytes.Equal(last[stampSize:], tally) {
+		return stamp{}, damaged("some of its commits are missing")
+	}
+	db.commits = binary.LittleEndian.Uint64(tally)
+	return parseStamp(last), nil
+}
+
+// commit stamps and syncs a batch. Only one goroutine may be in it.
+func (db *database) commit(batch *pebble.Batch, at stamp) error {
+	db.awaitCompactions()
+	db.commits++
+	_ = batch.Set(stampKey, binary.LittleEndian.AppendUint64(at.append(nil), db.commits), nil)
+	_ = batch.Merge(tallyKey, binary.LittleEndian.AppendUint64(nil, 1), nil)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return db.fuse.err()
+}
+
+// awaitCompactions replaces Pebble's own write stall, which would outlast a failure.
+func (db *database) awaitCompactions() {
+	if !db.flushed.Swap(false) {
+		return
+	}
+	for db.Metrics().Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func get(from pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, readFailure(err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func scan(from pebble.Reader, lo, hi []byte, visit func(key, value []byte) bool) (err error) {
+	if bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return readFailure(err)
+	}
+	defer func() { err = readFailure(iterator.Close()) }() // Close returns any earlier error
+	for more := iterator.First(); more; more = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return nil
+}
+
+var tallyMerger = &pebble.Merger{
+	Name: "bodyline.tally",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		sum := new(tally)
+		return sum, sum.MergeNewer(value)
+	},
+}
+
+type tally uint64
+
+func (t *tally) MergeNewer(value []byte) error {
+	if len(value) != 8 {
+		return damaged("a tally of %d bytes", len(value))
+	}
+	*t += tally(binary.LittleEndian.Uint64(value))
+	return nil
+}
+
+func (t *tally) MergeOlder(value []byte) error { return t.MergeNewer(value) }
+
+func (t *tally) Finish(bool) ([]byte, io.Closer, error) {
+	return binary.LittleEndian.AppendUint64(nil, uint64(*t)), nil, nil
+}
+
+type pebbleLogger struct {
+	logger *slog.Logger
+	fuse   *fuse
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Warn("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf may return, since nothing that Pebble does afterwards reaches the disk or a caller.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.fuse.blow(fmt.Errorf("pebble: "+format, args...))
+}

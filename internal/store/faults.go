@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Faults makes a Store's disk misbehave, for fault runs. The zero value is a healthy disk.
+type Faults struct {
+	full atomic.Bool
+
+	mu      sync.Mutex
+	resumed chan struct{} // not nil while syncs are stalled
+}
+
+// SetFull makes writes fail as on a full disk, or lets them succeed again.
+func (f *Faults) SetFull(full bool) { f.full.Store(full) }
+
+// SetStalled makes syncs hang, or lets them finish. Closing the Store fails those that hang.
+func (f *Faults) SetStalled(stalled bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if stalled && f.resumed == nil {
+		f.resumed = make(chan struct{})
+	} else if !stalled && f.resumed != nil {
+		close(f.resumed)
+		f.resumed = nil
+	}
+}
+
+func (f *Faults) space() error {
+	if f.full.Load() {
+		return unix.ENOSPC
+	}
+	return nil
+}
+
+func (f *Faults) awaitResume(giveUp <-chan struct{}) error {
+	f.mu.Lock()
+	resumed := f.resumed
+	f.mu.Unlock()
+	if resumed == nil {
+		return nil
+	}
+	select {
+	case <-resumed:
+		return nil
+	case <-giveUp:
+		return errors.New("closed while the disk was stalled")
+	}
+}
+
+// block waits in a system call, as a slow sync does. time.Sleep can be a millisecond late.
+func block(delay time.Duration) {
+	for deadline := time.Now().Add(delay); delay > 0; delay = time.Until(deadline) {
+		timeout := unix.NsecToTimeval(delay.Nanoseconds())
+		_, _ = unix.Select(0, nil, nil, nil, &timeout)
+	}
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const anchorText = "Bodyline tells this folder from a copy by this file's inode and change time.\n"
+
+// fileIdentity is what no copy of a file can keep. Device numbers are left out,
+// because they change between boots.
+type fileIdentity struct {
+	Inode   uint64
+	Changed int64
+}
+
+func identify(files vfs.FS, path string) (fileIdentity, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return fileIdentity{}, err
+	}
+	defer file.Close()
+	if file.Fd() == vfs.InvalidFd { // a filesystem in memory
+		info, err := file.Stat()
+		if err != nil {
+			return fileIdentity{}, err
+		}
+		return fileIdentity{Changed: info.ModTime().UnixNano()}, nil
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &stat)
+	return fileIdentity{Inode: stat.Ino, Changed: stat.Ctim.Nano()}, err
+}
+
+// settleLineage weighs the evidence against the files. The new lineage is durable before
+// the evidence is forgotten, so a crash can only cause the same doubt to be raised again.
+func (s *Store) settleLineage() error {
+	anchor, err := identify(s.fs, s.path(currentName, anchorName))
+	if err != nil {
+		return readFailure(err)
+	}
+	now, found := s.stamp(), s.manifest
+	if s.marker, err = openMarker(s.opts.MarkerDir, s.dir, now.Store); err != nil {
+		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
+	}
+	if anchor != found.Anchor {
+		s.manifest.Anchor, s.manifest.Lineage.Copied = anchor, rand.Uint64()
+		s.notices = append(s.notices, "The stored files are not the originals: they were copied, restored, or given a new owner or mode")
+	}
+	if seen := s.marker.read(); seen.Log > now.Log || seen.State > now.State {
+		s.manifest.Lineage.Behind = rand.Uint64()
+		s.notices = append(s.notices, fmt.Sprintf(
+			"The stored files went back in time: they hold %d log and %d state syncs, but this machine saw %d and %d completed",
+			now.Log, now.State, seen.Log, seen.State))
+	}
+	if s.manifest != found {
+		err = s.manifest.write(s.fs, s.path(currentName))
+	} else { // it may come from a process that died before syncing its name
+		err = syncDir(s.fs, s.path(currentName))
+	}
+	if err == nil {
+		s.marker.reset(now)
+	}
+	return err
+}

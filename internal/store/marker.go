@@ -1,0 +1,136 @@
+package store
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// markerCounts is the length of the two counts that start a marker. The folder's path follows.
+	markerCounts = 16
+	// markerLimit is how many markers may gather before those of vanished stores are removed.
+	// They are not removed sooner, as a store is also absent while its disk is being rolled back.
+	markerLimit = 4096
+)
+
+// marker holds a store's counts of completed syncs in a mapped file outside its folder,
+// where a restored disk does not take them back. It outlives the process but not the
+// machine's boot. A nil marker knows nothing.
+type marker struct {
+	memory     []byte
+	log, state *atomic.Uint64
+}
+
+// defaultMarkerDir prefers /dev/shm, which is the same for a service and a login shell.
+func defaultMarkerDir() string {
+	base := os.TempDir()
+	for _, candidate := range []string{os.Getenv("XDG_RUNTIME_DIR"), "/dev/shm"} {
+		if unix.Access(candidate, unix.W_OK) == nil {
+			base = candidate
+		}
+	}
+	return filepath.Join(base, fmt.Sprintf("bodyline-%d", os.Geteuid()))
+}
+
+func markerName(folder string, store uint64) string {
+	sum := sha256.Sum256([]byte(folder))
+	return fmt.Sprintf("%x-%016x", sum[:8], store)
+}
+
+func openMarker(dir, folder string, store uint64) (*marker, error) {
+	if err := makePrivateDir(dir); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, markerName(folder, store)), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// Writing first allocates the page, so that a full filesystem is an error and not a SIGBUS.
+	if _, err := file.WriteAt([]byte(folder), markerCounts); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, markerCounts, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
+	}
+	sweepMarkers(dir, markerLimit)
+	counts := (*[2]atomic.Uint64)(unsafe.Pointer(&memory[0]))
+	return &marker{memory: memory, log: &counts[0], state: &counts[1]}, nil
+}
+
+// makePrivateDir refuses a folder that another user could have prepared.
+func makePrivateDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Lstat(dir, &stat); err != nil {
+		return err
+	}
+	if stat.Mode&unix.S_IFMT != unix.S_IFDIR || int(stat.Uid) != os.Geteuid() || stat.Mode&0o002 != 0 {
+		return fmt.Errorf("%s is not a private folder of this user", dir)
+	}
+	return nil
+}
+
+// sweepMarkers removes the markers of stores that are gone, if there are more than limit.
+func sweepMarkers(dir string, limit int) {
+	entries, _ := os.ReadDir(dir)
+	if len(entries) <= limit {
+		return
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		contents, err := os.ReadFile(path)
+		if err != nil || len(contents) <= markerCounts {
+			continue
+		}
+		folder := string(contents[markerCounts:])
+		found, err := readManifest(vfs.Default, filepath.Join(folder, currentName))
+		if err != nil || markerName(folder, found.Floor.Store) != entry.Name() {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (m *marker) read() stamp {
+	if m == nil {
+		return stamp{}
+	}
+	return stamp{Log: m.log.Load(), State: m.state.Load()}
+}
+
+func (m *marker) reset(to stamp) {
+	if m != nil {
+		m.log.Store(to.Log)
+		m.state.Store(to.State)
+	}
+}
+
+// advance never lowers a count, although the log and the state call it concurrently.
+func (m *marker) advance(to stamp) {
+	if m != nil {
+		raise(m.log, to.Log)
+		raise(m.state, to.State)
+	}
+}
+
+func raise(count *atomic.Uint64, to uint64) {
+	for was := count.Load(); was < to && !count.CompareAndSwap(was, to); {
+		was = count.Load()
+	}
+}
+
+func (m *marker) close() {
+	if m != nil {
+		_ = unix.Munmap(m.memory)
+	}
+}

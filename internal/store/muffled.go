@@ -1,0 +1,69 @@
+package store
+
+import (
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// muffledFS hides failed writes from Pebble, which answers them by exiting, by panicking with
+// its locks held, or by retrying for ever. This is safe because the watchedFS beneath has by
+// then blown the fuse: nothing more reaches the disk, and no result reaches a caller.
+// Pebble carries on writing into the void, and so can be closed as usual.
+type muffledFS struct{ *watchedFS }
+
+func muffle(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return voidFile{vfs.NewMemFile(nil)}, nil
+	}
+	return muffledFile{file}, nil
+}
+
+func (m muffledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return muffle(m.watchedFS.Create(path, category))
+}
+
+func (m muffledFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return muffle(m.watchedFS.ReuseForWrite(old, path, category))
+}
+
+func (m muffledFS) OpenDir(path string) (vfs.File, error) {
+	if _, err := m.Stat(path); err != nil && m.fuse.err() == nil {
+		return nil, err // a missing folder is not a failed write
+	}
+	return muffle(m.watchedFS.OpenDir(path))
+}
+
+func (m muffledFS) Link(old, path string) error   { return ignore(m.watchedFS.Link(old, path)) }
+func (m muffledFS) Rename(old, path string) error { return ignore(m.watchedFS.Rename(old, path)) }
+func (m muffledFS) Remove(path string) error      { return ignore(m.watchedFS.Remove(path)) }
+func (m muffledFS) RemoveAll(path string) error   { return ignore(m.watchedFS.RemoveAll(path)) }
+
+// MkdirAll does nothing: the folder is made with the store, and is missing only if damaged.
+func (muffledFS) MkdirAll(string, os.FileMode) error { return nil }
+
+func ignore(error) error { return nil }
+
+type muffledFile struct{ vfs.File }
+
+func (f muffledFile) Write(data []byte) (int, error) {
+	_, _ = f.File.Write(data)
+	return len(data), nil
+}
+
+func (f muffledFile) Sync() error     { return ignore(f.File.Sync()) }
+func (f muffledFile) SyncData() error { return ignore(f.File.SyncData()) }
+func (f muffledFile) Close() error    { return ignore(f.File.Close()) }
+
+func (f muffledFile) SyncTo(length int64) (bool, error) {
+	_, _ = f.File.SyncTo(length)
+	return false, nil
+}
+
+// Preallocate does nothing, to keep a quiet store small. Pebble recycles its journals anyway.
+func (muffledFile) Preallocate(int64, int64) error { return nil }
+
+// voidFile stands in for a file that could not be opened.
+type voidFile struct{ vfs.File }
+
+func (voidFile) Write(data []byte) (int, error) { return len(data), nil }

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// defaultLog is the log engine of new stores.
+const defaultLog = "pebble"
+
+// Options configures a Store. The zero value is right for a host.
+type Options struct {
+	// Logger receives warnings. The default discards them.
+	Logger *slog.Logger
+	// FS holds the files. The default is the operating system's.
+	FS vfs.FS
+	// Log names the log engine of a new store. An existing store keeps its own.
+	Log string
+	// MarkerDir holds the count of completed syncs, outside the store's folder.
+	// The default is a private folder in memory-backed storage.
+	MarkerDir string
+
+	// SyncDelay is added to every sync, to measure slow disks on a fast one.
+	SyncDelay time.Duration
+	// HoldUnsynced keeps writes in process memory until they are synced,
+	// so that killing the process loses them as a power cut would.
+	HoldUnsynced bool
+	// Faults makes the disk misbehave on demand. Pass the same one when reopening.
+	Faults *Faults
+
+	// segmentSize lets tests fill segments quickly.
+	segmentSize int64
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.MarkerDir == "" {
+		o.MarkerDir = defaultMarkerDir()
+	}
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Log = cmp.Or(o.Log, defaultLog)
+	o.Faults = cmp.Or(o.Faults, new(Faults))
+	return o
+}
