@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/hearthnet/bodyline/internal/wire"
+import (
+	"slices"
+	"sort"
+
+	"github.com/hearthnet/bodyline/internal/wire"
+)
 
 // Chunk is consecutive values of one stream, from one record.
 type Chunk struct {
@@ -35,4 +40,46 @@ func (c Chunk) Append(dst []byte) []byte {
 // ReadChunk decodes what Append wrote.
 func ReadChunk(r *wire.Reader) Chunk {
 	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint()), Values: r.Bytes()}
+}
+
+// chunks holds some of a stream's values in memory, in order.
+type chunks struct {
+	list  []Chunk
+	bytes int
+}
+
+func (c *chunks) add(chunk Chunk) {
+	c.list = append(c.list, chunk)
+	c.bytes += len(chunk.Values)
+}
+
+// from returns the chunks that hold seq or later values.
+func (c *chunks) from(seq uint64) []Chunk {
+	return c.list[sort.Search(len(c.list), func(i int) bool { return c.list[i].Last() >= seq }):]
+}
+
+func (c *chunks) read(seq uint64, maxBytes int, into []Chunk) []Chunk {
+	for _, chunk := range c.from(seq) {
+		if maxBytes <= 0 {
+			break
+		}
+		chunk = chunk.From(seq)
+		into = append(into, chunk)
+		maxBytes -= len(chunk.Values)
+	}
+	return into
+}
+
+// dropThrough drops the chunks that end by seq, oldest first, while more than spare bytes are held.
+func (c *chunks) dropThrough(seq uint64, spare int) {
+	n := 0
+	for ; n < len(c.list) && c.list[n].Last() <= seq && c.bytes > spare; n++ {
+		c.bytes -= len(c.list[n].Values)
+	}
+	if 2*n >= len(c.list) {
+		c.list = slices.Delete(c.list, 0, n)
+	} else {
+		clear(c.list[:n])
+		c.list = c.list[n:]
+	}
 }

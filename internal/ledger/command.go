@@ -151,8 +151,10 @@ type Ack struct {
 
 // Watch says whether a stream's values are written and briefly kept for taps.
 type Watch struct {
-	Stream string `json:"stream"`
-	On     bool   `json:"on"`
+	Component string `json:"component"`
+	Port      string `json:"port,omitempty"`
+	Outbox    bool   `json:"outbox,omitempty"`
+	On        bool   `json:"on"`
 }
 
 // Failure is one value of the error stream.
@@ -185,6 +187,11 @@ type Sender struct {
 	Forgotten uint64 `json:"forgotten,omitempty"`
 	// Used orders senders for eviction.
 	Used uint64 `json:"used,omitempty"`
+	// Source marks the sender of a source's tenure.
+	Source bool `json:"source,omitempty"`
+
+	tag       uint32 // the inbox's TypeTag in taggedFor
+	taggedFor *Graph
 }
 
 // Range is the sequence numbers from First to Last.

@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+const (
+	// keptErrors bounds the error stream, which must never hold up the program.
+	keptErrors = 100_000
+	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
+	watchedBytes = 1 << 20
+)
+
+// stock says where a stream's waiting values are. Recent ones are in memory; those that still
+// wait at a checkpoint move to disk.
+type stock struct {
+	// Added counts the bytes ever added, so that the backlog is the difference of two offsets.
+	Added int64 `json:"a,omitempty"`
+	// The disk holds the waiting values up to Stored, and none up to Cleared.
+	Stored  uint64 `json:"s,omitempty"`
+	Cleared uint64 `json:"c,omitempty"`
+
+	recent chunks
+	// expired is the last value known to have outlived the outbox's keep time.
+	expired uint64
+	// The first stored value past measuredAt is at offset measured.
+	measuredAt uint64
+	measured   int64
+}
+
+// floor returns the last value of a stream that need not be kept.
+func (b *Books) floor(stream int) uint64 {
+	floor, head := b.consumed(stream), b.Flows[stream].Head
+	keep := uint64(keptErrors)
+	if stream != ErrorStream {
+		if !b.Graph.IsOutbox(stream) || b.isEffect(stream) {
+			return floor
+		}
+		keep = b.Graph.Components[b.Graph.Streams[stream].Owner].KeepCount
+	}
+	if keep > 0 && head > keep {
+		floor = max(floor, head-keep)
+	}
+	return floor
+}
+
+// Expire lets go of an outbox's values that are older than it keeps, at the time now.
+func (l *Ledger) Expire(stream int, now int64) {
+	if stream == ErrorStream || !l.Graph.IsOutbox(stream) || l.isEffect(stream) {
+		return
+	}
+	keepFor := int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
+	for s := &l.stocks[stream]; keepFor > 0; {
+		oldest := l.Read(stream, l.unneeded(stream)+1, 1, nil)
+		if len(oldest) == 0 || oldest[0].Time >= now-keepFor {
+			return
+		}
+		s.expired = oldest[0].Last()
+		l.holding.add(stream)
+	}
+}
+
+func (l *Ledger) unneeded(stream int) uint64 { return max(l.floor(stream), l.stocks[stream].expired) }
+
+func (l *Ledger) addChunk(stream int, chunk Chunk) {
+	if l.Flows[stream].Watched {
+		chunk.Values = bytes.Clone(chunk.Values) // so as not to hold on to the whole entry
+	}
+	l.stocks[stream].recent.add(chunk)
+	l.stocks[stream].Added += int64(len(chunk.Values))
+	l.touched.add(stream)
+	l.holding.add(stream)
+}
+
+// Touched returns the streams that have gained values since the last call.
+func (l *Ledger) Touched() []int { return l.touched.take() }
+
+// Tidy lets go of values in memory that are consumed or on disk.
+func (l *Ledger) Tidy() {
+	l.holding.retain(func(stream int) bool {
+		s, spare := &l.stocks[stream], 0
+		if l.Flows[stream].Watched {
+			spare = watchedBytes
+		}
+		s.recent.dropThrough(max(l.unneeded(stream), s.Stored), spare)
+		return len(s.recent.list) > 0
+	})
+}
+
+// Read appends a stream's values from seq on to into, until it has about maxBytes. Values that
+// are no longer kept are passed over.
+func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+	s := &l.stocks[stream]
+	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
+		return s.recent.read(seq, maxBytes, into)
+	}
+	kept := max(seq, l.unneeded(stream)+1)
+	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
+		return s.recent.read(seq, maxBytes, into)
+	}
+	before := len(into)
+	l.scanChunks(stream, kept, func(_ int64, chunk Chunk) bool {
+		chunk = chunk.From(kept)
+		chunk.Values = bytes.Clone(chunk.Values)
+		into = append(into, chunk)
+		maxBytes -= len(chunk.Values)
+		return maxBytes > 0
+	})
+	if len(into) == before && l.Graph.IsOutbox(stream) {
+		// An earlier run of this replica, or the one it was copied from, expired them.
+		s.expired = s.Stored
+		return s.recent.read(seq, maxBytes, into)
+	}
+	if len(into) == before {
+		l.fail(fmt.Errorf("%w: value %d of a stream is missing", disk.ErrDamaged, kept))
+	}
+	return into
+}
+
+func (l *Ledger) scanChunks(stream int, seq uint64, visit func(offset int64, chunk Chunk) bool) {
+	f := folder{chunkKeys, l.Flows[stream].ID}
+	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool {
+		r := wire.NewReader(stored)
+		offset, chunk := r.Int(), ReadChunk(&r)
+		if r.Err() != nil {
+			l.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
+			return false
+		}
+		return visit(offset, chunk)
+	}))
+}
+
+// Backlog is about how many bytes of a stream are waiting.
+func (l *Ledger) Backlog(stream int) int64 {
+	s := &l.stocks[stream]
+	floor := l.unneeded(stream)
+	if floor >= s.Stored {
+		if floor >= l.Flows[stream].Head {
+			return 0
+		}
+		return int64(s.recent.bytes)
+	}
+	if s.measuredAt != floor+1 {
+		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
+		l.scanChunks(stream, floor+1, func(offset int64, _ Chunk) bool {
+			s.measured = offset
+			return false
+		})
+	}
+	return s.Added - s.measured
+}
+
+func (l *Ledger) keepDoubt(stream int, seq uint64) {
+	found := l.Read(stream, seq, 1, nil)
+	if len(found) == 0 || found[0].First != seq {
+		l.fail(fmt.Errorf("%w: claimed value %d is missing", disk.ErrDamaged, seq))
+		return
+	}
+	r := wire.NewReader(found[0].Values)
+	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), wire.AppendBytes(nil, r.Bytes()))
+}
+
+func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
+	r := wire.NewReader(l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq)))
+	return r.Bytes()
+}
+
+func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
+	chunk.Values = wire.AppendBytes(nil, l.doubtValue(stream, seq))
+	l.addChunk(stream, chunk)
+}

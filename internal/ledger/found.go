@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/ident"
+)
+
+// Identity returns the identity of the Body that a first record founds.
+func Identity(found Found) ident.Body { return ident.Sum(mustJSON(Command{Found: &found})) }
+
+// New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
+func New(state disk.Reader, area byte, found Found, now int64) (*Ledger, error) {
+	l := newLedger(state, area)
+	return l, l.found(found, now)
+}
+
+// Refound turns the ledger into the start of a new Body that keeps the old one's program, state
+// and waiting values, and none of its members, tokens or history.
+func (l *Ledger) Refound(found Found, now int64) error {
+	old := *l.View
+	old.Tenures = maps.Clone(old.Tenures)
+	for _, name := range slices.Sorted(maps.Keys(old.Tenures)) {
+		c, _ := l.Graph.Index(name)
+		l.endTenure(&old, c)
+	}
+	for _, link := range l.History() {
+		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
+	}
+	found.Ancestor, found.AncestorHead = old.Body, old.Head
+	// Epochs go on rising, for receivers that refuse a lower one.
+	l.View = &View{Program: old.Program, Settings: old.Settings, Plan: Plan{Epoch: old.Plan.Epoch}}
+	if err := l.found(found, now); err != nil {
+		return err
+	}
+	return l.err
+}
+
+func (l *Ledger) found(found Found, now int64) error {
+	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
+	if _, rejection := l.apply(l.Term, l.Encode(Command{Found: &found})); rejection != nil {
+		return rejection
+	}
+	return nil
+}

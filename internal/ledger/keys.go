@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+)
+
+// The kinds of stored key.
+const (
+	booksKeys   = 'b'
+	programKeys = 'p'
+	historyKeys = 'h' // by height
+	stateKeys   = 's' // by account, then key
+	timerKeys   = 't' // by account, then name
+	chunkKeys   = 'c' // by flow, then last sequence number
+	doubtKeys   = 'd' // by flow, then sequence number
+)
+
+// folder is the keys of one kind that belong to one account or flow.
+type folder struct {
+	kind byte
+	id   uint64
+}
+
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// keys is a Ledger's stored keys, under the changes that are not yet in a checkpoint.
+type keys struct {
+	state disk.Reader
+	// area starts every key. A copy of another replica's state arrives in the other area.
+	area byte
+	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
+	fresh, flushing overlay
+	freshBytes      int
+	// err is the first failed read. The Ledger is unusable after it.
+	err error
+}
+
+// overlay holds changed values by folder and key. An empty value is a deletion.
+type overlay map[folder]map[string]*[]byte
+
+func (k *keys) path(f folder, key []byte) []byte {
+	path := append(make([]byte, 0, 10+len(key)), k.area, f.kind)
+	return append(binary.BigEndian.AppendUint64(path, f.id), key...)
+}
+
+func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
+
+func (k *keys) put(f folder, key, value []byte) {
+	changed := k.fresh[f]
+	if changed == nil {
+		changed = map[string]*[]byte{}
+		k.fresh[f] = changed
+	}
+	cell := changed[string(key)]
+	if cell == nil {
+		cell = new([]byte)
+		changed[string(key)] = cell
+		k.freshBytes += len(key)
+	}
+	k.freshBytes += len(value) - len(*cell)
+	*cell = append((*cell)[:0], value...)
+}
+
+// get returns a copy of a value, or nil.
+func (k *keys) get(f folder, key []byte) []byte {
+	for _, layer := range [...]overlay{k.fresh, k.flushing} {
+		if cell := layer[f][string(key)]; cell != nil {
+			return append([]byte(nil), *cell...)
+		}
+	}
+	value, err := k.state.Get(k.path(f, key))
+	k.fail(err)
+	return value
+}
+
+// Pair is a key and its value.
+type Pair struct{ Key, Value []byte }
+
+// all returns a copy of a folder, in order of key.
+func (k *keys) all(f folder) []Pair {
+	found := map[string][]byte{}
+	start := k.path(f, nil)
+	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
+		found[string(key[len(start):])] = bytes.Clone(value)
+		return true
+	}))
+	for _, layer := range [...]overlay{k.flushing, k.fresh} {
+		for key, cell := range layer[f] {
+			found[key] = bytes.Clone(*cell)
+		}
+	}
+	var pairs []Pair
+	for _, key := range slices.Sorted(maps.Keys(found)) {
+		if len(found[key]) > 0 {
+			pairs = append(pairs, Pair{Key: []byte(key), Value: found[key]})
+		}
+	}
+	return pairs
+}
+
+// changes lists an overlay as writes, in order of key.
+func (k *keys) changes(layer overlay) []disk.Change {
+	var changes []disk.Change
+	for f, changed := range layer {
+		for key, cell := range changed {
+			change := disk.Change{Key: k.path(f, []byte(key))}
+			if len(*cell) > 0 {
+				change.Value = *cell
+			}
+			changes = append(changes, change)
+		}
+	}
+	slices.SortFunc(changes, func(a, b disk.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return changes
+}
+
+func (k *keys) fail(err error) {
+	if k.err == nil {
+		k.err = err
+	}
+}

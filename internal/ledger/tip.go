@@ -1,0 +1,112 @@
+package ledger
+
+import "slices"
+
+// Tip is the leader's Books, run ahead over the records that it has proposed. It holds the
+// values of those records only until they are saved.
+type Tip struct {
+	Books
+	saved   *Ledger
+	term    uint64
+	unsaved []chunks // by stream
+	touched touched
+	holding touched
+}
+
+// NewTip starts from a Ledger that has applied the whole log of the leader of this term.
+func NewTip(saved *Ledger, term uint64) *Tip {
+	t := &Tip{saved: saved, term: term, unsaved: make([]chunks, len(saved.Flows))}
+	t.Books = saved.clone(t)
+	return t
+}
+
+// Apply judges a record for the entry being built, whose time is Time, and advances by it if it
+// is accepted. Only accepted records may be proposed, and the record must not change afterwards.
+func (t *Tip) Apply(record []byte) (Result, *Rejection) { return t.apply(t.term, record) }
+
+// Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.
+// It needs the tip and the saved ledger to have the same program.
+func (t *Tip) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+	if seq <= t.saved.Flows[stream].Head {
+		return t.saved.Read(stream, seq, maxBytes, into)
+	}
+	return t.unsaved[stream].read(seq, maxBytes, into)
+}
+
+// Touched returns the streams that have gained values since the last call.
+func (t *Tip) Touched() []int { return t.touched.take() }
+
+// Tidy lets go of the values that have been saved.
+func (t *Tip) Tidy() {
+	if t.Graph.Hash != t.saved.Graph.Hash {
+		return
+	}
+	t.Graph = t.saved.Graph // one copy is enough
+	t.holding.retain(func(stream int) bool {
+		t.unsaved[stream].dropThrough(t.saved.Flows[stream].Head, 0)
+		return len(t.unsaved[stream].list) > 0
+	})
+}
+
+func (t *Tip) addChunk(stream int, chunk Chunk) {
+	if !t.Graph.IsOutbox(stream) {
+		t.unsaved[stream].add(chunk)
+		t.touched.add(stream)
+		t.holding.add(stream)
+	}
+}
+
+func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
+	t.unsaved = carryOver(t.unsaved, kept)
+	t.touched, t.holding = touched{}, touched{}
+	for stream := range kept {
+		t.holding.add(stream)
+	}
+}
+
+func (*Tip) put(folder, []byte, []byte) {}
+func (*Tip) keepDoubt(int, uint64)      {}
+func (*Tip) requeue(int, uint64, Chunk) {}
+
+func carryOver[T any](before []T, kept []int) []T {
+	after := make([]T, len(kept))
+	for i, old := range kept {
+		if old != None {
+			after[i] = before[old]
+		}
+	}
+	return after
+}
+
+// touched is a set of streams, in order of arrival.
+type touched struct {
+	list []int
+	has  []bool
+}
+
+func (t *touched) add(stream int) {
+	if stream >= len(t.has) {
+		t.has = append(t.has, make([]bool, stream+1-len(t.has))...)
+	}
+	if !t.has[stream] {
+		t.has[stream] = true
+		t.list = append(t.list, stream)
+	}
+}
+
+// take empties the set. The result is valid until the next add.
+func (t *touched) take() []int {
+	list := t.list
+	for _, stream := range list {
+		t.has[stream] = false
+	}
+	t.list = list[:0]
+	return list
+}
+
+func (t *touched) retain(keep func(stream int) bool) {
+	t.list = slices.DeleteFunc(t.list, func(stream int) bool {
+		t.has[stream] = keep(stream)
+		return !t.has[stream]
+	})
+}
