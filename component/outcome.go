@@ -1,0 +1,36 @@
+package component
+
+import (
+	"errors"
+	"time"
+)
+
+// An error from Effect.Act that is neither of these means that the action may have happened. It
+// is tried again if the effect is repeatable, and is otherwise kept as in doubt.
+var (
+	// ErrNotDone matches errors from NotDone.
+	ErrNotDone = errors.New("the action did not happen")
+	// ErrFailed matches errors from Failed.
+	ErrFailed = errors.New("the action failed for good")
+)
+
+// NotDone marks an error from Effect.Act after which the action has certainly not happened, such
+// as a refused connection. The action is tried again, and those behind it wait.
+func NotDone(err error) error { return outcomeError{err, ErrNotDone} }
+
+// Failed marks an error from Effect.Act that trying again would not cure. The value goes to the
+// error stream.
+func Failed(err error) error { return outcomeError{err, ErrFailed} }
+
+type outcomeError struct {
+	error
+	outcome error
+}
+
+func (e outcomeError) Unwrap() []error { return []error{e.error, e.outcome} }
+
+// Expirer is an Effect whose actions are pointless once they are late. A value that has waited
+// longer than Expiry goes to the error stream instead. Zero means that values never expire.
+type Expirer interface {
+	Expiry() time.Duration
+}
