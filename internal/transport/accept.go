@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const handshakeTimeout = 10 * time.Second
+
+// turnstile bounds the handshakes under way. A place is given back after a moment even if its
+// handshake hangs, so peers that are asleep and strangers that dawdle cannot keep others out.
+type turnstile chan struct{}
+
+func (t turnstile) enter(ctx context.Context) (leave func(), err error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case t <- struct{}{}:
+	}
+	release := sync.OnceFunc(func() { <-t })
+	timer := time.AfterFunc(100*time.Millisecond, release)
+	return func() {
+		timer.Stop()
+		release()
+	}, nil
+}
+
+func (t *Transport) accept() {
+	config := serverConfig(t.config.Certificate, t.wants)
+	for {
+		conn, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of file descriptors, most likely
+			t.config.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(250 * time.Millisecond)
+			continue
+		}
+		leave, err := t.inbound.enter(t.ctx)
+		if err != nil {
+			conn.Close()
+			return
+		}
+		t.tasks.Go(func() {
+			if err := t.serve(conn, config, leave); err != nil {
+				conn.Close()
+				t.config.Logger.Debug("connection refused", "from", conn.RemoteAddr(), "error", err)
+			}
+		})
+	}
+}
+
+// serve passes an accepted connection on, as a peer's or a client's.
+func (t *Transport) serve(conn net.Conn, config *tls.Config, shaken func()) error {
+	defer shaken()
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := newSocket(conn)
+	if err != nil {
+		return err
+	}
+	secure := tls.Server(socket, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		var plain tls.RecordHeaderError
+		if errors.As(err, &plain) && plain.Conn != nil {
+			_, _ = io.WriteString(conn, plainHTTPReply) // only a courtesy
+		}
+		return err
+	}
+	shaken()
+	if secure.ConnectionState().NegotiatedProtocol != Protocol {
+		return t.clients.offer(ctx, secure)
+	}
+	if err := t.establish(ctx, socket, secure); err != nil {
+		// establish has closed the connection, through whatever wraps it.
+		t.config.Logger.Debug("peer not admitted", "from", conn.RemoteAddr(), "error", err)
+	}
+	return nil
+}
+
+const plainHTTPReply = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\n\r\nThis is a Bodyline host. Use https://, not http://.\n"
+
+// clientListener is a net.Listener for the connections that are not peers'.
+type clientListener struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	open   context.Context
+	cancel context.CancelFunc
+}
+
+func newClientListener(ctx context.Context, addr net.Addr) *clientListener {
+	open, cancel := context.WithCancel(ctx)
+	return &clientListener{addr: addr, conns: make(chan net.Conn), open: open, cancel: cancel}
+}
+
+func (l *clientListener) offer(ctx context.Context, conn net.Conn) error {
+	select {
+	case l.conns <- conn:
+		return nil
+	case <-l.open.Done():
+		return net.ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l *clientListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *clientListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (l *clientListener) Addr() net.Addr { return l.addr }

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+)
+
+const (
+	// connectTimeout is short because the kernel's own retries of a lost SYN slow down quickly.
+	connectTimeout = 2500 * time.Millisecond
+	// stagger is the head start that each of a peer's addresses has over the next.
+	stagger = 100 * time.Millisecond
+)
+
+// redialAfter is the pause after some failed attempts in a row. It can grow long, because a host
+// that returns dials everyone itself; the retries are for links that heal.
+func redialAfter(failures int) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	pause := min(10*time.Millisecond<<min(failures, 10), time.Second)
+	if failures > 100 {
+		pause = 4 * time.Second
+	}
+	return pause/2 + rand.N(pause/2)
+}
+
+// dialSoon makes sure that a peer without a session is being dialled. The caller holds t.mu.
+func (t *Transport) dialSoon(p *peer) {
+	switch {
+	case p.dialling:
+		p.wake()
+	case p.session == nil && t.ctx.Err() == nil:
+		p.dialling = true
+		failures := p.strays
+		t.tasks.Go(func() { t.redial(p, failures) })
+	}
+}
+
+// wake cuts short the dialler's pause.
+func (p *peer) wake() {
+	select {
+	case p.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Transport) redial(p *peer, failures int) {
+	for ; ; failures++ {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-p.nudge:
+		case <-time.After(redialAfter(failures)):
+		}
+		addrs := t.targets(p)
+		if len(addrs) == 0 {
+			return
+		}
+		t.dialAll(p, addrs)
+	}
+}
+
+// targets returns the addresses to try. If there are none, the dialler's work is over.
+func (t *Transport) targets(p *peer) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var addrs []string
+	if p.session == nil && len(p.wanted) > 0 {
+		addrs = p.addresses()
+	}
+	p.dialling = len(addrs) > 0
+	select {
+	case <-p.nudge:
+	default:
+	}
+	return addrs
+}
+
+// addresses lists where the peer may be, likeliest first.
+func (p *peer) addresses() []string {
+	var seen, known []string
+	for _, addrs := range p.wanted {
+		known = append(known, addrs...)
+	}
+	slices.Sort(known)
+	known = slices.Compact(known)
+	for _, addr := range known {
+		// A host whose address has changed most likely still listens on the same port.
+		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" {
+			seen = append(seen, net.JoinHostPort(p.seen, port))
+		}
+	}
+	var unique []string
+	for _, addr := range slices.Concat(seen, p.suggested, known) {
+		if !slices.Contains(unique, addr) {
+			unique = append(unique, addr)
+		}
+	}
+	return unique
+}
+
+// dialAll tries the addresses side by side, so that one that swallows packets delays no other.
+func (t *Transport) dialAll(p *peer, addrs []string) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	var attempts sync.WaitGroup
+	for i, addr := range addrs {
+		attempts.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Duration(i) * stagger):
+				if t.noteAttempt(p, addr, t.dial(ctx, p.key, addr)) {
+					cancel()
+				}
+			}
+		})
+	}
+	attempts.Wait()
+}
+
+// noteAttempt records how an attempt went, and reports whether the peer now has a session.
+func (t *Transport) noteAttempt(p *peer, addr string, err error) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.session == nil && err != nil {
+		p.problem = fmt.Sprintf("%s: %v", addr, err)
+	}
+	return p.session != nil
+}
+
+func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) error {
+	leave, err := t.outbound.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	config := ClientConfig(&t.config.Certificate, func(found ident.Key) bool { return found == key })
+	config.NextProtos = []string{Protocol}
+	socket, err := newSocket(conn)
+	secure := tls.Client(socket, config)
+	if err == nil {
+		err = secure.HandshakeContext(ctx)
+	}
+	if err != nil {
+		conn.Close()
+		return err
+	}
+	leave()
+	return t.establish(ctx, socket, secure)
+}

@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// MaxMessageBytes is the size of the largest message.
+const MaxMessageBytes = 64 << 20
+
+// pieceBytes is the most of one message that a frame carries.
+const pieceBytes = 16 << 10
+
+// A frame is one of these bytes, then its fields as varints.
+//
+// Open and close frames are the roster. A slot is a number, never reused within a session, that
+// a host gives to one run of one Body. A piece names the slots of both ends, so none is ever
+// delivered across a restart of either.
+const (
+	frameBeat      byte = iota // milliseconds since the last write; starts every write
+	frameOpen                  // slot, then the Body's id
+	frameClose                 // slot
+	framePiece                 // receiver's slot, sender's slot, bytes still to follow, size, then data
+	frameBulkPiece             // the same, in the other order of messages
+)
+
+// frame is the head of a frame. A piece's data follows it in the stream.
+type frame struct {
+	kind         byte
+	quietMillis  uint64
+	to, from     uint64
+	follow, size uint64
+	body         ident.Body
+}
+
+func appendBeat(dst []byte, quietMillis byte) []byte { return append(dst, frameBeat, quietMillis) }
+
+func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
+	return append(wire.AppendUints(append(dst, frameOpen), slot), body[:]...)
+}
+
+func appendClose(dst []byte, slot uint64) []byte {
+	return wire.AppendUints(append(dst, frameClose), slot)
+}
+
+// appendPiece appends the first piece of message, and returns the rest of it too.
+func appendPiece(dst []byte, kind byte, to, from uint64, message []byte) (frames, rest []byte) {
+	size := min(len(message), pieceBytes)
+	dst = wire.AppendUints(append(dst, kind), to, from, uint64(len(message)-size), uint64(size))
+	return append(dst, message[:size]...), message[size:]
+}
+
+func (f *frame) read(r *bufio.Reader) (err error) {
+	if f.kind, err = r.ReadByte(); err != nil {
+		return err
+	}
+	number := func() (n uint64) {
+		if err == nil {
+			n, err = binary.ReadUvarint(r)
+		}
+		return n
+	}
+	switch f.kind {
+	case frameBeat:
+		f.quietMillis = min(number(), uint64(longestQuiet.Milliseconds()))
+	case frameOpen:
+		if f.from = number(); err == nil {
+			_, err = io.ReadFull(r, f.body[:])
+		}
+	case frameClose:
+		f.from = number()
+	case framePiece, frameBulkPiece:
+		f.to, f.from, f.follow, f.size = number(), number(), number(), number()
+		if f.size > pieceBytes || f.follow > MaxMessageBytes-f.size {
+			return fmt.Errorf("%w: a piece of %d bytes with %d to follow", wire.ErrMalformed, f.size, f.follow)
+		}
+	default:
+		return fmt.Errorf("%w: unknown frame %d", wire.ErrMalformed, f.kind)
+	}
+	return err
+}

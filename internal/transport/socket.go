@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Wire is the byte stream to a peer, beneath TLS.
+type Wire interface {
+	net.Conn
+	// TryWrite writes as much of p as it can without waiting.
+	TryWrite(p []byte) (int, error)
+	// Unread reports whether a Read would return at once.
+	Unread() bool
+}
+
+// unsentBytes bounds what the kernel holds beyond the bytes in flight. Whatever waits there
+// can no longer be overtaken by a small message.
+const unsentBytes = 64 << 10
+
+// tcpWire is a Wire on a real socket.
+type tcpWire struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	// TryWrite's argument and results live here, so that its callback is allocated only once.
+	attempt func(fd uintptr) bool
+	pending []byte
+	written int
+	failure error
+}
+
+func newTCPWire(conn *net.TCPConn) (*tcpWire, error) {
+	raw, err := conn.SyscallConn()
+	w := &tcpWire{TCPConn: conn, raw: raw}
+	w.attempt = func(fd uintptr) bool {
+		w.written, w.failure = unix.Write(int(fd), w.pending)
+		return true
+	}
+	return w, err
+}
+
+func (w *tcpWire) limitUnsent() {
+	// Without this option the link still works, and is only less fair.
+	_ = w.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+func (w *tcpWire) TryWrite(p []byte) (int, error) {
+	w.pending = p
+	err := w.raw.Write(w.attempt)
+	w.pending = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case errors.Is(w.failure, unix.EAGAIN), errors.Is(w.failure, unix.EINTR):
+		return 0, nil
+	}
+	return max(w.written, 0), w.failure
+}
+
+func (w *tcpWire) Unread() bool {
+	ready := 0
+	_ = w.raw.Control(func(fd uintptr) { // a closed socket has nothing to read
+		ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	})
+	return ready > 0
+}
+
+// socket sits between TLS and the Wire. It notes when bytes arrive and, once corked, gathers
+// TLS records so that any number of them cost one system call, and none of them blocks.
+type socket struct {
+	Wire
+	tcp   *tcpWire
+	heard atomic.Int64
+
+	corked bool
+	mu     sync.Mutex // TLS may write an alert from the reading goroutine
+	out    []byte
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	tcp, err := newTCPWire(conn.(*net.TCPConn))
+	return &socket{Wire: tcp, tcp: tcp}, err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Wire.Read(p)
+	if n > 0 {
+		s.heard.Store(int64(now()))
+	}
+	return n, err
+}
+
+func (s *socket) lastHeard() time.Duration { return time.Duration(s.heard.Load()) }
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.corked {
+		return s.Wire.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.out = append(s.out, p...)
+	return len(p), nil
+}
+
+// flush passes the gathered records to write, and reports whether it took them all.
+func (s *socket) flush(write func(Wire, []byte) (int, error)) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.out) == 0 {
+		return true, nil
+	}
+	n, err := write(s.Wire, s.out)
+	if n == len(s.out) {
+		s.out = recycle(s.out)
+	} else {
+		s.out = s.out[:copy(s.out, s.out[n:])]
+	}
+	return len(s.out) == 0, err
+}
+
+// recycle empties a buffer for reuse, unless a burst has left it far larger than it now needs
+// to be. Buffers therefore shrink at the first heartbeat of an idle session.
+func recycle(buffer []byte) []byte {
+	if cap(buffer) > 16<<10 && len(buffer) < 64 {
+		return nil
+	}
+	return buffer[:0]
+}
+
+var origin = time.Now()
+
+// now is the transport's clock. It stands still during suspend, when the host was not listening.
+func now() time.Duration { return time.Since(origin) }
