@@ -1,0 +1,276 @@
+package value
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+)
+
+// ParseJSON reads one JSON value of type t. It is as strict as FromJSON.
+func (t *Type) ParseJSON(text []byte) (Value, error) {
+	data, err := t.FromJSON(make([]byte, 0, len(text)), text)
+	if err != nil {
+		return Value{}, err
+	}
+	return t.Decode(data)
+}
+
+// FromJSON appends the binary form of one JSON value. Unknown, repeated and missing fields are
+// errors, except that an optional field may be left out. On error it returns dst as it was.
+func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
+	s := scanners.Get().(*scanner)
+	s.in.ResetBytes(text)
+	s.out, s.spans = dst, s.spans[:0]
+	err := s.value(t)
+	if err == nil && s.in.Skip() != io.EOF { //nolint:errorlint // only a bare EOF means that nothing follows
+		err = errors.New("invalid JSON: text follows the value")
+	}
+	if err == nil {
+		dst = s.out
+	}
+	s.in.ResetBytes(nil)
+	if s.out = nil; cap(s.spans) <= MaxTypeParts {
+		scanners.Put(s)
+	}
+	return dst, err
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+// scanner turns JSON into the binary form without building a Value.
+type scanner struct {
+	in  jx.Decoder
+	out []byte
+	// spans is a stack of where, in out, the fields of the objects being read have landed.
+	spans []span
+}
+
+type span struct{ start, end int }
+
+// tokens gives the JSON token with which a value of each kind starts.
+var tokens = [...]jx.Type{
+	KindNull: jx.Null, KindBool: jx.Bool, KindInt: jx.Number, KindFloat: jx.Number,
+	KindString: jx.String, KindBytes: jx.String, KindTime: jx.String, KindDuration: jx.String,
+	KindEnum: jx.String, KindList: jx.Array, KindMap: jx.Object, KindRecord: jx.Object,
+}
+
+func (s *scanner) value(t *Type) error {
+	token := s.in.Next()
+	if token == jx.Null && t.Nullable() {
+		s.out = append(s.out, 0)
+		return syntax(s.in.Null())
+	}
+	if t.kind == KindOptional {
+		s.out, t = append(s.out, 1), t.elem
+	}
+	if token != tokens[t.kind] {
+		return s.mismatch(t)
+	}
+	switch t.kind {
+	case KindBool:
+		flag, err := s.in.Bool()
+		s.out = appendFlag(s.out, flag)
+		return syntax(err)
+	case KindInt, KindFloat:
+		return s.number(t)
+	case KindList:
+		return s.list(t)
+	case KindMap:
+		return s.entries(t)
+	case KindRecord:
+		return s.record(t)
+	}
+	return s.text(t)
+}
+
+func (s *scanner) mismatch(t *Type) error {
+	found, err := s.in.Raw()
+	if err != nil {
+		return syntax(err)
+	}
+	return fmt.Errorf("expected %s, found %s", brief(t.String()), brief(string(bytes.TrimSpace(found))))
+}
+
+func (s *scanner) number(t *Type) error {
+	raw, err := s.in.Raw()
+	if err != nil {
+		return syntax(err)
+	}
+	digits := view(raw)
+	if t.kind == KindFloat {
+		f, err := strconv.ParseFloat(digits, 64)
+		if err != nil {
+			return fmt.Errorf("%s does not fit in a float", brief(digits))
+		}
+		s.out = appendFloat(s.out, f)
+		return nil
+	}
+	n, err := strconv.ParseInt(digits, 10, 64)
+	if whole, fraction, _ := strings.Cut(digits, "."); err != nil && strings.Trim(fraction, "0") == "" {
+		n, err = strconv.ParseInt(whole, 10, 64)
+	}
+	if errors.Is(err, strconv.ErrRange) {
+		return fmt.Errorf("%s does not fit in an int", brief(digits))
+	} else if err != nil {
+		return fmt.Errorf("expected int, found %s", brief(digits))
+	}
+	s.out = binary.AppendVarint(s.out, n)
+	return nil
+}
+
+func (s *scanner) text(t *Type) error {
+	raw, err := s.in.StrBytes()
+	if err != nil {
+		return syntax(err)
+	}
+	if t.kind == KindBytes {
+		start := s.reserveCount()
+		if s.out, err = base64.StdEncoding.AppendDecode(s.out, raw); err != nil {
+			return fmt.Errorf("expected bytes in base64: %w", err)
+		}
+		s.setCount(start, len(s.out)-start-1)
+		return nil
+	}
+	v, err := t.ParseText(view(raw))
+	if err == nil {
+		s.out = t.Append(s.out, v)
+	}
+	return err
+}
+
+func (s *scanner) list(t *Type) error {
+	items, err := s.in.ArrIter()
+	if err != nil {
+		return syntax(err)
+	}
+	start, count := s.reserveCount(), 0
+	for ; items.Next(); count++ {
+		if err := s.value(t.elem); err != nil {
+			return AtIndex(count, err)
+		}
+	}
+	s.setCount(start, count)
+	return syntax(items.Err())
+}
+
+func (s *scanner) record(t *Type) error {
+	fields, err := s.in.ObjIter()
+	if err != nil {
+		return syntax(err)
+	}
+	start, base := len(s.out), len(s.spans)
+	s.spans = append(s.spans, make([]span, len(t.fields))...)
+	for fields.Next() {
+		i, known := t.FieldIndex(view(fields.Key()))
+		if !known {
+			return fmt.Errorf("unknown field %.40q (the fields are: %s)", fields.Key(), brief(strings.Join(t.FieldNames(), ", ")))
+		}
+		if s.spans[base+i].end != 0 {
+			return AtField(t.fields[i].Name, errors.New("given twice"))
+		}
+		from := len(s.out)
+		if err := s.value(t.fields[i].Type); err != nil {
+			return AtField(t.fields[i].Name, err)
+		}
+		s.spans[base+i] = span{from, len(s.out)}
+	}
+	if err := fields.Err(); err != nil {
+		return syntax(err)
+	}
+	for i, field := range t.fields {
+		if s.spans[base+i].end != 0 {
+			continue
+		}
+		if !field.Type.Nullable() {
+			return AtField(field.Name, fmt.Errorf("missing; expected %s", brief(field.Type.String())))
+		}
+		s.out = append(s.out, 0)
+		s.spans[base+i] = span{len(s.out) - 1, len(s.out)}
+	}
+	if s.arrange(start, base); len(t.fields) == 0 {
+		s.out = append(s.out, 0)
+	}
+	return nil
+}
+
+func (s *scanner) entries(t *Type) error {
+	entries, err := s.in.ObjIter()
+	if err != nil {
+		return syntax(err)
+	}
+	start, base := s.reserveCount(), len(s.spans)
+	for entries.Next() {
+		from, key := len(s.out), entries.Key()
+		if !utf8.Valid(key) {
+			return errNotUTF8
+		}
+		s.out = appendText(s.out, view(key))
+		if err := s.value(t.elem); err != nil {
+			return AtField(string(key), err)
+		}
+		s.spans = append(s.spans, span{from, len(s.out)})
+	}
+	if err := entries.Err(); err != nil {
+		return syntax(err)
+	}
+	spans := s.spans[base:]
+	slices.SortFunc(spans, func(a, b span) int { return bytes.Compare(s.key(a), s.key(b)) })
+	for i := 1; i < len(spans); i++ {
+		if key := s.key(spans[i]); bytes.Equal(key, s.key(spans[i-1])) {
+			return AtField(string(key), errors.New("given twice"))
+		}
+	}
+	s.arrange(start+1, base)
+	s.setCount(start, len(spans))
+	return nil
+}
+
+func (s *scanner) key(entry span) []byte {
+	r := reader{rest: s.out[entry.start:entry.end]}
+	return r.text()
+}
+
+// arrange pops the spans from base up, which tile out from start on, and leaves their bytes in
+// the order of the spans.
+func (s *scanner) arrange(start, base int) {
+	spans, end := s.spans[base:], len(s.out)
+	s.spans = s.spans[:base]
+	for len(spans) > 0 && spans[0].start == start {
+		start, spans = spans[0].end, spans[1:]
+	}
+	for _, span := range spans {
+		s.out = append(s.out, s.out[span.start:span.end]...)
+	}
+	s.out = append(s.out[:start], s.out[end:]...)
+}
+
+// reserveCount leaves one byte for a count that is not known yet, and returns its position.
+func (s *scanner) reserveCount() int {
+	s.out = append(s.out, 0)
+	return len(s.out) - 1
+}
+
+func (s *scanner) setCount(position, count int) {
+	var scratch [binary.MaxVarintLen64]byte
+	s.out = slices.Replace(s.out, position, position+1, binary.AppendUvarint(scratch[:0], uint64(count))...)
+}
+
+func syntax(err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("invalid JSON: it ends too soon")
+	}
+	return fmt.Errorf("invalid JSON: %w", err)
+}

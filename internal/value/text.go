@@ -1,0 +1,76 @@
+package value
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+var errNotUTF8 = errors.New("the text is not valid UTF-8")
+
+// ParseText reads a value of one of the types that are written as text: a string, an enum, a
+// time in RFC 3339 or a duration.
+func (t *Type) ParseText(text string) (Value, error) {
+	switch t.kind {
+	case KindString:
+		if !utf8.ValidString(text) {
+			return Value{}, errNotUTF8
+		}
+		return String(text), nil
+	case KindEnum:
+		if member, found := slices.BinarySearch(t.members, text); found {
+			return String(t.members[member]), nil
+		}
+	case KindDuration:
+		d, err := ParseDuration(text)
+		return Duration(d), err
+	case KindTime:
+		at, err := time.Parse(time.RFC3339Nano, text)
+		if err != nil {
+			return Value{}, fmt.Errorf(`expected a time such as "2026-03-02T07:15:00Z", found %.40q`, text)
+		}
+		if !TimeFits(at) {
+			return Value{}, fmt.Errorf("%.40q is outside the years 1678 to 2261", text)
+		}
+		return Time(at), nil
+	}
+	return Value{}, fmt.Errorf("expected %s, found %.40q", brief(t.String()), text)
+}
+
+// ParseDuration is time.ParseDuration, with "d" for days of 24 hours as the first unit.
+func ParseDuration(text string) (time.Duration, error) {
+	inHours := text
+	if days, rest, found := strings.Cut(text, "d"); found {
+		if n, err := strconv.ParseInt(days, 10, 32); err == nil && n != 0 {
+			inHours = strconv.FormatInt(n*24, 10) + "h" + rest
+		}
+	}
+	d, err := time.ParseDuration(inHours)
+	if err != nil {
+		return 0, fmt.Errorf(`expected a duration such as "90s", "2m", "1h30m" or "7d", found %.40q`, text)
+	}
+	return d, nil
+}
+
+// Format returns v as people read it: a text, time or duration bare, and anything else as JSON.
+func (t *Type) Format(v Value) string {
+	switch v.kind {
+	case KindString:
+		return v.Text()
+	case KindInt:
+		return strconv.FormatInt(v.Int(), 10)
+	}
+	return strings.Trim(string(t.AppendJSON(nil, v)), `"`)
+}
+
+// brief shortens text for an error message.
+func brief(text string) string {
+	if len(text) <= 120 {
+		return text
+	}
+	return strings.ToValidUTF8(text[:120], "") + "…"
+}

@@ -1,0 +1,107 @@
+package value
+
+import (
+	"encoding/base64"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+)
+
+// AppendJSON appends v, which must have type t, as one line of JSON.
+func (t *Type) AppendJSON(dst []byte, v Value) []byte {
+	var scratch [256]byte
+	text, err := t.ToJSON(dst, t.Append(scratch[:0], v))
+	if err != nil {
+		return append(dst, "null"...)
+	}
+	return text
+}
+
+// ToJSON appends the JSON form of a value given in binary form. On error it returns dst as it was.
+func (t *Type) ToJSON(dst, data []byte) ([]byte, error) {
+	p := printer{in: reader{rest: data}, out: dst}
+	p.value(t)
+	if err := p.in.finish(); err != nil {
+		return dst, err
+	}
+	return p.out, nil
+}
+
+// printer turns the binary form into JSON without building a Value.
+type printer struct {
+	in  reader
+	out []byte
+}
+
+func (p *printer) value(t *Type) {
+	switch t.kind {
+	case KindInt:
+		p.out = strconv.AppendInt(p.out, p.in.varint(), 10)
+	case KindFloat:
+		p.float(p.in.float())
+	case KindString:
+		p.text(view(p.in.text()))
+	case KindBytes:
+		p.out = append(base64.StdEncoding.AppendEncode(append(p.out, '"'), p.in.text()), '"')
+	case KindBool:
+		p.out = strconv.AppendBool(p.out, p.in.below(2) == 1)
+	case KindTime:
+		p.out = time.Unix(0, p.in.varint()).UTC().AppendFormat(p.out, `"`+time.RFC3339Nano+`"`)
+	case KindDuration:
+		p.out = append(append(append(p.out, '"'), time.Duration(p.in.varint()).String()...), '"')
+	case KindEnum:
+		p.text(p.in.member(t))
+	case KindNull:
+		p.in.below(1)
+		p.out = append(p.out, "null"...)
+	case KindOptional:
+		if p.in.below(2) == 0 {
+			p.out = append(p.out, "null"...)
+		} else {
+			p.value(t.elem)
+		}
+	case KindList:
+		p.items(t, '[', ']')
+	default:
+		p.items(t, '{', '}')
+	}
+}
+
+func (p *printer) items(t *Type, opening, closing byte) {
+	p.out = append(p.out, opening)
+	for i, count := 0, p.in.itemCount(t); i < count && !p.in.failed; i++ {
+		if t.kind == KindMap && i%2 == 1 {
+			p.out = append(p.out, ':')
+		} else if i > 0 {
+			p.out = append(p.out, ',')
+		}
+		if t.kind == KindRecord {
+			p.text(t.fields[i].Name)
+			p.out = append(p.out, ':')
+		}
+		p.value(t.itemType(i))
+	}
+	p.out = append(p.out, closing)
+}
+
+func (p *printer) text(text string) {
+	if !utf8.ValidString(text) {
+		text = strings.ToValidUTF8(text, "\uFFFD")
+	}
+	w := jx.Writer{Buf: p.out}
+	w.Str(text)
+	p.out = w.Buf
+}
+
+// float uses an exponent where encoding/json would.
+func (p *printer) float(f float64) {
+	format := byte('f')
+	if size := math.Abs(f); size != 0 && (size < 1e-6 || size >= 1e21) {
+		format = 'e'
+	}
+	p.out = strconv.AppendFloat(p.out, f, format, -1, 64)
+}

@@ -1,0 +1,255 @@
+// Package value holds the data that flows between components: values, their types, and their
+// binary and JSON forms.
+//
+// A Value does not carry its type. Every connection has one, known before anything runs, so a
+// record is only its fields in order and the binary form has no names or tags.
+package value
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unsafe"
+)
+
+// Kind is the outermost form of a type or a value.
+type Kind uint8
+
+// The kinds. Only types are KindEnum or KindOptional: an enum's value is its string, and an
+// optional's is either null or the value itself.
+const (
+	KindNull Kind = iota
+	KindBool
+	KindInt
+	KindFloat
+	KindString
+	KindBytes
+	KindTime
+	KindDuration
+	KindList
+	KindMap
+	KindRecord
+	KindEnum
+	KindOptional
+)
+
+var kindNames = [...]string{"null", "bool", "int", "float", "string", "bytes", "time", "duration",
+	"list", "map", "record", "enum", "optional"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Value is one immutable datum. The zero Value is null. Constructors take over the slices that
+// they are given, and nobody may change a slice that an accessor returns.
+type Value struct {
+	_    [0]func()      // == would compare addresses; use Equal
+	data unsafe.Pointer // the bytes of a text, or the items of a collection
+	word uint64         // a scalar's bits, or the length of data
+	head
+}
+
+// head is a struct of its own because the compiler keeps only structs of four fields in registers.
+type head struct {
+	kind Kind
+	size uint32
+}
+
+// Null is the value of an optional that is missing.
+func Null() Value { return Value{} }
+
+// Bool returns b as a Value.
+func Bool(b bool) Value {
+	if b {
+		return Value{head: head{kind: KindBool}, word: 1}
+	}
+	return Value{head: head{kind: KindBool}}
+}
+
+// Int returns n as a Value.
+func Int(n int64) Value { return Value{head: head{KindInt, 3}, word: uint64(n)} }
+
+// Float returns f, which must be finite, as a Value.
+func Float(f float64) Value { return Value{head: head{KindFloat, 7}, word: math.Float64bits(f)} }
+
+// Duration returns d as a Value.
+func Duration(d time.Duration) Value { return Value{head: head{KindDuration, 7}, word: uint64(d)} }
+
+// Time returns t, which must satisfy TimeFits, as a Value. Its zone is not kept.
+func Time(t time.Time) Value { return UnixNano(t.UnixNano()) }
+
+// UnixNano returns the time that many nanoseconds after 1970 began.
+func UnixNano(nanos int64) Value { return Value{head: head{KindTime, 8}, word: uint64(nanos)} }
+
+// TimeFits reports whether a Value can hold t: the years 1678 to 2261 fit.
+func TimeFits(t time.Time) bool { return time.Unix(0, t.UnixNano()).Equal(t) }
+
+// String returns s, which must be UTF-8, as a string or a member of an enum.
+func String(s string) Value {
+	return Value{head: head{KindString, clamp(uint64(len(s)))}, data: unsafe.Pointer(unsafe.StringData(s)), word: uint64(len(s))}
+}
+
+// Bytes returns b as a Value.
+func Bytes(b []byte) Value {
+	return Value{head: head{KindBytes, clamp(uint64(len(b)))}, data: unsafe.Pointer(unsafe.SliceData(b)), word: uint64(len(b))}
+}
+
+// List returns a list of items.
+func List(items ...Value) Value { return collection(KindList, items) }
+
+// Record returns a record of fields in the order of Type.Fields, which is by name.
+func Record(fields ...Value) Value { return collection(KindRecord, fields) }
+
+// Map returns a map of entries.
+func Map(entries map[string]Value) Value {
+	keys := make([]string, 0, len(entries))
+	for key := range entries {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	pairs := make([]Value, 0, 2*len(keys))
+	for _, key := range keys {
+		pairs = append(pairs, String(key), entries[key])
+	}
+	return SortedMap(pairs)
+}
+
+// SortedMap returns a map of alternating keys and values, with the keys strictly ascending.
+func SortedMap(pairs []Value) Value { return collection(KindMap, pairs) }
+
+func collection(kind Kind, items []Value) Value {
+	size := uint64(len(items))
+	for i := range items {
+		size += uint64(items[i].size)
+	}
+	return Value{head: head{kind, clamp(size)}, data: unsafe.Pointer(unsafe.SliceData(items)), word: uint64(len(items))}
+}
+
+// clamp keeps sizes within an int on 32-bit hosts. Anything that large is refused anyway.
+func clamp(size uint64) uint32 { return uint32(min(size, 1<<30)) }
+
+// Kind returns the value's form.
+func (v Value) Kind() Kind { return v.kind }
+
+// IsNull reports whether v is a missing optional.
+func (v Value) IsNull() bool { return v.kind == KindNull }
+
+// Size estimates the length of the binary form, in constant time.
+func (v Value) Size() int { return int(v.size) + 1 }
+
+// Bool returns the value of a bool.
+func (v Value) Bool() bool { return v.word != 0 }
+
+// Int returns the value of an int, or the nanoseconds of a time or duration.
+func (v Value) Int() int64 { return int64(v.word) }
+
+// Float returns the value of a float or an int.
+func (v Value) Float() float64 {
+	if v.kind == KindFloat {
+		return math.Float64frombits(v.word)
+	}
+	return float64(int64(v.word))
+}
+
+// Duration returns the value of a duration.
+func (v Value) Duration() time.Duration { return time.Duration(v.word) }
+
+// Time returns the value of a time, in UTC.
+func (v Value) Time() time.Time { return time.Unix(0, int64(v.word)).UTC() }
+
+// Text returns the contents of a string, an enum or bytes, and otherwise "".
+func (v Value) Text() string {
+	if v.kind != KindString && v.kind != KindBytes {
+		return ""
+	}
+	return unsafe.String((*byte)(v.data), int(v.word))
+}
+
+// Bytes is Text as a slice, without a copy.
+func (v Value) Bytes() []byte {
+	text := v.Text()
+	return unsafe.Slice(unsafe.StringData(text), len(text))
+}
+
+// Items returns a list's items, a record's fields, or a map's alternating keys and values.
+func (v Value) Items() []Value {
+	if v.kind < KindList {
+		return nil
+	}
+	return unsafe.Slice((*Value)(v.data), int(v.word))
+}
+
+// Index returns item i of a list, or field i of a record.
+func (v Value) Index(i int) Value { return v.Items()[i] }
+
+// Len counts the items of a list, the entries of a map, the fields of a record or the bytes of a text.
+func (v Value) Len() int {
+	switch v.kind {
+	case KindMap:
+		return int(v.word / 2)
+	case KindString, KindBytes, KindList, KindRecord:
+		return int(v.word)
+	}
+	return 0
+}
+
+// Search returns the position among a map's entries at which key is, or would be.
+func (v Value) Search(key string) (entry int, found bool) {
+	pairs := v.Items()
+	low, high := 0, len(pairs)/2
+	for low < high {
+		middle := (low + high) / 2
+		switch order := strings.Compare(pairs[2*middle].Text(), key); {
+		case order == 0:
+			return middle, true
+		case order < 0:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return low, false
+}
+
+// Get returns what a map holds under key.
+func (v Value) Get(key string) (Value, bool) {
+	entry, found := v.Search(key)
+	if !found {
+		return Value{}, false
+	}
+	return v.Index(2*entry + 1), true
+}
+
+// Equal reports whether two values of one type are the same.
+func (v Value) Equal(other Value) bool {
+	if v.kind != other.kind {
+		return false
+	}
+	switch v.kind {
+	case KindFloat:
+		return v.Float() == other.Float()
+	case KindString, KindBytes:
+		return v.Text() == other.Text()
+	case KindList, KindMap, KindRecord:
+		return slices.EqualFunc(v.Items(), other.Items(), Value.Equal)
+	}
+	return v.word == other.word
+}
+
+// Clone returns a copy that shares no memory with v, for keeping a decoded value without
+// keeping the buffer that it was decoded from.
+func (v Value) Clone() Value {
+	switch v.kind {
+	case KindString, KindBytes:
+		v.data = unsafe.Pointer(unsafe.StringData(strings.Clone(v.Text())))
+	case KindList, KindMap, KindRecord:
+		items := make([]Value, v.word)
+		for i, item := range v.Items() {
+			items[i] = item.Clone()
+		}
+		v.data = unsafe.Pointer(unsafe.SliceData(items))
+	}
+	return v
+}
+
+// view returns b as a string without a copy. b must not change while the string is in use.
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
