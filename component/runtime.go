@@ -1,0 +1,112 @@
+package component
+
+import (
+	"context"
+	"time"
+)
+
+// Inbox is the input number of values that come from outside the Body: what clients send to an
+// input, a source's readings, and an effect's results.
+const Inbox = -1
+
+// Context is a component's only way to change anything. What one call does through it is saved
+// atomically with the value that caused it, or not at all. A call may be abandoned and made
+// again, here or on another host, so it must leave no trace elsewhere.
+type Context interface {
+	// Now is the Body's time at this step.
+	Now() time.Time
+	// Emit sends v on one of the component's ports.
+	Emit(port int, v Value)
+	// Hand puts v in the outbox of an output or effect.
+	Hand(v Value)
+	// Load returns the state saved under key.
+	Load(key string) (Value, bool)
+	// Store saves v, which has the component's state type, under key.
+	Store(key string, v Value)
+	// Delete removes the state under key.
+	Delete(key string)
+	// SetTimer makes the timer with this name fire once, at or after at.
+	SetTimer(name string, at time.Time)
+	// CancelTimer stops the timer with this name, if it is set.
+	CancelTimer(name string)
+	// Timer returns when the timer with this name is due.
+	Timer(name string) (time.Time, bool)
+	// Report writes to the error stream without failing the call, as for a skipped schedule.
+	Report(cause string)
+}
+
+// Processor is a component's behaviour. It keeps nothing between calls except through the
+// Context. An error or a panic undoes the call and sends the value to the error stream.
+type Processor interface {
+	// Process handles one value. The input is a position in the component's links, or Inbox.
+	Process(ctx Context, input int, v Value) error
+}
+
+// Beginner is a Processor that acts once when it is first deployed, and again after each edit.
+type Beginner interface {
+	Begin(ctx Context) error
+}
+
+// Waker is a Processor that sets timers.
+type Waker interface {
+	// Wake handles a timer that was due at due. The timer is no longer set.
+	Wake(ctx Context, name string, due time.Time) error
+}
+
+// Site is the host on which a source or effect runs.
+type Site interface {
+	// Body, Host and Component name what is running, and where.
+	Body() string
+	Host() string
+	Component() string
+	// Secret returns a secret that the host's owner stored under name.
+	Secret(name string) (string, error)
+	// Path resolves a program's file name inside the folders that the host's owner offered.
+	Path(name string) (string, error)
+}
+
+// Source brings readings from a device into the Body. It runs on one host at a time.
+type Source interface {
+	// Run offers readings, which have the inbox type, until ctx ends. It calls offer from one
+	// goroutine at a time, and offer blocks while too many readings are unsaved. Unless nil,
+	// settled is called later, in order, with whether that reading was saved.
+	// If Run fails, the host stops offering to run the component for a while.
+	Run(ctx context.Context, site Site, offer func(v Value, settled func(saved bool))) error
+}
+
+// Action is one saved value for an effect to act on.
+type Action struct {
+	Value Value
+	// Token is the same on every attempt at this value, and differs from all others.
+	Token string
+	// Epoch grows with every plan. A receiver that refuses a lower one is safe from late actions.
+	Epoch uint64
+	Seq   uint64
+	// Handed is the Body's time when the value entered the outbox, and Now the Body's time now.
+	Handed, Now time.Time
+}
+
+// Effect acts on the world, only on saved values, in order, on one host at a time.
+type Effect interface {
+	// Act performs one action. Its results, which have the inbox type, return to the Processor.
+	Act(ctx context.Context, site Site, action Action) (results []Value, err error)
+}
+
+// Prober is a Source or Effect that can tell whether a host could run it now.
+type Prober interface {
+	Probe(site Site) error
+}
+
+// Instance is one component, built and ready to run.
+type Instance struct {
+	Processor Processor
+	// Source or Effect is set if the component is one.
+	Source Source
+	Effect Effect
+	// From and Ports are the types of the component's links and ports, in order.
+	From, Ports []*Type
+	// Inbox, Outbox and State are nil where the component has none.
+	Inbox, Outbox, State *Type
+	// Err says why this host cannot run the component. The other fields are then unset.
+	Err error
+}
