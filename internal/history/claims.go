@@ -141,7 +141,7 @@ func (c *Checker) refusal(claim *Claim, name string, needs []string) {
 	switch {
 	case reason == "":
 		c.violate(FalseRefusal, "epoch %d neither places nor refuses %s", claim.Epoch, name)
-	case !blamesOffers || strings.ContainsAny(lacking, " :;("):
+	case !blamesOffers || strings.Contains(lacking, " "):
 	case !slices.Contains(needs, lacking):
 		c.violate(FalseRefusal, "epoch %d refuses %s, which needs %v, because %s", claim.Epoch, name, needs, reason)
 	default:

@@ -34,7 +34,8 @@ type laneKey struct {
 
 // Delivered records the next value that an output's reader got. A reader that reconnects resumes
 // after the last one; whatever it is given again goes to a Tap on the output.
-func (c *Checker) Delivered(name string, d Delivery, now time.Duration) {
+// It returns when the value was sent, unless the value should not have come.
+func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent time.Duration, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	o := c.outputAt[c.position(name)]
@@ -60,7 +61,9 @@ func (c *Checker) Delivered(name string, d Delivery, now time.Duration) {
 			c.violate(WrongResult, "%s delivered %s at %d, in epoch %d, not %s", name, describe(got), d.Seq, d.Epoch, describe(&want))
 		}
 		c.watch.delivered(l, got.N, now)
+		return l.sender.times[got.N-l.sender.base-1], true
 	}
+	return 0, false
 }
 
 func (c *Checker) changedWriter(o *output, d Delivery) {
@@ -89,10 +92,10 @@ func (c *Checker) replay(l *lane, n int64) workload.Value {
 	for _, stage := range l.route.Stages {
 		stage.Apply(&v)
 		if p := c.ports[stage.Component]; p != nil && stage.Whole {
-			print := fingerprint(&v)
-			c.witness(p, stage.Count, print, l.output.name)
+			mark := fingerprint(&v)
+			c.witness(p, stage.Count, mark, l.output.name)
 			if digest, shared := p.digests[stage]; shared {
-				p.digests[stage] = digest*0x100000001b3 + print
+				p.digests[stage] = digest*0x100000001b3 + mark
 			}
 		}
 	}

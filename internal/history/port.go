@@ -18,7 +18,7 @@ type port struct {
 	digests map[*workload.Stage]uint64
 }
 
-type sighting struct{ seq, print uint64 }
+type sighting struct{ seq, mark uint64 }
 
 // shareCommonPorts starts a port for each component with several readers, if more than one
 // output can vouch for all that it emits.
@@ -56,17 +56,17 @@ func (c *Checker) port(at int) *port {
 	return c.ports[at]
 }
 
-func (c *Checker) witness(p *port, seq, print uint64, who string) {
+func (c *Checker) witness(p *port, seq, mark uint64, who string) {
 	slot := int(seq % portWindow)
 	if slot >= len(p.recent) {
 		p.recent = append(p.recent, make([]sighting, slot+1-len(p.recent))...)
 	}
 	switch seen := &p.recent[slot]; {
 	case seen.seq < seq:
-		*seen = sighting{seq, print}
+		*seen = sighting{seq, mark}
 	case seen.seq == seq:
 		c.summary.Compared++
-		if seen.print != print {
+		if seen.mark != mark {
 			c.violate(Disagreement, "%s and an earlier reader disagree on number %d of %s", who, seq, p.name)
 		}
 	}

@@ -46,9 +46,10 @@ type Sender struct {
 	via     string
 	lanes   []*lane
 
-	// fates[i] is for number base+i+1. Earlier ones were told and passed by every lane.
+	// fates[i] and times[i] are for number base+i+1. Earlier ones were told and passed by every lane.
 	base      int64
 	fates     []fate
+	times     []time.Duration
 	trimAt    int
 	unsettled map[int64]fate
 
@@ -90,12 +91,23 @@ func (s *Sender) Next(now time.Duration) workload.Value {
 	if len(s.fates) >= s.trimAt {
 		s.trim()
 	}
-	s.fates = append(s.fates, 0)
+	s.fates, s.times = append(s.fates, 0), append(s.times, now)
 	n := s.sent()
 	c.summary.Sent++
 	c.watch.offered(s, n, now)
 	c.mutex.Unlock()
 	return c.program.Value(s.input, s.ID, n)
+}
+
+// Reach counts the deliveries that value n leads to if it is saved.
+func (s *Sender) Reach(n int64) int {
+	count := 0
+	for _, l := range s.lanes {
+		if l.route.Passes(n) {
+			count++
+		}
+	}
+	return count
 }
 
 // Told records the outcome of the values numbered first to last. Unknown may be followed by another.
@@ -189,6 +201,7 @@ func (s *Sender) trim() {
 		}
 	}
 	s.fates = s.fates[:copy(s.fates, s.fates[done:])]
+	s.times = s.times[:copy(s.times, s.times[done:])]
 	s.trimAt = 2*len(s.fates) + 64
 }
 
