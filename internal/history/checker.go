@@ -151,3 +151,23 @@ func (c *Checker) position(name string) int {
 	}
 	return at
 }
+
+// Add counts in another Body's summary.
+func (s *Summary) Add(other Summary) {
+	const keptViolations = 100
+	s.Sent += other.Sent
+	s.Saved += other.Saved
+	s.Refused += other.Refused
+	s.Lost += other.Lost
+	s.Unknown += other.Unknown
+	s.Delivered += other.Delivered
+	s.Tapped += other.Tapped
+	s.Compared += other.Compared
+	s.Claims += other.Claims
+	s.Plans += other.Plans
+	s.Readings += other.Readings
+	s.Effects += other.Effects
+	s.Violations += other.Violations
+	s.First = append(s.First, other.First...)
+	s.First = s.First[:min(len(s.First), keptViolations)]
+}

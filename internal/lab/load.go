@@ -1,0 +1,182 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/workload"
+)
+
+// Load sends inputs on a schedule that nothing the system does can slow, and times each delivery
+// from its input's place in that schedule. Its methods are for one goroutine.
+type Load struct {
+	bodies []*loaded
+	seeds  *rand.Rand
+	tick   time.Duration
+	window atomic.Pointer[Window]
+
+	stop    atomic.Bool
+	workers sync.WaitGroup
+}
+
+type loaded struct {
+	program *workload.Program
+	checker *history.Checker
+	feeds   []*feed // by position in the program
+}
+
+// feed keeps a sender's numbering the same for the checker and the system.
+type feed struct {
+	mutex  sync.Mutex
+	sender *history.Sender
+	send   func([]byte)
+}
+
+// DefaultTick lets each input of the reference load go at its own moment.
+const DefaultTick = 200 * time.Microsecond
+
+// NewLoad returns a Load that is sending nothing. It wakes at most once a tick, and then sends
+// all that is due; the wait counts as latency.
+func NewLoad(seed uint64, tick time.Duration) *Load {
+	l := &Load{seeds: rand.New(rand.NewPCG(seed, 0x6c6f6164)), tick: tick}
+	l.window.Store(&Window{})
+	return l
+}
+
+// Add opens every input and output of a deployed program. Call it while the rate is zero.
+func (l *Load) Add(ctx context.Context, program *workload.Program, checker *history.Checker, session Session) error {
+	body := &loaded{program, checker, make([]*feed, len(program.Components))}
+	for _, at := range program.Outputs {
+		name := program.Components[at].Name
+		if err := session.Receive(ctx, name, func(d Delivery) { l.delivered(checker, name, d) }); err != nil {
+			return fmt.Errorf("reading %s: %w", name, err)
+		}
+	}
+	for _, at := range program.Inputs {
+		name := program.Components[at].Name
+		sender := checker.Sender(name, "")
+		send, err := session.Sender(ctx, name, func(n int64, outcome history.Outcome) { sender.Told(n, n, outcome) })
+		if err != nil {
+			return fmt.Errorf("opening %s: %w", name, err)
+		}
+		body.feeds[at] = &feed{sender: sender, send: send}
+	}
+	l.bodies = append(l.bodies, body)
+	return nil
+}
+
+func (l *Load) delivered(checker *history.Checker, output string, raw Delivery) {
+	now := Now()
+	if d, ok := raw.Parse(checker); ok {
+		if due, ok := checker.Delivered(output, d, now); ok {
+			l.windowAt(due).delivered(due, now-due)
+		}
+	}
+}
+
+// SetRate sends this many inputs a second to each program from now on. Zero stops the load.
+func (l *Load) SetRate(rate float64) {
+	const perWorker = 100_000
+	l.stop.Store(true)
+	l.workers.Wait()
+	l.stop.Store(false)
+	total := rate * float64(len(l.bodies))
+	workers, start := math.Ceil(total/perWorker), Now()
+	for i := range int(workers) {
+		gap := float64(time.Second) / total
+		random := rand.NewPCG(l.seeds.Uint64(), 0)
+		l.workers.Go(func() { l.generate(start+time.Duration(gap*float64(i)), gap*workers, random) })
+	}
+}
+
+// generate sends an input every gap nanoseconds from start.
+func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG) {
+	const longestNap = 20 * time.Millisecond // so that a slow schedule still stops promptly
+	var text []byte
+	var woke, now time.Duration
+	for i := 0; !l.stop.Load(); {
+		due := start + time.Duration(float64(i)*gap)
+		if due > woke {
+			if now = Now(); max(due, woke+l.tick*3/4) > now {
+				nap(min(max(due, woke+l.tick)-now, longestNap))
+			}
+			woke = Now()
+			continue
+		}
+		body := l.bodies[i%len(l.bodies)]
+		f := body.feeds[body.program.Pick(random.Uint64())]
+		f.mutex.Lock()
+		value := f.sender.Next(due)
+		text = value.AppendJSON(text[:0])
+		f.send(text)
+		f.mutex.Unlock()
+		l.windowAt(due).sent(f.sender.Reach(value.N), woke-due)
+		i++
+	}
+}
+
+// Window ends the current window and returns the next, which measures the inputs scheduled from
+// now on. With trace, it also records their latency over time.
+func (l *Load) Window(trace bool) *Window {
+	// It starts a little ahead, so that no input is counted in one window and delivered in another.
+	const lead = 2 * time.Millisecond
+	before := l.window.Load()
+	w := &Window{start: Now() + lead, before: before}
+	if trace {
+		w.trace = make([]atomic.Int64, traceBins)
+	}
+	before.end = w.start
+	l.window.Store(w)
+	time.Sleep(lead)
+	return w
+}
+
+// Measure returns a window of the given length, which has ended.
+func (l *Load) Measure(ctx context.Context, length time.Duration) (*Window, error) {
+	w := l.Window(false)
+	err := Sleep(ctx, length)
+	l.Window(false)
+	return w, err
+}
+
+func (l *Load) windowAt(due time.Duration) *Window {
+	w := l.window.Load()
+	for w.start > due {
+		w = w.before
+	}
+	return w
+}
+
+// Drain stops the load and waits until every outcome is told and every saved value delivered.
+// It gives up once nothing has moved for patience.
+func (l *Load) Drain(ctx context.Context, patience time.Duration) bool {
+	l.SetRate(0)
+	for left := l.outstanding(); left > 0; {
+		before := left
+		if !Await(ctx, patience, func() bool { left = l.outstanding(); return left != before }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Load) outstanding() (total int64) {
+	for _, body := range l.bodies {
+		total += body.checker.Outstanding()
+	}
+	return total
+}
+
+// sum adds up what each checker says when asked.
+func (l *Load) sum(ask func(*history.Checker) history.Summary) (total history.Summary) {
+	for _, body := range l.bodies {
+		total.Add(ask(body.checker))
+	}
+	return total
+}

@@ -1,0 +1,90 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/history"
+)
+
+// Peak is the highest rate that the system sustained, and what it did when offered twice that.
+type Peak struct {
+	Rate  float64 `json:"rate"`
+	Steps []Step  `json:"steps"`
+	Twice *Step   `json:"twice,omitempty"`
+}
+
+// Step is a short run at one rate. Rates are for each Body.
+type Step struct {
+	Rate float64 `json:"rate"`
+	// Sustained means that the load kept its schedule and everything was delivered, with a median
+	// of at most 200 ms and a p99 of at most 1 s.
+	Sustained bool `json:"sustained"`
+	Latency
+	// These count what happened while the step was measured, whenever it was scheduled.
+	SavedRate     float64 `json:"saved_per_s"`
+	RefusedRate   float64 `json:"refused_per_s"`
+	DeliveredRate float64 `json:"delivered_per_s"`
+	Replans       uint64  `json:"needless_replans"`
+	Cost          Cost    `json:"cost"`
+}
+
+// peak doubles the rate until the system falls behind, and then narrows the gap to a tenth.
+func (r *benchRun) peak(ctx context.Context) error {
+	if r.PeakStep == 0 {
+		return nil
+	}
+	peak := &Peak{}
+	r.report.Peak = peak
+	failed := math.Inf(1)
+	for rate := r.Rate; failed > 1.1*peak.Rate && rate >= 1; {
+		step, err := r.step(ctx, rate)
+		if err != nil {
+			return err
+		}
+		if peak.Steps = append(peak.Steps, step); step.Sustained {
+			peak.Rate = rate
+		} else {
+			failed = rate
+		}
+		rate = min(2*rate, (peak.Rate+failed)/2)
+	}
+	if peak.Rate == 0 {
+		return nil
+	}
+	twice, err := r.step(ctx, 2*peak.Rate)
+	peak.Twice = &twice
+	return err
+}
+
+func (r *benchRun) step(ctx context.Context, rate float64) (Step, error) {
+	replans, err := r.system.Replans(ctx)
+	if err != nil {
+		return Step{}, err
+	}
+	r.load.SetRate(rate)
+	if err := Sleep(ctx, r.PeakStep/3); err != nil {
+		return Step{}, err
+	}
+	before, stop := r.load.sum((*history.Checker).Summary), meter(r.system.Servers())
+	window, err := r.load.Measure(ctx, r.PeakStep)
+	after, cost := r.load.sum((*history.Checker).Summary), stop()
+	// The load goes on for as long as a delivery may take, so that the last ones get no easy ride.
+	Await(ctx, time.Second, func() bool { return window.missing() == 0 })
+	if err := errors.Join(err, r.drain(ctx)); err != nil {
+		return Step{}, err
+	}
+	each := func(count int64) float64 { return float64(count) / cost.Seconds / float64(r.Bodies) }
+	s := Step{
+		Rate: rate, Latency: window.Latency(), Cost: cost, SavedRate: each(after.Saved - before.Saved),
+		RefusedRate: each(after.Refused - before.Refused), DeliveredRate: each(after.Delivered - before.Delivered),
+	}
+	scheduled := rate * float64(r.Bodies) * (window.end - window.start).Seconds()
+	s.Sustained = float64(s.Inputs) >= 0.98*scheduled-1 && s.Missing == 0 && s.P50 <= 200 && s.P99 <= 1000
+	r.Log.Printf("%.0f inputs/s: p50 %v, p99 %v, %d missing, sustained: %v", rate, s.P50, s.P99, s.Missing, s.Sustained)
+	s.Replans, err = r.system.Replans(ctx)
+	s.Replans -= replans
+	return s, err
+}

@@ -1,0 +1,71 @@
+package lab
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/hearthnet/bodyline/internal/history"
+)
+
+// Table lays out named rows of text.
+type Table struct{ rows strings.Builder }
+
+// Row adds a row.
+func (t *Table) Row(name, format string, args ...any) {
+	fmt.Fprintf(&t.rows, "%s\t%s\n", name, fmt.Sprintf(format, args...))
+}
+
+// Verdict adds the rows that say what was checked, and what was wrong.
+func (t *Table) Verdict(s history.Summary) {
+	t.Row("inputs", "%d sent: %d saved, %d refused, %d lost, %d unknown", s.Sent, s.Saved, s.Refused, s.Lost, s.Unknown)
+	t.Row("checked", "%d deliveries, %d tapped values, %d claims, %d plans, %d readings, %d effects",
+		s.Delivered, s.Tapped, s.Claims, s.Plans, s.Readings, s.Effects)
+	t.Row("violations", "%d", s.Violations)
+	for _, violation := range s.First {
+		t.Row("", "%v", violation)
+	}
+}
+
+func (t *Table) String() string {
+	var out strings.Builder
+	w := tabwriter.NewWriter(&out, 0, 0, 3, ' ', 0)
+	fmt.Fprint(w, t.rows.String())
+	w.Flush()
+	return out.String()
+}
+
+func (r *Report) String() string {
+	var t Table
+	t.Row("system", "%s, %s, %d cores", r.System, r.Conditions, r.Cores)
+	t.Row("load", "%d × %s of %d components at %.0f inputs/s, seed %d", r.Bodies, r.Shape, r.Components, r.Rate, r.Seed)
+	if s := r.Steady; s != nil {
+		t.Row("latency", "p50 %v, p99 %v, p99.9 %v, max %v; %d missing", s.P50, s.P99, s.P999, s.Max, s.Missing)
+		t.Row("generator", "p99 %v behind schedule", s.GeneratorP99)
+		t.Row("CPU per input", "%.1f µs: servers %.1f, client %.1f", s.TotalMicros, s.ServerMicros, s.ClientMicros)
+		t.Row("written", "%.0f bytes per input", s.Bytes)
+		t.Row("needless replans", "%d in %.0f s", s.Replans, s.Cost.Seconds)
+		for _, server := range s.Cost.Servers {
+			t.Row("  "+server.Name, "%.2f cores, RSS %.1f MiB (peak %.1f), %.1f MiB written; %s",
+				server.Cores, server.RSS, server.PeakRSS, MiB(server.BytesWritten), strings.Join(server.Offers, ","))
+		}
+	}
+	if idle := r.Idle; idle != nil {
+		t.Row("idle", "%.4f cores, %d bytes written in %.0f s", idle.ServerCores, idle.BytesWritten, idle.Seconds)
+	}
+	for _, loss := range r.Losses {
+		name := fmt.Sprintf("%d × %s", len(loss.Trials), loss.Kind)
+		t.Row(name, "recovery: median %v, worst %v", loss.Recovery.Median, loss.Recovery.Worst)
+		t.Row("", "slowest delivery: median %v, worst %v", loss.Pause.Median, loss.Pause.Worst)
+		t.Row("", "on its return: median %v, worst %v", loss.ReturnPause.Median, loss.ReturnPause.Worst)
+	}
+	if p := r.Peak; p != nil {
+		t.Row("peak", "%.0f inputs/s", p.Rate)
+		if s := p.Twice; s != nil {
+			t.Row("twice the peak", "%.0f/s saved (%.0f%% of the peak), %.0f/s refused, %.0f/s delivered, max %v, %d replans",
+				s.SavedRate, 100*s.SavedRate/p.Rate, s.RefusedRate, s.DeliveredRate, s.Max, s.Replans)
+		}
+	}
+	t.Verdict(r.Summary)
+	return t.String()
+}

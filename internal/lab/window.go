@@ -1,0 +1,136 @@
+package lab
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// Millis is a time in milliseconds. It is infinite for a delivery that never came, and then null in JSON.
+type Millis float64
+
+// InMillis converts a duration.
+func InMillis(d time.Duration) Millis { return Millis(d) / Millis(time.Millisecond) }
+
+// Never is the latency of a value that was not delivered.
+var Never = Millis(math.Inf(1))
+
+// MarshalJSON implements json.Marshaler.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == Never {
+		return []byte("null"), nil
+	}
+	return strconv.AppendFloat(nil, float64(m), 'f', 3, 64), nil
+}
+
+func (m Millis) String() string {
+	switch {
+	case m == Never:
+		return "never"
+	case m < 10:
+		return fmt.Sprintf("%.2f ms", float64(m))
+	case m < 100:
+		return fmt.Sprintf("%.1f ms", float64(m))
+	}
+	return fmt.Sprintf("%.0f ms", float64(m))
+}
+
+// A trace keeps the worst latency of the inputs scheduled in each bin.
+const (
+	traceBin  = 5 * time.Millisecond
+	traceBins = 2400
+)
+
+// Window measures the inputs that were scheduled during one stretch of time, whenever they arrive.
+type Window struct {
+	start, end time.Duration
+	before     *Window
+
+	expected atomic.Int64
+	latency  histogram
+	lateness histogram // of the generator itself
+	trace    []atomic.Int64
+}
+
+func (w *Window) sent(deliveries int, late time.Duration) {
+	w.expected.Add(int64(deliveries))
+	w.lateness.add(late)
+}
+
+func (w *Window) delivered(due, latency time.Duration) {
+	w.latency.add(latency)
+	if bin := int((due - w.start) / traceBin); bin < len(w.trace) {
+		raise(&w.trace[bin], int64(latency))
+	}
+}
+
+// Latency describes a Window. Deliveries that are Missing, because their input was refused or
+// is still on its way, count as infinitely late.
+type Latency struct {
+	Inputs  int64  `json:"inputs"`
+	Missing int64  `json:"missing"`
+	P50     Millis `json:"p50_ms"`
+	P99     Millis `json:"p99_ms"`
+	P999    Millis `json:"p999_ms"`
+	// Max is the slowest of the deliveries that did come.
+	Max Millis `json:"max_ms"`
+	// GeneratorP99 is how far behind its schedule the load was. It is part of the latency.
+	GeneratorP99 Millis `json:"generator_p99_ms"`
+}
+
+// Latency reports on what has arrived so far.
+func (w *Window) Latency() Latency {
+	inputs, expected := w.lateness.total(), w.expected.Load()
+	return Latency{
+		Inputs: inputs, Missing: w.missing(),
+		P50: w.latency.quantile(0.5, expected), P99: w.latency.quantile(0.99, expected),
+		P999: w.latency.quantile(0.999, expected), Max: InMillis(time.Duration(w.latency.max.Load())),
+		GeneratorP99: w.lateness.quantile(0.99, inputs),
+	}
+}
+
+func (w *Window) missing() int64 { return max(0, w.expected.Load()-w.latency.total()) }
+
+// histogram counts microseconds in buckets that are at most 1/64 of their value wide.
+type histogram struct {
+	counts [32 << precision]atomic.Int64
+	max    atomic.Int64
+}
+
+const precision = 6
+
+func (h *histogram) add(d time.Duration) {
+	micros := uint64(max(0, d.Microseconds()))
+	shift := max(0, bits.Len64(micros)-precision-1)
+	h.counts[min(shift<<precision+int(micros>>shift), len(h.counts)-1)].Add(1)
+	raise(&h.max, int64(d))
+}
+
+func (h *histogram) total() (total int64) {
+	for i := range h.counts {
+		total += h.counts[i].Load()
+	}
+	return total
+}
+
+// quantile rounds up. Of the samples, of which there should be outOf, the absent ones are infinite.
+func (h *histogram) quantile(q float64, outOf int64) Millis {
+	rank := int64(math.Ceil(q * float64(outOf)))
+	for i := range h.counts {
+		if rank -= h.counts[i].Load(); rank <= 0 {
+			shift := max(0, i>>precision-1)
+			upper := time.Duration(i-shift<<precision+1) << shift * time.Microsecond
+			return InMillis(min(upper, time.Duration(h.max.Load())))
+		}
+	}
+	return Never
+}
+
+func raise(highest *atomic.Int64, to int64) {
+	for old := highest.Load(); to > old && !highest.CompareAndSwap(old, to); {
+		old = highest.Load()
+	}
+}
