@@ -1,0 +1,116 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Result is the outcome of a search.
+type Result struct {
+	States int
+	// Trace is a shortest way to save two values at one position, which is a loss or a fork, or
+	// with NoFault to retire a healthy disk. It is nil if there is none.
+	Trace []string
+}
+
+type action struct {
+	name string
+	do   func(*world) bool
+}
+
+var names = [machines]string{"A", "B", "C", "A's double"}
+
+func actions() []action {
+	all := []action{{"A's disk is imaged", (*world).takeImage}, {"A's double starts", (*world).startDouble}}
+	add := func(do func(*world) bool, format string, args ...any) {
+		all = append(all, action{fmt.Sprintf(format, args...), do})
+	}
+	for m, name := range names {
+		add(func(w *world) bool { return w.campaign(m) }, "%s campaigns", name)
+		add(func(w *world) bool { return w.propose(m) }, "%s proposes a value", name)
+		add(func(w *world) bool { return w.sync(m) }, "%s syncs", name)
+		add(func(w *world) bool { return w.powerCut(m) }, "%s loses power and starts again", name)
+		if !isPeer(m) {
+			add(func(w *world) bool { return w.endRollCall(m) }, "%s ends its roll call", name)
+		}
+		for to, other := range names {
+			if seat(to) == seat(m) {
+				continue
+			}
+			add(func(w *world) bool { return w.request(m, to, true) }, "%s asks %s, who agrees", name, other)
+			add(func(w *world) bool { return w.request(m, to, false) }, "%s asks %s, and gets no answer", name, other)
+			if !isPeer(to) {
+				add(func(w *world) bool { return w.greet(m, to) }, "%s greets %s", name, other)
+			}
+		}
+	}
+	return all
+}
+
+// Search visits every reachable state, breadth first, until one is bad.
+func Search(config Config) Result {
+	type arrival struct{ from, by int32 }
+	steps := actions()
+	states, arrivals := []state{initial(config.Fault)}, []arrival{{}}
+	seen := map[state]bool{states[0]: true}
+	w := &world{Config: &config}
+	for at := 0; at < len(states); at++ {
+		if states[at].broken || config.Fault == NoFault && states[at].machines[original].disk.retired {
+			var trace []string
+			for ; at != 0; at = int(arrivals[at].from) {
+				trace = append(trace, steps[arrivals[at].by].name)
+			}
+			slices.Reverse(trace)
+			return Result{States: len(states), Trace: trace}
+		}
+		for i, step := range steps {
+			if w.state = states[at]; !step.do(w) || w.state == states[at] {
+				continue
+			}
+			w.normalise()
+			if !seen[w.state] && !seen[w.mirrored()] {
+				seen[w.state] = true
+				states, arrivals = append(states, w.state), append(arrivals, arrival{int32(at), int32(i)})
+			}
+		}
+	}
+	return Result{States: len(states)}
+}
+
+// normalise forgets what can no longer matter, so that more states coincide.
+func (w *world) normalise() {
+	for m := range w.machines {
+		self := &w.machines[m]
+		if self.disk.retired && w.has(RetireForGood) {
+			*self = machine{disk: disk{retired: true}}
+		}
+		if self.floor <= self.disk.raft.log.rank() {
+			self.floor = 0
+		}
+		if w.powerCuts == w.PowerCuts {
+			self.disk.witness = mark{}
+		}
+	}
+}
+
+// mirrored returns the state with B and C exchanged, which has the same future but for names.
+func (s state) mirrored() state {
+	other := [machines]uint8{original, peerC, peerB, double}
+	rename := func(entries *[maxEntries]entry) {
+		for i := range entries {
+			entries[i].machine = other[entries[i].machine]
+		}
+	}
+	s.machines[peerB], s.machines[peerC] = s.machines[peerC], s.machines[peerB]
+	rename(&s.saved)
+	for m := range s.machines {
+		self := &s.machines[m]
+		self.greeted = self.greeted>>peerB&1<<peerC | self.greeted>>peerC&1<<peerB
+		for _, r := range []*raft{&self.raft, &self.disk.raft} {
+			if rename(&r.log.entries); r.vote != 0 {
+				r.vote = other[r.vote-1] + 1
+			}
+		}
+	}
+	return s
+}
