@@ -70,6 +70,18 @@ func (f *frame) spend(steps int) {
 	}
 }
 
+// walk pays for visiting every part of v, and returns it.
+func (f *frame) walk(v value.Value) value.Value {
+	f.spend(v.Size() / 2)
+	return v
+}
+
+// scan pays for copying or searching the top level of v, and returns it.
+func (f *frame) scan(v value.Value) value.Value {
+	f.spend(len(v.Items()) + len(v.Text())/bytesPerStep)
+	return v
+}
+
 // Type returns the type of the expression's results.
 func (e *Expr) Type() *value.Type { return e.of }
 

@@ -1,11 +1,13 @@
 package value
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 )
 
 // The binary form, by type:
@@ -93,6 +95,41 @@ func (t *Type) Decode(data []byte) (Value, error) {
 		return Value{}, err
 	}
 	return v, nil
+}
+
+// Validate checks bytes from outside the Body, without allocating. It refuses all that Decode
+// does, and strings that are not UTF-8.
+func (t *Type) Validate(data []byte) error {
+	r := reader{rest: data}
+	r.skip(t)
+	return r.finish()
+}
+
+// skip passes over one value, and returns it if it is a string.
+func (r *reader) skip(t *Type) (text []byte) {
+	switch t.kind {
+	case KindString:
+		if text = r.text(); !utf8.Valid(text) {
+			r.fail()
+		}
+	case KindOptional:
+		if r.below(2) == 1 {
+			r.skip(t.elem)
+		}
+	case KindList, KindMap, KindRecord:
+		var previous []byte
+		for i, count := 0, r.itemCount(t); i < count && !r.failed; i++ {
+			if key := r.skip(t.itemType(i)); t.kind == KindMap && i%2 == 0 {
+				if i > 0 && bytes.Compare(key, previous) <= 0 {
+					r.fail()
+				}
+				previous = key
+			}
+		}
+	default:
+		r.value(t)
+	}
+	return text
 }
 
 // reader consumes the binary form. After a failure it is empty and returns zeros.

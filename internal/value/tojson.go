@@ -92,9 +92,20 @@ func (p *printer) text(text string) {
 	if !utf8.ValidString(text) {
 		text = strings.ToValidUTF8(text, "\uFFFD")
 	}
-	w := jx.Writer{Buf: p.out}
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c == '"' || c == '\\' {
+			p.escape(text)
+			return
+		}
+	}
+	p.out = append(append(append(p.out, '"'), text...), '"')
+}
+
+func (p *printer) escape(text string) {
+	w := jx.GetWriter()
 	w.Str(text)
-	p.out = w.Buf
+	p.out = append(p.out, w.Buf...)
+	jx.PutWriter(w)
 }
 
 // float uses an exponent where encoding/json would.

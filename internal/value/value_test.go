@@ -97,6 +97,9 @@ func TestEveryFormRoundTrips(t *testing.T) {
 		if decoded, err := of.Decode(of.Append(nil, v)); err != nil || !decoded.Clone().Equal(v) {
 			t.Fatalf("the binary form changed the value: %v", err)
 		}
+		if err := of.Validate(of.Append(nil, v)); err != nil {
+			t.Fatal(err)
+		}
 		text := of.AppendJSON(nil, v)
 		if parsed, err := of.ParseJSON(text); err != nil || !parsed.Equal(v) || !json.Valid(text) {
 			t.Fatalf("%s changed the value: %v", text, err)
@@ -169,7 +172,11 @@ func FuzzDecode(f *testing.F) {
 	of := mustType(f, everything)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		text, printErr := of.ToJSON(nil, data)
-		if _, err := of.Decode(data); err == nil && (printErr != nil || !json.Valid(text)) {
+		v, err := of.Decode(data)
+		if valid := err == nil && of.Check(v) == nil; valid != (of.Validate(data) == nil) {
+			t.Fatalf("Validate and Decode disagree on %x", data)
+		}
+		if err == nil && (printErr != nil || !json.Valid(text)) {
 			t.Fatalf("%x printed as %s, %v", data, text, printErr)
 		}
 	})
@@ -198,6 +205,7 @@ func BenchmarkForms(b *testing.B) {
 	}
 	run("FromJSON", func() { _, _ = of.FromJSON(scratch, text) })
 	run("ToJSON", func() { _, _ = of.ToJSON(scratch, data) })
+	run("Validate", func() { _ = of.Validate(data) })
 	run("Append", func() { of.Append(scratch, v) })
 	run("Decode", func() { _, _ = of.Decode(data) })
 }

@@ -1,0 +1,41 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+func buildInput(b component.Builder) component.Processor {
+	of := b.Type("type")
+	b.Input(of)
+	b.Port("", of)
+	return component.Forward{}
+}
+
+func buildOutput(b component.Builder) component.Processor {
+	b.Output(b.From())
+	retain(b, 0)
+	return component.Relay{}
+}
+
+// retain reads keep, which is a number of values or an age.
+func retain(b component.Builder, fallback uint64) {
+	switch {
+	case !b.Has("keep"):
+		b.Retain(fallback, 0)
+	case b.Expr("keep", nil).Type().Equal(component.IntType):
+		b.Retain(uint64(positive[int64](b, "keep")), 0)
+	default:
+		b.Retain(0, positive[time.Duration](b, "keep"))
+	}
+}
+
+// positive reads a constant that must be more than zero.
+func positive[N int64 | time.Duration](b component.Builder, attribute string) N {
+	n := component.Required[N](b, attribute)
+	if n <= 0 {
+		b.Fail(attribute, "%s must be more than zero", attribute)
+	}
+	return n
+}
