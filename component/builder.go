@@ -21,8 +21,9 @@ type Var = expr.Var
 type Builder interface {
 	// Name is the component's name.
 	Name() string
-	// Zone is the program's time zone.
+	// Zone is the program's time zone. It is UTC unless HasZone.
 	Zone() *time.Location
+	HasZone() bool
 	// Fail reports a mistake at an attribute, or at the block if there is no such attribute.
 	Fail(attribute, format string, args ...any)
 

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"cmp"
 	"io/fs"
 	"path"
 	"slices"
@@ -18,12 +19,11 @@ import (
 func (b *builder) Name() string { return b.d.Name }
 
 func (b *builder) Zone() *time.Location {
-	if b.zone == nil {
-		b.Fail("", `%s goes by local time; put a line such as zone = "Europe/Berlin" at the top of the program`, b.d.Kind)
-	}
 	b.note(b.zone)
-	return b.zone
+	return cmp.Or(b.zone, time.UTC)
 }
+
+func (b *builder) HasZone() bool { return b.zone != nil }
 
 func (b *builder) Fail(attribute, format string, args ...any) {
 	at := b.d.block.DefRange()

@@ -114,7 +114,7 @@ func (o *outline) shapes() []shape.Component {
 }
 
 // Load builds the components of a checked program, in the order of p.Components.
-// The instances keep nothing between calls, so several Bodies or hosts may share them.
+// Processors keep nothing between calls, but a Source or Effect may hold a connection.
 func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
 	o := &outline{source: []byte(p.Source), kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}}
