@@ -23,7 +23,9 @@ const (
 	weight = 3
 	memory = 15 * time.Second
 	// probation is how long a new session takes to earn the tolerance that its evidence gives.
+	// Each late arrival during it prolongs it by setback, so a rough link never leaves it.
 	probation = 5 * time.Second
+	setback   = 2 * time.Second
 )
 
 // Detector decides how long a link may be silent before its peer counts as lost.
@@ -45,7 +47,11 @@ func (d *Detector) Start(now time.Duration) { d.started, d.arrived = now, now }
 
 // Arrive records a write whose sender had been quiet for the given time before it.
 func (d *Detector) Arrive(now, quiet time.Duration) {
-	d.charge(now, now-d.arrived-min(quiet, longestQuiet))
+	late := now - d.arrived - min(quiet, longestQuiet)
+	if late > harmless && now-d.started < probation {
+		d.started = min(d.started+setback, now)
+	}
+	d.charge(now, late)
 	d.arrived = now
 }
 

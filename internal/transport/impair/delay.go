@@ -51,7 +51,7 @@ type radio struct {
 // These give the percentiles of BadWiFi at any rate of traffic.
 const (
 	meanClear      = 560 * time.Millisecond
-	longStallShare = 0.0345
+	longStallShare = 0.0365
 )
 
 func (r *radio) delay(sent time.Duration) time.Duration {
@@ -63,7 +63,7 @@ func (r *radio) delay(sent time.Duration) time.Duration {
 		if r.random.Float64() < longStallShare {
 			r.stallOver = r.stallBegin + r.between(250, 600)
 		} else {
-			r.stallOver = r.stallBegin + r.between(20, 110)
+			r.stallOver = r.stallBegin + r.between(20, 116)
 		}
 	}
 	delay := r.between(2, 3.7)
