@@ -34,3 +34,11 @@ func (e outcomeError) Unwrap() []error { return []error{e.error, e.outcome} }
 type Expirer interface {
 	Expiry() time.Duration
 }
+
+// Tenancy is the Site that a Source gets from a Body.
+type Tenancy interface {
+	Site
+	// Tenure identifies the source's present stay on this host, and counts the readings that
+	// earlier calls of Run offered during it. Loss reports number readings from 1 in each tenure.
+	Tenure() (id, offered uint64)
+}

@@ -16,8 +16,6 @@ import (
 const Lease = time.Second
 
 const (
-	// maxClaim is the ledger's bound on values that are claimed and not confirmed.
-	maxClaim = 256
 	// claimAhead is how much work is claimed at a time. It is small, because a host that is
 	// lost leaves all of it in doubt, and enough to cover the saving of the next claim.
 	claimAhead = 100 * time.Millisecond
@@ -228,7 +226,7 @@ func (f *effect) ambition() uint64 {
 		oldest = f.outcomes[0].seq
 	}
 	for _, t := range f.waiting[:min(max(room, 0), len(f.waiting))] {
-		if t.seq < oldest+maxClaim {
+		if t.seq < oldest+ledger.MaxClaim {
 			seq = t.seq
 		}
 	}
@@ -274,7 +272,7 @@ func (f *effect) acted() {
 	if count > 0 {
 		f.resting.succeeded()
 		fits := claimAhead * time.Duration(count) / max(r.took, 1)
-		f.window = int(max(1, min(fits, time.Duration(2*f.window), maxClaim/2)))
+		f.window = int(max(1, min(fits, time.Duration(2*f.window), ledger.MaxClaim/2)))
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -91,12 +92,20 @@ func (s *source) confirmAndStart() {
 			return
 		}
 		s.started, s.inTouch = s.edges.Env.Now(), s.edges.Env.Now()
-		s.stopDevice = s.edges.Devices.Read(&s.instance, s.site, s)
+		s.stopDevice = s.edges.Devices.Read(&s.instance, tenancy{s.site, s.ID, s.decided}, s)
 		if !s.watching {
 			s.watch()
 		}
 	})
 }
+
+// tenancy implements component.Tenancy.
+type tenancy struct {
+	component.Site
+	id, offered uint64
+}
+
+func (t tenancy) Tenure() (id, offered uint64) { return t.id, t.offered }
 
 // watch stops the device when the host loses touch with the majority.
 func (s *source) watch() {

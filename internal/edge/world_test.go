@@ -178,7 +178,7 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 	if err := w.fence(claim.Tenure); err != nil {
 		return err
 	}
-	if claim.Seq > w.cursor+maxClaim {
+	if claim.Seq > w.cursor+ledger.MaxClaim {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
 	}
 	w.claimed = claim.Seq

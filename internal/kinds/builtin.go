@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/kinds/device"
 )
 
 var pure = []component.Kind{
@@ -20,7 +21,7 @@ var pure = []component.Kind{
 // Builtin returns a new registry of the kinds that every host has.
 func Builtin() *component.Registry {
 	var registry component.Registry
-	for _, kind := range slices.Concat(pure) {
+	for _, kind := range slices.Concat(pure, device.Kinds()) {
 		kind.Standard = true
 		if err := registry.Add(kind); err != nil {
 			panic(err)

@@ -1,0 +1,170 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// command is a program and its fixed arguments. No shell is involved unless it names one.
+type command struct {
+	argv []string
+	// secretEnv gives the name of a secret for each of some environment variables.
+	secretEnv map[string]string
+	timeout   time.Duration
+}
+
+// inherited are the only variables of the host's environment that a command sees.
+var inherited = []string{"PATH", "HOME", "LANG", "TZ", "TMPDIR", "DISPLAY", "XDG_RUNTIME_DIR", "DBUS_SESSION_BUS_ADDRESS", "PREFIX"}
+
+var variableName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+
+func newCommand(b component.Builder) *command {
+	b.Needs(needExec)
+	c := &command{
+		argv:      component.Required[[]string](b, "command"),
+		secretEnv: component.Optional[map[string]string](b, "secret_env", nil),
+		timeout:   span(b, "timeout", defaultTimeout),
+	}
+	if len(c.argv) == 0 || c.argv[0] == "" || slices.ContainsFunc(c.argv, hasNUL) {
+		b.Fail("command", `a command is a program and its arguments, as in ["df", "-h"]`)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.secretEnv)) {
+		if !variableName.MatchString(name) {
+			b.Fail("secret_env", "%q is not the name of an environment variable", name)
+		}
+	}
+	return c
+}
+
+func hasNUL(text string) bool { return strings.ContainsRune(text, 0) }
+
+func (c *command) Probe(site component.Site) error {
+	_, err := c.prepare(context.Background(), &secrets{site: site})
+	if err == nil {
+		_, err = exec.LookPath(c.argv[0])
+	}
+	return err
+}
+
+// prepare returns the command, set to end with all its children when ctx does.
+func (c *command) prepare(ctx context.Context, s *secrets, args ...string) (*exec.Cmd, error) {
+	cmd := exec.CommandContext(ctx, c.argv[0], slices.Concat(c.argv[1:], args)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = time.Second
+	cmd.Env = []string{"BODYLINE_BODY=" + s.site.Body(), "BODYLINE_HOST=" + s.site.Host(), "BODYLINE_COMPONENT=" + s.site.Component()}
+	for _, name := range inherited {
+		if text, ok := os.LookupEnv(name); ok {
+			cmd.Env = append(cmd.Env, name+"="+text)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.secretEnv)) {
+		secret, err := s.get(c.secretEnv[name])
+		if err != nil {
+			return nil, err
+		}
+		cmd.Env = append(cmd.Env, name+"="+secret)
+	}
+	return cmd, nil
+}
+
+// invocation is one run of a command.
+type invocation struct {
+	Args    []string
+	Stdin   string
+	Request *[]byte
+}
+
+// run runs the command to its end, and returns what it printed.
+func (c *command) run(ctx context.Context, site component.Site, order invocation, env ...string) (*message, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	s := &secrets{site: site}
+	cmd, err := c.prepare(ctx, s, order.Args...)
+	if err != nil {
+		return nil, component.NotDone(err)
+	}
+	var stdout, stderr capped
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = strings.NewReader(order.Stdin), &stdout, &stderr, append(cmd.Env, env...)
+	if err := cmd.Start(); errors.Is(err, syscall.E2BIG) {
+		return nil, component.Failed(err)
+	} else if err != nil {
+		return nil, component.NotDone(err)
+	}
+	switch err := cmd.Wait(); {
+	case err == nil || errors.Is(err, exec.ErrWaitDelay): // it may leave a child running
+		answer := s.message(stdout.kept.Bytes())
+		answer.Request = order.Request
+		return &answer, nil
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("%s was stopped before it finished; its timeout is %v", c.argv[0], c.timeout)
+	default:
+		return nil, component.Failed(fmt.Errorf("%s: %w%s", c.argv[0], err, s.excerpt(stderr.kept.Bytes())))
+	}
+}
+
+func (c *command) act(ctx context.Context, site component.Site, action component.Action, order invocation) (*message, error) {
+	return c.run(ctx, site, order, "BODYLINE_TOKEN="+action.Token, fmt.Sprint("BODYLINE_EPOCH=", action.Epoch), fmt.Sprint("BODYLINE_SEQ=", action.Seq))
+}
+
+// capped keeps one byte more than a payload may have, and discards the rest.
+type capped struct{ kept bytes.Buffer }
+
+func (c *capped) Write(data []byte) (int, error) {
+	c.kept.Write(data[:min(len(data), maxPayload+1-c.kept.Len())])
+	return len(data), nil
+}
+
+func buildExec(b component.Builder) component.Processor {
+	from, c := b.From(), newCommand(b)
+	if (b.Has("args") || b.Has("stdin")) && awaitsScript(c.argv) {
+		b.Fail("command", `a value would become the shell's script; write the script here and let it use the value, as in ["sh", "-c", "echo \"$1\"", "script"]`)
+	}
+	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
+	return (&effect[invocation]{actor: c, answers: answers, prepare: func(now time.Time, v component.Value) (order invocation, err error) {
+		if order.Args, err = args(now, v); err != nil {
+			return order, err
+		}
+		if slices.ContainsFunc(order.Args, hasNUL) {
+			return order, errors.New("an argument cannot contain a NUL character")
+		}
+		order.Request = answers.remember(v)
+		order.Stdin, err = stdin(now, v)
+		return order, err
+	}}).declare(b)
+}
+
+var shells = []string{"sh", "ash", "bash", "dash", "ksh", "zsh", "fish"}
+
+// awaitsScript reports whether argv starts a shell and gives it only options, so that whatever
+// comes next, as an argument or on its input, would be its script.
+func awaitsScript(argv []string) bool {
+	shell := slices.IndexFunc(argv, func(word string) bool { return slices.Contains(shells, filepath.Base(word)) })
+	if shell < 0 {
+		return false
+	}
+	for rest := argv[shell+1:]; len(rest) > 0; rest = rest[1:] {
+		switch option := rest[0]; {
+		case !strings.HasPrefix(option, "-"):
+			return false
+		case option == "-s":
+			return true
+		case strings.HasSuffix(option, "o") && len(rest) > 1: // as in -o pipefail
+			rest = rest[1:]
+		}
+	}
+	return true
+}

@@ -1,0 +1,123 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// fileWriter writes one line for each value.
+type fileWriter struct {
+	name    string
+	replace bool
+	// stamped wraps each line, which is JSON, in an object with its number, epoch and token.
+	stamped bool
+}
+
+// oneLine keeps a value from passing for several.
+var oneLine = strings.NewReplacer("\n", `\n`, "\r", `\r`)
+
+func buildFile(b component.Builder) component.Processor {
+	b.Needs(needFiles)
+	from := b.From()
+	w := &fileWriter{name: fileName(b, "path"), replace: choice(b, "mode", "append", "append", "replace") == "replace", stamped: !b.Has("line")}
+	line := asJSON(from)
+	if !w.stamped {
+		line = text(b, "line", from)
+	}
+	return (&effect[string]{actor: w, prepare: line, repeatable: w.replace}).declare(b)
+}
+
+func fileName(b component.Builder, attribute string) string {
+	name := component.Required[string](b, attribute)
+	if name == "" || strings.ContainsRune(name, 0) {
+		b.Fail(attribute, "%q is not a file name", name)
+	}
+	return name
+}
+
+func (w *fileWriter) Probe(site component.Site) error {
+	path, err := site.Path(w.name)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		path = filepath.Dir(path)
+	case err != nil:
+		return err
+	case info.IsDir():
+		return fmt.Errorf("%s is a folder", path)
+	}
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("cannot write to %s: %w", path, err)
+	}
+	return nil
+}
+
+func (w *fileWriter) act(_ context.Context, site component.Site, action component.Action, line string) (*message, error) {
+	switch {
+	case w.stamped:
+		line = fmt.Sprintf(`{"seq":%d,"epoch":%d,"token":%q,"value":%s}`, action.Seq, action.Epoch, action.Token, line)
+	case !w.replace:
+		line = oneLine.Replace(line)
+	}
+	file, err := w.open(site)
+	if err != nil {
+		return nil, component.NotDone(err)
+	}
+	defer file.Close()
+	_ = file.SetWriteDeadline(time.Now().Add(defaultTimeout)) // only pipes and devices can have one
+	if n, err := file.WriteString(line + "\n"); err != nil {
+		switch {
+		case n > 0:
+			return nil, err
+		case errors.Is(err, syscall.EINVAL): // a device's way to refuse a value
+			return nil, component.Failed(err)
+		default:
+			return nil, component.NotDone(err)
+		}
+	}
+	// The Body forgets the value once this returns. Pipes and devices have nothing to sync.
+	if err := file.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return nil, err
+	}
+	return nil, nil
+}
+
+// open opens the file afresh for each value, so that rotating or removing it needs no signal.
+// It is replaced in place, because files that stand for devices cannot be renamed.
+func (w *fileWriter) open(site component.Site) (*os.File, error) {
+	path, err := site.Path(w.name)
+	if err != nil {
+		return nil, err
+	}
+	flags := os.O_WRONLY | syscall.O_NONBLOCK | syscall.O_NOCTTY | os.O_APPEND
+	if w.replace {
+		flags ^= os.O_APPEND | os.O_TRUNC
+	}
+	file, err := os.OpenFile(path, flags, 0)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if file, err = os.OpenFile(path, flags|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	// A new file outlasts a power cut only once its folder is synced, where that is possible.
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		_ = folder.Sync()
+		_ = folder.Close()
+	}
+	return file, nil
+}

@@ -1,0 +1,103 @@
+// Package mosquitto gives a test a real MQTT broker of its own.
+package mosquitto
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	paho "github.com/eclipse/paho.mqtt.golang"
+)
+
+const patience = 20 * time.Second
+
+// Broker is a Mosquitto process on a loopback port. It ends with the test.
+type Broker struct {
+	URL     string
+	t       testing.TB
+	program string
+	config  string
+	process *exec.Cmd
+	client  paho.Client
+}
+
+// Start starts a broker, or skips the test if Mosquitto is not installed.
+func Start(t testing.TB) *Broker {
+	t.Helper()
+	program, err := exec.LookPath("mosquitto")
+	if err != nil {
+		program, err = exec.LookPath("/usr/sbin/mosquitto")
+	}
+	if err != nil {
+		t.Skip("this test needs the Mosquitto broker: apt-get install mosquitto")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := listener.Addr().(*net.TCPAddr).Port
+	_ = listener.Close()
+	b := &Broker{URL: fmt.Sprint("mqtt://127.0.0.1:", port), t: t, program: program, config: filepath.Join(t.TempDir(), "mosquitto.conf")}
+	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\n", port)
+	if err := os.WriteFile(b.config, config, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(b.Stop)
+	b.Restart()
+	return b
+}
+
+// Stop kills the broker, which forgets its sessions, retained messages and the test's subscriptions.
+func (b *Broker) Stop() {
+	if b.process != nil {
+		_ = b.process.Process.Kill()
+		_ = b.process.Wait()
+		b.process = nil
+	}
+}
+
+// Restart starts the broker afresh on the same port.
+func (b *Broker) Restart() {
+	b.t.Helper()
+	b.Stop()
+	process := exec.Command(b.program, "-c", b.config)
+	if err := process.Start(); err != nil {
+		b.t.Fatal(err)
+	}
+	b.process = process
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		b.client = paho.NewClient(paho.NewClientOptions().AddBroker(b.URL).SetAutoReconnect(false))
+		token := b.client.Connect()
+		if token.Wait(); token.Error() == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			b.t.Fatalf("Mosquitto did not start: %v", token.Error())
+		}
+	}
+}
+
+// Publish publishes with QoS 1, and returns once the broker has the message.
+func (b *Broker) Publish(topic, payload string, retain bool) {
+	b.t.Helper()
+	b.await(b.client.Publish(topic, 1, retain, payload))
+}
+
+// Subscribe returns the messages that match filter, each as its topic, a space and its payload.
+func (b *Broker) Subscribe(filter string) <-chan string {
+	b.t.Helper()
+	messages := make(chan string, 100_000)
+	b.await(b.client.Subscribe(filter, 1, func(_ paho.Client, m paho.Message) { messages <- m.Topic() + " " + string(m.Payload()) }))
+	return messages
+}
+
+func (b *Broker) await(token paho.Token) {
+	b.t.Helper()
+	if !token.WaitTimeout(patience) || token.Error() != nil {
+		b.t.Fatalf("Mosquitto did not answer: %v", token.Error())
+	}
+}
