@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	memTableSize = 2 << 20
-	cacheSize    = 1 << 20
+	// cacheSize is what is left for blocks once Pebble has charged its memtables to the cache.
+	cacheSize = 1 << 20
 	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
 	maxSublevels = 16
 )
@@ -39,7 +39,7 @@ type database struct {
 }
 
 func createDatabase(files *watchedFS, dir string, opts Options, first stamp) error {
-	db, err := startDatabase(files, dir, opts.Logger, false)
+	db, err := startDatabase(files, dir, opts, false)
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func createDatabase(files *watchedFS, dir string, opts Options, first stamp) err
 }
 
 func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp, error) {
-	db, err := startDatabase(files, dir, opts.Logger, true)
+	db, err := startDatabase(files, dir, opts, true)
 	if err != nil {
 		return nil, stamp{}, readFailure(err)
 	}
@@ -59,7 +59,7 @@ func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp,
 	return db, last, nil
 }
 
-func startDatabase(files *watchedFS, dir string, logger *slog.Logger, mustExist bool) (db *database, err error) {
+func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (db *database, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // Pebble asserts much of what it reads
 			db, err = nil, fmt.Errorf("pebble: %v", cause)
@@ -71,10 +71,10 @@ func startDatabase(files *watchedFS, dir string, logger *slog.Logger, mustExist 
 		FS:                    muffledFS{files},
 		ErrorIfNotExists:      mustExist,
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
-		Logger:                pebbleLogger{logger, files.fuse},
+		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,
-		CacheSize:             cacheSize,
-		MemTableSize:          memTableSize,
+		CacheSize:             cacheSize + 2*int64(opts.memTableSize),
+		MemTableSize:          uint64(opts.memTableSize),
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          128,
 		LBaseMaxBytes:         16 << 20,

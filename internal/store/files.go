@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,5 +101,3 @@ func treeSize(files vfs.FS, path string) (size int64) {
 	}
 	return size
 }
-
-func joinSentences(sentences []string) string { return strings.Join(sentences, ". ") }

@@ -9,7 +9,8 @@ import (
 // logEngine keeps the logs of all shares. One goroutine commits while any number read.
 type logEngine interface {
 	// commit applies ops in order, atomically with the stamp, and syncs them.
-	commit(ops []logOp, at stamp) error
+	// It may ask for another commit, which will come soon even if there is nothing to write.
+	commit(ops []logOp, at stamp) (again bool, err error)
 	load(id uint64) (meta []byte, entries []disk.Extent, err error)
 	entries(id, lo, hi uint64, maxBytes int) ([]disk.Entry, error)
 	close() error
@@ -27,7 +28,8 @@ var logEngines = map[string]engineKind{}
 type opKind uint8
 
 const (
-	opAppend opKind = iota + 1
+	opNothing opKind = iota
+	opAppend
 	opTrim
 	opDrop
 )
@@ -46,6 +48,8 @@ type span struct{ first, end uint64 }
 // after returns what the log retains after op, or an error if op would leave a hole.
 func (s span) after(op logOp) (span, error) {
 	switch {
+	case op.kind == opAppend && len(op.batch.Meta) == 0:
+		return s, fmt.Errorf("log %d: a batch has no metadata", op.id)
 	case op.kind == opDrop, op.batch.Reset, op.kind == opTrim && (s.end == 0 || op.index >= s.end-1):
 		s = span{}
 	case op.kind == opTrim:
@@ -78,7 +82,11 @@ func (s *Store) commitLog(ops []logOp) error {
 	return s.commit(&s.logSyncs, func() error {
 		next := s.stamp()
 		next.Log++
-		return s.log.commit(ops, next)
+		again, err := s.log.commit(ops, next)
+		if again {
+			s.appends.submit(logOp{kind: opNothing}, 0, nil)
+		}
+		return err
 	})
 }
 
@@ -98,11 +106,15 @@ func (l *logShare) Load() (meta []byte, entries []disk.Extent, err error) {
 }
 
 func (l *logShare) Append(b disk.Batch, done func(error)) {
+	l.store.appends.submit(logOp{kind: opAppend, id: l.id, batch: b}, batchSize(b), done)
+}
+
+func batchSize(b disk.Batch) int {
 	size := len(b.Meta)
 	for _, entry := range b.Entries {
 		size += len(entry.Data)
 	}
-	l.store.appends.submit(logOp{kind: opAppend, id: l.id, batch: b}, size, done)
+	return size
 }
 
 func (l *logShare) Entries(lo, hi uint64, maxBytes int) (entries []disk.Entry, err error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,7 +21,22 @@ func muffle(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (m muffledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	m.orderMarker(path)
 	return muffle(m.watchedFS.Create(path, category))
+}
+
+func (m muffledFS) Remove(path string) error {
+	m.orderMarker(path)
+	return ignore(m.watchedFS.Remove(path))
+}
+
+// orderMarker syncs the folder before one of Pebble's marker files comes or goes. Pebble creates
+// a MANIFEST, creates the marker that names it and removes the old marker under one sync.
+// On a filesystem that reorders them, a power cut would make a healthy store look damaged.
+func (m muffledFS) orderMarker(path string) {
+	if strings.HasPrefix(m.PathBase(path), "marker.") {
+		_ = syncDir(m.watchedFS, m.PathDir(path))
+	}
 }
 
 func (m muffledFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -36,7 +52,6 @@ func (m muffledFS) OpenDir(path string) (vfs.File, error) {
 
 func (m muffledFS) Link(old, path string) error   { return ignore(m.watchedFS.Link(old, path)) }
 func (m muffledFS) Rename(old, path string) error { return ignore(m.watchedFS.Rename(old, path)) }
-func (m muffledFS) Remove(path string) error      { return ignore(m.watchedFS.Remove(path)) }
 func (m muffledFS) RemoveAll(path string) error   { return ignore(m.watchedFS.RemoveAll(path)) }
 
 // MkdirAll does nothing: the folder is made with the store, and is missing only if damaged.

@@ -31,8 +31,8 @@ type Options struct {
 	// Faults makes the disk misbehave on demand. Pass the same one when reopening.
 	Faults *Faults
 
-	// segmentSize lets tests fill segments quickly.
-	segmentSize int64
+	// Tests shrink these, to fill files quickly.
+	segmentSize, memTableSize uint32
 }
 
 func (o Options) withDefaults() Options {
@@ -45,5 +45,7 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Log = cmp.Or(o.Log, defaultLog)
 	o.Faults = cmp.Or(o.Faults, new(Faults))
+	o.segmentSize = cmp.Or(o.segmentSize, 4<<20)
+	o.memTableSize = cmp.Or(o.memTableSize, 2<<20)
 	return o
 }

@@ -36,22 +36,22 @@ func entryKey(id, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(shareKey('e', id), index)
 }
 
-func (p *pebbleLog) commit(ops []logOp, at stamp) error {
+func (p *pebbleLog) commit(ops []logOp, at stamp) (again bool, err error) {
 	batch := p.db.NewBatch()
 	defer batch.Close()
 	for _, op := range ops {
 		before, err := p.span(op.id)
 		if err != nil {
-			return err
+			return false, err
 		}
 		after, err := before.after(op)
 		if err != nil {
-			return err
+			return false, err
 		}
 		p.spans[op.id] = after
 		stageLogOp(batch, op, before, after)
 	}
-	return p.db.commit(batch, at)
+	return false, p.db.commit(batch, at)
 }
 
 // stageLogOp adds op to a plain batch, whose methods cannot fail.

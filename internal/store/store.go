@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -96,7 +97,7 @@ func (s *Store) Failed() <-chan error { return s.fs.fuse.notice }
 func (s *Store) Err() error { return s.fs.fuse.err() }
 
 // Notice says what Open found that the owner should know. It is empty after an ordinary start.
-func (s *Store) Notice() string { return joinSentences(s.notices) }
+func (s *Store) Notice() string { return strings.Join(s.notices, ". ") }
 
 // Stats lists the Store's files, so call it for a status page and not for each write.
 func (s *Store) Stats() Stats {

@@ -1,0 +1,254 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+)
+
+const testCurrent = testDir + "/" + currentName
+
+func filesUnder(files vfs.FS, dir string) (paths []string) {
+	names, _ := files.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if info, err := files.Stat(dir + "/" + name); err == nil && info.IsDir() {
+			paths = append(paths, filesUnder(files, dir+"/"+name)...)
+		} else {
+			paths = append(paths, dir+"/"+name)
+		}
+	}
+	return paths
+}
+
+func readWhole(t failer, files vfs.FS, path string) []byte {
+	file, err := files.Open(path)
+	check(t, err)
+	defer file.Close()
+	contents, err := io.ReadAll(file)
+	check(t, err)
+	return contents
+}
+
+// filled returns the files of a store that ran steps, and then lost power or was closed.
+func filled(t *testing.T, opts Options, steps []step, clean bool) (*vfs.MemFS, disk.Lineage) {
+	opts.FS = vfs.NewCrashableMem()
+	s := mustOpen(t, testDir, opts)
+	runAll(t, s, steps)
+	s.appends.flush()
+	if clean {
+		check(t, s.Close())
+	}
+	return crashed(opts.FS, 0, nil), s.Share(0).Lineage
+}
+
+// outcome opens injured files and names what the store made of them. Wrong contents fail the test.
+func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, injury string) string {
+	s, err := Open(testDir, opts)
+	if err != nil {
+		t.Fatalf("%s: %v", injury, err)
+	}
+	defer s.Close()
+	if strings.Contains(s.Notice(), asidePrefix) {
+		if s.Share(0).Lineage == trusted || holdsOneOf(s, []step{{}}) != nil {
+			t.Errorf("%s: the store was set aside, but is not new and empty", injury)
+		}
+		return "set aside"
+	}
+	switch err := holdsOneOf(s, allowed); {
+	case errors.Is(err, disk.ErrDamaged):
+		return "found on reading"
+	case s.Share(0).Lineage != trusted:
+		return "in doubt"
+	case err != nil:
+		t.Errorf("%s: %v", injury, err)
+	}
+	return "harmless"
+}
+
+// Each injury must be noticed, or change nothing. There is a witness in each case: the
+// manifest after a clean stop and a reboot, and the marker after the process was killed.
+func TestInjuriesNeverGoUnnoticed(t *testing.T) {
+	eachEngine(t, func(t *testing.T, opts Options) {
+		steps, random, outcomes := script(6, 150), rand.New(rand.NewPCG(1, 4)), map[string]int{}
+		for _, clean := range []bool{true, false} {
+			opts.MarkerDir = t.TempDir()
+			files, trusted := filled(t, opts, steps, clean)
+			after := opts
+			after.MarkerDir = t.TempDir()
+			for _, path := range filesUnder(files, testCurrent) {
+				for attempt := range max(2, 13/stride) {
+					after.FS = crashed(files, 0, nil)
+					injury := injure(t, after.FS, path, attempt, random)
+					check(t, os.RemoveAll(after.MarkerDir))
+					if !clean {
+						check(t, copyMarkers(opts.MarkerDir, after.MarkerDir))
+					}
+					outcomes[outcome(t, after, trusted, steps[150:], injury)]++
+				}
+			}
+		}
+		if t.Log(outcomes); outcomes["set aside"] == 0 {
+			t.Error("no injury was found by Open")
+		}
+	})
+}
+
+func injure(t *testing.T, files vfs.FS, path string, attempt int, random *rand.Rand) string {
+	contents := readWhole(t, files, path)
+	if attempt == 0 || len(contents) == 0 {
+		check(t, files.Remove(path))
+		return "removing " + path
+	}
+	at := random.IntN(len(contents))
+	if attempt%3 == 0 {
+		check(t, writeFile(files, path, contents[:at]))
+		return fmt.Sprintf("cutting %s at %d", path, at)
+	}
+	contents[at] ^= 1 << random.IntN(8)
+	check(t, writeFile(files, path, contents))
+	return fmt.Sprintf("flipping a bit of %s at %d", path, at)
+}
+
+// After a power cut there is no witness, and only the log itself can tell damage from a torn tail.
+func TestDamageBeforeTheTailWithoutWitness(t *testing.T) {
+	eachEngine(t, func(t *testing.T, opts Options) {
+		opts.segmentSize, opts.memTableSize = 0, 0
+		s := mustOpen(t, testDir, opts)
+		for index := range uint64(100) {
+			check(t, appendNow(s.Share(0).Log, batchOf(index+1, 1, 1500)))
+		}
+		for _, index := range []uint64{1, 30, 70} {
+			after := Options{FS: crashed(opts.FS, 0, nil), MarkerDir: t.TempDir()}
+			flipEntry(t, after.FS, batchOf(index, 1, 1500).Entries[0].Data)
+			if got := outcome(t, after, s.Share(0).Lineage, nil, "a flipped entry"); got != "set aside" {
+				t.Errorf("a flip in entry %d was %s", index, got)
+			}
+		}
+	})
+}
+
+// flipEntry changes, in place, each stored copy of the start of data.
+func flipEntry(t *testing.T, files vfs.FS, data []byte) {
+	for _, path := range filesUnder(files, testCurrent+"/"+logName) {
+		if at := strings.Index(string(readWhole(t, files, path)), string(data[:16])); at >= 0 {
+			file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			check(t, err)
+			_, err = file.WriteAt([]byte{^data[0]}, int64(at))
+			check(t, errors.Join(err, file.Close()))
+		}
+	}
+}
+
+func TestDamageFoundWhileReading(t *testing.T) {
+	eachEngine(t, func(t *testing.T, opts Options) {
+		s, b := mustOpen(t, testDir, opts), batchOf(1, 20, 5000)
+		check(t, appendNow(s.Share(0).Log, b))
+		check(t, s.Close())
+		s = mustOpen(t, testDir, opts)
+		flipEntry(t, opts.FS, b.Entries[10].Data)
+		if _, err := contents(s); !errors.Is(err, disk.ErrDamaged) || !errors.Is(<-s.Failed(), disk.ErrDamaged) {
+			t.Fatalf("reading gave %v", err)
+		}
+		where, err := s.SetAside()
+		if check(t, err); len(filesUnder(opts.FS, where)) < 3 {
+			t.Fatalf("%s holds %v", where, filesUnder(opts.FS, where))
+		}
+		check(t, holdsOneOf(mustOpen(t, testDir, opts), []step{{}}))
+	})
+}
+
+func TestHalvesThatDoNotBelongTogether(t *testing.T) {
+	eachEngine(t, func(t *testing.T, opts Options) {
+		s := mustOpen(t, testDir, opts)
+		write := func() {
+			for range 2 {
+				check(t, s.Share(0).State.Write([]disk.Change{{Key: []byte("k"), Value: []byte("v")}}))
+				check(t, appendNow(s.Share(0).Log, batchOf(1, 1, 1)))
+			}
+		}
+		write()
+		older := crashed(opts.FS, 0, nil)
+		write()
+		foreign, _ := filled(t, opts, script(7, 60), true)
+		for name, source := range map[string]vfs.FS{"nothing": nil, "an older copy": older, "another store's": foreign} {
+			for _, half := range []string{testCurrent + "/" + logName, testCurrent + "/" + stateName} {
+				after := Options{FS: crashed(opts.FS, 0, nil), MarkerDir: t.TempDir()}
+				if check(t, after.FS.RemoveAll(half)); source != nil {
+					_, err := vfs.Clone(source, after.FS, half, half)
+					check(t, err)
+				}
+				if got := outcome(t, after, s.Share(0).Lineage, nil, name); got != "set aside" {
+					t.Errorf("%s replaced by %s was %s", half, name, got)
+				}
+			}
+		}
+	})
+}
+
+func TestCopiesAndRollbacksOnRealFiles(t *testing.T) {
+	eachEngine(t, func(t *testing.T, opts Options) {
+		root, opts := t.TempDir(), Options{Log: opts.Log, MarkerDir: opts.MarkerDir}
+		at := func(name string) string { return filepath.Join(root, name) }
+		boot := func(name string) disk.Lineage {
+			s := mustOpen(t, at(name), opts)
+			check(t, errors.Join(appendNow(s.Share(0).Log, batchOf(1, 1, 1)), s.Close()))
+			return s.Share(0).Lineage
+		}
+		original := boot("data")
+		check(t, os.CopyFS(at("copy"), os.DirFS(at("data"))))
+		check(t, os.CopyFS(at("backup"), os.DirFS(at("data"))))
+		if again := boot("data"); again != original {
+			t.Errorf("a restart changed %v to %v", original, again)
+		}
+		if copied := boot("copy"); copied.Copied == original.Copied || copied.Behind != original.Behind || boot("copy") != copied {
+			t.Errorf("a copy of %v has %v, or does not keep it", original, copied)
+		}
+		check(t, os.Rename(at("data"), at("moved")))
+		if moved := boot("moved"); moved != original {
+			t.Errorf("renaming the folder changed %v to %v", original, moved)
+		}
+		check(t, os.Rename(at("backup"), at("data")))
+		if restored := boot("data"); restored.Copied == original.Copied || restored.Behind == original.Behind || boot("data") != restored {
+			t.Errorf("a restored backup of %v has %v, or does not keep it", original, restored)
+		}
+
+		check(t, os.RemoveAll(at("copy")))
+		before, _ := os.ReadDir(opts.MarkerDir)
+		sweepMarkers(opts.MarkerDir, 1)
+		if after, _ := os.ReadDir(opts.MarkerDir); len(before) != 3 || len(after) != 2 {
+			t.Errorf("sweeping left %d of %d markers", len(after), len(before))
+		}
+	})
+}
+
+func TestRefusals(t *testing.T) {
+	dir, opts := t.TempDir(), Options{MarkerDir: t.TempDir()}
+	s := mustOpen(t, dir, opts)
+	if _, err := Open(dir, opts); !errors.Is(err, ErrLocked) {
+		t.Errorf("a second Open gave %v", err)
+	}
+	check(t, s.Close())
+	newer := s.manifest
+	newer.Format++
+	check(t, newer.write(vfs.Default, s.path(currentName)))
+	if _, err := Open(dir, opts); !errors.Is(err, ErrFormat) {
+		t.Errorf("a newer format gave %v", err)
+	}
+	check(t, s.manifest.write(vfs.Default, s.path(currentName)))
+
+	check(t, os.Chmod(opts.MarkerDir, 0o777))
+	if notice := mustOpen(t, dir, opts).Notice(); !strings.Contains(notice, "not a private folder") {
+		t.Errorf("a public marker folder gave the notice %q", notice)
+	}
+}

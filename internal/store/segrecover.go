@@ -1,0 +1,188 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func openSegmentLog(files *watchedFS, dir string, opts Options) (logEngine, stamp, error) {
+	l := newSegmentLog(files, dir, opts)
+	segments, err := l.files.list()
+	if err != nil {
+		return nil, stamp{}, readFailure(err)
+	}
+	last, err := l.lastFrame(segments)
+	if err != nil {
+		return nil, stamp{}, err
+	}
+	err = inOrder(
+		func() error { return l.checkTail(segments, last) },
+		func() error { return l.replay(last) },
+		func() error { return l.resume(segments, last) },
+	)
+	if err != nil {
+		return nil, stamp{}, err
+	}
+	return l, last.stamp, nil
+}
+
+func (l *segmentLog) visitFrames(segment uint32, visit func(*frame) error) error {
+	return l.files.inspect(segment, func(file io.ReaderAt, length int64) error {
+		return readFrames(file, length, segment, visit)
+	})
+}
+
+// lastFrame finds the newest whole frame, which says where the log starts.
+func (l *segmentLog) lastFrame(segments []uint32) (last *frame, err error) {
+	for _, segment := range slices.Backward(segments) {
+		err := l.visitFrames(segment, func(f *frame) error { last = f; return nil })
+		if last != nil || err != nil {
+			return last, err
+		}
+	}
+	return nil, damaged("%s holds no whole frame", l.files.dir)
+}
+
+// checkTail tells a torn write from damage: the frame after last may have been started,
+// but any frame after that was written only once it had been synced.
+func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
+	if !slices.Contains(segments, last.newest) {
+		return damaged("%s is missing", l.files.path(last.newest))
+	}
+	for _, segment := range segments[slices.Index(segments, last.segment):] {
+		err := l.files.inspect(segment, func(file io.ReaderAt, length int64) error {
+			offset := int64(0)
+			if segment == last.segment {
+				offset = last.offset + last.size()
+			}
+			return refuseLaterFrames(io.NewSectionReader(file, offset, length-offset), segment, last.stamp)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseLaterFrames looks for headers at any offset, by the store's id that they start with.
+func refuseLaterFrames(in *io.SectionReader, segment uint32, last stamp) error {
+	const step = 64 << 10
+	id, window := little.AppendUint64(nil, last.Store), make([]byte, step+frameHeaderSize)
+	for offset := int64(0); offset+frameHeaderSize <= in.Size(); offset += step {
+		rest := window[:min(int64(len(window)), in.Size()-offset)]
+		if n, err := in.ReadAt(rest, offset); n < len(rest) {
+			return err
+		}
+		for ; len(rest) >= frameHeaderSize; rest = rest[1:] {
+			at := bytes.Index(rest[4:], id)
+			if at < 0 {
+				break
+			}
+			rest = rest[at:]
+			if header, ok := parseFrameHeader(rest, segment); ok && header.stamp.Log > last.Log+1 {
+				return fmt.Errorf("frame %d is unreadable, but frame %d was written after it", last.Log+1, header.stamp.Log)
+			}
+		}
+	}
+	return nil
+}
+
+// replayedLog gathers one log. Until the end it may have holes, since entries that were
+// copied forward come after their successors.
+type replayedLog struct {
+	newest  record
+	segment uint32
+	places  map[uint64]place
+}
+
+// replay builds the index from the frames up to last, which must be consecutive.
+func (l *segmentLog) replay(last *frame) error {
+	if last.oldest == 0 || last.oldest > last.segment {
+		return damaged("frame %d starts the log at segment %d", last.stamp.Log, last.oldest)
+	}
+	logs := map[uint64]*replayedLog{}
+	var previous *frame
+	l.oldest, l.newest = last.oldest, last.newest
+	for len(l.used) == 0 || l.headNumber() < last.segment {
+		l.used, l.headFrames = append(l.used, 0), 0
+		err := l.visitFrames(l.headNumber(), func(f *frame) error {
+			if f.stamp.Store != last.stamp.Store {
+				return fmt.Errorf("frame %d is from another store", f.stamp.Log)
+			}
+			if previous != nil && f.stamp.Log != previous.stamp.Log+1 {
+				return fmt.Errorf("frame %d follows frame %d", f.stamp.Log, previous.stamp.Log)
+			}
+			previous = f
+			*l.headUsed() += f.size()
+			l.headFrames++
+			gather(logs, f)
+			return nil
+		})
+		if err != nil {
+			return err
+		} else if l.headFrames == 0 {
+			return damaged("%s holds no whole frame", l.files.path(l.headNumber()))
+		}
+	}
+	return l.indexAll(logs)
+}
+
+func gather(logs map[uint64]*replayedLog, f *frame) {
+	for _, r := range f.records {
+		if len(r.meta) == 0 {
+			delete(logs, r.id)
+			continue
+		}
+		log := logs[r.id]
+		if log == nil {
+			log = &replayedLog{places: map[uint64]place{}}
+			logs[r.id] = log
+		}
+		log.newest, log.segment = r, f.segment
+		for i, p := range r.places {
+			log.places[r.index+uint64(i)] = p
+		}
+	}
+}
+
+func (l *segmentLog) indexAll(logs map[uint64]*replayedLog) error {
+	for id, log := range logs {
+		whole := log.newest
+		whole.index, whole.places = whole.span.first, nil
+		for index := whole.span.first; index < whole.span.end; index++ {
+			p, found := log.places[index]
+			if !found {
+				return damaged("%w", notRetained(id, index))
+			}
+			whole.places = append(whole.places, p)
+		}
+		l.index.apply(whole, log.segment)
+	}
+	return nil
+}
+
+// resume makes the last frame durable before anything relies on it. It may be only in the
+// kernel's cache, and after a failed sync even marked as clean there, so it is written again.
+func (l *segmentLog) resume(segments []uint32, last *frame) (err error) {
+	if l.head, err = l.files.fs.OpenReadWrite(l.files.path(last.segment), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(l.head, last.offset), io.NewSectionReader(l.head, last.offset, last.size()))
+	if err == nil {
+		err = l.head.SyncData()
+	}
+	if err != nil {
+		_ = l.head.Close()
+		return err
+	}
+	for _, segment := range segments {
+		if segment < l.oldest {
+			l.files.retire(segment)
+		}
+	}
+	return nil
+}
