@@ -35,6 +35,13 @@ type Expirer interface {
 	Expiry() time.Duration
 }
 
+// Releaser is an Effect that keeps something, such as a connection, between actions. One Effect
+// may serve several Bodies at once, so it keeps one for each site's Body and Host.
+type Releaser interface {
+	// Release is called when the effect has stopped running at a site.
+	Release(site Site)
+}
+
 // Tenancy is the Site that a Source gets from a Body.
 type Tenancy interface {
 	Site

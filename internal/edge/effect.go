@@ -2,10 +2,10 @@ package edge
 
 import (
 	"context"
-	"io"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -123,8 +123,10 @@ func (f *effect) abort() {
 
 // closeDevice lets go of any connection that the effect keeps between actions.
 func (f *effect) closeDevice() {
-	if closer, ok := f.instance.Effect.(io.Closer); ok {
-		f.edges.Devices.Go(func(context.Context) { _ = shielded(closer.Close) }, func() {})
+	if releaser, ok := f.instance.Effect.(component.Releaser); ok {
+		f.edges.Devices.Go(func(context.Context) {
+			_ = shielded(func() error { releaser.Release(f.site); return nil })
+		}, func() {})
 	}
 }
 

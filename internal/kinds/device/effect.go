@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"time"
 
@@ -65,11 +64,10 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 
 func (e *effect[O]) Expiry() time.Duration { return e.expiry }
 
-func (e *effect[O]) Close() error {
-	if closer, ok := e.actor.(io.Closer); ok {
-		return closer.Close()
+func (e *effect[O]) Release(site component.Site) {
+	if releaser, ok := e.actor.(component.Releaser); ok {
+		releaser.Release(site)
 	}
-	return nil
 }
 
 // answers reads what an effect gets back. Its emit expression sees the cause as request.

@@ -286,7 +286,4 @@ func refusal(status int, err error) error {
 	}
 }
 
-func (e *endpoint) Close() error {
-	e.transport.CloseIdleConnections()
-	return nil
-}
+func (e *endpoint) Release(component.Site) { e.transport.CloseIdleConnections() }

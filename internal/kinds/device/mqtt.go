@@ -103,10 +103,11 @@ func (m broker) Probe(site component.Site) error {
 type publisher struct {
 	broker
 	retain bool
-
-	mu     sync.Mutex
-	client paho.Client
+	// idle holds a paho.Client for each place, except while an action is using it.
+	idle sync.Map
 }
+
+func place(site component.Site) [2]string { return [2]string{site.Body(), site.Host()} }
 
 // publication is one message to publish.
 type publication struct{ Topic, Payload string }
@@ -133,36 +134,30 @@ func validTopic(topic string) bool {
 }
 
 func (p *publisher) act(ctx context.Context, site component.Site, _ component.Action, order publication) (*message, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.client == nil || !p.client.IsConnectionOpen() {
-		client, err := p.connect(ctx, site, guest())
-		if err != nil {
+	kept, _ := p.idle.LoadAndDelete(place(site))
+	client, _ := kept.(paho.Client)
+	if client == nil || !client.IsConnectionOpen() {
+		var err error
+		if client, err = p.connect(ctx, site, guest()); err != nil {
 			return nil, component.NotDone(err)
 		}
-		p.client = client
 	}
-	err := await(ctx, p.client.Publish(order.Topic, p.qos, p.retain, order.Payload))
+	err := await(ctx, client.Publish(order.Topic, p.qos, p.retain, order.Payload))
 	if err == nil {
+		hangUp(p.idle.Swap(place(site), client))
 		return nil, nil
 	}
-	p.hangUp()
+	client.Disconnect(0)
 	if errors.Is(err, paho.ErrNotConnected) {
 		return nil, component.NotDone(err)
 	}
 	return nil, fmt.Errorf("%s: %w", p.url, err)
 }
 
-func (p *publisher) hangUp() {
-	if p.client != nil {
-		p.client.Disconnect(partingMillis)
-		p.client = nil
-	}
-}
+func (p *publisher) Release(site component.Site) { hangUp(p.idle.LoadAndDelete(place(site))) }
 
-func (p *publisher) Close() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.hangUp()
-	return nil
+func hangUp(client any, found bool) {
+	if found {
+		client.(paho.Client).Disconnect(partingMillis)
+	}
 }
