@@ -20,12 +20,12 @@ const (
 	// harmless is lateness that any busy machine shows, and that says nothing about the link.
 	harmless = 10 * time.Millisecond
 	// weight turns lateness into tolerance, and memory is the time in which that fades by 1/e.
-	weight = 3
+	weight = 4
 	memory = 15 * time.Second
 	// probation is how long a new session takes to earn the tolerance that its evidence gives.
-	// Each late arrival during it prolongs it by setback, so a rough link never leaves it.
+	// Each late arrival during it prolongs it by setback, while the evidence gathers.
 	probation = 5 * time.Second
-	setback   = 2 * time.Second
+	setback   = time.Second
 )
 
 // Detector decides how long a link may be silent before its peer counts as lost.

@@ -42,7 +42,7 @@ func (w *worstLateness) Arrive(now, quiet time.Duration) {
 
 func (w *worstLateness) Tolerance() time.Duration {
 	caution := max(0, 2*time.Second-(w.arrived-w.started)*2/5)
-	return min(275*ms+caution+3*w.worst, 2*time.Second)
+	return min(275*ms+caution+4*w.worst, 2*time.Second)
 }
 
 var judges = []struct {

@@ -61,23 +61,21 @@ func (t *Transport) redial(p *peer, failures int) {
 		case <-p.nudge:
 		case <-time.After(redialAfter(failures)):
 		}
-		addrs := t.targets(p)
-		if len(addrs) == 0 {
+		if !t.dialAll(p) {
 			return
 		}
-		t.dialAll(p, addrs)
 	}
 }
 
 // targets returns the addresses to try. If there are none, the dialler's work is over.
-func (t *Transport) targets(p *peer) []string {
+func (t *Transport) targets(p *peer, hangUp context.CancelFunc) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var addrs []string
 	if p.session == nil && len(p.wanted) > 0 {
 		addrs = p.addresses()
 	}
-	p.dialling = len(addrs) > 0
+	p.dialling, p.hangUp = len(addrs) > 0, hangUp
 	select {
 	case <-p.nudge:
 	default:
@@ -109,32 +107,33 @@ func (p *peer) addresses() []string {
 }
 
 // dialAll tries the addresses side by side, so that one that swallows packets delays no other.
-func (t *Transport) dialAll(p *peer, addrs []string) {
+// It reports whether there were any to try.
+func (t *Transport) dialAll(p *peer) bool {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
+	addrs := t.targets(p, cancel)
 	var attempts sync.WaitGroup
 	for i, addr := range addrs {
 		attempts.Go(func() {
 			select {
 			case <-ctx.Done():
 			case <-time.After(time.Duration(i) * stagger):
-				if t.noteAttempt(p, addr, t.dial(ctx, p.key, addr)) {
-					cancel()
+				if err := t.dial(ctx, p.key, addr); err != nil {
+					t.noteFailure(p, addr, err)
 				}
 			}
 		})
 	}
 	attempts.Wait()
+	return len(addrs) > 0
 }
 
-// noteAttempt records how an attempt went, and reports whether the peer now has a session.
-func (t *Transport) noteAttempt(p *peer, addr string, err error) bool {
+func (t *Transport) noteFailure(p *peer, addr string, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.session == nil && err != nil {
+	if p.session == nil {
 		p.problem = fmt.Sprintf("%s: %v", addr, err)
 	}
-	return p.session != nil
 }
 
 func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) error {

@@ -129,6 +129,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	p.session, p.problem = s, ""
 	p.seen, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	p.wake()
+	p.hangUp()
 	t.tasks.Go(func() { t.run(p, s) })
 	return nil, nil
 }

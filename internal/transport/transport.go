@@ -76,6 +76,8 @@ type peer struct {
 	strays   int
 	dialling bool
 	nudge    chan struct{}
+	// hangUp abandons the dials under way.
+	hangUp context.CancelFunc
 	// unwantedAt is when wanted became empty.
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.

@@ -1,0 +1,135 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// None, as Options.Listen, makes a host that only dials out: it listens on loopback, for its
+// own commands, and advertises nothing. As Options.Advertise it only does the latter.
+const None = "none"
+
+// DefaultPort is where a host listens unless told otherwise, or unless the port is taken.
+const DefaultPort = 7447
+
+// maxAdvertised bounds the addresses taken from a machine with many interfaces.
+const maxAdvertised = 8
+
+// settings is what a host remembers of its options.
+type settings struct {
+	Format    int      `json:"format"`
+	Listen    string   `json:"listen,omitempty"`
+	Advertise []string `json:"advertise,omitempty"`
+	// Bound is the address that Listen last came to.
+	Bound netip.AddrPort `json:"bound"`
+}
+
+func checkAddresses(listen string, advertise []string) error {
+	if listen != "" && listen != None {
+		if _, port, err := net.SplitHostPort(listen); err != nil || !isPort(port) {
+			return fmt.Errorf("cannot listen on %q: give host:port, such as 0.0.0.0:%d, or %q", listen, DefaultPort, None)
+		}
+	}
+	for _, addr := range advertise {
+		name, port, _ := net.SplitHostPort(withPort(addr, DefaultPort))
+		ip, err := netip.ParseAddr(name)
+		named := err != nil && name != "" && !strings.ContainsAny(name, ":/,@ \t\r\n")
+		if !named && (err != nil || ip.IsUnspecified()) || !isPort(port) || port == "0" || addr == None && len(advertise) > 1 {
+			return fmt.Errorf("cannot advertise %q: give a host or host:port that peers can dial, or only %q", addr, None)
+		}
+	}
+	return nil
+}
+
+func isPort(text string) bool {
+	_, err := strconv.ParseUint(text, 10, 16)
+	return err == nil
+}
+
+// withPort adds a port to an address that has none.
+func withPort(addr string, port uint16) string {
+	if _, _, err := net.SplitHostPort(addr); err == nil {
+		return addr
+	}
+	return net.JoinHostPort(strings.Trim(addr, "[]"), strconv.Itoa(int(port)))
+}
+
+// with returns the settings as changed by the options that were given.
+func (s settings) with(listen string, advertise []string) settings {
+	s.Listen = cmp.Or(listen, s.Listen)
+	if advertise != nil {
+		s.Advertise = advertise
+	}
+	return s
+}
+
+// bind listens, and sets Bound. Where the port is the host's to choose, it keeps the one it had.
+func (s *settings) bind() (listener net.Listener, err error) {
+	name, port, _ := net.SplitHostPort(s.Listen)
+	kept := s.Bound.Port()
+	switch s.Listen {
+	case None:
+		name, port = "127.0.0.1", "0"
+	case "":
+		port, kept = "0", cmp.Or(kept, DefaultPort)
+	}
+	if port == "0" {
+		listener, _ = net.Listen("tcp", withPort(name, kept)) // if it is taken, any other will do
+	}
+	if listener == nil {
+		if listener, err = net.Listen("tcp", net.JoinHostPort(name, port)); err != nil {
+			return nil, err
+		}
+	}
+	bound := listener.Addr().(*net.TCPAddr).AddrPort()
+	s.Bound = netip.AddrPortFrom(bound.Addr().Unmap(), bound.Port())
+	return listener, nil
+}
+
+func (s settings) local() string {
+	if s.Bound.Addr().IsUnspecified() {
+		return withPort("127.0.0.1", s.Bound.Port())
+	}
+	return s.Bound.String()
+}
+
+// advertised returns where peers should dial.
+func (s settings) advertised(interfaces func() []netip.Addr) []string {
+	names := s.Advertise
+	switch {
+	case s.Listen == None || slices.Contains(names, None):
+		return nil
+	case len(names) == 0 && s.Bound.Addr().IsUnspecified():
+		ips := slices.DeleteFunc(interfaces(), func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() })
+		slices.SortFunc(ips, netip.Addr.Compare)
+		for _, ip := range ips[:min(len(ips), maxAdvertised)] {
+			names = append(names, ip.String())
+		}
+	}
+	if len(names) == 0 {
+		return []string{s.local()}
+	}
+	addrs := make([]string, len(names))
+	for i, name := range names {
+		addrs[i] = withPort(name, s.Bound.Port())
+	}
+	return addrs
+}
+
+// interfaceAddrs lists this machine's addresses. Android may refuse to, and its host then
+// reaches its peers by dialling out.
+func interfaceAddrs() []netip.Addr {
+	addrs, _ := net.InterfaceAddrs()
+	var ips []netip.Addr
+	for _, addr := range addrs {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			ips = append(ips, prefix.Addr())
+		}
+	}
+	return ips
+}

@@ -1,0 +1,177 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// ErrStopped means that a Body's member is not running, or stopped before it could do as asked.
+var ErrStopped = errors.New("this host's member is not running")
+
+// Body is a host's membership of one Body. It outlasts the Members that come and go beneath it,
+// and is safe for concurrent use.
+type Body struct {
+	host   *Host
+	worker *worker
+	id     ident.Body
+	share  uint64
+	logger *slog.Logger
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// retired is closed when the supervisor has finished.
+	retired chan struct{}
+
+	// life is the newest Life, which may be starting or over.
+	life  atomic.Pointer[Life]
+	state atomic.Pointer[bodyState]
+	// Lab conditions can freeze a Body, and soon afterwards mute it.
+	frozen, muted atomic.Bool
+}
+
+// bodyState is what a Body shows at one moment. Only its worker replaces it.
+type bodyState struct {
+	view    *ledger.View
+	program *body.Program
+	// running is nil between Lives.
+	running  *Life
+	replaced chan struct{}
+}
+
+func newBody(h *Host, w *worker, m membership) *Body {
+	b := &Body{
+		host: h, worker: w, id: m.View.Body, share: m.Share,
+		logger:  h.logger.With("body", m.View.Body.Short()),
+		retired: make(chan struct{}),
+	}
+	b.ctx, b.cancel = context.WithCancel(h.ctx)
+	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})
+	b.frozen.Store(h.lab != nil && h.lab.stops(b.id))
+	return b
+}
+
+// ID returns the Body's identity.
+func (b *Body) ID() ident.Body { return b.id }
+
+// View returns the newest view that the host knows. It is never nil.
+func (b *Body) View() *ledger.View { return b.state.Load().view }
+
+// Program returns the newest program that the host has built, or nil.
+func (b *Body) Program() *body.Program { return b.state.Load().program }
+
+// Current returns the running Member's Life, or nil.
+func (b *Body) Current() *Life { return b.state.Load().running }
+
+// Changed returns a channel that is closed at the next change of View, Program or Current.
+// Take it before reading them.
+func (b *Body) Changed() <-chan struct{} { return b.state.Load().replaced }
+
+// Await waits until a Member is running.
+func (b *Body) Await(ctx context.Context) (*Life, error) {
+	for {
+		state := b.state.Load()
+		if state.running != nil {
+			return state.running, nil
+		}
+		select {
+		case <-state.replaced:
+		case <-b.ctx.Done():
+			return nil, ErrStopped
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Do is Life.Do on the current Life. It reports false if there is none.
+func (b *Body) Do(f func(*body.Member)) bool {
+	l := b.Current()
+	if l != nil {
+		l.Do(f)
+	}
+	return l != nil
+}
+
+// Call is Life.Call on the current Life. It returns ErrStopped if there is none.
+func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
+	l := b.Current()
+	if l == nil {
+		return ErrStopped
+	}
+	return l.Call(ctx, f)
+}
+
+func (b *Body) publish(view *ledger.View, program *body.Program, running *Life) {
+	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
+	if worthSaving(old.view, view) {
+		b.host.saver.note(membership{View: view, Share: b.share})
+	}
+	close(old.replaced)
+}
+
+// supervise keeps a Member running until the Body is forgotten or the host stops.
+func (b *Body) supervise() {
+	defer close(b.retired)
+	var retry backoff
+	for b.ctx.Err() == nil {
+		var m *mount
+		if b.host.keepsLog(b.View()) {
+			if m = b.host.storage.acquire(b.ctx); m == nil {
+				return
+			}
+		}
+		if !errors.Is(b.live(m), errRemount) { // the storage paces its own retries
+			retry.wait(b.ctx)
+		}
+	}
+}
+
+// errRemount ends a Life whose storage has come or gone.
+var errRemount = errors.New("the member's storage changed")
+
+// live runs one Life, on m unless that is nil, and returns why it ended.
+func (b *Body) live(m *mount) error {
+	var unmounted <-chan struct{}
+	if m != nil {
+		unmounted = m.gone
+	}
+	l := newLife(b, m)
+	b.life.Store(l)
+	b.worker.schedule(l)
+	select {
+	case <-l.done:
+	case <-unmounted:
+		l.end(errRemount)
+	case <-b.ctx.Done():
+		l.end(ErrStopped)
+	}
+	<-l.done
+	// The next Member must not find its predecessor still writing.
+	l.background.Wait()
+	return *l.cause.Load()
+}
+
+// backoff spaces out attempts at something that keeps failing. The first retry is at once,
+// and a long spell without failure earns that again.
+type backoff struct {
+	pause time.Duration
+	last  time.Time
+}
+
+func (b *backoff) wait(ctx context.Context) {
+	if time.Since(b.last) > 30*time.Second {
+		b.pause = 0
+	} else {
+		b.pause = min(max(2*b.pause, 100*time.Millisecond), 8*time.Second)
+		within(ctx.Done(), b.pause/2+rand.N(b.pause/2))
+	}
+	b.last = time.Now()
+}

@@ -1,0 +1,113 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+const surveyEvery = 2 * time.Second
+
+// surroundings is the part of a body.Condition that is the same for all of a host's members.
+type surroundings struct {
+	addrs []string
+	// noRoom says why the store can take no new work, or is empty.
+	noRoom string
+}
+
+func (h *Host) survey() *surroundings {
+	return &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), noRoom: h.storage.noRoom()}
+}
+
+func (h *Host) watchSurroundings() {
+	for !within(h.ctx.Done(), surveyEvery) {
+		old, found := h.surroundings.Load(), h.survey()
+		// The reason may name a number of free bytes, whose every change is not worth a replan.
+		if slices.Equal(old.addrs, found.addrs) && (old.noRoom == "") == (found.noRoom == "") {
+			continue
+		}
+		h.surroundings.Store(found)
+		for _, l := range h.lives() {
+			l.post(event{call: l.declare})
+		}
+	}
+}
+
+// lives returns the Lives that are starting or running, and perhaps some that are over.
+func (h *Host) lives() []*Life {
+	var lives []*Life
+	for _, b := range h.unsortedBodies() {
+		if l := b.life.Load(); l != nil {
+			lives = append(lives, l)
+		}
+	}
+	return lives
+}
+
+// declare tells the Member what its host can do at present.
+func (l *Life) declare() {
+	h := l.body.host
+	found := h.surroundings.Load()
+	condition := body.Condition{
+		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
+		Unable: l.unable, Leaving: l.leaving,
+	}
+	switch {
+	case l.mount == nil:
+	case l.mount.store == nil:
+		condition.Withdrawn = map[string]string{ledger.Storage: l.mount.reason}
+	case found.noRoom != "":
+		condition.Withdrawn = map[string]string{ledger.Storage: found.noRoom}
+	}
+	l.member.SetCondition(condition)
+}
+
+// drainLimit bounds the wait for sources and effects to finish what they have begun.
+const drainLimit = time.Second
+
+// Leave hands leadership and work to other members, as before sleep. It returns when that is
+// done, wherever anyone is there to take over, or when ctx ends.
+func (h *Host) Leave(ctx context.Context) {
+	h.leaving.Store(true)
+	var leaves sync.WaitGroup
+	for _, l := range h.lives() {
+		leaves.Go(func() { l.leave(ctx) })
+	}
+	leaves.Wait()
+}
+
+func (l *Life) leave(ctx context.Context) {
+	drained := make(chan struct{})
+	l.Do(func(*body.Member) { l.edges.Drain(sync.OnceFunc(func() { close(drained) })) })
+	began := time.Now()
+	for gone := false; !gone; {
+		err := l.Call(ctx, func(m *body.Member) {
+			wanted := l.body.host.leaving.Load()
+			if wanted && !l.leaving && (isClosed(drained) || time.Since(began) > drainLimit) {
+				l.leaving = true
+				l.declare()
+			}
+			status := m.Status()
+			gone = !wanted || !status.Majority || l.leaving && (status.Idle || len(status.Up) == 1)
+		})
+		if err != nil || !gone && within(ctx.Done(), 5*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// Resume undoes Leave.
+func (h *Host) Resume() {
+	h.leaving.Store(false)
+	for _, l := range h.lives() {
+		l.Do(func(*body.Member) {
+			l.leaving = false
+			l.declare()
+			l.edges.Resume()
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// env is a Life as its Member and edges see it: a body.Env and an edge.Env.
+type env Life
+
+func (e *env) Now() time.Duration { return now() }
+func (e *env) Wall() time.Time    { return e.body.host.wall() }
+func (e *env) Random() uint64     { return rand.Uint64() }
+func (e *env) Post(f func())      { (*Life)(e).post(event{call: f}) }
+
+func (e *env) Log(message string, attrs ...any) { e.body.logger.Info(message, attrs...) }
+
+func (e *env) After(d time.Duration, f func()) { time.AfterFunc(d, func() { e.Post(f) }) }
+
+// Send uses the channel that the Member has been told of. If a newer one is already up, the
+// message is lost with the old one, as the Member is about to learn.
+func (e *env) Send(to ident.Key, message []byte, bulk bool) {
+	if c := e.channels[to]; c != nil {
+		e.worker.sends.Send(c, message, bulk)
+	}
+}
+
+func (e *env) Go(work, then func()) {
+	e.background.Go(func() {
+		defer (*Life)(e).contain()
+		work()
+		e.Post(then)
+	})
+}
+
+func (e *env) Changed() {
+	if e.member != nil {
+		e.changed = true
+		e.body.publish(e.member.View(), e.member.Program(), (*Life)(e))
+	}
+}
+
+func (e *env) Restart(err error) {
+	if err == nil {
+		err = errRestart
+	} else {
+		e.body.logger.Warn("the member stopped and will restart", "error", err)
+		e.mount.report(err)
+	}
+	(*Life)(e).end(err)
+}
+
+// receiver is a Life as the transport sees it: a transport.Handler.
+type receiver Life
+
+func (r *receiver) Up(c *transport.Channel) {
+	(*env)(r).Post(func() {
+		r.channels[c.Peer()] = c
+		r.member.PeerUp(c.Peer())
+	})
+}
+
+func (r *receiver) Down(c *transport.Channel) {
+	(*env)(r).Post(func() {
+		delete(r.channels, c.Peer())
+		r.member.PeerDown(c.Peer())
+	})
+}
+
+func (r *receiver) Receive(c *transport.Channel, message []byte) {
+	(*Life)(r).post(event{channel: c, message: message})
+}
+
+// now reads a clock that, unlike Go's own, counts time spent suspended.
+func now() time.Duration {
+	var t unix.Timespec
+	if err := unix.ClockGettime(suspendClock, &t); err != nil {
+		panic("no clock that counts suspend: " + err.Error())
+	}
+	return time.Duration(t.Nano())
+}
+
+func (h *Host) wall() time.Time {
+	if h.lab != nil {
+		return time.Now().Add(time.Duration(h.lab.current.Load().ClockOffset))
+	}
+	return time.Now()
+}

@@ -1,0 +1,143 @@
+package host
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// What a host's folder holds.
+const (
+	lockFile       = "lock"
+	dataFolder     = "data"
+	identityFolder = "identity"
+
+	// These are inside identityFolder.
+	keyFile       = "key.pem"
+	settingsFile  = "host.json"
+	foldersFile   = "folders.json"
+	bodiesFolder  = "bodies"
+	secretsFolder = "secrets"
+)
+
+// ErrLocked means that a host is already running in the folder.
+var ErrLocked = errors.New("a host is already running in this folder")
+
+// lockFolder makes dir if need be, and holds it until the file is closed or the process ends.
+func lockFolder(dir string) (*os.File, error) {
+	if err := makeFolder(dir); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// Running holds the lock for an instant, which must not turn a host away.
+	for range 10 {
+		if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+			return file, nil
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	file.Close()
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ErrLocked
+	}
+	return nil, fmt.Errorf("%s: %w", dir, err)
+}
+
+// Running reports whether a host has the folder open.
+func Running(dir string) bool {
+	file, err := os.Open(filepath.Join(dir, lockFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
+
+// makeFolder is os.MkdirAll for private folders that must survive a power cut.
+func makeFolder(dir string) error {
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		return nil
+	} else if err == nil {
+		return fmt.Errorf("%s is a file, not a folder", dir)
+	}
+	parent := filepath.Dir(dir)
+	if parent != dir {
+		if err := makeFolder(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncFolder(parent)
+}
+
+func syncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// writeFile replaces a private file. After a crash it holds either all the old or all the new.
+func writeFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := makeFolder(dir); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, ".writing-*")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		os.Remove(file.Name())
+		return err
+	}
+	return syncFolder(dir)
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(path, append(data, '\n'))
+}
+
+// readText reads a file that a person may have saved, with or without a byte-order mark.
+func readText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
+}
+
+func readJSON(path string, value any) error {
+	data, err := readText(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package host
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAFolderHasOneHostAndKeepsItsKeyAndPort(t *testing.T) {
+	options := testOptions(t, "host")
+	if _, err := Inspect(options.Dir); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("inspecting nothing gave %v", err)
+	}
+	options.Advertise = []string{"pi.home"}
+	first := open(t, options)
+	if _, err := Open(options); !errors.Is(err, ErrLocked) || !Running(options.Dir) {
+		t.Fatalf("opening twice gave %v", err)
+	}
+	must(t, first.Close())
+	options.Listen, options.Advertise = "", nil
+	second := open(t, options)
+	_, port, _ := net.SplitHostPort(first.Local())
+	if second.Key() != first.Key() || !slices.Equal(second.Addrs(), []string{"pi.home:" + port}) {
+		t.Fatalf("reopened as %s at %v", second.Key().Short(), second.Addrs())
+	}
+}
+
+func TestTheIdentityIsPrivate(t *testing.T) {
+	h := open(t, testOptions(t, "host"))
+	_, err := h.Init("host", storageOnly)
+	must(t, err)
+	must(t, SetSecret(h.Dir(), "password", "x"))
+	must(t, filepath.Walk(filepath.Join(h.Dir(), identityFolder), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode()&0o077 != 0 {
+			t.Errorf("%s has mode %v", path, info.Mode())
+		}
+		return err
+	}))
+}
+
+func TestADamagedIdentityIsNamedAndLeftAlone(t *testing.T) {
+	for _, damage := range []struct{ file, content, want string }{
+		{settingsFile, `{"format": 2}`, "has format 2"},
+		{settingsFile, `{"format": 1, "listen": "kitchen"}`, `cannot listen on "kitchen"`},
+		{settingsFile, `{`, "is damaged"},
+		{keyFile, "junk", "is damaged"},
+		{filepath.Join(bodiesFolder, "x.json"), `{}`, "is damaged"},
+	} {
+		options := testOptions(t, "host")
+		must(t, open(t, options).Close())
+		path := filepath.Join(options.Dir, identityFolder, damage.file)
+		must(t, writeFile(path, []byte(damage.content)))
+		_, err := Open(options)
+		if err == nil || !strings.Contains(err.Error(), path) || !strings.Contains(err.Error(), damage.want) {
+			t.Errorf("%s holding %s gave %v", damage.file, damage.content, err)
+		}
+		if after, _ := os.ReadFile(path); string(after) != damage.content || Running(options.Dir) {
+			t.Errorf("%s was changed, or the folder left locked", damage.file)
+		}
+	}
+}
+
+func TestWrongAddressesAreRefused(t *testing.T) {
+	for _, listen := range []string{"7447", "host", "host:99999", "host:http"} {
+		if checkAddresses(listen, nil) == nil {
+			t.Errorf("listening on %q was accepted", listen)
+		}
+	}
+	for _, advertise := range [][]string{{""}, {"0.0.0.0"}, {":1"}, {"a:0"}, {"a b"}, {"https://a"}, {"a", None}} {
+		if checkAddresses("", advertise) == nil {
+			t.Errorf("advertising %q was accepted", advertise)
+		}
+	}
+	must(t, checkAddresses("[::]:0", []string{"pi.local", "10.0.0.2:1", "fd00::1", "[fd00::1]:2"}))
+}
+
+func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {
+	wildcard := settings{Bound: netip.MustParseAddrPort("[::]:7")}
+	for ips, want := range map[string]string{
+		"fd00::2 127.0.0.1 fe80::1 192.168.1.9": "192.168.1.9:7 [fd00::2]:7",
+		"127.0.0.1":                             "127.0.0.1:7",
+	} {
+		got := wildcard.advertised(func() (addrs []netip.Addr) {
+			for ip := range strings.FieldsSeq(ips) {
+				addrs = append(addrs, netip.MustParseAddr(ip))
+			}
+			return addrs
+		})
+		if strings.Join(got, " ") != want {
+			t.Errorf("with %s: got %v, want %s", ips, got, want)
+		}
+	}
+}
+
+func TestSecrets(t *testing.T) {
+	dir := t.TempDir()
+	must(t, SetSecret(dir, "пароль", " a\nb "))
+	names, err := Secrets(dir)
+	must(t, err)
+	if value, err := premises(dir).Secret("пароль"); value != " a\nb " || !slices.Equal(names, []string{"пароль"}) {
+		t.Fatalf("got %q, %v among %v", value, err, names)
+	}
+	must(t, RemoveSecret(dir, "пароль"))
+	for name, want := range map[string]string{"пароль": "no secret named", "../key.pem": "cannot name", "": "cannot name"} {
+		if _, err := premises(dir).Secret(name); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("secret %q gave %v", name, err)
+		}
+	}
+}
+
+func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	must(t, err)
+	offered := filepath.Join(root, "home")
+	dir := filepath.Join(offered, "host")
+	must(t, makeFolder(dir))
+	must(t, makeFolder(offered+"2"))
+	if _, err := premises(dir).Path("log"); err == nil {
+		t.Fatal("a path was allowed with no folder offered")
+	}
+	must(t, SetFolders(dir, []string{offered}))
+	must(t, os.Symlink(root, filepath.Join(offered, "out")))
+	must(t, os.Symlink(filepath.Join(root, "absent"), filepath.Join(offered, "dangling")))
+	for name, want := range map[string]string{
+		"new/log":                     offered + "/new/log",
+		offered + "/log":              offered + "/log",
+		"out/home/log":                offered + "/log",
+		"../log":                      "",
+		offered + "2/log":             "",
+		"out/log":                     "",
+		"dangling":                    "",
+		"host/identity/folders.json":  "",
+		"host/identity/secrets/plant": "",
+	} {
+		if got, err := premises(dir).Path(name); got != want || (err == nil) != (want != "") {
+			t.Errorf("%s gave %q, %v; want %q", name, got, err, want)
+		}
+	}
+}
+
+func TestConditionsAreReadAgainOnASignal(t *testing.T) {
+	options, path := testOptions(t, "host"), filepath.Join(t.TempDir(), "conditions.json")
+	options.Conditions = nil
+	t.Setenv(ConditionsVariable, path)
+	for _, wrong := range []string{`{"lnk": "home"}`, `{"link": "fast"}`, `{"sync_delay": "4"}`, `{} {}`} {
+		must(t, writeFile(path, []byte(wrong)))
+		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), path) {
+			t.Fatalf("%s gave %v", wrong, err)
+		}
+	}
+	must(t, writeFile(path, []byte("\uFEFF{}\r\n")))
+	h := run(t, options)
+	must(t, writeFile(path, []byte(`{"clock_offset": "-48h"}`)))
+	must(t, syscall.Kill(os.Getpid(), syscall.SIGUSR1))
+	eventually(t, "the clock is set back", func() bool { return time.Since(h.wall()) > 47*time.Hour })
+}

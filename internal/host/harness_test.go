@@ -1,0 +1,139 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/kinds"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// patience bounds every wait, and is far more than any needs on an idle machine.
+const patience = 30 * time.Second
+
+var storageOnly = []string{ledger.Storage}
+
+func testOptions(t *testing.T, name string) Options {
+	return Options{
+		Dir: filepath.Join(t.TempDir(), name), MarkerDir: filepath.Join(t.TempDir(), "markers"),
+		Listen: "127.0.0.1:0", Workers: 2, Registry: kinds.Builtin(), Conditions: &Conditions{},
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("host", name),
+	}
+}
+
+func open(t *testing.T, options Options) *Host {
+	t.Helper()
+	h, err := Open(options)
+	must(t, err)
+	t.Cleanup(func() { must(t, h.Abort()) })
+	return h
+}
+
+func run(t *testing.T, options Options) *Host {
+	t.Helper()
+	h := open(t, options)
+	h.Start()
+	return h
+}
+
+func runHosts(t *testing.T, count int) []*Host {
+	var hosts []*Host
+	for i := range count {
+		hosts = append(hosts, run(t, testOptions(t, fmt.Sprint("host", i+1))))
+	}
+	return hosts
+}
+
+// form makes a Body of hosts that all offer storage, and waits until all of them hold it.
+func form(t *testing.T, hosts []*Host) []*Body {
+	t.Helper()
+	founder, err := hosts[0].Init("host1", storageOnly)
+	must(t, err)
+	bodies := []*Body{founder}
+	for _, h := range hosts[1:] {
+		bodies = append(bodies, join(t, founder, h, storageOnly))
+	}
+	for _, b := range bodies {
+		await(t, b, "all are holders", func(s body.Status) bool {
+			return s.Majority && len(s.Up) == len(hosts) && len(s.View.Holders.Voters) == len(hosts) && len(s.View.Holders.Outgoing) == 0
+		})
+	}
+	return bodies
+}
+
+func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
+	t.Helper()
+	name := filepath.Base(h.Dir())
+	secret := ident.Sum([]byte(name))
+	submit(t, through, ledger.Command{Invite: &ledger.Invite{Secret: secret, Expires: time.Now().Add(time.Hour).UnixNano()}})
+	member := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	submit(t, through, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}})
+	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
+	b, err := h.Add(through.View())
+	must(t, err)
+	return b
+}
+
+// submit saves a command, trying again for as long as the member is unavailable.
+func submit(t *testing.T, b *Body, command ledger.Command) {
+	t.Helper()
+	eventually(t, "the command is saved", func() bool {
+		life := b.Current()
+		if life == nil {
+			return false
+		}
+		outcome := make(chan *body.Error, 1)
+		life.Do(func(m *body.Member) { m.Submit(command, func(_ ledger.Result, err *body.Error) { outcome <- err }) })
+		select {
+		case err := <-outcome:
+			if err != nil && err.Code != body.Unavailable {
+				t.Fatal(err)
+			}
+			return err == nil
+		case <-life.Done():
+		case <-time.After(patience):
+		}
+		return false
+	})
+}
+
+var barrier = ledger.Command{Barrier: &struct{}{}}
+
+// await waits for a member's status to satisfy holds.
+func await(t *testing.T, b *Body, what string, holds func(body.Status) bool) (status body.Status) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for b.Call(ctx, func(m *body.Member) { status = m.Status() }) != nil || !holds(status) {
+		if within(ctx.Done(), 5*time.Millisecond) {
+			t.Fatalf("never happened: %s\nstatus: %+v\nview: %+v", what, status, status.View)
+		}
+	}
+	return status
+}
+
+func hears(count int) func(body.Status) bool {
+	return func(s body.Status) bool { return s.Majority && len(s.Up) == count }
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

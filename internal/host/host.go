@@ -1,0 +1,312 @@
+// Package host is one Bodyline process: a folder, a port, a store and a few worker loops, on
+// which it runs a body.Member for each Body that it has joined.
+//
+// A Body is the lasting handle on one membership. Its supervisor starts a Life, which is one
+// Member with its edges, and starts another whenever that ends. A Life belongs to one worker,
+// and everything that touches its Member is posted there.
+package host
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/store"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// Options configures a Host.
+type Options struct {
+	Dir string
+	// Listen is host:port, or None. Port 0 picks a free one, and keeps it while it stays free.
+	// It is remembered. At first it defaults to every interface, on DefaultPort if that is free.
+	Listen string
+	// Advertise lists where peers can dial this host, as host or host:port, or is just None.
+	// It is remembered, and nil leaves it so. If it is empty, the addresses follow from Listen.
+	Advertise []string
+	// Registry holds every kind of component that this host can run.
+	Registry *component.Registry
+	// Workers is the number of loops. The default follows the number of cores.
+	Workers int
+	// Capacity bounds the components that each Body places here. Zero means no bound.
+	Capacity int
+	// Logger receives events for the operator. The default discards them.
+	Logger *slog.Logger
+	// MarkerDir is store.Options.MarkerDir.
+	MarkerDir string
+	// Conditions turns on lab conditions, as the variable BODYLINE_CONDITIONS does.
+	Conditions *Conditions
+}
+
+// Host is an open folder and the Bodies that it has joined. It is safe for concurrent use.
+type Host struct {
+	options   Options
+	logger    *slog.Logger
+	lock      *os.File
+	identity  *identity
+	transport *transport.Transport
+	storage   *storage
+	saver     *saver
+	workers   []*worker
+	// lab is nil unless lab conditions are on.
+	lab *lab
+
+	surroundings atomic.Pointer[surroundings]
+	leaving      atomic.Bool
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	abort  func() error
+
+	// joining is held for the whole of adding or forgetting a Body.
+	joining sync.Mutex
+
+	mu      sync.Mutex
+	bodies  map[ident.Body]*Body
+	started bool
+}
+
+// Open locks the folder, making it and a key if need be, and binds the port.
+// Nothing runs until Start.
+func Open(options Options) (_ *Host, err error) {
+	if options.Dir == "" || options.Registry == nil {
+		return nil, errors.New("a host needs a folder and a registry of component kinds")
+	}
+	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
+		return nil, err
+	}
+	if err := checkAddresses(options.Listen, options.Advertise); err != nil {
+		return nil, err
+	}
+	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}}
+	if h.logger == nil {
+		h.logger = slog.New(slog.DiscardHandler)
+	}
+	if h.lab, err = newLab(h); err != nil {
+		return nil, err
+	}
+	if h.lock, err = lockFolder(options.Dir); err != nil {
+		return nil, err
+	}
+	listener, memberships, err := h.load()
+	if err != nil {
+		h.lock.Close()
+		return nil, err
+	}
+	h.assemble(listener)
+	for _, m := range memberships {
+		h.adopt(m)
+	}
+	return h, nil
+}
+
+// load reads the identity and binds the port that it and the options name.
+func (h *Host) load() (listener net.Listener, memberships []membership, err error) {
+	if h.identity, err = openIdentity(h.options.Dir); err != nil {
+		return nil, nil, err
+	}
+	if memberships, err = h.identity.memberships(); err != nil {
+		return nil, nil, err
+	}
+	settings := h.identity.settings.with(h.options.Listen, h.options.Advertise)
+	if listener, err = settings.bind(); err != nil {
+		return nil, nil, err
+	}
+	if err := h.identity.remember(settings); err != nil {
+		listener.Close()
+		return nil, nil, err
+	}
+	return listener, memberships, nil
+}
+
+func (h *Host) assemble(listener net.Listener) {
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.abort = sync.OnceValue(h.stop)
+	network := transport.Config{Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger}
+	disk := store.Options{Logger: h.logger, MarkerDir: h.options.MarkerDir}
+	if h.lab != nil {
+		h.lab.attach(&network, &disk)
+	}
+	h.transport = transport.New(network)
+	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
+	h.saver = newSaver(h.identity, h.logger)
+	count := h.options.Workers
+	if count <= 0 {
+		count = min(max(runtime.GOMAXPROCS(0), 2), 8)
+	}
+	for range count {
+		h.workers = append(h.workers, newWorker())
+	}
+	h.surroundings.Store(h.survey())
+}
+
+// Start runs every Body, now and as they are added, and begins accepting connections.
+func (h *Host) Start() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.started || h.ctx.Err() != nil {
+		return
+	}
+	h.started = true
+	h.transport.Start()
+	for _, w := range h.workers {
+		go w.run()
+	}
+	h.tasks.Go(h.watchWorkers)
+	h.tasks.Go(h.watchSurroundings)
+	h.tasks.Go(func() { h.saver.run(h.ctx) })
+	for _, b := range h.bodies {
+		h.tasks.Go(b.supervise)
+	}
+}
+
+const (
+	// handOverLimit bounds how long Close waits for other members to take over.
+	handOverLimit = 2 * time.Second
+	// stopLimit bounds each wait for something that may be stuck for good.
+	stopLimit = 10 * time.Second
+)
+
+// Close hands leadership and work to other members, then stops the host and unlocks its folder.
+func (h *Host) Close() error {
+	ctx, cancel := context.WithTimeout(h.ctx, handOverLimit)
+	defer cancel()
+	h.Leave(ctx)
+	return h.Abort()
+}
+
+// Abort stops the host without handing anything over.
+func (h *Host) Abort() error { return h.abort() }
+
+func (h *Host) stop() error {
+	h.mu.Lock()
+	h.cancel()
+	h.mu.Unlock()
+	h.transport.Close()
+
+	// Closing the store frees whatever is waiting on a stalled disk, so it cannot come last.
+	stopped := make(chan struct{})
+	go func() {
+		h.tasks.Wait()
+		close(stopped)
+	}()
+	within(stopped, time.Second)
+	err := h.storage.close(stopLimit)
+	if !within(stopped, stopLimit) {
+		err = errors.Join(err, errors.New("a component is stuck, and was left running"))
+	}
+	for _, w := range h.workers {
+		w.quit()
+	}
+	return errors.Join(err, h.saver.flush(), h.lock.Close())
+}
+
+// within reports whether done is closed before the limit.
+func within(done <-chan struct{}, limit time.Duration) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(limit):
+		return false
+	}
+}
+
+// Dir returns the host's folder.
+func (h *Host) Dir() string { return h.options.Dir }
+
+// Key returns the host's identity.
+func (h *Host) Key() ident.Key { return h.identity.key }
+
+// Certificate returns the certificate of the host's key.
+func (h *Host) Certificate() tls.Certificate { return h.identity.certificate }
+
+// Addrs returns where peers can dial the host. It is empty if the host only dials out.
+func (h *Host) Addrs() []string { return slices.Clone(h.surroundings.Load().addrs) }
+
+// Local returns where the host can be dialled from its own machine.
+func (h *Host) Local() string { return h.identity.settings.local() }
+
+// Listener yields a *tls.Conn, past its handshake, for each client of the HTTP API.
+func (h *Host) Listener() net.Listener { return h.transport.Clients() }
+
+// Suggest gives more addresses at which a member of one of the host's Bodies may be found.
+func (h *Host) Suggest(key ident.Key, addrs []string) { h.transport.Suggest(key, addrs) }
+
+// Links describes the connection to each peer.
+func (h *Host) Links() []transport.Link { return h.transport.Links() }
+
+// Body returns the Body with this id, or nil if the host has not joined it.
+func (h *Host) Body(id ident.Body) *Body {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.bodies[id]
+}
+
+// Bodies returns the Bodies that the host has joined, in order of id.
+func (h *Host) Bodies() []*Body {
+	bodies := h.unsortedBodies()
+	slices.SortFunc(bodies, func(a, b *Body) int { return bytes.Compare(a.id[:], b.id[:]) })
+	return bodies
+}
+
+func (h *Host) unsortedBodies() []*Body {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.bodies))
+}
+
+// Health sums up the state of a host, apart from that of its Bodies.
+type Health struct {
+	// Storage says why the store is not working or is nearly full. It is empty if all is well.
+	Storage string
+	// Notice is what opening the store found that the owner should know.
+	Notice         string
+	Peers, PeersUp int
+	// Stuck counts the Bodies whose loop has stopped turning.
+	Stuck int
+}
+
+// Health reports on the host without waiting for any loop.
+func (h *Host) Health() Health {
+	var health Health
+	health.Storage, health.Notice = h.storage.trouble()
+	for _, link := range h.Links() {
+		health.Peers++
+		if link.Up {
+			health.PeersUp++
+		}
+	}
+	for _, b := range h.unsortedBodies() {
+		if b.worker.stuck.Load() {
+			health.Stuck++
+		}
+	}
+	return health
+}
+
+// StoreStats describes the store's use of its disk. It is zero while no store is open.
+func (h *Host) StoreStats() store.Stats {
+	if m := h.storage.peek(); m != nil && m.store != nil {
+		return m.store.Stats()
+	}
+	return store.Stats{}
+}
+
+func errNotJoined(id ident.Body) error {
+	return fmt.Errorf("this host has not joined Body %s", id.Short())
+}

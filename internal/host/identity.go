@@ -1,0 +1,146 @@
+package host
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// identityFormat is the version of everything in the identity folder.
+const identityFormat = 1
+
+// identity is the part of a host's folder that cannot be fetched again.
+type identity struct {
+	dir         string
+	key         ident.Key
+	certificate tls.Certificate
+	settings    settings
+}
+
+// membership is what a host remembers of one Body. Each has a file of its own, so that a change
+// costs the same however many Bodies the host has joined.
+type membership struct {
+	// Share names the Body's part of the store.
+	Share uint64       `json:"share,string"`
+	View  *ledger.View `json:"view"`
+}
+
+// Identity is what anyone who can read a host's folder can know of it.
+type Identity struct {
+	Key         ident.Key
+	Certificate tls.Certificate
+	// Local is where the host, when it runs, can be dialled from its own machine.
+	Local string
+	// Views are in order of Body. Their members, holders and tokens are the newest that the host
+	// has seen; their plans may be old.
+	Views []*ledger.View
+}
+
+// Inspect reads a host's identity, whether or not the host is running.
+// The error wraps fs.ErrNotExist if there is none.
+func Inspect(dir string) (*Identity, error) {
+	id, err := readIdentity(dir)
+	if err != nil {
+		return nil, err
+	}
+	memberships, err := id.memberships()
+	if err != nil {
+		return nil, err
+	}
+	found := &Identity{Key: id.key, Certificate: id.certificate, Local: id.settings.local()}
+	for _, m := range memberships {
+		found.Views = append(found.Views, m.View)
+	}
+	return found, nil
+}
+
+// openIdentity reads the identity in a locked folder, or gives the folder its key.
+func openIdentity(dir string) (*identity, error) {
+	id, err := readIdentity(dir)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return id, err
+	}
+	path := filepath.Join(dir, identityFolder, keyFile)
+	if joined, _ := os.ReadDir(filepath.Join(dir, identityFolder, bodiesFolder)); len(joined) > 0 {
+		return nil, fmt.Errorf("%s is missing: restore it, or join again from a new folder", path)
+	}
+	private, err := transport.NewPrivateKey()
+	if err == nil {
+		err = writeFile(path, private)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return readIdentity(dir)
+}
+
+func readIdentity(dir string) (*identity, error) {
+	id := &identity{dir: filepath.Join(dir, identityFolder), settings: settings{Format: identityFormat}}
+	path := filepath.Join(id.dir, settingsFile)
+	if err := readJSON(path, &id.settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if id.settings.Format != identityFormat {
+		return nil, fmt.Errorf("%s has format %d, and this version of Bodyline reads format %d", path, id.settings.Format, identityFormat)
+	}
+	if err := checkAddresses(id.settings.Listen, id.settings.Advertise); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	path = filepath.Join(id.dir, keyFile)
+	private, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	if id.certificate, id.key, err = transport.Certificate(private); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return id, nil
+}
+
+func (id *identity) remember(s settings) error {
+	if reflect.DeepEqual(id.settings, s) {
+		return nil
+	}
+	id.settings = s
+	return writeJSON(filepath.Join(id.dir, settingsFile), s)
+}
+
+func (id *identity) memberships() ([]membership, error) {
+	dir := filepath.Join(id.dir, bodiesFolder)
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var memberships []membership
+	for _, entry := range entries {
+		if name := entry.Name(); name[0] == '.' || filepath.Ext(name) != ".json" {
+			continue
+		}
+		var m membership
+		path := filepath.Join(dir, entry.Name())
+		if err := readJSON(path, &m); errors.Is(err, fs.ErrNotExist) {
+			continue // the running host has just forgotten it
+		} else if err != nil {
+			return nil, err
+		}
+		if m.View == nil || id.pathOf(m.View.Body) != path {
+			return nil, fmt.Errorf("%s is damaged: it does not describe the Body that it is named after", path)
+		}
+		memberships = append(memberships, m)
+	}
+	return memberships, nil
+}
+
+func (id *identity) pathOf(body ident.Body) string {
+	return filepath.Join(id.dir, bodiesFolder, body.String()+".json")
+}
+
+func (id *identity) save(m membership) error { return writeJSON(id.pathOf(m.View.Body), m) }

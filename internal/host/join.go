@@ -1,0 +1,155 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// Init founds a Body whose only member is this host.
+func (h *Host) Init(name string, offers []string) (*Body, error) { return h.Recover(name, offers, nil) }
+
+// Recover founds a new Body from an image of another, which it names as its ancestor.
+func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body, error) {
+	if !slices.Contains(offers, ledger.Storage) {
+		return nil, fmt.Errorf("the first member of a Body must offer %s", ledger.Storage)
+	}
+	h.joining.Lock()
+	defer h.joining.Unlock()
+	store, err := h.storage.working(h.ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := membership{Share: rand.Uint64()}
+	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	if m.View, err = body.Found(store.Share(m.Share), founder, rand.Uint64(), h.wall(), ancestor); err == nil {
+		err = h.identity.save(m)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Drop(m.Share))
+	}
+	return h.adopt(m), nil
+}
+
+// Add makes the host a member of a Body that has let it join. If the host had been removed from
+// that Body, it starts afresh.
+func (h *Host) Add(view *ledger.View) (*Body, error) {
+	self := view.MemberByKey(h.Key())
+	if self == nil {
+		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
+	}
+	h.joining.Lock()
+	defer h.joining.Unlock()
+	if h.ctx.Err() != nil {
+		return nil, ErrStopped
+	}
+	if b := h.Body(view.Body); b != nil {
+		if known := b.View(); known.Height >= view.Height || known.Member(self.ID) != nil {
+			return b, nil
+		}
+		if err := h.forget(b); err != nil {
+			return nil, err
+		}
+	}
+	m := membership{View: view, Share: rand.Uint64()}
+	if err := h.identity.save(m); err != nil {
+		return nil, err
+	}
+	return h.adopt(m), nil
+}
+
+// adopt gives a membership its handle and the worker with the fewest Bodies.
+func (h *Host) adopt(m membership) *Body {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := slices.MinFunc(h.workers, func(a, b *worker) int { return cmp.Compare(a.bodies, b.bodies) })
+	w.bodies++
+	b := newBody(h, w, m)
+	h.bodies[b.id] = b
+	if h.started && h.ctx.Err() == nil {
+		h.tasks.Go(b.supervise)
+	}
+	return b
+}
+
+// Salvage returns all that this host has of a Body whose majority is gone for good.
+// The host must not have been started, and the image must be closed before the host is.
+func (h *Host) Salvage(id ident.Body) (body.Image, error) {
+	b := h.Body(id)
+	switch {
+	case b == nil:
+		return nil, errNotJoined(id)
+	case h.hasStarted():
+		return nil, errors.New("a running host cannot be salvaged; stop it first")
+	case !h.keepsLog(b.View()):
+		return nil, fmt.Errorf("this host does not offer %s to Body %s, so it has none of its data", ledger.Storage, id.Short())
+	}
+	store, err := h.storage.working(h.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return body.Salvage(store.Share(b.share))
+}
+
+// Forget stops a Body's member and deletes what this host holds of that Body.
+// It does not tell the other members, to whom the host is simply lost.
+func (h *Host) Forget(id ident.Body) error {
+	h.joining.Lock()
+	defer h.joining.Unlock()
+	b := h.Body(id)
+	if b == nil {
+		return errNotJoined(id)
+	}
+	return h.forget(b)
+}
+
+func (h *Host) forget(b *Body) error {
+	h.mu.Lock()
+	delete(h.bodies, b.id)
+	b.worker.bodies--
+	supervised := h.started
+	h.mu.Unlock()
+	b.cancel()
+	if supervised {
+		select {
+		case <-b.retired:
+		case <-h.ctx.Done():
+			return ErrStopped
+		}
+	}
+	if err := h.saver.remove(b.id); err != nil {
+		return err
+	}
+	return h.dropShare(h.ctx, b)
+}
+
+func (h *Host) dropShare(ctx context.Context, b *Body) error {
+	if h.storage.peek() == nil && !h.keepsLog(b.View()) {
+		return nil
+	}
+	store, err := h.storage.working(ctx)
+	if err != nil {
+		return fmt.Errorf("the Body is forgotten, but its data could not be deleted: %w", err)
+	}
+	return store.Drop(b.share)
+}
+
+func (h *Host) hasStarted() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.started
+}
+
+// keepsLog reports whether this host's member needs storage: it offers that, or has yet to hand
+// over the seat that it had.
+func (h *Host) keepsLog(view *ledger.View) bool {
+	self := view.MemberByKey(h.Key())
+	return self != nil && (self.Seat != 0 || slices.Contains(self.Offers, ledger.Storage))
+}

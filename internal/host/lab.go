@@ -1,0 +1,179 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"os/signal"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/store"
+	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/transport/impair"
+)
+
+// lab imposes Conditions on a host.
+type lab struct {
+	host *Host
+	// path is the file of conditions, if they come from one.
+	path    string
+	network *impair.Network
+	faults  store.Faults
+
+	mu      sync.Mutex
+	current atomic.Pointer[Conditions]
+	// profile is the file of the CPU profile being taken, or nil.
+	profile *os.File
+}
+
+// newLab returns nil unless conditions are asked for.
+func newLab(h *Host) (_ *lab, err error) {
+	l := &lab{host: h, network: impair.NewNetwork()}
+	conditions := h.options.Conditions
+	if conditions != nil {
+		err = conditions.check()
+	} else if l.path = os.Getenv(ConditionsVariable); l.path != "" {
+		conditions, err = readConditions(l.path)
+	}
+	if conditions == nil || err != nil {
+		return nil, err
+	}
+	l.current.Store(conditions)
+	return l, nil
+}
+
+// attach puts the lab between the host and its network and disk.
+func (l *lab) attach(network *transport.Config, disk *store.Options) {
+	c := l.current.Load()
+	network.Wrap = l.network.Wrap
+	disk.SyncDelay, disk.HoldUnsynced, disk.Log = time.Duration(c.SyncDelay), c.DiskVolatile, c.LogEngine
+	disk.Faults, disk.MarkerDir = &l.faults, cmp.Or(c.MarkerDir, disk.MarkerDir)
+	l.apply(c)
+	if l.path != "" {
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGUSR1)
+		l.host.tasks.Go(func() { l.follow(signals) })
+	}
+}
+
+// follow leaves the signal handled when it returns, since a late one would kill the process.
+func (l *lab) follow(signals <-chan os.Signal) {
+	for {
+		select {
+		case <-l.host.ctx.Done():
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.profileInto("")
+			return
+		case <-signals:
+		}
+		if c, err := readConditions(l.path); err != nil {
+			l.host.logger.Error("lab conditions are unchanged", "error", err)
+		} else {
+			l.apply(c)
+		}
+	}
+}
+
+// SetConditions replaces the lab conditions of a host that was opened with some.
+func (h *Host) SetConditions(c Conditions) error {
+	if h.lab == nil {
+		return errors.New("this host was opened without lab conditions")
+	}
+	if err := c.check(); err != nil {
+		return err
+	}
+	h.lab.apply(&c)
+	return nil
+}
+
+func (l *lab) apply(c *Conditions) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.current.Store(c)
+	l.faults.SetStalled(c.DiskStalled)
+	l.faults.SetFull(c.DiskFull)
+	l.profileInto(c.CPUProfile)
+
+	var rules sync.Map
+	l.network.Set(func(peer ident.Key) impair.Rule {
+		rule, known := rules.Load(peer)
+		if !known {
+			rule = l.rule(c, peer)
+			rules.Store(peer, rule)
+		}
+		return rule.(impair.Rule)
+	})
+	for _, b := range l.host.unsortedBodies() {
+		l.freeze(b, l.stops(b.id))
+	}
+	l.host.logger.Warn("lab conditions are in force")
+}
+
+// profileInto makes path the file of the running CPU profile. With no path, none runs.
+func (l *lab) profileInto(path string) {
+	var err error
+	if l.profile != nil && l.profile.Name() != path {
+		pprof.StopCPUProfile()
+		err, l.profile = l.profile.Close(), nil
+	}
+	if l.profile == nil && path != "" {
+		if l.profile, err = os.Create(path); err == nil {
+			err = pprof.StartCPUProfile(l.profile)
+		}
+	}
+	if err != nil {
+		l.host.logger.Error("cannot take a CPU profile", "error", err)
+	}
+}
+
+func (l *lab) stops(id ident.Body) bool { return slices.Contains(l.current.Load().Stopped, id) }
+
+func (l *lab) rule(c *Conditions, peer ident.Key) impair.Rule {
+	names := []string{"*", peer.String()}
+	for _, b := range l.host.unsortedBodies() {
+		if m := b.View().MemberByKey(peer); m != nil {
+			names = append(names, m.Name)
+		}
+	}
+	listed := func(list []string) bool {
+		return slices.ContainsFunc(list, func(name string) bool { return slices.Contains(names, name) })
+	}
+	return impair.Rule{Link: c.Link, Cut: listed(c.Cut), Deaf: listed(c.Deaf), SmallPackets: listed(c.SmallPackets)}
+}
+
+// freeze stops or wakes one Body as if it had a host to itself. The heartbeats that it shares
+// carry on, so it is muted after the silence that its peers would have put up with.
+func (l *lab) freeze(b *Body, frozen bool) {
+	if b.frozen.Swap(frozen) == frozen {
+		return
+	}
+	mute := func() {
+		b.muted.Store(b.frozen.Load())
+		if life := b.life.Load(); life != nil {
+			life.relist()
+			life.worker.schedule(life)
+		}
+	}
+	if !frozen {
+		mute()
+		return
+	}
+	var tolerance time.Duration
+	for _, link := range l.host.Links() {
+		if b.View().MemberByKey(link.Key) != nil {
+			tolerance = max(tolerance, link.Tolerance)
+		}
+	}
+	time.AfterFunc(tolerance, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		mute()
+	})
+}

@@ -1,0 +1,257 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/edge"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// Life is one Member, from its start to its end. Its exported methods are safe for concurrent use.
+type Life struct {
+	body   *Body
+	worker *worker
+	// mount is nil if the member keeps no log.
+	mount    *mount
+	endpoint *transport.Endpoint
+	// listing orders changes to whether the endpoint is hidden.
+	listing sync.Mutex
+
+	// cause is set once the Life must end, and done is closed when it has.
+	cause      atomic.Pointer[error]
+	done       chan struct{}
+	background sync.WaitGroup
+
+	// Guarded by worker.mu.
+	inbox           []event
+	scheduled, over bool
+
+	// The rest is used only on the loop.
+	member   *body.Member
+	edges    *edge.Edges
+	channels map[ident.Key]*transport.Channel
+	peers    map[ident.Key][]string
+	changed  bool
+	unable   map[string]string
+	leaving  bool
+	// due is when the Member wants polling, and position is its place among the worker's alarms.
+	due      time.Duration
+	position int
+}
+
+// event is a function to call or, if that is nil, a message to receive.
+type event struct {
+	call    func()
+	channel *transport.Channel
+	message []byte
+}
+
+func newLife(b *Body, m *mount) *Life {
+	l := &Life{
+		body: b, worker: b.worker, mount: m, position: -1,
+		done:     make(chan struct{}),
+		channels: map[ident.Key]*transport.Channel{},
+	}
+	l.inbox = []event{{call: l.begin}}
+	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
+	return l
+}
+
+// Do runs f on the Member's loop, in order of posting, unless the Life ends first.
+// f must not block.
+func (l *Life) Do(f func(*body.Member)) { l.post(event{call: func() { f(l.member) }}) }
+
+// Call is Do, and waits for f to return. After an error, f has returned or will never run.
+func (l *Life) Call(ctx context.Context, f func(*body.Member)) error {
+	var claimed atomic.Bool
+	returned := make(chan struct{})
+	l.Do(func(m *body.Member) {
+		if claimed.CompareAndSwap(false, true) {
+			f(m)
+			close(returned)
+		}
+	})
+	select {
+	case <-returned:
+	case <-l.done:
+	case <-ctx.Done():
+		if claimed.CompareAndSwap(false, true) {
+			return ctx.Err()
+		}
+	}
+	select {
+	case <-returned:
+	case <-l.done:
+	}
+	if !isClosed(returned) {
+		return ErrStopped
+	}
+	return nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// Done is closed when the Life is over. Callbacks that are pending then may never be called.
+func (l *Life) Done() <-chan struct{} { return l.done }
+
+func (l *Life) post(e event) { l.worker.post(l, e) }
+
+// end asks for the Life to end before it handles anything more. The first cause stands.
+func (l *Life) end(cause error) {
+	l.cause.CompareAndSwap(nil, &cause)
+	l.worker.schedule(l)
+}
+
+func (l *Life) ending() bool { return l.cause.Load() != nil }
+
+// contain is deferred around a Member's code, so that a panic ends this Life and no other.
+func (l *Life) contain() {
+	if problem := recover(); problem != nil {
+		l.body.logger.Error("the member failed and will restart", "panic", problem, "stack", string(debug.Stack()))
+		l.end(fmt.Errorf("panic: %v", problem))
+	}
+}
+
+// begin is a Life's first event.
+func (l *Life) begin() {
+	h, env := l.body.host, (*env)(l)
+	config := body.Config{
+		Key:  h.Key(),
+		View: l.body.View(),
+		Load: func(p *shape.Program) []component.Instance { return program.Load(p, h.options.Registry) },
+	}
+	config.Storage, config.NoStorage = l.mount.share(l.body.share)
+	member, err := body.New(config, env)
+	if err != nil {
+		env.Restart(err)
+		return
+	}
+	l.member, l.leaving = member, h.leaving.Load()
+	l.edges = edge.New(edge.Config{
+		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
+		Premises: premises(h.options.Dir), Extra: h.options.Registry.Offers(),
+		Unable: func(reasons map[string]string) {
+			l.unable = reasons
+			l.declare()
+		},
+	})
+	if l.leaving {
+		l.edges.Drain(func() {})
+	}
+	env.Changed()
+	l.declare()
+	l.relist()
+	l.catchUp()
+}
+
+// turn handles some events, and then gives the Member its round.
+func (l *Life) turn(events []event) {
+	defer l.contain()
+	for i := range events {
+		if l.ending() {
+			return
+		}
+		if e := &events[i]; e.call != nil {
+			e.call()
+		} else {
+			l.receive(e.channel, e.message)
+		}
+	}
+	if l.ending() || l.member == nil {
+		return
+	}
+	due := l.member.Poll()
+	if l.changed && !l.ending() {
+		l.catchUp()
+		due = 0
+	}
+	l.worker.alarms.set(l, due)
+}
+
+func (l *Life) receive(c *transport.Channel, message []byte) {
+	c.Done(len(message))
+	l.member.Receive(c.Peer(), message)
+}
+
+// catchUp follows a change of View or Program.
+func (l *Life) catchUp() {
+	l.changed = false
+	h, view := l.body.host, l.member.View()
+	if l.mount == nil && h.keepsLog(view) {
+		l.end(errRemount)
+		return
+	}
+	if peers := peersOf(view, h.Key()); !reflect.DeepEqual(peers, l.peers) {
+		l.peers = peers
+		l.endpoint.SetPeers(peers)
+		for key := range l.channels {
+			l.member.PeerUp(key)
+		}
+	}
+	l.edges.Changed()
+}
+
+// peersOf returns who is let in, and where to dial them. Former members are let in so that they
+// can be told, but are not dialled, and a host that knows itself removed dials nobody.
+func peersOf(view *ledger.View, self ident.Key) map[ident.Key][]string {
+	peers := map[ident.Key][]string{}
+	for _, key := range view.Former {
+		peers[key] = nil
+	}
+	removed := view.MemberByKey(self) == nil
+	for _, m := range view.Members {
+		if peers[m.Key] = m.Addrs; removed {
+			peers[m.Key] = nil
+		}
+	}
+	delete(peers, self)
+	return peers
+}
+
+// relist keeps the Body off the roster while it is in no state to answer.
+func (l *Life) relist() {
+	l.listing.Lock()
+	defer l.listing.Unlock()
+	l.endpoint.Hide(l.worker.stuck.Load() || l.body.muted.Load())
+}
+
+// finish is a Life's last act on the loop.
+func (l *Life) finish() {
+	if l.edges != nil {
+		l.contained(l.edges.Stop)
+	}
+	if l.member != nil {
+		l.contained(l.member.Stop)
+	}
+	l.endpoint.Close()
+	l.body.publish(l.body.View(), l.body.Program(), nil)
+	l.member, l.edges = nil, nil
+	close(l.done)
+}
+
+func (l *Life) contained(f func()) {
+	defer l.contain()
+	f()
+}
+
+var errRestart = errors.New("the member asked to restart")

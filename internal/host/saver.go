@@ -1,0 +1,90 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"reflect"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// worthSaving reports whether a view has changed in what a restarting host needs: whom to reach
+// and whom to let in. Plans change far more often, and are learnt again.
+func worthSaving(old, view *ledger.View) bool {
+	lasting := func(v *ledger.View) []any { return []any{v.Members, v.Former, v.Holders, v.Tokens, v.Settings} }
+	return old != view && !reflect.DeepEqual(lasting(old), lasting(view))
+}
+
+// saver writes memberships off the loops.
+type saver struct {
+	identity *identity
+	logger   *slog.Logger
+	wake     chan struct{}
+	// writing is held while files change.
+	writing sync.Mutex
+
+	mu      sync.Mutex
+	unsaved map[ident.Body]membership
+}
+
+func newSaver(id *identity, logger *slog.Logger) *saver {
+	return &saver{identity: id, logger: logger, wake: make(chan struct{}, 1), unsaved: map[ident.Body]membership{}}
+}
+
+// note has m saved soon.
+func (s *saver) note(m membership) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsaved[m.View.Body] = m
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *saver) run(ctx context.Context) {
+	var retry backoff
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		}
+		for err := s.flush(); err != nil && ctx.Err() == nil; err = s.flush() {
+			s.logger.Warn("cannot save the list of members", "error", err)
+			retry.wait(ctx)
+		}
+	}
+}
+
+func (s *saver) flush() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	batch := maps.Clone(s.unsaved)
+	s.mu.Unlock()
+	for id, m := range batch {
+		if err := s.identity.save(m); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if s.unsaved[id] == m {
+			delete(s.unsaved, id)
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// remove deletes the membership of a Body that has stopped.
+func (s *saver) remove(id ident.Body) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	delete(s.unsaved, id)
+	s.mu.Unlock()
+	return removeFile(s.identity.pathOf(id))
+}

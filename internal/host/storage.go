@@ -1,0 +1,178 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/store"
+)
+
+// storage keeps a store open from the first time that one is needed, and reopens it after failures.
+type storage struct {
+	dir     string
+	options store.Options
+
+	start  sync.Once
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tried is closed when current is first set, and closed when the store is shut for good.
+	tried, closed chan struct{}
+	closeError    error
+	current       atomic.Pointer[mount]
+	// problem is the latest reason for having no store. A mount keeps its first.
+	problem atomic.Pointer[string]
+}
+
+// mount is a period with one open store, or with none. Its members restart when it is gone.
+type mount struct {
+	store *store.Store
+	// reason says why store is nil.
+	reason  string
+	reports chan error
+	gone    chan struct{}
+}
+
+func newStorage(dir string, options store.Options) *storage {
+	s := &storage{dir: dir, options: options, tried: make(chan struct{}), closed: make(chan struct{})}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// acquire returns the current mount, or nil if ctx ends first.
+func (s *storage) acquire(ctx context.Context) *mount {
+	s.start.Do(func() { go s.keep() })
+	select {
+	case <-s.tried:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return s.current.Load()
+}
+
+// peek returns the current mount, or nil if no store has been needed.
+func (s *storage) peek() *mount { return s.current.Load() }
+
+// working returns an open store, or why there is none.
+func (s *storage) working(ctx context.Context) (*store.Store, error) {
+	m := s.acquire(ctx)
+	switch {
+	case m == nil:
+		return nil, ErrStopped
+	case m.store == nil:
+		return nil, errors.New(*s.problem.Load())
+	}
+	return m.store, nil
+}
+
+func (s *storage) keep() {
+	defer close(s.closed)
+	for retry := new(backoff); s.ctx.Err() == nil; retry.wait(s.ctx) {
+		if opened, err := store.Open(s.dir, s.options); err != nil {
+			s.fail(err)
+		} else {
+			s.use(opened)
+		}
+	}
+}
+
+// use offers an open store until it fails or the host stops.
+func (s *storage) use(opened *store.Store) {
+	m := &mount{store: opened, reports: make(chan error, 1)}
+	s.replace(m)
+	var err error
+	select {
+	case <-s.ctx.Done():
+		s.closeError = opened.Close()
+		return
+	case err = <-opened.Failed():
+	case err = <-m.reports:
+	}
+	s.fail(err)
+	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(opened.Err(), disk.ErrDamaged) {
+		_ = opened.Close() // it can only repeat the failure
+	} else if where, err := opened.SetAside(); err != nil {
+		s.fail(err)
+	} else {
+		s.options.Logger.Warn("damaged files were set aside", "where", where)
+	}
+}
+
+// fail lets the members carry on without storage.
+func (s *storage) fail(err error) {
+	reason := "storage is not working: " + err.Error()
+	if last := s.problem.Swap(&reason); last == nil || *last != reason {
+		s.options.Logger.Error("storage is not working", "error", err)
+	}
+	if m := s.current.Load(); m == nil || m.store != nil {
+		s.replace(&mount{reason: reason})
+	}
+}
+
+func (s *storage) replace(m *mount) {
+	m.gone = make(chan struct{})
+	if old := s.current.Swap(m); old != nil {
+		close(old.gone)
+	} else {
+		close(s.tried)
+	}
+}
+
+func (s *storage) close(limit time.Duration) error {
+	s.cancel()
+	s.start.Do(func() { close(s.closed) })
+	if !within(s.closed, limit) {
+		return errors.New("the disk does not answer, and the store was left open")
+	}
+	return s.closeError
+}
+
+// noRoom says why an open store can take no new work, or is empty.
+func (s *storage) noRoom() string {
+	if m := s.peek(); m != nil && m.store != nil {
+		if err := m.store.Room(); errors.Is(err, store.ErrNoRoom) {
+			return err.Error()
+		}
+	}
+	return ""
+}
+
+func (s *storage) trouble() (problem, notice string) {
+	switch m := s.peek(); {
+	case m == nil:
+		return "", ""
+	case m.store == nil:
+		return *s.problem.Load(), ""
+	default:
+		return s.noRoom(), m.store.Notice()
+	}
+}
+
+// share returns one Body's storage, or why it has none. m may be nil.
+func (m *mount) share(id uint64) (*disk.Storage, string) {
+	switch {
+	case m == nil:
+		return nil, ""
+	case m.store == nil:
+		return nil, m.reason
+	}
+	share := m.store.Share(id)
+	return &share, ""
+}
+
+// report passes on damage that a member found in its storage. Any other failure of the store
+// is announced by the store itself, and a member's own is no reason to restart the rest.
+// m may be nil.
+func (m *mount) report(err error) {
+	if m != nil && errors.Is(err, disk.ErrDamaged) {
+		select {
+		case m.reports <- err:
+		default:
+		}
+	}
+}
