@@ -37,6 +37,8 @@ const (
 	EffectLost   Rule = "effect-lost"   // an effect was neither done nor reported in doubt
 	ReadingLost  Rule = "reading-lost"  // a source's reading neither arrived nor was reported lost
 	Intruder     Rule = "intruder"      // someone outside the Body was listened to
+	Crash        Rule = "crash"         // a host ended by itself
+	Stuck        Rule = "stuck"         // a healed Body did not become whole, or did not do as it was asked
 )
 
 // Violation is one broken promise.

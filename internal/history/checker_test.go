@@ -1,6 +1,8 @@
 package history_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -101,6 +103,18 @@ func (s *story) refusing(reason func(need string) string) history.Claim {
 	return claim
 }
 
+func link(height uint64, prev string) history.Link {
+	record := fmt.Sprintf(`{"prev":%q}`, prev)
+	return history.Link{Height: height, Hash: fmt.Sprintf("%x", sha256.Sum256([]byte(record))), Record: record}
+}
+
+func (s *story) chain(change func([]history.Link)) {
+	first := link(1, "")
+	links := []history.Link{first, link(2, first.Hash)}
+	change(links)
+	s.Chain("all", first.Hash, links)
+}
+
 func truthful(need string) string { return "no live member offers " + need }
 
 const (
@@ -176,6 +190,9 @@ var stories = []struct {
 	}},
 	{"two plans share an epoch", history.Fork, func(s *story) { s.Claimed(s.plan("all"), 0); s.Claimed(s.plan("twin"), 0) }},
 	{"two records share a height", history.Fork, func(s *story) { s.Record("all", 7, "x"); s.Record("twin", 7, "y") }},
+	{"a chain is whole", none, func(s *story) { s.chain(func([]history.Link) {}) }},
+	{"a record is altered", history.Fork, func(s *story) { s.chain(func(links []history.Link) { links[1].Record += " " }) }},
+	{"a record follows another", history.Fork, func(s *story) { s.chain(func(links []history.Link) { links[1] = link(2, "00") }) }},
 	{"the identity changes", history.Fork, func(s *story) { s.Claimed(s.plan("all"), 0); s.Claimed(history.Claim{Body: "c"}, 0) }},
 	{"the planned host delivers", none, func(s *story) { s.flow(s.send(0, saved)); s.Claimed(s.plan("all"), 0) }},
 	{"another host delivers", history.WrongHost, func(s *story) { s.Claimed(s.plan("twin"), 0); s.flow(s.send(0, saved)) }},

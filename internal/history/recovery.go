@@ -19,6 +19,7 @@ type Recovery struct {
 	checker *Checker
 	since   time.Duration
 	took    time.Duration
+	limited bool
 	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
 	waiting map[*output]time.Duration
 }
@@ -27,9 +28,18 @@ type Recovery struct {
 // in live can reach it. Every output with a route that those hosts can run must then flow within
 // RecoveryLimit. It replaces any earlier Recovery.
 func (c *Checker) Disturbed(now time.Duration, live []string) *Recovery {
+	return c.follow(now, live, true)
+}
+
+// Measure is Disturbed for a caller who cannot know that there is a majority: no limit applies.
+func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
+	return c.follow(now, live, false)
+}
+
+func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, waiting: map[*output]time.Duration{}}
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}}
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -94,7 +104,7 @@ func (r *Recovery) judge(o *output, now time.Duration) {
 }
 
 func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
-	if r == nil || len(r.waiting) == 0 || now < r.since+RecoveryLimit-probeWindow || s.barredFrom != 0 {
+	if r == nil || !r.limited || len(r.waiting) == 0 || now < r.since+RecoveryLimit-probeWindow || s.barredFrom != 0 {
 		return
 	}
 	for _, l := range s.lanes {

@@ -27,10 +27,11 @@ type Bench struct {
 	Warmup, Duration time.Duration
 	// Idle is how long to measure the servers with no load.
 	Idle time.Duration
-	// Losses is the number of each of Kinds, and Away how long each lasts at least.
-	Losses int
-	Kinds  []Loss
-	Away   time.Duration
+	// Losses is the number of each of Kinds. Each lasts at least Away, and follows Rest with
+	// every server up, so that failure detectors have learnt their links again.
+	Losses     int
+	Kinds      []Loss
+	Away, Rest time.Duration
 	// PeakStep is how long each rate is measured in the search for the highest.
 	PeakStep time.Duration
 

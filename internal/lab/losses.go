@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -81,6 +82,11 @@ func (r *benchRun) losses(ctx context.Context) error {
 }
 
 func (r *benchRun) lose(ctx context.Context, kind Loss, leader bool) (Trial, error) {
+	// Choosing may restart servers, so it comes before the rest, and again in case work moved during it.
+	_, err := r.system.Choose(ctx, leader)
+	if err := errors.Join(err, Sleep(ctx, r.Rest)); err != nil {
+		return Trial{}, err
+	}
 	name, err := r.system.Choose(ctx, leader)
 	if err != nil {
 		return Trial{}, err
