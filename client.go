@@ -1,0 +1,135 @@
+package bodyline
+
+import (
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// Connect makes a Client for one Body. It dials when first used, and moves to another member
+// whenever its host fails.
+func Connect(options Options) (*Client, error) { return client.Connect(options) }
+
+type (
+	// Options say which Body to reach, and with what credential.
+	Options = client.Options
+	// Client is a way into one Body. Its senders and receivers share one connection.
+	Client = client.Client
+
+	// Sender feeds one input. Its values are saved in order, and none twice.
+	Sender = client.Sender
+	// SenderOptions configure a Sender.
+	SenderOptions = client.SenderOptions
+	// Outcome reports on one value that was sent.
+	Outcome = client.Outcome
+	// Fate is how a value ended.
+	Fate = client.Fate
+
+	// Receiver follows an output or a connection, and gives each value once and in order.
+	Receiver = client.Receiver
+	// ReceiverOptions configure a Receiver.
+	ReceiverOptions = client.ReceiverOptions
+	// Delivery is one saved value.
+	Delivery = client.Delivery
+)
+
+// The fates of a value.
+const (
+	Saved   = client.Saved   // it is on the disks of a majority of holders
+	Refused = client.Refused // it never entered the Body
+	Lost    = client.Lost    // the Body moved past it, so it will never be saved
+	Unknown = client.Unknown // an attempt went unanswered, so it may be saved or not
+)
+
+// Reports.
+type (
+	// Status is what one host knows of a Body.
+	Status = protocol.Status
+	// MemberStatus describes one member.
+	MemberStatus = protocol.MemberStatus
+	// Progress says how far a copy of the state has come.
+	Progress = protocol.Progress
+	// Plan says where the components run, and why.
+	Plan = protocol.Plan
+	// Placed is one component in a Plan.
+	Placed = protocol.Placed
+	// History is the continuity chain.
+	History = protocol.History
+	// Record is one link of the chain.
+	Record = protocol.Record
+	// Losses lists lost readings, and actions that are in doubt.
+	Losses = protocol.Losses
+	// Loss is readings that a source took but the Body never saved.
+	Loss = protocol.Loss
+	// Doubt is a value that an effect claimed and never confirmed.
+	Doubt = protocol.Doubt
+	// Traffic counts what has passed through each component.
+	Traffic = protocol.Traffic
+	// Flow is one component's Traffic.
+	Flow = protocol.Flow
+)
+
+// Commands and their results.
+type (
+	// DeployRequest carries a program and the files that it names.
+	DeployRequest = protocol.DeployRequest
+	// Deployment says what a deploy changed, or would change.
+	Deployment = protocol.Deployment
+	// Change says what a deploy does to one component.
+	Change = ledger.Change
+	// Invitation lets one host join.
+	Invitation = protocol.Invitation
+	// Enrolment makes a host a member of a Body.
+	Enrolment = protocol.Enrolment
+	// Membership is a host's place in one Body.
+	Membership = protocol.Membership
+	// Token is a client's credential for one Body.
+	Token = protocol.Token
+	// Contact says where a member is, and by which key to know it.
+	Contact = protocol.Contact
+	// Role is what a Token allows.
+	Role = protocol.Role
+	// Settlement decides values in doubt.
+	Settlement = protocol.Settlement
+	// Verdict is the decision in a Settlement.
+	Verdict = ledger.Verdict
+	// Settings are the owner's choices for the whole Body.
+	Settings = protocol.Settings
+	// SettingsChange changes the settings that it sets.
+	SettingsChange = protocol.SettingsChange
+)
+
+// The roles. Each allows everything that the one before does.
+const (
+	Watch = protocol.Watch // reports and taps
+	Use   = protocol.Use   // senders and receivers
+	Owner = protocol.Owner // everything that a member may do
+)
+
+// The verdicts.
+const (
+	Done    = ledger.Done    // the action happened
+	NotDone = ledger.NotDone // it did not happen; keep the value
+	Retry   = ledger.Retry   // act on the value again
+	Drop    = ledger.Drop    // give it up
+)
+
+type (
+	// Error says why the Body did not do something. If Unsure is set, it may have after all.
+	Error = protocol.Error
+	// Code classifies an Error.
+	Code = body.Code
+)
+
+// The codes.
+const (
+	Rejected    = body.Rejected        // the request is wrong
+	Busy        = body.Busy            // a limit was reached, or the component is not placed
+	Closed      = body.Closed          // the sender, receiver or stream is superseded or gone
+	Unavailable = body.Unavailable     // no majority could be reached
+	Denied      = protocol.Denied      // the credential is missing, unknown or revoked
+	Forbidden   = protocol.Forbidden   // the token's role does not allow it
+	Invalid     = protocol.Invalid     // the program has mistakes
+	Unconfirmed = protocol.Unconfirmed // the deploy would discard data that Discard does not name
+)

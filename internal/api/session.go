@@ -1,0 +1,362 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+const (
+	// maxOwedBytes bounds a session's unanswered requests, and again its unwritten answers. Past
+	// it the session stops reading, which the client feels through TCP.
+	maxOwedBytes = 16 << 20
+	// batchWeight and callWeight stand for the bookkeeping of one request.
+	batchWeight = 512
+	callWeight  = 16 << 10
+	maxFollows  = 2 * shape.MaxComponents
+	maxSenders  = 4096
+	// maxGathered bounds the requests handed to the loop at once.
+	maxGathered = 1024
+)
+
+// session is the host's end of one stream connection. It keeps nothing that a client would miss
+// on another host.
+type session struct {
+	grant Grant
+	life  *host.Life
+	ctx   context.Context
+	wake  chan struct{}
+
+	// The reading goroutine owns these.
+	gathered []func(*body.Member)
+	senders  map[uint64]*value.Type
+
+	// The loop owns these.
+	follows map[uint64]*following
+	told    standing
+
+	mu   sync.Mutex
+	room *sync.Cond
+	out  protocol.Buffer
+	owed int
+	// beating is set while a beat waits for the loop.
+	beating bool
+}
+
+type following struct {
+	body.Subscription
+	uncredited int
+}
+
+// standing is what a Hello is made from.
+type standing struct {
+	height   uint64
+	leader   ledger.MemberID
+	majority bool
+	reason   string
+}
+
+func upgrade(r *Request) (any, error) {
+	if r.Header.Get("Upgrade") != protocol.Upgrade {
+		return nil, protocol.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
+	}
+	if r.Grant.Role == "" {
+		return nil, errRemoved
+	}
+	life, err := alive(r.Context(), r.Body)
+	if err != nil {
+		return nil, err
+	}
+	conn, buffered, err := http.NewResponseController(r.Writer).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if buffered.Reader.Buffered() > 0 {
+		return nil, nil // A client speaks only after the hello.
+	}
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
+		serveSession(r.Context(), r.Grant, life, conn)
+	}
+	return nil, nil
+}
+
+// serveSession returns when the connection, the credential or the member's life ends.
+func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Conn) {
+	ctx, cancel := grant.While(ctx)
+	s := &session{
+		grant: grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
+		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
+	}
+	s.room = sync.NewCond(&s.mu)
+	life.Do(s.beat)
+	var running sync.WaitGroup
+	running.Go(func() { s.write(conn); cancel() })
+	running.Go(func() { s.read(conn); cancel() })
+	select {
+	case <-ctx.Done():
+	case <-life.Done():
+		cancel()
+	}
+	_ = conn.SetDeadline(time.Now())
+	s.mu.Lock()
+	s.room.Broadcast()
+	s.mu.Unlock()
+	running.Wait()
+	life.Do(func(*body.Member) {
+		for _, f := range s.follows {
+			f.Close()
+		}
+	})
+}
+
+// emit adds frames to the next write, and takes settled off what is owed.
+func (s *session) emit(settled int, add func(*protocol.Buffer)) {
+	s.mu.Lock()
+	add(&s.out)
+	s.owed -= settled
+	s.mu.Unlock()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *session) write(conn net.Conn) {
+	ticker := time.NewTicker(protocol.BeatInterval)
+	defer ticker.Stop()
+	var spare protocol.Buffer
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			s.requestBeat()
+		case <-s.wake:
+			s.mu.Lock()
+			s.out, spare = spare, s.out
+			s.room.Broadcast()
+			s.mu.Unlock()
+			if spare.Flush(conn) != nil {
+				return
+			}
+		}
+	}
+}
+
+// requestBeat goes through the loop, so that a client leaves a host whose loop is stuck.
+func (s *session) requestBeat() {
+	s.mu.Lock()
+	waiting := s.beating
+	s.beating = true
+	s.mu.Unlock()
+	if !waiting {
+		s.life.Do(s.beat)
+	}
+}
+
+func (s *session) beat(m *body.Member) {
+	status := m.Status()
+	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason}
+	s.emit(0, func(out *protocol.Buffer) {
+		s.beating = false
+		switch {
+		case now != s.told:
+			out.JSON(protocol.KindHello, 0, protocol.Hello{
+				Body: status.View.Body, Host: nameOf(status.View, status.Self.Member), Leader: nameOf(status.View, status.Leader),
+				Majority: status.Majority, Reason: status.Reason, Members: protocol.Contacts(status.View),
+			})
+		case status.Majority:
+			out.Numbers(protocol.KindBeat, 1)
+		default:
+			out.Numbers(protocol.KindBeat, 0)
+		}
+	})
+	s.told = now
+}
+
+// read hands the loop everything that arrived together as one piece of work.
+func (s *session) read(conn net.Conn) {
+	frames := bufio.NewReaderSize(conn, 32<<10)
+	for {
+		frame, err := protocol.ReadFrame(frames)
+		if err != nil || s.take(frame) != nil {
+			return
+		}
+		if len(s.gathered) < maxGathered && protocol.FrameWaiting(frames) {
+			continue
+		}
+		if work := s.gathered; len(work) > 0 {
+			s.gathered = nil
+			s.owe(len(work) * batchWeight)
+			s.life.Do(func(m *body.Member) {
+				for _, f := range work {
+					f(m)
+				}
+				s.owe(-len(work) * batchWeight)
+			})
+		}
+		if !s.awaitRoom() {
+			return
+		}
+	}
+}
+
+func (s *session) owe(weight int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed += weight; weight < 0 {
+		s.room.Broadcast()
+	}
+}
+
+func (s *session) awaitRoom() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for (s.owed > maxOwedBytes || s.out.Len() > maxOwedBytes) && s.ctx.Err() == nil {
+		s.room.Wait()
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *session) take(frame protocol.Frame) error {
+	switch id := frame.ID; frame.Kind {
+	case protocol.KindSend:
+		return s.takeBatch(id, frame.Payload)
+	case protocol.KindCall:
+		var call protocol.Call
+		if err := json.Unmarshal(frame.Payload, &call); err != nil {
+			return err
+		}
+		s.owe(callWeight)
+		go func() {
+			reply := answer(s.ctx, s.grant, call)
+			s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
+		}()
+	case protocol.KindFollow:
+		var request body.Follow
+		if err := json.Unmarshal(frame.Payload, &request); err != nil {
+			return err
+		}
+		s.gathered = append(s.gathered, func(m *body.Member) { s.follow(m, id, request) })
+	case protocol.KindCredit:
+		r := wire.NewReader(frame.Payload)
+		size := r.Small()
+		s.gathered = append(s.gathered, func(*body.Member) { s.credit(id, size) })
+	case protocol.KindUnfollow:
+		s.gathered = append(s.gathered, func(*body.Member) { s.unfollow(id) })
+	default:
+		return wire.ErrMalformed
+	}
+	return nil
+}
+
+func (s *session) takeBatch(id uint64, payload []byte) error {
+	batch, typeText, err := protocol.ReadBatch(payload)
+	if err != nil {
+		return err
+	}
+	weight := len(payload) + batchWeight
+	s.owe(weight)
+	done := func(receipt body.Receipt) {
+		s.emit(weight, func(out *protocol.Buffer) { out.Receipt(id, receipt) })
+	}
+	if err := s.check(&batch, typeText); err != nil {
+		done(body.Receipt{Err: asFailure(err)})
+		return nil
+	}
+	s.gathered = append(s.gathered, func(m *body.Member) { m.Send(batch, done) })
+	return nil
+}
+
+// check trusts nothing that the client encoded, and fills in the batch's type.
+func (s *session) check(batch *body.Batch, typeText []byte) error {
+	typ := s.senders[batch.Sender]
+	if typ == nil || typ.String() != string(typeText) {
+		var err error
+		if typ, err = s.meet(batch.Sender, string(typeText)); err != nil {
+			return err
+		}
+	}
+	batch.Type = typ.String()
+	if batch.Count == 0 || !wire.Holds(batch.Values, batch.Count, shape.MaxValueBytes) {
+		return protocol.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
+	}
+	for encoded := range wire.Each(batch.Values) {
+		if err := typ.Validate(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) meet(sender uint64, typeText string) (*value.Type, error) {
+	if err := s.grant.Allow(protocol.Use); err != nil {
+		return nil, err
+	}
+	for name, tenure := range s.grant.Body.View().Tenures {
+		if tenure.ID == sender {
+			return nil, protocol.Errorf(protocol.Forbidden, "only its own host sends for %s", name)
+		}
+	}
+	typ, err := value.ParseType(typeText)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.senders) >= maxSenders {
+		clear(s.senders)
+	}
+	s.senders[sender] = typ
+	return typ, nil
+}
+
+func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
+	failed := func(err *body.Error) {
+		delete(s.follows, id)
+		s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, err) })
+	}
+	s.unfollow(id)
+	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
+		failed(asFailure(err))
+		return
+	}
+	if len(s.follows) >= maxFollows {
+		failed(protocol.Errorf(body.Rejected, "one connection follows at most %d streams", maxFollows))
+		return
+	}
+	f := new(following)
+	s.follows[id] = f
+	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) {
+		f.uncredited += len(chunk.Values)
+		host := nameOf(m.View(), chunk.Member)
+		s.emit(0, func(out *protocol.Buffer) { out.Chunk(id, host, chunk) })
+	}, failed)
+}
+
+func (s *session) credit(id uint64, size int) {
+	if f := s.follows[id]; f != nil {
+		size = min(size, f.uncredited)
+		f.uncredited -= size
+		f.Done(size)
+	}
+}
+
+func (s *session) unfollow(id uint64) {
+	if f := s.follows[id]; f != nil {
+		f.Close()
+		delete(s.follows, id)
+	}
+}

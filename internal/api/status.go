@@ -1,0 +1,189 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// Status reports what this host knows of a Body.
+func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
+	status, err := onLoop(ctx, b, func(m *body.Member, done func(body.Status, *body.Error)) { done(m.Status(), nil) })
+	if err != nil {
+		return nil, err
+	}
+	return describe(status, b.Program()), nil
+}
+
+func describe(s body.Status, program *body.Program) *protocol.Status {
+	view := s.View
+	report := &protocol.Status{
+		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
+		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),
+		Holders: []string{}, Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
+		Disk: s.Disk, Vouchable: s.Vouchable,
+	}
+	if !view.Ancestor.IsZero() {
+		report.Ancestor = view.Ancestor.String()
+	}
+	if s.CopyTotal > 0 {
+		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
+	}
+	for _, m := range view.Members {
+		member := protocol.MemberStatus{
+			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
+			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring,
+		}
+		if view.Holders.Votes(m.Seat) {
+			member.Role, report.Holders = "holder", append(report.Holders, m.Name)
+		} else if m.Seat != 0 {
+			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
+		}
+		report.Members = append(report.Members, member)
+	}
+	planned := program != nil && program.Hash == view.Plan.Program
+	if planned {
+		report.Program = program.Name
+		for c, reason := range refusals(&view.Plan) {
+			report.Refused[program.Components[c].Name] = reason
+		}
+		for c := range program.Components {
+			if on, ok := view.Plan.HostOf(c); ok {
+				report.Placement[program.Components[c].Name] = nameOf(view, on.Member)
+			}
+		}
+	}
+	report.Survives, report.Advice = margin(s)
+	report.Settled = settled(s) && (planned || view.Program.IsZero())
+	return report
+}
+
+// nameOf is empty for the id 0, and for a member that has been removed.
+func nameOf(view *ledger.View, id ledger.MemberID) string {
+	if member := view.Member(id); member != nil {
+		return member.Name
+	}
+	return ""
+}
+
+func refusals(plan *ledger.Plan) map[int]string {
+	reasons := map[int]string{}
+	for _, refusal := range plan.Refusals {
+		for _, c := range refusal.Components {
+			reasons[c] = refusal.Reason
+		}
+	}
+	return reasons
+}
+
+// margin counts the holders that can yet be lost, and says how to get one if there is none.
+func margin(s body.Status) (survives int, advice string) {
+	view := s.View
+	var away []string
+	spare := func(seats []uint64) int {
+		up := 0
+		for _, seat := range seats {
+			if member := view.MemberBySeat(seat); member != nil && slices.Contains(s.Up, member.ID) {
+				up++
+			} else if member != nil && !slices.Contains(away, member.Name) {
+				away = append(away, member.Name)
+			}
+		}
+		return up - (len(seats)/2 + 1)
+	}
+	survives = spare(view.Holders.Voters)
+	if len(view.Holders.Outgoing) > 0 {
+		survives = min(survives, spare(view.Holders.Outgoing))
+	}
+	switch missing := 3 - view.Storers(); {
+	case s.Removed || s.Forked:
+		return 0, ""
+	case survives > 0:
+		return survives, ""
+	case survives < 0 && len(away) > 0:
+		return 0, fmt.Sprintf("bring back %s; if they are gone for good, `bodyline recover` founds a new Body from a survivor", strings.Join(away, " or "))
+	case len(away) > 0:
+		return 0, fmt.Sprintf("bring back %s, or add a member that offers storage", strings.Join(away, " or "))
+	case missing == 1:
+		return 0, "add 1 more member that offers storage"
+	case missing > 1:
+		return 0, fmt.Sprintf("add %d more members that offer storage", missing)
+	}
+	return 0, "wait for the members that offer storage to catch up and become holders"
+}
+
+func settled(s body.Status) bool {
+	view := s.View
+	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Holders.Outgoing) > 0 {
+		return false
+	}
+	storers := 0
+	for _, m := range view.Members {
+		up := slices.Contains(s.Up, m.ID)
+		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
+			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
+		})
+		if up != planned || m.Retiring || up && m.Stores() && m.Seat == 0 {
+			return false
+		}
+		if up && m.Stores() {
+			storers++
+		}
+	}
+	// Holders come in ones, threes and fives.
+	return len(view.Holders.Voters) >= min((storers-1)|1, 5)
+}
+
+// Plan reports where a Body's components run, and why.
+func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUp)
+	defer cancel()
+	var view *ledger.View
+	var program *body.Program
+	err := until(ctx, b, func() bool {
+		view, program = b.View(), b.Program()
+		return view.Program.IsZero() || program != nil && program.Hash == view.Plan.Program
+	})
+	if err != nil {
+		return nil, protocol.Errorf(body.Unavailable, "this host has no plan for the deployed program yet")
+	}
+	plan := &view.Plan
+	report := &protocol.Plan{
+		Body: view.Body.String(), Epoch: plan.Epoch, Cause: plan.Cause, Leader: nameOf(view, plan.Leader),
+		Hosts: []string{}, Components: []protocol.Placed{},
+	}
+	for _, h := range plan.Hosts {
+		report.Hosts = append(report.Hosts, nameOf(view, h.Member))
+	}
+	reasons := refusals(plan)
+	for c := range plan.Placement {
+		component := &program.Components[c]
+		placed := protocol.Placed{Name: component.Name, Kind: component.Kind, From: sources(program, component), Needs: component.Needs, Why: reasons[c]}
+		if on, ok := plan.HostOf(c); ok {
+			placed.Host, placed.Why = nameOf(view, on.Member), explain(plan, program, c)
+		}
+		report.Components = append(report.Components, placed)
+	}
+	return report, nil
+}
+
+// explain gives the facts about a placement that the planner goes by.
+func explain(plan *ledger.Plan, program *body.Program, c int) string {
+	component := &program.Components[c]
+	why := "needs nothing"
+	if len(component.Needs) > 0 {
+		why = "its host offers " + strings.Join(component.Needs, ", ")
+	}
+	for _, link := range component.From {
+		if plan.Placement[link.Component] == plan.Placement[c] {
+			return why + "; beside " + program.Components[link.Component].Name
+		}
+	}
+	return why
+}

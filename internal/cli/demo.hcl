@@ -1,0 +1,35 @@
+name = "bodyline-demo"
+
+type "Reading" {
+  room   = string
+  tenths = int
+}
+
+input "readings" {
+  type  = Reading
+  needs = ["sensor"]
+}
+
+filter "sane" {
+  from = readings
+  when = value.tenths > -500
+}
+
+fold "totals" {
+  from  = sane
+  needs = ["storage"]
+  key   = value.room
+  start = { count = 0, sum = 0 }
+  next  = { count = state.count + 1, sum = state.sum + value.tenths }
+  emit  = { room = value.room, count = state.count, mean = div(state.sum, state.count) }
+}
+
+map "notices" {
+  from = totals
+  to   = "${value.room} averages ${div(value.mean, 10)}.${value.mean % 10} °C over ${value.count} readings"
+}
+
+output "screen" {
+  from  = notices
+  needs = ["display"]
+}

@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/api"
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/node"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func addressFlags(cmd *cobra.Command, options *host.Options) {
+	cmd.Flags().StringVar(&options.Listen, "listen", "", "`host:port` to listen on, or none to only dial out; remembered (default :7447)")
+	cmd.Flags().StringSliceVar(&options.Advertise, "advertise", nil, "`addresses` at which other members can dial this host; remembered")
+}
+
+// enrolling is what init, join and recover share.
+type enrolling struct {
+	protocol.Enrolment
+	options host.Options
+}
+
+func (e *enrolling) flags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.Name, "name", "", "this member's `name` (default: the machine's)")
+	cmd.Flags().StringSliceVar(&e.Offers, "offer", []string{ledger.Storage}, "`capabilities` to offer, such as storage,display,sensor")
+	addressFlags(cmd, &e.options)
+}
+
+// settle fills in the defaults, and finds mistakes before anything is written.
+func (e *enrolling) settle(founding bool) error {
+	machine, _ := os.Hostname()
+	machine, _, _ = strings.Cut(machine, ".")
+	e.Name, e.Offers = cmp.Or(e.Name, machine, "host"), tidy(e.Offers)
+	if founding && !slices.Contains(e.Offers, ledger.Storage) {
+		return usagef("the first member of a Body must offer storage; add it to --offer")
+	}
+	return nil
+}
+
+// tidy drops the spaces, blanks and repeats from a list that a person typed.
+func tidy(names []string) []string {
+	clean := []string{}
+	for _, name := range names {
+		if name = strings.TrimSpace(name); name != "" && !slices.Contains(clean, name) {
+			clean = append(clean, name)
+		}
+	}
+	return clean
+}
+
+// enrol adds a membership: through the host if it is running, and otherwise in its folder.
+func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*protocol.Membership, error), stopped func(*host.Host) (*protocol.Membership, error)) error {
+	dir := a.folderGiven()
+	e.options.Dir, e.options.Registry = dir, a.registry
+	var membership *protocol.Membership
+	next := ""
+	h, err := host.Open(e.options)
+	switch {
+	case err == nil:
+		membership, err = stopped(h)
+		err = errors.Join(err, h.Abort())
+		next = "\nStart the host with: bodyline run" + a.dirFlag()
+	case !errors.Is(err, host.ErrLocked):
+	case e.options.Listen != "" || e.options.Advertise != nil:
+		err = fmt.Errorf("the host in %s is running; stop it to change --listen or --advertise", dir)
+	default:
+		var c *client.Client
+		if c, err = client.Connect(client.Options{Dir: dir}); err == nil {
+			defer c.Close()
+			membership, err = running(c)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if identity, err := client.Inspect(dir); err == nil && len(identity.Views) > 1 {
+		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s", len(identity.Views), membership.Body)
+	}
+	return a.say(membership, "%s Body %.12s as %s, offering %s.%s", verb, membership.Body, membership.Name, list(membership.Offers), next)
+}
+
+func (a *app) dirFlag() string {
+	if a.dir == "" {
+		return ""
+	}
+	return " --dir " + shellWord(a.dir)
+}
+
+// shellWord quotes a path for a command that the user may copy.
+func shellWord(word string) string {
+	plain := func(r rune) bool {
+		return r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || strings.ContainsRune("/._-", r)
+	}
+	if strings.TrimFunc(word, plain) == "" {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+func (a *app) found() *cobra.Command {
+	var e enrolling
+	cmd := &cobra.Command{
+		Use: "init", Short: "Found a Body with this host as its first member", Args: takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := e.settle(true); err != nil {
+				return err
+			}
+			ctx, cancel := a.bounded(cmd.Context())
+			defer cancel()
+			return a.enrol(&e, "Founded",
+				func(c *client.Client) (*protocol.Membership, error) { return c.Found(ctx, e.Enrolment) },
+				func(h *host.Host) (*protocol.Membership, error) { return api.Found(h, e.Enrolment) })
+		},
+	}
+	e.flags(cmd)
+	return cmd
+}
+
+func (a *app) join() *cobra.Command {
+	var e enrolling
+	cmd := &cobra.Command{
+		Use: "join CODE", Short: "Join a Body with a code from `invite`", Args: takes(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			e.Code = args[0]
+			if _, err := protocol.ParseInvite(e.Code); err != nil {
+				return usageError{err}
+			}
+			if err := e.settle(false); err != nil {
+				return err
+			}
+			ctx, cancel := a.bounded(cmd.Context())
+			defer cancel()
+			return a.enrol(&e, "Joined",
+				func(c *client.Client) (*protocol.Membership, error) { return c.Join(ctx, e.Enrolment) },
+				func(h *host.Host) (*protocol.Membership, error) { return api.Join(ctx, h, e.Enrolment) })
+		},
+	}
+	e.flags(cmd)
+	return cmd
+}
+
+// serving is the line that `run --json` prints once it answers.
+type serving struct {
+	Listen string `json:"listen"`
+	PID    int    `json:"pid"`
+}
+
+func (a *app) run() *cobra.Command {
+	var options host.Options
+	var tethered bool
+	cmd := &cobra.Command{
+		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options.Dir, options.Registry, options.Logger = a.folderGiven(), a.registry, slog.New(slog.NewTextHandler(os.Stderr, nil))
+			// A slip in --dir must not start a new, empty host.
+			if _, err := client.Inspect(options.Dir); err != nil && options.Listen == "" {
+				return err
+			}
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			if tethered {
+				go func() {
+					_, _ = io.Copy(io.Discard, os.Stdin)
+					cancel()
+				}()
+			}
+			slog.SetDefault(options.Logger) // The log kind writes there.
+			n, err := node.Start(options)
+			if err != nil {
+				return err
+			}
+			err = a.say(serving{n.Local(), os.Getpid()}, "Serving %d Bodies on %s as process %d.", len(n.Bodies()), n.Local(), os.Getpid())
+			if err == nil {
+				<-ctx.Done()
+			}
+			return errors.Join(err, n.Close())
+		},
+	}
+	addressFlags(cmd, &options)
+	cmd.Flags().IntVar(&options.Capacity, "capacity", 0, "the most `components` that each Body may place here (default: any number)")
+	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many `loops` run the Bodies (default: by the number of cores)")
+	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
+	return cmd
+}
+
+func (a *app) bodies() *cobra.Command {
+	return &cobra.Command{
+		Use: "bodies", Short: "List the Bodies that this host has joined", Args: takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			identity, err := client.Inspect(a.hostFolder())
+			if err != nil {
+				return err
+			}
+			for _, view := range identity.Views {
+				m := api.Membership(view, identity.Key)
+				if err := a.say(m, "%.12s  %s  offers %s", m.Body, cmp.Or(m.Name, "(removed)"), list(m.Offers)); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func (a *app) invite() *cobra.Command {
+	var ttl time.Duration
+	cmd := &cobra.Command{
+		Use: "invite", Short: "Make a code with which one more host can join", Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			if ttl <= 0 {
+				return usagef("--ttl must be more than zero")
+			}
+			invitation, err := c.Invite(ctx, ttl)
+			if err != nil {
+				return err
+			}
+			if !a.json {
+				fmt.Fprintf(os.Stderr, "Within %v, run `bodyline join CODE` on the new device. The code works once:\n", ttl)
+			}
+			return a.say(invitation, "%s", invitation.Code)
+		}),
+	}
+	cmd.Flags().DurationVar(&ttl, "ttl", 15*time.Minute, "how long the code lasts")
+	return cmd
+}
+
+func (a *app) remove() *cobra.Command {
+	var shrink bool
+	cmd := &cobra.Command{
+		Use: "remove NAME", Short: "Retire a member, and wait until it has left", Args: takes(1, 1),
+		ValidArgsFunction: a.completeMembers(),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.Remove(ctx, args[0], shrink); err != nil {
+				if strings.Contains(err.Error(), "accept the shrink") {
+					return fmt.Errorf("%w with --shrink", err)
+				}
+				return err
+			}
+			return a.say(map[string]string{"removed": args[0]}, "Removed %s.", args[0])
+		}),
+	}
+	cmd.Flags().BoolVar(&shrink, "shrink", false, "accept that fewer than three holders remain, so that the Body survives no loss")
+	return cmd
+}
+
+func (a *app) offer() *cobra.Command {
+	var name string
+	var add, drop []string
+	cmd := &cobra.Command{
+		Use: "offer [a,b,...]", Short: "Show, replace or edit what a member offers", Args: takes(0, 1),
+		ValidArgsFunction: completeChoices("storage", "display", "sensor"),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(status.Members, func(m protocol.MemberStatus) bool {
+				return m.Name == name || name == "" && m.Key == c.HomeKey()
+			})
+			if i < 0 {
+				return fmt.Errorf("no member is named %q", cmp.Or(name, "like this host"))
+			}
+			offer := protocol.Offer{Name: status.Members[i].Name, Offers: status.Members[i].Offers}
+			if len(args) > 0 {
+				offer.Offers = strings.Split(args[0], ",")
+			}
+			drop = tidy(drop)
+			offer.Offers = slices.DeleteFunc(tidy(append(offer.Offers, add...)), func(o string) bool { return slices.Contains(drop, o) })
+			if len(args)+len(add)+len(drop) > 0 {
+				if err := c.Offer(ctx, offer.Name, offer.Offers); err != nil {
+					return err
+				}
+			}
+			return a.say(offer, "%s offers %s.", offer.Name, list(offer.Offers))
+		}),
+	}
+	cmd.Flags().StringVar(&name, "member", "", "the member's `name` (default: this host)")
+	cmd.Flags().StringSliceVar(&add, "add", nil, "`capabilities` to offer as well")
+	cmd.Flags().StringSliceVar(&drop, "drop", nil, "`capabilities` to offer no longer")
+	_ = cmd.RegisterFlagCompletionFunc("member", a.completeMembers())
+	return cmd
+}
+
+func (a *app) tokens() *cobra.Command {
+	var role string
+	issue := &cobra.Command{
+		Use: "issue NAME", Aliases: []string{"create", "add"}, Short: "Make a token; it is shown only now", Args: takes(1, 1),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			if !slices.Contains([]protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}, protocol.Role(role)) {
+				return usagef("--role is watch, use or owner, not %q", role)
+			}
+			token, err := c.IssueToken(ctx, args[0], protocol.Role(role))
+			if err != nil {
+				return err
+			}
+			if !a.json {
+				fmt.Fprintln(os.Stderr, "Use it at any of these members:")
+				for _, member := range token.Hosts {
+					for _, addr := range member.Addrs {
+						fmt.Fprintf(os.Stderr, "  %s: --addr %s --key %s\n    curl -k --pinnedpubkey %s https://%[2]s/v1/status\n", member.Name, addr, member.Key, member.Pin)
+					}
+				}
+			}
+			return a.say(token, "%s", token.Token)
+		}),
+	}
+	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv) or owner (everything)")
+	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("watch", "use", "owner"))
+	revoke := &cobra.Command{
+		Use: "revoke NAME", Short: "End a token and its open streams", Args: takes(1, 1),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.RevokeToken(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.say(map[string]string{"revoked": args[0]}, "Revoked %s.", args[0])
+		}),
+	}
+	show := &cobra.Command{
+		Use: "list", Short: "List the tokens' names and roles", Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			tokens, err := c.Tokens(ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"tokens": tokens}, func(p *page) {
+				for _, token := range tokens {
+					p.line("%s\t%s", token.Name, token.Role)
+				}
+			})
+		}),
+	}
+	return family("token", "Issue or revoke a client's token for one Body", issue, revoke, show)
+}

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/shape"
+)
+
+func badProgram(err error) error { return protocol.Errorf(protocol.Invalid, "%v", err) }
+
+// readProgram checks a program here, so that mistakes carry the path that the user typed.
+func (a *app) readProgram(path string) (protocol.DeployRequest, *shape.Program, error) {
+	checked, err := program.CompileFile(path, a.registry)
+	if err != nil {
+		return protocol.DeployRequest{}, nil, badProgram(err)
+	}
+	return protocol.DeployRequest{Filename: filepath.Base(path), Source: checked.Source, Files: checked.Files}, checked, nil
+}
+
+func (a *app) check() *cobra.Command {
+	return &cobra.Command{
+		Use: "check PROGRAM", Short: "Check a program without running it", Args: takes(1, 1), ValidArgsFunction: completePrograms,
+		RunE: func(_ *cobra.Command, args []string) error {
+			_, checked, err := a.readProgram(args[0])
+			if err != nil {
+				if a.json {
+					_ = a.print(map[string]any{"ok": false, "mistakes": strings.Split(err.Error(), "\n")}, nil) // err matters more.
+				}
+				return err
+			}
+			needs := []string{}
+			for _, c := range checked.Components {
+				needs = append(needs, c.Needs...)
+			}
+			slices.Sort(needs)
+			needs = slices.Compact(needs)
+			result := map[string]any{"ok": true, "name": checked.Name, "components": len(checked.Components), "needs": needs}
+			return a.say(result, "%s is fine: %d components, which need %s.", args[0], len(checked.Components), list(needs))
+		},
+	}
+}
+
+func (a *app) format() *cobra.Command {
+	var check bool
+	cmd := &cobra.Command{
+		Use: "fmt PROGRAM", Short: "Tidy a program's layout, in place", Args: takes(1, 1), ValidArgsFunction: completePrograms,
+		RunE: func(_ *cobra.Command, args []string) error {
+			source, err := readSource(args[0])
+			if err != nil {
+				return badProgram(err)
+			}
+			tidied, err := program.Format(args[0], source)
+			if err != nil {
+				return badProgram(err)
+			}
+			changed := !bytes.Equal(source, tidied)
+			if changed && check {
+				return fmt.Errorf("%s is not tidy", args[0])
+			}
+			if changed {
+				if err := rewrite(args[0], tidied); err != nil {
+					return err
+				}
+			}
+			return a.print(map[string]any{"file": args[0], "changed": changed}, func(p *page) {
+				if changed {
+					p.line("Tidied %s.", args[0])
+				}
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and fail if the program is not tidy")
+	return cmd
+}
+
+// readSource reads just past the limit, so that Format can refuse what is too long.
+func readSource(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, program.MaxSourceBytes+1))
+}
+
+// rewrite replaces a file's content, and keeps its mode and any link to it.
+func rewrite(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return writeFile(path, info.Mode().Perm(), func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+}
+
+func discardFlag(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringSliceVar(names, "discard", nil, "`components` whose saved data may be discarded")
+}
+
+func withDiscardHint(err error) error {
+	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Code == protocol.Unconfirmed {
+		return fmt.Errorf("%w; nothing was changed. Name them with --discard to confirm", err)
+	}
+	return err
+}
+
+func (a *app) deploy() *cobra.Command {
+	var discard []string
+	var dryRun, yes bool
+	cmd := &cobra.Command{
+		Use: "deploy PROGRAM", Short: "Make a program the Body's program", Args: takes(1, 1), ValidArgsFunction: completePrograms,
+		Long: "Deploy first shows what changes. Components that stay the same keep their state, timers and queued\n" +
+			"values. A change that would discard saved data needs confirmation.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			request, _, err := a.readProgram(args[0])
+			if err != nil {
+				return err
+			}
+			request.Discard = discard
+			return a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
+				return a.deployTo(ctx, c, request, dryRun, yes)
+			})(cmd, args)
+		},
+	}
+	discardFlag(cmd, &discard)
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would change")
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm whatever would be discarded")
+	return cmd
+}
+
+func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.DeployRequest, dryRun, yes bool) error {
+	attempt := func(dry bool) (*protocol.Deployment, error) {
+		ctx, cancel := a.bounded(ctx)
+		defer cancel()
+		request.DryRun = dry
+		return c.Deploy(ctx, request)
+	}
+	preview, err := attempt(true)
+	if err != nil {
+		return err
+	}
+	show := func() error { return a.print(preview, func(p *page) { showDeployment(p, preview) }) }
+	if dryRun || !a.json {
+		if err := show(); err != nil || dryRun {
+			return err
+		}
+	}
+	unconfirmed := slices.DeleteFunc(preview.Discarding(), func(name string) bool { return slices.Contains(request.Discard, name) })
+	if len(unconfirmed) > 0 && !yes && !confirm(ctx, "Discard the saved data of "+list(unconfirmed)+"?") {
+		if a.json {
+			_ = show() // The refusal matters more.
+		}
+		return fmt.Errorf("nothing was deployed, because saved data would be discarded; confirm with --discard %s, or --yes", strings.Join(unconfirmed, ","))
+	}
+	request.Discard = append(request.Discard, unconfirmed...)
+	if yes {
+		// On a busy Body, a component that has nothing queued now may have by the time of the deploy.
+		for _, change := range preview.Changes {
+			request.Discard = append(request.Discard, change.Component)
+		}
+	}
+	deployment, err := attempt(false)
+	if err != nil {
+		return withDiscardHint(err)
+	}
+	return a.say(deployment, "Deployed %s.", request.Filename)
+}
+
+func showDeployment(p *page, deployment *protocol.Deployment) {
+	plain := map[string][]string{"kept": deployment.Kept}
+	for _, change := range deployment.Changes {
+		if len(change.Discards) == 0 {
+			plain[change.Action] = append(plain[change.Action], change.Component)
+		}
+	}
+	for _, action := range []string{"kept", "added", "edited", "removed"} {
+		if names := plain[action]; len(names) > 0 {
+			p.line("%s\t%s", action, brief(names))
+		}
+	}
+	for _, change := range deployment.Changes {
+		if len(change.Discards) > 0 {
+			p.line("%s\t%s, which DISCARDS %s", change.Action, change.Component, list(change.Discards))
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/api"
+	"github.com/hearthnet/bodyline/internal/backup"
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func (a *app) settle() *cobra.Command {
+	return &cobra.Command{
+		Use: "settle COMPONENT NUMBER[-NUMBER] done|retry|drop", Short: "Decide values that an effect left in doubt", Args: takes(3, 3),
+		Long: "Say done if the action happened, retry to have it performed again, or drop to give it up.\n" +
+			"`bodyline losses` lists the values in doubt.",
+		ValidArgsFunction: a.completeComponents(""),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			settlement, err := parseSettlement(args[0], args[1], ledger.Verdict(args[2]))
+			if err == nil {
+				err = c.Settle(ctx, settlement)
+			}
+			if err != nil {
+				return err
+			}
+			return a.say(settlement, "Settled %s %s: %s.", args[0], args[1], args[2])
+		}),
+	}
+}
+
+func parseSettlement(component, numbers string, verdict ledger.Verdict) (protocol.Settlement, error) {
+	from, to, ranged := strings.Cut(numbers, "-")
+	if !ranged {
+		to = from
+	}
+	first, firstErr := strconv.ParseUint(from, 10, 64)
+	last, lastErr := strconv.ParseUint(to, 10, 64)
+	settlement := protocol.Settlement{Component: component, First: first, Last: last, Verdict: verdict}
+	switch {
+	case firstErr != nil || lastErr != nil || last < first:
+		return settlement, usagef("give a value's number or a range such as 7-9, not %q", numbers)
+	case !slices.Contains([]ledger.Verdict{ledger.Done, ledger.NotDone, ledger.Retry, ledger.Drop}, verdict):
+		return settlement, usagef("the verdict is done, retry or drop, not %q", verdict)
+	}
+	return settlement, nil
+}
+
+func (a *app) vouch() *cobra.Command {
+	return &cobra.Command{
+		Use: "vouch", Short: "Confirm that this host's folder was only moved", Args: takes(0, 0),
+		Long: "A host distrusts a folder whose files are not the originals. Vouch only if it was moved while the\n" +
+			"host was stopped, and the original will never run again. Vouching for an older copy can lose saved values.",
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			if err := c.Vouch(ctx); err != nil {
+				return err
+			}
+			return a.say(map[string]bool{"vouched": true}, "The folder is back in use.")
+		}),
+	}
+}
+
+func (a *app) backup() *cobra.Command {
+	var force bool
+	cmd := &cobra.Command{
+		Use: "backup FILE", Short: "Write everything that the Body has saved to a file, or - for standard output", Args: takes(1, 1),
+		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+			path := args[0]
+			if path == "-" {
+				return c.Backup(ctx, os.Stdout)
+			}
+			if _, err := os.Lstat(path); err == nil && !force {
+				return fmt.Errorf("%s exists; replace it with --force", path)
+			}
+			written := &progress{shown: time.Now()}
+			if err := writeFile(path, 0o600, func(w io.Writer) error { return c.Backup(ctx, io.MultiWriter(w, written)) }); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"file": path, "bytes": written.bytes}, "Wrote %s to %s.", size(written.bytes), path)
+		}),
+	}
+	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
+	return cmd
+}
+
+// progress counts bytes, and reports them while that takes long.
+type progress struct {
+	bytes int64
+	shown time.Time
+}
+
+func (p *progress) Write(data []byte) (int, error) {
+	if p.bytes += int64(len(data)); time.Since(p.shown) > 2*time.Second {
+		p.shown = time.Now()
+		fmt.Fprintf(os.Stderr, "%s so far\n", size(p.bytes))
+	}
+	return len(data), nil
+}
+
+// writeFile replaces path only with a file that is whole and synced.
+func writeFile(path string, mode os.FileMode, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (a *app) recover() *cobra.Command {
+	var e enrolling
+	var yes bool
+	cmd := &cobra.Command{
+		Use: "recover [BACKUP]", Short: "Found a new Body from a backup, or from what this lone survivor has", Args: takes(0, 1),
+		Long: "Recover is for a Body whose majority is gone for good. The new Body has the old one's program, state\n" +
+			"and queued values, a new identity that names its ancestor, and this host as its only member.\n" +
+			"Without BACKUP, it starts from this host's own data; stop the host first.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return a.recoverSurvivor(cmd, &e, yes)
+			}
+			if err := e.settle(true); err != nil {
+				return err
+			}
+			path, err := filepath.Abs(args[0])
+			if err != nil {
+				return err
+			}
+			file, err := backup.Open(path) // A bad file must not leave a new folder behind.
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			return a.enrol(&e, "Recovered",
+				func(c *client.Client) (*protocol.Membership, error) {
+					return c.Recover(cmd.Context(), e.Enrolment, path)
+				},
+				func(h *host.Host) (*protocol.Membership, error) { return api.Recover(h, e.Enrolment, file) })
+		},
+	}
+	e.flags(cmd)
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body's majority is gone for good")
+	return cmd
+}
+
+var errStillRunning = errors.New("stop this host before recovering from its data")
+
+func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error {
+	dir := a.folderGiven()
+	identity, err := client.Inspect(dir)
+	if err != nil {
+		return err
+	}
+	view, err := client.Pick(identity.Views, a.body)
+	if err != nil {
+		return err
+	}
+	if self := view.MemberByKey(identity.Key); self != nil {
+		if e.Name == "" {
+			e.Name = self.Name
+		}
+		if !cmd.Flags().Changed("offer") {
+			e.Offers = append(e.Offers, self.Offers...)
+		}
+	}
+	if err := e.settle(true); err != nil {
+		return err
+	}
+	if host.Running(dir) {
+		return errStillRunning
+	}
+	if err := a.checkGone(cmd.Context(), dir); err != nil {
+		return err
+	}
+	warning := fmt.Sprintf("This host will leave Body %s for a new one, without anything that only the other holders saved", view.Body.Short())
+	if !yes && !confirm(cmd.Context(), warning+". Go on?") {
+		return fmt.Errorf("nothing was changed. %s; confirm with --yes", warning)
+	}
+	return a.enrol(e, "Recovered",
+		func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning },
+		func(h *host.Host) (*protocol.Membership, error) { return succeed(h, view, e.Enrolment) })
+}
+
+// checkGone refuses to found a second Body beside one that is seen to work.
+func (a *app) checkGone(ctx context.Context, dir string) error {
+	c, err := client.Connect(client.Options{Dir: dir, Body: a.body})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := a.bounded(ctx)
+	defer cancel()
+	if status, err := c.Status(ctx); err == nil && status.Majority {
+		return fmt.Errorf("the Body is alive: %s has a majority; start this host with `bodyline run` instead", status.Host)
+	}
+	return nil
+}
+
+// succeed founds the new Body, and keeps the old one's data as a backup in the host's folder.
+func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	image, err := h.Salvage(old.Body)
+	if err != nil {
+		return nil, err
+	}
+	var membership *protocol.Membership
+	err = writeFile(filepath.Join(h.Dir(), old.Body.Short()+".backup"), 0o600, func(w io.Writer) error { return backup.Write(w, image) })
+	if err == nil {
+		membership, err = api.Recover(h, enrolment, image)
+	}
+	image.Close()
+	if err != nil {
+		return nil, err
+	}
+	return membership, h.Forget(old.Body)
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// report makes a command that fetches one report and prints it.
+func report[T any](a *app, use, short string, fetch func(*client.Client, context.Context) (T, error), show func(*page, T)) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			result, err := fetch(c, ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(result, func(p *page) { show(p, result) })
+		}),
+	}
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+
+func (a *app) status() *cobra.Command {
+	return &cobra.Command{
+		Use: "status", Short: "Show what this host knows of the Body", Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if err := a.print(status, func(p *page) { showStatus(p, status) }); err != nil {
+				return err
+			}
+			if slices.ContainsFunc(status.Members, func(m protocol.MemberStatus) bool { return m.Name == status.Host && m.Key != c.HomeKey() }) {
+				return fmt.Errorf("this host is not answering, so that is what %s knows", status.Host)
+			}
+			return nil
+		}),
+	}
+}
+
+func showStatus(p *page, s *protocol.Status) {
+	p.line("Body\t%.12s, as %s knows it", s.Body, cmp.Or(s.Host, "a former member"))
+	if s.Ancestor != "" {
+		p.line("Ancestor\t%.12s", s.Ancestor)
+	}
+	p.line("Plan\tepoch %d, with %d components placed and %d refused", s.Epoch, len(s.Placement), len(s.Refused))
+	if s.Majority {
+		p.line("Majority\tyes, led by %s", s.Leader)
+	} else {
+		p.line("Majority\tNO: %s", s.Reason)
+	}
+	switch {
+	case s.Survives == 1:
+		p.line("Survives\tthe loss of 1 more holder")
+	case s.Survives > 1:
+		p.line("Survives\tthe loss of %d more holders", s.Survives)
+	case s.Advice != "":
+		p.line("Survives\tno loss: %s", s.Advice)
+	}
+	if s.Disk != "" {
+		p.line("Disk\t%s", s.Disk)
+	}
+	if s.Vouchable {
+		p.line("\tIf the folder was only moved, `bodyline vouch` puts it back in use.")
+	}
+	if s.Copy != nil {
+		p.line("Copying\t%s of about %s", size(s.Copy.Bytes), size(s.Copy.Total))
+	}
+	runs := map[string]int{}
+	for _, host := range s.Placement {
+		runs[host]++
+	}
+	p.line("\nMEMBER\tSTATE\tROLE\tRUNS\tOFFERS")
+	for _, m := range s.Members {
+		state := "down"
+		if m.Up {
+			state = "up"
+		}
+		if m.Retiring {
+			state += ", retiring"
+		}
+		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
+	}
+	if len(s.Refused) > 0 {
+		p.line("\nREFUSED\tREASON")
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Refused)) {
+		p.line("%s\t%s", name, s.Refused[name])
+	}
+}
+
+func (a *app) plan() *cobra.Command {
+	return report(a, "plan", "Show where each component runs, and why", (*client.Client).Plan, func(p *page, plan *protocol.Plan) {
+		p.line("Epoch %d, led by %s, over %s: %s", plan.Epoch, cmp.Or(plan.Leader, "nobody"), list(plan.Hosts), plan.Cause)
+		p.line("\nCOMPONENT\tKIND\tHOST\tWHY")
+		for _, c := range plan.Components {
+			p.line("%s\t%s\t%s\t%s", c.Name, c.Kind, cmp.Or(c.Host, "REFUSED"), c.Why)
+		}
+	})
+}
+
+func (a *app) history() *cobra.Command {
+	return report(a, "history", "Show the continuity chain, after verifying it", (*client.Client).History, func(p *page, history *protocol.History) {
+		var last uint64
+		for _, r := range history.Records {
+			if r.Height > last+1 {
+				p.line("...\t\t\t\t%d older records are folded away, so this step cannot be checked", r.Height-last-1)
+			}
+			last = r.Height
+			p.line("%d\t%s\t%.12s\t%s\t%s", r.Height, r.Time.Local().Format(time.DateTime), r.Hash, r.Kind, r.Summary)
+		}
+		p.line("Verified %d records of Body %.12s.", len(history.Records), history.Body)
+	})
+}
+
+func (a *app) losses() *cobra.Command {
+	return report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *protocol.Losses) {
+		if len(losses.Losses)+len(losses.Doubts) == 0 {
+			p.line("Nothing is lost or in doubt.")
+		}
+		for _, l := range losses.Losses {
+			which := fmt.Sprintf("any readings from %d on", l.First)
+			if l.Exact {
+				which = fmt.Sprintf("readings %d to %d", l.First, l.Last)
+			}
+			p.line("lost\t%s\t%s\ttaken on %s before epoch %d, %s", l.Component, which, l.Host, l.Epoch, l.Time.Local().Format(time.DateTime))
+		}
+		for _, d := range losses.Doubts {
+			state := "in doubt"
+			if d.NotDone {
+				state = "not done"
+			}
+			p.line("%s\t%s\tvalue %d\tclaimed by %s in epoch %d: %.200s", state, d.Component, d.Seq, d.Host, d.Epoch, d.Value)
+		}
+		if len(losses.Doubts) > 0 {
+			p.line("Decide each with `bodyline settle COMPONENT NUMBER done|retry|drop`.")
+		}
+	})
+}
+
+func (a *app) traffic() *cobra.Command {
+	return report(a, "traffic", "Count what has passed through each component", (*client.Client).Traffic, func(p *page, traffic *protocol.Traffic) {
+		p.line("COMPONENT\tIN\tOUT\tWAITING\tUNACKNOWLEDGED\tSTATE\tTIMERS")
+		for _, name := range slices.Sorted(maps.Keys(traffic.Components)) {
+			f := traffic.Components[name]
+			p.line("%s\t%d\t%d\t%d\t%d\t%s\t%d", name, f.In, f.Out, f.Waiting, f.Unacknowledged, size(f.StateBytes), f.Timers)
+		}
+		p.line("State and backlog take %s.", size(traffic.StoredBytes))
+	})
+}

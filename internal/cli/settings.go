@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func (a *app) set() *cobra.Command {
+	return &cobra.Command{
+		Use: "set [SETTING VALUE]", Short: "Show or change the Body's settings", Args: takes(0, 2),
+		Long: "The settings are:\n" +
+			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
+			"  strict-roll-call true|false  makes a restarted holder wait for every other holder",
+		ValidArgsFunction: completeChoices("limit", "strict-roll-call"),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			fetch := c.Settings
+			if len(args) > 0 {
+				change, err := parseSetting(args)
+				if err != nil {
+					return err
+				}
+				fetch = func(ctx context.Context) (*protocol.Settings, error) { return c.Set(ctx, change) }
+			}
+			settings, err := fetch(ctx)
+			if err != nil {
+				return err
+			}
+			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v", size(settings.LimitBytes), settings.StrictRollCall)
+		}),
+	}
+}
+
+func parseSetting(args []string) (change protocol.SettingsChange, err error) {
+	switch {
+	case len(args) < 2:
+		return change, usagef("give a value after %s", args[0])
+	case args[0] == "limit":
+		bytes, err := humanize.ParseBytes(args[1])
+		if err != nil || bytes > math.MaxInt64 {
+			return change, usagef("the limit must be a size such as 8GiB, not %q", args[1])
+		}
+		change.LimitBytes = new(int64(bytes))
+	case args[0] == "strict-roll-call":
+		strict, err := strconv.ParseBool(args[1])
+		if err != nil {
+			return change, usagef("strict-roll-call is true or false, not %q", args[1])
+		}
+		change.StrictRollCall = &strict
+	default:
+		return change, usagef("the settings are limit and strict-roll-call, not %q", args[0])
+	}
+	return change, nil
+}
+
+// inFolder runs f on this host's folder, whether or not the host is running.
+func (a *app) inFolder(f func(dir string, args []string) error) action {
+	return func(_ *cobra.Command, args []string) error {
+		if a.addr != "" {
+			return usagef("this works only on the host's own machine, with --dir")
+		}
+		if _, err := client.Inspect(a.hostFolder()); err != nil {
+			return err
+		}
+		return f(a.hostFolder(), args)
+	}
+}
+
+func (a *app) printNames(key string, names []string, err error) error {
+	if err != nil {
+		return err
+	}
+	return a.print(map[string][]string{key: append([]string{}, names...)}, func(p *page) {
+		for _, name := range names {
+			p.line("%s", name)
+		}
+	})
+}
+
+func (a *app) secret() *cobra.Command {
+	return family("secret", "Keep passwords and keys on this host, out of programs and history",
+		&cobra.Command{
+			Use: "set NAME", Short: "Store a secret, read from standard input", Args: takes(1, 1),
+			RunE: a.inFolder(func(dir string, args []string) error {
+				secret, err := readSecret(args[0])
+				if err == nil {
+					err = host.SetSecret(dir, args[0], secret)
+				}
+				if err != nil {
+					return err
+				}
+				return a.say(map[string]string{"stored": args[0]}, "Stored %s on this host.", args[0])
+			}),
+		},
+		&cobra.Command{
+			Use: "remove NAME", Short: "Delete a secret", Args: takes(1, 1),
+			RunE: a.inFolder(func(dir string, args []string) error {
+				if err := host.RemoveSecret(dir, args[0]); err != nil {
+					return err
+				}
+				return a.say(map[string]string{"removed": args[0]}, "Removed %s.", args[0])
+			}),
+		},
+		&cobra.Command{
+			Use: "list", Short: "List the secrets' names", Args: takes(0, 0),
+			RunE: a.inFolder(func(dir string, _ []string) error {
+				names, err := host.Secrets(dir)
+				return a.printNames("secrets", names, err)
+			}),
+		})
+}
+
+const maxSecretBytes = 32 << 10
+
+// readSecret takes no argument, because those show in `ps` and in a shell's history.
+func readSecret(name string) (string, error) {
+	var text []byte
+	var err error
+	if fd := int(os.Stdin.Fd()); term.IsTerminal(fd) {
+		fmt.Fprintf(os.Stderr, "Value of %s: ", name)
+		text, err = term.ReadPassword(fd)
+		fmt.Fprintln(os.Stderr)
+	} else {
+		text, err = io.ReadAll(io.LimitReader(os.Stdin, maxSecretBytes+1))
+	}
+	secret := strings.TrimRight(strings.TrimPrefix(string(text), "\ufeff"), "\r\n")
+	if err == nil && (secret == "" || len(text) > maxSecretBytes) {
+		err = usagef("a secret has 1 to %d bytes, and comes from standard input", maxSecretBytes)
+	}
+	return secret, err
+}
+
+func (a *app) folder() *cobra.Command {
+	edit := func(change func(offered []string, path string) ([]string, error)) action {
+		return a.inFolder(func(dir string, args []string) error {
+			offered, err := host.Folders(dir)
+			if err != nil || len(args) == 0 {
+				return a.printNames("folders", offered, err)
+			}
+			path, err := filepath.Abs(args[0])
+			if err != nil {
+				return err
+			}
+			if offered, err = change(offered, path); err != nil {
+				return err
+			}
+			return a.printNames("folders", offered, host.SetFolders(dir, offered))
+		})
+	}
+	return family("folder", "Say which folders programs may use on this host",
+		&cobra.Command{
+			Use: "add PATH", Short: "Offer a folder, or a single file", Args: takes(1, 1),
+			RunE: edit(func(offered []string, path string) ([]string, error) {
+				_, err := os.Stat(path)
+				if !slices.Contains(offered, path) {
+					offered = append(offered, path)
+				}
+				return offered, err
+			}),
+		},
+		&cobra.Command{
+			Use: "remove PATH", Short: "Offer a folder no longer", Args: takes(1, 1),
+			RunE: edit(func(offered []string, path string) ([]string, error) {
+				i := slices.Index(offered, path)
+				if i < 0 {
+					return nil, fmt.Errorf("%s is not offered", path)
+				}
+				return slices.Delete(offered, i, i+1), nil
+			}),
+		},
+		&cobra.Command{Use: "list", Short: "List the offered folders", Args: takes(0, 0), RunE: edit(nil)})
+}

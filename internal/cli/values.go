@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+)
+
+func (a *app) send() *cobra.Command {
+	var name string
+	cmd := &cobra.Command{
+		Use: "send INPUT", Short: "Send JSON values, one a line, and print each one's outcome", Args: takes(1, 1),
+		Long: "Send reads JSON values from standard input, one a line, and prints an outcome for each, in order:\n" +
+			"saved, refused (it never entered), lost (it never will be saved) or unknown. It exits 0 only if\n" +
+			"all were saved. --timeout bounds the wait for each.",
+		ValidArgsFunction: a.completeComponents("input"),
+		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+			out := &outcomes{JSONLines: client.JSONLines[client.Outcome]{Writer: bufio.NewWriter(os.Stdout)}, json: a.json}
+			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout}, os.Stdin, out); err != nil {
+				return err
+			}
+			if out.unsaved > 0 {
+				return fmt.Errorf("%d of %d values were not saved; line %d is %s: %s", out.unsaved, out.count, out.first.N, out.first.Outcome, out.first.Reason)
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().StringVar(&name, "sender", "", "a `name` under which running again on the same lines duplicates nothing")
+	return cmd
+}
+
+// outcomes prints outcomes, and remembers the first that is not saved.
+type outcomes struct {
+	client.JSONLines[client.Outcome]
+	json           bool
+	count, unsaved int
+	first          client.Outcome
+}
+
+func (p *outcomes) Print(o client.Outcome) (err error) {
+	if p.count++; o.Outcome != client.Saved {
+		if p.unsaved++; p.unsaved == 1 {
+			p.first = o
+		}
+	}
+	switch {
+	case p.json:
+		err = p.JSONLines.Print(o)
+	case o.Reason == "":
+		_, err = fmt.Fprintf(p, "%d %s\n", o.N, o.Outcome)
+	default:
+		_, err = fmt.Fprintf(p, "%d %s: %s\n", o.N, o.Outcome, o.Reason)
+	}
+	return err
+}
+
+// deliveries prints deliveries.
+type deliveries struct {
+	client.JSONLines[client.Delivery]
+	json, numbered bool
+}
+
+func (p deliveries) Print(d client.Delivery) (err error) {
+	if p.json {
+		return p.JSONLines.Print(d)
+	}
+	if d.Missed > 0 {
+		fmt.Fprintf(os.Stderr, "bodyline: missed %d values before number %d; they were no longer kept\n", d.Missed, d.Seq)
+	}
+	if p.numbered {
+		_, err = fmt.Fprintf(p, "%d %s\n", d.Seq, d.Value)
+	} else {
+		_, err = fmt.Fprintf(p, "%s\n", d.Value)
+	}
+	return err
+}
+
+type opener func(context.Context, *client.Client, []string, client.ReceiverOptions) (*client.Receiver, error)
+
+func (a *app) recv() *cobra.Command {
+	var watch bool
+	cmd := &cobra.Command{
+		Use: "recv OUTPUT", Short: "Print an output's values and acknowledge them", Args: takes(1, 1),
+		Long: "Recv prints an output's values and acknowledges each once it is written. A second recv takes over\n" +
+			"from the first. The output named errors holds the values that made a component fail.",
+		ValidArgsFunction: a.completeComponents("output"),
+	}
+	cmd.Flags().BoolVar(&watch, "watch", false, "only watch new values: acknowledge nothing, and leave the reader in place")
+	return a.following(cmd, false, func(ctx context.Context, c *client.Client, args []string, options client.ReceiverOptions) (*client.Receiver, error) {
+		options.Watch = watch
+		return c.Receiver(ctx, args[0], options)
+	})
+}
+
+func (a *app) tap() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "tap FROM TO", Short: "Print the saved values on any connection, with their sequence numbers", Args: takes(2, 2),
+		ValidArgsFunction: a.completeComponents(""),
+	}
+	return a.following(cmd, true, func(ctx context.Context, c *client.Client, args []string, options client.ReceiverOptions) (*client.Receiver, error) {
+		return c.Tap(ctx, args[0], args[1], options)
+	})
+}
+
+// following makes cmd print what open's receiver gives.
+func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.Command {
+	var count, after uint64
+	cmd.Flags().Uint64Var(&count, "count", 0, "stop after this many `values`")
+	cmd.Flags().Uint64Var(&after, "after", 0, "resume exactly after this sequence `number`")
+	cmd.RunE = a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+		var options client.ReceiverOptions
+		if cmd.Flags().Changed("after") {
+			options.After = &after
+		}
+		opening, cancel := a.bounded(ctx)
+		defer cancel()
+		receiver, err := open(opening, c, args, options)
+		if err != nil {
+			return err
+		}
+		if count > 0 || !cmd.Flags().Changed("count") {
+			out := deliveries{client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, a.json, numbered}
+			err = receiver.Drain(ctx, count, true, out)
+		}
+		if errors.Is(err, context.Canceled) && count == 0 {
+			err = nil // Ctrl-C is how an endless stream is meant to end.
+		}
+		closing, cancel := a.bounded(context.WithoutCancel(ctx))
+		defer cancel()
+		if closeErr := receiver.Close(closing); err == nil {
+			return closeErr
+		}
+		return err
+	})
+	return cmd
+}

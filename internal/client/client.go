@@ -1,0 +1,329 @@
+// Package client talks to a Body through whichever of its members answers.
+//
+// Commands are HTTP requests. All senders and receivers share one link, which a keeper goroutine
+// replaces when its host dies, falls silent or loses the majority. They keep what they need to
+// carry on over the next link, so the host keeps nothing for them.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// Options say which Body to reach, and with what credential: either Dir, or Addr and Token.
+type Options struct {
+	// Dir is a host's folder. Its key is good at every member, so that host need not be up.
+	Dir string
+	// Body is a Body's identity, or the start of it. It is needed only if Dir has several.
+	Body string
+
+	// Addr is a member's host:port, and Token a token that the Body issued.
+	Addr, Token string
+	// Key is that member's key in hexadecimal. The default is the key of the token's issuer.
+	Key string
+
+	// PreferLeader keeps senders and receivers on the leader's host, which saves a hop each way.
+	PreferLeader bool
+	// Dial opens TCP connections. The default is net.Dialer.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// ErrClosed is returned by a Client, Sender or Receiver that has been closed.
+var ErrClosed = &protocol.Error{Code: body.Closed, Reason: "the client was closed"}
+
+// Client is a way into one Body. It is safe for concurrent use.
+type Client struct {
+	options     Options
+	certificate *tls.Certificate
+	home        target
+	// noBody says why only requests about the host itself can be made.
+	noBody error
+	// open, if set, stands in for dialling and upgrading.
+	open func() net.Conn
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	start   sync.Once
+	running sync.WaitGroup
+	// trouble wakes the keeper, and chores the housekeeper.
+	trouble, chores signal
+	gaps            gaps
+
+	// mu guards the rest, and the state of every link, sender and receiver.
+	mu      sync.Mutex
+	body    string
+	members []protocol.Contact
+	link    *link
+	// refusal is set while no member can be found that could take work.
+	refusal *protocol.Error
+	// changed is closed and replaced when the link's usability or the refusal changes.
+	changed chan struct{}
+	streams map[stream]struct{}
+	due     []stream
+}
+
+// stream is a Sender or a Receiver. All its methods but announce are called with Client.mu held.
+type stream interface {
+	// transmit puts what is due into the link's buffer.
+	transmit(l *link)
+	// detach forgets everything that was under way on a link that is gone.
+	detach()
+	// tend is called every tick, and when the refusal changes.
+	tend(now time.Time)
+	// announce makes the callbacks that are owed.
+	announce()
+	mark() *bool
+}
+
+// Connect makes a Client. It dials when first used.
+func Connect(options Options) (*Client, error) {
+	c := newClient(options)
+	var err error
+	switch {
+	case options.Addr != "" || options.Token != "":
+		err = c.useToken()
+	case options.Dir != "":
+		err = c.useFolder()
+	default:
+		err = errors.New("a client needs a host's folder, or an address and a token")
+	}
+	if err != nil {
+		c.cancel()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Over makes a Client for senders and receivers whose only host is at the far end of open.
+func Over(open func() net.Conn) *Client {
+	c := newClient(Options{})
+	c.open = open
+	return c
+}
+
+func newClient(options Options) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{
+		options: options, ctx: ctx, cancel: cancel, body: options.Body,
+		trouble: newSignal(), chores: newSignal(),
+		changed: make(chan struct{}), streams: map[stream]struct{}{},
+	}
+}
+
+func (c *Client) useToken() error {
+	if c.options.Addr == "" || c.options.Token == "" {
+		return errors.New("an address and a token go together: give both")
+	}
+	bearer, err := protocol.ParseBearer(c.options.Token)
+	if err != nil {
+		return err
+	}
+	c.options.Token = bearer.Token()
+	c.home = target{addr: strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/"), key: bearer.Issuer}
+	if _, _, err := net.SplitHostPort(c.home.addr); err != nil {
+		return fmt.Errorf("the host's address must be host:port: %w", err)
+	}
+	if c.options.Key != "" {
+		if err := c.home.key.UnmarshalText([]byte(c.options.Key)); err != nil {
+			return fmt.Errorf("the host's key: %w", err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) useFolder() error {
+	identity, err := Inspect(c.options.Dir)
+	if err != nil {
+		return err
+	}
+	c.certificate, c.home = &identity.Certificate, target{addr: identity.Local, key: identity.Key}
+	view, err := Pick(identity.Views, c.options.Body)
+	if err != nil {
+		c.noBody = err
+		return nil
+	}
+	c.body, c.members = view.Body.String(), protocol.Contacts(view)
+	return nil
+}
+
+// Inspect reads a host's identity, and says what to do if there is none.
+func Inspect(dir string) (*host.Identity, error) {
+	identity, err := host.Inspect(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a host's folder; name one with --dir, or make one with `bodyline init` or `bodyline join`", dir)
+	}
+	return identity, err
+}
+
+// Pick returns the one view whose Body's identity starts with prefix.
+func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
+	var found *ledger.View
+	var names []string
+	for _, view := range views {
+		if strings.HasPrefix(view.Body.String(), prefix) {
+			found, names = view, append(names, view.Body.Short())
+		}
+	}
+	switch {
+	case len(names) == 1:
+		return found, nil
+	case len(names) > 1:
+		return nil, protocol.Errorf(body.Rejected, "this host belongs to %d Bodies, so say which with --body: %s", len(names), strings.Join(names[:min(len(names), 8)], ", "))
+	case prefix != "":
+		return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body whose identity starts with %q", prefix)
+	}
+	return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body; found one with `bodyline init`, or use `bodyline join`")
+}
+
+// Close drops the connection. Undecided values end as unknown or refused, and acknowledgements
+// not yet saved are forgotten, so close senders and receivers first.
+func (c *Client) Close() error {
+	c.cancel()
+	c.start.Do(func() {})
+	c.mu.Lock()
+	c.drop(c.link, ErrClosed)
+	c.refuse(ErrClosed)
+	c.mu.Unlock()
+	c.running.Wait()
+	c.housekeep()
+	return nil
+}
+
+// Host names the member through which senders and receivers go now, or is empty.
+func (c *Client) Host() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link == nil {
+		return ""
+	}
+	return c.link.hello.Host
+}
+
+// HomeKey is the key, in hexadecimal, of the host that Options named.
+func (c *Client) HomeKey() string { return c.home.key.String() }
+
+// call makes one request on the link, and again on later links until it is answered.
+func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, error) {
+	if c.noBody != nil {
+		return protocol.Reply{}, c.noBody
+	}
+	c.start.Do(func() {
+		c.running.Go(c.keep)
+		c.running.Go(c.keepHouse)
+	})
+	for {
+		replies := make(chan protocol.Reply, 1)
+		var changed <-chan struct{}
+		c.mu.Lock()
+		switch {
+		case c.link.usable():
+			c.link.call(call, func(reply protocol.Reply) { replies <- reply })
+		case c.refusal != nil:
+			defer c.mu.Unlock()
+			return protocol.Reply{}, c.refusal
+		default:
+			changed = c.changed
+		}
+		c.mu.Unlock()
+		select {
+		case reply := <-replies:
+			if reply.Err == nil {
+				return reply, nil
+			} else if reply.Err.Code != body.Unavailable {
+				return reply, reply.Err
+			}
+		case <-changed:
+		case <-ctx.Done():
+			return protocol.Reply{}, fmt.Errorf("no answer from the Body: %w", context.Cause(ctx))
+		}
+	}
+}
+
+// schedule has the link's writer ask s for what it has to send.
+func (c *Client) schedule(s stream) {
+	if marked := s.mark(); !*marked {
+		*marked = true
+		c.due = append(c.due, s)
+		if c.link != nil {
+			c.link.wake.raise()
+		}
+	}
+}
+
+// refuse sets or clears the refusal, and tells everyone who waits on the link.
+func (c *Client) refuse(refusal *protocol.Error) {
+	if c.ctx.Err() != nil {
+		refusal = ErrClosed
+	}
+	c.refusal = refusal
+	close(c.changed)
+	c.changed = make(chan struct{})
+	if refusal != nil {
+		c.chores.raise()
+	} else if c.link != nil {
+		c.link.wake.raise()
+	}
+}
+
+// tick paces timeouts and retries.
+const tick = 100 * time.Millisecond
+
+func (c *Client) keepHouse() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-c.chores:
+		case <-c.ctx.Done():
+			return
+		}
+		c.housekeep()
+	}
+}
+
+func (c *Client) housekeep() {
+	now := time.Now()
+	c.mu.Lock()
+	streams := make([]stream, 0, len(c.streams))
+	for s := range c.streams {
+		s.tend(now)
+		streams = append(streams, s)
+	}
+	c.mu.Unlock()
+	for _, s := range streams {
+		s.announce()
+	}
+}
+
+// signal wakes one goroutine. Raising it never blocks, and several raises may count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// target is one address of one member.
+type target struct {
+	name string
+	addr string
+	key  ident.Key
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/backup"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// Status reports what the client's own host knows. If that host does not answer, another
+// member does, and Status.Host says which.
+func (c *Client) Status(ctx context.Context) (*protocol.Status, error) {
+	return fetch[protocol.Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// Plan reports where each component runs, and why.
+func (c *Client) Plan(ctx context.Context) (*protocol.Plan, error) {
+	return fetch[protocol.Plan](ctx, c, http.MethodGet, "/v1/plan", nil)
+}
+
+// History returns the continuity chain, after checking its hashes here.
+func (c *Client) History(ctx context.Context) (*protocol.History, error) {
+	history, err := fetch[protocol.History](ctx, c, http.MethodGet, "/v1/history", nil)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	want := c.body
+	c.mu.Unlock()
+	if !strings.HasPrefix(history.Body, want) {
+		return nil, fmt.Errorf("the history is of Body %s, not of %s", history.Body, want)
+	}
+	if err := history.Verify(); err != nil {
+		return nil, err
+	}
+	return history, nil
+}
+
+// Losses reports readings that were lost and actions that are in doubt.
+func (c *Client) Losses(ctx context.Context) (*protocol.Losses, error) {
+	return fetch[protocol.Losses](ctx, c, http.MethodGet, "/v1/losses", nil)
+}
+
+// Traffic counts what has passed through each component.
+func (c *Client) Traffic(ctx context.Context) (*protocol.Traffic, error) {
+	return fetch[protocol.Traffic](ctx, c, http.MethodGet, "/v1/traffic", nil)
+}
+
+// Deploy checks a program and makes it the Body's. If that would discard saved data of a
+// component that request.Discard does not name, it fails with the code "unconfirmed"; a dry run
+// lists them.
+func (c *Client) Deploy(ctx context.Context, request protocol.DeployRequest) (*protocol.Deployment, error) {
+	return fetch[protocol.Deployment](ctx, c, http.MethodPost, "/v1/deploy", request)
+}
+
+// Invite makes a code with which one host can join. A ttl of 0 means the default.
+func (c *Client) Invite(ctx context.Context, ttl time.Duration) (*protocol.Invitation, error) {
+	var request protocol.InviteRequest
+	if ttl != 0 {
+		request.TTL = ttl.String()
+	}
+	return fetch[protocol.Invitation](ctx, c, http.MethodPost, "/v1/invite", request)
+}
+
+// Remove retires a member, and waits until it has left. Shrink accepts that fewer than three
+// holders remain.
+func (c *Client) Remove(ctx context.Context, name string, shrink bool) error {
+	return c.post(ctx, "/v1/remove", protocol.Removal{Name: name, Shrink: shrink})
+}
+
+// Offer replaces what a member offers.
+func (c *Client) Offer(ctx context.Context, name string, offers []string) error {
+	return c.post(ctx, "/v1/offer", protocol.Offer{Name: name, Offers: offers})
+}
+
+// IssueToken makes a credential for a client. Its text cannot be shown again.
+func (c *Client) IssueToken(ctx context.Context, name string, role protocol.Role) (*protocol.Token, error) {
+	return fetch[protocol.Token](ctx, c, http.MethodPost, "/v1/tokens", protocol.Token{Name: name, Role: role})
+}
+
+// RevokeToken ends a token, and the streams that were opened with it.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.post(ctx, "/v1/tokens/revoke", protocol.Token{Name: name})
+}
+
+// Tokens lists the names and roles of the tokens.
+func (c *Client) Tokens(ctx context.Context) ([]protocol.Token, error) {
+	var tokens []protocol.Token
+	err := c.request(ctx, anyMember, http.MethodGet, "/v1/tokens", nil, decodeInto(&tokens))
+	return tokens, err
+}
+
+// Settle decides values that are in doubt.
+func (c *Client) Settle(ctx context.Context, settlement protocol.Settlement) error {
+	return c.post(ctx, "/v1/settle", settlement)
+}
+
+// Settings returns the Body's settings.
+func (c *Client) Settings(ctx context.Context) (*protocol.Settings, error) {
+	return fetch[protocol.Settings](ctx, c, http.MethodGet, "/v1/settings", nil)
+}
+
+// Set changes settings, and returns them all.
+func (c *Client) Set(ctx context.Context, change protocol.SettingsChange) (*protocol.Settings, error) {
+	return fetch[protocol.Settings](ctx, c, http.MethodPost, "/v1/settings", change)
+}
+
+// Backup writes everything that the Body has saved, from a member that keeps the log. It fails
+// unless what it wrote is whole.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.request(ctx, anyMember, http.MethodGet, "/v1/backup", nil, func(r io.Reader) error {
+		return backup.Check(io.TeeReader(r, w))
+	})
+}
+
+// Vouch tells the client's own host that its folder was only moved, not copied or restored.
+func (c *Client) Vouch(ctx context.Context) error {
+	return c.request(ctx, homeOnly, http.MethodPost, "/v1/vouch", nil, nil)
+}
+
+// Found makes the running host in Options.Dir the founder of one more Body.
+func (c *Client) Found(ctx context.Context, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	return c.enrol(ctx, "/v1/host/init", enrolment)
+}
+
+// Join makes the running host in Options.Dir a member of the Body that enrolment.Code is for.
+func (c *Client) Join(ctx context.Context, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	return c.enrol(ctx, "/v1/host/join", enrolment)
+}
+
+// Recover makes the running host in Options.Dir the founder of a new Body that starts from a backup.
+func (c *Client) Recover(ctx context.Context, enrolment protocol.Enrolment, path string) (*protocol.Membership, error) {
+	return c.enrol(ctx, "/v1/host/recover", protocol.Recovery{Enrolment: enrolment, Backup: path})
+}
+
+func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol.Membership, error) {
+	membership := new(protocol.Membership)
+	if err := c.request(ctx, hostItself, http.MethodPost, path, request, decodeInto(membership)); err != nil {
+		return nil, err
+	}
+	return membership, nil
+}
+
+// Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
+// with the joiner in it.
+func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*ledger.View, error) {
+	c := newClient(Options{Body: invite.Body.String()})
+	defer c.Close()
+	c.certificate = &certificate
+	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
+	view, err := fetch[ledger.View](ctx, c, http.MethodPost, "/v1/join", application)
+	if err == nil && view.Body != invite.Body {
+		return nil, fmt.Errorf("the inviter answered for Body %s, not %s", view.Body.Short(), invite.Body.Short())
+	}
+	return view, err
+}

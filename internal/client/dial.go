@@ -1,0 +1,162 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// dialTimeout covers a handshake on bad Wi-Fi. Nobody waits for it while another member answers.
+const dialTimeout = 3 * time.Second
+
+// targets lists every known address of every member, home first. It needs c.mu.
+func (c *Client) targets() []target {
+	targets := []target{c.home}
+	for _, member := range c.members {
+		if member.Key == c.home.key {
+			targets[0].name = member.Name
+			continue
+		}
+		for _, addr := range member.Addrs {
+			targets = append(targets, target{name: member.Name, addr: addr, key: member.Key})
+		}
+	}
+	return targets
+}
+
+// dial opens a TLS connection to a host that proves to have the target's key.
+func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
+	dial := c.options.Dial
+	if dial == nil {
+		dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	conn, err := dial(ctx, t.addr)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(conn, transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == t.key }))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%s: %w", t.addr, err)
+	}
+	return abrupt{secured}, nil
+}
+
+// abrupt closes without TLS's farewell, whose write could wait for a host that has gone silent.
+type abrupt struct{ *tls.Conn }
+
+func (a abrupt) Close() error { return a.NetConn().Close() }
+
+// newRequest addresses a request to the Body, with the credential.
+func (c *Client) newRequest(method, path string, content io.Reader) (*http.Request, error) {
+	c.mu.Lock()
+	address := url.URL{Scheme: "https", Host: "bodyline", Path: path, RawQuery: url.Values{"body": {c.body}}.Encode()}
+	c.mu.Unlock()
+	request, err := http.NewRequest(method, address.String(), content)
+	if err == nil && c.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	return request, err
+}
+
+// exchange makes one request. A refusal comes back as a *protocol.Error.
+func exchange(w io.Writer, r *bufio.Reader, request *http.Request) (*http.Response, error) {
+	// A host that refuses early stops reading, and its answer says more than the failed write.
+	writeErr := request.Write(w)
+	response, err := http.ReadResponse(r, request)
+	if err != nil {
+		return nil, errors.Join(writeErr, err)
+	}
+	if response.StatusCode < http.StatusBadRequest {
+		return response, nil
+	}
+	var problem protocol.Problem
+	if json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&problem) != nil || problem.Error == nil {
+		return nil, protocol.Errorf(body.Rejected, "the host answered %s", response.Status)
+	}
+	return nil, problem.Error
+}
+
+// race attempts all targets at once, and returns the first result that is ideal. Failing that it
+// returns the first of the others, once no more can come or grace has passed since that one came.
+// If none succeeds, the error is the most telling one.
+func race[T io.Closer](ctx context.Context, targets []target, grace time.Duration,
+	attempt func(context.Context, target) (T, error), ideal func(T) bool,
+) (best T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	results := make(chan result)
+	over := make(chan struct{})
+	defer close(over)
+	for _, t := range targets {
+		go func() {
+			value, err := attempt(ctx, t)
+			select {
+			case results <- result{value, err}:
+			case <-over:
+				if err == nil {
+					value.Close()
+				}
+			}
+		}()
+	}
+	var failures []error
+	var expired <-chan time.Time
+	for range targets {
+		select {
+		case <-expired:
+			return best, nil
+		case r := <-results:
+			switch {
+			case r.err != nil:
+				failures = append(failures, r.err)
+			case expired == nil:
+				best, expired = r.value, time.After(grace)
+				if ideal(best) {
+					return best, nil
+				}
+			case ideal(r.value):
+				best.Close()
+				return r.value, nil
+			default:
+				r.value.Close()
+			}
+		}
+	}
+	if expired != nil {
+		return best, nil
+	}
+	return best, telling(failures)
+}
+
+// telling prefers what a host said to why a host could not be reached.
+func telling(failures []error) *protocol.Error {
+	var said *protocol.Error
+	if slices.ContainsFunc(failures, func(err error) bool { return errors.As(err, &said) }) {
+		return said
+	}
+	if len(failures) == 0 {
+		return protocol.Errorf(body.Unavailable, "no other member can be dialled")
+	}
+	return protocol.Errorf(body.Unavailable, "no host of this Body answers (%v); is `bodyline run` running?", failures[0])
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+const (
+	// patience is how long work waits while no host answers at all, as when the only one restarts.
+	patience = 2 * time.Second
+	// election is how long a host may lack a majority before the others are asked.
+	election = 150 * time.Millisecond
+	// homeGrace and leaderGrace are how long a better host may take after a first has answered.
+	homeGrace   = 100 * time.Millisecond
+	leaderGrace = 3 * time.Millisecond
+
+	minPause = 20 * time.Millisecond
+	maxPause = 500 * time.Millisecond
+)
+
+// keep sees to it that there is a link, and to the best host that can be found.
+func (c *Client) keep() {
+	var troubled time.Time
+	pause, first := minPause, true
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		l := c.link
+		content := l.healthy() && (!c.options.PreferLeader || l.hello.Leader == l.hello.Host)
+		electing := l.usable() && !l.hello.Majority
+		c.mu.Unlock()
+		if content {
+			troubled, pause = time.Time{}, minPause
+			c.rest(nil)
+			continue
+		}
+		if troubled.IsZero() {
+			troubled = time.Now()
+		}
+		if wait := election - time.Since(troubled); electing && wait > 0 {
+			c.rest(time.After(wait))
+			continue
+		}
+		found, err := c.search(first)
+		first = false
+		c.mu.Lock()
+		moved := c.consider(found, err, time.Since(troubled))
+		c.mu.Unlock()
+		if moved && pause == minPause {
+			pause++ // The next move rests, in case a host hangs up as soon as it has said hello.
+			continue
+		}
+		c.rest(time.After(pause/2 + rand.N(pause)))
+		pause = min(2*pause, maxPause)
+	}
+}
+
+func (c *Client) rest(until <-chan time.Time) {
+	select {
+	case <-until:
+	case <-c.trouble:
+	case <-c.ctx.Done():
+	}
+}
+
+// search dials the members that might do better than the present one. If the present link
+// changes for the worse meanwhile, so that any host would do, it stops early.
+func (c *Client) search(first bool) (*link, error) {
+	c.mu.Lock()
+	present, targets := c.link, c.targets()
+	anyWillDo := present == nil || present.silent
+	var gone <-chan struct{}
+	if present != nil {
+		leaderOnly := present.healthy()
+		targets = slices.DeleteFunc(targets, func(t target) bool {
+			return t.key == present.target.key && !present.silent || leaderOnly && t.name != present.hello.Leader
+		})
+		gone = present.gone
+	}
+	c.mu.Unlock()
+
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	if !anyWillDo {
+		go func() {
+			select {
+			case <-gone:
+			case <-time.After(maxPause): // A silent member must not keep us from asking the others again.
+			case <-ctx.Done():
+			}
+			cancel()
+		}()
+	}
+	grace, ideal := leaderGrace, func(l *link) bool { return l.hello.Majority && l.hello.Leader == l.hello.Host }
+	switch {
+	case !anyWillDo:
+		grace, ideal = homeGrace, func(l *link) bool { return l.hello.Majority }
+	case first && !c.options.PreferLeader:
+		grace, ideal = homeGrace, func(l *link) bool { return l.target.key == c.home.key }
+	}
+	return race(ctx, targets, grace, c.connect, ideal)
+}
+
+// consider adopts what a search found if it is better, and otherwise decides whether work should
+// now be refused. It needs c.mu.
+func (c *Client) consider(found *link, err error, troubled time.Duration) (moved bool) {
+	present := c.link
+	unreachable := present == nil || present.silent
+	if err == nil {
+		leads := found.hello.Leader == found.hello.Host
+		if unreachable || found.hello.Majority && (!present.healthy() || c.options.PreferLeader && leads) {
+			c.adopt(found)
+			return true
+		}
+		found.Close()
+	}
+	var failure *protocol.Error
+	switch {
+	case !unreachable && present.gaveUp != nil:
+		c.refuse(present.gaveUp)
+	case unreachable && errors.As(err, &failure) && (failure.Code != body.Unavailable || troubled >= patience):
+		c.refuse(failure)
+	}
+	return false
+}

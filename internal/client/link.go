@@ -1,0 +1,285 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// link is one stream connection to one host. Client.mu guards the fields below wake.
+type link struct {
+	client *Client
+	target target
+	conn   net.Conn
+	ear    *ear
+	frames *bufio.Reader
+	gone   chan struct{}
+	wake   signal
+
+	hello protocol.Hello
+	// silent is set while the host says nothing. gaveUp is set from when it answers Unavailable
+	// until it has a majority again; a host that merely lacks one still holds work for a while.
+	silent bool
+	gaveUp *protocol.Error
+
+	out     protocol.Buffer
+	lastID  uint64
+	calls   map[uint64]func(protocol.Reply)
+	batches map[uint64]*batch
+	follows map[uint64]*Receiver
+}
+
+// connect opens a link and waits for the host's hello.
+func (c *Client) connect(ctx context.Context, t target) (*link, error) {
+	l := &link{
+		client: c, target: t, gone: make(chan struct{}), wake: newSignal(),
+		calls: map[uint64]func(protocol.Reply){}, batches: map[uint64]*batch{}, follows: map[uint64]*Receiver{},
+	}
+	var err error
+	if c.open != nil {
+		l.conn = c.open()
+	} else if l.conn, err = c.dial(ctx, t); err != nil {
+		return nil, err
+	}
+	l.ear = &ear{conn: l.conn, gaps: &c.gaps}
+	l.frames = bufio.NewReaderSize(l.ear, 32<<10)
+	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
+	err = l.greet()
+	if !stop() {
+		err = fmt.Errorf("%s: %w", t.addr, ctx.Err())
+	}
+	if err != nil {
+		l.conn.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *link) greet() error {
+	if l.client.open == nil {
+		request, err := l.client.newRequest(http.MethodGet, "/v1/stream", nil)
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Connection", "Upgrade")
+		request.Header.Set("Upgrade", protocol.Upgrade)
+		if _, err := exchange(l.conn, l.frames, request); err != nil {
+			return err
+		}
+	}
+	frame, err := protocol.ReadFrame(l.frames)
+	if err != nil {
+		return err
+	}
+	if frame.Kind != protocol.KindHello {
+		return wire.ErrMalformed
+	}
+	return json.Unmarshal(frame.Payload, &l.hello)
+}
+
+// Close closes a link that was never adopted.
+func (l *link) Close() error { return l.conn.Close() }
+
+// usable reports whether work should be sent on l, which may be nil.
+func (l *link) usable() bool { return l != nil && !l.silent && l.gaveUp == nil }
+
+func (l *link) healthy() bool { return l.usable() && l.hello.Majority }
+
+func (l *link) nextID() uint64 {
+	l.lastID++
+	return l.lastID
+}
+
+// call sends a request. Its reply, or the link's end, is passed to done with Client.mu held.
+func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
+	id := l.nextID()
+	l.calls[id] = done
+	l.out.JSON(protocol.KindCall, id, call)
+	l.wake.raise()
+}
+
+// write sends everything that is due in one write, and so batches more the longer writes take.
+func (l *link) write() {
+	c := l.client
+	var spare protocol.Buffer
+	for {
+		select {
+		case <-l.wake:
+		case <-l.gone:
+			return
+		}
+		c.mu.Lock()
+		if c.link == l && l.usable() {
+			for _, s := range c.due {
+				*s.mark() = false
+				s.transmit(l)
+			}
+			clear(c.due)
+			c.due = c.due[:0]
+		}
+		l.out, spare = spare, l.out
+		c.mu.Unlock()
+		if err := spare.Flush(l.conn); err != nil {
+			l.fail(err)
+			return
+		}
+	}
+}
+
+func (l *link) read() {
+	l.ear.accuse = l.setSilent
+	for {
+		frame, err := protocol.ReadFrame(l.frames)
+		if err == nil {
+			err = l.handle(frame)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+	}
+}
+
+func (l *link) fail(err error) {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	l.client.drop(l, err)
+}
+
+func (l *link) handle(frame protocol.Frame) error {
+	c := l.client
+	c.mu.Lock()
+	if c.link != l {
+		c.mu.Unlock()
+		return net.ErrClosed
+	}
+	touched, err := l.apply(frame)
+	c.mu.Unlock()
+	if touched != nil {
+		touched.announce()
+	}
+	return err
+}
+
+// apply takes in one frame, and returns the stream that may now owe callbacks.
+func (l *link) apply(frame protocol.Frame) (stream, error) {
+	switch frame.Kind {
+	case protocol.KindReceipt:
+		receipt, err := protocol.ReadReceipt(frame.Payload)
+		b := l.batches[frame.ID]
+		if err != nil || b == nil {
+			return nil, err
+		}
+		delete(l.batches, frame.ID)
+		l.note(receipt.Err)
+		b.sender.answer(b, receipt)
+		return b.sender, nil
+	case protocol.KindChunk:
+		host, chunk, err := protocol.ReadChunk(frame.Payload)
+		r := l.follows[frame.ID]
+		if err != nil || r == nil {
+			return nil, err
+		}
+		r.arrive(host, chunk)
+		return r, nil
+	case protocol.KindBeat:
+		l.stand(frame.ID == 1)
+	case protocol.KindHello:
+		var hello protocol.Hello
+		if err := json.Unmarshal(frame.Payload, &hello); err != nil {
+			return nil, err
+		}
+		l.hello, l.client.members = hello, hello.Members
+		l.stand(hello.Majority)
+		l.client.trouble.raise()
+	case protocol.KindReply:
+		var reply protocol.Reply
+		if err := json.Unmarshal(frame.Payload, &reply); err != nil {
+			return nil, err
+		}
+		l.note(reply.Err)
+		if done := l.calls[frame.ID]; done != nil {
+			delete(l.calls, frame.ID)
+			done(reply)
+		}
+	case protocol.KindFailed:
+		failure := new(protocol.Error)
+		if err := json.Unmarshal(frame.Payload, failure); err != nil {
+			return nil, err
+		}
+		l.note(failure)
+		if r := l.follows[frame.ID]; r != nil {
+			delete(l.follows, frame.ID)
+			r.interrupt(failure)
+		}
+	default:
+		return nil, errors.New("the host sent a frame of an unknown kind")
+	}
+	return nil, nil
+}
+
+// note stops using a host that has given up on finding a majority.
+func (l *link) note(err *protocol.Error) {
+	if err != nil && err.Code == body.Unavailable && l.gaveUp == nil {
+		l.gaveUp = protocol.Errorf(body.Unavailable, "%s", err.Reason)
+		l.client.trouble.raise()
+	}
+}
+
+func (l *link) stand(majority bool) {
+	if majority && l.gaveUp != nil {
+		l.gaveUp = nil
+		l.client.refuse(nil)
+	}
+}
+
+func (l *link) setSilent(silent bool) {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.silent = silent
+	if c.link == l && l.usable() {
+		c.refuse(nil)
+	}
+	c.trouble.raise()
+}
+
+// adopt makes l the link. It needs c.mu.
+func (c *Client) adopt(l *link) {
+	if c.ctx.Err() != nil {
+		l.Close()
+		return
+	}
+	c.drop(c.link, errors.New("moved to another member"))
+	c.link, c.members, c.body = l, l.hello.Members, l.hello.Body.String()
+	c.running.Go(l.read)
+	c.running.Go(l.write)
+	c.refuse(nil)
+}
+
+// drop ends l, if it is the link. What was under way on it is now unanswered. It needs c.mu.
+func (c *Client) drop(l *link, cause error) {
+	if l == nil || c.link != l {
+		return
+	}
+	c.link = nil
+	close(l.gone)
+	l.conn.Close()
+	unanswered := &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: fmt.Sprintf("lost %s: %v", l.hello.Host, cause)}
+	for _, done := range l.calls {
+		done(protocol.Reply{Err: unanswered})
+	}
+	for s := range c.streams {
+		s.detach()
+		c.schedule(s)
+	}
+	c.trouble.raise()
+}

@@ -1,0 +1,376 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// Delivery is one saved value.
+type Delivery struct {
+	Seq uint64 `json:"seq"`
+	// Epoch and Host say under which plan, and where, the value was produced.
+	Epoch uint64 `json:"epoch"`
+	Host  string `json:"host"`
+	Body  string `json:"body"`
+	// Connection is an output's name, or "from->to" for a tap.
+	Connection string `json:"connection"`
+	// Missed counts the values just before this one that were no longer kept.
+	Missed uint64          `json:"missed,omitempty"`
+	Value  json.RawMessage `json:"value"`
+}
+
+// ReceiverOptions configure a Receiver. The zero value is usable.
+type ReceiverOptions struct {
+	// After resumes exactly after this sequence number. For an output's reader, it also
+	// acknowledges everything up to it.
+	After *uint64
+	// Watch shows an output's values without becoming its reader, or acknowledging any.
+	Watch bool
+	// Handle, if set, takes the place of Next. It is called in order on the goroutine that reads
+	// the connection, so it must not block. A value is acknowledged when Handle returns.
+	Handle func(Delivery)
+}
+
+const (
+	// ackInterval spaces acknowledgements, each of which is a record in the log.
+	ackInterval = 150 * time.Millisecond
+	creditBytes = 32 << 10
+)
+
+// Receiver follows an output or a connection, and gives each value once and in order.
+type Receiver struct {
+	client     *Client
+	connection string
+	body       string
+	typ        *value.Type
+	handle     func(Delivery)
+	arrived    signal
+	over       chan struct{}
+
+	// taking orders the consumers, and guards the fields up to the next gap.
+	taking sync.Mutex
+	ready  []Delivery
+	taken  int
+	// expected is the next sequence number, or 0 before a tap's first value.
+	expected uint64
+
+	// Client.mu guards the rest.
+	marked bool
+	// follow.Next is the first value that has not arrived. id is 0 while there is no subscription.
+	follow body.Follow
+	id     uint64
+	paused bool
+	queue  []arrival
+	host   string
+	credit int
+	err    error
+
+	acked, ackSaved uint64
+	ackAt           time.Time
+	acking          bool
+}
+
+// arrival is a chunk that the subscription id delivered.
+type arrival struct {
+	ledger.Chunk
+	host string
+	id   uint64
+	size int
+}
+
+// Receiver becomes the one reader of an output, which takes a majority. The output "errors" holds
+// the values that made a component fail.
+func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOptions) (*Receiver, error) {
+	call := protocol.Call{OpenReader: &ledger.OpenReader{Output: output, Reader: rand.Uint64() | 1, After: options.After}}
+	if options.Watch {
+		call = protocol.Call{Watch: &output}
+	}
+	return c.receiver(ctx, call, output, options)
+}
+
+// Tap watches the connection between two components. It acknowledges nothing and holds nothing
+// back, so a tap that falls behind misses values.
+func (c *Client) Tap(ctx context.Context, from, to string, options ReceiverOptions) (*Receiver, error) {
+	return c.receiver(ctx, protocol.Call{Tap: &protocol.Tap{From: from, To: to}}, from+"->"+to, options)
+}
+
+func (c *Client) receiver(ctx context.Context, call protocol.Call, connection string, options ReceiverOptions) (*Receiver, error) {
+	reply, err := c.call(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Follow == nil {
+		return nil, wire.ErrMalformed
+	}
+	r := &Receiver{
+		client: c, connection: connection, handle: options.Handle, follow: *reply.Follow,
+		arrived: newSignal(), over: make(chan struct{}),
+	}
+	if r.follow.Type != "" {
+		if r.typ, err = value.ParseType(r.follow.Type); err != nil {
+			return nil, err
+		}
+	}
+	if options.After != nil {
+		r.follow.Next = *options.After + 1
+	}
+	r.expected = r.follow.Next
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	r.body = c.body
+	c.streams[r] = struct{}{}
+	c.schedule(r)
+	return r, nil
+}
+
+// Next waits for the next value. It carries on through other members and waits out the loss of
+// a majority; it fails once another reader takes over, or a deploy removes what it follows.
+// With Handle set, Next only waits for that end.
+func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
+	arrived := r.arrived
+	if r.handle != nil {
+		arrived = nil
+	}
+	for {
+		select {
+		case <-r.over:
+			return Delivery{}, r.err
+		default:
+		}
+		if r.handle == nil {
+			if delivery, ok := r.take(); ok {
+				return delivery, nil
+			}
+		}
+		select {
+		case <-arrived:
+		case <-r.over:
+		case <-ctx.Done():
+			return Delivery{}, ctx.Err()
+		}
+	}
+}
+
+// Buffered reports whether more values came with the last, so that Next would not wait.
+func (r *Receiver) Buffered() bool {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	return r.taken < len(r.ready)
+}
+
+func (r *Receiver) take() (Delivery, bool) {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	if r.taken == len(r.ready) && !r.refill() {
+		return Delivery{}, false
+	}
+	r.taken++
+	return r.ready[r.taken-1], true
+}
+
+// refill turns the next chunk into deliveries. It needs r.taking.
+func (r *Receiver) refill() bool {
+	clear(r.ready)
+	r.ready, r.taken = r.ready[:0], 0
+	chunk, ok := r.dequeue()
+	if !ok {
+		return false
+	}
+	texts := make([]byte, 0, 2*len(chunk.Values)+48*chunk.Count)
+	seq := chunk.First
+	for encoded := range wire.Each(chunk.Values) {
+		text := encoded
+		if r.typ != nil {
+			start := len(texts)
+			var err error
+			if texts, err = r.typ.ToJSON(texts, encoded); err != nil {
+				r.client.mu.Lock()
+				defer r.client.mu.Unlock()
+				r.end(fmt.Errorf("value %d of %s: %w", seq, r.connection, err))
+				return len(r.ready) > 0
+			}
+			text = texts[start:len(texts):len(texts)]
+		}
+		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
+		if r.expected != 0 {
+			delivery.Missed = seq - r.expected
+		}
+		r.ready = append(r.ready, delivery)
+		seq++
+		r.expected = seq
+	}
+	return true
+}
+
+func (r *Receiver) dequeue() (arrival, bool) {
+	c := r.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(r.queue) == 0 {
+		return arrival{}, false
+	}
+	chunk := r.queue[0]
+	r.queue[0] = arrival{}
+	if len(r.queue) == 1 {
+		r.queue = r.queue[:0]
+	} else {
+		r.queue = r.queue[1:]
+	}
+	if chunk.id == r.id {
+		r.credit += chunk.size
+	}
+	if r.credit >= creditBytes || r.id == 0 {
+		c.schedule(r)
+	}
+	return chunk, true
+}
+
+func (r *Receiver) announce() {
+	if r.handle == nil {
+		return
+	}
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	for r.refill() {
+		for _, delivery := range r.ready {
+			r.handle(delivery)
+		}
+		r.Ack(r.expected - 1)
+	}
+}
+
+// Ack says that everything up to seq has been dealt with. It is saved a little later.
+func (r *Receiver) Ack(seq uint64) {
+	r.client.mu.Lock()
+	defer r.client.mu.Unlock()
+	if r.follow.Reader != 0 && r.follow.Next > 0 {
+		r.acked = max(r.acked, min(seq, r.follow.Next-1))
+	}
+}
+
+// Close stops receiving, and waits until the last Ack is saved. Do not call it from Handle.
+func (r *Receiver) Close(ctx context.Context) error {
+	c := r.client
+	c.mu.Lock()
+	r.end(ErrClosed)
+	c.mu.Unlock()
+	r.announce() // Waits for a Handle that is running, and so for its acknowledgement.
+	c.mu.Lock()
+	ack, owed := r.ack(), r.acked > r.ackSaved
+	c.mu.Unlock()
+	if !owed {
+		return nil
+	}
+	if _, err := c.call(ctx, ack); err != nil {
+		return fmt.Errorf("acknowledging %s up to %d: %w", r.connection, ack.Ack.Seq, err)
+	}
+	return nil
+}
+
+// The methods below need Client.mu.
+
+func (r *Receiver) ack() protocol.Call {
+	return protocol.Call{Ack: &protocol.Ack{Output: r.follow.Component, Reader: r.follow.Reader, Seq: r.acked}}
+}
+
+func (r *Receiver) transmit(l *link) {
+	switch {
+	case r.err != nil:
+	case r.id == 0 && !r.paused && len(r.queue) == 0:
+		// Waiting for the queue to drain keeps a slow consumer to one window, however often we move.
+		r.id = l.nextID()
+		l.follows[r.id] = r
+		l.out.JSON(protocol.KindFollow, r.id, r.follow)
+	case r.id != 0 && r.credit > 0:
+		l.out.Numbers(protocol.KindCredit, r.id, uint64(r.credit))
+		r.credit = 0
+	}
+}
+
+func (r *Receiver) arrive(host []byte, chunk ledger.Chunk) {
+	size := len(chunk.Values)
+	if chunk = chunk.From(r.follow.Next); chunk.Count == 0 {
+		r.credit += size
+		return
+	}
+	if r.host != string(host) {
+		r.host = string(host)
+	}
+	r.follow.Next = chunk.Last() + 1
+	r.queue = append(r.queue, arrival{Chunk: chunk, host: r.host, id: r.id, size: size})
+	r.arrived.raise()
+}
+
+// interrupt takes the failure of the subscription.
+func (r *Receiver) interrupt(err *protocol.Error) {
+	r.detach()
+	switch err.Code {
+	case body.Unavailable:
+		r.client.schedule(r)
+	case body.Busy:
+		r.paused = true
+	default:
+		r.end(err)
+	}
+}
+
+func (r *Receiver) detach() { r.id, r.credit = 0, 0 }
+
+func (r *Receiver) end(err error) {
+	if r.err != nil {
+		return
+	}
+	if l := r.client.link; r.id != 0 {
+		delete(l.follows, r.id)
+		l.out.Numbers(protocol.KindUnfollow, r.id)
+		l.wake.raise()
+	}
+	r.detach()
+	r.err, r.queue = err, nil
+	delete(r.client.streams, r)
+	close(r.over)
+}
+
+func (r *Receiver) tend(now time.Time) {
+	c := r.client
+	if c.refusal != nil && c.refusal.Code != body.Unavailable {
+		r.end(c.refusal)
+		return
+	}
+	r.paused = false
+	if r.id == 0 || r.credit >= creditBytes/4 {
+		c.schedule(r)
+	}
+	if r.acked > r.ackSaved && !r.acking && now.Sub(r.ackAt) >= ackInterval && c.link.usable() {
+		ack := r.ack()
+		r.acking, r.ackAt = true, now
+		c.link.call(ack, func(reply protocol.Reply) {
+			r.acking = false
+			if reply.Err == nil {
+				r.ackSaved = ack.Ack.Seq
+			}
+		})
+	}
+}
+
+func (r *Receiver) mark() *bool { return &r.marked }
+
+// Reader is the id under which this receiver reads its output, or 0 if it only watches.
+func (r *Receiver) Reader() uint64 {
+	r.client.mu.Lock()
+	defer r.client.mu.Unlock()
+	return r.follow.Reader
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// reach says who may answer a request.
+type reach int
+
+const (
+	anyMember  reach = iota
+	homeOnly         // the client's own host, about the Body
+	hostItself       // the client's own host, about no Body
+)
+
+// headStart is how long the client's own host has to answer before the others are dialled.
+const headStart = 500 * time.Millisecond
+
+func fetch[T any](ctx context.Context, c *Client, method, path string, message any) (*T, error) {
+	result := new(T)
+	if err := c.request(ctx, anyMember, method, path, message, decodeInto(result)); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (c *Client) post(ctx context.Context, path string, message any) error {
+	return c.request(ctx, anyMember, http.MethodPost, path, message, nil)
+}
+
+func decodeInto(result any) func(io.Reader) error {
+	return func(r io.Reader) error { return json.NewDecoder(r).Decode(result) }
+}
+
+// request asks one member after another, for as long as each is sure that it did nothing.
+func (c *Client) request(ctx context.Context, who reach, method, path string, message any, read func(io.Reader) error) error {
+	if c.noBody != nil && who != hostItself {
+		return c.noBody
+	}
+	content, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if message == nil {
+		content = nil
+	}
+	c.mu.Lock()
+	targets := c.targets()
+	c.mu.Unlock()
+	if who != anyMember {
+		targets = targets[:1]
+	}
+	targets = slices.DeleteFunc(targets, func(t target) bool { return t.addr == "" })
+	var refusal error
+	for {
+		conn, err := c.dialAny(ctx, targets)
+		if err != nil {
+			return cmp.Or(refusal, err)
+		}
+		err = c.requestOn(ctx, conn, method, path, content, read)
+		var failure *protocol.Error
+		if !errors.As(err, &failure) || failure.Code != body.Unavailable || failure.Unsure {
+			return err
+		}
+		refusal = cmp.Or(refusal, err)
+		targets = slices.DeleteFunc(targets, func(t target) bool { return t.key == conn.target.key })
+	}
+}
+
+type dialled struct {
+	net.Conn
+	target target
+}
+
+// dialAny connects to the client's own host if that is among the targets and answers in time.
+func (c *Client) dialAny(ctx context.Context, targets []target) (dialled, error) {
+	homeFailed := make(chan struct{})
+	if !slices.ContainsFunc(targets, c.isHome) {
+		close(homeFailed)
+	}
+	attempt := func(ctx context.Context, t target) (dialled, error) {
+		if !c.isHome(t) {
+			select {
+			case <-homeFailed:
+			case <-time.After(headStart):
+			case <-ctx.Done():
+			}
+		}
+		conn, err := c.dial(ctx, t)
+		if err != nil && c.isHome(t) {
+			close(homeFailed)
+		}
+		return dialled{conn, t}, err
+	}
+	return race(ctx, targets, 0, attempt, func(dialled) bool { return true })
+}
+
+func (c *Client) isHome(t target) bool { return t.key == c.home.key }
+
+func (c *Client) requestOn(ctx context.Context, conn dialled, method, path string, content []byte, read func(io.Reader) error) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	request, err := c.newRequest(method, path, bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := exchange(conn, bufio.NewReader(conn), request)
+	var failure *protocol.Error
+	if errors.As(err, &failure) {
+		return err
+	}
+	if err != nil {
+		reason := fmt.Sprintf("no answer from %s: %v", conn.target.addr, cmp.Or(context.Cause(ctx), err))
+		return &protocol.Error{Code: body.Unavailable, Reason: reason, Unsure: method != http.MethodGet}
+	}
+	if read == nil {
+		return nil
+	}
+	if err := read(response.Body); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
