@@ -22,10 +22,12 @@ const (
 	// weight turns lateness into tolerance, and memory is the time in which that fades by 1/e.
 	weight = 4
 	memory = 15 * time.Second
-	// probation is how long a new session takes to earn the tolerance that its evidence gives.
-	// Each late arrival during it prolongs it by setback, while the evidence gathers.
+	// probation is how much punctual traffic a new session needs before its evidence is trusted.
+	// Each late arrival during it adds setback. A write vouches for at most glimpse, because
+	// sparse heartbeats slip between the stalls that a stream would meet.
 	probation = 5 * time.Second
 	setback   = time.Second
+	glimpse   = 50 * time.Millisecond
 )
 
 // Detector decides how long a link may be silent before its peer counts as lost.
@@ -37,19 +39,22 @@ const (
 //
 // It reads no clock and is not safe for concurrent use. The zero value is ready for Start.
 type Detector struct {
-	started, arrived time.Duration
+	// unproven is what remains of the probation.
+	arrived, unproven time.Duration
 	// debt is the weighted lateness as it stood at debtAt.
 	debt, debtAt time.Duration
 }
 
 // Start begins a session. What earlier sessions showed about the link still counts.
-func (d *Detector) Start(now time.Duration) { d.started, d.arrived = now, now }
+func (d *Detector) Start(now time.Duration) { d.arrived, d.unproven = now, probation }
 
 // Arrive records a write whose sender had been quiet for the given time before it.
 func (d *Detector) Arrive(now, quiet time.Duration) {
 	late := now - d.arrived - min(quiet, longestQuiet)
-	if late > harmless && now-d.started < probation {
-		d.started = min(d.started+setback, now)
+	if late <= harmless {
+		d.unproven = max(d.unproven-min(now-d.arrived, glimpse), 0)
+	} else if d.unproven > 0 {
+		d.unproven = min(d.unproven+setback, probation)
 	}
 	d.charge(now, late)
 	d.arrived = now
@@ -61,8 +66,7 @@ func (d *Detector) GiveUp(now time.Duration) { d.charge(now, leastTolerance) }
 
 // Tolerance is the silence, from the last arrival on, that counts as loss.
 func (d *Detector) Tolerance() time.Duration {
-	untested := max(0, 1-float64(d.arrived-d.started)/float64(probation))
-	caution := time.Duration(untested * float64(mostTolerance))
+	caution := time.Duration(float64(mostTolerance) * float64(d.unproven) / float64(probation))
 	return min(leastTolerance+caution+d.owed(d.arrived), mostTolerance)
 }
 

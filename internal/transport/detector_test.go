@@ -143,7 +143,7 @@ func BenchmarkDetectors(b *testing.B) {
 				b.Run(fmt.Sprintf("%s/%v/%s", trace.name, every, judge.name), func(b *testing.B) {
 					var all []time.Duration
 					var losses int
-					for seed := uint64(1000); b.Loop(); seed++ {
+					for seed := uint64(5000); b.Loop(); seed++ {
 						lost, tolerances := simulate(judge.make(), trace.make(rand.New(rand.NewPCG(seed, 0))), every)
 						losses, all = losses+lost, append(all, tolerances...)
 					}

@@ -1,0 +1,68 @@
+# Failure detection
+
+## The problem
+
+When a host falls silent, recovery cannot begin until its peers give up on it, so that wait is most of the recovery time.
+The target is a median of 400 ms. The other target is no needless replan in ten minutes of bad Wi-Fi, where one packet in a
+hundred takes 250 ms and some take far longer. No single timeout meets both.
+
+## The options
+
+Each detector was run on simulated links for 1,000 runs of ten minutes, on seeds that were not used for tuning:
+
+    go test ./internal/transport -run '^$' -bench Detectors -benchtime 1000x
+
+A cell gives the false losses in all 1,000 runs, then the median silence needed to notice a real loss. An idle link carries a
+heartbeat every 100 ms, and a busy one a write every 5 ms.
+
+| Link | Fixed 275 ms | Fixed 500 ms | Fixed 2 s | Worst lateness | Summed lateness |
+|---|---|---|---|---|---|
+| Wire, idle or busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 275 ms | 0; 275 ms |
+| Wire with hiccups, idle | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 279 ms | 0; 281 ms |
+| Wire with hiccups, busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 325 ms | 0; 367 ms |
+| Wi-Fi with stalls, idle | 33,382 | 14,346 | 0; 2 s | 3,858; 871 ms | 0; 2 s |
+| Wi-Fi with stalls, busy | 31,868 | 10,051 | 0; 2 s | 463; 1,009 ms | 0; 2 s |
+| Wi-Fi, independent delays, idle | 119,091 | 28,210 | 0; 2 s | 1,123; 1,276 ms | 0; 2 s |
+| Wi-Fi, independent delays, busy | 523,119 | 127,406 | 0; 2 s | 0; 2 s | 0; 2 s |
+
+*Hiccups* are stops of up to 60 ms about every ten seconds, as on a loaded machine. Both Wi-Fi models have delays of 3 ms
+typically, 20 ms at p90 and 250 ms at p99. What lies beyond p99 is an assumption: stalls of up to 600 ms in one, and delays of
+up to 1 s in the other. No real radio was measured.
+
+Both adaptive detectors measure *lateness*. Each write starts with two bytes that say how long its sender had been quiet, and
+the receiver subtracts that from the gap it saw. This needs no common clock, and it works the same under load, when no
+heartbeats are sent.
+
+- **Worst lateness** allows 275 ms plus four times the worst lateness seen, fading over 15 s. It learns of long stalls only by
+  meeting one, and has half forgotten by the next.
+- **Summed lateness** allows 275 ms plus four times the *sum* of lateness beyond 10 ms, fading over 15 s, and at most 2 s. A bad
+  link gives itself away by small delays, about one a second, long before a large one. A single hiccup counts for little.
+
+Summed lateness is what `internal/transport/detector.go` does. It pays 92 ms on a busy wire with hiccups, against a fixed 275 ms.
+
+## What went wrong first
+
+A new connection has no evidence, so it starts at 2 s. At first that caution fell to nothing over five seconds, whatever
+happened in them. Idle links then had false losses, and more weight only thinned them:
+
+| Variant | False losses in 1,000 idle runs: stalls | independent |
+|---|---|---|
+| Five seconds of caution, weight 3 | 17 | 16 |
+| The same, weight 5 | 5 | 8 |
+| Weight 3; a late arrival prolongs caution by 1 s | 6 | 0 |
+| The same, weight 4 | 9 | 0 |
+| Weight 3; also, a write counts for at most 50 ms of the five seconds | 2 | 0 |
+| The same, weight 4 | 0 | not run |
+
+The stall model was recalibrated slightly after the third row, so the rows around it compare only roughly. Nine in a thousand
+looks small, but five hosts have twenty directions to judge. Heartbeats 100 ms apart slip between short stalls, so an idle link
+needs longer to show what it is: it now takes ten seconds to earn the short timeout, and a busy one five.
+
+Independent delays are not used for the lab's `bad-wifi`. TCP keeps order, so on a busy link each write waits behind the
+unluckiest before it, and the percentiles no longer hold. The stall model keeps them at any rate of traffic.
+
+## What it does not do
+
+- A link that is flawless except for a rare stall of more than about 175 ms can be given up on at each one. It reconnects at once.
+- Heartbeats are per pair of hosts. A full mesh of 50 in one process on two threads spent 26 µs of CPU on each, sending and
+  receiving together, which is 0.64 of a core. That was one run on a shared AMD EPYC virtual machine.
