@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -61,6 +62,9 @@ func TestLogEdges(t *testing.T) {
 		}
 	})
 }
+
+// The seed is fixed unless -rapid.seed gives another.
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestAgreesWithModel(t *testing.T) {
 	eachEngine(t, func(t *testing.T, opts Options) {

@@ -54,6 +54,7 @@ func filled(t *testing.T, opts Options, steps []step, clean bool) (*vfs.MemFS, d
 
 // outcome opens injured files and names what the store made of them. Wrong contents fail the test.
 func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, injury string) string {
+	before := filesUnder(opts.FS, testCurrent)
 	s, err := Open(testDir, opts)
 	if err != nil {
 		t.Fatalf("%s: %v", injury, err)
@@ -62,6 +63,14 @@ func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, i
 	if strings.Contains(s.Notice(), asidePrefix) {
 		if s.Share(0).Lineage == trusted || holdsOneOf(s, []step{{}}) != nil {
 			t.Errorf("%s: the store was set aside, but is not new and empty", injury)
+		}
+		_, where, _ := strings.Cut(s.Notice(), "kept the old files in ")
+		where, _, _ = strings.Cut(where, ",")
+		for _, path := range before {
+			// Pebble's markers are empty.
+			if _, err := opts.FS.Stat(where + strings.TrimPrefix(path, testCurrent)); err != nil && !strings.Contains(path, "/marker.") {
+				t.Errorf("%s: %s was not kept", injury, path)
+			}
 		}
 		return "set aside"
 	}
@@ -80,7 +89,7 @@ func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, i
 // manifest after a clean stop and a reboot, and the marker after the process was killed.
 func TestInjuriesNeverGoUnnoticed(t *testing.T) {
 	eachEngine(t, func(t *testing.T, opts Options) {
-		steps, random, outcomes := script(6, 150), rand.New(rand.NewPCG(1, 4)), map[string]int{}
+		steps, random, outcomes := script(*crashSeed+5, 150), rand.New(rand.NewPCG(*crashSeed, 4)), map[string]int{}
 		for _, clean := range []bool{true, false} {
 			opts.MarkerDir = t.TempDir()
 			files, trusted := filled(t, opts, steps, clean)

@@ -58,7 +58,7 @@ func load(dir string, opts Options, notices ...string) (*Store, error) {
 	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
 	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
 	s.tendReserve()
-	for _, step := range []func() error{s.createIfAbsent, s.openEngines, s.settleLineage, s.finishDrops} {
+	for _, step := range []func() error{s.createIfAbsent, s.inspect, s.finishDrops} {
 		err := step()
 		if failure := s.Err(); failure != nil {
 			err = failure // whatever else went wrong followed from it
@@ -100,6 +100,16 @@ func (s *Store) createIfAbsent() error {
 		func() error { return s.fs.Rename(staging, s.path(currentName)) },
 		func() error { return syncDir(s.fs, s.dir) },
 	)
+}
+
+// inspect opens and checks the current files, and removes none of them until they have passed.
+func (s *Store) inspect() error {
+	removeLeftovers := s.fs.spare()
+	err := inOrder(s.openEngines, s.settleLineage)
+	if err == nil {
+		removeLeftovers()
+	}
+	return err
 }
 
 // openEngines opens the log and the state, and checks that they belong together.

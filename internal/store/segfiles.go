@@ -133,7 +133,8 @@ func extend(file vfs.File, length int64) error {
 	if err != nil || info.Size() >= length {
 		return err
 	}
-	zeros := make([]byte, 16<<10)
+	// A page at a time: Linux caches a larger write as one unit, and each frame then dirties all of it.
+	zeros := make([]byte, 4<<10)
 	for offset := info.Size(); offset < length && err == nil; offset += int64(len(zeros)) {
 		_, err = file.WriteAt(zeros[:min(int64(len(zeros)), length-offset)], offset)
 	}

@@ -40,6 +40,10 @@ type watchedFS struct {
 	fuse           *fuse
 	impatient      chan struct{} // closed when the Store is closing
 	syncs, written atomic.Uint64
+
+	mu      sync.Mutex
+	sparing bool
+	spared  []string
 }
 
 func newWatchedFS(opts Options) *watchedFS {
@@ -97,7 +101,31 @@ func (w *watchedFS) Rename(old, path string) error {
 }
 
 func (w *watchedFS) Remove(path string) error {
+	w.mu.Lock()
+	if w.sparing {
+		defer w.mu.Unlock()
+		w.spared = append(w.spared, path)
+		return nil
+	}
+	w.mu.Unlock()
 	return w.change("remove", path, func() error { return w.FS.Remove(path) })
+}
+
+// spare puts off all removals until the returned function is called. Misled by a damaged
+// file, an engine takes good ones for leftovers, and they must be set aside with the rest.
+func (w *watchedFS) spare() (remove func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sparing = true
+	return func() {
+		w.mu.Lock()
+		paths := w.spared
+		w.sparing, w.spared = false, nil
+		w.mu.Unlock()
+		for _, path := range paths {
+			_ = w.Remove(path) // a failure blows the fuse
+		}
+	}
 }
 
 func (w *watchedFS) RemoveAll(path string) error {
