@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// keptErrors bounds the error stream, which must never hold up the program.
-	keptErrors = 100_000
+	// The error stream keeps only its newest values, because it must never hold up the program.
+	keptErrors     = 100_000
+	keptErrorBytes = 64 << 20
 	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
 	watchedBytes = 1 << 20
 )
@@ -48,18 +49,19 @@ func (b *Books) floor(stream int) uint64 {
 	return floor
 }
 
-// Expire lets go of an outbox's values that are older than it keeps, at the time now.
+// Expire lets go of the values that an outbox no longer keeps at the time now, for their age
+// or, in the error stream, their bulk.
 func (l *Ledger) Expire(stream int, now int64) {
-	if stream == ErrorStream || !l.Graph.IsOutbox(stream) || l.isEffect(stream) {
-		return
+	var keepFor int64
+	if stream != ErrorStream && l.Graph.IsOutbox(stream) && !l.isEffect(stream) {
+		keepFor = int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
 	}
-	keepFor := int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
-	for s := &l.stocks[stream]; keepFor > 0; {
+	for keepFor > 0 || stream == ErrorStream && l.Backlog(stream) > keptErrorBytes {
 		oldest := l.Read(stream, l.unneeded(stream)+1, 1, nil)
-		if len(oldest) == 0 || oldest[0].Time >= now-keepFor {
+		if len(oldest) == 0 || keepFor > 0 && oldest[0].Time >= now-keepFor {
 			return
 		}
-		s.expired = oldest[0].Last()
+		l.stocks[stream].expired = oldest[0].Last()
 		l.holding.add(stream)
 	}
 }

@@ -109,8 +109,8 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	return c
 }
 
-// Write stores the checkpoint, atomically with any extra changes. It may run on any goroutine.
-func (c *Checkpoint) Write(state disk.State, extra ...disk.Change) error {
+// Write stores the checkpoint atomically. It may run on any goroutine.
+func (c *Checkpoint) Write(state disk.State) error {
 	k := &c.keys
 	changes := k.changes(k.flushing)
 	for _, stream := range c.streams {
@@ -124,7 +124,7 @@ func (c *Checkpoint) Write(state disk.State, extra ...disk.Change) error {
 		changes = append(changes, disk.Change{Key: k.path(f, nil), End: k.end(f)})
 	}
 	changes = append(changes, disk.Change{Key: k.path(folder{kind: booksKeys}, nil), Value: c.books})
-	return state.Write(append(changes, extra...))
+	return state.Write(changes)
 }
 
 func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change, error) {

@@ -32,9 +32,11 @@ func (c Chunk) From(seq uint64) Chunk {
 }
 
 // Append encodes the chunk.
-func (c Chunk) Append(dst []byte) []byte {
-	dst = wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time))
-	return wire.AppendBytes(dst, c.Values)
+func (c Chunk) Append(dst []byte) []byte { return append(c.AppendHeader(dst), c.Values...) }
+
+// AppendHeader encodes all that comes before the chunk's Values.
+func (c Chunk) AppendHeader(dst []byte) []byte {
+	return wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
 }
 
 // ReadChunk decodes what Append wrote.

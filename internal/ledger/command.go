@@ -153,7 +153,6 @@ type Ack struct {
 type Watch struct {
 	Component string `json:"component"`
 	Port      string `json:"port,omitempty"`
-	Outbox    bool   `json:"outbox,omitempty"`
 	On        bool   `json:"on"`
 }
 

@@ -167,18 +167,13 @@ func (g *Graph) IsOutbox(stream int) bool {
 	return stream == ErrorStream || g.Nodes[g.Streams[stream].Owner].Outbox == stream
 }
 
-// Downstream calls visit for component c and each that its values can reach.
-func (g *Graph) Downstream(c int, visit func(c int)) {
-	seen := map[int]bool{c: true}
+// Upstream calls visit for component c and those whose values can reach it. It goes no further
+// up from a component for which visit returns false.
+func (g *Graph) Upstream(c int, visit func(c int) bool) {
 	for queue := []int{c}; len(queue) > 0; queue = queue[1:] {
-		visit(queue[0])
-		node := g.Nodes[queue[0]]
-		for _, stream := range g.Streams[node.Out : node.Out+node.Outs] {
-			for _, edge := range stream.Readers {
-				if reader := g.Edges[edge].Reader; !seen[reader] {
-					seen[reader] = true
-					queue = append(queue, reader)
-				}
+		if visit(queue[0]) {
+			for _, link := range g.Components[queue[0]].From {
+				queue = append(queue, link.Component)
 			}
 		}
 	}

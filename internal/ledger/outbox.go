@@ -136,9 +136,6 @@ func (b *Books) settle(settle *Settle) *Rejection {
 
 func (b *Books) watch(watch *Watch) *Rejection {
 	stream := b.Graph.Port(watch.Component, watch.Port)
-	if watch.Outbox {
-		stream = b.Graph.Outbox(watch.Component)
-	}
 	if stream == None {
 		return reject(Invalid, "%s has no such stream", watch.Component)
 	}

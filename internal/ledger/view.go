@@ -141,6 +141,15 @@ func (p *Plan) Reason(c int) string {
 	return ""
 }
 
+// For returns what a host may know of the view: all of it if it is a member, and otherwise only
+// enough to see that it no longer is.
+func (v *View) For(key ident.Key) *View {
+	if v.MemberByKey(key) != nil {
+		return v
+	}
+	return &View{Body: v.Body, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}
+}
+
 // Member returns the member with this id, or nil.
 func (v *View) Member(id MemberID) *Member {
 	return v.find(func(m *Member) bool { return m.ID == id })
@@ -169,6 +178,9 @@ func (v *View) find(match func(*Member) bool) *Member {
 	}
 	return nil
 }
+
+// Retired reports whether a seat was given out and has since been given up.
+func (v *View) Retired(seat uint64) bool { return seat <= v.Height && !v.Holders.Has(seat) }
 
 // Votes reports whether a seat counts toward a majority.
 func (h Holders) Votes(seat uint64) bool {

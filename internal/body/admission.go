@@ -1,0 +1,106 @@
+package body
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+const (
+	// admissionInterval is how often a Body that is near its limit measures itself again.
+	admissionInterval = 250 * time.Millisecond
+	// A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
+	blameShare = 8
+)
+
+// admission decides which inputs must refuse values.
+type admission struct {
+	// blocked gives the reason for each input or source, by name, that feeds a full backlog.
+	blocked map[string]string
+	// The Body is measured again once appliedBytes could have used up its headroom.
+	appliedBytes, headroom int64
+	admissionDue           time.Duration
+}
+
+// refuse returns why a send cannot be taken now, or nothing.
+func (l *leader) refuse(send ledger.Send, again bool) string {
+	sender := l.tip.Senders[send.Sender]
+	if sender == nil || send.Last() <= sender.Cursor {
+		return "" // it adds nothing, and the log has the answer
+	}
+	// Refusing a repeat would leave its sender in doubt, so repeats get more room.
+	room := l.member.config.Tuning.UnsavedBytes
+	if again {
+		room *= 4
+	}
+	c, known := l.tip.Graph.Index(sender.Input)
+	switch {
+	case !known:
+		return ""
+	case l.health != "" && !again:
+		return l.health
+	case l.unsavedBytes >= room || l.member.replica.Congested():
+		return "overloaded: the holders' disks are not keeping up"
+	case l.blocked[sender.Input] != "":
+		return l.blocked[sender.Input]
+	case sender.Source || again || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash:
+		return ""
+	}
+	if _, placed := l.tip.View.Plan.HostOf(c); !placed && l.planDue == never {
+		return fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(c))
+	}
+	if inbox := l.tip.Graph.Nodes[c].Inbox; inbox != ledger.None && l.saved.Backlog(inbox) >= 4*int64(max(room, 1<<20)) {
+		return "overloaded: the host of " + sender.Input + " is not keeping up"
+	}
+	return ""
+}
+
+func (l *leader) pollAdmission() {
+	if l.appliedBytes < l.headroom && (l.admissionDue == never || !l.member.due(l.admissionDue)) {
+		return
+	}
+	limit := cmp.Or(l.saved.View.Settings.LimitBytes, ledger.DefaultLimitBytes)
+	l.saved.Expire(ledger.ErrorStream, 0)
+	stored := l.saved.StoredBytes()
+	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, never
+	l.headroom = min(max(limit-stored, limit/64, 1), 64<<20)
+	if stored >= limit {
+		l.block(limit, stored)
+		l.admissionDue = l.member.now + admissionInterval
+		l.member.wakeAt(l.admissionDue)
+	}
+}
+
+// block refuses the inputs that feed the components holding most of a full Body. Other branches
+// go on, unless they take it a quarter past its limit.
+func (l *leader) block(limit, stored int64) {
+	graph := l.saved.Graph
+	held := make([]int64, len(graph.Nodes))
+	var most int64
+	for c := range held {
+		held[c] = l.saved.Accounts[c].Bytes
+	}
+	for stream := range graph.Streams {
+		if owner := graph.Streams[stream].Owner; owner != ledger.None {
+			l.saved.Expire(stream, l.member.timeAt(l.member.now))
+			held[owner] += l.saved.Backlog(stream)
+			most = max(most, held[owner])
+		}
+	}
+	l.blocked = map[string]string{}
+	for c, bytes := range held {
+		if bytes < most/blameShare && stored < limit+limit/4 {
+			continue
+		}
+		reason := fmt.Sprintf("the Body is at its limit of %d MiB of state and backlog, %d MiB of it at %s",
+			limit>>20, bytes>>20, graph.Components[c].Name)
+		graph.Upstream(c, func(up int) bool {
+			name := graph.Components[up].Name
+			first := l.blocked[name] == ""
+			l.blocked[name] = cmp.Or(l.blocked[name], reason)
+			return first
+		})
+	}
+}

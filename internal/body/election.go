@@ -1,0 +1,213 @@
+package body
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/replica"
+)
+
+const (
+	// Holders campaign in order of seat, stagger apart, so that votes rarely split.
+	stagger = 30 * time.Millisecond
+	// A holder that would rather not lead gives the others this long first.
+	reluctance = 300 * time.Millisecond
+	// Each failed campaign doubles the wait, from firstBackoff, to suit slow links and disks.
+	firstBackoff = 60 * time.Millisecond
+	maxBackoff   = time.Second
+	// A replica whose oldest write is older than stallTime counts as absent.
+	stallTime = 2 * time.Second
+)
+
+// election is the state of a holder that has no leader.
+type election struct {
+	running bool
+	due     time.Duration
+	backoff time.Duration
+	// tried is set once this member has campaigned.
+	tried bool
+}
+
+// leadingPeer returns the peer that claims to lead the highest term, if any.
+func (m *Member) leadingPeer() (best *peer) {
+	for _, p := range m.peers {
+		if p.present() && p.greeting.Leading != 0 && (best == nil || p.greeting.Leading > best.greeting.Leading) {
+			best = p
+		}
+	}
+	return best
+}
+
+// led reports whether this replica has a leader that it could follow, or is one.
+func (m *Member) led() bool {
+	p := m.leadingPeer()
+	return m.replica.Leading() != 0 || p != nil && p.seat != 0 && p.greeting.Leading >= m.replica.Term()
+}
+
+func (m *Member) stalled() bool { return m.replica.Stalled(m.now) >= stallTime }
+
+// willing reports whether this member would like to lead.
+func (m *Member) willing() bool {
+	saved := m.saved()
+	member := m.View().Member(m.self.Member)
+	return saved != nil && member != nil && member.Stores() && !m.condition.Leaving &&
+		slices.Contains(saved.View.Holders.Voters, m.replica.Seat())
+}
+
+// ready reports whether the replica in a seat can vote and write at present.
+func (m *Member) ready(seat uint64) bool {
+	if seat == m.replica.Seat() {
+		return !m.stalled()
+	}
+	p := m.inSeat(seat)
+	return p != nil && p.greeting.Ready
+}
+
+func (m *Member) receiveReplica(p *peer, message []byte) {
+	switch {
+	case m.replica == nil || p.seat == 0:
+	case replica.IsPreVote(message) && m.led():
+		// The candidate may only have noticed the leader's loss first. If so, it need not ask again.
+		p.preVote = message
+	default:
+		m.replica.Receive(p.seat, message)
+	}
+}
+
+func (m *Member) pollElection() {
+	r := m.replica
+	if r == nil || !r.Started() || !m.active() {
+		return
+	}
+	if waited := r.Stalled(m.now); waited > 0 && waited < stallTime {
+		m.wakeAt(m.now + stallTime - waited)
+	}
+	if m.leader != nil && m.leader.shouldResign() {
+		m.resign()
+	}
+	if m.led() {
+		m.election = election{}
+		return
+	}
+	saved := m.saved()
+	if saved == nil || !saved.View.Holders.Votes(r.Seat()) || m.View().Retired(r.Seat()) ||
+		m.stalled() || !saved.View.Holders.Majority(m.ready) {
+		m.election = election{}
+	} else if !m.election.running {
+		m.election = election{running: true, due: m.now + m.turn(saved.View.Holders), backoff: firstBackoff}
+	}
+	for _, p := range m.peers {
+		if held := p.preVote; held != nil {
+			p.preVote = nil
+			r.Receive(p.seat, held)
+		}
+	}
+	if m.election.running && m.due(m.election.due) {
+		m.election.tried = true
+		m.postpone()
+		m.election.backoff = min(2*m.election.backoff, maxBackoff)
+		r.Campaign()
+	}
+	m.advance()
+	if m.election.running {
+		m.wakeAt(m.election.due)
+	}
+}
+
+// turn is how long this member lets others campaign first.
+func (m *Member) turn(holders ledger.Holders) (wait time.Duration) {
+	willing := m.willing()
+	for _, p := range m.peers {
+		if p.seat == 0 || !holders.Votes(p.seat) || !p.greeting.Ready {
+			continue
+		}
+		if p.greeting.Willing && !willing {
+			wait += reluctance
+		} else if p.greeting.Willing == willing && p.seat < m.replica.Seat() {
+			wait += stagger
+		}
+	}
+	return wait
+}
+
+func (m *Member) postpone() {
+	wait := m.election.backoff + time.Duration(m.env.Random()%uint64(m.election.backoff))
+	m.election.due = max(m.election.due, m.now+wait)
+}
+
+// voted gives a candidate time to win. If it cannot, its log is behind this one, which should try.
+func (m *Member) voted(granted bool) {
+	switch {
+	case !m.election.running:
+	case granted:
+		m.postpone()
+	case !m.election.tried && m.willing():
+		m.election.due = min(m.election.due, m.now)
+	}
+}
+
+func (m *Member) resign() {
+	m.leader.propose()
+	m.replica.Advance()
+	m.replica.Resign()
+	m.advance()
+	m.wakeAt(m.now)
+}
+
+// followRole makes the leader part exist exactly while Raft leads.
+func (m *Member) followRole() {
+	term := m.replica.Leading()
+	if m.leader != nil && m.leader.term != term {
+		m.env.Log("no longer leading", "term", m.leader.term)
+		m.leader = nil
+		m.wakeAt(m.now)
+	}
+	if m.leader == nil && term != 0 {
+		m.env.Log("leading", "term", term)
+		m.leader = newLeader(m, term)
+	}
+	// Once an entry of its own term is applied, so is everything before, and the log is known.
+	if l := m.leader; l != nil && l.tip == nil && m.saved().Term == term {
+		l.open()
+		m.wakeAt(m.now)
+	}
+}
+
+// owner is the Member as its replica sees it.
+type owner struct{ *Member }
+
+func (o owner) Now() time.Duration { return o.env.Now() }
+func (o owner) Voted(granted bool) { o.voted(granted) }
+
+func (o owner) Go(work, then func()) { o.env.Go(work, then) }
+
+func (o owner) Post(f func()) {
+	o.env.Post(func() {
+		if !o.stopped {
+			f()
+		}
+	})
+}
+
+func (o owner) Reaches(seat uint64) bool {
+	p := o.inSeat(seat)
+	return p != nil && p.greeting.Started
+}
+
+func (o owner) Message(size int) []byte { return o.message(kindReplica, size) }
+
+func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
+	if p := o.inSeat(seat); p != nil {
+		o.send(p, message, bulk)
+	}
+}
+
+func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Rejection) {
+	if rejection != nil {
+		o.env.Log("the log holds a rejected record", "reason", rejection.Reason)
+	}
+	if l := o.leader; l != nil && l.term == term {
+		l.applied(result, rejection)
+	}
+}

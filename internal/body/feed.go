@@ -1,0 +1,241 @@
+package body
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// unwatchDelay is how long a stream stays written for a tap that may be coming back.
+const unwatchDelay = 30 * time.Second
+
+// feed sends one stream down one line, as far as its credit goes.
+type feed struct {
+	link   *downlink
+	id     uint64
+	stream int
+	next   uint64
+	credit int
+	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
+	ahead  bool
+	follow Follow
+	queued bool
+	closed bool
+}
+
+// feeds is the leader's index of feeds.
+type feeds struct {
+	// byStream has runners' feeds at index 1 and followers' at 0.
+	byStream [2]map[int][]*feed
+	queue    []*feed
+	chunks   []ledger.Chunk
+	// indexed is the program whose streams the followers' feeds are listed under.
+	indexed ident.Hash
+	// recheck is set when a follower's stream or reader may have changed.
+	recheck    bool
+	unwatchDue time.Duration
+}
+
+func (f *feed) tables() (byID map[uint64]*feed, byStream *map[int][]*feed) {
+	if f.ahead {
+		return f.link.runnerFeeds, &f.link.leader.byStream[1]
+	}
+	return f.link.follows, &f.link.leader.byStream[0]
+}
+
+func (l *leader) openFeed(f *feed) {
+	byID, byStream := f.tables()
+	if *byStream == nil {
+		*byStream = map[int][]*feed{}
+	}
+	byID[f.id], (*byStream)[f.stream], f.closed = f, append((*byStream)[f.stream], f), false
+	l.enqueue(f)
+}
+
+func (l *leader) closeFeed(f *feed) {
+	if f == nil {
+		return
+	}
+	byID, byStream := f.tables()
+	f.closed = true
+	delete(byID, f.id)
+	(*byStream)[f.stream] = slices.DeleteFunc((*byStream)[f.stream], func(other *feed) bool { return other == f })
+	if !f.ahead && !f.follow.Outbox {
+		l.unwatchDue = l.member.now + unwatchDelay
+	}
+}
+
+func (l *leader) closeFeeds(link *downlink) {
+	for _, table := range [...]map[uint64]*feed{link.follows, link.runnerFeeds} {
+		for _, f := range table {
+			l.closeFeed(f)
+		}
+	}
+}
+
+func (l *leader) credit(f *feed, bytes int) {
+	if f != nil {
+		f.credit += bytes
+		l.enqueue(f)
+	}
+}
+
+func (l *leader) enqueue(f *feed) {
+	if !f.queued && f.credit > 0 {
+		f.queued = true
+		l.queue = append(l.queue, f)
+	}
+}
+
+// follow serves a Follow, or says why it cannot.
+func (l *leader) follow(link *downlink, id uint64, request followRequest) {
+	l.reindex()
+	l.closeFeed(link.follows[id])
+	f := &feed{link: link, id: id, next: request.Follow.Next, credit: request.Credit, follow: request.Follow}
+	if !l.resolve(f) {
+		return
+	}
+	if f.next == 0 {
+		f.next = l.saved.Flows[f.stream].Head + 1
+		link.putChunk(downChunk, id, ledger.Chunk{First: f.next})
+	}
+	if stream := l.tip.Graph.Port(f.follow.Component, f.follow.Port); !f.follow.Outbox && stream != ledger.None {
+		l.watch(stream, true)
+	}
+}
+
+// resolve opens a follower's feed on the stream that it names, or ends it.
+func (l *leader) resolve(f *feed) bool {
+	graph, follow := l.saved.Graph, f.follow
+	if f.stream = graph.Port(follow.Component, follow.Port); follow.Outbox {
+		f.stream = graph.Outbox(follow.Component)
+	}
+	var reason string
+	switch {
+	case f.stream == ledger.None:
+		reason = "the program has no such stream from " + follow.Component
+	case graph.Streams[f.stream].Type != follow.Type:
+		reason = "a deploy changed the type of " + follow.Component
+	case follow.Reader != 0 && l.saved.Flows[f.stream].Reader != follow.Reader:
+		reason = "another reader has taken over " + follow.Component
+	default:
+		l.openFeed(f)
+		return true
+	}
+	l.confirm(func() {
+		if !f.link.closed {
+			f.link.putJSON(downEnded, f.id, Error{Code: Closed, Reason: reason})
+		}
+	})
+	return false
+}
+
+// reindex checks every follower against the saved program and readers.
+func (l *leader) reindex() {
+	if !l.recheck && l.indexed == l.saved.Graph.Hash {
+		return
+	}
+	l.recheck, l.indexed = false, l.saved.Graph.Hash
+	clear(l.byStream[0])
+	for _, link := range l.downlinks {
+		for _, id := range slices.Sorted(maps.Keys(link.follows)) {
+			f := link.follows[id]
+			f.closed = true
+			delete(link.follows, id)
+			l.resolve(f)
+		}
+	}
+}
+
+func (l *leader) pollFeeds() {
+	l.reindex()
+	for i, touched := range [...][]int{l.saved.Touched(), l.tip.Touched()} {
+		for _, stream := range touched {
+			for _, f := range l.byStream[i][stream] {
+				l.enqueue(f)
+			}
+		}
+	}
+	for _, f := range l.queue {
+		if f.queued = false; !f.closed {
+			l.pump(f)
+		}
+	}
+	clear(l.queue)
+	l.queue = l.queue[:0]
+	l.tip.Tidy()
+	if l.unwatchDue != never && l.member.due(max(l.unwatchDue, l.openedAt+unwatchDelay)) {
+		l.unwatchIdle()
+	}
+}
+
+func (l *leader) pump(f *feed) {
+	for f.credit > 0 {
+		if f.ahead && f.next <= l.tip.Flows[f.stream].Head {
+			l.chunks = l.tip.Read(f.stream, f.next, f.credit, l.chunks[:0])
+		} else if !f.ahead && f.next <= l.saved.Flows[f.stream].Head {
+			l.saved.Expire(f.stream, l.member.timeAt(l.member.now))
+			f.next = max(f.next, f.firstUnacknowledged(l.saved))
+			l.chunks = l.saved.Read(f.stream, f.next, f.credit, l.chunks[:0])
+		}
+		if len(l.chunks) == 0 {
+			return
+		}
+		for _, chunk := range l.chunks {
+			if f.ahead {
+				f.link.putChunk(downFeed, f.link.epoch, chunk, f.id)
+			} else {
+				f.link.putChunk(downChunk, f.id, chunk)
+			}
+			f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+		}
+		clear(l.chunks)
+		l.chunks = l.chunks[:0]
+	}
+}
+
+// firstUnacknowledged keeps a reader from getting values that are done with but still in memory.
+func (f *feed) firstUnacknowledged(saved *ledger.Ledger) uint64 {
+	if f.follow.Reader == 0 {
+		return 0
+	}
+	return saved.Flows[f.stream].Acked + 1
+}
+
+// watch makes a port's host write all its values, or stop doing so.
+func (l *leader) watch(stream int, on bool) {
+	if l.tip.Flows[stream].Watched == on {
+		return
+	}
+	graph := l.tip.Graph
+	c := graph.Streams[stream].Owner
+	port := graph.Components[c].Ports[stream-graph.Nodes[c].Out].Name
+	l.decide(ledger.Command{Watch: &ledger.Watch{Component: graph.Components[c].Name, Port: port, On: on}}, func(ledger.Result) {
+		host, _ := l.saved.View.Plan.HostOf(c)
+		for _, link := range l.downlinks {
+			if link.host == host && l.saved.Live(l.term) && link.epoch == l.saved.View.Plan.Epoch {
+				var flag uint64
+				if on {
+					flag = 1
+				}
+				link.putUints(downWatch, link.epoch, uint64(stream), flag)
+			}
+		}
+	})
+}
+
+func (l *leader) unwatchIdle() {
+	if l.tip.Graph.Hash != l.indexed {
+		l.unwatchDue = l.member.now + unwatchDelay
+		return
+	}
+	l.unwatchDue = never
+	for stream, flow := range l.tip.Flows {
+		if flow.Watched && len(l.byStream[0][stream]) == 0 {
+			l.watch(stream, false)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package body
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+const (
+	// Without a leader, the gateway holds work for electionPatience if a majority is in touch.
+	// Otherwise it gives up after minorityPatience, or startPatience while links are coming up.
+	electionPatience = 4 * time.Second
+	minorityPatience = 250 * time.Millisecond
+	startPatience    = 1500 * time.Millisecond
+
+	// maxOperationBytes keeps an operation within one message and one log entry.
+	maxOperationBytes = 32 << 20
+)
+
+// gateway is the one layer that retries: it repeats unanswered operations, in order, on each new line.
+type gateway struct {
+	member *Member
+	lastID uint64
+	queued []*operation
+	sent   map[uint64]*operation
+
+	subscriptions map[uint64]*subscription
+	// stirred holds the subscriptions with something to tell the leader.
+	stirred []*subscription
+
+	// adrift is when the member last had a leader.
+	adrift time.Duration
+}
+
+type operation struct {
+	id, kind uint64
+	payload  []byte
+	// unsure is set once an attempt has gone unanswered.
+	unsure bool
+	done   func(reply)
+}
+
+// Submit implements Gateway.
+func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)) {
+	m.gateway.enqueue(upSubmit, mustJSON(command), func(r reply) { done(r.Result, r.Err) })
+}
+
+// Send implements Gateway.
+func (m *Member) Send(batch Batch, done func(Receipt)) {
+	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), First: batch.First, Count: batch.Count, Values: batch.Values}
+	kind := uint64(upSend)
+	if batch.Retry {
+		kind = upResend
+	}
+	m.gateway.enqueue(kind, send.Append(make([]byte, 0, 32+len(batch.Values))), func(r reply) {
+		receipt := *cmp.Or(r.Receipt, &Receipt{})
+		receipt.Err = r.Err
+		done(receipt)
+	})
+}
+
+// Ask implements Gateway.
+func (m *Member) Ask(question Question, done func(Answer, *Error)) {
+	m.gateway.enqueue(upAsk, mustJSON(question), func(r reply) {
+		if saved := m.saved(); r.Err != nil && r.Err.Code == Unavailable && saved != nil && !m.stopped {
+			r = m.answer(question)
+		}
+		done(*cmp.Or(r.Answer, &Answer{}), r.Err)
+	})
+}
+
+func (g *gateway) enqueue(kind uint64, payload []byte, done func(reply)) {
+	m := g.member
+	switch {
+	case m.stopped:
+		m.env.Post(func() { done(reply{Err: &Error{Code: Unavailable, Reason: "the host stopped"}}) })
+	case len(payload) > maxOperationBytes:
+		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
+		m.env.Post(func() { done(reply{Err: &Error{Code: Rejected, Reason: reason}}) })
+	default:
+		g.lastID++
+		g.queued = append(g.queued, &operation{id: g.lastID, kind: kind, payload: payload, done: done})
+	}
+}
+
+func (g *gateway) hasWork() bool {
+	return g.member.uplink.line != nil && len(g.queued)+len(g.stirred) > 0
+}
+
+func (g *gateway) poll() {
+	m := g.member
+	line := m.uplink.line
+	if line == nil {
+		if len(g.queued)+len(g.subscriptions) > 0 && m.due(g.deadline()) {
+			g.giveUp(m.whyNoLeader())
+		}
+		return
+	}
+	for _, op := range g.queued {
+		g.sent[op.id] = op
+		line.put(op.kind, op.id, op.payload)
+	}
+	clear(g.queued)
+	g.queued = g.queued[:0]
+	for _, s := range g.stirred {
+		s.tell(line)
+	}
+	clear(g.stirred)
+	g.stirred = g.stirred[:0]
+}
+
+func (g *gateway) deadline() time.Duration {
+	m := g.member
+	switch {
+	case m.removed || m.forked:
+		return 0
+	case m.seated(m.View().Holders):
+		return max(g.adrift, m.rollCall.majoritySince, m.lastGreeted()) + electionPatience
+	}
+	return max(g.adrift+minorityPatience, m.started+startPatience)
+}
+
+// lastGreeted is when the newest of the present peers came.
+func (m *Member) lastGreeted() (latest time.Duration) {
+	for _, p := range m.peers {
+		if p.greeted {
+			latest = max(latest, p.greetedAt)
+		}
+	}
+	return latest
+}
+
+func (g *gateway) answer(id uint64, r reply) bool {
+	op := g.sent[id]
+	if op != nil {
+		delete(g.sent, id)
+		op.finish(r)
+	}
+	return op != nil
+}
+
+func (op *operation) finish(r reply) {
+	if r.Err != nil {
+		r.Err.Unsure = op.unsure
+	}
+	op.done(r)
+}
+
+// lineLost puts everything unanswered back in the queue.
+func (g *gateway) lineLost(welcomed bool) {
+	if welcomed {
+		g.adrift = g.member.env.Now()
+	}
+	unanswered := slices.SortedFunc(maps.Values(g.sent), func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
+	clear(g.sent)
+	for _, op := range unanswered {
+		op.unsure = op.kind != upAsk
+		if op.kind == upSend {
+			op.kind = upResend
+		}
+	}
+	g.queued = append(unanswered, g.queued...)
+	for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
+		g.subscriptions[id].open = false
+		g.subscriptions[id].stir()
+	}
+}
+
+func (g *gateway) giveUp(reason string) {
+	queued, ids := g.queued, slices.Sorted(maps.Keys(g.subscriptions))
+	g.queued, g.stirred = nil, nil
+	for _, op := range queued {
+		op.finish(reply{Err: &Error{Code: Unavailable, Reason: reason}})
+	}
+	for _, id := range ids {
+		g.end(id, &Error{Code: Unavailable, Reason: reason})
+	}
+	if len(g.queued)+len(g.subscriptions) > 0 {
+		g.member.wakeAt(g.member.now + minorityPatience) // the callbacks have asked again
+	}
+}

@@ -1,0 +1,143 @@
+package body
+
+import (
+	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// What a member sends up its line. Each item is its kind, a number and a payload.
+const (
+	upHello    = iota + 1 // a hello, first and after each change
+	upProgram             // asks for the deployed program
+	upSubmit              // operation; a Command
+	upAsk                 // operation; a Question
+	upSend                // operation; a send record
+	upResend              // the same, for values that may be in the log already
+	upFollow              // subscription; a followRequest
+	upCredit              // subscription; bytes
+	upUnfollow            // subscription
+	upStep                // epoch; a step record
+	upOpen                // epoch; feed, stream, next, credit
+	upRefill              // epoch; feed, bytes
+	upClose               // epoch; feed
+	upFetch               // epoch; component, keys
+)
+
+// What the leader sends down.
+const (
+	downView       = iota + 1 // a View
+	downProgram               // a program
+	downTime                  // whether anchored; the Body's time
+	downHealth                // why the leader cannot save, or nothing
+	downReply                 // operation; a reply
+	downSaved                 // operation; the epoch in which all its values were saved
+	downChunk                 // subscription; a chunk
+	downEnded                 // subscription; an Error
+	downStart                 // epoch; where the member's components stand
+	downFeed                  // epoch; feed, chunk
+	downStepsSaved            // epoch; steps, log index
+	downWatch                 // epoch; stream, whether watched
+	downFetched               // epoch; component, keys and values
+)
+
+// messageBytes is the size past which a line starts another message.
+const messageBytes = 256 << 10
+
+// hello is what a leader needs to know to plan for a member.
+type hello struct {
+	Condition Condition `json:"condition"`
+	Addrs     *[]string `json:"addrs,omitempty"`
+	// Stores says that the member has a working disk, and Seat which replica is sound on it.
+	Stores bool   `json:"stores,omitempty"`
+	Seat   uint64 `json:"seat,omitempty"`
+}
+
+// reply answers an operation.
+type reply struct {
+	Err     *Error        `json:"err,omitempty"`
+	Result  ledger.Result `json:"result,omitzero"`
+	Receipt *Receipt      `json:"receipt,omitempty"`
+	Answer  *Answer       `json:"answer,omitempty"`
+	// Index is where the log stood.
+	Index uint64 `json:"index,omitempty"`
+}
+
+type followRequest struct {
+	Follow Follow `json:"follow"`
+	Credit int    `json:"credit"`
+}
+
+// line is one end of an ordered channel between a member and the leader of one term. It gathers
+// a round's items into one message. Messages are numbered from 1, and number 0 hangs up.
+type line struct {
+	member   *Member
+	peer     *peer
+	kind     uint64
+	term, id uint64
+
+	sent, received uint64
+	out            []byte
+	sizeHint       int
+	scratch        []byte
+}
+
+func (l *line) put(kind, number uint64, payload []byte) {
+	l.begin(kind, number, len(payload))
+	l.out = append(l.out, payload...)
+}
+
+// begin starts an item whose payload, of this size, the caller appends to out.
+func (l *line) begin(kind, number uint64, size int) {
+	if len(l.out) >= messageBytes {
+		l.flush()
+	}
+	if l.out == nil {
+		l.sent++
+		l.out = wire.AppendUints(l.member.message(l.kind, max(l.sizeHint, size+48)), l.term, l.id, l.sent)
+	}
+	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
+}
+
+func (l *line) putUints(kind, number uint64, fields ...uint64) {
+	l.scratch = wire.AppendUints(l.scratch[:0], fields...)
+	l.put(kind, number, l.scratch)
+}
+
+func (l *line) putJSON(kind, number uint64, v any) { l.put(kind, number, mustJSON(v)) }
+
+// putChunk sends a chunk after any leading fields, copying its values only once.
+func (l *line) putChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) {
+	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
+	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
+	l.out = append(append(l.out, l.scratch...), chunk.Values...)
+}
+
+func (l *line) flush() {
+	if l.out != nil {
+		l.sizeHint = min(len(l.out)+len(l.out)/4, messageBytes)
+		l.member.send(l.peer, l.out, false)
+		l.out = nil
+	}
+}
+
+// accept reports whether a message is the next one, and whether the line can go on.
+func (l *line) accept(number uint64) (next, intact bool) {
+	if number == l.received+1 {
+		l.received++
+		return true, true
+	}
+	return false, number != 0 && number <= l.received
+}
+
+// sendHangUp tells the other end that a line does not exist here.
+func (m *Member) sendHangUp(p *peer, kind, term, id uint64) {
+	m.send(p, wire.AppendUints(m.message(kind, 24), term, id, 0), false)
+}
+
+// decode reads a JSON payload.
+func decode[T any](payload []byte) (v T, ok bool) {
+	ok = json.Unmarshal(payload, &v) == nil
+	return v, ok
+}

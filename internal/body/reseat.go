@@ -1,0 +1,220 @@
+package body
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+const (
+	// A holder is swapped after swapAfter of silence, and five become three after shrinkAfter.
+	swapAfter   = 10 * time.Second
+	shrinkAfter = 5 * time.Minute
+	// seatsInterval is how often the holders are reviewed while a standby is catching up or the log grows.
+	seatsInterval = 100 * time.Millisecond
+	keepInterval  = time.Second
+)
+
+// reseater makes the holders follow the members, one change at a time.
+type reseater struct {
+	seatsDue  time.Duration
+	reseating bool
+	// absent says since when each seat has not been ready.
+	absent map[uint64]time.Duration
+	// A standby is caught up if it holds what was saved at the review before.
+	reviewedIndex uint64
+	reviewedAt    time.Duration
+}
+
+// fitness orders seats by how much they are wanted as holders.
+type fitness int
+
+const (
+	serving  fitness = iota // a holder that is ready
+	napping                 // a holder that has only just gone quiet
+	standby                 // a learner that is ready and caught up
+	silent                  // a holder that has been quiet for a while
+	gone                    // a holder that has been quiet for minutes
+	unwanted                // a holder whose seat is retired, or whose member stops storing
+)
+
+type seat struct {
+	id      uint64
+	fitness fitness
+}
+
+func (l *leader) pollSeats() {
+	m := l.member
+	// While the log grows, followers need to hear how much of it to keep.
+	grown := l.saved.Index != l.reviewedIndex && m.now-l.reviewedAt >= keepInterval
+	if l.reseating || !grown && (l.seatsDue == never || !m.due(l.seatsDue)) {
+		return
+	}
+	l.seatsDue = never
+	seats := l.review()
+	view := l.tip.View
+	if holders := view.Holders; len(holders.Outgoing) > 0 {
+		// A leader that is on its way out hands over first.
+		if slices.Contains(holders.Voters, m.replica.Seat()) {
+			l.reseat(&ledger.Reseat{Holders: ledger.Holders{Voters: holders.Voters, Learners: holders.Learners}})
+		}
+	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) {
+		l.removeRetired(view)
+	}
+	if l.seatsDue != never {
+		m.wakeAt(l.seatsDue)
+	}
+}
+
+// review rates every seat that could hold, and notes how much log the slowest still needs.
+func (l *leader) review() (seats []seat) {
+	m, view := l.member, l.tip.View
+	absent := map[uint64]time.Duration{}
+	l.keepFrom = l.saved.Index
+	m.replica.Progress(func(id, match uint64, flowing bool) {
+		member := view.MemberBySeat(id)
+		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), m.ready(id)
+		if wanted {
+			l.keepFrom = min(l.keepFrom, match)
+		}
+		if !ready {
+			absent[id] = m.now
+			if since, known := l.absent[id]; known {
+				absent[id] = since
+			}
+		}
+		switch quiet := m.now - absent[id]; {
+		case !votes && (!wanted || !ready || l.leaving(member)):
+		case !votes && flowing && match >= l.reviewedIndex && match > 0:
+			seats = append(seats, seat{id, standby})
+		case !votes:
+			l.seatsDue = min(l.seatsDue, m.now+seatsInterval)
+		case !wanted:
+			seats = append(seats, seat{id, unwanted})
+		case ready:
+			seats = append(seats, seat{id, serving})
+		case quiet < swapAfter:
+			seats, l.seatsDue = append(seats, seat{id, napping}), min(l.seatsDue, absent[id]+swapAfter)
+		case quiet < shrinkAfter:
+			seats, l.seatsDue = append(seats, seat{id, silent}), min(l.seatsDue, absent[id]+shrinkAfter)
+		default:
+			seats = append(seats, seat{id, gone})
+		}
+	})
+	l.absent, l.reviewedIndex, l.reviewedAt = absent, l.saved.Index, m.now
+	return seats
+}
+
+func (l *leader) leaving(member *ledger.Member) bool {
+	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+		return link.host.Member == member.ID && link.hello.Condition.Leaving
+	})
+}
+
+// seatNewcomer gives a new seat to a member that has a disk but no sound replica.
+func (l *leader) seatNewcomer(view *ledger.View) bool {
+	for _, link := range l.downlinks {
+		member := view.Member(link.host.Member)
+		if member == nil || !member.Stores() || !link.hello.Stores || link.hello.Condition.Withdrawn[ledger.Storage] != "" ||
+			member.Seat != 0 && (member.Seat == link.hello.Seat || member.SeatBoot == link.host.Boot) {
+			continue
+		}
+		id := view.Height + 1
+		holders := ledger.Holders{Voters: view.Holders.Voters, Learners: append(slices.Clone(view.Holders.Learners), id)}
+		l.reseat(&ledger.Reseat{Holders: holders, For: link.host, Seat: id})
+		return true
+	}
+	return false
+}
+
+func (l *leader) swapHolders(view *ledger.View, seats []seat) bool {
+	voters := chooseVoters(seats, len(view.Holders.Voters), view.Storers(), l.member.replica.Seat())
+	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
+	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.member.ready) {
+		return false
+	}
+	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {
+		if member := view.MemberBySeat(id); member != nil && member.Stores() && !slices.Contains(voters, id) {
+			next.Learners = append(next.Learners, id)
+		}
+	}
+	l.reseat(&ledger.Reseat{Holders: next})
+	return true
+}
+
+// chooseVoters picks five, three or one of the seats, in order of id.
+func chooseVoters(seats []seat, current, storers int, leader uint64) []uint64 {
+	count := func(kinds ...fitness) (n int) {
+		for _, s := range seats {
+			if slices.Contains(kinds, s.fitness) {
+				n++
+			}
+		}
+		return n
+	}
+	size := current
+	switch ready := count(serving, standby); {
+	case ready >= 5:
+		size = 5
+	case storers < 3:
+		size = 1 // only after the owner has accepted it
+	case current == 5 && storers-count(gone) < 5, current == 1 && ready >= 3:
+		size = 3
+	}
+	rank := func(s seat) int {
+		if s.id == leader && s.fitness == serving {
+			return -1
+		}
+		if s.fitness == napping && size < current {
+			return int(silent) // a smaller set has no room for a holder that may not return
+		}
+		return int(s.fitness)
+	}
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.id, b.id)) })
+	voters := make([]uint64, size)
+	for i := range voters {
+		voters[i] = seats[i].id
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+func (l *leader) dropLearner(view *ledger.View) bool {
+	learners := view.Holders.Learners
+	i := slices.IndexFunc(learners, func(id uint64) bool {
+		member := view.MemberBySeat(id)
+		return member == nil || !member.Stores()
+	})
+	if i >= 0 {
+		l.reseat(&ledger.Reseat{Holders: ledger.Holders{Voters: view.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
+	}
+	return i >= 0
+}
+
+func (l *leader) removeRetired(view *ledger.View) {
+	for _, member := range view.Members {
+		planned := slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == member.ID })
+		if member.Retiring && member.Seat == 0 && !planned {
+			l.decide(ledger.Command{Remove: &member.ID}, nil)
+		}
+	}
+}
+
+// reseat proposes a change of holders, in an entry of its own.
+func (l *leader) reseat(reseat *ledger.Reseat) {
+	l.propose()
+	l.reseating = true
+	l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) {
+		// Followers use a configuration only once they know it is committed. One more saved entry
+		// makes sure that a majority does, before the next change or the removal of a member.
+		l.confirm(func() {
+			l.reseating, l.seatsDue = false, 0
+			l.member.wakeAt(l.member.now)
+		})
+	})
+	if entry := l.takeEntry(); !l.broken && !l.member.replica.ProposeReseat(entry, reseat.Holders) {
+		l.fail("Raft dropped a change of holders")
+	}
+}

@@ -1,0 +1,183 @@
+package body
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/replica"
+)
+
+const (
+	// rollCallWait is how long a majority waits for the remaining members' evidence.
+	rollCallWait = time.Second
+	// floorFor bounds how long a longer log elsewhere can keep this replica out of elections.
+	floorFor = 3 * time.Second
+)
+
+// rollCall keeps a starting replica out of Raft until its peers could have shown it to be behind.
+type rollCall struct {
+	majoritySince time.Duration
+	majority      bool
+	passedAt      time.Duration
+	// guarded is set from the roll call until the replica has caught up with a leader.
+	guarded bool
+}
+
+// examine checks a peer's greeting against this member's history and disk, and the other way
+// round. It reports whether the peer must be told what was found.
+func (m *Member) examine(p *peer) (tell bool) {
+	g := &p.greeting
+	if !g.Absent && !m.forked && m.contradicts(g) || g.Diverges && p.greeted {
+		tell, p.diverges = !p.diverges, true
+		m.fork()
+		return tell
+	}
+	if r := m.replica; r != nil && r.Seat() != 0 && r.Standing() <= replica.Copied && !r.Covers(replica.MarkOf(g.Witnesses, r.Seat())) {
+		m.retireSeat("another member has seen this disk further on, or under another boot")
+	}
+	p.seat = 0
+	if !p.greeted || g.Seat == 0 || !m.maySit(p, g.Seat) {
+		return false
+	}
+	if seen := replica.MarkOf(m.witnesses.Seen, g.Seat); seen.Boot != p.boot && !g.Chain.Covers(seen) {
+		return true // our witness will show it that it is behind
+	}
+	p.seat = g.Seat
+	m.witnesses.Note(p.seat, g.Chain.Last())
+	return false
+}
+
+// contradicts reports whether a greeting's chain and this member's differ at the same height.
+func (m *Member) contradicts(g *greeting) bool {
+	if view := m.View(); view.Height == g.Height {
+		return view.Head != g.Head
+	}
+	if saved := m.saved(); saved != nil {
+		hash, kept := saved.HashAt(g.Height)
+		return kept && hash != g.Head
+	}
+	return false
+}
+
+// maySit reports whether a peer can be in a seat, allowing for this member's view being old.
+func (m *Member) maySit(p *peer, seat uint64) bool {
+	view := m.View()
+	member, holder := view.MemberByKey(p.key), view.MemberBySeat(seat)
+	return member != nil && member.Seat <= seat && (holder == nil || holder == member)
+}
+
+// retireSeat gives up a replica that has gone back in time. The next boot asks for a new seat.
+func (m *Member) retireSeat(reason string) {
+	if !m.halting && !m.forked {
+		m.env.Log("retiring this disk's seat", "seat", m.replica.Seat(), "reason", reason)
+		m.halting = true
+		m.replica.Condemn(replica.Behind, func() { m.restart(nil) })
+		m.followRole()
+	}
+}
+
+// fork stops a member that has met another history of its Body. Both are left as they are.
+func (m *Member) fork() {
+	if m.forked {
+		return
+	}
+	m.env.Log("stopping: this Body has two histories")
+	m.forked = true
+	if m.replica != nil && m.replica.Seat() != 0 {
+		m.replica.Condemn(replica.Forked, nil)
+		m.followRole()
+	}
+}
+
+// Vouch tells the member that its folder was only moved, so that its replica counts again.
+func (m *Member) Vouch() error {
+	if m.replica == nil || m.replica.Standing() != replica.Copied || !m.active() {
+		return errors.New("this host's data does not look moved or copied, so there is nothing to vouch for")
+	}
+	m.halting = true
+	m.replica.Vouch(func() { m.restart(nil) })
+	return nil
+}
+
+func (m *Member) pollRollCall() {
+	r, view := m.replica, m.View()
+	if r == nil || !m.active() {
+		return
+	}
+	// Only the boot that the log names may start a seat from nothing, and only once.
+	if member := view.Member(m.self.Member); member.SeatBoot == m.self.Boot && member.Seat > r.Seat() {
+		r.Take(member.Seat)
+		m.rollCall, m.uplink.stale = rollCall{}, true
+		m.followRole()
+	}
+	if r.Started() {
+		m.guardElections(view)
+		return
+	}
+	if r.Standing() != replica.Sound || r.Synced() == 0 || r.Seat() == 0 {
+		return
+	}
+	if taken := view.Member(m.self.Member).SeatBoot == m.self.Boot; taken || m.rollCallDone(view) {
+		m.rollCall.passedAt, m.rollCall.guarded = m.now, !taken
+		r.Start()
+		m.guardElections(view)
+	}
+}
+
+func (m *Member) rollCallDone(view *ledger.View) bool {
+	everyone, everyHolder := true, true
+	for i := range view.Members {
+		if member := &view.Members[i]; member.ID != m.self.Member {
+			p := m.peer(member.Key)
+			answered := p != nil && p.greeted
+			everyone, everyHolder = everyone && answered, everyHolder && (answered || !view.Holders.Votes(member.Seat))
+		}
+	}
+	if everyone {
+		return true
+	}
+	enough := m.seated(view.Holders) && (everyHolder || !view.Settings.StrictRollCall)
+	if enough && !m.rollCall.majority {
+		m.rollCall.majoritySince = m.now
+	}
+	m.rollCall.majority = enough
+	return enough && m.due(m.rollCall.majoritySince+rollCallWait)
+}
+
+// seated reports whether a majority of holders are in touch, with disks that nothing has ruled out.
+func (m *Member) seated(holders ledger.Holders) bool {
+	return holders.Majority(func(seat uint64) bool {
+		return m.inSeat(seat) != nil || m.replica != nil && m.replica.Seat() == seat && m.replica.Standing() == replica.Sound
+	})
+}
+
+func (m *Member) inSeat(seat uint64) *peer {
+	for _, p := range m.peers {
+		if p.seat == seat && seat != 0 {
+			return p
+		}
+	}
+	return nil
+}
+
+// guardElections closes the gap that marks leave. A disk can lose its last write without any
+// peer having saved the count that went with it, but a peer that holds that write has a longer
+// log. So a replica that has just started supports no candidate behind any holder it hears.
+func (m *Member) guardElections(view *ledger.View) {
+	if !m.rollCall.guarded {
+		return
+	}
+	var floor replica.Position
+	for _, p := range m.peers {
+		if p.seat != 0 && view.Holders.Votes(p.seat) && floor.Before(p.greeting.Last) {
+			floor = p.greeting.Last
+		}
+	}
+	leader := m.leadingPeer()
+	caughtUp := m.leader != nil || leader != nil && m.saved() != nil && m.saved().Term == leader.greeting.Leading
+	if caughtUp || !view.Settings.StrictRollCall && m.due(m.rollCall.passedAt+floorFor) {
+		m.rollCall.guarded, floor = false, replica.Position{}
+	}
+	m.replica.SetFloor(floor)
+}

@@ -1,0 +1,31 @@
+package body
+
+import "cmp"
+
+// Tuning holds sizes that only tests change, so that short runs reach the paths that large
+// data does. A zero field means its default.
+type Tuning struct {
+	// CheckpointBytes of log are applied between checkpoints.
+	CheckpointBytes int
+	// KeptLogBytes is the least log that is kept for an absent holder.
+	KeptLogBytes int
+	// PageBytes is the size of one piece of a copy of the state.
+	PageBytes int
+	// CacheBytes bounds the component state that a runner holds in memory.
+	CacheBytes int
+	// WindowBytes bounds how far one stream is sent ahead of its reader.
+	WindowBytes int
+	// UnsavedBytes bounds what is proposed but not yet saved.
+	UnsavedBytes int
+}
+
+func (t Tuning) withDefaults() Tuning {
+	return Tuning{
+		CheckpointBytes: cmp.Or(t.CheckpointBytes, 4<<20),
+		KeptLogBytes:    cmp.Or(t.KeptLogBytes, 16<<20),
+		PageBytes:       cmp.Or(t.PageBytes, 1<<20),
+		CacheBytes:      cmp.Or(t.CacheBytes, 16<<20),
+		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),
+		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
+	}
+}

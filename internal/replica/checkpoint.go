@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"time"
+)
+
+const (
+	// checkpointDelay bounds how long a quiet Body's applied entries stay only in the log.
+	checkpointDelay = time.Minute
+	// checkpointEntries bounds the replay after a restart when entries are small.
+	checkpointEntries = 20_000
+	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
+	maxCheckpointsBehind = 16
+)
+
+// checkpointer moves applied entries into the state store, so that the log can be trimmed.
+type checkpointer struct {
+	checkpoint    Position
+	checkpointing bool
+	checkpointDue time.Duration
+	// waiters run after the next checkpoint that begins.
+	waiters []func()
+
+	// jobs write to the state store one at a time, in order.
+	jobs    []job
+	working bool
+	// era changes when the ledger is dropped, and with it the meaning of all earlier jobs.
+	era int
+}
+
+type job struct {
+	work func() error
+	then func()
+	era  int
+}
+
+// enqueue runs work off the loop after all earlier jobs, and then on the loop if it succeeds.
+func (r *Replica) enqueue(work func() error, then func()) {
+	r.jobs = append(r.jobs, job{work, then, r.era})
+	r.work()
+}
+
+func (r *Replica) work() {
+	if r.working || len(r.jobs) == 0 {
+		return
+	}
+	next := r.jobs[0]
+	r.jobs[0], r.jobs, r.working = job{}, r.jobs[1:], true
+	var err error
+	r.Owner.Go(func() { err = next.work() }, func() {
+		r.working = false
+		if r.fail(err); r.err != nil {
+			return
+		}
+		defer r.guard()
+		if next.era == r.era && next.then != nil {
+			next.then()
+		}
+		r.work()
+	})
+}
+
+func (r *Replica) abandonCheckpoints() {
+	r.era++
+	r.checkpointing, r.checkpointDue, r.jobs = false, 0, nil
+}
+
+// afterCheckpoint calls f once the state store holds everything applied so far.
+func (r *Replica) afterCheckpoint(f func()) { r.waiters = append(r.waiters, f) }
+
+// unwritten is about how much has been applied since the last checkpoint.
+func (r *Replica) unwritten() int {
+	return int(r.log.bytesAfter(r.checkpoint.Index) - r.log.bytesAfter(r.ledger.Index))
+}
+
+// Congested reports whether the state store is too far behind for more entries to be applied.
+func (r *Replica) Congested() bool {
+	return r.ledger != nil && r.checkpointing && r.unwritten() > maxCheckpointsBehind*max(r.CheckpointBytes, 1<<20)
+}
+
+func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
+	if r.ledger == nil || r.checkpointing || r.installing {
+		return never
+	}
+	behind := r.ledger.Index - r.checkpoint.Index
+	if behind == 0 && len(r.waiters) == 0 {
+		return never
+	}
+	if r.checkpointDue == 0 {
+		r.checkpointDue = now + checkpointDelay
+	}
+	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && r.unwritten() < r.CheckpointBytes {
+		return r.checkpointDue
+	}
+	checkpoint, waiters := r.ledger.BeginCheckpoint(), r.waiters
+	if r.ledger.Err() != nil {
+		return never
+	}
+	r.checkpointing, r.checkpointDue, r.waiters = true, 0, nil
+	state := r.Storage.State
+	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
+		r.checkpointing, r.checkpoint = false, Position{checkpoint.Index, checkpoint.Term}
+		r.ledger.EndCheckpoint(checkpoint)
+		for _, waiter := range waiters {
+			waiter()
+		}
+		r.trimLog()
+	})
+	return never
+}
+
+// trimLog drops what the checkpoint covers, but keeps what an absent holder has missed until
+// that outweighs the state: past that point a copy is the cheaper way for it to catch up.
+func (r *Replica) trimLog() {
+	if r.installing {
+		return // the log is about to be replaced
+	}
+	keep := max(r.ledger.KeepFrom, r.log.within(max(r.ledger.StoredBytes(), int64(r.KeptLogBytes))))
+	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))
+}

@@ -1,0 +1,248 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/shape"
+)
+
+const (
+	// callBytes bounds everything that one call emits and stores.
+	callBytes = 24 << 20
+	// maxKeyBytes bounds a state key or a timer's name.
+	maxKeyBytes = 4 << 10
+	// A failed value is left out of its report past reportedBytes, and the cause is cut at causeBytes.
+	reportedBytes = 1 << 20
+	causeBytes    = 4 << 10
+)
+
+// call is the component.Context of the call in progress. It changes things in place and keeps
+// what is needed to change them back.
+type call struct {
+	runner *Runner
+	unit   *unit
+	now    int64
+
+	emitted []*window
+	cells   []cellUndo
+	timers  []timerUndo
+	reports []string
+	bytes   int
+	// missed is set once the call has read a key that is not here; its results are then worthless.
+	missed bool
+}
+
+type cellUndo struct {
+	cell    *cell
+	value   component.Value
+	present bool
+}
+
+type timerUndo struct {
+	timer *timer
+	due   int64
+	set   bool
+}
+
+func (c *call) open(u *unit) *call {
+	c.unit, c.bytes, c.missed = u, 0, false
+	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
+	return c
+}
+
+func (c *call) process(input int, v component.Value) (err error) {
+	defer catch(&err)
+	return c.unit.instance.Processor.Process(c, input, v)
+}
+
+func (c *call) guard(f func() error) (err error) {
+	defer catch(&err)
+	return f()
+}
+
+// refusal is the panic by which a Context method stops a call that breaks a limit.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) { panic(refusal{fmt.Errorf(format, args...)}) }
+
+func catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case refusal:
+		*err = cause.error
+	default:
+		*err = fmt.Errorf("panic: %v", cause)
+	}
+}
+
+// close keeps the call's changes or, if it failed, reports v instead. It returns false if the
+// call must be made again once its keys have been fetched.
+func (c *call) close(err error, t *component.Type, v component.Value) bool {
+	if c.missed {
+		c.undo()
+		return false
+	}
+	if err != nil {
+		c.undo()
+		c.fail(err.Error(), t, v)
+		return true
+	}
+	c.runner.produced += c.bytes
+	for _, w := range c.emitted {
+		c.runner.announce(w)
+	}
+	for _, undo := range c.cells {
+		c.unit.changeCell(undo.cell)
+	}
+	for _, undo := range c.timers {
+		c.unit.changeTimer(undo.timer)
+	}
+	for _, cause := range c.reports {
+		c.fail(cause, t, v)
+	}
+	return true
+}
+
+func (c *call) undo() {
+	for _, w := range c.emitted {
+		w.pop()
+	}
+	for i := len(c.cells) - 1; i >= 0; i-- {
+		undo := c.cells[i]
+		undo.cell.value, undo.cell.present = undo.value, undo.present
+	}
+	for i := len(c.timers) - 1; i >= 0; i-- {
+		undo := c.timers[i]
+		c.runner.timers.set(undo.timer, undo.due, undo.set)
+	}
+	for _, undo := range c.timers {
+		c.unit.tidyTimer(undo.timer)
+	}
+}
+
+func (c *call) fail(cause string, t *component.Type, v component.Value) {
+	r := c.runner
+	failure := ledger.Failure{Component: r.graph.Components[c.unit.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
+	switch {
+	case t == nil:
+	case v.Size() > reportedBytes:
+		failure.Cause += fmt.Sprintf(" (the value, of about %d bytes, is too large to repeat)", v.Size())
+	default:
+		failure.Value = t.AppendJSON(nil, v)
+	}
+	before := len(r.failures)
+	r.failures = failure.Append(r.failures)
+	r.failed++
+	r.produced += len(r.failures) - before
+}
+
+func (c *call) spend(bytes int) {
+	if bytes > shape.MaxValueBytes {
+		refuse("a value of %d bytes is over the limit of %d MiB", bytes, shape.MaxValueBytes>>20)
+	}
+	if c.bytes += bytes + 1; c.bytes > callBytes {
+		refuse("one value led to more than %d MiB of output and state", callBytes>>20)
+	}
+}
+
+func (c *call) Now() time.Time { return time.Unix(0, c.now) }
+
+func (c *call) Emit(port int, v component.Value) {
+	if port < 0 || port >= len(c.unit.instance.Ports) {
+		refuse("the component has no port %d", port)
+	}
+	c.push(c.unit.outlets[port], v)
+}
+
+func (c *call) Hand(v component.Value) {
+	if c.unit.instance.Outbox == nil {
+		refuse("the component has no outbox")
+	}
+	c.push(c.unit.outlets[len(c.unit.outlets)-1], v)
+}
+
+func (c *call) push(w *window, v component.Value) {
+	size := v.Size()
+	c.spend(size)
+	w.push(v, size)
+	w.fresh++
+	c.emitted = append(c.emitted, w)
+}
+
+func (c *call) Load(key string) (component.Value, bool) {
+	if cell := c.find(key); cell != nil {
+		return cell.value, cell.present
+	}
+	return component.Value{}, false
+}
+
+func (c *call) Store(key string, v component.Value) {
+	c.spend(len(key) + v.Size())
+	c.write(key, v, true)
+}
+
+func (c *call) Delete(key string) {
+	c.spend(len(key))
+	c.write(key, component.Value{}, false)
+}
+
+func (c *call) write(key string, v component.Value, present bool) {
+	if cell := c.find(key); cell != nil {
+		c.cells = append(c.cells, cellUndo{cell, cell.value, cell.present})
+		cell.value, cell.present = v, present
+	}
+}
+
+func (c *call) find(key string) *cell {
+	if cell := c.unit.cells[key]; cell != nil {
+		cell.used = true
+		return cell
+	}
+	if c.unit.instance.State == nil {
+		panic(refusal{errors.New("the component declares no state")})
+	}
+	checkKey(key)
+	cell := c.unit.recall(key)
+	c.missed = c.missed || cell == nil
+	return cell
+}
+
+func checkKey(key string) {
+	if len(key) > maxKeyBytes {
+		refuse("a key of %d bytes is over the limit of %d", len(key), maxKeyBytes)
+	}
+}
+
+func (c *call) SetTimer(name string, at time.Time) {
+	checkKey(name)
+	// Sub saturates where UnixNano would wrap a far future into the past.
+	c.setTimer(c.unit.timer(name), int64(at.Sub(time.Unix(0, 0))), true)
+}
+
+func (c *call) CancelTimer(name string) {
+	if t := c.unit.timers[name]; t != nil {
+		c.setTimer(t, 0, false)
+	}
+}
+
+func (c *call) setTimer(t *timer, due int64, set bool) {
+	c.spend(len(t.name))
+	c.timers = append(c.timers, timerUndo{t, t.due, t.set})
+	c.runner.timers.set(t, due, set)
+}
+
+func (c *call) Timer(name string) (time.Time, bool) {
+	if t := c.unit.timers[name]; t != nil && t.set {
+		return time.Unix(0, t.due), true
+	}
+	return time.Time{}, false
+}
+
+func (c *call) Report(cause string) {
+	c.spend(reportedBytes / 16)
+	c.reports = append(c.reports, cause)
+}

@@ -1,0 +1,157 @@
+package runner
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// keptBufferBytes is the most scratch space that is kept between steps.
+const keptBufferBytes = 1 << 20
+
+// draft is the step that the current round is making.
+type draft struct {
+	touched  []*unit
+	produced int
+	failed   int
+	failures []byte
+
+	step ledger.Step
+	// buffer backs the step's values. Growing it leaves earlier slices valid.
+	buffer, value []byte
+}
+
+// changes is one unit's share of the draft.
+type changes struct {
+	inStep      bool
+	takenFrom   []*inlet
+	dirtyCells  []*cell
+	dirtyTimers []*timer
+}
+
+func (u *unit) changeCell(c *cell) {
+	if !c.dirty {
+		c.dirty = true
+		u.dirtyCells = append(u.dirtyCells, c)
+	}
+}
+
+func (u *unit) changeTimer(t *timer) {
+	if !t.dirty {
+		t.dirty = true
+		u.dirtyTimers = append(u.dirtyTimers, t)
+	}
+	u.touch()
+}
+
+// submit sends the round's work as one step.
+func (r *Runner) submit() {
+	if len(r.touched) == 0 {
+		return
+	}
+	r.steps++
+	step := &r.step
+	step.Epoch, step.Host, step.Failed, step.Failures = r.Plan.Epoch, r.Host, r.failed, r.failures
+	slices.SortFunc(r.touched, func(a, b *unit) int { return a.index - b.index })
+	for _, u := range r.touched {
+		part := ledger.Part{Component: u.index, Version: u.version}
+		r.addTakes(u)
+		r.addEmissions(u)
+		part.Bytes = r.addCells(u)
+		part.Timers = r.addTimers(u)
+		step.Parts = append(step.Parts, part)
+		u.version++
+		u.inStep = false
+	}
+	size := r.Link.Step(step)
+	r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
+
+	step.Reset()
+	r.touched, r.produced, r.failed, r.failures, r.buffer = r.touched[:0], 0, 0, nil, r.buffer[:0]
+	if cap(r.buffer) > keptBufferBytes {
+		r.buffer, r.value = nil, nil
+	}
+}
+
+func (r *Runner) addTakes(u *unit) {
+	for _, in := range u.takenFrom {
+		r.step.Takes = append(r.step.Takes, ledger.Take{Edge: in.edge, Count: in.taken})
+		in.taken = 0
+	}
+	u.takenFrom = u.takenFrom[:0]
+}
+
+func (r *Runner) addEmissions(u *unit) {
+	for _, w := range u.outlets {
+		if w.fresh == 0 {
+			continue
+		}
+		written := w.unconsumed()
+		start := len(r.buffer)
+		for _, item := range w.items[len(w.items)-written:] {
+			r.value = w.valueType.Append(r.value[:0], item.value)
+			r.buffer = wire.AppendBytes(r.buffer, r.value)
+		}
+		r.step.Emissions = append(r.step.Emissions,
+			ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.buffer[start:]})
+		w.fresh = 0
+	}
+}
+
+// unconsumed counts the fresh values that someone may still need.
+func (w *window) unconsumed() int {
+	if w.remote || w.watched || w.strays > 0 {
+		return w.fresh
+	}
+	var waiting uint64
+	for _, in := range w.readers {
+		waiting = max(waiting, in.available())
+	}
+	return int(min(waiting, uint64(w.fresh)))
+}
+
+func (r *Runner) addCells(u *unit) (growth int64) {
+	for _, c := range u.dirtyCells {
+		key := r.keep(c.key)
+		start, stored := len(r.buffer), 0
+		if c.present {
+			r.buffer = u.appendState(r.buffer, c.value)
+			stored = len(key) + len(r.buffer) - start
+			if u.aliases {
+				c.value = u.decodeState(r.buffer[start:]) // let go of the messages that it came from
+			}
+		}
+		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})
+		growth += int64(stored - c.stored)
+		r.cache.bytes -= c.weight()
+		c.stored, c.step, c.dirty = stored, r.steps, false
+		r.cache.bytes += c.weight()
+	}
+	u.dirtyCells = u.dirtyCells[:0]
+	return growth
+}
+
+func (r *Runner) addTimers(u *unit) (growth int64) {
+	for _, t := range u.dirtyTimers {
+		name := r.keep(t.name)
+		start := len(r.buffer)
+		if t.set {
+			r.buffer = wire.AppendInt(r.buffer, t.due)
+			growth++
+		}
+		if t.stored {
+			growth--
+		}
+		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Timer: true, Key: name, Value: r.buffer[start:]})
+		t.stored, t.dirty = t.set, false
+		u.tidyTimer(t)
+	}
+	u.dirtyTimers = u.dirtyTimers[:0]
+	return growth
+}
+
+func (r *Runner) keep(text string) []byte {
+	r.buffer = append(r.buffer, text...)
+	return r.buffer[len(r.buffer)-len(text):]
+}

@@ -1,0 +1,129 @@
+package runner
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// timersPerRound keeps a burst of due timers from holding up values.
+const timersPerRound = 1024
+
+type timer struct {
+	unit *unit
+	name string
+	due  int64
+	set  bool
+	// stored is whether the timer was set as of the last step.
+	stored bool
+	dirty  bool
+	slot   int // in the heap, plus one
+}
+
+func (u *unit) timer(name string) *timer {
+	t := u.timers[name]
+	if t == nil {
+		if u.timers == nil {
+			u.timers = map[string]*timer{}
+		}
+		t = &timer{unit: u, name: strings.Clone(name)}
+		u.timers[t.name] = t
+	}
+	return t
+}
+
+func (u *unit) tidyTimer(t *timer) {
+	if !t.set && !t.stored && !t.dirty {
+		delete(u.timers, t.name)
+	}
+}
+
+func (r *Runner) fireTimers() {
+	began := r.Link.Now()
+	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.produced < stepBytes; n++ {
+		t := r.timers[0]
+		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
+			return
+		}
+		if u := t.unit; u.fetching || !u.begun && !u.begin() {
+			u.park(t)
+		} else if t.set && t.due <= r.call.now { // Begin may have moved it
+			u.fire(t)
+		}
+	}
+}
+
+func (u *unit) fire(t *timer) {
+	due, timers := t.due, &u.runner.timers
+	timers.set(t, 0, false)
+	wasDirty := t.dirty
+	t.dirty = true // keeps the timer known if the call is undone
+	c := u.runner.call.open(u)
+	done := c.close(c.guard(func() error {
+		waker, ok := u.instance.Processor.(component.Waker)
+		if !ok {
+			return errors.New("a timer fired, but the component handles none")
+		}
+		return waker.Wake(c, t.name, time.Unix(0, due))
+	}), nil, component.Value{})
+	t.dirty = wasDirty
+	if done {
+		u.changeTimer(t)
+		return
+	}
+	timers.set(t, due, true)
+	u.park(t)
+	u.fetch()
+}
+
+// park takes a due timer out of the heap until the unit's fetch is answered.
+func (u *unit) park(t *timer) {
+	heap.Remove(&u.runner.timers, t.slot-1)
+	u.parked = append(u.parked, t)
+}
+
+// timerHeap orders the timers that are set by when they are due.
+type timerHeap []*timer
+
+func (h *timerHeap) set(t *timer, due int64, set bool) {
+	t.due, t.set = due, set
+	switch {
+	case set && t.slot == 0:
+		heap.Push(h, t)
+	case set:
+		heap.Fix(h, t.slot-1)
+	case t.slot != 0:
+		heap.Remove(h, t.slot-1)
+	}
+}
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	if a.due != b.due {
+		return a.due < b.due
+	}
+	return cmp.Or(cmp.Compare(a.unit.index, b.unit.index), strings.Compare(a.name, b.name)) < 0
+}
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].slot, h[j].slot = i+1, j+1
+}
+
+func (h *timerHeap) Push(x any) {
+	t := x.(*timer)
+	*h = append(*h, t)
+	t.slot = len(*h)
+}
+
+func (h *timerHeap) Pop() any {
+	t := (*h)[len(*h)-1]
+	*h, t.slot = (*h)[:len(*h)-1], 0
+	return t
+}

@@ -1,0 +1,163 @@
+package runner
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+const (
+	// turnTime is about how long one component may keep the others waiting.
+	turnTime   = 2 * time.Millisecond
+	firstQuota = 8
+	maxQuota   = 4096
+	// lookAhead values are tried after a missing key, to fetch their keys in the same trip.
+	lookAhead = 256
+)
+
+// unit is one component as it runs here.
+type unit struct {
+	runner   *Runner
+	index    int
+	instance *component.Instance
+	inlets   []inlet
+	outlets  []*window
+	// waiting holds the inlets that may have values, in the order in which they get a turn.
+	waiting []*inlet
+
+	version uint64
+	begun   bool
+
+	cells map[string]*cell
+	// whole is set while cells holds every key that exists.
+	whole bool
+	// aliases is set if state can share memory with the values that it was made from.
+	aliases  bool
+	fetching bool
+	timers   map[string]*timer
+	parked   []*timer // due, but waiting for a fetch
+
+	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
+	// so turns are timed only while there is reason to.
+	quota int
+	timed bool
+
+	changes
+}
+
+func newUnit(r *Runner, c int) *unit {
+	u := &unit{runner: r, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
+	if state := u.instance.State; state != nil {
+		for _, word := range [...]string{"string", "bytes", "map", "enum"} {
+			u.aliases = u.aliases || strings.Contains(state.String(), word)
+		}
+	}
+	return u
+}
+
+// turn handles waiting values: at most the quota, and share bytes from each fed inlet.
+func (u *unit) turn(share int) {
+	r := u.runner
+	if !u.begun && !u.begin() {
+		return
+	}
+	var began time.Duration
+	timed := u.timed || r.slow
+	if timed {
+		began = r.Link.Now()
+	}
+	done := 0
+	for turns := len(u.waiting); turns > 0 && done < u.quota && !u.fetching; turns-- {
+		in := u.waiting[0]
+		done += u.drain(in, u.quota-done, share)
+		u.rotate(in.available() > 0)
+	}
+	u.timed = done >= u.quota
+	if timed && done > 0 {
+		each := max(1, (r.Link.Now()-began)/time.Duration(done))
+		u.quota = int(min(max(turnTime/each, 1), maxQuota))
+		u.timed = u.timed || u.quota < maxQuota/16
+	}
+	if len(u.waiting) > 0 {
+		r.wake(u)
+	}
+}
+
+// rotate takes the first inlet off the queue, and puts it last if it has more.
+func (u *unit) rotate(more bool) {
+	in := u.waiting[0]
+	if len(u.waiting) == 1 {
+		u.waiting = u.waiting[:0]
+	} else {
+		u.waiting = u.waiting[1:]
+	}
+	if in.queued = more; more {
+		u.waiting = append(u.waiting, in)
+	}
+}
+
+func (u *unit) begin() bool {
+	if beginner, ok := u.instance.Processor.(component.Beginner); ok {
+		c := u.runner.call.open(u)
+		if !c.close(c.guard(func() error { return beginner.Begin(c) }), nil, component.Value{}) {
+			u.fetch()
+			return false
+		}
+		u.touch()
+	}
+	u.begun = true
+	return true
+}
+
+// drain processes values of one inlet and returns how many.
+func (u *unit) drain(in *inlet, quota, share int) (done int) {
+	r, w := u.runner, in.window
+	items := w.after(in.cursor)
+	for ; done < min(len(items), quota) && (w.local || share > 0) && r.produced < stepBytes; done++ {
+		item := &items[done]
+		c := r.call.open(u)
+		var err error
+		if cause := w.unreadable[in.cursor+1]; cause != nil {
+			err = fmt.Errorf("the value cannot be read: %w", cause)
+			c.close(err, nil, item.value)
+		} else if err = c.process(in.input, item.value); !c.close(err, w.valueType, item.value) {
+			u.probe(in, items[done+1:])
+			break
+		}
+		share -= item.size + 1
+		in.cursor++
+	}
+	if done > 0 {
+		u.took(in, done)
+		r.stir(w)
+	}
+	return done
+}
+
+// probe runs later values only to learn which keys they need, then fetches them all.
+func (u *unit) probe(in *inlet, later []item) {
+	for _, item := range later[:min(len(later), lookAhead, u.quota)] {
+		c := u.runner.call.open(u)
+		_ = c.process(in.input, item.value) // the call is undone whatever it gives
+		c.undo()
+	}
+	u.fetch()
+}
+
+// touch makes the unit part of the step being drafted.
+func (u *unit) touch() {
+	if !u.inStep {
+		u.inStep = true
+		u.runner.touched = append(u.runner.touched, u)
+	}
+}
+
+func (u *unit) took(in *inlet, count int) {
+	if in.taken == 0 {
+		u.takenFrom = append(u.takenFrom, in)
+	}
+	in.taken += count
+	u.touch()
+}
