@@ -29,7 +29,8 @@ type settings struct {
 	Bound netip.AddrPort `json:"bound"`
 }
 
-func checkAddresses(listen string, advertise []string) error {
+// CheckAddresses says what is wrong with Options.Listen and Options.Advertise, if anything.
+func CheckAddresses(listen string, advertise []string) error {
 	if listen != "" && listen != None {
 		if _, port, err := net.SplitHostPort(listen); err != nil || !isPort(port) {
 			return fmt.Errorf("cannot listen on %q: give host:port, such as 0.0.0.0:%d, or %q", listen, DefaultPort, None)

@@ -70,16 +70,16 @@ func TestADamagedIdentityIsNamedAndLeftAlone(t *testing.T) {
 
 func TestWrongAddressesAreRefused(t *testing.T) {
 	for _, listen := range []string{"7447", "host", "host:99999", "host:http"} {
-		if checkAddresses(listen, nil) == nil {
+		if CheckAddresses(listen, nil) == nil {
 			t.Errorf("listening on %q was accepted", listen)
 		}
 	}
 	for _, advertise := range [][]string{{""}, {"0.0.0.0"}, {":1"}, {"a:0"}, {"a b"}, {"https://a"}, {"a", None}} {
-		if checkAddresses("", advertise) == nil {
+		if CheckAddresses("", advertise) == nil {
 			t.Errorf("advertising %q was accepted", advertise)
 		}
 	}
-	must(t, checkAddresses("[::]:0", []string{"pi.local", "10.0.0.2:1", "fd00::1", "[fd00::1]:2"}))
+	must(t, CheckAddresses("[::]:0", []string{"pi.local", "10.0.0.2:1", "fd00::1", "[fd00::1]:2"}))
 }
 
 func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {

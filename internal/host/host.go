@@ -90,7 +90,7 @@ func Open(options Options) (_ *Host, err error) {
 	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
 		return nil, err
 	}
-	if err := checkAddresses(options.Listen, options.Advertise); err != nil {
+	if err := CheckAddresses(options.Listen, options.Advertise); err != nil {
 		return nil, err
 	}
 	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}}

@@ -91,7 +91,7 @@ func readIdentity(dir string) (*identity, error) {
 	if id.settings.Format != identityFormat {
 		return nil, fmt.Errorf("%s has format %d, and this version of Bodyline reads format %d", path, id.settings.Format, identityFormat)
 	}
-	if err := checkAddresses(id.settings.Listen, id.settings.Advertise); err != nil {
+	if err := CheckAddresses(id.settings.Listen, id.settings.Advertise); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	path = filepath.Join(id.dir, keyFile)
