@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/history"
+)
+
+// makers holds a way to make each fault that may be combined with any other.
+var makers = []func(w *world, m *machine) heal{
+	(*world).kill,
+	(*world).kill,
+	(*world).handOver,
+	(*world).bridge,
+	(*world).flap,
+	(*world).smallPackets,
+	(*world).jumpClock,
+	(*world).stallDisk,
+	(*world).fillDisk,
+	(*world).emptyDisk,
+	(*world).copyBack,
+	(*world).rollBack,
+	(*world).flipBits,
+	func(w *world, m *machine) heal { return w.clone(m, false) },
+	func(w *world, m *machine) heal { return w.pause(m, false) },
+	func(w *world, m *machine) heal { return w.pause(m, true) },
+	func(w *world, m *machine) heal { return w.powerCut(m) },
+	func(w *world, m *machine) heal { return w.split(m) },
+	func(w *world, m *machine) heal { return w.oneWayCut(m, w.oneIn(2)) },
+	func(w *world, _ *machine) heal { return w.powerCut(w.members()...) },
+	func(w *world, _ *machine) heal { return w.evenSplit() },
+	func(w *world, _ *machine) heal { return w.badWiFi() },
+	func(w *world, _ *machine) heal { return w.replay() },
+	func(w *world, _ *machine) heal { return w.stallReader() },
+	func(w *world, _ *machine) heal { w.deploy(); return w.bring("deploy", func() {}) },
+	func(w *world, m *machine) heal {
+		// One at a time: a sleeper whose peers were all replaced would have nobody to trust.
+		if w.chores == 0 && len(filter(w.machines, func(m *machine) bool { return m.retiring && !m.gone })) == 0 {
+			w.replace(m)
+			return w.bring("replacement", func() {}, m)
+		}
+		return w.kill(m)
+	},
+}
+
+// chaos plays rounds of overlapping faults. Each run uses only some kinds, since a mix of
+// everything rarely repeats any one thing often enough to reach what lies behind it.
+func (w *world) chaos() {
+	repertoire := shuffled(&w.timeline, makers)[:2+w.random.IntN(10)]
+	for range 2 + w.random.IntN(4) {
+		var heals []heal
+		for range 1 + w.random.IntN(3) {
+			w.flurry()
+			heals = append(heals, pick(&w.timeline, repertoire...)(w, w.victim()))
+			w.linger()
+		}
+		w.hold()
+		for _, h := range shuffled(&w.timeline, heals) {
+			h()
+			w.linger()
+		}
+		if w.oneIn(3) {
+			w.takeBackups()
+		}
+		if w.oneIn(2) {
+			w.recover()
+		}
+		if w.harmed && w.oneIn(2) {
+			w.settle()
+		}
+	}
+}
+
+// victim favours the machines whose loss matters most.
+func (w *world) victim() *machine {
+	if leader := w.leader(); w.oneIn(3) && !leader.retiring {
+		return leader
+	}
+	return pick(&w.timeline, w.members()...)
+}
+
+// linger waits a moment, often until just when the Body is reacting to the last change.
+func (w *world) linger() {
+	switch height := w.newest.Height; w.random.IntN(4) {
+	case 0:
+		w.wait(w.between(0, 30*ms))
+	case 1:
+		w.wait(w.between(0, 800*ms))
+	case 2:
+		w.watchFor(time.Second, func() bool { return w.newest.Height > height })
+	}
+}
+
+// hold keeps the faults in force: briefly, until the Body has recovered, until a side without a
+// majority must know it, or until holders are swapped.
+func (w *world) hold() {
+	switch w.random.IntN(10) {
+	case 0, 1, 2:
+		w.wait(w.between(0, time.Second))
+	case 3:
+		w.wait(history.RecoveryLimit + time.Second)
+	case 4:
+		w.watchFor(13*time.Second, w.joint)
+	default:
+		w.recover()
+	}
+}
+
+func (w *world) joint() bool { return len(w.newest.Holders.Outgoing) > 0 }

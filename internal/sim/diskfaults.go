@@ -1,0 +1,118 @@
+package sim
+
+import "time"
+
+func (w *world) takeBackups() {
+	for _, m := range w.members() {
+		m.backup = backup{m.drive.image(), m.view}
+	}
+}
+
+func (w *world) stallDisk(m *machine) heal {
+	if m.drive.stalled {
+		return func() {}
+	}
+	m.drive.stalled = true
+	return w.bring("stalled disk", m.unreliable(func() {
+		m.drive.stalled = false
+		m.drive.syncSoon()
+	}), m)
+}
+
+// fillDisk fails every write. The host carries on without storage until there is room again.
+func (w *world) fillDisk(m *machine) heal {
+	if m.drive.full {
+		return func() {}
+	}
+	m.drive.full = true
+	return w.bring("full disk", m.unreliable(func() {
+		if m.drive.full = false; m.process != nil && m.process.diskless {
+			m.stop(false)
+			m.start()
+		}
+	}), m)
+}
+
+// mayHarm reports whether one more disk can lose its data within promise 2.
+func (w *world) mayHarm(m *machine) bool {
+	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && m.backup.view != nil
+}
+
+// harm stops the machine and spoils its disk.
+func (w *world) harm(name string, m *machine, reboot bool, spoil func()) heal {
+	if !w.mayHarm(m) {
+		return w.kill(m)
+	}
+	on := m.switchOff(reboot)
+	spoil()
+	w.harmed, m.sound = true, nil
+	return w.bring(name, on, m)
+}
+
+func (m *machine) restore() {
+	m.drive.load(m.backup.files)
+	m.view = m.backup.view
+}
+
+func (w *world) emptyDisk(m *machine) heal { return w.harm("empty disk", m, w.oneIn(2), m.drive.erase) }
+
+// copyBack restores the files from a backup, which gives them a new identity.
+func (w *world) copyBack(m *machine) heal {
+	return w.harm("old files", m, w.oneIn(2), func() {
+		m.restore()
+		m.drive.lineage.Copied = w.random.Uint64()
+	})
+}
+
+// rollBack puts a filesystem snapshot back. Only the machine's memory shows it, and the store is
+// taken to open, and so record that, before any power cut.
+func (w *world) rollBack(m *machine) heal {
+	if m.process == nil {
+		return w.kill(m)
+	}
+	return w.harm("old snapshot", m, false, func() {
+		if m.restore(); m.drive.syncs < m.marker {
+			m.drive.lineage.Behind = w.random.Uint64()
+		}
+	})
+}
+
+// reimage puts a disk image back across a reboot. Only the other members can tell, so it is
+// within the promises only while they can all be reached, or with a strict roll call.
+func (w *world) reimage(m *machine) heal { return w.harm("old image", m, true, m.restore) }
+
+// flipBits makes every read fail. The host finds out at its next read, and sets the files aside.
+func (w *world) flipBits(m *machine) heal {
+	if !w.mayHarm(m) {
+		return w.kill(m)
+	}
+	w.harmed, m.sound, m.drive.damaged = true, nil, true
+	return w.bring("flipped bits", m.unreliable(func() {
+		if m.drive.damaged {
+			m.switchOff(false)()
+		}
+	}), m)
+}
+
+// clone starts a second machine from a copy of m's folder, or from an image, which leaves no
+// local evidence and is within the promises only as reimage is. Healing destroys the clone.
+func (w *world) clone(m *machine, image bool) heal {
+	if !w.mayHarm(m) {
+		return w.kill(m)
+	}
+	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, offers: m.offers, drive: w.newDrive(), clock: m.clock}
+	twin.backup = pick(&w.timeline, m.backup, backup{m.drive.image(), m.view})
+	name := "cloned image"
+	if twin.restore(); !image {
+		name, twin.drive.lineage.Copied = "cloned files", w.random.Uint64()
+	}
+	w.machines = append(w.machines, twin)
+	w.harmed, m.sound, m.cloned, twin.cloned, twin.retiring = true, nil, true, true, true
+	w.after(w.between(0, time.Second/2), twin.start)
+	return w.bring(name, func() {
+		twin.gone = true
+		twin.stop(w.oneIn(2))
+		m.cloned, m.sound = false, nil
+		m.switchOff(false)() // a host that has met its clone waits for its owner
+	}, m)
+}

@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/edge"
+	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// machine is a computer with a host's folder on it. It outlasts its processes.
+type machine struct {
+	*world
+	number int
+	name   string
+	key    ident.Key
+	offers []string
+	links  []*link
+	clock  clock
+	drive  *drive
+	// view is the one in the identity folder.
+	view *ledger.View
+	// marker is the count of syncs that the machine remembers until it loses power.
+	marker uint64
+	// sound holds the boots since the drive last lost anything. Their seats are intact.
+	sound []uint64
+	// backup is an image of the drive, taken some time ago.
+	backup backup
+
+	process *process
+	// down, asleep and shaky count the faults that keep it off, paused, or unfit to rely on.
+	down, asleep, shaky int
+	// retiring is set once the owner has asked it to leave the Body, and gone once it has.
+	retiring, gone bool
+	// cloned is set while another machine has the same key.
+	cloned bool
+}
+
+type backup struct {
+	files
+	view *ledger.View
+}
+
+func (m *machine) running() bool { return m.process != nil && !m.process.paused }
+
+// process is one boot of a Member, and its Env. It does what package host does for a real one.
+type process struct {
+	*machine
+	member    *body.Member
+	edges     *edge.Edges
+	condition body.Condition
+	ends      []*end
+	diskless  bool
+	// shown is the last view whose plan the checker has seen from here.
+	shown *ledger.View
+
+	dead, paused bool
+	// held is what has come due during a pause.
+	held []func()
+	// posted is when the last posted function runs, and polling when the next Poll does.
+	posted, polling time.Duration
+}
+
+// start boots the machine, unless something keeps it off.
+func (m *machine) start() {
+	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
+		return
+	}
+	p := &process{machine: m, diskless: m.drive.full, polling: never}
+	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
+	if p.diskless {
+		config.NoStorage = errFull.Error()
+	} else {
+		config.Storage = m.drive.storage()
+	}
+	m.process = p
+	m.trace(m.name, "starts")
+	var err error
+	if p.member, err = body.New(config, p); err != nil {
+		p.Restart(err)
+		return
+	}
+	m.sound = append(m.sound, p.member.Self().Boot)
+	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Devices: devices{p}, Unable: func(reasons map[string]string) {
+		p.condition.Unable = reasons
+		p.member.SetCondition(p.condition)
+	}})
+	p.paused = m.asleep > 0
+	p.do(func() { p.member.SetCondition(p.condition) })
+	p.Changed()
+	m.review()
+}
+
+// stop ends the process at once. The kernel closes its connections, unless the power went.
+func (m *machine) stop(powerCut bool) {
+	if p := m.process; p != nil {
+		m.trace(m.name, "stops; power cut:", powerCut)
+		for len(p.ends) > 0 {
+			m.hangUp(p.ends[0], !powerCut)
+		}
+		p.dead, m.process = true, nil
+	}
+	m.marker = max(m.marker, m.drive.syncs)
+	if m.drive.crash(); powerCut {
+		m.marker = 0
+	}
+}
+
+func (m *machine) resume() {
+	p := m.process
+	if p == nil || !p.paused || m.asleep > 0 {
+		return
+	}
+	p.paused = false
+	for _, e := range p.ends {
+		e.heard = m.now // it accuses nobody until it has listened again
+	}
+	held := p.held
+	p.held = nil
+	for _, f := range held {
+		p.do(f)
+	}
+}
+
+// do runs f on the process's loop.
+func (p *process) do(f func()) {
+	p.aside(func() {
+		f()
+		p.pollAt(p.now + p.between(0, p.batching))
+	})
+}
+
+// aside runs f whenever the process is running, as a goroutine other than the loop would.
+func (p *process) aside(f func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.held = append(p.held, f)
+	default:
+		f()
+	}
+}
+
+const never = time.Duration(1<<63 - 1)
+
+func (p *process) pollAt(at time.Duration) {
+	if at >= p.polling {
+		return
+	}
+	p.polling = at
+	p.after(at-p.now, func() {
+		if p.polling != at {
+			return
+		}
+		p.polling = never
+		p.aside(func() {
+			const roundTakes = 20 * time.Microsecond
+			next := p.member.Poll()
+			p.pollAt(p.now + max(next-p.Now(), roundTakes))
+		})
+	})
+}
+
+func (p *process) endTo(key ident.Key) *end {
+	if i := slices.IndexFunc(p.ends, func(e *end) bool { return e.peer.process.key == key }); i >= 0 {
+		return p.ends[i]
+	}
+	return nil
+}
+
+// wants reports whether the transport lets a host in.
+func (p *process) wants(key ident.Key) bool {
+	view := p.member.View()
+	return view.MemberByKey(key) != nil || slices.Contains(view.Former, key)
+}
+
+// Now implements body.Env.
+func (p *process) Now() time.Duration { return p.clock.monotonic(p.now) }
+
+// Wall implements body.Env.
+func (p *process) Wall() time.Time { return p.clock.wall(p.now) }
+
+// Random implements body.Env.
+func (p *process) Random() uint64 { return p.random.Uint64() }
+
+// Send implements body.Env.
+func (p *process) Send(to ident.Key, message []byte, bulk bool) {
+	if to == stranger {
+		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
+	}
+	if e := p.endTo(to); e != nil {
+		p.transmit(e.peer, message, bulk)
+	}
+}
+
+// Go implements body.Env. All such work waits for a stalled drive, since most of it writes.
+func (p *process) Go(work, then func()) {
+	p.after(p.about(p.drive.typical), func() {
+		p.aside(func() {
+			if p.drive.stalled {
+				p.after(200*ms, func() { p.Go(work, then) })
+				return
+			}
+			work()
+			p.after(p.about(ms/2), func() { p.Post(then) })
+		})
+	})
+}
+
+// Post implements body.Env.
+func (p *process) Post(f func()) {
+	p.posted = max(p.posted, p.now+p.about(ms/20))
+	p.After(p.posted-p.now, f)
+}
+
+// After implements edge.Env.
+func (p *process) After(d time.Duration, f func()) {
+	due := p.Now() + d
+	p.after(d, func() {
+		p.do(func() {
+			if early := due - p.Now(); early > 0 { // the clock stood still meanwhile
+				p.After(early, f)
+			} else {
+				f()
+			}
+		})
+	})
+}
+
+// Changed implements body.Env.
+func (p *process) Changed() {
+	p.Post(func() {
+		p.edges.Changed()
+		p.observe(p)
+		view := p.member.View()
+		p.After(p.about(5*ms), func() {
+			if view.Height > p.view.Height {
+				p.view = view
+			}
+		})
+	})
+}
+
+// Restart implements body.Env.
+func (p *process) Restart(err error) {
+	p.trace(p.name, "asks to restart:", err)
+	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
+	if err != nil && !damaged && !errors.Is(err, errFull) {
+		p.fail("%s restarted: %v", p.name, err)
+	}
+	p.dead = true
+	p.after(0, func() {
+		if p.process != p {
+			return
+		}
+		if p.stop(false); damaged {
+			p.drive.erase()
+		}
+		p.after(p.about(20*ms), p.start)
+	})
+}
+
+// Log implements body.Env.
+func (p *process) Log(message string, attrs ...any) { p.trace(p.name, message, attrs) }
+
+// devices runs a process's sources and effects.
+type devices struct{ *process }
+
+// Go implements edge.Devices.
+func (d devices) Go(work func(context.Context), then func()) func() {
+	d.after(d.about(2*ms), func() {
+		d.aside(func() {
+			work(context.Background())
+			d.After(d.about(2*ms), then)
+		})
+	})
+	return func() {}
+}

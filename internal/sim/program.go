@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/kinds"
+	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/workload"
+)
+
+func (w *world) drawHabits() {
+	t := &w.timeline
+	w.habits = habits{
+		latency:     pick(t, ms/10, ms, ms, 5*ms),
+		batching:    pick(t, 0, ms/10, 2*ms),
+		pace:        pick(t, 150*ms, 300*ms, 300*ms),
+		doubleSends: pick(t, 5, 50),
+		withDevices: w.oneIn(3),
+		// Zero is the product's own size. The others make a short run trim, copy, evict and block.
+		tuning: body.Tuning{
+			CheckpointBytes: pick(t, 0, 2<<10, 8<<10, 32<<10),
+			KeptLogBytes:    pick(t, 0, 1, 1, 8<<10),
+			PageBytes:       pick(t, 0, 512, 4<<10),
+			CacheBytes:      pick(t, 0, 1, 1<<10),
+			WindowBytes:     pick(t, 0, 256, 4<<10),
+			UnsavedBytes:    pick(t, 0, 0, 2<<10),
+		},
+	}
+	w.trace("the run", w.result.Story, w.habits)
+}
+
+func (w *world) drawProgram() {
+	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
+	var err error
+	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
+	w.must(err)
+	w.kinds = kinds.Builtin()
+	w.must(w.kinds.Add(w.deviceKinds()...))
+	w.first = w.compile(0)
+}
+
+func (w *world) compile(revision int) *shape.Program {
+	source := w.workload.Source()
+	if revision > 0 {
+		source = w.workload.Revised(revision)
+	} else if w.first != nil {
+		return w.first
+	}
+	if w.withDevices {
+		source += devicesSource
+	}
+	compiled, err := program.Compile("sim.hcl", []byte(source), w.kinds, nil)
+	w.must(err)
+	return compiled
+}
+
+func (w *world) load(p *shape.Program) []component.Instance {
+	if w.built[p.Source] == nil {
+		w.built[p.Source] = program.Load(p, w.kinds)
+	}
+	return w.built[p.Source]
+}
+
+// instance returns a component that every revision has.
+func (w *world) instance(name string) component.Instance {
+	for c := range w.first.Components {
+		if w.first.Components[c].Name == name {
+			return w.load(w.first)[c]
+		}
+	}
+	panic("sim: the program has no component " + name)
+}

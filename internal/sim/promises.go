@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// observe passes what a process believes to the checker.
+func (w *world) observe(p *process) {
+	status := p.member.Status()
+	view, program := status.View, p.member.Program()
+	for _, member := range view.Members {
+		w.names[member.ID] = member.Name
+	}
+	claim := history.Claim{
+		Host: p.name, Boot: status.Self.Boot, Body: view.Body.String(), Majority: status.Majority,
+		Height: view.Height, Head: view.Head.String(), Epoch: view.Plan.Epoch,
+	}
+	if view != p.shown && program != nil && program.Hash == view.Plan.Program {
+		p.shown = view
+		w.describePlan(&claim, &view.Plan, program.Graph)
+	}
+	w.checker.Claimed(claim, w.now)
+	if status.Forked {
+		w.checker.Report(history.Fork, "%s has met another history", p.name)
+	}
+	if status.Removed {
+		w.after(0, p.leave)
+	}
+	if view.Height > w.newest.Height {
+		w.advance(view)
+	}
+}
+
+func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *ledger.Graph) {
+	claim.Placement, claim.Refused = map[string]string{}, map[string]string{}
+	for _, host := range plan.Hosts {
+		claim.Live = append(claim.Live, w.names[host.Member])
+	}
+	for c, component := range graph.Components {
+		if host, placed := plan.HostOf(c); placed {
+			claim.Placement[component.Name] = w.names[host.Member]
+		} else {
+			claim.Refused[component.Name] = plan.Reason(c)
+		}
+	}
+}
+
+// advance notes the newest view that any host has.
+func (w *world) advance(view *ledger.View) {
+	before := w.newest
+	w.newest = view
+	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
+	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Holders.Outgoing) != len(view.Holders.Outgoing) {
+		w.review()
+	}
+}
+
+func (m *machine) leave() {
+	if !m.gone {
+		if !m.retiring {
+			m.fail("%s believes that it was removed", m.name)
+		}
+		m.gone = true
+		m.stop(false)
+		m.review()
+	}
+}
+
+// review tells the checker what is promised from now on. It is called after every change.
+func (w *world) review() {
+	w.checker.Heal()
+	if outcasts := w.outcasts(); len(outcasts) > 0 {
+		w.checker.Cut(w.now, outcasts...)
+	}
+	w.checker.Excuse()
+	if w.recovery = nil; w.draining || len(w.senders) == 0 {
+		return
+	}
+	if live := w.reliable(); len(live) > 0 {
+		w.trace("the Body", "must recover on", live)
+		w.recovery = w.checker.Disturbed(w.now, live)
+	}
+}
+
+// outcasts names the hosts from which no chain of links leads to a majority of the holders.
+func (w *world) outcasts() (names []string) {
+	present := filter(w.machines, (*machine).running)
+	for _, m := range w.machines {
+		side := w.side(m, present)
+		// Half of a joint majority is enough, as the other half may be about to go.
+		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(seat uint64) bool {
+			return slices.ContainsFunc(side, func(other *machine) bool { return other.key == w.newest.MemberBySeat(seat).Key })
+		})
+		if !majority && !m.cloned {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+// side returns m and those of among that it can reach, directly or not.
+func (w *world) side(m *machine, among []*machine) []*machine {
+	side := []*machine{m}
+	for i := 0; i < len(side); i++ {
+		for _, other := range among {
+			if w.linked(side[i], other) && !slices.Contains(side, other) {
+				side = append(side, other)
+			}
+		}
+	}
+	return side
+}
+
+// reliable names the hosts that any leader must be able to use, if there must be a leader.
+func (w *world) reliable() (names []string) {
+	fit := filter(w.machines, func(m *machine) bool {
+		return m.running() && m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
+	})
+	for _, m := range fit {
+		side := w.side(m, fit)
+		central := !slices.ContainsFunc(side, func(other *machine) bool { return !w.linked(m, other) })
+		if central && !m.retiring && w.canDecide(side) {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+// canDecide reports whether these machines hold a majority of intact seats that all reach each
+// other, both among the true holders and among those that they know of.
+func (w *world) canDecide(side []*machine) bool {
+	known := side[0].process.member.View()
+	for _, m := range side {
+		if view := m.process.member.View(); view.Height > known.Height {
+			known = view
+		}
+	}
+	var clique []*machine
+	for _, m := range side {
+		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.linked(m, other) }) {
+			clique = append(clique, m)
+		}
+	}
+	for _, view := range []*ledger.View{w.newest, known} {
+		intact := func(seat uint64) bool {
+			member := view.MemberBySeat(seat)
+			return slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
+		}
+		absent := func(seat uint64) bool { return !intact(seat) }
+		if !view.Holders.Majority(intact) ||
+			view.Settings.StrictRollCall && slices.ContainsFunc(slices.Concat(view.Holders.Voters, view.Holders.Outgoing), absent) {
+			return false
+		}
+	}
+	return true
+}
+
+// settled reports whether every member is up to date and seated as the design says.
+func (w *world) settled() bool {
+	view := w.newest
+	for _, member := range view.Members {
+		m := w.machine(member.Name)
+		if member.Retiring || !m.running() || member.Stores() != (member.Seat != 0) {
+			return false
+		}
+		status := m.process.member.Status()
+		planned := slices.Contains(view.Plan.Hosts, status.Self)
+		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned {
+			return false
+		}
+	}
+	wanted := 3
+	if view.Storers() < 3 {
+		wanted = 1
+	}
+	return len(view.Holders.Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program
+}
