@@ -62,7 +62,7 @@ func pipe(grant Grant) net.Conn {
 	go func() {
 		defer far.Close()
 		if life, err := alive(context.Background(), grant.Body); err == nil {
-			serveSession(context.Background(), grant, life, far)
+			serveSession(context.Background(), grant, life, far, false)
 		}
 	}()
 	return near

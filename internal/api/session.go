@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/protocol"
 	"github.com/hearthnet/bodyline/internal/shape"
 	"github.com/hearthnet/bodyline/internal/value"
-	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 const (
@@ -39,6 +37,8 @@ type session struct {
 	life  *host.Life
 	ctx   context.Context
 	wake  chan struct{}
+	// roaming is set if the client can dial other members, and so is told of them.
+	roaming bool
 
 	// The reading goroutine owns these.
 	gathered []func(*body.Member)
@@ -89,16 +89,16 @@ func upgrade(r *Request) (any, error) {
 		return nil, nil // A client speaks only after the hello.
 	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
-		serveSession(r.Context(), r.Grant, life, conn)
+		serveSession(r.Context(), r.Grant, life, conn, true)
 	}
 	return nil, nil
 }
 
 // serveSession returns when the connection, the credential or the member's life ends.
-func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Conn) {
+func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Conn, roaming bool) {
 	ctx, cancel := grant.While(ctx)
 	s := &session{
-		grant: grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
+		roaming: roaming, grant: grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
@@ -175,10 +175,7 @@ func (s *session) beat(m *body.Member) {
 		s.beating = false
 		switch {
 		case now != s.told:
-			out.JSON(protocol.KindHello, 0, protocol.Hello{
-				Body: status.View.Body, Host: nameOf(status.View, status.Self.Member), Leader: nameOf(status.View, status.Leader),
-				Majority: status.Majority, Reason: status.Reason, Members: protocol.Contacts(status.View),
-			})
+			out.JSON(protocol.KindHello, 0, s.hello(status))
 		case status.Majority:
 			out.Numbers(protocol.KindBeat, 1)
 		default:
@@ -186,6 +183,18 @@ func (s *session) beat(m *body.Member) {
 		}
 	})
 	s.told = now
+}
+
+func (s *session) hello(status body.Status) protocol.Hello {
+	view := status.View
+	hello := protocol.Hello{
+		Body: view.Body, Host: nameOf(view, status.Self.Member), Leader: nameOf(view, status.Leader),
+		Majority: status.Majority, Reason: status.Reason,
+	}
+	if s.roaming {
+		hello.Members = protocol.Contacts(view)
+	}
+	return hello
 }
 
 // read hands the loop everything that arrived together as one piece of work.
@@ -230,133 +239,4 @@ func (s *session) awaitRoom() bool {
 		s.room.Wait()
 	}
 	return s.ctx.Err() == nil
-}
-
-func (s *session) take(frame protocol.Frame) error {
-	switch id := frame.ID; frame.Kind {
-	case protocol.KindSend:
-		return s.takeBatch(id, frame.Payload)
-	case protocol.KindCall:
-		var call protocol.Call
-		if err := json.Unmarshal(frame.Payload, &call); err != nil {
-			return err
-		}
-		s.owe(callWeight)
-		go func() {
-			reply := answer(s.ctx, s.grant, call)
-			s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
-		}()
-	case protocol.KindFollow:
-		var request body.Follow
-		if err := json.Unmarshal(frame.Payload, &request); err != nil {
-			return err
-		}
-		s.gathered = append(s.gathered, func(m *body.Member) { s.follow(m, id, request) })
-	case protocol.KindCredit:
-		r := wire.NewReader(frame.Payload)
-		size := r.Small()
-		s.gathered = append(s.gathered, func(*body.Member) { s.credit(id, size) })
-	case protocol.KindUnfollow:
-		s.gathered = append(s.gathered, func(*body.Member) { s.unfollow(id) })
-	default:
-		return wire.ErrMalformed
-	}
-	return nil
-}
-
-func (s *session) takeBatch(id uint64, payload []byte) error {
-	batch, typeText, err := protocol.ReadBatch(payload)
-	if err != nil {
-		return err
-	}
-	weight := len(payload) + batchWeight
-	s.owe(weight)
-	done := func(receipt body.Receipt) {
-		s.emit(weight, func(out *protocol.Buffer) { out.Receipt(id, receipt) })
-	}
-	if err := s.check(&batch, typeText); err != nil {
-		done(body.Receipt{Err: asFailure(err)})
-		return nil
-	}
-	s.gathered = append(s.gathered, func(m *body.Member) { m.Send(batch, done) })
-	return nil
-}
-
-// check trusts nothing that the client encoded, and fills in the batch's type.
-func (s *session) check(batch *body.Batch, typeText []byte) error {
-	typ := s.senders[batch.Sender]
-	if typ == nil || typ.String() != string(typeText) {
-		var err error
-		if typ, err = s.meet(batch.Sender, string(typeText)); err != nil {
-			return err
-		}
-	}
-	batch.Type = typ.String()
-	if batch.Count == 0 || !wire.Holds(batch.Values, batch.Count, shape.MaxValueBytes) {
-		return protocol.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
-	}
-	for encoded := range wire.Each(batch.Values) {
-		if err := typ.Validate(encoded); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *session) meet(sender uint64, typeText string) (*value.Type, error) {
-	if err := s.grant.Allow(protocol.Use); err != nil {
-		return nil, err
-	}
-	for name, tenure := range s.grant.Body.View().Tenures {
-		if tenure.ID == sender {
-			return nil, protocol.Errorf(protocol.Forbidden, "only its own host sends for %s", name)
-		}
-	}
-	typ, err := value.ParseType(typeText)
-	if err != nil {
-		return nil, err
-	}
-	if len(s.senders) >= maxSenders {
-		clear(s.senders)
-	}
-	s.senders[sender] = typ
-	return typ, nil
-}
-
-func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
-	failed := func(err *body.Error) {
-		delete(s.follows, id)
-		s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, err) })
-	}
-	s.unfollow(id)
-	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
-		failed(asFailure(err))
-		return
-	}
-	if len(s.follows) >= maxFollows {
-		failed(protocol.Errorf(body.Rejected, "one connection follows at most %d streams", maxFollows))
-		return
-	}
-	f := new(following)
-	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) {
-		f.uncredited += len(chunk.Values)
-		host := nameOf(m.View(), chunk.Member)
-		s.emit(0, func(out *protocol.Buffer) { out.Chunk(id, host, chunk) })
-	}, failed)
-}
-
-func (s *session) credit(id uint64, size int) {
-	if f := s.follows[id]; f != nil {
-		size = min(size, f.uncredited)
-		f.uncredited -= size
-		f.Done(size)
-	}
-}
-
-func (s *session) unfollow(id uint64) {
-	if f := s.follows[id]; f != nil {
-		f.Close()
-		delete(s.follows, id)
-	}
 }

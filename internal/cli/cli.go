@@ -117,7 +117,7 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.offer(), a.remove(), a.bodies())
-	group("Programs", a.check(), a.format(), a.deploy())
+	group("Programs", a.check(), a.format(), a.test(), a.deploy())
 	group("Values", a.send(), a.recv(), a.tap())
 	group("Reports", a.status(), a.plan(), a.history(), a.losses(), a.traffic())
 	group("Ownership", a.tokens(), a.secret(), a.folder(), a.set())

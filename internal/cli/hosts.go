@@ -46,6 +46,9 @@ func (e *enrolling) settle(founding bool) error {
 	if founding && !slices.Contains(e.Offers, ledger.Storage) {
 		return usagef("the first member of a Body must offer storage; add it to --offer")
 	}
+	if err := host.CheckAddresses(e.options.Listen, e.options.Advertise); err != nil {
+		return usageError{err}
+	}
 	return nil
 }
 
@@ -164,6 +167,9 @@ func (a *app) run() *cobra.Command {
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.Dir, options.Registry, options.Logger = a.folderGiven(), a.registry, slog.New(slog.NewTextHandler(os.Stderr, nil))
+			if err := host.CheckAddresses(options.Listen, options.Advertise); err != nil {
+				return usageError{err}
+			}
 			// A slip in --dir must not start a new, empty host.
 			if _, err := client.Inspect(options.Dir); err != nil && options.Listen == "" {
 				return err

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"io"
+	"reflect"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func (a *actor) receiver(options ReceiverOptions) *Receiver {
+	go a.answer(protocol.Reply{Follow: &body.Follow{Component: "out", Outbox: true, Reader: 9, Next: 1, Type: "int"}})
+	r, err := a.client.Receiver(a.Context(), "out", options)
+	if err != nil {
+		a.Fatal(err)
+	}
+	return r
+}
+
+func (a *actor) expectFollow(next uint64) uint64 {
+	a.Helper()
+	id, follow := expectJSON[body.Follow](a, protocol.KindFollow)
+	if follow.Reader != 9 || follow.Next != next {
+		a.Fatalf("got %+v, want reader 9 from %d", follow, next)
+	}
+	return id
+}
+
+func (s *stage) expectDelivery(r *Receiver, seq, missed uint64) {
+	s.Helper()
+	d, err := r.Next(s.Context())
+	if err != nil || d.Seq != seq || d.Missed != missed || string(d.Value) != strconv.FormatUint(seq, 10) || d.Host != "writer" || d.Epoch != 3 {
+		s.Fatalf("got %+v (%v), want number %d after missing %d", d, err, seq, missed)
+	}
+}
+
+func TestAReceiverResumesElsewhereAndSeesEachValueOnce(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		r := h.receiver(ReceiverOptions{})
+		h.chunk(h.expectFollow(1), 1, 2)
+		s.expectDelivery(r, 1, 0)
+		next := s.host("b", true)
+		h.conn.Close()
+		id := next.expectFollow(3)
+		next.chunk(id, 2, 3)
+		next.chunk(id, 7, 7)
+		s.expectDelivery(r, 2, 0)
+		s.expectDelivery(r, 3, 0)
+		s.expectDelivery(r, 7, 3)
+
+		next.say(func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, body.Error{Code: body.Closed}) })
+		_, err := r.Next(s.Context())
+		if failure, ok := errors.AsType[*protocol.Error](err); !ok || failure.Code != body.Closed {
+			t.Fatalf("after a takeover: %v", err)
+		}
+	})
+}
+
+func TestAcknowledgementsAreGathered(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		h.receiver(ReceiverOptions{Handle: func(Delivery) {}})
+		id := h.expectFollow(1)
+		for seq := uint64(1); seq <= 50; seq++ {
+			h.chunk(id, seq, seq)
+		}
+		if call := h.answer(protocol.Reply{}); call.Ack.Seq != 50 {
+			t.Fatalf("acknowledged %d", call.Ack.Seq)
+		}
+		time.Sleep(time.Minute)
+		h.expectNothing()
+	})
+}
+
+type brokenPipe struct{}
+
+func (brokenPipe) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+func TestDrainAcknowledgesExactlyWhatItFlushed(t *testing.T) {
+	for w, want := range map[io.Writer]uint64{io.Discard: 3, brokenPipe{}: 0} {
+		play(t, func(s *stage) {
+			h := s.host("a", true)
+			r := h.receiver(ReceiverOptions{})
+			h.chunk(h.expectFollow(1), 1, 10)
+			err := r.Drain(s.Context(), 3, true, JSONLines[Delivery]{bufio.NewWriter(w)})
+			if (err == nil) != (want > 0) {
+				t.Fatalf("Drain: %v", err)
+			}
+			closed := make(chan error)
+			go func() { closed <- r.Close(s.Context()) }()
+			h.expect(protocol.KindUnfollow)
+			if want > 0 {
+				if call := h.answer(protocol.Reply{}); call.Ack.Seq != want {
+					t.Fatalf("acknowledged %d", call.Ack.Seq)
+				}
+			}
+			if err := <-closed; err != nil {
+				t.Fatal(err)
+			}
+			h.expectNothing()
+		})
+	}
+}
+
+func TestHandWrittenJSONMatchesTheTags(t *testing.T) {
+	outcome := Outcome{N: 1, Outcome: Lost, Epoch: 2, Reason: "a \"reason\"\n"}
+	delivery := Delivery{Seq: 1, Epoch: 2, Host: "kü\\che", Body: "b", Connection: "a->b", Missed: 3, Value: json.RawMessage(`{"a":1}`)}
+	var gotOutcome Outcome
+	var gotDelivery Delivery
+	err := errors.Join(json.Unmarshal(outcome.AppendJSON(nil), &gotOutcome), json.Unmarshal(delivery.AppendJSON(nil), &gotDelivery))
+	if err != nil || gotOutcome != outcome || !reflect.DeepEqual(gotDelivery, delivery) {
+		t.Fatalf("got %+v and %+v (%v)", gotOutcome, gotDelivery, err)
+	}
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+type watchedSender struct {
+	*Sender
+	t        *testing.T
+	outcomes chan Outcome
+}
+
+// sender opens a sender of ints, of which the log holds record.
+func (a *actor) sender(options SenderOptions, record ledger.Sender) watchedSender {
+	w := watchedSender{t: a.T, outcomes: make(chan Outcome, 1024)}
+	options.OnOutcome = func(o Outcome) { w.outcomes <- o }
+	go a.answer(protocol.Reply{Sender: &record, Type: "int"})
+	var err error
+	if w.Sender, err = a.client.Sender(a.Context(), "in", options); err != nil {
+		a.Fatal(err)
+	}
+	return w
+}
+
+// expect checks the outcomes given since it was last called, as in "1 saved".
+func (w watchedSender) expect(want ...string) {
+	w.t.Helper()
+	synctest.Wait()
+	var got []string
+	for len(w.outcomes) > 0 {
+		o := <-w.outcomes
+		got = append(got, fmt.Sprint(o.N, " ", o.Outcome))
+	}
+	if !slices.Equal(got, want) {
+		w.t.Fatalf("outcomes are %q, want %q", got, want)
+	}
+}
+
+func TestOutcomesComeInOrderAroundABadValue(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		first := h.expectBatch(7, 1, 1, false)
+		sender.Send("two")
+		sender.Send(3)
+		h.receipt(h.expectBatch(7, 3, 1, false), body.Receipt{})
+		sender.expect()
+		h.refuse(first, body.Busy, false)
+		sender.expect("1 refused", "2 refused", "3 saved")
+	})
+}
+
+func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.expectBatch(7, 1, 1, false)
+		sender.Send(2)
+		h.expectBatch(7, 2, 1, false)
+		next := s.host("b", true)
+		h.conn.Close()
+
+		one, two := next.expectBatch(7, 1, 1, true), next.expectBatch(7, 2, 1, true)
+		sender.Send(3)
+		next.refuse(one, body.Busy, false)
+		next.refuse(two, body.Busy, false)
+		sender.expect()
+		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []ledger.Range{{First: 1, Last: 1}}})
+		two = next.expectBatch(7, 2, 1, true)
+		next.expectNothing() // Saving 3 now could lose 2.
+		next.receipt(two, body.Receipt{})
+		next.receipt(next.expectBatch(7, 3, 1, false), body.Receipt{})
+		sender.expect("1 lost", "2 saved", "3 saved")
+	})
+}
+
+func TestWithNoHostLeftOnlyUntriedValuesAreRefused(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{Timeout: 10 * time.Second}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.expectBatch(7, 1, 1, false)
+		h.conn.Close()
+		synctest.Wait()
+		sender.Send(2)
+		time.Sleep(9 * time.Second)
+		sender.expect()
+		time.Sleep(2 * time.Second)
+		sender.expect("1 unknown", "2 refused")
+		sender.Send(3)
+		sender.expect("3 refused")
+
+		back := s.host("a", true)
+		time.Sleep(time.Second)
+		sender.Send(4)
+		back.receipt(back.expectBatch(7, 4, 1, false), body.Receipt{})
+		sender.expect("4 saved")
+	})
+}
+
+func TestAHostWithoutAMajorityIsLeftBeforeAnythingIsRefused(t *testing.T) {
+	for _, unsure := range []bool{false, true} {
+		play(t, func(s *stage) {
+			h := s.host("a", true)
+			sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+			sender.Send(1)
+			other := s.host("b", true)
+			h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, unsure)
+			other.receipt(other.expectBatch(7, 1, 1, unsure), body.Receipt{})
+			sender.expect("1 saved")
+		})
+	}
+}
+
+func TestNoMajorityAnywhereRefusesAtOnce(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", false)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, false)
+		if o := <-sender.outcomes; o.Outcome != Refused || o.Reason != "it is unavailable" {
+			t.Fatalf("got %+v", o)
+		}
+	})
+}
+
+func TestASilentHostIsLeftWithinItsLimit(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		other := s.host("b", true)
+		time.Sleep(time.Minute)
+		if host := s.client.Host(); host != "a" {
+			t.Fatalf("left a healthy host for %q", host)
+		}
+		close(h.hush)
+		began := time.Now()
+		sender.Send(1)
+		other.expectBatch(7, 1, 1, true)
+		if took := time.Since(began); took > minSilence+10*time.Millisecond {
+			t.Fatalf("moved after %v", took)
+		}
+	})
+}
+
+func TestTheSilenceLimitFollowsTheLink(t *testing.T) {
+	var g gaps
+	now := time.Now()
+	g.observe(now, 40*time.Second)
+	if limit := g.limit(now); limit != minSilence {
+		t.Errorf("a pause set the limit to %v", limit)
+	}
+	g.observe(now, 400*time.Millisecond)
+	if soon, later := g.limit(now), g.limit(now.Add(time.Minute)); soon != 600*time.Millisecond || later != minSilence {
+		t.Errorf("after a long gap the limit is %v, and later %v", soon, later)
+	}
+}
+
+func TestAnEvictedSenderNeverResendsWhatIsInDoubt(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		one := h.expectBatch(7, 1, 1, false)
+		sender.Send(2)
+		h.expectBatch(7, 2, 1, false)
+		h.refuse(one, body.Closed, false)
+		next := s.host("b", true)
+		h.conn.Close()
+		next.answer(protocol.Reply{Sender: &ledger.Sender{ID: 8}, Type: "int"})
+		next.receipt(next.expectBatch(8, 1, 1, false), body.Receipt{})
+		sender.expect("1 saved", "2 unknown")
+		sender.Send(3)
+		next.expectBatch(8, 3, 1, false)
+	})
+}
+
+func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.refuse(h.expectBatch(7, 1, 1, false), body.Closed, false)
+		h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 8}, Type: "string"})
+		time.Sleep(2 * tick)
+		sender.Send("two")
+		h.receipt(h.expectBatch(8, 2, 1, false), body.Receipt{})
+		sender.expect("1 refused", "2 saved")
+	})
+}
+
+func TestANamedSenderAnswersFromTheLog(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		record := ledger.Sender{ID: 7, Cursor: 5, Forgotten: 1, Skipped: []ledger.Range{{First: 3, Last: 4}}}
+		sender := h.sender(SenderOptions{Name: "meter"}, record)
+		for _, v := range []any{1, 2, 3, "four", 5, 6} {
+			sender.Send(v)
+		}
+		six := h.expectBatch(7, 6, 1, false)
+		sender.expect("1 unknown", "2 saved", "3 lost", "4 refused", "5 saved")
+		h.refuse(six, body.Closed, false)
+		sender.Send(7)
+		sender.expect("6 unknown", "7 unknown")
+	})
+}
+
+func TestTheWindowBoundsWhatIsUndecided(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{Window: 1, RefuseWhenFull: true}, ledger.Sender{ID: 7})
+		for range 100 {
+			sender.Send(1)
+		}
+		if len(sender.queue) != 2 {
+			t.Fatalf("%d batches are queued", len(sender.queue))
+		}
+		h.receipt(h.expectBatch(7, 1, 1, false), body.Receipt{})
+		if len(sender.outcomes) != 100 {
+			t.Fatalf("%d outcomes", len(sender.outcomes))
+		}
+	})
+}
+
+func TestLinesWithoutASenderAreRefusedUnlessItIsNamed(t *testing.T) {
+	for name, want := range map[string]Fate{"": Refused, "meter": Unknown} {
+		play(t, func(s *stage) {
+			var printed bytes.Buffer
+			text := strings.NewReader("\ufeff1\r\n\r\n  \n2")
+			err := s.client.SendLines(s.Context(), "in", SenderOptions{Name: name}, text, JSONLines[Outcome]{bufio.NewWriter(&printed)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			decoder := json.NewDecoder(&printed)
+			for _, line := range []uint64{1, 4} {
+				var o Outcome
+				if err := decoder.Decode(&o); err != nil || o.N != line || o.Outcome != want || o.Reason == "" {
+					t.Fatalf("line %d: %+v, %v", line, o, err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"bufio"
+	"encoding/json"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// stage lets a test play the hosts, frame by frame, on fake time.
+type stage struct {
+	*testing.T
+	client *Client
+	// offers holds hosts for the client's next dials. Without one, a dial fails.
+	offers chan net.Conn
+}
+
+func play(t *testing.T, script func(*stage)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stage{T: t, offers: make(chan net.Conn, 8)}
+		s.client = Over(func() net.Conn {
+			select {
+			case conn := <-s.offers:
+				return conn
+			default:
+				near, far := net.Pipe()
+				far.Close()
+				return near
+			}
+		})
+		defer s.client.Close()
+		script(s)
+	})
+}
+
+var members = []protocol.Contact{{Name: "other", Key: ident.Key{1}, Addrs: []string{"there"}}}
+
+// actor is one connection's host.
+type actor struct {
+	*stage
+	conn   net.Conn
+	frames chan protocol.Frame
+	hush   chan struct{}
+}
+
+func (s *stage) host(name string, majority bool) *actor {
+	near, far := net.Pipe()
+	a := &actor{stage: s, conn: far, frames: make(chan protocol.Frame, 1024), hush: make(chan struct{})}
+	s.Cleanup(func() { far.Close() })
+	s.offers <- near
+	gone := make(chan struct{})
+	go func() {
+		defer close(gone)
+		for r := bufio.NewReader(far); ; {
+			frame, err := protocol.ReadFrame(r)
+			if err != nil {
+				return
+			}
+			a.frames <- frame
+		}
+	}()
+	go func() {
+		for {
+			a.say(func(out *protocol.Buffer) {
+				out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: majority, Members: members})
+			})
+			select {
+			case <-time.After(protocol.BeatInterval):
+			case <-a.hush:
+				return
+			case <-gone:
+				return
+			}
+		}
+	}()
+	return a
+}
+
+func (a *actor) say(add func(*protocol.Buffer)) {
+	var out protocol.Buffer
+	add(&out)
+	_ = out.Flush(a.conn) // The client may have moved on.
+}
+
+func (a *actor) expect(kind protocol.Kind) protocol.Frame {
+	a.Helper()
+	select {
+	case frame := <-a.frames:
+		if frame.Kind != kind {
+			a.Fatalf("got a frame of kind %d (%q), want %d", frame.Kind, frame.Payload, kind)
+		}
+		return frame
+	case <-time.After(5 * time.Second):
+		a.Fatalf("no frame of kind %d came", kind)
+		panic("unreachable")
+	}
+}
+
+func (a *actor) expectNothing() {
+	a.Helper()
+	synctest.Wait()
+	if len(a.frames) > 0 {
+		a.Fatalf("got an unexpected frame: %+v", <-a.frames)
+	}
+}
+
+func expectJSON[T any](a *actor, kind protocol.Kind) (uint64, T) {
+	a.Helper()
+	frame := a.expect(kind)
+	var message T
+	if err := json.Unmarshal(frame.Payload, &message); err != nil {
+		a.Fatal(err)
+	}
+	return frame.ID, message
+}
+
+func (a *actor) answer(reply protocol.Reply) protocol.Call {
+	a.Helper()
+	id, call := expectJSON[protocol.Call](a, protocol.KindCall)
+	a.say(func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
+	return call
+}
+
+// expectBatch checks everything about the next batch but its values, and returns its id.
+func (a *actor) expectBatch(sender, first uint64, count int, retry bool) uint64 {
+	a.Helper()
+	frame := a.expect(protocol.KindSend)
+	b, _, err := protocol.ReadBatch(frame.Payload)
+	if err != nil || b.Sender != sender || b.First != first || b.Count != count || b.Retry != retry {
+		a.Fatalf("got batch %+v (%v), want sender %d, first %d, count %d, retry %v", b, err, sender, first, count, retry)
+	}
+	return frame.ID
+}
+
+func (a *actor) receipt(id uint64, receipt body.Receipt) {
+	a.say(func(out *protocol.Buffer) { out.Receipt(id, receipt) })
+	synctest.Wait()
+}
+
+func (a *actor) refuse(id uint64, code body.Code, unsure bool) {
+	a.receipt(id, body.Receipt{Err: &body.Error{Code: code, Reason: "it is " + string(code), Unsure: unsure}})
+}
+
+// chunk delivers the ints from first to last, under their own numbers.
+func (a *actor) chunk(id, first, last uint64) {
+	chunk := ledger.Chunk{First: first, Count: int(last - first + 1), Epoch: 3}
+	for n := first; n <= last; n++ {
+		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n))))
+	}
+	a.say(func(out *protocol.Buffer) { out.Chunk(id, "writer", chunk) })
+}
