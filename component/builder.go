@@ -12,6 +12,9 @@ type Expr = expr.Expr
 // Var names a variable that an expression may use. Every expression may also use now.
 type Var = expr.Var
 
+// VarExpr returns the expression that is just its variable number i, which has type t.
+func VarExpr(i int, t *Type) *Expr { return expr.Variable(i, t) }
+
 // Builder gives a kind one block of a program, and takes its description of the component.
 //
 // A method that finds a mistake reports it with its position and does not return, like

@@ -41,13 +41,20 @@ func Compile(e hcl.Expression, want *value.Type, env Env) (compiled *Expr, mista
 	mistake = Catch(func() {
 		c.declare(e.Range())
 		n := c.check(e, want)
-		compiled = &Expr{label: env.Label, of: n.of, run: n.run, slots: c.slots}
+		compiled = &Expr{label: env.Label, of: n.of, run: n.run, slots: c.slots, fixed: n.constant}
 	})
 	return compiled, mistake
 }
 
 // Fixed returns an expression that always gives v.
-func Fixed(v value.Value, of *value.Type) *Expr { return &Expr{of: of, run: constant(v, of).run} }
+func Fixed(v value.Value, of *value.Type) *Expr {
+	return &Expr{of: of, run: constant(v, of).run, fixed: true}
+}
+
+// Variable returns the expression that is just its variable number i.
+func Variable(i int, of *value.Type) *Expr {
+	return &Expr{of: of, run: func(f *frame) value.Value { return f.slots[i] }}
+}
 
 // Then returns an expression that passes e's results through next, which gives type of.
 func (e *Expr) Then(of *value.Type, next func(value.Value) (value.Value, error)) *Expr {

@@ -37,6 +37,7 @@ type Expr struct {
 	of    *value.Type
 	run   code
 	slots int
+	fixed bool // run needs no frame
 }
 
 // code computes one part of an expression. It reports an error by panicking with a failure,
@@ -87,6 +88,9 @@ func (e *Expr) Type() *value.Type { return e.of }
 
 // Eval computes the expression. The arguments are its variables, in the order they were declared.
 func (e *Expr) Eval(now time.Time, args ...value.Value) (result value.Value, err error) {
+	if e.fixed {
+		return e.run(nil), nil
+	}
 	f := frames.Get().(*frame)
 	f.now, f.steps = now.UnixNano(), baseSteps
 	for i, arg := range args {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/kinds/device"
+	"github.com/hearthnet/bodyline/internal/kinds/wasm"
 )
 
 var pure = []component.Kind{
@@ -16,6 +17,26 @@ var pure = []component.Kind{
 	{Name: "filter", Build: buildFilter},
 	{Name: "fold", Build: buildFold},
 	{Name: "merge", Build: buildMerge},
+	{Name: "display", Build: buildDisplay},
+	{Name: "route", Build: buildRoute},
+	{Name: "parse", Build: buildParse},
+	{Name: "format", Build: buildFormat},
+	{Name: "changed", Build: buildChanged},
+	{Name: "threshold", Build: buildThreshold},
+	{Name: "gate", Build: buildGate},
+	{Name: "variable", Build: buildVariable},
+	{Name: "combine", Build: buildCombine},
+	{Name: "script", Build: buildScript},
+	{Name: "held", Build: buildHeld},
+	{Name: "debounce", Build: buildDebounce},
+	{Name: "watchdog", Build: buildWatchdog},
+	{Name: "rate_limit", Build: buildRateLimit},
+	{Name: "delay", Build: buildDelay, Feedback: true},
+	{Name: "window", Build: buildWindow},
+	{Name: "interval", Build: buildInterval},
+	{Name: "schedule", Build: buildSchedule},
+	{Name: "during", Build: buildDuring},
+	{Name: "wasm", Build: wasm.Build},
 }
 
 // Builtin returns a new registry of the kinds that every host has.

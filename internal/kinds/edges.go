@@ -19,6 +19,16 @@ func buildOutput(b component.Builder) component.Processor {
 	return component.Relay{}
 }
 
+// displayed is how many values a display keeps unless it says otherwise.
+const displayed = 20
+
+func buildDisplay(b component.Builder) component.Processor {
+	b.Output(b.From())
+	b.Needs("display")
+	retain(b, displayed)
+	return component.Relay{}
+}
+
 // retain reads keep, which is a number of values or an age.
 func retain(b component.Builder, fallback uint64) {
 	switch {
@@ -29,13 +39,4 @@ func retain(b component.Builder, fallback uint64) {
 	default:
 		b.Retain(0, positive[time.Duration](b, "keep"))
 	}
-}
-
-// positive reads a constant that must be more than zero.
-func positive[N int64 | time.Duration](b component.Builder, attribute string) N {
-	n := component.Required[N](b, attribute)
-	if n <= 0 {
-		b.Fail(attribute, "%s must be more than zero", attribute)
-	}
-	return n
 }

@@ -1,94 +1,171 @@
 package kinds
 
-import "github.com/hearthnet/bodyline/component"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
 
 // maxWidenings bounds the search for a state type. Each round widens some part for good.
 const maxWidenings = 8
 
-// fold keeps one state for each key.
-type fold struct {
-	key, start, next *component.Expr
-	when, emit       *component.Expr // either may be nil
-}
+// accumulator is what fold and script share: a state for each key, and how a value changes it.
+type accumulator struct{ start, next *component.Expr }
 
-func buildFold(b component.Builder) component.Processor {
-	f, vars := readFold(b)
-	emitted := vars[1].Type
-	if f.emit = optionalExpr(b, "emit", b.Declared(), vars...); f.emit != nil {
-		emitted = f.emit.Type()
-	}
-	b.Port("", emitted)
-	return f
-}
-
-// readFold reads all but emit, and returns the variables value, state and previous.
-func readFold(b component.Builder) (*fold, []component.Var) {
-	in := valueOf(b.From())
-	state := component.Var{Name: "state", Type: stateType(b, in)}
-	vars := []component.Var{in, state, {Name: "previous", Type: state.Type}}
-	b.State(state.Type)
-	return &fold{
-		key:   b.Key(in),
-		start: b.Expr("start", state.Type, in),
-		next:  b.Expr("next", state.Type, in, state),
-		when:  optionalExpr(b, "when", component.BoolType, vars...),
-	}, vars
-}
-
-// stateType returns the type that the block states, or else the narrowest that holds start and
-// all that next can make of it: a sum that starts at 0 becomes a float if floats are added.
-func stateType(b component.Builder, in component.Var) *component.Type {
+// readAccumulator also returns the variables state and previous. The state's type is the one
+// given, unless the block has its own or it is nil.
+func readAccumulator(b component.Builder, in component.Var, of *component.Type, steps ...string) (a accumulator, state, previous component.Var) {
 	if b.Has("state") {
-		return b.Type("state")
+		of = b.Type("state")
+	} else if of == nil {
+		of = inferState(b, in, steps)
 	}
-	if b.Has("type") && !b.Has("emit") {
-		return b.Declared()
-	}
+	b.State(of)
+	state, previous = component.Var{Name: "state", Type: of}, component.Var{Name: "previous", Type: of}
+	return accumulator{b.Expr("start", of, in), b.Expr("next", of, in, state)}, state, previous
+}
+
+// inferState returns the narrowest type that holds start and all that the steps can make of it:
+// a sum that starts at 0 becomes a float if floats are added.
+func inferState(b component.Builder, in component.Var, steps []string) *component.Type {
 	of := b.Expr("start", nil, in).Type()
 	for range maxWidenings {
-		next := b.Expr("next", nil, in, component.Var{Name: "state", Type: of}).Type()
-		wider, ok := component.Unify(of, next)
-		if !ok {
-			b.Fail("next", "next is %s, but start is %s; make them agree, or give their type with state = ...", next, of)
+		before := of
+		for _, step := range steps {
+			next := b.Expr(step, nil, in, component.Var{Name: "state", Type: of}).Type()
+			wider, ok := component.Unify(of, next)
+			if !ok {
+				b.Fail(step, "%s is %s, but the state is %s; make them agree, or give its type with state = ...", step, next, of)
+			}
+			of = wider
 		}
-		if wider.Equal(of) {
-			return wider
+		if of.Equal(before) {
+			return of
 		}
-		of = wider
 	}
 	b.Fail("next", "the type of the state grows with every value; give it with state = ...")
 	return nil
 }
 
-// advance folds v into its key's state, and reports whether to emit.
-func (f *fold) advance(ctx component.Context, v component.Value) (state, previous component.Value, emits bool, err error) {
-	now := ctx.Now()
-	key, err := f.key.Eval(now, v)
-	if err != nil {
-		return state, previous, false, err
-	}
-	previous, found := ctx.Load(key.Text())
+// advance folds v into the state under key.
+func (a accumulator) advance(ctx component.Context, now time.Time, key string, v component.Value) (state, previous component.Value, err error) {
+	previous, found := ctx.Load(key)
 	if !found {
-		if previous, err = f.start.Eval(now, v); err != nil {
-			return state, previous, false, err
+		if previous, err = a.start.Eval(now, v); err != nil {
+			return state, previous, err
 		}
 	}
-	if state, err = f.next.Eval(now, v, previous); err != nil {
-		return state, previous, false, err
+	if state, err = a.next.Eval(now, v, previous); err == nil {
+		ctx.Store(key, state)
 	}
-	ctx.Store(key.Text(), state)
-	emits, err = holds(ctx, f.when, v, state, previous)
-	return state, previous, emits, err
+	return state, previous, err
 }
 
-func (f *fold) Process(ctx component.Context, _ int, v component.Value) error {
-	state, previous, emits, err := f.advance(ctx, v)
-	switch {
-	case !emits:
-		return err
-	case f.emit != nil:
-		return emit(ctx, f.emit, v, state, previous)
+type fold struct {
+	accumulator
+	when, emit *component.Expr
+}
+
+func buildFold(b component.Builder) component.Processor {
+	in := valueOf(b.From())
+	var of *component.Type
+	if !b.Has("emit") {
+		of = b.Declared()
 	}
-	ctx.Emit(0, state)
+	a, state, previous := readAccumulator(b, in, of, "next")
+	f := &fold{a, optionalExpr(b, "when", component.BoolType, in, state, previous), emitted(b, 1, in, state, previous)}
+	return byKey(b, in.Type, f.take)
+}
+
+func (f *fold) take(ctx component.Context, key string, v component.Value) error {
+	state, previous, err := f.advance(ctx, ctx.Now(), key, v)
+	if err != nil {
+		return err
+	}
+	if emits, err := holds(ctx, f.when, v, state, previous); !emits {
+		return err
+	}
+	return emit(ctx, f.emit, v, state, previous)
+}
+
+// script is a state machine: a fold that can also change when time passes, and emit any number
+// of values for each change.
+type script struct {
+	accumulator
+	send *component.Expr
+	// deadline and timeout are both nil or both set.
+	deadline, timeout *component.Expr
+}
+
+func buildScript(b component.Builder) component.Processor {
+	in, steps := valueOf(b.From()), []string{"next"}
+	waits := b.Has("deadline") || b.Has("timeout")
+	if waits {
+		steps = append(steps, "timeout")
+	}
+	a, state, previous := readAccumulator(b, in, nil, steps...)
+	s, cause := &script{accumulator: a}, in
+	if waits {
+		cause.Type = component.OptionalOf(in.Type)
+		s.deadline, s.timeout = b.Expr("deadline", component.OptionalOf(component.TimeType), state), b.Expr("timeout", state.Type, state)
+	}
+	var want *component.Type
+	if declared := b.Declared(); declared != nil {
+		want = component.ListOf(declared)
+	}
+	s.send = b.Expr("send", want, cause, state, previous)
+	if elem := s.send.Type().Elem(); elem == nil || !s.send.Type().Equal(component.ListOf(elem)) {
+		b.Fail("send", "send is a list of the values to emit, such as [state] or [], not %s", s.send.Type())
+	}
+	b.Port("", s.send.Type().Elem())
+	return byKeyTimed(b, in.Type, s.take, s.expire)
+}
+
+func (s *script) take(ctx component.Context, key string, v component.Value) error {
+	state, previous, err := s.advance(ctx, ctx.Now(), key, v)
+	if err != nil {
+		return err
+	}
+	return s.announce(ctx, key, v, state, previous)
+}
+
+func (s *script) expire(ctx component.Context, key string) error {
+	previous, found := ctx.Load(key)
+	if !found || s.timeout == nil {
+		return nil // an edit has removed the deadline
+	}
+	state, err := s.timeout.Eval(ctx.Now(), previous)
+	if err != nil {
+		return err
+	}
+	ctx.Store(key, state)
+	if err := s.announce(ctx, key, component.Value{}, state, previous); err != nil {
+		return err
+	}
+	if due, set := ctx.Timer(key); set && !due.After(ctx.Now()) {
+		ctx.CancelTimer(key)
+		ctx.Report("timeout left the deadline in the past, where it would fire for ever; it was dropped")
+	}
 	return nil
+}
+
+// announce emits what follows from a change of state, and moves the key's timer.
+func (s *script) announce(ctx component.Context, key string, v, state, previous component.Value) error {
+	sent, err := s.send.Eval(ctx.Now(), v, state, previous)
+	if err != nil {
+		return err
+	}
+	for _, item := range sent.Items() {
+		ctx.Emit(0, item)
+	}
+	if s.deadline == nil {
+		return nil
+	}
+	deadline, err := s.deadline.Eval(ctx.Now(), state)
+	if deadline.IsNull() {
+		ctx.CancelTimer(key)
+	} else {
+		ctx.SetTimer(key, deadline.Time())
+	}
+	return err
 }

@@ -1,35 +1,13 @@
 package kinds
 
-import "github.com/hearthnet/bodyline/component"
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
 
-// valueOf declares the variable that holds the incoming value.
-func valueOf(t *component.Type) component.Var { return component.Var{Name: "value", Type: t} }
-
-// optionalExpr compiles an attribute that may be left out, in which case it returns nil.
-func optionalExpr(b component.Builder, attribute string, want *component.Type, vars ...component.Var) *component.Expr {
-	if !b.Has(attribute) {
-		return nil
-	}
-	return b.Expr(attribute, want, vars...)
-}
-
-// emit evaluates e and sends the result on the main port.
-func emit(ctx component.Context, e *component.Expr, args ...component.Value) error {
-	result, err := e.Eval(ctx.Now(), args...)
-	if err == nil {
-		ctx.Emit(0, result)
-	}
-	return err
-}
-
-// holds evaluates a condition. One that was left out always holds.
-func holds(ctx component.Context, condition *component.Expr, args ...component.Value) (bool, error) {
-	if condition == nil {
-		return true, nil
-	}
-	result, err := condition.Eval(ctx.Now(), args...)
-	return err == nil && result.Bool(), err
-}
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/payload"
+)
 
 func buildMerge(b component.Builder) component.Processor {
 	b.Port("", b.From())
@@ -63,4 +41,89 @@ func (f filter) Process(ctx component.Context, _ int, v component.Value) error {
 		ctx.Emit(0, v)
 	}
 	return err
+}
+
+func buildRoute(b component.Builder) component.Processor {
+	of, all := b.From(), component.Optional(b, "all", false)
+	var conditions []*component.Expr
+	for _, name := range b.Entries("ports") {
+		if name == "other" {
+			b.Fail("ports.other", "the port other is always there, and gets what no condition takes")
+		}
+		b.Port(name, of)
+		conditions = append(conditions, b.Expr("ports."+name, component.BoolType, valueOf(of)))
+	}
+	other := b.Port("other", of)
+	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		taken := false
+		for port := 0; port < other && (all || !taken); port++ {
+			matches, err := holds(ctx, conditions[port], v)
+			if err != nil {
+				return err
+			} else if matches {
+				ctx.Emit(port, v)
+				taken = true
+			}
+		}
+		if !taken {
+			ctx.Emit(other, v)
+		}
+		return nil
+	})
+}
+
+func buildParse(b component.Builder) component.Processor {
+	if from := b.From(); !from.Equal(component.StringType) && !from.Equal(component.BytesType) {
+		b.Fail("from", "parse reads string or bytes, but this emits %s", from)
+	}
+	of, zone := b.Type("type"), b.Zone()
+	path, skipMissing := component.Optional[[]string](b, "path", nil), component.Optional(b, "skip_missing", false)
+	b.Port("", of)
+	return component.ProcessFunc(func(ctx component.Context, _ int, text component.Value) error {
+		v, err := payload.Read(of, text.Bytes(), zone, path...)
+		if err == nil {
+			ctx.Emit(0, v)
+		} else if skipMissing && errors.Is(err, payload.ErrMissing) {
+			return nil
+		}
+		return err
+	})
+}
+
+func buildFormat(b component.Builder) component.Processor {
+	of := b.From()
+	write := of.Format
+	switch choice(b, "as", "json", "text", "csv") {
+	case "json":
+		write = func(v component.Value) string { return string(of.AppendJSON(nil, v)) }
+	case "csv":
+		write = csvWriter(b, of)
+	}
+	b.Port("", component.StringType)
+	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		ctx.Emit(0, component.String(write(v)))
+		return nil
+	})
+}
+
+func csvWriter(b component.Builder, of *component.Type) func(component.Value) string {
+	var columns []int
+	for _, name := range component.Required[[]string](b, "columns") {
+		field, found := of.FieldIndex(name)
+		if !found {
+			b.Fail("columns", "%s has no field %q", of, name)
+		}
+		columns = append(columns, field)
+	}
+	return func(record component.Value) string {
+		cells := make([]string, len(columns))
+		for i, field := range columns {
+			if cell := record.Index(field); !cell.IsNull() {
+				cells[i] = of.Fields()[field].Type.Format(cell)
+			}
+		}
+		var line bytes.Buffer
+		_ = csv.NewWriter(&line).WriteAll([][]string{cells}) // a buffer never fails
+		return string(bytes.TrimSuffix(line.Bytes(), []byte("\n")))
+	}
 }

@@ -1,0 +1,200 @@
+package kinds
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+const (
+	minInterval  = time.Millisecond
+	defaultGrace = time.Minute
+	// horizonDays is far enough to find the next sunrise after a polar night, on any weekday.
+	horizonDays = 380
+)
+
+// clockOnly is the Processor of a component that reads nothing.
+type clockOnly struct{}
+
+func (clockOnly) Process(component.Context, int, component.Value) error { return nil }
+
+// interval ticks at a steady pace that local time has no say in.
+type interval struct {
+	clockOnly
+	every time.Duration
+}
+
+func buildInterval(b component.Builder) component.Processor {
+	b.Port("", component.TimeType)
+	every := positive[time.Duration](b, "every")
+	if every < minInterval {
+		b.Fail("every", "every must be %v or more", minInterval)
+	}
+	return interval{every: every}
+}
+
+func (i interval) Begin(ctx component.Context) error {
+	first := later(ctx.Now(), i.every)
+	if due, set := ctx.Timer(""); !set || due.After(first) {
+		ctx.SetTimer("", first)
+	}
+	return nil
+}
+
+// Wake emits only the last of the ticks that were missed.
+func (i interval) Wake(ctx component.Context, _ string, due time.Time) error {
+	due = due.Add(max(ctx.Now().Sub(due), 0).Truncate(i.every))
+	ctx.Emit(0, component.Time(due))
+	ctx.SetTimer("", due.Add(i.every))
+	return nil
+}
+
+// schedule emits at moments of the day.
+type schedule struct {
+	clockOnly
+	calendar
+	moments []moment
+	runLate bool
+	grace   time.Duration
+}
+
+func buildSchedule(b component.Builder) component.Processor {
+	s := &schedule{runLate: choice(b, "late", "skip", "run") == "run", grace: positiveOr(b, "grace", defaultGrace)}
+	var texts []string
+	if b.Expr("at", nil).Type().Equal(component.StringType) {
+		texts = []string{component.Required[string](b, "at")}
+	} else if texts = component.Required[[]string](b, "at"); len(texts) == 0 {
+		b.Fail("at", "name at least one time")
+	}
+	for _, text := range texts {
+		s.moments = append(s.moments, readMoment(b, "at", text))
+	}
+	s.calendar = readCalendar(b, s.moments...)
+	b.Port("", component.TimeType)
+	return s
+}
+
+// between returns, in order, the instants after from that fall on dates up to last.
+func (s *schedule) between(from, last time.Time) (instants []time.Time) {
+	for date := s.dateOf(from).Add(-day); !date.After(last); date = date.Add(day) {
+		for _, m := range s.moments {
+			if at, happens := s.on(date, m); happens && s.includes(date) && at.After(from) {
+				instants = append(instants, at)
+			}
+		}
+	}
+	slices.SortFunc(instants, time.Time.Compare)
+	return slices.CompactFunc(instants, time.Time.Equal)
+}
+
+func (s *schedule) arm(ctx component.Context) {
+	ctx.CancelTimer("")
+	for _, days := range []time.Duration{8, horizonDays} {
+		if coming := s.between(ctx.Now(), s.dateOf(ctx.Now()).Add(days*day)); len(coming) > 0 {
+			ctx.SetTimer("", coming[0])
+			return
+		}
+	}
+	ctx.Report("the sun does not do that here within a year, so this schedule has stopped")
+}
+
+// Begin leaves a timer that is already due, so that an edit cannot swallow a run.
+func (s *schedule) Begin(ctx component.Context) error {
+	if due, set := ctx.Timer(""); !set || due.After(ctx.Now()) {
+		s.arm(ctx)
+	}
+	return nil
+}
+
+// Wake runs at most once however many moments have passed, and reports the rest.
+func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) error {
+	now := ctx.Now()
+	passed := append([]time.Time{due}, slices.DeleteFunc(s.between(due, s.dateOf(now).Add(day)), now.Before)...)
+	if last := passed[len(passed)-1]; s.runLate || now.Sub(last) <= s.grace {
+		ctx.Emit(0, component.Time(last))
+		passed = passed[:len(passed)-1]
+	}
+	if len(passed) > 0 {
+		ctx.Report(fmt.Sprintf("skipped %d run(s) that came while nothing could run them, the first at %s",
+			len(passed), due.In(s.zone).Format(time.RFC3339)))
+	}
+	s.arm(ctx)
+	return nil
+}
+
+// period is the part of each day from one moment to another.
+type period struct {
+	calendar
+	start, end moment
+	overnight  bool
+}
+
+func buildDuring(b component.Builder) component.Processor {
+	p := &period{
+		start: readMoment(b, "start", component.Required[string](b, "start")),
+		end:   readMoment(b, "end", component.Required[string](b, "end")),
+	}
+	p.calendar, p.overnight = readCalendar(b, p.start, p.end), p.end.rough() <= p.start.rough()
+	if p.start.solar() != p.end.solar() {
+		// From sunset to 21:00 is empty on a summer's day; it does not last until the next evening.
+		p.overnight = p.start.rough() >= day/2 && p.end.rough() < day/2
+	}
+	if !b.Has("from") {
+		b.Port("", component.BoolType)
+		b.State(component.BoolType)
+		return periodClock{period: p}
+	}
+	of := b.From()
+	b.Port("", of)
+	outside := b.Port("outside", of)
+	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		if inside, _ := p.at(ctx.Now()); inside {
+			ctx.Emit(0, v)
+		} else {
+			ctx.Emit(outside, v)
+		}
+		return nil
+	})
+}
+
+// at reports whether now is in the period, and a time until which that will not change.
+func (p *period) at(now time.Time) (inside bool, until time.Time) {
+	until = now.Add(day / 2)
+	today := p.dateOf(now)
+	for date := today.Add(-2 * day); !date.After(today.Add(day)); date = date.Add(day) {
+		last := date
+		if p.overnight {
+			last = date.Add(day)
+		}
+		start, starts := p.on(date, p.start)
+		end, ends := p.on(last, p.end)
+		switch {
+		case !starts || !ends || !p.includes(date) || !end.After(start) || !end.After(now):
+		case !start.After(now):
+			return true, end
+		case start.Before(until):
+			until = start
+		}
+	}
+	return false, until
+}
+
+// periodClock emits true when its period starts and false when it ends.
+type periodClock struct {
+	clockOnly
+	*period
+}
+
+func (p periodClock) Begin(ctx component.Context) error {
+	inside, until := p.at(ctx.Now())
+	if last, known := ctx.Load(""); !known || last.Bool() != inside {
+		ctx.Store("", component.Bool(inside))
+		ctx.Emit(0, component.Bool(inside))
+	}
+	ctx.SetTimer("", until)
+	return nil
+}
+
+func (p periodClock) Wake(ctx component.Context, _ string, _ time.Time) error { return p.Begin(ctx) }

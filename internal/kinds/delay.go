@@ -1,0 +1,50 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// delay holds values in a queue, stamped with when they are due. Its one timer is for the
+// oldest, so values leave in order and a long queue costs no memory.
+type delay struct{ wait, spacing time.Duration }
+
+func buildDelay(b component.Builder) component.Processor {
+	of := b.From()
+	b.Port("", of)
+	b.State(queueType(of))
+	d := delay{spacing: positiveOr[time.Duration](b, "spacing", 0)}
+	if d.spacing == 0 || b.Has("for") {
+		d.wait = positive[time.Duration](b, "for")
+	}
+	return d
+}
+
+func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
+	q, due := openQueue(ctx, ""), later(ctx.Now(), d.wait)
+	q.push(due, v)
+	q.save()
+	if _, set := ctx.Timer(""); !set {
+		ctx.SetTimer("", due)
+	}
+	return nil
+}
+
+func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
+	q, now := openQueue(ctx, ""), ctx.Now()
+	if q.length() == 0 {
+		return nil
+	}
+	if due, _ := q.at(0); due.After(now) {
+		ctx.SetTimer("", due)
+		return nil
+	}
+	ctx.Emit(0, q.pop())
+	q.save()
+	// The timer also keeps the spacing, so it is set even if nothing waits.
+	if q.length() > 0 || d.spacing > 0 {
+		ctx.SetTimer("", now.Add(d.spacing))
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// keyedFunc handles a value whose key has been computed.
+type keyedFunc func(ctx component.Context, key string, v component.Value) error
+
+// keyed gives a behaviour separate state for each value of the block's key attribute.
+type keyed struct {
+	key  *component.Expr
+	take keyedFunc
+}
+
+func byKey(b component.Builder, of *component.Type, take keyedFunc) keyed {
+	return keyed{b.Key(valueOf(of)), take}
+}
+
+func (k keyed) Process(ctx component.Context, _ int, v component.Value) error {
+	key, err := k.key.Eval(ctx.Now(), v)
+	if err != nil {
+		return err
+	}
+	return k.take(ctx, key.Text(), v)
+}
+
+// timed is keyed, with one timer for each key.
+type timed struct {
+	keyed
+	expire func(ctx component.Context, key string) error
+}
+
+// byKeyTimed fires a timer that is overdue before it takes the next value. After an outage the
+// two are ready at once, and the value must not cancel a wait that had already ended.
+func byKeyTimed(b component.Builder, of *component.Type, take keyedFunc, expire func(component.Context, string) error) timed {
+	return timed{expire: expire, keyed: byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
+		if due, set := ctx.Timer(key); set && !due.After(ctx.Now()) {
+			ctx.CancelTimer(key)
+			if err := expire(ctx, key); err != nil {
+				ctx.Report(err.Error())
+			}
+		}
+		return take(ctx, key, v)
+	})}
+}
+
+func (t timed) Wake(ctx component.Context, key string, _ time.Time) error { return t.expire(ctx, key) }
+
+// later returns the time d from now, or the last one that a value can hold.
+func later(from time.Time, d time.Duration) time.Time {
+	if at := from.Add(d); at.Year() <= 2261 {
+		return at
+	}
+	return time.Date(2261, time.December, 31, 0, 0, 0, 0, time.UTC)
+}

@@ -1,0 +1,177 @@
+package kinds
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/trial"
+)
+
+var changingStep = regexp.MustCompile(`(?m)^  (send|wait) .*}$`)
+
+// Each case runs as written, and again with every component rebuilt from saved state after each step.
+func TestCases(t *testing.T) {
+	for _, name := range []string{"latest", "waits", "clock"} {
+		path := "testdata/" + name + ".hcl"
+		p, err := program.CompileFile(path, Builtin())
+		if err != nil {
+			t.Fatal(err)
+		}
+		cases, _ := os.ReadFile(trial.CasesPath(path))
+		moved := changingStep.ReplaceAll(cases, []byte("$0\n  down { for = \"0s\" }"))
+		for variant, src := range map[string][]byte{"steady": cases, "moved": moved} {
+			results, err := trial.Run(p, Builtin(), trial.CasesPath(path), src)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, result := range results {
+				if !result.Passed {
+					t.Errorf("%s, %s: %s", result.Case, variant, result.Failure)
+				}
+			}
+		}
+	}
+}
+
+func calendarIn(t *testing.T, zone string, latitude, longitude float64) calendar {
+	location, err := time.LoadLocation(zone)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return calendar{zone: location, latitude: latitude, longitude: longitude}
+}
+
+func TestAClockTimeComesOnceOnEveryDayInEveryZone(t *testing.T) {
+	for _, zone := range []string{"Europe/Berlin", "America/New_York", "America/Santiago", "Australia/Lord_Howe", "Pacific/Kiritimati"} {
+		for _, offset := range []time.Duration{0, 90 * time.Minute, 135 * time.Minute, day - time.Minute} {
+			s := &schedule{calendar: calendarIn(t, zone, 0, 0), moments: []moment{{offset: offset}}}
+			first := time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+			instants := s.between(s.clock(first, 0).Add(-1), first.Add(364*day))
+			if len(instants) != 365 {
+				t.Fatalf("%v in %s came %d times", offset, zone, len(instants))
+			}
+			for i, at := range instants {
+				shown, _ := time.Parse(time.DateTime, at.In(s.zone).Format(time.DateTime))
+				if late := shown.Sub(first.Add(time.Duration(i)*day + offset)); late < 0 || late > time.Hour {
+					t.Errorf("%v in %s came at %v", offset, zone, shown)
+				}
+			}
+		}
+	}
+}
+
+func TestSun(t *testing.T) {
+	for _, c := range []struct {
+		zone                string
+		latitude, longitude float64
+		date, event, want   string
+	}{
+		{"Europe/Berlin", 52.52, 13.40, "2026-06-21", "sunrise", "04:43"},
+		{"Europe/Berlin", 52.52, 13.40, "2026-06-21", "sunset - 30m", "21:03"},
+		{"America/Los_Angeles", 34.05, -118.24, "2026-12-21", "sunset", "16:48"},
+		{"Australia/Sydney", -33.87, 151.21, "2026-12-21", "sunrise", "05:41"},
+		{"Europe/Oslo", 69.65, 18.96, "2026-12-21", "sunrise", ""},
+	} {
+		m, err := parseMoment(c.event)
+		if err != nil {
+			t.Fatal(err)
+		}
+		calendar := calendarIn(t, c.zone, c.latitude, c.longitude)
+		date, _ := time.Parse(time.DateOnly, c.date)
+		want, _ := time.ParseInLocation("2006-01-02 15:04", c.date+" "+c.want, calendar.zone)
+		if got, happens := calendar.on(date, m); happens != (c.want != "") || happens && got.Sub(want).Abs() > 2*time.Minute {
+			t.Errorf("%+v: got %v", c, got.In(calendar.zone))
+		}
+	}
+}
+
+// memory is a Context with no host behind it, on which timers never fire by themselves.
+type memory struct {
+	component.Context
+	now     time.Time
+	state   map[string]component.Value
+	timers  map[string]time.Time
+	emitted int
+}
+
+func (m *memory) Now() time.Time                          { return m.now }
+func (m *memory) Emit(int, component.Value)               { m.emitted++ }
+func (m *memory) Store(key string, v component.Value)     { m.state[key] = v }
+func (m *memory) Delete(key string)                       { delete(m.state, key) }
+func (m *memory) SetTimer(name string, at time.Time)      { m.timers[name] = at }
+func (m *memory) CancelTimer(name string)                 { delete(m.timers, name) }
+func (m *memory) Load(key string) (component.Value, bool) { v, ok := m.state[key]; return v, ok }
+func (m *memory) Timer(name string) (time.Time, bool)     { at, ok := m.timers[name]; return at, ok }
+
+func alone(t testing.TB, kind, attributes string) (component.Processor, *memory) {
+	src := fmt.Sprintf("input \"in\" { type = { room = string, tenths = int } }\n%s \"it\" {\nfrom = in\n%s\n}", kind, attributes)
+	p, err := program.Compile("alone.hcl", []byte(src), Builtin(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program.Load(p, Builtin())[1].Processor, &memory{now: time.Unix(1e9, 0), state: map[string]component.Value{}, timers: map[string]time.Time{}}
+}
+
+var reading = component.Record(component.String("hall"), component.Int(215))
+
+func TestAValueDoesNotOvertakeAnOverdueTimer(t *testing.T) {
+	debounce, ctx := alone(t, "debounce", `for = "1m"`)
+	for range 2 {
+		if err := debounce.Process(ctx, 0, reading); err != nil {
+			t.Fatal(err)
+		}
+		ctx.now = ctx.now.Add(time.Hour)
+	}
+	if ctx.emitted != 1 {
+		t.Fatalf("emitted %d values", ctx.emitted)
+	}
+}
+
+func TestWaitingKindsLeaveNoStateBehind(t *testing.T) {
+	for _, c := range [][2]string{
+		{"debounce", `for = "1m"`}, {"delay", `for = "1m"`}, {"rate_limit", "every = \"1m\"\nexcess = \"latest\""},
+		{"window", `for = "1m"`}, {"window", "for = \"1m\"\nsliding = true"},
+	} {
+		processor, ctx := alone(t, c[0], c[1])
+		for range 3 {
+			_ = processor.Process(ctx, 0, reading)
+		}
+		for len(ctx.timers) > 0 {
+			ctx.now = ctx.timers[""]
+			clear(ctx.timers)
+			_ = processor.(component.Waker).Wake(ctx, "", ctx.now)
+		}
+		if len(ctx.state) > 0 || ctx.emitted == 0 {
+			t.Errorf("%s emitted %d values and kept %d keys", c, ctx.emitted, len(ctx.state))
+		}
+	}
+}
+
+func BenchmarkKinds(b *testing.B) {
+	for _, c := range [][3]string{
+		{"filter", "filter", `when = value.tenths > -500 && value.room != "attic"`},
+		{"map", "map", `to = { room = value.room, tenths = value.tenths * 2 + 1 }`},
+		{"template", "map", `to = "${value.room} is ${value.tenths < 180 ? "cold" : "fine"}"`},
+		{"fold", "fold", "key = value.room\nstart = { count = 0, sum = 0 }\nnext = { count = state.count + 1, sum = state.sum + value.tenths }\nemit = { room = value.room, mean = state.sum / state.count }"},
+		{"debounce", "debounce", `for = "1m"`},
+		{"window10", "window", `count = 10`},
+		{"window10000", "window", `count = 10000`},
+		{"sliding10", "window", "count = 10\nsliding = true"},
+		{"sliding1000", "window", "count = 1000\nsliding = true"},
+	} {
+		b.Run(c[0], func(b *testing.B) {
+			processor, ctx := alone(b, c[1], c[2])
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := processor.Process(ctx, 0, reading); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

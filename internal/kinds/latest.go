@@ -1,0 +1,182 @@
+package kinds
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// The kinds here remember the latest of something, and never wait.
+
+func buildChanged(b component.Builder) component.Processor {
+	of := b.From()
+	by, first := exprOr(b, "by", nil, 0, valueOf(of)), component.Optional(b, "first", true)
+	b.Port("", of)
+	b.State(by.Type())
+	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
+		current, err := by.Eval(ctx.Now(), v)
+		if err != nil {
+			return err
+		}
+		last, seen := ctx.Load(key)
+		if seen && last.Equal(current) {
+			return nil
+		}
+		if ctx.Store(key, current); seen || first {
+			ctx.Emit(0, v)
+		}
+		return nil
+	})
+}
+
+func buildThreshold(b component.Builder) component.Processor {
+	of := b.From()
+	on, off := b.Expr("on", component.BoolType, valueOf(of)), b.Expr("off", component.BoolType, valueOf(of))
+	result := emitted(b, 1, valueOf(of), component.Var{Name: "state", Type: component.BoolType})
+	b.State(component.BoolType)
+	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
+		isOn, onErr := holds(ctx, on, v)
+		isOff, offErr := holds(ctx, off, v)
+		if err := errors.Join(onErr, offErr); err != nil {
+			return err
+		} else if isOn && isOff {
+			return errors.New("on and off are both true for this value")
+		}
+		if last, seen := ctx.Load(key); isOn == isOff || seen && last.Bool() == isOn {
+			return nil
+		}
+		ctx.Store(key, component.Bool(isOn))
+		return emit(ctx, result, v, component.Bool(isOn))
+	})
+}
+
+func buildGate(b component.Builder) component.Processor {
+	in, control := valueOf(b.From()), b.Link("by")
+	latest := component.Var{Name: "latest", Type: control.Type}
+	when, result := optionalExpr(b, "when", component.BoolType, in, latest), emitted(b, 0, in, latest)
+	if when == nil && !control.Type.Equal(component.BoolType) {
+		b.Fail("by", "this emits %s, not bool; say when the gate is open, as in when = latest == ...", control.Type)
+	}
+	start, started := optionalConstant(b, "start", control.Type)
+	b.State(control.Type)
+	return component.ProcessFunc(func(ctx component.Context, input int, v component.Value) error {
+		if control.Has(input) {
+			ctx.Store("", v)
+			return nil
+		}
+		latest, known := ctx.Load("")
+		if !known {
+			latest, known = start, started
+		}
+		if !known || when == nil && !latest.Bool() {
+			return nil
+		}
+		if open, err := holds(ctx, when, v, latest); !open {
+			return err
+		}
+		return emit(ctx, result, v, latest)
+	})
+}
+
+// variable holds one value. It emits it when first deployed, when set, and when asked.
+type variable struct {
+	start component.Value
+	get   component.Links
+}
+
+func buildVariable(b component.Builder) component.Processor {
+	var of *component.Type
+	switch {
+	case b.Has("from"):
+		of = b.From()
+	case b.Has("type"):
+		of = b.Declared()
+	default:
+		of = b.Expr("start", nil).Type()
+	}
+	if !b.Has("from") {
+		b.Input(of)
+	}
+	v := variable{start: b.Constant("start", of)}
+	if b.Has("get") {
+		v.get = b.Link("get")
+	}
+	b.Port("", of)
+	b.State(of)
+	return v
+}
+
+func (v variable) Begin(ctx component.Context) error {
+	if _, begun := ctx.Load(""); begun {
+		return nil
+	}
+	return v.Process(ctx, component.Inbox, v.start)
+}
+
+func (v variable) Process(ctx component.Context, input int, current component.Value) error {
+	if v.get.Has(input) {
+		current, _ = ctx.Load("") // Begin has stored it
+	} else {
+		ctx.Store("", current)
+	}
+	ctx.Emit(0, current)
+	return nil
+}
+
+// combine emits a record of the latest value from each of its sources.
+type combine struct {
+	names  []string
+	starts map[string]component.Value
+	// fieldOf gives, for each input, its position in names.
+	fieldOf []int
+}
+
+func buildCombine(b component.Builder) component.Processor {
+	c := &combine{names: slices.Sorted(slices.Values(b.Entries("from"))), starts: map[string]component.Value{}}
+	if len(c.names) == 0 {
+		b.Fail("from", "name the sources, as in from = { inside = a, outside = b }")
+	}
+	if b.Has("start") {
+		for _, name := range b.Entries("start") {
+			if !slices.Contains(c.names, name) {
+				b.Fail("start."+name, "from has no %q", name)
+			}
+		}
+	}
+	var fields, saved []component.Field
+	for i, name := range c.names {
+		links := b.Link("from." + name)
+		if start, given := optionalConstant(b, "start."+name, links.Type); given {
+			c.starts[name] = start
+		}
+		c.fieldOf = append(c.fieldOf, slices.Repeat([]int{i}, links.Count)...)
+		fields = append(fields, component.Field{Name: name, Type: links.Type})
+		saved = append(saved, component.Field{Name: name, Type: component.ListOf(links.Type)})
+	}
+	b.Port("", component.RecordOf(fields...))
+	b.State(component.RecordOf(saved...))
+	return c
+}
+
+// Process saves each source's latest as a list of at most one, since null may be a real value.
+func (c *combine) Process(ctx component.Context, input int, v component.Value) error {
+	saved := slices.Repeat([]component.Value{component.List()}, len(c.names))
+	if state, found := ctx.Load(""); found {
+		copy(saved, state.Items())
+	}
+	saved[c.fieldOf[input]] = component.List(v)
+	ctx.Store("", component.Record(saved...))
+	fields := make([]component.Value, len(saved))
+	for i, latest := range saved {
+		if latest.Len() > 0 {
+			fields[i] = latest.Index(0)
+		} else if start, given := c.starts[c.names[i]]; given {
+			fields[i] = start
+		} else {
+			return nil
+		}
+	}
+	ctx.Emit(0, component.Record(fields...))
+	return nil
+}

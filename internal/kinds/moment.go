@@ -1,0 +1,122 @@
+package kinds
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+const day = 24 * time.Hour
+
+// calendar says where and on which days moments happen. Its dates are midnights in UTC, which
+// can be counted without regard to daylight saving.
+type calendar struct {
+	zone                *time.Location
+	days                []string // all, if empty
+	latitude, longitude float64
+}
+
+var weekdays = []string{"sun", "mon", "tue", "wed", "thu", "fri", "sat"}
+
+func readCalendar(b component.Builder, moments ...moment) calendar {
+	if !b.HasZone() {
+		b.Fail("", `this goes by local time; put a line such as zone = "Europe/Berlin" at the top of the program`)
+	}
+	c := calendar{zone: b.Zone()}
+	days, given := optionalConstant(b, "days", component.ListOf(component.EnumOf(weekdays...)))
+	if given && days.Len() == 0 {
+		b.Fail("days", "name at least one day")
+	}
+	for _, name := range days.Items() {
+		c.days = append(c.days, name.Text())
+	}
+	if slices.ContainsFunc(moments, moment.solar) || b.Has("latitude") {
+		c.latitude, c.longitude = degrees(b, "latitude", 90), degrees(b, "longitude", 180)
+	}
+	return c
+}
+
+func degrees(b component.Builder, attribute string, limit float64) float64 {
+	angle := component.Required[float64](b, attribute)
+	if math.Abs(angle) > limit {
+		b.Fail(attribute, "%s is from -%v to %[2]v degrees", attribute, limit)
+	}
+	return angle
+}
+
+func (c calendar) dateOf(t time.Time) time.Time {
+	year, month, date := t.In(c.zone).Date()
+	return time.Date(year, month, date, 0, 0, 0, 0, time.UTC)
+}
+
+func (c calendar) includes(date time.Time) bool {
+	return len(c.days) == 0 || slices.Contains(c.days, weekdays[date.Weekday()])
+}
+
+// moment is a time of day: on the clock, or at an offset from an event of the sun.
+type moment struct {
+	event  *solarEvent
+	offset time.Duration // from the event, or from midnight on the clock
+}
+
+func (m moment) solar() bool { return m.event != nil }
+
+func readMoment(b component.Builder, attribute, text string) moment {
+	m, err := parseMoment(text)
+	if err != nil {
+		b.Fail(attribute, "%v", err)
+	}
+	return m
+}
+
+func parseMoment(text string) (moment, error) {
+	for _, layout := range []string{"15:04", time.TimeOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return moment{offset: t.Sub(t.Truncate(day))}, nil
+		}
+	}
+	for name, event := range solarEvents {
+		if rest, found := strings.CutPrefix(strings.ReplaceAll(text, " ", ""), name); found && rest == "" {
+			return moment{event: event}, nil
+		} else if offset, err := time.ParseDuration(rest); found && err == nil && offset.Abs() <= day/4 && rest[0] <= '-' {
+			return moment{event, offset}, nil
+		}
+	}
+	return moment{}, fmt.Errorf(`expected a time such as "07:30", or dawn, sunrise, sunset or dusk with up to 6h added, such as "sunset-30m"; found %.40q`, text)
+}
+
+// rough returns about how far into the day the moment is.
+func (m moment) rough() time.Duration {
+	if m.solar() {
+		return day/2 + time.Duration(m.event.side)*day/4 + m.offset
+	}
+	return m.offset
+}
+
+// on returns the one instant at which m happens on a date. Near the poles there may be none.
+func (c calendar) on(date time.Time, m moment) (time.Time, bool) {
+	if m.solar() {
+		at, happens := m.event.near(c.clock(date, day/2), c.latitude, c.longitude)
+		return at.Add(m.offset), happens
+	}
+	return c.clock(date, m.offset), true
+}
+
+// clock returns when the clock shows a time. If it shows it twice that day, it is the first; if
+// it skips it, it is as long after the change as it would have been.
+func (c calendar) clock(date time.Time, sinceMidnight time.Duration) time.Time {
+	wall := date.Add(sinceMidnight)
+	offsetAt := func(t time.Time) time.Duration {
+		_, seconds := t.In(c.zone).Zone()
+		return time.Duration(seconds) * time.Second
+	}
+	before, after := offsetAt(wall.Add(-day)), offsetAt(wall.Add(day))
+	if offsetAt(wall.Add(-before)) != before && offsetAt(wall.Add(-after)) == after {
+		return wall.Add(-after)
+	}
+	return wall.Add(-before)
+}

@@ -1,0 +1,170 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// The kinds here keep at most one value and one timer for each key.
+
+// held emits once a condition has been true for a while. State under a key means that it is
+// true now; without a timer beside it, that this has been announced.
+func buildHeld(b component.Builder) component.Processor {
+	of, wait := b.From(), positive[time.Duration](b, "for")
+	if !b.Has("when") && !of.Equal(component.BoolType) {
+		b.Fail("from", "this emits %s, not bool; say what must hold, as in when = value > 10", of)
+	}
+	when := exprOr(b, "when", component.BoolType, 0, valueOf(of))
+	b.Port("", of)
+	ended := b.Port("ended", of)
+	b.State(of)
+	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
+		isTrue, err := holds(ctx, when, v)
+		_, wasTrue := ctx.Load(key)
+		_, waiting := ctx.Timer(key)
+		switch {
+		case err != nil:
+			return err
+		case isTrue && !wasTrue:
+			ctx.Store(key, v)
+			ctx.SetTimer(key, ctx.Now().Add(wait))
+		case isTrue && waiting:
+			ctx.Store(key, v)
+		case !isTrue && wasTrue:
+			ctx.Delete(key)
+			if ctx.CancelTimer(key); !waiting {
+				ctx.Emit(ended, v)
+			}
+		}
+		return nil
+	}, emitSaved)
+}
+
+func emitSaved(ctx component.Context, key string) error {
+	if v, found := ctx.Load(key); found {
+		ctx.Emit(0, v)
+	}
+	return nil
+}
+
+func buildDebounce(b component.Builder) component.Processor {
+	of, wait := b.From(), positive[time.Duration](b, "for")
+	b.Port("", of)
+	b.State(of)
+	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
+		ctx.Store(key, v)
+		ctx.SetTimer(key, ctx.Now().Add(wait))
+		return nil
+	}, func(ctx component.Context, key string) error {
+		defer ctx.Delete(key)
+		return emitSaved(ctx, key)
+	})
+}
+
+// watchdog emits true when its source falls silent, and false when it speaks again. State under
+// a key means that it is silent.
+type watchdog struct {
+	timed
+	wait   time.Duration
+	hasKey bool
+}
+
+func buildWatchdog(b component.Builder) component.Processor {
+	w := &watchdog{wait: positive[time.Duration](b, "for"), hasKey: b.Has("key")}
+	w.timed = byKeyTimed(b, b.From(), w.heard, w.missed)
+	if b.State(component.BoolType); w.hasKey {
+		b.Port("", component.RecordOf(component.Field{Name: "key", Type: component.StringType}, component.Field{Name: "quiet", Type: component.BoolType}))
+	} else {
+		b.Port("", component.BoolType)
+	}
+	return w
+}
+
+// Begin starts the wait, so that a source which never speaks is missed too.
+func (w *watchdog) Begin(ctx component.Context) error {
+	_, quiet := ctx.Load("")
+	if _, waiting := ctx.Timer(""); !w.hasKey && !quiet && !waiting {
+		ctx.SetTimer("", ctx.Now().Add(w.wait))
+	}
+	return nil
+}
+
+func (w *watchdog) heard(ctx component.Context, key string, _ component.Value) error {
+	if _, quiet := ctx.Load(key); quiet {
+		ctx.Delete(key)
+		w.announce(ctx, key, false)
+	}
+	ctx.SetTimer(key, ctx.Now().Add(w.wait))
+	return nil
+}
+
+func (w *watchdog) missed(ctx component.Context, key string) error {
+	ctx.Store(key, component.Bool(true))
+	w.announce(ctx, key, true)
+	return nil
+}
+
+func (w *watchdog) announce(ctx component.Context, key string, quiet bool) {
+	v := component.Bool(quiet)
+	if w.hasKey {
+		v = component.Record(component.String(key), v)
+	}
+	ctx.Emit(0, v)
+}
+
+// rateLimit passes a number of values in each period, which starts with the first of them.
+type rateLimit struct {
+	count      int64
+	every      time.Duration
+	keepLatest bool
+	dropped    int
+}
+
+func buildRateLimit(b component.Builder) component.Processor {
+	of := b.From()
+	r := &rateLimit{
+		count: positiveOr[int64](b, "count", 1), every: positive[time.Duration](b, "every"),
+		keepLatest: choice(b, "excess", "drop", "latest") == "latest",
+	}
+	b.Port("", of)
+	r.dropped = b.Port("dropped", of)
+	b.State(component.RecordOf(component.Field{Name: "passed", Type: component.IntType}, component.Field{Name: "waiting", Type: component.ListOf(of)}))
+	return byKeyTimed(b, of, r.take, r.expire)
+}
+
+func (r *rateLimit) load(ctx component.Context, key string) (passed int64, waiting component.Value) {
+	if state, found := ctx.Load(key); found {
+		return state.Index(0).Int(), state.Index(1)
+	}
+	return 0, component.List()
+}
+
+func (r *rateLimit) take(ctx component.Context, key string, v component.Value) error {
+	passed, waiting := r.load(ctx, key)
+	if passed == 0 {
+		ctx.SetTimer(key, ctx.Now().Add(r.every))
+	}
+	if passed >= r.count && !r.keepLatest {
+		ctx.Emit(r.dropped, v)
+		return nil
+	}
+	for _, overtaken := range waiting.Items() {
+		ctx.Emit(r.dropped, overtaken)
+	}
+	if passed < r.count {
+		ctx.Emit(0, v)
+		ctx.Store(key, component.Record(component.Int(passed+1), component.List()))
+	} else {
+		ctx.Store(key, component.Record(component.Int(passed), component.List(v)))
+	}
+	return nil
+}
+
+func (r *rateLimit) expire(ctx component.Context, key string) error {
+	_, waiting := r.load(ctx, key)
+	if ctx.Delete(key); waiting.Len() == 0 {
+		return nil
+	}
+	return r.take(ctx, key, waiting.Index(0))
+}

@@ -1,0 +1,99 @@
+package wasm
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"weak"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+)
+
+const pagesPerMiB = 16
+
+// module is compiled code. Compiling can take seconds, so components share it while any lives.
+type module struct {
+	runtime  wazero.Runtime
+	compiled wazero.CompiledModule
+}
+
+type moduleKey struct {
+	hash [sha256.Size]byte
+	mib  uint32
+}
+
+var modules sync.Map // moduleKey to weak.Pointer[module]
+
+func load(code []byte, mib uint32) (*module, error) {
+	key := moduleKey{sha256.Sum256(code), mib}
+	if known, ok := modules.Load(key); ok {
+		if m := known.(weak.Pointer[module]).Value(); m != nil {
+			return m, nil
+		}
+	}
+	ctx := context.Background()
+	// Without CloseOnContextDone a guest that spins cannot be stopped, and stalls the collector.
+	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCloseOnContextDone(true).WithMemoryLimitPages(mib*pagesPerMiB))
+	m := &module{runtime: engine}
+	shared := weak.Make(m)
+	runtime.AddCleanup(m, func(engine wazero.Runtime) {
+		modules.CompareAndDelete(key, shared)
+		_ = engine.Close(ctx) // it holds only memory
+	}, engine)
+	if err := m.compile(ctx, code); err != nil {
+		return nil, err
+	}
+	modules.Store(key, shared)
+	return m, nil
+}
+
+func (m *module) compile(ctx context.Context, code []byte) (err error) {
+	if m.compiled, err = m.runtime.CompileModule(ctx, code); err != nil {
+		return fmt.Errorf("not a WebAssembly module that can run here: %w", err)
+	}
+	// Compilers expect WASI. This one has no files, network or environment, and a made-up clock.
+	wasi, err := wasi_snapshot_preview1.NewBuilder(m.runtime).Compile(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := hostFunctions(m.runtime).Compile(ctx)
+	if err != nil {
+		return err
+	}
+	offered := map[string]map[string]api.FunctionDefinition{}
+	for _, host := range []wazero.CompiledModule{wasi, own} {
+		offered[host.Name()] = host.ExportedFunctions()
+		if _, err := m.runtime.InstantiateModule(ctx, host, wazero.NewModuleConfig()); err != nil {
+			return err
+		}
+	}
+	return m.fits(offered)
+}
+
+// fits checks the module's imports and exports, without running any of it.
+func (m *module) fits(offered map[string]map[string]api.FunctionDefinition) error {
+	for _, wanted := range m.compiled.ImportedFunctions() {
+		from, name, _ := wanted.Import()
+		have := offered[from][name]
+		if have == nil || !slices.Equal(have.ParamTypes(), wanted.ParamTypes()) || !slices.Equal(have.ResultTypes(), wanted.ResultTypes()) {
+			return fmt.Errorf("the module imports %s.%s, which does not exist with that signature", from, name)
+		}
+	}
+	if process := m.compiled.ExportedFunctions()["process"]; process == nil || len(process.ParamTypes()) > 0 {
+		return errors.New("the module must export a function named process, without parameters")
+	}
+	if m.compiled.ExportedMemories()["memory"] == nil {
+		return errors.New("the module must export its memory, as memory")
+	}
+	return nil
+}
+
+func (m *module) start(ctx context.Context) (api.Module, error) {
+	return m.runtime.InstantiateModule(ctx, m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize"))
+}

@@ -1,0 +1,11 @@
+case "a guest that spins is stopped" {
+  send "m" { values = [1, 1] }
+  expect "hasty" { values = [] }
+  expect "errors" { values = ["past its timeout of 10ms", "past its timeout of 10ms"] }
+}
+
+case "a failed call emits nothing, and the next one works" {
+  send "n" { values = [2, 0, 3, 4, 5, 6] }
+  expect "guest" { values = [0, 6] }
+  expect "errors" { values = ["unreachable", "outside the module's memory", "emit: expected int, found true", "stack overflow"] }
+}
