@@ -40,14 +40,16 @@ func Catch(check func()) (mistake *Mistake) {
 
 // Closest returns the choice that name is most likely a misspelling of, if there is one.
 func Closest(name string, choices []string) (best string, found bool) {
-	limit := min(len(name)/4+2, 4)
+	limit, bestGap := min(len(name)/4+2, 4), 0
 	for _, choice := range slices.Sorted(slices.Values(choices)) {
-		if max(len(name)-len(choice), len(choice)-len(name)) > limit || len(name) > 100 {
+		gap := max(len(name)-len(choice), len(choice)-len(name))
+		if gap > limit || len(name) > 100 || choice == name {
 			continue
 		}
+		// Swapped letters cost as much as two lost ones, so a tie goes to the nearer length.
 		distance := levenshtein.Distance(strings.ToLower(name), strings.ToLower(choice), nil)
-		if distance <= limit && distance < len(name) && distance < len(choice) && choice != name {
-			best, found, limit = choice, true, distance-1
+		if distance < min(len(name), len(choice)) && (distance < limit || distance == limit && (!found || gap < bestGap)) {
+			best, found, limit, bestGap = choice, true, distance, gap
 		}
 	}
 	return best, found
