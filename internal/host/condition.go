@@ -86,13 +86,13 @@ func (l *Life) leave(ctx context.Context) {
 	began := time.Now()
 	for gone := false; !gone; {
 		err := l.Call(ctx, func(m *body.Member) {
-			wanted := l.body.host.leaving.Load()
-			if wanted && !l.leaving && (isClosed(drained) || time.Since(began) > drainLimit) {
+			wanted, status := l.body.host.leaving.Load(), m.Status()
+			stranded := status.Idle && !status.Majority // no drain can finish
+			if wanted && !l.leaving && (isClosed(drained) || stranded || time.Since(began) > drainLimit) {
 				l.leaving = true
 				l.declare()
 			}
-			status := m.Status()
-			gone = !wanted || !status.Majority || l.leaving && (status.Idle || len(status.Up) == 1)
+			gone = !wanted || l.leaving && status.Idle
 		})
 		if err != nil || !gone && within(ctx.Done(), 5*time.Millisecond) {
 			return

@@ -1,16 +1,19 @@
 package host
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/program"
 )
 
 func TestABodyResumesAfterEveryHostRestartsAndOneMoves(t *testing.T) {
@@ -168,5 +171,58 @@ func TestASurvivorFoundsANewBodyAndForgetsTheOld(t *testing.T) {
 	must(t, err)
 	if len(found.Views) != 1 || found.Views[0].Ancestor != lost || found.Views[0].Body == lost {
 		t.Fatalf("the identity holds %+v", found.Views)
+	}
+}
+
+func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
+	t.Parallel()
+	hosts, folder := runHosts(t, 3), t.TempDir()
+	for _, h := range hosts {
+		must(t, SetFolders(h.Dir(), []string{folder}))
+	}
+	bodies := form(t, hosts)
+	for _, h := range hosts {
+		offers := []string{ledger.Storage, "sensor", "files"}
+		submit(t, bodies[0], ledger.Command{Update: &ledger.Update{Name: filepath.Base(h.Dir()), Offers: &offers}})
+	}
+	diary, err := program.Compile("diary.hcl", []byte(`
+		sensor "ticks" {
+		  every    = "10ms"
+		  simulate = n
+		}
+		fold "count" {
+		  from  = ticks
+		  start = 0
+		  next  = state + 1
+		}
+		file "diary" {
+		  from = count
+		  path = "diary"
+		  line = "${value}"
+		}`), hosts[0].options.Registry, nil)
+	must(t, err)
+	submit(t, bodies[0], ledger.Command{Deploy: &ledger.Deploy{Program: diary}})
+
+	var lines []string
+	grow := func() {
+		want := len(lines) + 10
+		eventually(t, "the diary grows", func() bool {
+			text, _ := os.ReadFile(filepath.Join(folder, "diary"))
+			lines = strings.Fields(string(text[:bytes.LastIndexByte(text, '\n')+1]))
+			return len(lines) >= want
+		})
+	}
+	grow()
+	for _, h := range hosts {
+		h.Leave(t.Context())
+		grow()
+		must(t, h.Abort())
+		await(t, run(t, h.options).Body(bodies[0].ID()), "it is back", hears(3))
+	}
+	grow()
+	for i, line := range lines {
+		if line != strconv.Itoa(i+1) {
+			t.Fatalf("line %d is %s", i+1, line)
+		}
 	}
 }
