@@ -2,6 +2,7 @@
 package mosquitto
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -65,6 +66,12 @@ func (b *Broker) Restart() {
 	b.t.Helper()
 	b.Stop()
 	process := exec.Command(b.program, "-c", b.config)
+	log, err := os.Create(b.config + ".log")
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	defer log.Close()
+	process.Stderr = log
 	if err := process.Start(); err != nil {
 		b.t.Fatal(err)
 	}
@@ -79,6 +86,15 @@ func (b *Broker) Restart() {
 			b.t.Fatalf("Mosquitto did not start: %v", token.Error())
 		}
 	}
+}
+
+// Evictions counts the clients that were cut off because another came with the same identifier.
+func (b *Broker) Evictions() int {
+	log, err := os.ReadFile(b.config + ".log")
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return bytes.Count(log, []byte("already connected")) + bytes.Count(log, []byte("session taken over"))
 }
 
 // Publish publishes with QoS 1, and returns once the broker has the message.
