@@ -51,7 +51,7 @@ func (m *Member) stalled() bool { return m.replica.Stalled(m.now) >= stallTime }
 func (m *Member) willing() bool {
 	saved := m.saved()
 	member := m.View().Member(m.self.Member)
-	return saved != nil && member != nil && member.Stores() && !m.condition.Leaving &&
+	return saved != nil && member != nil && member.Stores() && !m.condition.Leaving && m.now >= m.shakyUntil &&
 		slices.Contains(saved.View.Holders.Voters, m.replica.Seat())
 }
 

@@ -62,7 +62,9 @@ func (l *leader) closeFeed(f *feed) {
 	byID, byStream := f.tables()
 	f.closed = true
 	delete(byID, f.id)
-	(*byStream)[f.stream] = slices.DeleteFunc((*byStream)[f.stream], func(other *feed) bool { return other == f })
+	if others := (*byStream)[f.stream]; others != nil {
+		(*byStream)[f.stream] = slices.DeleteFunc(others, func(other *feed) bool { return other == f })
+	}
 	if !f.ahead && !f.follow.Outbox {
 		l.unwatchDue = l.member.now + unwatchDelay
 	}
@@ -94,46 +96,52 @@ func (l *leader) enqueue(f *feed) {
 func (l *leader) follow(link *downlink, id uint64, request followRequest) {
 	l.reindex()
 	l.closeFeed(link.follows[id])
-	f := &feed{link: link, id: id, next: request.Follow.Next, credit: request.Credit, follow: request.Follow}
-	if !l.resolve(f) {
-		return
-	}
-	if f.next == 0 {
-		f.next = l.saved.Flows[f.stream].Head + 1
-		link.putChunk(downChunk, id, ledger.Chunk{First: f.next})
-	}
-	if stream := l.tip.Graph.Port(f.follow.Component, f.follow.Port); !f.follow.Outbox && stream != ledger.None {
-		l.watch(stream, true)
-	}
+	link.follows[id] = &feed{link: link, id: id, next: request.Follow.Next, credit: request.Credit, follow: request.Follow}
+	l.resolve(link.follows[id])
 }
 
-// resolve opens a follower's feed on the stream that it names, or ends it.
-func (l *leader) resolve(f *feed) bool {
+// resolve opens a follower's feed, or ends it. The follower may know of records that this leader
+// has yet to apply, so a refusal stands only if it still holds once everything so far is saved.
+func (l *leader) resolve(f *feed) {
+	if f.closed = true; l.tryFollow(f) == "" {
+		return
+	}
+	l.confirm(func() {
+		if l.reindex(); f.link.follows[f.id] != f || !f.closed {
+			return
+		}
+		if reason := l.tryFollow(f); reason != "" {
+			delete(f.link.follows, f.id)
+			f.link.putJSON(downEnded, f.id, Error{Code: Closed, Reason: reason})
+		}
+	})
+}
+
+func (l *leader) tryFollow(f *feed) (refusal string) {
 	graph, follow := l.saved.Graph, f.follow
 	if f.stream = graph.Port(follow.Component, follow.Port); follow.Outbox {
 		f.stream = graph.Outbox(follow.Component)
 	}
-	var reason string
 	switch {
 	case f.stream == ledger.None:
-		reason = "the program has no such stream from " + follow.Component
+		return "the program has no such stream from " + follow.Component
 	case graph.Streams[f.stream].Type != follow.Type:
-		reason = "a deploy changed the type of " + follow.Component
+		return "a deploy changed the type of " + follow.Component
 	case follow.Reader != 0 && l.saved.Flows[f.stream].Reader != follow.Reader:
-		reason = "another reader has taken over " + follow.Component
-	default:
-		l.openFeed(f)
-		return true
+		return "another reader has taken over " + follow.Component
 	}
-	l.confirm(func() {
-		if !f.link.closed {
-			f.link.putJSON(downEnded, f.id, Error{Code: Closed, Reason: reason})
-		}
-	})
-	return false
+	l.openFeed(f)
+	if f.next == 0 {
+		f.next = l.saved.Flows[f.stream].Head + 1
+		f.link.putChunk(downChunk, f.id, ledger.Chunk{First: f.next})
+	}
+	if stream := l.tip.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != ledger.None {
+		l.watch(stream, true)
+	}
+	return ""
 }
 
-// reindex checks every follower against the saved program and readers.
+// reindex checks every open follower against the saved program and readers.
 func (l *leader) reindex() {
 	if !l.recheck && l.indexed == l.saved.Graph.Hash {
 		return
@@ -142,10 +150,9 @@ func (l *leader) reindex() {
 	clear(l.byStream[0])
 	for _, link := range l.downlinks {
 		for _, id := range slices.Sorted(maps.Keys(link.follows)) {
-			f := link.follows[id]
-			f.closed = true
-			delete(link.follows, id)
-			l.resolve(f)
+			if f := link.follows[id]; !f.closed {
+				l.resolve(f)
+			}
 		}
 	}
 }

@@ -14,6 +14,8 @@ const (
 	entryBytes = 512 << 10
 	// stuckTime without a commit makes the leader refuse new values.
 	stuckTime = 2 * time.Second
+	// wedgeTime without a commit makes it resign, if links to holders have broken meanwhile.
+	wedgeTime = time.Second
 	// clockInterval is how often the Body's time is checked and passed on, against drift.
 	clockInterval = 10 * time.Minute
 	never         = time.Duration(math.MaxInt64)
@@ -64,7 +66,7 @@ type waiter struct {
 }
 
 func newLeader(m *Member, term uint64) *leader {
-	return &leader{member: m, term: term, saved: m.saved()}
+	return &leader{member: m, term: term, saved: m.saved(), progressAt: m.now}
 }
 
 func (l *leader) open() {
@@ -83,6 +85,10 @@ func (l *leader) shouldResign() bool {
 	if l.broken || m.stalled() || !l.saved.View.Holders.Majority(m.ready) {
 		return true
 	}
+	if l.wedged() {
+		m.shakyUntil = m.now + unsteadyFor
+		return true
+	}
 	if m.willing() || l.tip == nil {
 		return false
 	}
@@ -93,6 +99,18 @@ func (l *leader) shouldResign() bool {
 			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
 	})
 	return found
+}
+
+// wedged reports whether this leader's links keep coming back but carry nothing, as when they
+// pass only small packets. A link that is merely slow stays up, and is waited for.
+func (l *leader) wedged() bool {
+	m := l.member
+	if l.tip != nil && len(l.waiters) == 0 || !m.due(l.progressAt+wedgeTime) {
+		return false
+	}
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return p.lostAt > l.progressAt && p.losses > 0 && l.saved.View.Holders.Votes(p.seat)
+	})
 }
 
 // successorLag is how many entries behind a holder may be and still be handed the lead.

@@ -52,6 +52,8 @@ type hello struct {
 	// Stores says that the member has a working disk, and Seat which replica is sound on it.
 	Stores bool   `json:"stores,omitempty"`
 	Seat   uint64 `json:"seat,omitempty"`
+	// Shaky says that the member doubts its own links.
+	Shaky bool `json:"shaky,omitempty"`
 }
 
 // reply answers an operation.

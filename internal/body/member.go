@@ -45,7 +45,9 @@ type Member struct {
 	replica   *replica.Replica // nil without storage
 	rollCall  rollCall
 	election  election
-	leader    *leader
+	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
+	shakyUntil time.Duration
+	leader     *leader
 
 	uplink  uplink
 	gateway gateway

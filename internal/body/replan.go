@@ -145,10 +145,17 @@ func (l *leader) previous(links []*downlink) []int {
 	for c := range previous {
 		if old, known := l.placed.Index(graph.Components[c].Name); known {
 			host, _ := last.HostOf(old)
-			previous[c] = slices.IndexFunc(links, func(link *downlink) bool { return link.host.Member == host.Member })
+			previous[c] = slices.IndexFunc(links, func(link *downlink) bool {
+				return link.host.Member == host.Member && (link.planned || !link.justLost())
+			})
 		}
 	}
 	return previous
+}
+
+// justLost reports whether the member's trouble is so recent that its work should move anyway.
+func (link *downlink) justLost() bool {
+	return link.hello.Shaky || link.peer.losses > 0 && link.member.now-link.peer.lostAt < maxReturnDelay
 }
 
 func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
@@ -164,7 +171,7 @@ func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
 	return planner.Candidate{
 		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
 		Leader: link.peer == m.me, Replica: link.hello.Seat != 0, Leaving: condition.Leaving,
-		Unsteady: link.peer.losses > 0 && m.now-link.peer.lostAt < unsteadyFor,
+		Unsteady: link.hello.Shaky || link.peer.losses > 0 && m.now-link.peer.lostAt < unsteadyFor,
 	}
 }
 

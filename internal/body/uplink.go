@@ -89,7 +89,7 @@ func (m *Member) hangUp() {
 }
 
 func (m *Member) hello() hello {
-	h := hello{Condition: m.condition, Stores: m.replica != nil}
+	h := hello{Condition: m.condition, Stores: m.replica != nil, Shaky: m.now < m.shakyUntil}
 	if m.conditionSet {
 		addrs := append([]string{}, m.condition.Addrs...)
 		h.Addrs = &addrs
