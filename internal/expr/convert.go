@@ -68,8 +68,9 @@ func unifyRecords(a, b *value.Type) (*value.Type, bool) {
 
 // asMap returns the type of a map that could hold all of a record's fields.
 func asMap(record *value.Type) (*value.Type, bool) {
-	elem, ok := value.NothingType, true
+	elem := value.NothingType
 	for _, field := range record.Fields() {
+		var ok bool
 		if elem, ok = Unify(elem, field.Type); !ok {
 			return nil, false
 		}

@@ -15,8 +15,10 @@ import (
 )
 
 // The work that one evaluation may do, in steps of a few nanoseconds each. The allowance grows
-// with the arguments, so a large value can be walked, but not once for each of its items.
+// with the arguments, so a large value can be walked, but not once for each of its items. It stops
+// short of what would make a host look lost.
 const (
+	maxSteps     = 50_000_000
 	baseSteps    = 2_000_000
 	stepsPerByte = 8
 	bytesPerStep = 8
@@ -95,7 +97,7 @@ func (e *Expr) Eval(now time.Time, args ...value.Value) (result value.Value, err
 	f.now, f.steps = now.UnixNano(), baseSteps
 	for i, arg := range args {
 		f.slots[i] = arg
-		f.steps += stepsPerByte * int64(arg.Size())
+		f.steps = min(f.steps+stepsPerByte*int64(arg.Size()), maxSteps)
 	}
 	defer func() {
 		clear(f.slots[:max(e.slots, len(args))])

@@ -91,7 +91,7 @@ value.n > 1 ? 1 : null → 1: optional(int)
 value.n-1 → e:1:6: unknown field "n-1"; HCL reads n-1 as one name, so to subtract write n - 1
 n → e:1:1: unknown name "n"; did you mean value.n?
 off → e:1:1: unknown name "off"; the choices are now, value, and text needs quotes
-lenght(value.l) → e:1:1: unknown function "lenght"; did you mean "length"?
+lngth(value.l) → e:1:1: unknown function "lngth"; did you mean "length"?
 value["odd-key"] → true: bool
 value.s + "!" → e:1:1: cannot compute string + string; to join text
 "${value.n}" → "7": string
