@@ -40,6 +40,9 @@ heartbeats are sent.
 
 Summed lateness is what `internal/transport/detector.go` does. It pays 92 ms on a busy wire with hiccups, against a fixed 275 ms.
 
+On real loopback sockets with the lab's `bad-wifi`, two meshes of five transports, one idle and one writing every 5 ms, ran for
+ten minutes without a loss. That was one run, of the transport alone.
+
 ## What went wrong first
 
 A new connection has no evidence, so it starts at 2 s. At first that caution fell to nothing over five seconds, whatever
