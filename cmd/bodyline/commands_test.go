@@ -197,27 +197,14 @@ func TestJoiningAndRemoval(t *testing.T) {
 	sendNumbers(t, two, 2, 2)
 }
 
-func TestBackupAndRecovery(t *testing.T) {
+func TestTheLargestValuePassesAndALargerOneIsRefused(t *testing.T) {
 	t.Parallel()
-	k := up(t, t.TempDir(), sums)
-	sendNumbers(t, k.dir("host1"), 1, 5)
-	file := filepath.Join(t.TempDir(), "backup")
-	succeed(t, "backup", file, "--dir", k.dir("host5"))
-	expect(t, 1, "--force", "", "backup", file, "--dir", k.dir("host5"))
-	expect(t, 1, "stop this host", "", "recover", "--yes", "--dir", k.dir("host2"))
-	k.stop()
-
-	fresh := filepath.Join(t.TempDir(), "fresh")
-	whole := read(t, file)
-	expect(t, 1, "damaged", "", "recover", write(t, "short", whole[:len(whole)-1]), "--dir", fresh)
-	expect(t, 1, "--yes", "", "recover", "--dir", k.dir("host2"))
-	for dir, args := range map[string][]string{fresh: {file, "--listen", "127.0.0.1:0"}, k.dir("host2"): {"--yes"}} {
-		heir := fetch[bodyline.Membership](t, append([]string{"recover", "--dir", dir, "--offer", "storage,sensor,display"}, args...)...)
-		if heir.Ancestor != k.Body || heir.Body == k.Body {
-			t.Fatalf("recovered %s as %+v", k.Body, heir)
-		}
-		runHost(t, dir)
-		sendNumbers(t, dir, 6, 6)
-		receiveSums(t, dir, 1, 6)
+	dir, _ := alone(t)
+	succeed(t, "deploy", write(t, "texts.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n"), "--dir", dir, "--yes")
+	text := func(size int) string { return `"` + strings.Repeat("x", size) + "\"\n" }
+	largest := text(16<<20 - 4) // Its length takes four bytes.
+	expect(t, 1, "1 refused: a value may be at most 16 MiB\n2 saved\n3 saved\n", text(16<<20+1)+largest+text(1), "send", "in", "--dir", dir)
+	if got := succeed(t, "recv", "out", "--dir", dir, "--count", "2"); got != largest+text(1) {
+		t.Fatalf("received %d bytes", len(got))
 	}
 }

@@ -122,7 +122,7 @@ func TestTheDemoSurvivesWhatItSuggests(t *testing.T) {
 	demo.lineWith("hall averages")
 	must(t, syscall.Kill(pid, syscall.SIGKILL))
 	demo.lineWith("moved from")
-	demo.lineWith("over 2 readings")
+	demo.lineWith("after reading 3")
 	if status := demo.stop(); status != 0 {
 		t.Fatalf("up exited with %d", status)
 	}

@@ -156,6 +156,9 @@ func respond(w http.ResponseWriter, result any, err error) {
 		failure := asFailure(err)
 		if failure.Code == protocol.Denied {
 			w.Header().Set("WWW-Authenticate", "Bearer")
+			// A stranger may not hold the connection by trickling the rest of its request.
+			w.Header().Set("Connection", "close")
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lastWords))
 		}
 		reply(w, statusOf[failure.Code], protocol.Problem{Error: failure})
 	} else if result != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ func (k *cluster) show(p *page, status *protocol.Status) {
 	if victim := k.victim(status); victim != nil {
 		p.line("  kill -9 %d\t# lose %s, and watch the Body carry on", victim.PID, victim.Name)
 	}
-	p.line("  bodyline status --dir %s", shellWord(k.Hosts[0].Dir))
+	p.line("  %s status --dir %s", shellWord(os.Args[0]), shellWord(k.Hosts[0].Dir))
 	p.line("Ctrl-C stops all the hosts; run this again to resume.\n")
 }
 
@@ -75,7 +76,7 @@ func (k *cluster) narrate(ctx context.Context, last *protocol.Status, demo bool)
 		tellers.Go(func() {
 			select {
 			case <-host.exited:
-				fmt.Printf("* %s (pid %d) has stopped. Bring it back with: bodyline run --dir %s\n", host.Name, host.PID, shellWord(host.Dir))
+				fmt.Printf("* %s (pid %d) has stopped. Bring it back with: %s run --dir %s\n", host.Name, host.PID, shellWord(os.Args[0]), shellWord(host.Dir))
 			case <-ctx.Done():
 			}
 		})

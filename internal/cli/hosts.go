@@ -104,7 +104,7 @@ func (a *app) dirFlag() string {
 // shellWord quotes a path for a command that the user may copy.
 func shellWord(word string) string {
 	plain := func(r rune) bool {
-		return r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || strings.ContainsRune("/._-", r)
+		return r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || strings.ContainsRune("/._-:", r)
 	}
 	if strings.TrimFunc(word, plain) == "" {
 		return word

@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -70,8 +70,10 @@ func (a *app) offer() *cobra.Command {
 			i := slices.IndexFunc(status.Members, func(m protocol.MemberStatus) bool {
 				return m.Name == name || name == "" && m.Key == c.HomeKey()
 			})
-			if i < 0 {
-				return fmt.Errorf("no member is named %q", cmp.Or(name, "like this host"))
+			if i < 0 && name == "" {
+				return errors.New("this host is no member; name one with --member")
+			} else if i < 0 {
+				return fmt.Errorf("no member is named %q", name)
 			}
 			offer := protocol.Offer{Name: status.Members[i].Name, Offers: status.Members[i].Offers}
 			if len(args) > 0 {
@@ -94,6 +96,19 @@ func (a *app) offer() *cobra.Command {
 	return cmd
 }
 
+// showTokenUse gives examples for this host, or else for the first member that can be dialled.
+func showTokenUse(token *protocol.Token, homeKey string) {
+	hosts := slices.DeleteFunc(token.Hosts, func(h protocol.Contact) bool { return len(h.Addrs) == 0 })
+	if len(hosts) == 0 {
+		return
+	}
+	h := hosts[max(0, slices.IndexFunc(hosts, func(h protocol.Contact) bool { return h.Key.String() == homeKey }))]
+	fmt.Fprintf(os.Stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
+		"  bodyline status --addr %s --key %s\n"+
+		"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s\n",
+		shellWord(h.Addrs[0]), h.Key, h.Pin, shellWord("https://"+h.Addrs[0]+"/v1/status"))
+}
+
 func (a *app) tokens() *cobra.Command {
 	var role string
 	issue := &cobra.Command{
@@ -107,12 +122,7 @@ func (a *app) tokens() *cobra.Command {
 				return err
 			}
 			if !a.json {
-				fmt.Fprintln(os.Stderr, "Use it at any of these members:")
-				for _, member := range token.Hosts {
-					for _, addr := range member.Addrs {
-						fmt.Fprintf(os.Stderr, "  %s: --addr %s --key %s\n    curl -k --pinnedpubkey %s https://%[2]s/v1/status\n", member.Name, addr, member.Key, member.Pin)
-					}
-				}
+				showTokenUse(token, c.HomeKey())
 			}
 			return a.say(token, "%s", token.Token)
 		}),

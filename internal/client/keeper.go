@@ -26,8 +26,8 @@ const (
 
 // keep sees to it that there is a link, and to the best host that can be found.
 func (c *Client) keep() {
-	var troubled time.Time
-	pause, first := minPause, true
+	var troubled, searched time.Time
+	pause := minPause
 	for c.ctx.Err() == nil {
 		c.mu.Lock()
 		l := c.link
@@ -46,17 +46,17 @@ func (c *Client) keep() {
 			c.rest(time.After(wait))
 			continue
 		}
+		time.Sleep(minPause - time.Since(searched)) // in case a host hangs up as soon as it says hello
+		first := searched.IsZero()
+		searched = time.Now()
 		found, err := c.search(first)
-		first = false
 		c.mu.Lock()
 		moved := c.consider(found, err, time.Since(troubled))
 		c.mu.Unlock()
-		if moved && pause == minPause {
-			pause++ // The next move rests, in case a host hangs up as soon as it has said hello.
-			continue
+		if !moved {
+			c.rest(time.After(pause/2 + rand.N(pause)))
+			pause = min(2*pause, maxPause)
 		}
-		c.rest(time.After(pause/2 + rand.N(pause)))
-		pause = min(2*pause, maxPause)
 	}
 }
 
@@ -68,8 +68,8 @@ func (c *Client) rest(until <-chan time.Time) {
 	}
 }
 
-// search dials the members that might do better than the present one. If the present link
-// changes for the worse meanwhile, so that any host would do, it stops early.
+// search dials the members that might do better than the present one. It stops early if the
+// present link ends meanwhile, because then any host will do.
 func (c *Client) search(first bool) (*link, error) {
 	c.mu.Lock()
 	present, targets := c.link, c.targets()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/protocol"
@@ -31,6 +32,7 @@ type link struct {
 	gaveUp *protocol.Error
 
 	out     protocol.Buffer
+	pace    pace
 	lastID  uint64
 	calls   map[uint64]func(protocol.Reply)
 	batches map[uint64]*batch
@@ -117,6 +119,7 @@ func (l *link) write() {
 			return
 		}
 		c.mu.Lock()
+		flying := len(l.batches)
 		if c.link == l && l.usable() {
 			for _, s := range c.due {
 				*s.mark() = false
@@ -126,11 +129,13 @@ func (l *link) write() {
 			c.due = c.due[:0]
 		}
 		l.out, spare = spare, l.out
+		rest := l.pace.wrote(flying, len(l.batches), l.lastID)
 		c.mu.Unlock()
 		if err := spare.Flush(l.conn); err != nil {
 			l.fail(err)
 			return
 		}
+		time.Sleep(rest)
 	}
 }
 
@@ -179,6 +184,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 			return nil, err
 		}
 		delete(l.batches, frame.ID)
+		l.pace.answered(frame.ID)
 		l.note(receipt.Err)
 		b.sender.answer(b, receipt)
 		return b.sender, nil

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
@@ -18,11 +19,15 @@ import (
 // every attempt at it has been answered "no effect"; once in doubt, only a receipt decides it.
 // And since saving a value makes the unsaved ones before it lost, nothing new is sent while a
 // batch is in doubt or has to be sent again.
+//
+// A patient sender, one that waits for room, also waits out an overloaded Body. It keeps only a
+// trickle in flight, or one larger batch, so that a later batch seldom overtakes a turned-away one.
 type pipeline struct {
 	queue []*batch
 	// sent counts the batches at the head of the queue that transmit has dealt with.
-	sent   int
-	flying int
+	sent int
+	// flying counts the batches that await a receipt, and flyingBytes their weight.
+	flying, flyingBytes int
 	// rewind is set when a batch before sent must go again. That waits until none is flying.
 	rewind bool
 	// doubts counts the undecided batches that are in doubt.
@@ -30,7 +35,18 @@ type pipeline struct {
 	// notBefore delays the next attempt, and asking is set while a call is out.
 	notBefore time.Time
 	asking    bool
+	// waryUntil is set for a while after the Body was overloaded. Until then, one batch flies at a time.
+	waryUntil time.Time
 }
+
+const (
+	trickleBytes = 64 << 10
+	wariness     = 2 * time.Second
+	// overloaded starts the reason for a refusal that a little waiting cures, unlike a limit's.
+	overloaded = "overloaded"
+)
+
+func (s *Sender) patient() bool { return !s.options.RefuseWhenFull }
 
 // batch is consecutive values that are sent and decided together.
 type batch struct {
@@ -153,6 +169,8 @@ func (s *Sender) transmit(l *link) {
 			s.giveUp(b, "the Body no longer knows this sender")
 		case b.typ != s.typ:
 			s.giveUp(b, "a deploy changed the type of "+s.input)
+		case s.patient() && s.flying > 0 && (s.flyingBytes+b.weight > trickleBytes || !s.waryUntil.IsZero()):
+			return
 		default:
 			s.launch(l, b)
 		}
@@ -161,7 +179,7 @@ func (s *Sender) transmit(l *link) {
 
 func (s *Sender) launch(l *link, b *batch) {
 	b.sealed, b.attempt, b.under = true, l.nextID(), s.id
-	s.flying++
+	s.flying, s.flyingBytes = s.flying+1, s.flyingBytes+b.weight
 	l.batches[b.attempt] = b
 	l.out.Batch(b.attempt, body.Batch{
 		Sender: s.id, Type: b.typ.String(), First: b.first, Count: b.count, Values: b.values, Retry: b.doubt,
@@ -210,8 +228,8 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 	switch {
 	case err.Code == body.Unavailable:
 		s.rewind = true
-	case err.Code == body.Busy && b.doubt:
-		s.rewind = true
+	case err.Code == body.Busy && (b.doubt || s.patient() && strings.HasPrefix(err.Reason, overloaded)):
+		s.rewind, s.waryUntil = true, time.Now().Add(wariness)
 		s.pause()
 	case err.Code == body.Closed && s.options.Name != "":
 		// Whoever has the name now may be sending these same values.
@@ -226,7 +244,7 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 // land notes that a batch's attempt is over.
 func (s *Sender) land(b *batch) {
 	b.attempt = 0
-	s.flying--
+	s.flying, s.flyingBytes = s.flying-1, s.flyingBytes-b.weight
 }
 
 func (s *Sender) suspect(b *batch) {
@@ -309,6 +327,9 @@ func (s *Sender) tend(now time.Time) {
 	}
 	if now.After(s.notBefore) {
 		s.notBefore = time.Time{}
+	}
+	if now.After(s.waryUntil) {
+		s.waryUntil = time.Time{}
 	}
 	if s.sent < len(s.queue) || s.rewind && len(s.queue) > 0 {
 		s.client.schedule(s)

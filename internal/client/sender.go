@@ -48,7 +48,8 @@ type SenderOptions struct {
 	OnOutcome func(Outcome)
 	// Window bounds the bytes of values without an outcome. The default is 8 MiB.
 	Window int
-	// RefuseWhenFull refuses a value that the window has no room for. By default, Send waits.
+	// RefuseWhenFull refuses a value that the window, or an overloaded Body, has no room for.
+	// By default Send waits for the first, and values wait for the second until their Timeout.
 	RefuseWhenFull bool
 }
 
@@ -57,7 +58,7 @@ const DefaultTimeout = 30 * time.Second
 
 const (
 	defaultWindow = 8 << 20
-	batchBytes    = 64 << 10
+	batchBytes    = 256 << 10
 	// batchWeight stands for a batch's bookkeeping, so that empty ones fill the window too.
 	batchWeight = 256
 	// maxTextBytes admits the largest value in base64, with room for escapes and names.

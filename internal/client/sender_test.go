@@ -255,3 +255,18 @@ func TestLinesWithoutASenderAreRefusedUnlessItIsNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestAPatientSenderWaitsOutOverload(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.receipt(h.expectBatch(7, 1, 1, false), body.Receipt{Err: &body.Error{Code: body.Busy, Reason: "overloaded: for now"}})
+		sender.Send(2)
+		again := h.expectBatch(7, 1, 1, false)
+		h.expectNothing()
+		h.receipt(again, body.Receipt{})
+		h.receipt(h.expectBatch(7, 2, 1, false), body.Receipt{})
+		sender.expect("1 saved", "2 saved")
+	})
+}

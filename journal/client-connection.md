@@ -1,0 +1,50 @@
+# One connection for a client's streams, and a host that keeps nothing for it
+
+## Problem
+
+Recovery time is measured at the client, and the lost host may be the client's own. The reference workload has about
+25 senders and 25 receivers. Whatever a client does on losing its host is added to every recovery.
+
+## Options
+
+**A JSON-lines request per sender and receiver.** It is what `curl` needs anyway. But each stream notices the loss by
+itself, a move costs 50 TLS handshakes, and each round costs a system call per stream. Not built as the main path, so
+there are no figures for it.
+
+**One upgraded connection, with the sender's state on the host.** The host would have to hand that state on, which a
+dead host cannot.
+
+**One upgraded connection, with all state in the client.** Chosen. The host only checks frames and passes them to the
+gateway. The JSON-lines routes run this same client inside the host, over a pipe, so the rules for outcomes exist once.
+
+## Decisions within it
+
+- **The host beats; the client does not ping.** That is half the messages, and a ping would wait behind a 16 MiB upload
+  and make a healthy host look silent. The beat passes through the Body's loop, so a stuck loop is silent too.
+- **Only time spent waiting in a read counts as silence**, and its last 30 ms are a second read. If that one takes twice
+  as long as it should, the client was itself starved, and listens again.
+- **The old connection stays until a better one has said hello.** If no other member answers and the host speaks again,
+  nothing has to be sent twice.
+- **Nothing new is sent while a batch is in doubt.** Saving a later value would make the doubtful one lost. This costs
+  one more commit in each recovery.
+- **A batch in doubt is never sent under a new sender id.** The first draft gave up on such batches when it heard that
+  the sender was evicted, and so missed those still in flight, which a broken link would then have sent under the new
+  id, perhaps twice. Each batch now remembers the id that it went under.
+- **A sender that waits for room also waits out overload.** At first every "overloaded" became `refused`, so a file's
+  line was refused only because the 16 MiB line before it was still unsaved. Retrying alone would not do, as a pipelined
+  later batch could be admitted first and make the earlier one lost. Such a sender now pipelines only up to 64 KiB.
+- **HTTP `recv` acknowledges nothing by default.** A write to a socket is no evidence that anyone read it.
+
+## Measured
+
+Single runs on a shared 32-core VM with a load average above 40, so rough.
+
+| | |
+|---|---|
+| `go test -bench SendToReceive .`: one host and its client in one process, 64-byte values, each saved and received | 1.7 µs a value of wall time, 2 allocations |
+| `bodylab bench --duration 6s --losses 2 --rest 2s`, the client's host being the leader: killed | 76 ms |
+| the same, paused | 382 ms |
+
+In that run, at 5,000 inputs a second, the client's process used 127 µs of CPU per input, its load generator and checker
+included. The largest part of the client's own share was the system calls of writing at once. Holding writes back for a
+fraction of the observed commit time would trade latency for that; it has not been tried.
