@@ -201,6 +201,22 @@ func TestIdleStoreWritesNothing(t *testing.T) {
 	})
 }
 
+func TestDropFreesStateWithoutFurtherWrites(t *testing.T) {
+	opts := Options{FS: vfs.NewMem(), MarkerDir: t.TempDir(), memTableSize: 64 << 10}
+	synctest.Test(t, func(t *testing.T) {
+		s := mustOpen(t, testDir, opts)
+		for i := range 400 {
+			check(t, s.Share(1).State.Write([]disk.Change{{Key: fmt.Append(nil, i), Value: make([]byte, 10000)}}))
+		}
+		time.Sleep(time.Minute)
+		check(t, s.Drop(1))
+		time.Sleep(time.Minute)
+		if size := s.Stats().Size; size > 1<<20 {
+			t.Fatalf("%d bytes remain of 4 MB", size)
+		}
+	})
+}
+
 func TestSnapshotsAndClose(t *testing.T) {
 	eachEngine(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)

@@ -247,6 +247,10 @@ func TestRefusals(t *testing.T) {
 	if _, err := Open(dir, opts); !errors.Is(err, ErrLocked) {
 		t.Errorf("a second Open gave %v", err)
 	}
+	huge := slices.Repeat([]disk.Change{{Key: []byte("k"), Value: make([]byte, 1<<20)}}, 1024)
+	if err := s.Share(1).State.Write(huge); err == nil || s.Err() != nil {
+		t.Errorf("a huge write gave %v, and left the store with %v", err, s.Err())
+	}
 	check(t, s.Close())
 	newer := s.manifest
 	newer.Format++

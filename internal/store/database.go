@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +37,14 @@ type database struct {
 	*pebble.DB
 	fuse    *fuse
 	commits uint64
-	flushed atomic.Bool
+	// flushed is set when the tables have grown since tableBytes was read.
+	flushed    atomic.Bool
+	tableBytes uint64
+
+	worthReclaiming uint64
+	reclaims        sync.WaitGroup
+	open            context.Context // ends with Close
+	cancel          context.CancelFunc
 }
 
 func createDatabase(files *watchedFS, dir string, opts Options, first stamp) error {
@@ -65,7 +74,9 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 			db, err = nil, fmt.Errorf("pebble: %v", cause)
 		}
 	}()
-	db = &database{fuse: files.fuse}
+	db = &database{fuse: files.fuse, worthReclaiming: 4 * uint64(opts.memTableSize)}
+	db.open, db.cancel = context.WithCancel(context.Background())
+	db.flushed.Store(mustExist)
 	fail := func(err error) { files.fuse.blow(readFailure(err)) }
 	options := &pebble.Options{
 		FS:                    muffledFS{files},
@@ -129,9 +140,29 @@ func (db *database) awaitCompactions() {
 	if !db.flushed.Swap(false) {
 		return
 	}
-	for db.Metrics().Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil {
+	metrics := db.Metrics()
+	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil; metrics = db.Metrics() {
 		time.Sleep(5 * time.Millisecond)
 	}
+	db.tableBytes = uint64(metrics.Total().TablesSize)
+}
+
+// reclaim frees the space of a deleted range that was a large part of the database, such as
+// a backlog. Pebble would wait for more writes, which on a quiet or full disk may never come.
+func (db *database) reclaim(lo, hi []byte) {
+	if db.tableBytes < db.worthReclaiming || bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	if size, err := db.EstimateDiskUsage(lo, hi); err == nil && size >= max(db.worthReclaiming, db.tableBytes/8) {
+		db.reclaims.Go(func() { _ = db.Compact(db.open, lo, hi, false) }) // a failure blows the fuse
+	}
+}
+
+// Close abandons the reclaims that have not started.
+func (db *database) Close() error {
+	db.cancel()
+	db.reclaims.Wait()
+	return db.DB.Close()
 }
 
 func get(from pebble.Reader, key []byte) ([]byte, error) {

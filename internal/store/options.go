@@ -9,7 +9,7 @@ import (
 )
 
 // defaultLog is the log engine of new stores.
-const defaultLog = "pebble"
+const defaultLog = "segments"
 
 // Options configures a Store. The zero value is right for a host.
 type Options struct {

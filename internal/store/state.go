@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,6 +15,9 @@ const (
 	statePrefix    = 's' // then the share, a zero, and the share's own key
 	droppingPrefix = 'd' // then a share whose log is yet to be dropped
 )
+
+// maxStateWrite stays clear of the batch size at which Pebble panics.
+const maxStateWrite = 1 << 30
 
 func shareKey(prefix byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), prefix), id)
@@ -71,7 +75,17 @@ func (s *Store) commitState(writes []stateWrite) error {
 		}
 		next := s.stamp()
 		next.State++
-		return s.state.commit(batch, next)
+		if err := s.state.commit(batch, next); err != nil {
+			return err
+		}
+		for _, write := range writes {
+			for _, change := range write.changes {
+				if change.End != nil {
+					s.state.reclaim(stateKey(write.id, change.Key), stateLimit(write.id, change.End))
+				}
+			}
+		}
+		return nil
 	})
 }
 
@@ -127,7 +141,9 @@ type stateShare struct{ reader }
 func (s *stateShare) Write(changes []disk.Change) error {
 	size := 0
 	for _, change := range changes {
-		size += len(change.Key) + len(change.Value)
+		if size += len(change.Key) + len(change.Value); size > maxStateWrite {
+			return fmt.Errorf("a state write is over the limit of %d MiB", maxStateWrite>>20)
+		}
 	}
 	return s.store.writes.wait(stateWrite{id: s.id, changes: changes}, size)
 }

@@ -1,0 +1,101 @@
+# The log store: Pebble or a segment log
+
+## The problem
+
+Every saved value waits for a log sync on a majority of hosts, so the log store is in the p99, the CPU per input and the
+flash wear of every Body. A log is appended to, trimmed seconds later and almost never read. An LSM tree sorts it, writes
+it again as tables and compacts those, for nothing. But Pebble was needed for state anyway, and a log of our own has to
+get recovery right.
+
+So both were built behind one interface, with the same group commit, and both face the same tests.
+
+## Numbers
+
+`CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/store -run '^$' -bench .`, on a 32-vCPU AMD EPYC VM with ext4 on a virtio
+disk. Medians of three runs that alternated the engines: 2 s for each paced cell and 0.5 s for each flood, after 64 MiB
+of warm-up. The machine was busy with other work (load 6 to 15), so the times are rough. Each append has one entry and
+200 bytes of metadata, and logs are trimmed as checkpoints would. Cells are **Pebble / segments**.
+
+Paced: 5,000 appends a second in bursts of five, or 200 a second at 256 KiB. Latency is from `Append` to its callback.
+CPU includes the pacing. Bytes are those written to files, per byte of entry.
+
+| Entry, logs | p50 ms | p99 ms | CPU µs per append | Bytes written |
+|---|---|---|---|---|
+| 300 B, 1 | 0.30 / 0.23 | 0.89 / 0.47 | 62 / 45 | 2.7 / 1.9 |
+| 300 B, 60 | 0.28 / 0.25 | 0.57 / 0.51 | 60 / 51 | 3.4 / 1.9 |
+| 4 KiB, 1 | 0.30 / 0.22 | 1.4 / 0.58 | 161 / 45 | 4.6 / 1.1 |
+| 4 KiB, 60 | 0.42 / 0.24 | 2.2 / 0.51 | 183 / 49 | 4.7 / 1.1 |
+| 256 KiB, 1 | 0.82 / 0.79 | 2.5 / 1.3 | 3,930 / 775 | 4.4 / 1.0 |
+| 256 KiB, 60 | 0.87 / 0.80 | 3.5 / 1.4 | 5,180 / 775 | 6.1 / 1.0 |
+
+The worst p99 of those runs was 5.5 ms for Pebble and 1.6 ms for segments. In an earlier run, the first two cells gave
+14 and 11 ms, one for each engine, which looks like other traffic on the disk.
+
+Flood: 64 appends in flight.
+
+| Entry, logs | MB/s | CPU µs per append |
+|---|---|---|
+| 300 B, 1 | 61 / 69 | 7.3 / 4.2 |
+| 300 B, 60 | 55 / 60 | 8.7 / 5.0 |
+| 4 KiB, 1 | 187 / 415 | 49 / 8.4 |
+| 4 KiB, 60 | 153 / 500 | 58 / 7.3 |
+| 256 KiB, 1 | 312 / 1,265 | 1,745 / 112 |
+| 256 KiB, 60 | 248 / 1,223 | 2,179 / 115 |
+
+A whole store, with its state database:
+
+| | Pebble | Segments |
+|---|---|---|
+| Heap after a paced run, MiB | 6.7 to 9.7 | 2.2 to 2.7 |
+| Idle: heap, MiB; goroutines | 4.5; 6 | 2.5; 3 |
+| Idle: CPU, µs a second | 19 | 23 |
+| Files of a nearly empty store, KiB | 11 | 68 |
+| Appending 1 GiB without trimming (one run) | 13.5 s, 4.7 GiB written | 4.1 s, 1.0 GiB written |
+| Opening and loading that, from the page cache | 0.89 s | 0.30 s |
+| Left 4 s after trimming nearly all of it | 1.0 GiB | 31 MiB |
+
+## Conclusion
+
+With 300-byte entries the two are close, because the sync is most of the cost. In the paced runs from 4 KiB up,
+the segment log takes under a third of the CPU, writes under a quarter of the bytes and has about half the p99
+or less. It also frees space without waiting for more writes. It costs 970 lines, against 135. These are figures for
+the store alone; `defaultLog` in `internal/store/options.go` says which engine hosts use.
+
+Pebble was not tuned for this. Its memtable is 2 MiB, to suit a 50 MiB host. One large enough to hold a whole checkpoint
+interval should write much less, and was not tried.
+
+## How the segment log stays small
+
+- There is one kind of record. It states a log's metadata and retained range, and the newest copy of an index wins.
+  Append, overwrite, trim, drop and copying forward need no cases of their own in recovery.
+- Only one frame is ever unsynced. A header with a later number therefore proves that an unreadable frame is damage.
+- Headers name their segment, so a recycled file's old frames are never valid, and nothing has to be erased.
+- Copying a quiet log forward whole was the first plan, and was dropped unbuilt: a log kept for an absent holder can be
+  as large as the state. Entries move in small steps instead.
+
+## What the tests found
+
+The tests crash a disk that forgets before every write, keeping none, half or all of what was unsynced, and crash it again
+after recovery. They also fail every write in turn, and flip, cut and remove every file. Eight seeds passed, with 490 to 730
+crash points for each engine and seed. Seven deliberate bugs were each caught: no sync of a frame, of a new segment's name
+or of the recovered tail; no segment check; no search past the tail; no tally; and the marker raised before the sync.
+
+All the surprises were in Pebble, and so still apply to state:
+
+- **It does not survive a failed write.** It exits, panics with locks held, or retries for ever. So it is never told: the
+  first failure stops all writing beneath it and fails every call above it, and it is then closed as usual. Its write stall
+  and compaction scheduler would outlast that, and were replaced, which also removed ten wake-ups a second.
+- **It expects directory changes to persist in order.** A new MANIFEST, the marker file that names it and the removal of the
+  old marker share one sync. The crash test kept the marker without the MANIFEST, and a healthy store was set aside. The
+  folder is now synced before a marker comes or goes.
+- **It can open with a hole in its history**, since lost files or a lost end of a file can look like a crash. Each commit
+  now adds one to a tally, which must equal the newest commit's number. Nothing is removed until all checks have passed.
+- **It frees a deleted range only when later writes push it down.** A dropped 1 GiB state was all still there 4 s later.
+  Large deletions now start a compaction, which left 0.4 MB.
+
+## A wrong guess
+
+Zeros were first written to new segments 16 KiB at a time. With 300-byte entries the kernel then charged the process 10
+to 12 bytes for each byte of entry, no better than Pebble. Writing them a page at a time brought that to 4.4. The likely cause
+is that Linux caches a larger write as one unit, and counts all of it as dirty. With 4 KiB entries the charge is still 3.1,
+against Pebble's 6.0. What reaches the device was not measured, as the disk was shared.
