@@ -103,3 +103,20 @@ func TestBenchNoticesADroppedValue(t *testing.T) {
 		t.Errorf("got\n%v", report)
 	}
 }
+
+// BenchmarkLoad offers 500,000 inputs a second to the toy's one path, so one goroutine generates,
+// computes and checks them all.
+func BenchmarkLoad(b *testing.B) {
+	bench := Bench{
+		Seed: 1, Shape: workload.Reference, Size: 8, Bodies: 1, Rate: 500_000, Tick: DefaultTick,
+		Duration: 2 * time.Second, Log: log.New(io.Discard, "", 0),
+	}
+	for b.Loop() {
+		report, err := bench.Run(b.Context(), &toy{})
+		if err != nil || report.Violations > 0 {
+			b.Fatal(report, err)
+		}
+		b.ReportMetric(float64(report.Steady.Inputs)/report.Steady.Cost.Seconds, "inputs/s")
+		b.ReportMetric(report.Steady.ClientMicros, "cpu-µs/input")
+	}
+}

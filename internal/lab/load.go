@@ -31,11 +31,11 @@ type loaded struct {
 	feeds   []*feed // by position in the program
 }
 
-// feed keeps a sender's numbering the same for the checker and the system.
+// feed is one input's sender. Only one worker uses it, so the checker and the system number its values alike.
 type feed struct {
-	mutex  sync.Mutex
-	sender *history.Sender
-	send   func([]byte)
+	ordinal int
+	sender  *history.Sender
+	send    func([]byte)
 }
 
 // DefaultTick lets each input of the reference load go at its own moment.
@@ -58,14 +58,14 @@ func (l *Load) Add(ctx context.Context, program *workload.Program, checker *hist
 			return fmt.Errorf("reading %s: %w", name, err)
 		}
 	}
-	for _, at := range program.Inputs {
+	for i, at := range program.Inputs {
 		name := program.Components[at].Name
 		sender := checker.Sender(name, "")
 		send, err := session.Sender(ctx, name, func(n int64, outcome history.Outcome) { sender.Told(n, n, outcome) })
 		if err != nil {
 			return fmt.Errorf("opening %s: %w", name, err)
 		}
-		body.feeds[at] = &feed{sender: sender, send: send}
+		body.feeds[at] = &feed{ordinal: len(l.bodies) + i, sender: sender, send: send}
 	}
 	l.bodies = append(l.bodies, body)
 	return nil
@@ -82,21 +82,22 @@ func (l *Load) delivered(checker *history.Checker, output string, raw Delivery) 
 
 // SetRate sends this many inputs a second to each program from now on. Zero stops the load.
 func (l *Load) SetRate(rate float64) {
-	const perWorker = 100_000
+	// More workers than are needed only contend for the client's locks.
+	const perWorker = 300_000
 	l.stop.Store(true)
 	l.workers.Wait()
 	l.stop.Store(false)
 	total := rate * float64(len(l.bodies))
-	workers, start := math.Ceil(total/perWorker), Now()
-	for i := range int(workers) {
-		gap := float64(time.Second) / total
-		random := rand.NewPCG(l.seeds.Uint64(), 0)
-		l.workers.Go(func() { l.generate(start+time.Duration(gap*float64(i)), gap*workers, random) })
+	workers, start, seed := int(math.Ceil(total/perWorker)), Now(), l.seeds.Uint64()
+	for worker := range workers {
+		mine := func(f *feed) bool { return f.ordinal%workers == worker }
+		l.workers.Go(func() { l.generate(start, float64(time.Second)/total, rand.NewPCG(seed, 0), mine) })
 	}
 }
 
-// generate sends an input every gap nanoseconds from start.
-func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG) {
+// generate sends an input every gap nanoseconds from start. All workers draw the same schedule,
+// and each sends only to its own feeds.
+func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG, mine func(*feed) bool) {
 	const longestNap = 20 * time.Millisecond // so that a slow schedule still stops promptly
 	var text []byte
 	var woke, now time.Duration
@@ -110,13 +111,12 @@ func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG) {
 			continue
 		}
 		body := l.bodies[i%len(l.bodies)]
-		f := body.feeds[body.program.Pick(random.Uint64())]
-		f.mutex.Lock()
-		value := f.sender.Next(due)
-		text = value.AppendJSON(text[:0])
-		f.send(text)
-		f.mutex.Unlock()
-		l.windowAt(due).sent(f.sender.Reach(value.N), woke-due)
+		if f := body.feeds[body.program.Pick(random.Uint64())]; mine(f) {
+			value := f.sender.Next(due)
+			text = value.AppendJSON(text[:0])
+			f.send(text)
+			l.windowAt(due).sent(f.sender.Reach(value.N), woke-due)
+		}
 		i++
 	}
 }

@@ -24,6 +24,8 @@ type Step struct {
 	Sustained bool `json:"sustained"`
 	Latency
 	// These count what happened while the step was measured, whenever it was scheduled.
+	// SentRate falls short of Rate if the client, and not the system, is the limit.
+	SentRate      float64 `json:"sent_per_s"`
 	SavedRate     float64 `json:"saved_per_s"`
 	RefusedRate   float64 `json:"refused_per_s"`
 	DeliveredRate float64 `json:"delivered_per_s"`
@@ -40,7 +42,7 @@ func (r *benchRun) peak(ctx context.Context) error {
 	r.report.Peak = peak
 	failed := math.Inf(1)
 	for rate := r.Rate; failed > 1.1*peak.Rate && rate >= 1; {
-		step, err := r.step(ctx, rate)
+		step, err := r.step(ctx, rate, r.PeakStep/3)
 		if err != nil {
 			return err
 		}
@@ -54,18 +56,19 @@ func (r *benchRun) peak(ctx context.Context) error {
 	if peak.Rate == 0 {
 		return nil
 	}
-	twice, err := r.step(ctx, 2*peak.Rate)
+	// Overload is measured once the queues have had time to fill.
+	twice, err := r.step(ctx, 2*peak.Rate, 3*r.PeakStep)
 	peak.Twice = &twice
 	return err
 }
 
-func (r *benchRun) step(ctx context.Context, rate float64) (Step, error) {
+func (r *benchRun) step(ctx context.Context, rate float64, warmup time.Duration) (Step, error) {
 	replans, err := r.system.Replans(ctx)
 	if err != nil {
 		return Step{}, err
 	}
 	r.load.SetRate(rate)
-	if err := Sleep(ctx, r.PeakStep/3); err != nil {
+	if err := Sleep(ctx, warmup); err != nil {
 		return Step{}, err
 	}
 	before, stop := r.load.sum((*history.Checker).Summary), meter(r.system.Servers())
@@ -78,12 +81,13 @@ func (r *benchRun) step(ctx context.Context, rate float64) (Step, error) {
 	}
 	each := func(count int64) float64 { return float64(count) / cost.Seconds / float64(r.Bodies) }
 	s := Step{
-		Rate: rate, Latency: window.Latency(), Cost: cost, SavedRate: each(after.Saved - before.Saved),
+		Rate: rate, Latency: window.Latency(), Cost: cost,
+		SentRate: each(after.Sent - before.Sent), SavedRate: each(after.Saved - before.Saved),
 		RefusedRate: each(after.Refused - before.Refused), DeliveredRate: each(after.Delivered - before.Delivered),
 	}
 	scheduled := rate * float64(r.Bodies) * (window.end - window.start).Seconds()
 	s.Sustained = float64(s.Inputs) >= 0.98*scheduled-1 && s.Missing == 0 && s.P50 <= 200 && s.P99 <= 1000
-	r.Log.Printf("%.0f inputs/s: p50 %v, p99 %v, %d missing, sustained: %v", rate, s.P50, s.P99, s.Missing, s.Sustained)
+	r.Log.Printf("%.0f inputs/s: sent %.0f/s, p50 %v, p99 %v, %d missing, sustained: %v", rate, s.SentRate, s.P50, s.P99, s.Missing, s.Sustained)
 	s.Replans, err = r.system.Replans(ctx)
 	s.Replans -= replans
 	return s, err

@@ -12,7 +12,7 @@ import (
 // The size of one panel of a plot, and of the margins around its axes.
 const (
 	panelWidth, panelHeight = 760, 220
-	marginSide, marginTop   = 70, 40
+	marginSide, marginTop   = 80, 40
 	axesWidth               = panelWidth - marginSide - 30
 	axesHeight              = panelHeight - marginTop - 45
 	decades                 = 5 // from 0.1 ms to 10 s

@@ -62,8 +62,8 @@ func (r *Report) String() string {
 	if p := r.Peak; p != nil {
 		t.Row("peak", "%.0f inputs/s", p.Rate)
 		if s := p.Twice; s != nil {
-			t.Row("twice the peak", "%.0f/s saved (%.0f%% of the peak), %.0f/s refused, %.0f/s delivered, max %v, %d replans",
-				s.SavedRate, 100*s.SavedRate/p.Rate, s.RefusedRate, s.DeliveredRate, s.Max, s.Replans)
+			t.Row("twice the peak", "%.0f/s sent, %.0f/s saved (%.0f%% of the peak), %.0f/s refused, %.0f/s delivered, max %v, %d replans",
+				s.SentRate, s.SavedRate, 100*s.SavedRate/p.Rate, s.RefusedRate, s.DeliveredRate, s.Max, s.Replans)
 		}
 	}
 	t.Verdict(r.Summary)
