@@ -193,6 +193,7 @@ func (l *leader) pump(f *feed) {
 		}
 		for _, chunk := range l.chunks {
 			if f.ahead {
+				f.link.fed = true
 				f.link.putChunk(downFeed, f.link.epoch, chunk, f.id)
 			} else {
 				f.link.putChunk(downChunk, f.id, chunk)

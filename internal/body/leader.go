@@ -12,6 +12,8 @@ import (
 const (
 	// entryBytes is the size past which the leader starts another log entry.
 	entryBytes = 512 << 10
+	// holdTime is the longest that an entry waits for steps that would share its commit.
+	holdTime = 5 * time.Millisecond
 	// stuckTime without a commit makes the leader refuse new values.
 	stuckTime = 2 * time.Second
 	// wedgeTime without a commit makes it resign, if links to holders have broken meanwhile.
@@ -41,9 +43,12 @@ type leader struct {
 	health   string
 	clockDue time.Duration
 
-	entry     []byte
-	entryHint int
-	keepFrom  uint64
+	entry      []byte
+	entryHint  int
+	entryBegan time.Duration
+	// awaited is set if the entry holds a command.
+	awaited  bool
+	keepFrom uint64
 	// waiters has one element for each record that is proposed but not applied.
 	waiters      []waiter
 	unsavedBytes int
@@ -161,8 +166,10 @@ func (l *leader) flush() {
 	for _, link := range l.downlinks {
 		link.flush()
 	}
-	if len(l.entry) > 0 || l.broken {
+	if l.broken || l.awaited {
 		l.member.wakeAt(l.member.now)
+	} else if len(l.entry) > 0 {
+		l.member.wakeAt(l.entryBegan + holdTime)
 	}
 }
 
@@ -181,6 +188,7 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	}
 	if len(l.entry) == 0 {
 		l.entry = ledger.BeginEntry(make([]byte, 0, max(l.entryHint, len(record)+32)), l.tip.Time, l.keepFrom)
+		l.entryBegan = m.now
 	}
 	l.entry = wire.AppendBytes(l.entry, record)
 	if len(l.waiters) == 0 {
@@ -195,6 +203,7 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 func (l *leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
 	before := l.tip.View
 	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
+	l.awaited = l.awaited || rejection == nil
 	if l.tip.View != before {
 		l.reconsider(before)
 	}
@@ -213,6 +222,18 @@ func (l *leader) confirm(then func()) {
 	l.decide(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) { then() })
 }
 
+// proposeIfRipe keeps the entry open while runners are working on values that it holds. Their
+// steps then share its commit, and nothing that anyone waits to see is in it yet.
+func (l *leader) proposeIfRipe() {
+	if len(l.entry) == 0 {
+		return
+	}
+	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
+	if !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
+		l.propose()
+	}
+}
+
 // propose hands the entry that has been gathered to Raft.
 func (l *leader) propose() {
 	if entry := l.takeEntry(); entry != nil && !l.broken && !l.member.replica.Propose(entry) {
@@ -223,6 +244,7 @@ func (l *leader) propose() {
 func (l *leader) takeEntry() []byte {
 	entry := l.entry
 	if entry != nil {
+		l.awaited, l.tip.Handed = false, false
 		l.entry, l.entryHint = nil, min(len(entry)+len(entry)/4, entryBytes)
 	}
 	return entry

@@ -130,7 +130,7 @@ func (m *Member) Poll() (next time.Duration) {
 	m.pollUplink()
 	m.exchange()
 	if m.leader != nil {
-		m.leader.propose()
+		m.leader.proposeIfRipe()
 	}
 	m.advance()
 	if m.replica != nil && m.healthy() {

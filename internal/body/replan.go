@@ -66,6 +66,7 @@ func (l *leader) reconsider(before *ledger.View) {
 	if view.Program != before.Program || view.Plan.Epoch != before.Plan.Epoch {
 		l.running = 0
 		for _, link := range l.downlinks {
+			link.fed = false
 			for _, f := range link.runnerFeeds {
 				l.closeFeed(f)
 			}

@@ -26,6 +26,8 @@ type downlink struct {
 	// bytes of its saved steps.
 	epoch, savedSteps uint64
 	untold            int
+	// fed is set from when values go to the runner until it sends a step.
+	fed bool
 
 	follows, runnerFeeds map[uint64]*feed
 }
@@ -261,6 +263,7 @@ func (link *downlink) step(epoch uint64, record []byte) bool {
 	if host, ok := ledger.StepHost(record); !ok || host != link.host || epoch == 0 {
 		return false
 	}
+	link.fed = false
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
 	if _, rejection := l.append(record, waiter{link: link, epoch: epoch}); rejection != nil && rejection.Kind != ledger.Superseded {
 		l.member.env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)

@@ -145,12 +145,12 @@ func (h *Host) assemble(listener net.Listener) {
 	h.transport = transport.New(network)
 	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
 	h.saver = newSaver(h.identity, h.logger)
-	count := h.options.Workers
+	count, busy := h.options.Workers, new(atomic.Int64)
 	if count <= 0 {
 		count = min(max(runtime.GOMAXPROCS(0), 2), 8)
 	}
 	for range count {
-		h.workers = append(h.workers, newWorker())
+		h.workers = append(h.workers, newWorker(busy))
 	}
 	h.surroundings.Store(h.survey())
 }

@@ -50,6 +50,7 @@ type Life struct {
 	// due is when the Member wants polling, and position is its place among the worker's alarms.
 	due      time.Duration
 	position int
+	activity activity
 }
 
 // event is a function to call or, if that is nil, a message to receive.

@@ -1,12 +1,59 @@
 package host
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Each Body that is busy beside the first adds periodPerBody to a round, up to maxPeriod.
+	periodPerBody = 200 * time.Microsecond
+	maxPeriod     = 8 * time.Millisecond
+	// Go's timers cannot time a shorter period than minPeriod.
+	minPeriod = time.Millisecond
+	// A Body is busy if it had busyTurns turns in the last census.
+	censusTime = 100 * time.Millisecond
+	busyTurns  = 8
+)
 
 // pacer decides how long a worker rests between rounds. Most of a round's cost is fixed
 // (wake-ups, writes, a sync), so resting trades latency for CPU: whatever arrives meanwhile wakes
-// nobody, and shares the next round.
-type pacer struct{}
+// nobody, and shares the next round. One Body never makes a host rest, because its clients pace
+// it; many do, because only the host can make their rounds coincide.
+type pacer struct {
+	// busy counts the busy Bodies of all workers, and mine is this worker's share of that.
+	busy *atomic.Int64
+	mine int64
 
-// rest is called after each round, with the time at which that began.
-// The present policy is never to rest, so rounds grow only when the worker is saturated.
-func (*pacer) rest(time.Duration) {}
+	census   int64
+	counting int64
+}
+
+// activity is a Life's count of turns in one census.
+type activity struct{ census, turns int64 }
+
+// count notes a turn in a round that began at the given time.
+func (p *pacer) count(a *activity, began time.Duration) {
+	if census := int64(began / censusTime); census != p.census {
+		if census != p.census+1 {
+			p.counting = 0
+		}
+		p.busy.Add(p.counting - p.mine)
+		p.census, p.mine, p.counting = census, p.counting, 0
+	}
+	if a.census != p.census {
+		*a = activity{census: p.census}
+	}
+	if a.turns++; a.turns == busyTurns {
+		p.counting++
+	}
+}
+
+// rest is called after each round, with the time at which that began. Workers wake on the same
+// beat, so that they share syncs too.
+func (p *pacer) rest(began time.Duration) {
+	period := min(time.Duration(p.busy.Load()-1)*periodPerBody, maxPeriod)
+	if period >= minPeriod {
+		time.Sleep(began.Truncate(period) + period - now())
+	}
+}

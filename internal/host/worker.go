@@ -38,8 +38,8 @@ type worker struct {
 	events []event
 }
 
-func newWorker() *worker {
-	w := &worker{armed: never}
+func newWorker(busy *atomic.Int64) *worker {
+	w := &worker{armed: never, pacer: pacer{busy: busy}}
 	w.woken.L = &w.mu
 	w.timer = time.AfterFunc(never, func() {
 		w.mu.Lock()
@@ -90,6 +90,7 @@ func (w *worker) run() {
 		}
 		for _, l := range lives {
 			w.steps.Add(1)
+			w.pacer.count(&l.activity, began)
 			w.turn(l)
 			w.steps.Add(1)
 		}

@@ -6,6 +6,9 @@ import "slices"
 // values of those records only until they are saved.
 type Tip struct {
 	Books
+	// Handed is set whenever a value enters an outbox.
+	Handed bool
+
 	saved   *Ledger
 	term    uint64
 	unsaved []chunks // by stream
@@ -49,11 +52,13 @@ func (t *Tip) Tidy() {
 }
 
 func (t *Tip) addChunk(stream int, chunk Chunk) {
-	if !t.Graph.IsOutbox(stream) {
-		t.unsaved[stream].add(chunk)
-		t.touched.add(stream)
-		t.holding.add(stream)
+	if t.Graph.IsOutbox(stream) {
+		t.Handed = true
+		return
 	}
+	t.unsaved[stream].add(chunk)
+	t.touched.add(stream)
+	t.holding.add(stream)
 }
 
 func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
