@@ -88,7 +88,7 @@ func (l *lane) advance(n int64) {
 
 // replay calculates the lane's value n, and notes what each shared port must have carried for it.
 func (c *Checker) replay(l *lane, n int64) workload.Value {
-	v := c.program.Value(l.sender.input, l.sender.ID, n)
+	v := l.sender.Value(n)
 	for _, stage := range l.route.Stages {
 		stage.Apply(&v)
 		if p := c.ports[stage.Component]; p != nil && stage.Whole {

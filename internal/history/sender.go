@@ -85,19 +85,27 @@ func (c *Checker) Sender(input, via string) *Sender {
 }
 
 // Next returns the sender's next value and records that it is being sent now.
-func (s *Sender) Next(now time.Duration) workload.Value {
+func (s *Sender) Next(now time.Duration) workload.Value { return s.Value(s.Sending(now)) }
+
+// Sending records that a value is being sent for each of these times, and returns the first's number.
+func (s *Sender) Sending(times ...time.Duration) (first int64) {
 	c := s.checker
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(s.fates) >= s.trimAt {
 		s.trim()
 	}
-	s.fates, s.times = append(s.fates, 0), append(s.times, now)
-	n := s.sent()
-	c.summary.Sent++
-	c.watch.offered(s, n, now)
-	c.mutex.Unlock()
-	return c.program.Value(s.input, s.ID, n)
+	first = s.sent() + 1
+	for _, at := range times {
+		s.fates, s.times = append(s.fates, 0), append(s.times, at)
+		c.watch.offered(s, s.sent(), at)
+	}
+	c.summary.Sent += int64(len(times))
+	return first
 }
+
+// Value returns the sender's value number n.
+func (s *Sender) Value(n int64) workload.Value { return s.checker.program.Value(s.input, s.ID, n) }
 
 // Reach counts the deliveries that value n leads to if it is saved.
 func (s *Sender) Reach(n int64) int {

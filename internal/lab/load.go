@@ -36,6 +36,8 @@ type feed struct {
 	ordinal int
 	sender  *history.Sender
 	send    func([]byte)
+	due     []time.Duration
+	text    []byte
 }
 
 // DefaultTick lets each input of the reference load go at its own moment.
@@ -83,7 +85,7 @@ func (l *Load) delivered(checker *history.Checker, output string, raw Delivery) 
 // SetRate sends this many inputs a second to each program from now on. Zero stops the load.
 func (l *Load) SetRate(rate float64) {
 	// More workers than are needed only contend for the client's locks.
-	const perWorker = 300_000
+	const perWorker = 200_000
 	l.stop.Store(true)
 	l.workers.Wait()
 	l.stop.Store(false)
@@ -99,26 +101,39 @@ func (l *Load) SetRate(rate float64) {
 // and each sends only to its own feeds.
 func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG, mine func(*feed) bool) {
 	const longestNap = 20 * time.Millisecond // so that a slow schedule still stops promptly
-	var text []byte
-	var woke, now time.Duration
-	for i := 0; !l.stop.Load(); {
-		due := start + time.Duration(float64(i)*gap)
-		if due > woke {
-			if now = Now(); max(due, woke+l.tick*3/4) > now {
-				nap(min(max(due, woke+l.tick)-now, longestNap))
+	const largestBurst = 4096
+	dueAt := func(i int) time.Duration { return start + time.Duration(float64(i)*gap) }
+	var burst []*feed
+	for next, woke := 0, time.Duration(0); !l.stop.Load(); {
+		if now := Now(); dueAt(next) > woke && max(dueAt(next), woke+l.tick*3/4) > now {
+			nap(min(max(dueAt(next), woke+l.tick)-now, longestNap))
+		}
+		woke = Now()
+		// Grouping by feed takes the checker's lock less often, the further behind the load is.
+		for end := next + largestBurst; next < end && dueAt(next) <= woke; next++ {
+			body := l.bodies[next%len(l.bodies)]
+			if f := body.feeds[body.program.Pick(random.Uint64())]; mine(f) {
+				if f.due = append(f.due, dueAt(next)); len(f.due) == 1 {
+					burst = append(burst, f)
+				}
 			}
-			woke = Now()
-			continue
 		}
-		body := l.bodies[i%len(l.bodies)]
-		if f := body.feeds[body.program.Pick(random.Uint64())]; mine(f) {
-			value := f.sender.Next(due)
-			text = value.AppendJSON(text[:0])
-			f.send(text)
-			l.windowAt(due).sent(f.sender.Reach(value.N), woke-due)
+		for _, f := range burst {
+			l.flush(f, woke)
 		}
-		i++
+		burst = burst[:0]
 	}
+}
+
+func (l *Load) flush(f *feed, now time.Duration) {
+	first := f.sender.Sending(f.due...)
+	for i, due := range f.due {
+		value := f.sender.Value(first + int64(i))
+		f.text = value.AppendJSON(f.text[:0])
+		f.send(f.text)
+		l.windowAt(due).sent(f.sender.Reach(value.N), now-due)
+	}
+	f.due = f.due[:0]
 }
 
 // Window ends the current window and returns the next, which measures the inputs scheduled from
