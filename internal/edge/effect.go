@@ -16,9 +16,10 @@ import (
 const Lease = time.Second
 
 const (
-	// claimAhead is how much work is claimed at a time. It is small, because a host that is
-	// lost leaves all of it in doubt, and enough to cover the saving of the next claim.
-	claimAhead = 100 * time.Millisecond
+	// A host that is lost leaves all it has claimed in doubt, so it claims only enough work to stay
+	// busy: what it can do while claimsAhead claims are saved, and in at most longestAhead.
+	claimsAhead  = 4
+	longestAhead = Lease / 4
 	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
 	ackBytes = 1 << 20
 )
@@ -47,6 +48,8 @@ type effect struct {
 	expires        time.Duration
 	// window is how many values to have claimed and not yet acted on.
 	window int
+	// saving is a moving average of how long a claim takes to save.
+	saving time.Duration
 
 	// round is set while actions run, and resting is busy while none may.
 	round   *round
@@ -65,9 +68,10 @@ type effect struct {
 
 // task is a value in the outbox.
 type task struct {
-	seq    uint64
-	handed time.Time
-	value  []byte
+	// epoch is that of the step that handed the value, and handed is about when.
+	seq, epoch uint64
+	handed     time.Time
+	value      []byte
 	// release is set on the last value of a chunk, and makes room for another.
 	release func()
 }
@@ -151,7 +155,7 @@ func (f *effect) delivered(chunk ledger.Chunk) {
 	f.following.succeeded()
 	seq := chunk.First
 	for value := range wire.Each(chunk.Values) {
-		t := task{seq: seq, handed: time.Unix(0, chunk.Time), value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, handed: time.Unix(0, chunk.Time), value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {
@@ -202,6 +206,7 @@ func (f *effect) claim() {
 		}
 		f.claiming.succeeded()
 		f.asked, f.granted, f.expires = seq, seq, sent+Lease
+		f.saving += (min(f.edges.Env.Now()-sent, Lease) - f.saving) / 4
 		f.done = max(f.done, result.Cursor)
 		for len(f.waiting) > 0 && f.waiting[0].seq <= result.Cursor {
 			f.waiting[0].finish() // confirmed by an earlier tenure, or dropped
@@ -273,7 +278,7 @@ func (f *effect) acted() {
 	f.outcomes = append(f.outcomes, r.outcomes...)
 	if count > 0 {
 		f.resting.succeeded()
-		fits := claimAhead * time.Duration(count) / max(r.took, 1)
+		fits := min(claimsAhead*f.saving, longestAhead) * time.Duration(count) / max(r.took, 1)
 		f.window = int(max(1, min(fits, time.Duration(2*f.window), ledger.MaxClaim/2)))
 	}
 	if r.obstacle != nil {

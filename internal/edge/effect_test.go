@@ -212,3 +212,16 @@ func TestDrainLeavesNothingInDoubt(t *testing.T) {
 		t.Fatalf("%d actions, %d confirmed, %d in doubt", len(l.acted), w.cursor, len(w.doubts))
 	}
 }
+
+func TestTokenIsTheSameInTheNextTenure(t *testing.T) {
+	w, l := newLamp(t, true)
+	l.during = func(uint64) error { return errors.New("timed out") }
+	w.place()
+	w.hand(1)
+	w.run(time.Second)
+	l.during = nil
+	w.plan(ledger.Tenure{ID: 3, Host: here, Wait: true}) // delivered again, with another time
+	w.run(time.Minute)
+	equal(t, "actions", l.acted, upTo(1))
+	equal(t, "distinct tokens", slices.Compact(slices.Clone(l.tokens)), l.tokens[:1])
+}

@@ -111,10 +111,10 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	}
 }
 
-// token names a value for all time. The time tells it from a value with the same number in an
-// earlier component of the same name.
+// token names a value for all time. The epoch tells it from a value with the same number in an
+// earlier component of the same name. Its time would not do: stored chunks merge and share one.
 func (r *round) token(t task) string {
-	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), r.shape.Name, t.seq, t.handed.UnixNano())).String()[:32]
+	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), r.shape.Name, t.epoch, t.seq)).String()[:32]
 }
 
 func (r *round) succeeded(t task, results []component.Value) outcome {

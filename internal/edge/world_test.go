@@ -75,7 +75,7 @@ func newWorld(t *testing.T, placed shape.Component, instance component.Instance)
 // plan opens an epoch, in which the component has this tenure.
 func (w *world) plan(tenure ledger.Tenure) {
 	view := *w.view
-	if old := view.Tenures["it"]; old.ID != tenure.ID {
+	if old := view.Tenures["it"]; old.ID != tenure.ID && !w.program.Components[0].Repeatable {
 		for seq := w.cursor + 1; seq <= w.claimed; seq++ {
 			w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: seq, Tenure: old.ID})
 		}
@@ -246,7 +246,7 @@ func (w *world) hand(count int) {
 }
 
 func (w *world) publish(first uint64) {
-	chunk := ledger.Chunk{First: first}
+	chunk := ledger.Chunk{First: first, Time: int64(w.now)}
 	for _, n := range w.outbox[first-1:] {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(n)))
 		chunk.Count++

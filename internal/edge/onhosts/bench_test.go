@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/kinds/device/mosquitto"
+	"github.com/hearthnet/bodyline/internal/kinds/device/testbroker"
 )
 
 // BenchmarkEffect works off a backlog of b.N values on three hosts.
@@ -21,7 +21,7 @@ func BenchmarkEffect(b *testing.B) {
 		{"file", "file", `path = "out"`},
 		{"http", "http", fmt.Sprintf("url = %q", server.URL)},
 		{"repeatable-http", "http", fmt.Sprintf("url = %q\nrepeatable = true", server.URL)},
-		{"mqtt", "mqtt_out", fmt.Sprintf("broker = %q\ntopic = \"out\"", mosquitto.Start(b).URL)},
+		{"mqtt", "mqtt_out", fmt.Sprintf("broker = %q\ntopic = \"out\"", testbroker.Start(b).URL)},
 		{"exec", "exec", `command = ["true"]`},
 	} {
 		b.Run(c.name, func(b *testing.B) {
@@ -53,7 +53,7 @@ func BenchmarkSource(b *testing.B) {
 		await(b, h, b.N)
 	})
 	b.Run("mqtt", func(b *testing.B) {
-		broker := mosquitto.Start(b)
+		broker := testbroker.Start(b)
 		h := up(b, 3, subscriber, broker.URL)
 		h.listen(broker, "button", "0", "0")
 		b.ResetTimer()

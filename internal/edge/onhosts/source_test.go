@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/kinds/device/mosquitto"
+	"github.com/hearthnet/bodyline/internal/kinds/device/testbroker"
 )
 
 func TestPausedSourceReportsExactlyWhatItLost(t *testing.T) {
@@ -58,7 +58,7 @@ output "out" { from = meter }`)
 }
 
 // listen makes sure that an input has subscribed, which shows when a retained message arrives.
-func (h *home) listen(broker *mosquitto.Broker, topic, payload, want string) {
+func (h *home) listen(broker *testbroker.Broker, topic, payload, want string) {
 	h.t.Helper()
 	broker.Publish(topic, payload, true)
 	equal(h.t, h.recv("out", 1), want)
@@ -66,7 +66,7 @@ func (h *home) listen(broker *mosquitto.Broker, topic, payload, want string) {
 
 func TestWhatDevicesSend(t *testing.T) {
 	t.Parallel()
-	broker := mosquitto.Start(t)
+	broker := testbroker.Start(t)
 	devices := []struct{ attributes, payload, emits string }{
 		{`payload = { occupancy = bool, battery = optional(int), action = optional(string) }`,
 			`{"occupancy":true,"battery":null,"linkquality":70,"action":""}`, `{"action":null,"battery":null,"occupancy":true}`},
@@ -105,7 +105,7 @@ output "out" { from = button }`
 
 func TestMQTTInputMovesWithoutLosingOrRepeating(t *testing.T) {
 	t.Parallel()
-	broker := mosquitto.Start(t)
+	broker := testbroker.Start(t)
 	h := up(t, 3, subscriber, broker.URL)
 	h.listen(broker, "button", "0", "0")
 	n := 0
@@ -138,7 +138,7 @@ func TestMQTTInputMovesWithoutLosingOrRepeating(t *testing.T) {
 
 func TestBrokerOutage(t *testing.T) {
 	t.Parallel()
-	broker := mosquitto.Start(t)
+	broker := testbroker.Start(t)
 	h := up(t, 3, subscriber+`
 input "in" { type = int }
 mqtt_out "lamp" {
@@ -170,7 +170,7 @@ func TestWasherNotifiesOnceThoughItsHostsAreKilledMidTimer(t *testing.T) {
 	const wait = 5 * time.Second
 	example, err := os.ReadFile("../../../examples/washer/program.hcl")
 	must(t, err)
-	broker := mosquitto.Start(t)
+	broker := testbroker.Start(t)
 	notices := broker.Subscribe("home/notices")
 	power := func(watts int) {
 		broker.Publish("tele/washer/SENSOR", fmt.Sprintf(`{"ENERGY":{"Power":%d}}`, watts), true)

@@ -3,12 +3,12 @@ package device_test
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/kinds/device/mosquitto"
+	"github.com/hearthnet/bodyline/internal/kinds/device/testbroker"
 )
 
 // subscribed starts an input on home/#, and knows that it has subscribed by a retained 0.
-func subscribed(t *testing.T, attributes string) (*mosquitto.Broker, *run) {
-	broker := mosquitto.Start(t)
+func subscribed(t *testing.T, attributes string) (*testbroker.Broker, *run) {
+	broker := testbroker.Start(t)
 	broker.Publish("home/hall", "0", true)
 	s := newRig(t, `mqtt_in "it" { ; broker = %q ; topic = "home/#" ; %s ; }`, broker.URL, attributes).start()
 	s.save(1)
@@ -63,7 +63,7 @@ func TestEvictedMQTTClientDoesNotDialAgain(t *testing.T) {
 }
 
 func TestMQTTOut(t *testing.T) {
-	broker := mosquitto.Start(t)
+	broker := testbroker.Start(t)
 	r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "lamp/${value}" ; payload = { on = true } ; }`, broker.URL)
 	published := broker.Subscribe("#")
 	must(t, r.probe())

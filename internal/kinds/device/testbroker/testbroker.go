@@ -1,5 +1,7 @@
-// Package mosquitto gives a test a real MQTT broker of its own.
-package mosquitto
+// Package testbroker gives a test a real MQTT broker of its own.
+//
+//nolint:misspell // the broker is spelt with two t's
+package testbroker
 
 import (
 	"bytes"

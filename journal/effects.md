@@ -1,0 +1,64 @@
+# Acting on the world
+
+A lamp cannot tell a repeat from a new command, so a host that dies between acting and confirming leaves a question that
+no protocol answers. Effects therefore claim, act and confirm, and report what is left as in doubt. This page records the
+choices made inside that scheme. Timings are from three hosts on loopback on a busy shared VM, and are rough.
+
+## How much to claim
+
+A claim per value costs a commit per action. A large claim is fast, but everything in it is in doubt when the host is lost,
+and each doubt is a chore for the owner.
+
+The first rule claimed 100 ms of work, which seemed small beside the 1 s lease. It was the wrong yardstick: a fast receiver
+filled the whole window, and a test with one pause and one kill left over a tenth of 2,000 values in doubt. A claim only has
+to outlast the saving of the next, so the window is now the work that fits in four measured claim times.
+
+| Window | In doubt of 2,000, three runs | `http` a second | repeatable `http` | `log` |
+|---|---|---|---|---|
+| 100 ms of work | 233, 233, 233 | 1,658 | 3,304 | 42,509 |
+| Four claim times | 10, 14, 7 | 1,169 | 2,678 | 40,855 |
+
+Rates are medians of three runs of `BenchmarkEffect`; doubts are from `TestBusyEffectRepeatsNothingAndAccountsForEverything`.
+Up to 30% of the peak rate buys a twentieth of the doubts, and no household sends a thousand commands a second to one device.
+
+Half the window is acted on while the other half is being claimed. Only one claim is in flight: a claim can also give values
+back, and two could be saved in either order. Actions run in rounds off the loop, each checking the lease itself, because a
+trip through the loop for each action would wait for the host's pacing.
+
+## Settling after a pause
+
+A woken host knows which values it acted on, and it is tempting to settle its whole last claim. But that claim may never have
+been saved, in which case a successor may have claimed the same values, acted and died. "Not done" would then be false. So
+the host asks which doubts carry its own tenure, and settles only those.
+
+## The same token on every attempt
+
+The token first included the time at which the value was handed over, to tell apart components that reuse a name. Every test
+passed, yet it was wrong: stored chunks merge and share one time, so a successor reading from disk could compute another
+token. The epoch of the handing step never changes, and replaced it.
+
+## HTTP's own retries
+
+Go's transport sends a `GET`, or any request with an `Idempotency-Key`, a second time if a kept connection breaks before the
+answer. Many devices switch on a `GET`. So only repeatable effects keep connections. The others dial for each request, which
+halves their rate, and makes "no connection was made" a sound test for "it did not happen".
+
+## One batch of readings in flight
+
+The ledger takes a gap in a sender's numbers as loss. With two batches in flight, a refusal of the first and acceptance of the
+second would lose readings that the host still holds. One batch, growing while the last is saved, carries 300,000 readings a
+second, so nothing more was tried.
+
+## MQTT
+
+All hosts share one client identifier, so that the broker keeps messages during a move. The price is that a woken host that
+redials evicts its successor. The client therefore never reconnects by itself, and a source starts only after a barrier has
+been saved and the tenure is still in the view. A pause between that barrier and the dial can still evict the successor once;
+it then starts again.
+
+A host can die between saving a message and acknowledging it. The broker sends it again with the same packet number and a
+duplicate flag, so the component keeps fingerprints of the last 256 in its state.
+
+Retained messages come at every subscription. Dropping one that equals the last payload is not enough: after a retained A and
+a live B, each move would repeat A. MQTT 3.1.1 does not say whether a live message was retained, so by default a retained one
+counts only on a topic never heard before. The cost is that a QoS 0 change during a move is not caught up.
