@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/history"
@@ -21,6 +22,8 @@ var makers = []func(w *world, m *machine) heal{
 	(*world).copyBack,
 	(*world).rollBack,
 	(*world).flipBits,
+	(*world).withdraw,
+	func(w *world, _ *machine) heal { return w.flood() },
 	func(w *world, m *machine) heal { return w.clone(m, false) },
 	func(w *world, m *machine) heal { return w.pause(m, false) },
 	func(w *world, m *machine) heal { return w.pause(m, true) },
@@ -34,7 +37,6 @@ var makers = []func(w *world, m *machine) heal{
 	func(w *world, _ *machine) heal { return w.stallReader() },
 	func(w *world, _ *machine) heal { w.deploy(); return w.bring("deploy", func() {}) },
 	func(w *world, m *machine) heal {
-		// One at a time: a sleeper whose peers were all replaced would have nobody to trust.
 		if w.chores == 0 && len(filter(w.machines, func(m *machine) bool { return m.retiring && !m.gone })) == 0 {
 			w.replace(m)
 			return w.bring("replacement", func() {}, m)
@@ -50,7 +52,9 @@ func (w *world) chaos() {
 	for range 2 + w.random.IntN(4) {
 		var heals []heal
 		for range 1 + w.random.IntN(3) {
-			w.flurry()
+			if w.oneIn(2) {
+				w.flurry()
+			}
 			heals = append(heals, pick(&w.timeline, repertoire...)(w, w.victim()))
 			w.linger()
 		}
@@ -76,18 +80,26 @@ func (w *world) victim() *machine {
 	if leader := w.leader(); w.oneIn(3) && !leader.retiring {
 		return leader
 	}
+	if w.oneIn(3) && slices.Contains(w.members(), w.busy) {
+		return w.busy
+	}
 	return pick(&w.timeline, w.members()...)
 }
 
+func (w *world) stir(m *machine) { w.busy, w.stirs = m, w.stirs+1 }
+
 // linger waits a moment, often until just when the Body is reacting to the last change.
 func (w *world) linger() {
-	switch height := w.newest.Height; w.random.IntN(4) {
+	switch height, stirs := w.newest.Height, w.stirs+w.random.IntN(3); w.random.IntN(5) {
 	case 0:
 		w.wait(w.between(0, 30*ms))
 	case 1:
 		w.wait(w.between(0, 800*ms))
 	case 2:
 		w.watchFor(time.Second, func() bool { return w.newest.Height > height })
+	case 3:
+		w.watchFor(time.Second, func() bool { return w.stirs > stirs })
+		w.wait(w.between(0, 10*ms))
 	}
 }
 

@@ -94,7 +94,10 @@ func (d devices) Read(instance *component.Instance, site component.Site, feed ed
 	tenure, stopped := d.member.View().Tenures[site.Component()].ID, false
 	var read func()
 	read = func() {
-		if stopped || d.draining {
+		if stopped {
+			return
+		}
+		if d.After(d.about(d.pace), read); d.draining {
 			return
 		}
 		d.devices.counts[tenure]++
@@ -102,7 +105,6 @@ func (d devices) Read(instance *component.Instance, site component.Site, feed ed
 		d.devices.taken[r] = d.now
 		d.checker.ReadingTaken(site.Component(), tenure, r.number())
 		feed.Offer(edge.Reading{Value: instance.Inbox.Append(nil, value.Int(int64(r)))})
-		d.After(d.about(d.pace), read)
 	}
 	d.After(d.about(ms), read)
 	return func() {
@@ -155,7 +157,7 @@ func (w *world) watchDevices() {
 	w.startReader("rung", func(_ uint64, _ ledger.Chunk, v component.Value) {
 		r := reading(v.Int())
 		// Members learn the Body's time over the network, so they may differ by a message's delay.
-		if waited := w.now - d.taken[r]; waited < alarmDelay-500*ms && !w.clocksStopped {
+		if waited := w.now - d.taken[r]; waited < alarmDelay-500*ms && w.timeIsKnown() {
 			w.fail("a timer of %v fired after %v", alarmDelay, waited)
 		}
 		if d.rung[r] {
@@ -163,6 +165,12 @@ func (w *world) watchDevices() {
 		}
 		d.rung[r] = true
 	})
+}
+
+// timeIsKnown reports whether true clocks outnumber the wrong one in every majority.
+func (w *world) timeIsKnown() bool {
+	wrong := filter(w.machines, func(m *machine) bool { return m.clock.wrong })
+	return len(wrong) == 0 || len(wrong) == 1 && wrong[0].clock.lag == 0 && wrong[0].asleep == 0 && !w.scarce
 }
 
 // devicesIdle reports whether every reading has had all its consequences.

@@ -16,6 +16,9 @@ func (w *world) stallDisk(m *machine) heal {
 	return w.bring("stalled disk", m.unreliable(func() {
 		m.drive.stalled = false
 		m.drive.syncSoon()
+		for ; len(m.drive.blocked) > 0; m.drive.blocked = m.drive.blocked[1:] {
+			m.drive.blocked[0]()
+		}
 	}), m)
 }
 
@@ -35,7 +38,7 @@ func (w *world) fillDisk(m *machine) heal {
 
 // mayHarm reports whether one more disk can lose its data within promise 2.
 func (w *world) mayHarm(m *machine) bool {
-	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && m.backup.view != nil
+	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && !w.scarce && m.backup.view != nil
 }
 
 // harm stops the machine and spoils its disk.
@@ -45,9 +48,11 @@ func (w *world) harm(name string, m *machine, reboot bool, spoil func()) heal {
 	}
 	on := m.switchOff(reboot)
 	spoil()
-	w.harmed, m.sound = true, nil
+	m.condemn()
 	return w.bring(name, on, m)
 }
+
+func (m *machine) condemn() { m.harmed, m.suspect, m.sound = true, true, nil }
 
 func (m *machine) restore() {
 	m.drive.load(m.backup.files)
@@ -86,7 +91,8 @@ func (w *world) flipBits(m *machine) heal {
 	if !w.mayHarm(m) {
 		return w.kill(m)
 	}
-	w.harmed, m.sound, m.drive.damaged = true, nil, true
+	m.condemn()
+	m.drive.damaged = true
 	return w.bring("flipped bits", m.unreliable(func() {
 		if m.drive.damaged {
 			m.switchOff(false)()
@@ -100,19 +106,23 @@ func (w *world) clone(m *machine, image bool) heal {
 	if !w.mayHarm(m) {
 		return w.kill(m)
 	}
-	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, offers: m.offers, drive: w.newDrive(), clock: m.clock}
+	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, offers: m.offers, drive: w.newDrive(), clock: clock{origin: dawn}}
 	twin.backup = pick(&w.timeline, m.backup, backup{m.drive.image(), m.view})
 	name := "cloned image"
 	if twin.restore(); !image {
 		name, twin.drive.lineage.Copied = "cloned files", w.random.Uint64()
 	}
 	w.machines = append(w.machines, twin)
-	w.harmed, m.sound, m.cloned, twin.cloned, twin.retiring = true, nil, true, true, true
+	m.condemn()
+	twin.condemn()
+	m.cloned, twin.cloned, twin.retiring = true, true, true
 	w.after(w.between(0, time.Second/2), twin.start)
 	return w.bring(name, func() {
 		twin.gone = true
 		twin.stop(w.oneIn(2))
 		m.cloned, m.sound = false, nil
-		m.switchOff(false)() // a host that has met its clone waits for its owner
+		if w.oneIn(2) {
+			m.switchOff(false)()
+		}
 	}, m)
 }

@@ -35,6 +35,9 @@ type drive struct {
 	failure error
 
 	stalled, full, damaged bool
+	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
+	uses    int
+	blocked []func()
 }
 
 type write struct {
@@ -62,7 +65,7 @@ func (d *drive) storage() *disk.Storage {
 // crash keeps some first part of the unsynced writes, and forgets some of the trims.
 func (d *drive) crash() {
 	random := d.world.random
-	for _, w := range d.queue[:random.IntN(len(d.queue)+1)] {
+	for _, w := range d.queue[:pick(&d.world.timeline, 0, random.IntN(len(d.queue)+1))] {
 		if !d.stalled && !d.full && d.failure == nil {
 			d.apply(w.Batch)
 		}
@@ -181,7 +184,7 @@ func (d *drive) Trim(index uint64) { d.trimmed = max(d.trimmed, index) }
 
 // Write implements disk.State.
 func (d *drive) Write(changes []disk.Change) error {
-	if d.full {
+	if d.uses++; d.full {
 		return errFull
 	}
 	d.state = d.state.with(changes)
@@ -215,6 +218,7 @@ func (s snapshot) Get(key []byte) ([]byte, error) {
 }
 
 func (s snapshot) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
+	s.drive.uses++
 	first, _ := s.find(lo)
 	for _, row := range s.table[first:] {
 		if s.drive.damaged || hi != nil && bytes.Compare(row.Key, hi) >= 0 {

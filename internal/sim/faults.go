@@ -55,16 +55,16 @@ func (w *world) powerCut(victims ...*machine) heal {
 
 // pause stops the process without its knowing. If frozen, its clocks stop too, as in a paused VM.
 func (w *world) pause(m *machine, frozen bool) heal {
-	name, since, lag := "pause", w.now, m.clock.lag
+	name := "pause"
 	if m.asleep++; m.process != nil {
 		m.process.paused = true
 	}
-	if frozen = frozen && m.asleep == 1; frozen {
-		name, w.clocksStopped = "pause with a frozen clock", true
+	if frozen = frozen && m.clock.frozen == 0; frozen {
+		name, m.clock.frozen, m.clock.wrong = "pause with a frozen clock", w.now, true
 	}
 	return w.bring(name, func() {
 		if frozen {
-			m.clock.lag = lag + w.now - since
+			m.clock.lag, m.clock.frozen = m.clock.lag+w.now-m.clock.frozen, 0
 		}
 		m.asleep--
 		m.resume()
@@ -228,8 +228,9 @@ func (w *world) jumpClock(m *machine) heal {
 	return w.bring("clock jump", func() {}, m)
 }
 
-func (w *world) stallReader() heal {
-	f := w.readers[w.random.IntN(len(w.workload.Outputs))]
+func (w *world) stallReader() heal { return w.stall(w.readers[w.random.IntN(len(w.workload.Outputs))]) }
+
+func (w *world) stall(f *follower) heal {
 	f.stalled++
 	w.checker.Stalled(f.request.Component, true)
 	return w.bring("stalled reader", func() {
@@ -247,6 +248,32 @@ func (w *world) flurry() {
 		}
 		w.wait(w.between(0, 4*w.latency+4*ms))
 	}
+	if saved := w.checker.Summary().Saved; w.oneIn(3) { // or until the instant of a promise
+		w.watchFor(100*ms, func() bool { return w.checker.Summary().Saved > saved })
+	}
+}
+
+// flood sends enough at once to fill every window.
+func (w *world) flood() heal {
+	for range 60 {
+		pick(&w.timeline, w.senders...).produce()
+	}
+	return w.bring("flood", func() {})
+}
+
+// withdraw takes away what a host offers, as failing devices do, until the host restarts.
+func (w *world) withdraw(m *machine) heal {
+	p := m.process
+	set := func(withdrawn map[string]string) {
+		if p != nil {
+			p.do(func() {
+				p.condition.Withdrawn = withdrawn
+				p.member.SetCondition(p.condition)
+			})
+		}
+	}
+	set(map[string]string{"display": "it was unplugged", "sensor": "it was unplugged"})
+	return w.bring("withdrawn offers", m.unreliable(func() { set(nil) }), m)
 }
 
 // hostOf returns the machine on which a generated component of this kind is placed, or the leader.

@@ -30,6 +30,8 @@ type machine struct {
 	marker uint64
 	// sound holds the boots since the drive last lost anything. Their seats are intact.
 	sound []uint64
+	// suspect is set while the host has reason to give up its seat, and restart for that.
+	suspect bool
 	// backup is an image of the drive, taken some time ago.
 	backup backup
 
@@ -47,7 +49,7 @@ type backup struct {
 	view *ledger.View
 }
 
-func (m *machine) running() bool { return m.process != nil && !m.process.paused }
+func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.process.dead }
 
 // process is one boot of a Member, and its Env. It does what package host does for a real one.
 type process struct {
@@ -181,7 +183,7 @@ func (p *process) wants(key ident.Key) bool {
 }
 
 // Now implements body.Env.
-func (p *process) Now() time.Duration { return p.clock.monotonic(p.now) }
+func (p *process) Now() time.Duration { return time.Hour + p.clock.monotonic(p.now) }
 
 // Wall implements body.Env.
 func (p *process) Wall() time.Time { return p.clock.wall(p.now) }
@@ -199,16 +201,18 @@ func (p *process) Send(to ident.Key, message []byte, bulk bool) {
 	}
 }
 
-// Go implements body.Env. All such work waits for a stalled drive, since most of it writes.
+// Go implements body.Env. Work that has used a stalled drive does not finish until that mends.
 func (p *process) Go(work, then func()) {
 	p.after(p.about(p.drive.typical), func() {
 		p.aside(func() {
-			if p.drive.stalled {
-				p.after(200*ms, func() { p.Go(work, then) })
-				return
-			}
+			uses := p.drive.uses
 			work()
-			p.after(p.about(ms/2), func() { p.Post(then) })
+			finish := func() { p.after(p.about(ms/2), func() { p.Post(then) }) }
+			if p.drive.stalled && p.drive.uses != uses {
+				p.drive.blocked = append(p.drive.blocked, finish)
+			} else {
+				finish()
+			}
 		})
 	})
 }
@@ -251,7 +255,7 @@ func (p *process) Changed() {
 func (p *process) Restart(err error) {
 	p.trace(p.name, "asks to restart:", err)
 	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
-	if err != nil && !damaged && !errors.Is(err, errFull) {
+	if !damaged && !errors.Is(err, errFull) && (err != nil || !p.suspect) {
 		p.fail("%s restarted: %v", p.name, err)
 	}
 	p.dead = true
@@ -267,7 +271,10 @@ func (p *process) Restart(err error) {
 }
 
 // Log implements body.Env.
-func (p *process) Log(message string, attrs ...any) { p.trace(p.name, message, attrs) }
+func (p *process) Log(message string, attrs ...any) {
+	p.trace(p.name, message, attrs)
+	p.stir(p.machine)
+}
 
 // devices runs a process's sources and effects.
 type devices struct{ *process }

@@ -37,6 +37,8 @@ type lane struct {
 	moving  bool
 }
 
+func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
+
 type packet struct {
 	due     time.Duration
 	message []byte
@@ -78,7 +80,7 @@ func (w *world) tendNetwork() {
 func (w *world) watch(e *end) {
 	w.move(e, &e.control)
 	w.move(e, &e.bulk)
-	stuck := len(e.control.packets) > 0 && !e.control.moving
+	stuck := e.control.stuck() || e.bulk.stuck() // heartbeats share their socket
 	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
 		e.heard = w.now
 	}
@@ -161,7 +163,9 @@ func (w *world) move(to *end, l *lane) {
 		for len(l.packets) > 0 && l.packets[0].due <= w.now && to.admits(l.packets[0].message) {
 			message := l.packets[0].message
 			l.packets = l.packets[1:]
-			w.deliver(to, message)
+			if w.deliver(to, message); l == &to.bulk {
+				w.stir(to.process.machine)
+			}
 		}
 		l.moving = false
 		w.move(to, l)
@@ -169,7 +173,9 @@ func (w *world) move(to *end, l *lane) {
 }
 
 func (e *end) admits(message []byte) bool {
-	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || len(message) <= smallPacket)
+	// Both lanes share a socket, so a large message that cannot pass holds up the other too.
+	large := len(message) > smallPacket || len(e.bulk.packets) > 0 && len(e.bulk.packets[0].message) > smallPacket
+	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
 }
 
 func (w *world) deliver(to *end, message []byte) {

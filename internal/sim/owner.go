@@ -39,6 +39,7 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 	if storers == 0 {
 		storers = pick(&w.timeline, 3, 3, hosts, hosts, 1+w.random.IntN(hosts))
 	}
+	w.scarce = storers < 3
 	offers := make([][]string, hosts)
 	for i := range storers {
 		offers[i] = []string{ledger.Storage}
@@ -107,13 +108,33 @@ func (w *world) replace(old *machine) *machine {
 	w.review()
 	return w.join(old.offers, func() {
 		w.chores++
-		// A repeat is rejected if the first attempt has already had its effect.
-		w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name}}, func(_ ledger.Result, err *body.Error) {
-			if w.chores--; err != nil && w.newest.MemberByKey(old.key) != nil {
-				w.fail("%s cannot retire: %v", old.name, err)
-			}
-		})
+		w.retire(old)
 	})
+}
+
+func (w *world) retire(old *machine) {
+	if !w.membersKnowEachOther() {
+		w.after(100*ms, func() { w.retire(old) })
+		return
+	}
+	for _, m := range w.members() {
+		m.backup.view = m.view
+	}
+	// A repeat is rejected if the first attempt has already had its effect.
+	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, Shrink: w.scarce}}, func(_ ledger.Result, err *body.Error) {
+		if w.chores--; err != nil && w.newest.MemberByKey(old.key) != nil {
+			w.fail("%s cannot retire: %v", old.name, err)
+		}
+	})
+}
+
+// membersKnowEachOther reports whether news can still reach every member that is to stay. A host
+// lets in only the members that it has heard of, so one whose acquaintances all leave is stranded.
+func (w *world) membersKnowEachOther() bool {
+	members := w.members()
+	return len(members) == len(reach(members[0], members, func(a, b *machine) bool {
+		return a.view.MemberByKey(b.key) != nil && b.view.MemberByKey(a.key) != nil
+	}))
 }
 
 // deploy makes the next revision the Body's program. Revisions differ by a branch without data.
@@ -153,7 +174,7 @@ func (w *world) startClients() {
 // survey asks every host what it believes.
 func (w *world) survey() {
 	for _, m := range w.machines {
-		if m.running() && !m.process.dead {
+		if m.running() {
 			w.observe(m.process)
 		}
 	}
@@ -173,7 +194,7 @@ func (w *world) settle() {
 	w.harmed = false
 	for _, m := range w.machines {
 		if member := w.newest.MemberByKey(m.key); member != nil && !m.gone {
-			m.sound = append(m.sound, member.SeatBoot)
+			m.sound, m.suspect = append(m.sound, member.SeatBoot), false
 		} else {
 			m.leave()
 		}

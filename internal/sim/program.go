@@ -32,6 +32,9 @@ func (w *world) drawHabits() {
 
 func (w *world) drawProgram() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
+	if w.oneIn(50) {
+		form = workload.LargeState
+	}
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
 	w.must(err)

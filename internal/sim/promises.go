@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -10,6 +11,10 @@ import (
 // observe passes what a process believes to the checker.
 func (w *world) observe(p *process) {
 	status := p.member.Status()
+	if status.Removed {
+		w.after(0, p.leave)
+		return
+	}
 	view, program := status.View, p.member.Program()
 	for _, member := range view.Members {
 		w.names[member.ID] = member.Name
@@ -23,11 +28,11 @@ func (w *world) observe(p *process) {
 		w.describePlan(&claim, &view.Plan, program.Graph)
 	}
 	w.checker.Claimed(claim, w.now)
+	if status.Disk != "" && !p.suspect && !p.diskless && !strings.Contains(status.Disk, "stalled") {
+		w.fail("%s distrusts a healthy disk: %s", p.name, status.Disk)
+	}
 	if status.Forked {
 		w.checker.Report(history.Fork, "%s has met another history", p.name)
-	}
-	if status.Removed {
-		w.after(0, p.leave)
 	}
 	if view.Height > w.newest.Height {
 		w.advance(view)
@@ -89,10 +94,11 @@ func (w *world) review() {
 func (w *world) outcasts() (names []string) {
 	present := filter(w.machines, (*machine).running)
 	for _, m := range w.machines {
-		side := w.side(m, present)
+		side := reach(m, present, w.linked)
 		// Half of a joint majority is enough, as the other half may be about to go.
 		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(seat uint64) bool {
-			return slices.ContainsFunc(side, func(other *machine) bool { return other.key == w.newest.MemberBySeat(seat).Key })
+			member := w.newest.MemberBySeat(seat)
+			return member == nil || slices.ContainsFunc(side, func(other *machine) bool { return other.key == member.Key })
 		})
 		if !majority && !m.cloned {
 			names = append(names, m.name)
@@ -101,12 +107,12 @@ func (w *world) outcasts() (names []string) {
 	return names
 }
 
-// side returns m and those of among that it can reach, directly or not.
-func (w *world) side(m *machine, among []*machine) []*machine {
+// reach returns m and those of among that are joined to it, directly or not.
+func reach(m *machine, among []*machine, joined func(a, b *machine) bool) []*machine {
 	side := []*machine{m}
 	for i := 0; i < len(side); i++ {
 		for _, other := range among {
-			if w.linked(side[i], other) && !slices.Contains(side, other) {
+			if joined(side[i], other) && !slices.Contains(side, other) {
 				side = append(side, other)
 			}
 		}
@@ -120,13 +126,19 @@ func (w *world) reliable() (names []string) {
 		return m.running() && m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
 	})
 	for _, m := range fit {
-		side := w.side(m, fit)
-		central := !slices.ContainsFunc(side, func(other *machine) bool { return !w.linked(m, other) })
+		side := reach(m, fit, w.linked)
+		central := !slices.ContainsFunc(side, func(other *machine) bool { return !w.acquainted(m, other) })
 		if central && !m.retiring && w.canDecide(side) {
 			names = append(names, m.name)
 		}
 	}
 	return names
+}
+
+// acquainted reports whether two running machines can open a session. One that was away when the
+// other joined does not let it in, until some member that it knows has told it.
+func (w *world) acquainted(a, b *machine) bool {
+	return w.linked(a, b) && a.process.wants(b.key) && b.process.wants(a.key)
 }
 
 // canDecide reports whether these machines hold a majority of intact seats that all reach each
@@ -140,14 +152,14 @@ func (w *world) canDecide(side []*machine) bool {
 	}
 	var clique []*machine
 	for _, m := range side {
-		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.linked(m, other) }) {
+		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.acquainted(m, other) }) {
 			clique = append(clique, m)
 		}
 	}
 	for _, view := range []*ledger.View{w.newest, known} {
 		intact := func(seat uint64) bool {
 			member := view.MemberBySeat(seat)
-			return slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
+			return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
 		}
 		absent := func(seat uint64) bool { return !intact(seat) }
 		if !view.Holders.Majority(intact) ||
@@ -171,6 +183,9 @@ func (w *world) settled() bool {
 		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned {
 			return false
 		}
+	}
+	if slices.ContainsFunc(view.Holders.Voters, func(seat uint64) bool { return view.MemberBySeat(seat) == nil }) {
+		return false
 	}
 	wanted := 3
 	if view.Storers() < 3 {

@@ -102,6 +102,9 @@ func (s *sender) attempt(b *batch, via *process) {
 func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 	first, last := int64(b.First), int64(b.First)+int64(b.Count)-1
 	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
+	if receipt.Err != nil && receipt.Err.Code == body.Busy {
+		s.refusals++
+	}
 	switch err := receipt.Err; {
 	case err == nil:
 		for n := first; n <= last; n++ {

@@ -59,6 +59,9 @@ var stories = []story{
 	{"quick-restarts", 0, 3, (*world).quickRestarts},
 	{"replace-founders", 0, 3, (*world).replaceFounders},
 	{"hand-overs", 0, 3, (*world).handOvers},
+	{"full-body", 0, 0, (*world).fullBody},
+	{"shrink-and-grow", 5, 5, (*world).shrinkAndGrow},
+	{"moved-folders", 3, 3, (*world).movedFolders},
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
@@ -204,11 +207,69 @@ func (w *world) quickRestarts() {
 
 // idleLeaderLost takes the leader from a Body at rest, whose followers' leases never run out.
 func (w *world) idleLeaderLost() {
+	w.rest(15 * time.Second)
+	w.outlast(w.powerCut(w.leader()))
+}
+
+// rest lets d pass with nothing sent.
+func (w *world) rest(d time.Duration) {
 	w.draining = true
 	w.review()
-	w.wait(15 * time.Second)
+	w.wait(d)
 	w.draining = false
-	w.outlast(w.powerCut(w.leader()))
+	w.review()
+}
+
+// fullBody stalls the readers until the backlog reaches its limit, and loses a host meanwhile.
+func (w *world) fullBody() {
+	limit := func(bytes int64) {
+		w.command(ledger.Command{Settings: &ledger.Settings{LimitBytes: bytes}}, func(ledger.Result) {})
+		w.await("the new limit", settleLimit, func() bool { return w.newest.Settings.LimitBytes == bytes })
+	}
+	var readers []heal
+	for _, f := range w.readers[:len(w.workload.Outputs)] {
+		readers = append(readers, w.stall(f))
+	}
+	limit(4 << 10)
+	refusals := w.refusals
+	w.await("refusals", settleLimit, func() bool { return w.refusals > refusals+20 })
+	w.endure(time.Second, w.kill(w.victim()))
+	w.settle()
+	limit(0)
+	all(readers...)()
+}
+
+// shrinkAndGrow loses two of five holders for minutes, and then a third.
+func (w *world) shrinkAndGrow() {
+	voters := func(n int) func() bool {
+		return func() bool { return len(w.newest.Holders.Voters) == n && !w.joint() }
+	}
+	w.await("five holders", settleLimit, voters(5))
+	away := w.powerCut(shuffled(&w.timeline, w.members())[:2]...)
+	w.rest(5 * time.Minute)
+	w.await("three holders", settleLimit, voters(3))
+	w.wait(time.Second)
+	w.outlast(w.kill(w.follower()))
+	away()
+	w.await("five holders again", settleLimit, voters(5))
+}
+
+// movedFolders moves every holder's folder, so that the Body waits until the owner vouches.
+func (w *world) movedFolders() {
+	w.flurry()
+	on := w.powerCut(w.members()...)
+	for _, m := range w.members() {
+		m.condemn()
+		m.drive.lineage.Copied = w.random.Uint64()
+	}
+	on()
+	height := w.newest.Height
+	if w.wait(3 * time.Second); w.leader().process.member.Status().Majority {
+		w.fail("copied folders led on from height %d", height)
+	}
+	for _, m := range shuffled(&w.timeline, w.members())[:2] {
+		m.process.do(func() { w.must(m.process.member.Vouch()) })
+	}
 }
 
 func (w *world) replaceFounders() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
 	"time"
@@ -93,27 +94,29 @@ func filter[T any](list []T, keep func(T) bool) (kept []T) {
 
 // clock is one machine's view of time.
 type clock struct {
-	// lag is how long the monotonic clock has stood still.
-	lag time.Duration
+	// lag is how long the monotonic clock has stood still, and frozen since when it does now, or 0.
+	lag, frozen time.Duration
 	// The calendar reads origin plus the monotonic clock, or only origin if it is stuck.
 	origin time.Time
 	stuck  bool
+	// wrong is set once the calendar has been anything but true.
+	wrong bool
 }
 
 // dawn is the true date at which every run starts.
 var dawn = time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
 
-func (c *clock) monotonic(now time.Duration) time.Duration { return time.Hour + now - c.lag }
+func (c *clock) monotonic(now time.Duration) time.Duration { return cmp.Or(c.frozen, now) - c.lag }
 
 func (c *clock) wall(now time.Duration) time.Time {
 	if c.stuck {
 		return c.origin
 	}
-	return c.origin.Add(now - c.lag)
+	return c.origin.Add(c.monotonic(now))
 }
 
 func (c *clock) set(now time.Duration, date time.Time, stuck bool) {
-	if c.origin, c.stuck = date, stuck; !stuck {
-		c.origin = date.Add(c.lag - now)
+	if c.origin, c.stuck, c.wrong = date, stuck, true; !stuck {
+		c.origin = date.Add(-c.monotonic(now))
 	}
 }

@@ -70,10 +70,16 @@ type world struct {
 
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
+	// scarce is set if too few members offer storage for the Body to survive the loss of a disk.
+	scarce bool
 	// chores counts the joins, retirements and deploys that are under way.
-	chores        int
-	clocksStopped bool
-	draining      bool
+	chores int
+	// refusals counts the sends that the Body was too busy for.
+	refusals int
+	// busy is the last machine to have logged an event or taken part of a copy, and stirs counts those.
+	busy     *machine
+	stirs    int
+	draining bool
 }
 
 // habits are drawn once for each run, so that runs differ in kind and not only in detail.
@@ -139,6 +145,7 @@ func (w *world) check() {
 		}
 	}
 	if w.result.Failure != "" {
+		w.traceStatus()
 		panic(failure(w.result.Failure))
 	}
 }
@@ -181,7 +188,6 @@ func (w *world) await(what string, limit time.Duration, done func() bool) {
 	deadline := w.now + limit
 	for !done() {
 		if w.now > deadline {
-			w.traceStatus()
 			w.fail("stuck: waited %v for %s", limit, what)
 		}
 		w.wait(50 * ms)
@@ -197,12 +203,15 @@ func (w *world) watchFor(limit time.Duration, moment func() bool) bool {
 
 func (w *world) traceStatus() {
 	for _, m := range w.machines {
-		if m.process != nil {
+		if m.process != nil && !m.process.dead {
 			s := m.process.member.Status()
 			w.trace(m.name, fmt.Sprintf("is member %d at height %d, leader %d, up %v; %q %q", s.Self.Member, s.View.Height, s.Leader, s.Up, s.Reason, s.Disk))
 		}
 	}
-	w.trace("the Body", fmt.Sprintf("%+v %+v", w.newest.Members, w.newest.Plan))
+	if w.newest == nil {
+		return
+	}
+	w.trace("the Body", fmt.Sprintf("%+v %+v", w.newest.Plan, w.newest.Tenures))
 }
 
 func (w *world) machine(name string) *machine {
