@@ -189,7 +189,7 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
 		Body: view.Body, Host: nameOf(view, status.Self.Member), Leader: nameOf(view, status.Leader),
-		Majority: status.Majority, Reason: status.Reason,
+		Majority: status.Majority, Reason: status.Reason, Gap: host.WaveGap(),
 	}
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)

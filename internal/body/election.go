@@ -1,15 +1,19 @@
 package body
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/replica"
 )
 
 const (
-	// Holders campaign in order of seat, stagger apart, so that votes rarely split.
+	// Holders campaign stagger apart, so that votes rarely split. The busiest goes first, because
+	// values cross to and from a leader's own components for free.
 	stagger = 30 * time.Millisecond
 	// A holder that would rather not lead gives the others this long first.
 	reluctance = 300 * time.Millisecond
@@ -117,18 +121,29 @@ func (m *Member) pollElection() {
 
 // turn is how long this member lets others campaign first.
 func (m *Member) turn(holders ledger.Holders) (wait time.Duration) {
-	willing := m.willing()
+	willing, load := m.willing(), m.load(m.config.Key)
 	for _, p := range m.peers {
 		if p.seat == 0 || !holders.Votes(p.seat) || !p.greeting.Ready {
 			continue
 		}
 		if p.greeting.Willing && !willing {
 			wait += reluctance
-		} else if p.greeting.Willing == willing && p.seat < m.replica.Seat() {
+		} else if p.greeting.Willing == willing && cmp.Or(load-m.load(p.key), cmp.Compare(p.seat, m.replica.Seat())) < 0 {
 			wait += stagger
 		}
 	}
 	return wait
+}
+
+// load counts the components that the plan places on a member.
+func (m *Member) load(key ident.Key) int {
+	view := m.View()
+	member := view.MemberByKey(key)
+	on := slices.IndexFunc(view.Plan.Hosts, func(host ledger.Host) bool { return member != nil && host.Member == member.ID })
+	if on < 0 {
+		return 0
+	}
+	return bytes.Count(view.Plan.Placement, []byte{byte(on + 1)})
 }
 
 func (m *Member) postpone() {
@@ -149,6 +164,7 @@ func (m *Member) voted(granted bool) {
 
 func (m *Member) resign() {
 	m.leader.propose()
+	m.leader.flush()
 	m.replica.Advance()
 	m.replica.Resign()
 	m.advance()

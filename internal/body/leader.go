@@ -94,13 +94,24 @@ func (l *leader) shouldResign() bool {
 		m.shakyUntil = m.now + unsteadyFor
 		return true
 	}
-	if m.willing() || l.tip == nil {
+	if l.tip == nil {
 		return false
 	}
-	found := false
+	if !m.willing() {
+		return l.hasSuccessor(0)
+	}
+	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
+	deployed := l.deployed && l.running != 0
+	l.deployed = l.deployed && !deployed
+	return deployed && l.hasSuccessor(2*m.load(m.config.Key)+1)
+}
+
+// hasSuccessor reports whether another holder, with at least this many components, could lead now.
+func (l *leader) hasSuccessor(load int) (found bool) {
+	m := l.member
 	m.replica.Progress(func(seat, match uint64, flowing bool) {
 		p := m.inSeat(seat)
-		found = found || p != nil && p.greeting.Willing && p.greeting.Ready && flowing &&
+		found = found || p != nil && p.greeting.Willing && p.greeting.Ready && flowing && m.load(p.key) >= load &&
 			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
 	})
 	return found

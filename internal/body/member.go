@@ -205,7 +205,7 @@ func (m *Member) advance() {
 	if saved := m.saved(); saved != nil {
 		m.adopt(saved.View)
 		if graph := saved.Graph; graph.Hash == m.View().Program && m.lacks(graph.Hash) {
-			m.load(graph.Hash, func() (*ledger.Graph, error) { return graph, nil })
+			m.build(graph.Hash, func() (*ledger.Graph, error) { return graph, nil })
 		}
 	}
 }
@@ -277,8 +277,8 @@ func (m *Member) lacks(hash ident.Hash) bool {
 	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
 }
 
-// load builds a program off the loop.
-func (m *Member) load(hash ident.Hash, graph func() (*ledger.Graph, error)) {
+// build builds a program off the loop.
+func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
 	m.loading = hash
 	var program Program
 	var err error

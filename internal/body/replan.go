@@ -29,6 +29,8 @@ type replanner struct {
 	placed *ledger.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
 	running uint64
+	// deployed is set from a deploy until its first plan has been weighed against other leaders.
+	deployed bool
 }
 
 // replan asks for a new plan within delay.
@@ -61,6 +63,7 @@ func (l *leader) welcome(link *downlink, h hello) {
 func (l *leader) reconsider(before *ledger.View) {
 	view := l.tip.View
 	if view.Program != before.Program {
+		l.deployed = true
 		l.replan("the program changed", 0)
 	}
 	if view.Program != before.Program || view.Plan.Epoch != before.Plan.Epoch {

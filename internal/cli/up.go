@@ -124,7 +124,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 	if err := k.enrol(ctx); err != nil {
 		return nil, err
 	}
-	// Deploying last lets the first plan spread the components over all the hosts.
+	// Deploying last lets the first plan choose among all the hosts.
 	status, err := k.awaitReady(ctx)
 	if err != nil || program == nil && len(status.Placement)+len(status.Refused) > 0 {
 		return status, err

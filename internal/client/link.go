@@ -129,7 +129,7 @@ func (l *link) write() {
 			c.due = c.due[:0]
 		}
 		l.out, spare = spare, l.out
-		rest := l.pace.wrote(flying, len(l.batches), l.lastID)
+		rest := l.pace.wrote(flying, len(l.batches), l.lastID, l.hello.Gap)
 		c.mu.Unlock()
 		if err := spare.Flush(l.conn); err != nil {
 			l.fail(err)

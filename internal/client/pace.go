@@ -2,9 +2,8 @@ package client
 
 import "time"
 
-// A client that streams leaves between minGap and maxGap between its writes.
 const (
-	minGap = time.Millisecond
+	// maxGap is the longest that a client that streams rests between its writes.
 	maxGap = 10 * time.Millisecond
 	// gapsPerSave writes are under way at once, so waiting adds only that share to the latency.
 	gapsPerSave = 4
@@ -21,8 +20,8 @@ type pace struct {
 }
 
 // wrote notes a write that took the batches in flight from before to after, the last one with the
-// given id. It returns how long to rest.
-func (p *pace) wrote(before, after int, lastID uint64) time.Duration {
+// given id. It returns how long to rest, which is at least minGap if at all.
+func (p *pace) wrote(before, after int, lastID uint64, minGap time.Duration) time.Duration {
 	if after == before {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -15,6 +16,12 @@ const (
 	censusTime = 100 * time.Millisecond
 	busyTurns  = 8
 )
+
+// WaveGap is how far apart this host wants a client's waves of values. One wave takes about a
+// millisecond of CPU across a Body, which a small machine cannot spare a thousand times a second.
+func WaveGap() time.Duration {
+	return min(max(8*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 4*time.Millisecond)
+}
 
 // pacer decides how long a worker rests between rounds. Most of a round's cost is fixed
 // (wake-ups, writes, a sync), so resting trades latency for CPU: whatever arrives meanwhile wakes

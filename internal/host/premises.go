@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 )
 
 // premises is a host's folder, as the secrets and folders that its owner has made available.
@@ -16,10 +17,11 @@ type premises string
 
 const maxSecretBytes = 64 << 10
 
-var secretName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]{0,63}$`)
+// The length is checked apart: as part of the pattern it costs every process 2.5 MiB.
+var secretName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]*$`)
 
 func secretPath(dir, name string) (string, error) {
-	if !secretName.MatchString(name) {
+	if !secretName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("%q cannot name a secret: use up to 64 letters, digits, '_', '-' and '.'", name)
 	}
 	return filepath.Join(dir, identityFolder, secretsFolder, name), nil

@@ -78,7 +78,8 @@ func (p *placer) withCrossings(c int) []int64 {
 	return costs
 }
 
-// cheapest chooses for c, and settles a tie by load.
+// cheapest chooses for c. A tie goes to the busier candidate: every host with work costs the
+// leader a message each way in each round, however little the work is.
 func (p *placer) cheapest(c int) int {
 	choices := p.choices(c)
 	if host := p.previous(c); host != Refused && choices.has(host) {
@@ -86,7 +87,7 @@ func (p *placer) cheapest(c int) int {
 	}
 	costs, best := p.withCrossings(c), Refused
 	for host := range choices.each {
-		if best == Refused || costs[host] < costs[best] || costs[host] == costs[best] && p.load[host] < p.load[best] {
+		if best == Refused || costs[host] < costs[best] || costs[host] == costs[best] && p.load[host] > p.load[best] {
 			best = host
 		}
 	}

@@ -64,6 +64,8 @@ type Hello struct {
 	Majority bool       `json:"majority"`
 	Reason   string     `json:"reason,omitempty"`
 	Members  []Contact  `json:"members"`
+	// Gap is the least time that a streaming client should leave between its writes.
+	Gap time.Duration `json:"gap"`
 }
 
 // Call is a request on the stream connection. Exactly one field is set, and each is safe to repeat.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"unicode"
 )
 
@@ -22,6 +23,8 @@ type Type struct {
 	elem    *Type
 	fields  []Field
 	members []string
+	// text is worked out on first use, because every batch of values names its type.
+	text atomic.Pointer[string]
 }
 
 // Field is one named part of a record.
@@ -157,7 +160,14 @@ func (t *Type) Equal(other *Type) bool {
 }
 
 // String returns the canonical text of the type, which ParseType reads.
-func (t *Type) String() string { return string(t.appendText(nil)) }
+func (t *Type) String() string {
+	text := t.text.Load()
+	if text == nil {
+		text = new(string(t.appendText(nil)))
+		t.text.Store(text)
+	}
+	return *text
+}
 
 func (t *Type) appendText(text []byte) []byte {
 	switch t.kind {
