@@ -67,6 +67,7 @@ type standing struct {
 	leader   ledger.MemberID
 	majority bool
 	reason   string
+	gap      time.Duration
 }
 
 func upgrade(r *Request) (any, error) {
@@ -170,7 +171,7 @@ func (s *session) requestBeat() {
 
 func (s *session) beat(m *body.Member) {
 	status := m.Status()
-	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason}
+	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason, s.grant.Body.Host().WaveGap()}
 	s.emit(0, func(out *protocol.Buffer) {
 		s.beating = false
 		switch {
@@ -189,7 +190,7 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
 		Body: view.Body, Host: nameOf(view, status.Self.Member), Leader: nameOf(view, status.Leader),
-		Majority: status.Majority, Reason: status.Reason, Gap: host.WaveGap(),
+		Majority: status.Majority, Reason: status.Reason, Gap: s.grant.Body.Host().WaveGap(),
 	}
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)

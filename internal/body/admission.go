@@ -13,6 +13,9 @@ const (
 	admissionInterval = 250 * time.Millisecond
 	// A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
 	blameShare = 8
+	// An input refuses values once this much waits for its host.
+	lagValues = 32 << 10
+	lagBytes  = 64 << 20
 )
 
 // admission decides which inputs must refuse values.
@@ -51,10 +54,18 @@ func (l *leader) refuse(send ledger.Send, again bool) string {
 	if _, placed := l.tip.View.Plan.HostOf(c); !placed && l.planDue == never {
 		return fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(c))
 	}
-	if inbox := l.tip.Graph.Nodes[c].Inbox; inbox != ledger.None && l.saved.Backlog(inbox) >= 4*int64(max(room, 1<<20)) {
+	if l.lags(c) {
 		return "overloaded: the host of " + sender.Input + " is not keeping up"
 	}
 	return ""
+}
+
+// lags reports whether an input's host has fallen far behind what is sent to it. An input only
+// passes values on, so that is never the component's own fault.
+func (l *leader) lags(c int) bool {
+	node := l.tip.Graph.Nodes[c]
+	return node.Inbox != ledger.None &&
+		(l.tip.Flows[node.Inbox].Head-l.tip.Cursors[node.In+node.Ins-1] >= lagValues || l.saved.Backlog(node.Inbox) >= lagBytes)
 }
 
 func (l *leader) pollAdmission() {
@@ -63,6 +74,7 @@ func (l *leader) pollAdmission() {
 	}
 	limit := cmp.Or(l.saved.View.Settings.LimitBytes, ledger.DefaultLimitBytes)
 	l.saved.Expire(ledger.ErrorStream, 0)
+	l.saved.Tidy()
 	stored := l.saved.StoredBytes()
 	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, never
 	l.headroom = min(max(limit-stored, limit/64, 1), 64<<20)

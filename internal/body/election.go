@@ -56,7 +56,15 @@ func (m *Member) willing() bool {
 	saved := m.saved()
 	member := m.View().Member(m.self.Member)
 	return saved != nil && member != nil && member.Stores() && !m.condition.Leaving && m.now >= m.shakyUntil &&
-		slices.Contains(saved.View.Holders.Voters, m.replica.Seat())
+		slices.Contains(saved.View.Holders.Voters, m.replica.Seat()) && (len(member.Addrs) > 0 || !dialable(saved.View))
+}
+
+// dialable reports whether some holder can be dialled. A holder that only dials out then leaves
+// the lead to it, because other such members could not reach a leader that has no address.
+func dialable(view *ledger.View) bool {
+	return slices.ContainsFunc(view.Members, func(member ledger.Member) bool {
+		return len(member.Addrs) > 0 && slices.Contains(view.Holders.Voters, member.Seat)
+	})
 }
 
 // ready reports whether the replica in a seat can vote and write at present.

@@ -22,8 +22,8 @@ type feed struct {
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow Follow
-	queued bool
-	closed bool
+
+	begun, queued, closed bool
 }
 
 // feeds is the leader's index of feeds.
@@ -79,10 +79,14 @@ func (l *leader) closeFeeds(link *downlink) {
 }
 
 func (l *leader) credit(f *feed, bytes int) {
-	if f != nil {
-		f.credit += bytes
-		l.enqueue(f)
+	if f == nil {
+		return
 	}
+	if f.follow.Outbox && f.credit <= 0 && !f.closed && l.indexed == l.saved.Graph.Hash {
+		l.skipUnkept(f)
+	}
+	f.credit += bytes
+	l.enqueue(f)
 }
 
 func (l *leader) enqueue(f *feed) {
@@ -135,6 +139,10 @@ func (l *leader) tryFollow(f *feed) (refusal string) {
 		f.next = l.saved.Flows[f.stream].Head + 1
 		f.link.putChunk(downChunk, f.id, ledger.Chunk{First: f.next})
 	}
+	if follow.Outbox && !f.begun {
+		l.skipUnkept(f)
+	}
+	f.begun = true
 	if stream := l.tip.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != ledger.None {
 		l.watch(stream, true)
 	}
@@ -184,8 +192,6 @@ func (l *leader) pump(f *feed) {
 		if f.ahead && f.next <= l.tip.Flows[f.stream].Head {
 			l.chunks = l.tip.Read(f.stream, f.next, f.credit, l.chunks[:0])
 		} else if !f.ahead && f.next <= l.saved.Flows[f.stream].Head {
-			l.saved.Expire(f.stream, l.member.timeAt(l.member.now))
-			f.next = max(f.next, f.firstUnacknowledged(l.saved))
 			l.chunks = l.saved.Read(f.stream, f.next, f.credit, l.chunks[:0])
 		}
 		if len(l.chunks) == 0 {
@@ -205,12 +211,11 @@ func (l *leader) pump(f *feed) {
 	}
 }
 
-// firstUnacknowledged keeps a reader from getting values that are done with but still in memory.
-func (f *feed) firstUnacknowledged(saved *ledger.Ledger) uint64 {
-	if f.follow.Reader == 0 {
-		return 0
-	}
-	return saved.Flows[f.stream].Acked + 1
+// skipUnkept moves a follower that starts, or has been held up, past what the outbox has let go.
+// One that keeps up gets every value, however little the outbox keeps.
+func (l *leader) skipUnkept(f *feed) {
+	l.saved.Expire(f.stream, l.member.timeAt(l.member.now))
+	f.next = max(f.next, l.saved.FirstKept(f.stream))
 }
 
 // watch makes a port's host write all its values, or stop doing so.

@@ -3,6 +3,7 @@ package body
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -252,19 +253,23 @@ func (m *Member) Stop() {
 
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(view *ledger.View) {
-	if known := m.View(); view.Body != known.Body || view.Height <= known.Height || m.forked {
+	known := m.View()
+	if view.Body != known.Body || view.Height <= known.Height || m.forked {
 		return
 	}
 	m.view.Store(view)
 	m.witnesses.Prune(view)
 	m.removed = m.removed || view.Member(m.self.Member) == nil
 	m.followPlan(view)
+	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
+	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
 	for _, p := range m.peers {
-		if p.greeted && view.MemberByKey(p.key) == nil {
-			if !m.removed {
-				p.toldView = false
-				m.sendView(p)
-			}
+		left := view.MemberByKey(p.key) == nil
+		if p.greeted && (left || joined) {
+			p.toldView = false
+			m.sendView(p)
+		}
+		if p.greeted && left {
 			m.lose(p)
 		}
 	}

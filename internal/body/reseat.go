@@ -37,7 +37,8 @@ const (
 	standby                 // a learner that is ready and caught up
 	silent                  // a holder that has been quiet for a while
 	gone                    // a holder that has been quiet for minutes
-	unwanted                // a holder whose seat is retired, or whose member stops storing
+	unwanted                // a holder that is ready, but whose member stops storing
+	useless                 // a holder that is neither wanted nor ready, as in a retired seat
 )
 
 type seat struct {
@@ -91,6 +92,8 @@ func (l *leader) review() (seats []seat) {
 			seats = append(seats, seat{id, standby})
 		case !votes:
 			l.seatsDue = min(l.seatsDue, m.now+seatsInterval)
+		case !wanted && !ready:
+			seats = append(seats, seat{id, useless})
 		case !wanted:
 			seats = append(seats, seat{id, unwanted})
 		case ready:

@@ -35,6 +35,7 @@ type enrolling struct {
 func (e *enrolling) flags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.Name, "name", "", "this member's `name` (default: the machine's)")
 	cmd.Flags().StringSliceVar(&e.Offers, "offer", []string{ledger.Storage}, "`capabilities` to offer, such as storage,display,sensor")
+	_ = cmd.RegisterFlagCompletionFunc("offer", completeChoices("storage", "display", "sensor"))
 	addressFlags(cmd, &e.options)
 }
 
@@ -162,7 +163,7 @@ type serving struct {
 
 func (a *app) run() *cobra.Command {
 	var options host.Options
-	var tethered bool
+	var tethered, sleeps bool
 	cmd := &cobra.Command{
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -183,9 +184,13 @@ func (a *app) run() *cobra.Command {
 				}()
 			}
 			slog.SetDefault(options.Logger) // The log kind writes there.
+			node.OwnProcess()
 			n, err := node.Start(options)
 			if err != nil {
 				return err
+			}
+			if sleeps {
+				go watchSleep(ctx, n.Host)
 			}
 			err = a.say(serving{n.Local(), os.Getpid()}, "Serving %d Bodies on %s as process %d.", len(n.Bodies()), n.Local(), os.Getpid())
 			if err == nil {
@@ -197,6 +202,8 @@ func (a *app) run() *cobra.Command {
 	addressFlags(cmd, &options)
 	cmd.Flags().IntVar(&options.Capacity, "capacity", 0, "the most `components` that each Body may place here (default: any number)")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many `loops` run the Bodies (default: by the number of cores)")
+	cmd.Flags().BoolVar(&options.MDNS, "mdns", true, "find members whose addresses have changed by multicast DNS; never on loopback")
+	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "hand over before the machine sleeps, as systemd-logind tells it")
 	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
 	return cmd
 }

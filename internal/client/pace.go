@@ -3,7 +3,7 @@ package client
 import "time"
 
 const (
-	// maxGap is the longest that a client that streams rests between its writes.
+	// maxGap is the longest that a client chooses to rest between its writes. A host may ask for more.
 	maxGap = 10 * time.Millisecond
 	// gapsPerSave writes are under way at once, so waiting adds only that share to the latency.
 	gapsPerSave = 4
@@ -31,7 +31,7 @@ func (p *pace) wrote(before, after int, lastID uint64, minGap time.Duration) tim
 	if after == 1 {
 		return 0
 	}
-	return min(max(p.saveTime/gapsPerSave, minGap), maxGap)
+	return max(min(p.saveTime/gapsPerSave, maxGap), minGap)
 }
 
 // answered notes the receipt of a batch.

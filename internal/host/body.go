@@ -175,3 +175,6 @@ func (b *backoff) wait(ctx context.Context) {
 	}
 	b.last = time.Now()
 }
+
+// Host is the host that the Body runs on.
+func (b *Body) Host() *Host { return b.host }

@@ -38,6 +38,9 @@ type Options struct {
 	// Advertise lists where peers can dial this host, as host or host:port, or is just None.
 	// It is remembered, and nil leaves it so. If it is empty, the addresses follow from Listen.
 	Advertise []string
+	// MDNS lets the host find moved members, and be found, by multicast on its local networks.
+	// A host that listens on loopback, or runs under lab conditions, never does.
+	MDNS bool
 	// Registry holds every kind of component that this host can run.
 	Registry *component.Registry
 	// Workers is the number of loops. The default follows the number of cores.
@@ -62,6 +65,8 @@ type Host struct {
 	storage   *storage
 	saver     *saver
 	workers   []*worker
+	// busy counts the Bodies that have much to do.
+	busy atomic.Int64
 	// lab is nil unless lab conditions are on.
 	lab *lab
 
@@ -145,12 +150,12 @@ func (h *Host) assemble(listener net.Listener) {
 	h.transport = transport.New(network)
 	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
 	h.saver = newSaver(h.identity, h.logger)
-	count, busy := h.options.Workers, new(atomic.Int64)
+	count := h.options.Workers
 	if count <= 0 {
 		count = min(max(runtime.GOMAXPROCS(0), 2), 8)
 	}
 	for range count {
-		h.workers = append(h.workers, newWorker(busy))
+		h.workers = append(h.workers, newWorker(&h.busy))
 	}
 	h.surroundings.Store(h.survey())
 }
@@ -169,6 +174,9 @@ func (h *Host) Start() {
 	}
 	h.tasks.Go(h.watchWorkers)
 	h.tasks.Go(h.watchSurroundings)
+	if h.discovers() {
+		h.tasks.Go(h.discover)
+	}
 	h.tasks.Go(func() { h.saver.run(h.ctx) })
 	for _, b := range h.bodies {
 		h.tasks.Go(b.supervise)

@@ -12,16 +12,21 @@ const (
 	maxPeriod     = 8 * time.Millisecond
 	// Go's timers cannot time a shorter period than minPeriod.
 	minPeriod = time.Millisecond
+	// roundsPerWave rounds of a busy host pass between the waves of one client.
+	roundsPerWave = 4
 	// A Body is busy if it had busyTurns turns in the last census.
 	censusTime = 100 * time.Millisecond
-	busyTurns  = 8
+	busyTurns  = 4
 )
 
 // WaveGap is how far apart this host wants a client's waves of values. One wave takes about a
 // millisecond of CPU across a Body, which a small machine cannot spare a thousand times a second.
-func WaveGap() time.Duration {
-	return min(max(8*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 4*time.Millisecond)
+func (h *Host) WaveGap() time.Duration {
+	small := min(max(10*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 5*time.Millisecond)
+	return max(small, roundsPerWave*period(h.busy.Load()).Truncate(minPeriod))
 }
+
+func period(busy int64) time.Duration { return min(time.Duration(busy-1)*periodPerBody, maxPeriod) }
 
 // pacer decides how long a worker rests between rounds. Most of a round's cost is fixed
 // (wake-ups, writes, a sync), so resting trades latency for CPU: whatever arrives meanwhile wakes
@@ -59,8 +64,7 @@ func (p *pacer) count(a *activity, began time.Duration) {
 // rest is called after each round, with the time at which that began. Workers wake on the same
 // beat, so that they share syncs too.
 func (p *pacer) rest(began time.Duration) {
-	period := min(time.Duration(p.busy.Load()-1)*periodPerBody, maxPeriod)
-	if period >= minPeriod {
+	if period := period(p.busy.Load()); period >= minPeriod {
 		time.Sleep(began.Truncate(period) + period - now())
 	}
 }

@@ -14,6 +14,8 @@ const (
 	keptErrorBytes = 64 << 20
 	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
 	watchedBytes = 1 << 20
+	// tidyBytes of log are applied between looks for values to let go of.
+	tidyBytes = 64 << 10
 )
 
 // stock says where a stream's waiting values are. Recent ones are in memory; those that still
@@ -81,8 +83,19 @@ func (l *Ledger) addChunk(stream int, chunk Chunk) {
 // Touched returns the streams that have gained values since the last call.
 func (l *Ledger) Touched() []int { return l.touched.take() }
 
+// TidyIfDue tidies once enough has been added to be worth a look at every stream.
+func (l *Ledger) TidyIfDue() {
+	if l.untidy >= tidyBytes {
+		l.Tidy()
+	}
+}
+
+// FirstKept is the first value of an outbox that is neither acknowledged nor past its keep.
+func (l *Ledger) FirstKept(stream int) uint64 { return l.unneeded(stream) + 1 }
+
 // Tidy lets go of values in memory that are consumed or on disk.
 func (l *Ledger) Tidy() {
+	l.untidy = 0
 	l.holding.retain(func(stream int) bool {
 		s, spare := &l.stocks[stream], 0
 		if l.Flows[stream].Watched {

@@ -21,6 +21,7 @@ type Ledger struct {
 	stocks  []stock // by stream
 	touched touched
 	holding touched // the streams with values in memory
+	untidy  int
 	dropped []folder
 }
 
@@ -31,7 +32,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 		return
 	}
 	time, keepFrom, records := readEntry(data)
-	l.Time, l.KeepFrom = time, keepFrom
+	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
 	for record := range records {
 		result, rejection := l.apply(term, record)
 		l.Void = l.Void || rejection != nil

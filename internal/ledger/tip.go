@@ -11,6 +11,7 @@ type Tip struct {
 
 	saved   *Ledger
 	term    uint64
+	tidied  uint64
 	unsaved []chunks // by stream
 	touched touched
 	holding touched
@@ -41,9 +42,10 @@ func (t *Tip) Touched() []int { return t.touched.take() }
 
 // Tidy lets go of the values that have been saved.
 func (t *Tip) Tidy() {
-	if t.Graph.Hash != t.saved.Graph.Hash {
+	if t.tidied == t.saved.Index || t.Graph.Hash != t.saved.Graph.Hash {
 		return
 	}
+	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
 	t.holding.retain(func(stream int) bool {
 		t.unsaved[stream].dropThrough(t.saved.Flows[stream].Head, 0)

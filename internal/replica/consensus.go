@@ -107,7 +107,10 @@ func (r *Replica) step(message *pb.Message) {
 		return
 	}
 	_ = r.node.Step(message) // fails only for a response from a seat that is gone
-	r.noteRole()
+	// Asking costs allocations, and only a vote or a newer term can change who leads.
+	if r.leading == 0 && message.GetType() == pb.MsgVoteResp || r.leading != 0 && message.GetTerm() > r.leading {
+		r.noteRole()
+	}
 }
 
 // noteRole keeps leading exact, since a proposal after an unnoticed change would be dropped.
@@ -200,7 +203,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	if r.ledger == nil {
 		return never
 	}
-	r.ledger.Tidy()
+	r.ledger.TidyIfDue()
 	if r.leading == 0 {
 		r.log.release(r.ledger.Index, r.ledger.Index)
 		return never

@@ -153,9 +153,20 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	entries := make([]*pb.Entry, len(stored))
 	for i, e := range stored {
-		entries[i] = &pb.Entry{Index: &e.Index, Term: &e.Term, Type: pb.EntryType(e.Type).Enum(), Data: e.Data}
+		entries[i] = fromDisk(e)
 	}
 	return entries, nil
+}
+
+func fromDisk(stored disk.Entry) *pb.Entry {
+	// Raft wants a pointer to every number, so they are allocated with the entry.
+	e := &struct {
+		pb.Entry
+		index, term uint64
+		kind        pb.EntryType
+	}{index: stored.Index, term: stored.Term, kind: pb.EntryType(stored.Type)}
+	e.Index, e.Term, e.Type, e.Data = &e.index, &e.term, &e.kind, stored.Data
+	return &e.Entry
 }
 
 func toDisk(entries []*pb.Entry) []disk.Entry {

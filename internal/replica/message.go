@@ -2,8 +2,8 @@ package replica
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
@@ -13,6 +13,7 @@ const (
 	kindPreVote
 	kindPage
 	kindPageAck
+	kindCommitted
 )
 
 // IsPreVote reports whether a message asks to start an election.
@@ -29,9 +30,39 @@ func (r *Replica) transmit(message *pb.Message) {
 	if message.GetType() == pb.MsgPreVote {
 		kind = kindPreVote
 	}
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(append(r.Owner.Message(1+proto.Size(message)), kind), message)
-	r.fail(err)
-	r.Owner.SendTo(message.GetTo(), encoded, false)
+	size := 64
+	for _, entry := range message.Entries {
+		size += 16 + len(entry.Data)
+	}
+	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kind), message), false)
+}
+
+// appendMessage encodes the fields that travel. Unlike protobuf, this form lets the receiver's
+// entries share the buffer that they came in.
+func appendMessage(dst []byte, m *pb.Message) []byte {
+	dst = wire.AppendUints(dst, uint64(m.GetType()), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
+	dst = wire.AppendUints(wire.AppendBool(dst, m.GetReject()), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		dst = wire.AppendBytes(wire.AppendUints(dst, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	return dst
+}
+
+func readMessage(from uint64, in *wire.Reader) *pb.Message {
+	// Raft wants a pointer to every number, so they are allocated together.
+	f := &struct {
+		kind                                         pb.MessageType
+		from, to, term, logTerm, index, commit, hint uint64
+		reject                                       bool
+	}{pb.MessageType(in.Small()), from, in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Bool()}
+	m := &pb.Message{
+		Type: &f.kind, From: &f.from, To: &f.to, Term: &f.term, LogTerm: &f.logTerm, Index: &f.index,
+		Commit: &f.commit, RejectHint: &f.hint, Reject: &f.reject,
+	}
+	for i := range in.Count() {
+		m.Entries = append(m.Entries, fromDisk(disk.Entry{Index: f.index + 1 + uint64(i), Term: in.Uint(), Type: uint8(in.Uint()), Data: in.Bytes()}))
+	}
+	return m
 }
 
 // Receive takes a message from the replica in a seat.
@@ -42,10 +73,15 @@ func (r *Replica) Receive(from uint64, data []byte) {
 	defer r.guard()
 	switch in := wire.NewReader(data); in.Uint() {
 	case kindRaft, kindPreVote:
-		message := &pb.Message{}
-		if proto.Unmarshal(in.Rest(), message) == nil && message.GetFrom() == from && r.accepts(message) {
+		message := readMessage(from, &in)
+		if in.Err() == nil && message.GetType() == pb.MsgPreVote {
+			r.tellCommitted(message)
+		}
+		if in.Err() == nil && r.accepts(message) {
 			r.step(message)
 		}
+	case kindCommitted:
+		r.receiveCommitted(from, &in)
 	case kindPage:
 		r.receivePage(from, &in)
 	case kindPageAck:
