@@ -20,6 +20,8 @@ type HostOptions struct {
 	// Advertise lists where other members can dial this host. It is remembered, and by default
 	// follows from Listen.
 	Advertise []string
+	// MDNS lets the host find moved members, and be found, by multicast on its local networks.
+	MDNS bool
 	// Kinds are kinds of component beyond the built-in ones.
 	Kinds []component.Kind
 	// Capacity bounds the components that each Body places here. Zero means no bound.
@@ -38,7 +40,7 @@ func StartHost(options HostOptions) (*Host, error) {
 		return nil, err
 	}
 	n, err := node.Start(host.Options{
-		Dir: options.Dir, Listen: options.Listen, Advertise: options.Advertise,
+		Dir: options.Dir, Listen: options.Listen, Advertise: options.Advertise, MDNS: options.MDNS,
 		Registry: registry, Capacity: options.Capacity, Logger: options.Logger,
 	})
 	if err != nil {

@@ -84,26 +84,34 @@ func (t *Transport) targets(p *peer, hangUp context.CancelFunc) []string {
 }
 
 // addresses lists where the peer may be, likeliest first.
-func (p *peer) addresses() []string {
-	var seen, known []string
-	for _, addrs := range p.wanted {
-		known = append(known, addrs...)
-	}
-	slices.Sort(known)
-	known = slices.Compact(known)
-	for _, addr := range known {
-		// A host whose address has changed most likely still listens on the same port.
-		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" {
-			seen = append(seen, net.JoinHostPort(p.seen, port))
-		}
-	}
-	var unique []string
-	for _, addr := range slices.Concat(seen, p.suggested, known) {
+func (p *peer) addresses() (unique []string) {
+	for _, addr := range slices.Concat(p.whereSeen(), p.introduced, p.suggested, p.known()) {
 		if !slices.Contains(unique, addr) {
 			unique = append(unique, addr)
 		}
 	}
 	return unique
+}
+
+// known returns the addresses that the peer's Bodies have for it.
+func (p *peer) known() (known []string) {
+	for _, addrs := range p.wanted {
+		known = append(known, addrs...)
+	}
+	slices.Sort(known)
+	return slices.Compact(known)
+}
+
+// whereSeen adds ports to the IP address at which the peer was last met. A host whose address has
+// changed most likely still listens on the same port.
+func (p *peer) whereSeen() (seen []string) {
+	for _, addr := range p.known() {
+		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" {
+			seen = append(seen, net.JoinHostPort(p.seen, port))
+		}
+	}
+	slices.Sort(seen)
+	return slices.Compact(seen)
 }
 
 // dialAll tries the addresses side by side, so that one that swallows packets delays no other.

@@ -68,6 +68,9 @@ func (e *Endpoint) want(p *peer, addrs []string, round *Round) {
 	case p.session != nil:
 		p.session.list(e, !e.hidden)
 		round.add(p.session)
+		if wanted && !slices.Equal(known, addrs) { // its port may be new
+			e.transport.introduce(p, []*Endpoint{e}, false)
+		}
 	case !wanted || !slices.Equal(known, addrs):
 		e.transport.dialSoon(p)
 	}

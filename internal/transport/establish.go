@@ -8,7 +8,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
@@ -122,12 +124,14 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 		return p.session, nil
 	}
 	s := newSession(key, process, socket, conn, p.detector)
+	s.introduced = func(other ident.Key, addr string) { t.introduced(key, other, addr) }
 	s.opened()
 	for e := range p.wanted {
 		s.list(e, !e.hidden)
 	}
 	p.session, p.problem = s, ""
 	p.seen, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
 	p.wake()
 	p.hangUp()
 	t.tasks.Go(func() { t.run(p, s) })

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net/netip"
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -22,20 +23,23 @@ const pieceBytes = 16 << 10
 // a host gives to one run of one Body. A piece names the slots of both ends, so none is ever
 // delivered across a restart of either.
 const (
-	frameBeat      byte = iota // milliseconds since the last write; starts every write
-	frameOpen                  // slot, then the Body's id
-	frameClose                 // slot
-	framePiece                 // receiver's slot, sender's slot, bytes still to follow, size, then data
-	frameBulkPiece             // the same, in the other order of messages
+	frameBeat         byte = iota // milliseconds since the last write; starts every write
+	frameOpen                     // slot, then the Body's id
+	frameClose                    // slot
+	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
+	frameBulkPiece                // the same, in the other order of messages
+	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
 )
 
-// frame is the head of a frame. A piece's data follows it in the stream.
+// frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
 type frame struct {
 	kind         byte
 	quietMillis  uint64
 	to, from     uint64
 	follow, size uint64
 	body         ident.Body
+	port         uint64
+	key          ident.Key
 }
 
 func appendBeat(dst []byte, quietMillis byte) []byte { return append(dst, frameBeat, quietMillis) }
@@ -46,6 +50,11 @@ func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
 
 func appendClose(dst []byte, slot uint64) []byte {
 	return wire.AppendUints(append(dst, frameClose), slot)
+}
+
+func appendIntroduction(dst []byte, key ident.Key, at netip.AddrPort) []byte {
+	ip := at.Addr().As16()
+	return append(append(wire.AppendUints(append(dst, frameIntroduction), uint64(at.Port())), key[:]...), ip[:]...)
 }
 
 // appendPiece appends the first piece of message, and returns the rest of it too.
@@ -74,6 +83,10 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		}
 	case frameClose:
 		f.from = number()
+	case frameIntroduction:
+		if f.port = number(); err == nil {
+			_, err = io.ReadFull(r, f.key[:])
+		}
 	case framePiece, frameBulkPiece:
 		f.to, f.from, f.follow, f.size = number(), number(), number(), number()
 		if f.size > pieceBytes || f.follow > MaxMessageBytes-f.size {

@@ -26,6 +26,8 @@ func (s *session) receive(r *bufio.Reader) error {
 			err = s.peerOpened(f.from, f.body)
 		case frameClose:
 			s.peerClosed(f.from)
+		case frameIntroduction:
+			err = s.receiveIntroduction(r, &f)
 		default:
 			err = s.receivePiece(r, &f)
 		}

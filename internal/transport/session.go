@@ -18,6 +18,8 @@ type session struct {
 	tls     *tls.Conn
 	began   time.Duration
 	ended   chan struct{}
+	// introduced is told where the peer has met another host.
+	introduced func(key ident.Key, addr string)
 	// Of the silence since silentSince, excused was this host's own. Only the watcher uses them.
 	silentSince, excused time.Duration
 
@@ -70,6 +72,7 @@ func newSession(peer ident.Key, process uint64, socket *socket, conn *tls.Conn, 
 		peer: peer, process: process, socket: socket, tls: conn, detector: detector,
 		began:       now(),
 		ended:       make(chan struct{}),
+		introduced:  func(ident.Key, string) {},
 		ours:        map[ident.Body]*listing{},
 		theirs:      map[ident.Body]uint64{},
 		theirBodies: map[uint64]ident.Body{},

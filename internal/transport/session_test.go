@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -77,6 +78,7 @@ func FuzzReceive(f *testing.F) {
 	open := appendOpen(appendBeat(nil, 100), 7, ident.Body{1})
 	whole, _ := appendPiece(bytes.Clone(open), framePiece, 1, 7, []byte("hello"))
 	f.Add(appendClose(whole, 7))
+	f.Add(appendIntroduction(nil, ident.Key{1}, netip.MustParseAddrPort("192.0.2.1:7447")))
 	f.Add(append(open, frameBulkPiece, 1, 7, 2, 1, 'a', frameBulkPiece, 1, 7, 0, 2, 'b', 'c'))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		s, _, handler := stillSession(t)

@@ -65,8 +65,9 @@ type Transport struct {
 type peer struct {
 	key ident.Key
 	// wanted has the endpoints that name this peer, each with the addresses that it knows.
-	wanted    map[*Endpoint][]string
-	suggested []string
+	wanted map[*Endpoint][]string
+	// suggested comes from Suggest, and introduced from other peers, newest first.
+	suggested, introduced []string
 	// seen is the IP address that the last session came from or went to.
 	seen    string
 	session *session

@@ -1,0 +1,97 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/mdns"
+)
+
+// Missing peers are asked for at pauses that double up to this. A host that moves asks by itself,
+// so the repeats are only for packets that were lost.
+const longestAskingPause = time.Minute
+
+// discover asks the local networks for missing peers, and answers those that miss this host.
+// Until it has a peer on another machine it does not so much as open the socket.
+func (h *Host) discover() {
+	for !h.hasDistantPeer() {
+		if within(h.ctx.Done(), surveyEvery) {
+			return
+		}
+	}
+	finder, err := mdns.Open(h.discovery())
+	if err != nil {
+		h.logger.Warn("mDNS is off, so members will not be found if all addresses change", "error", err)
+		return
+	}
+	defer finder.Close()
+
+	var sought []ident.Key
+	var pause, waited time.Duration
+	for ok := true; ok; ok = !within(h.ctx.Done(), surveyEvery) {
+		missing := h.missingPeers()
+		if finder.Survey() || slices.ContainsFunc(missing, func(key ident.Key) bool { return !slices.Contains(sought, key) }) {
+			pause = 0
+		}
+		if sought, waited = missing, waited+surveyEvery; waited >= pause {
+			pause, waited = min(max(2*pause, surveyEvery), longestAskingPause), 0
+			if err := finder.Ask(missing); err != nil {
+				h.logger.Debug("could not ask for missing members", "error", err)
+			}
+		}
+	}
+}
+
+// discovers reports whether this host may use multicast at all.
+func (h *Host) discovers() bool {
+	return h.options.MDNS && h.lab == nil && !h.identity.settings.Bound.Addr().IsLoopback()
+}
+
+func (h *Host) discovery() mdns.Config {
+	settings := h.identity.settings
+	config := mdns.Config{Key: h.Key(), Found: h.transport.Suggest}
+	if !slices.Contains(settings.Advertise, None) {
+		config.Port = settings.Bound.Port()
+	}
+	if ip := settings.Bound.Addr(); !ip.IsUnspecified() {
+		config.Only = ip
+	}
+	return config
+}
+
+func (h *Host) missingPeers() (missing []ident.Key) {
+	for _, link := range h.Links() {
+		if !link.Up {
+			missing = append(missing, link.Key)
+		}
+	}
+	return missing
+}
+
+func (h *Host) hasDistantPeer() bool {
+	ips := interfaceAddrs()
+	elsewhere := func(addr string) bool { return distant(addr, ips, h.identity.settings.Bound.Port()) }
+	for _, b := range h.unsortedBodies() {
+		for _, addrs := range peersOf(b.View(), h.Key()) {
+			if slices.ContainsFunc(addrs, elsewhere) {
+				return true
+			}
+		}
+	}
+	// A peer that only dials out has no address but the one that it came from.
+	for _, link := range h.Links() {
+		if link.Seen != "" && elsewhere(withPort(link.Seen, 0)) {
+			return true
+		}
+	}
+	return false
+}
+
+// distant reports whether a peer's address is on another machine than the one that has these
+// addresses and listens on this port. One that is this very host's must have been handed on.
+func distant(addr string, ips []netip.Addr, port uint16) bool {
+	at, err := netip.ParseAddrPort(addr)
+	return err == nil && !at.Addr().IsLoopback() && (!slices.Contains(ips, at.Addr()) || at.Port() == port)
+}
