@@ -36,7 +36,7 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	if q.length() == 0 {
 		return nil
 	}
-	if due, _ := q.at(0); due.After(now) {
+	if due := q.oldest(); due.After(now) {
 		ctx.SetTimer("", due)
 		return nil
 	}

@@ -2,6 +2,7 @@ package kinds
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"testing"
@@ -97,10 +98,11 @@ type memory struct {
 	state   map[string]component.Value
 	timers  map[string]time.Time
 	emitted int
+	last    component.Value
 }
 
 func (m *memory) Now() time.Time                          { return m.now }
-func (m *memory) Emit(int, component.Value)               { m.emitted++ }
+func (m *memory) Emit(_ int, v component.Value)           { m.emitted, m.last = m.emitted+1, v }
 func (m *memory) Store(key string, v component.Value)     { m.state[key] = v }
 func (m *memory) Delete(key string)                       { delete(m.state, key) }
 func (m *memory) SetTimer(name string, at time.Time)      { m.timers[name] = at }
@@ -148,6 +150,32 @@ func TestWaitingKindsLeaveNoStateBehind(t *testing.T) {
 		}
 		if len(ctx.state) > 0 || ctx.emitted == 0 {
 			t.Errorf("%s emitted %d values and kept %d keys", c, ctx.emitted, len(ctx.state))
+		}
+	}
+}
+
+func TestASlidingWindowIsTheSameAcrossItsPages(t *testing.T) {
+	for _, count := range []int{1, pageItems - 1, pageItems, pageItems + 1, 200} {
+		window, ctx := alone(t, "window", fmt.Sprintf("count = %d\nfor = \"300s\"\nsliding = true", count))
+		random := rand.New(rand.NewPCG(1, 2))
+		var want []component.Value
+		var stamps []time.Time
+		for n := range int64(3000) {
+			if ctx.now = ctx.now.Add(time.Second); random.IntN(150) == 0 {
+				ctx.now = ctx.now.Add(time.Duration(random.IntN(330)) * time.Second)
+			}
+			v := component.Record(component.String("hall"), component.Int(n))
+			want, stamps = append(want, v), append(stamps, ctx.now)
+			for len(want) > count || ctx.now.Sub(stamps[0]) >= 300*time.Second {
+				want, stamps = want[1:], stamps[1:]
+			}
+			if err := window.Process(ctx, 0, v); err != nil || !ctx.last.Equal(component.List(want...)) {
+				t.Fatalf("a window of %d is wrong at value %d: %v", count, n, err)
+			}
+		}
+		ctx.now = ctx.timers[""]
+		if err := window.(component.Waker).Wake(ctx, "", ctx.now); err != nil || len(ctx.state) > 0 {
+			t.Errorf("a window of %d kept %d keys: %v", count, len(ctx.state), err)
 		}
 	}
 }

@@ -7,28 +7,34 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
+// pageItems is how many items pack puts under one key.
+const pageItems = 32
+
 // queue is a line of stamped values in saved state. Each has a key of its own, so adding one
-// writes only that one, however long the line is.
+// writes only that one, however long the line is. A queue that is often read whole can pack its
+// older items into pages.
 type queue struct {
 	ctx component.Context
 	key string
 	// first and next number the oldest item and the one to come. bytes is their total size.
 	first, next, bytes int64
+	// Items with numbers below packed are in pages.
+	packed int64
 }
 
-// queueType is the state type of a component with queues: either a queue's counts or one item.
+// queueType is the state type of a component with queues. It holds either a queue's counts, or a
+// run of values and their stamps, under the number of the last of them.
 func queueType(of *component.Type) *component.Type {
-	item := component.RecordOf(component.Field{Name: "stamp", Type: component.TimeType}, component.Field{Name: "value", Type: of})
 	return component.RecordOf(
-		component.Field{Name: "counts", Type: component.ListOf(component.IntType)},
-		component.Field{Name: "item", Type: component.OptionalOf(item)})
+		component.Field{Name: "numbers", Type: component.ListOf(component.IntType)},
+		component.Field{Name: "values", Type: component.ListOf(of)})
 }
 
 func openQueue(ctx component.Context, key string) queue {
 	q := queue{ctx: ctx, key: ":" + key}
 	if state, found := ctx.Load(q.key); found {
-		counts := state.Index(0)
-		q.first, q.next, q.bytes = counts.Index(0).Int(), counts.Index(1).Int(), counts.Index(2).Int()
+		counts := state.Index(0).Items()
+		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
 	}
 	return q
 }
@@ -37,33 +43,83 @@ func (q *queue) length() int64 { return q.next - q.first }
 
 func (q *queue) itemKey(n int64) string { return strconv.FormatInt(n, 10) + q.key }
 
-// at returns item i, counting from the oldest. It is missing only in a call that the host will
-// abandon, and make again once it has fetched the state.
-func (q *queue) at(i int64) (stamp time.Time, v component.Value) {
-	if state, found := q.ctx.Load(q.itemKey(q.first + i)); found {
-		return state.Index(1).Index(0).Time(), state.Index(1).Index(1)
+// lastWith returns the number of the last item that is stored together with item n.
+func (q *queue) lastWith(n int64) int64 {
+	if n < q.packed {
+		return n - n%pageItems + pageItems - 1
 	}
-	return stamp, v
+	return n
+}
+
+// run returns item n and those stored after it under the same key. They are missing only in a
+// call that the host will abandon, and make again once it has fetched the state.
+func (q *queue) run(n int64) (stamps, values []component.Value) {
+	last := q.lastWith(n)
+	state, found := q.ctx.Load(q.itemKey(last))
+	if !found {
+		missing := make([]component.Value, last-n+1)
+		return missing, missing
+	}
+	stamps, values = state.Index(0).Items(), state.Index(1).Items()
+	gone := len(values) - int(last-n+1)
+	return stamps[gone:], values[gone:]
+}
+
+func (q *queue) store(last int64, stamps, values []component.Value) {
+	q.ctx.Store(q.itemKey(last), component.Record(component.List(stamps...), component.List(values...)))
+}
+
+// oldest returns the stamp of the item that pop would return.
+func (q *queue) oldest() time.Time {
+	stamps, _ := q.run(q.first)
+	return stamps[0].Time()
+}
+
+// all returns the values, oldest first.
+func (q *queue) all() []component.Value {
+	all := make([]component.Value, 0, q.length())
+	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+		_, values := q.run(n)
+		all = append(all, values...)
+	}
+	return all
 }
 
 func (q *queue) push(stamp time.Time, v component.Value) {
-	q.ctx.Store(q.itemKey(q.next), component.Record(component.List(), component.Record(component.Time(stamp), v)))
+	item := []component.Value{component.Int(stamp.UnixNano()), v}
+	q.store(q.next, item[:1], item[1:])
 	q.next, q.bytes = q.next+1, q.bytes+int64(v.Size())
 }
 
 func (q *queue) pop() component.Value {
-	_, v := q.at(0)
-	q.ctx.Delete(q.itemKey(q.first))
-	q.first, q.bytes = q.first+1, q.bytes-int64(v.Size())
-	return v
+	_, values := q.run(q.first)
+	if len(values) == 1 {
+		q.ctx.Delete(q.itemKey(q.first))
+	}
+	q.first, q.bytes = q.first+1, q.bytes-int64(values[0].Size())
+	return values[0]
 }
 
-// save must follow any push or pop. An empty queue leaves no state behind.
+// pack gathers the items of each complete page under one key. So every item is written twice in
+// all, where a page that grew with each push would write it many times.
+func (q *queue) pack() {
+	for n := max(q.first, q.packed); q.length() >= pageItems && n < q.next-q.next%pageItems; q.packed = n {
+		var stamps, values []component.Value
+		for end := n - n%pageItems + pageItems; n < end; n++ {
+			stamp, value := q.run(n)
+			stamps, values = append(stamps, stamp...), append(values, value...)
+			q.ctx.Delete(q.itemKey(n))
+		}
+		q.store(n-1, stamps, values)
+	}
+}
+
+// save must follow any change. An empty queue leaves no state behind.
 func (q *queue) save() {
 	if q.length() == 0 {
 		q.ctx.Delete(q.key)
 		return
 	}
-	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes))
-	q.ctx.Store(q.key, component.Record(counts, component.Value{}))
+	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
+	q.ctx.Store(q.key, component.Record(counts, component.List()))
 }

@@ -71,11 +71,9 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 	q := openQueue(ctx, key)
 	q.push(ctx.Now(), v)
 	w.evict(&q)
-	items := make([]component.Value, q.length())
-	for i := range items {
-		_, items[i] = q.at(int64(i))
-	}
-	ctx.Emit(0, component.List(items...))
+	q.pack()
+	q.save()
+	ctx.Emit(0, component.List(q.all()...))
 	if w.span > 0 {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
@@ -86,17 +84,16 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 func (w window) forget(ctx component.Context, key string) error {
 	q := openQueue(ctx, key)
 	w.evict(&q)
+	q.save()
 	return nil
 }
 
 func (w window) evict(q *queue) {
 	for q.length() > 0 {
-		stamp, _ := q.at(0)
-		old := w.span > 0 && q.ctx.Now().Sub(stamp) >= w.span
+		old := w.span > 0 && q.ctx.Now().Sub(q.oldest()) >= w.span
 		if !old && q.length() <= w.count && (q.bytes <= maxWindowBytes || q.length() == 1) {
 			break
 		}
 		q.pop()
 	}
-	q.save()
 }
