@@ -77,6 +77,12 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	if !reflect.DeepEqual(compile(t, clean), compile(t, saved)) {
 		t.Error("CRLF and a byte-order mark changed the program")
 	}
+	if !reflect.DeepEqual(compile(t, clean), compile(t, strings.ReplaceAll(clean, "\n", "\r"))) {
+		t.Error("lines that end in CR changed the program")
+	}
+	if _, err := Format("p.hcl", []byte("name\u00a0= \"a\"\n")); err == nil || !strings.Contains(err.Error(), "1:5: the invisible character U+00A0") {
+		t.Errorf("a no-break space gave %v", err)
+	}
 	if tidy, err := Format("p.hcl", []byte(strings.ReplaceAll(saved, "  = ", "="))); err != nil || string(tidy) != clean {
 		t.Errorf("%v\n%s", err, tidy)
 	}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -63,9 +65,12 @@ func Parse(filename string, src []byte) (*hclsyntax.Body, []byte, error) {
 		return nil, nil, Mistakes{expr.Mistakef(start, "the file is UTF-16; save it as UTF-8")}
 	}
 	src = bytes.ReplaceAll(bytes.TrimPrefix(src, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	if !bytes.Contains(src, []byte("\n")) { // the lines may end in a bare CR
+		src = bytes.ReplaceAll(src, []byte("\r"), []byte("\n"))
+	}
 	tokens, diagnostics := hclsyntax.LexConfig(src, filename, hcl.InitialPos)
 	if diagnostics.HasErrors() {
-		return nil, nil, syntaxMistake(filename, diagnostics)
+		return nil, nil, cmp.Or(strayCharacter(tokens), error(syntaxMistake(filename, diagnostics)))
 	}
 	if mistake := screen(tokens); mistake != nil {
 		return nil, nil, Mistakes{mistake}
@@ -93,6 +98,17 @@ func syntaxMistake(filename string, diagnostics hcl.Diagnostics) Mistakes {
 		at = *first.Subject
 	}
 	return Mistakes{expr.Mistakef(at, "%s: %s", first.Summary, strings.Join(strings.Fields(first.Detail), " "))}
+}
+
+// strayCharacter names the first character that is no part of the language, since it is often one
+// that cannot be seen, such as a space pasted from a web page.
+func strayCharacter(tokens hclsyntax.Tokens) error {
+	for _, token := range tokens {
+		if r, _ := utf8.DecodeRune(token.Bytes); token.Type == hclsyntax.TokenInvalid && !unicode.IsPrint(r) {
+			return Mistakes{expr.Mistakef(token.Range, "the invisible character %U is not part of the language; delete it, or type the line again", r)}
+		}
+	}
+	return nil
 }
 
 // screen finds what the parser would explain badly or not survive: 2m or 22:30 without quotes,

@@ -37,6 +37,8 @@ func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 	}
 	if err == nil {
 		dst = s.out
+	} else if bytes.ContainsRune(bytes.TrimSpace(text), '\r') && !bytes.ContainsRune(text, '\n') {
+		err = fmt.Errorf("%w (it holds a bare CR; end lines with LF or CRLF)", err)
 	}
 	s.in.ResetBytes(nil)
 	if s.out = nil; cap(s.spans) <= MaxTypeParts {
@@ -271,6 +273,10 @@ func syntax(err error) error {
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("invalid JSON: it ends too soon")
+	}
+	// The layers around the cause name only the decoder's own steps.
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
 	}
 	return fmt.Errorf("invalid JSON: %w", err)
 }

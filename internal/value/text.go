@@ -29,7 +29,7 @@ func (t *Type) ParseText(text string) (Value, error) {
 		d, err := ParseDuration(text)
 		return Duration(d), err
 	case KindTime:
-		at, err := time.Parse(time.RFC3339Nano, text)
+		at, err := parseTime(text)
 		if err != nil {
 			return Value{}, fmt.Errorf(`expected a time such as "2026-03-02T07:15:00Z", found %.40q`, text)
 		}
@@ -39,6 +39,16 @@ func (t *Type) ParseText(text string) (Value, error) {
 		return Time(at), nil
 	}
 	return Value{}, fmt.Errorf("expected %s, found %.40q", brief(t.String()), text)
+}
+
+// parseTime also takes the spellings of databases and of strftime. None may leave out the offset.
+func parseTime(text string) (at time.Time, err error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04:05Z0700"} {
+		if at, err = time.Parse(layout, text); err == nil {
+			break
+		}
+	}
+	return at, err
 }
 
 // ParseDuration is time.ParseDuration, with "d" for days of 24 hours as the first unit.

@@ -130,6 +130,10 @@ func TestJSON(t *testing.T) {
 		{"string", "\"\xff\"", `the text is not valid UTF-8`},
 		{"duration", `"1d2h"`, `"26h0m0s"`},
 		{"time", `"2026-03-02T07:15:00+01:00"`, `"2026-03-02T06:15:00Z"`},
+		{"time", `"2026-03-02 07:15:00.5+0100"`, `"2026-03-02T06:15:00.5Z"`},
+		{"time", `"2026-03-02 07:15:00"`, `expected a time such as "2026-03-02T07:15:00Z", found "2026-03-02 07:15:00"`},
+		{"int", "1\r2\r", `invalid JSON: text follows the value (it holds a bare CR; end lines with LF or CRLF)`},
+		{"float", `NaN`, `invalid JSON: unexpected byte 78 'N' at 0`},
 		{"time", `"0001-01-01T00:00:00Z"`, `"0001-01-01T00:00:00Z" is outside the years 1678 to 2261`},
 	} {
 		of := mustType(t, c.of)
