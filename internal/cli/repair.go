@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,35 +77,25 @@ func (a *app) backup() *cobra.Command {
 		Use: "backup FILE", Short: "Write everything that the Body has saved to a file, or - for standard output", Args: takes(1, 1),
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
 			path := args[0]
+			var written counter
+			copyTo := func(w io.Writer) error {
+				defer showProgress(func() string { return size(written.Load()) + " so far" })()
+				return c.Backup(ctx, io.MultiWriter(w, &written))
+			}
 			if path == "-" {
-				return c.Backup(ctx, os.Stdout)
+				return copyTo(os.Stdout)
 			}
 			if _, err := os.Lstat(path); err == nil && !force {
 				return fmt.Errorf("%s exists; replace it with --force", path)
 			}
-			written := &progress{shown: time.Now()}
-			if err := writeFile(path, 0o600, func(w io.Writer) error { return c.Backup(ctx, io.MultiWriter(w, written)) }); err != nil {
+			if err := writeFile(path, 0o600, copyTo); err != nil {
 				return err
 			}
-			return a.say(map[string]any{"file": path, "bytes": written.bytes}, "Wrote %s to %s.", size(written.bytes), path)
+			return a.say(map[string]any{"file": path, "bytes": written.Load()}, "Wrote %s to %s.", size(written.Load()), path)
 		}),
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
-}
-
-// progress counts bytes, and reports them while that takes long.
-type progress struct {
-	bytes int64
-	shown time.Time
-}
-
-func (p *progress) Write(data []byte) (int, error) {
-	if p.bytes += int64(len(data)); time.Since(p.shown) > 2*time.Second {
-		p.shown = time.Now()
-		fmt.Fprintf(os.Stderr, "%s so far\n", size(p.bytes))
-	}
-	return len(data), nil
 }
 
 // writeFile replaces path only with a file that is whole and synced.
@@ -148,6 +137,7 @@ func (a *app) recover() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer showProgress(func() string { return "reading " + args[0] })()
 			file, err := backup.Open(path) // A bad file must not leave a new folder behind.
 			if err != nil {
 				return err
@@ -198,6 +188,7 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error 
 	if !yes && !confirm(cmd.Context(), warning+". Go on?") {
 		return fmt.Errorf("nothing was changed. %s; confirm with --yes", warning)
 	}
+	defer showProgress(func() string { return "copying this host's data" })()
 	return a.enrol(e, "Recovered",
 		func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning },
 		func(h *host.Host) (*protocol.Membership, error) { return succeed(h, view, e.Enrolment) })

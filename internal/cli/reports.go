@@ -32,9 +32,17 @@ func report[T any](a *app, use, short string, fetch func(*client.Client, context
 func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 
 func (a *app) status() *cobra.Command {
-	return &cobra.Command{
+	var wait bool
+	cmd := &cobra.Command{
 		Use: "status", Short: "Show what this host knows of the Body", Args: takes(0, 0),
-		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+		RunE: a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			if wait {
+				if err := a.awaitSettled(ctx, c); err != nil {
+					return err
+				}
+			}
+			ctx, cancel := a.bounded(ctx)
+			defer cancel()
 			status, err := c.Status(ctx)
 			if err != nil {
 				return err
@@ -42,12 +50,19 @@ func (a *app) status() *cobra.Command {
 			if err := a.print(status, func(p *page) { showStatus(p, status) }); err != nil {
 				return err
 			}
-			if slices.ContainsFunc(status.Members, func(m protocol.MemberStatus) bool { return m.Name == status.Host && m.Key != c.HomeKey() }) {
+			if fromAnother(status, c.HomeKey()) {
 				return fmt.Errorf("this host is not answering, so that is what %s knows", status.Host)
 			}
 			return nil
 		}),
 	}
+	cmd.Flags().BoolVar(&wait, "wait", false, "first wait until this host has caught up and the Body has settled, and show how far it is")
+	return cmd
+}
+
+// fromAnother reports whether another member answered in place of the one that was asked.
+func fromAnother(s *protocol.Status, homeKey string) bool {
+	return slices.ContainsFunc(s.Members, func(m protocol.MemberStatus) bool { return m.Name == s.Host && m.Key != homeKey })
 }
 
 func showStatus(p *page, s *protocol.Status) {

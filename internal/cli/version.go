@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// build describes this binary. The Go tool takes the version from the commit or its tag.
+type build struct {
+	Version  string `json:"version"`
+	Platform string `json:"platform"`
+	Go       string `json:"go"`
+	Protocol string `json:"protocol"`
+}
+
+func thisBuild() build {
+	b := build{Version: "unknown", Platform: runtime.GOOS + "/" + runtime.GOARCH, Go: runtime.Version(), Protocol: transport.Protocol}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		b.Version = info.Main.Version
+	}
+	return b
+}
+
+func (a *app) version() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Show this binary's version, platform and peer protocol", Args: takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			b := thisBuild()
+			return a.say(b, "bodyline %s for %s, built with %s; it speaks %s", b.Version, b.Platform, b.Go, b.Protocol)
+		},
+	}
+}
