@@ -122,12 +122,14 @@ func reach(m *machine, among []*machine, joined func(a, b *machine) bool) []*mac
 
 // reliable names the hosts that any leader must be able to use, if there must be a leader.
 func (w *world) reliable() (names []string) {
-	fit := filter(w.machines, func(m *machine) bool {
-		return m.running() && m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
+	running := filter(w.machines, (*machine).running)
+	fit := filter(running, func(m *machine) bool {
+		return m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
 	})
 	for _, m := range fit {
 		side := reach(m, fit, w.linked)
-		central := !slices.ContainsFunc(side, func(other *machine) bool { return !w.acquainted(m, other) })
+		// An unfit machine may lead all the same.
+		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.acquainted(m, other) })
 		if central && !m.retiring && w.canDecide(side) {
 			names = append(names, m.name)
 		}
@@ -180,7 +182,7 @@ func (w *world) settled() bool {
 		}
 		status := m.process.member.Status()
 		planned := slices.Contains(view.Plan.Hosts, status.Self)
-		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned {
+		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned || len(status.Up) < len(view.Members) {
 			return false
 		}
 	}
