@@ -87,11 +87,11 @@ func (l *leader) open() {
 // shouldResign reports whether the Body is better off with another leader, or with none.
 func (l *leader) shouldResign() bool {
 	m := l.member
-	if l.broken || m.stalled() || !l.saved.View.Holders.Majority(m.ready) {
-		return true
-	}
 	if l.wedged() {
 		m.shakyUntil = m.now + unsteadyFor
+		return true
+	}
+	if l.broken || m.stalled() || !l.saved.View.Holders.Majority(m.ready) {
 		return true
 	}
 	if l.tip == nil {
@@ -125,7 +125,8 @@ func (l *leader) wedged() bool {
 		return false
 	}
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return p.lostAt > l.progressAt && p.losses > 0 && l.saved.View.Holders.Votes(p.seat)
+		member := l.saved.View.MemberByKey(p.key)
+		return p.lostAt > l.progressAt && p.losses > 0 && member != nil && l.saved.View.Holders.Votes(member.Seat)
 	})
 }
 

@@ -12,7 +12,8 @@ import (
 
 const (
 	// callBytes bounds everything that one call emits and stores.
-	callBytes = 24 << 20
+	callBytes      = 24 << 20
+	estimatedBytes = 512 << 10
 	// maxKeyBytes bounds a state key or a timer's name.
 	maxKeyBytes = 4 << 10
 	// A failed value is left out of its report past reportedBytes, and the cause is cut at causeBytes.
@@ -140,10 +141,21 @@ func (c *call) fail(cause string, t *component.Type, v component.Value) {
 	r.produced += len(r.failures) - before
 }
 
-func (c *call) spend(bytes int) {
-	if bytes > shape.MaxValueBytes {
-		refuse("a value of %d bytes is over the limit of %d MiB", bytes, shape.MaxValueBytes>>20)
+// measure returns a value's size: estimated, which can be out by four times either way, until the
+// call comes near enough to a limit for that to matter.
+func (c *call) measure(t *component.Type, v component.Value) int {
+	size := v.Size()
+	if c.bytes+size > estimatedBytes {
+		c.runner.value = t.Append(c.runner.value[:0], v)
+		size = len(c.runner.value)
 	}
+	if size > shape.MaxValueBytes {
+		refuse("a value of %d bytes is over the limit of %d MiB", size, shape.MaxValueBytes>>20)
+	}
+	return size
+}
+
+func (c *call) spend(bytes int) {
 	if c.bytes += bytes + 1; c.bytes > callBytes {
 		refuse("one value led to more than %d MiB of output and state", callBytes>>20)
 	}
@@ -166,7 +178,7 @@ func (c *call) Hand(v component.Value) {
 }
 
 func (c *call) push(w *window, v component.Value) {
-	size := v.Size()
+	size := c.measure(w.valueType, v)
 	c.spend(size)
 	w.push(v, size)
 	w.fresh++
@@ -181,8 +193,8 @@ func (c *call) Load(key string) (component.Value, bool) {
 }
 
 func (c *call) Store(key string, v component.Value) {
-	c.spend(len(key) + v.Size())
 	c.write(key, v, true)
+	c.spend(len(key) + c.measure(c.unit.instance.State, v))
 }
 
 func (c *call) Delete(key string) {

@@ -42,8 +42,10 @@ type Config struct {
 const (
 	// roundBytes of fed values are shared between the components that are ready in one round.
 	roundBytes = 256 << 10
-	// A round ends once it has produced stepBytes, which bounds a step with callBytes.
-	stepBytes = 8 << 20
+	// A round ends once it has stepBytes to write, which with callBytes keeps a step within one
+	// message, or once it has produced memoryBytes in all.
+	stepBytes   = 2 << 20
+	memoryBytes = 32 << 20
 )
 
 // Runner runs the components that one plan places on one member.
@@ -97,7 +99,7 @@ func (r *Runner) Round(now int64) {
 
 	share := roundBytes / max(1, r.countReady())
 	r.runReady(r.resume, len(r.units), share)
-	if r.produced < stepBytes {
+	if r.hasRoom() {
 		r.runReady(0, r.resume, share)
 	}
 	r.submit()
@@ -110,7 +112,7 @@ func (r *Runner) Round(now int64) {
 // a value usually passes through all its local components in one round and is never written.
 func (r *Runner) runReady(from, to, share int) {
 	for c := r.nextReady(from); c < to; c = r.nextReady(c + 1) {
-		if r.produced >= stepBytes {
+		if !r.hasRoom() {
 			r.resume = c
 			return
 		}
@@ -121,6 +123,8 @@ func (r *Runner) runReady(from, to, share int) {
 		r.resume = 0
 	}
 }
+
+func (r *Runner) hasRoom() bool { return r.produced-r.passed < stepBytes && r.produced < memoryBytes }
 
 func (r *Runner) wake(u *unit) {
 	if !u.fetching {

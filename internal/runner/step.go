@@ -12,10 +12,11 @@ const keptBufferBytes = 1 << 20
 
 // draft is the step that the current round is making.
 type draft struct {
-	touched  []*unit
-	produced int
-	failed   int
-	failures []byte
+	touched []*unit
+	// produced is about how many bytes the round has made, and passed how many of them need no writing.
+	produced, passed int
+	failed           int
+	failures         []byte
 
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
@@ -68,8 +69,8 @@ func (r *Runner) submit() {
 	r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
 
 	step.Reset()
-	r.touched, r.produced, r.failed, r.failures, r.buffer = r.touched[:0], 0, 0, nil, r.buffer[:0]
-	if cap(r.buffer) > keptBufferBytes {
+	r.touched, r.produced, r.passed, r.failed, r.failures, r.buffer = r.touched[:0], 0, 0, 0, nil, r.buffer[:0]
+	if max(cap(r.buffer), cap(r.value)) > keptBufferBytes {
 		r.buffer, r.value = nil, nil
 	}
 }
@@ -99,9 +100,12 @@ func (r *Runner) addEmissions(u *unit) {
 	}
 }
 
+// written reports whether all of a local stream's values go into the log, whoever consumes them here.
+func (w *window) written() bool { return w.remote || w.watched || w.strays > 0 }
+
 // unconsumed counts the fresh values that someone may still need.
 func (w *window) unconsumed() int {
-	if w.remote || w.watched || w.strays > 0 {
+	if w.written() {
 		return w.fresh
 	}
 	var waiting uint64

@@ -44,7 +44,7 @@ func (u *unit) tidyTimer(t *timer) {
 
 func (r *Runner) fireTimers() {
 	began := r.Link.Now()
-	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.produced < stepBytes; n++ {
+	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.hasRoom(); n++ {
 		t := r.timers[0]
 		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
 			return

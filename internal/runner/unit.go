@@ -115,7 +115,12 @@ func (u *unit) begin() bool {
 func (u *unit) drain(in *inlet, quota, share int) (done int) {
 	r, w := u.runner, in.window
 	items := w.after(in.cursor)
-	for ; done < min(len(items), quota) && (w.local || share > 0) && r.produced < stepBytes; done++ {
+	// Values from this round that only this inlet reads will not be written.
+	private := len(items)
+	if w.local && !w.written() && len(w.readers) == 1 {
+		private -= w.fresh
+	}
+	for ; done < min(len(items), quota) && (w.local || share > 0) && r.hasRoom(); done++ {
 		item := &items[done]
 		c := r.call.open(u)
 		var err error
@@ -127,6 +132,9 @@ func (u *unit) drain(in *inlet, quota, share int) (done int) {
 			break
 		}
 		share -= item.size + 1
+		if done >= private {
+			r.passed += item.size + 1
+		}
 		in.cursor++
 	}
 	if done > 0 {
