@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
@@ -146,10 +147,15 @@ func issueToken(r *Request) (any, error) {
 	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) {
 		return nil, protocol.Errorf(body.Rejected, "a role is watch, use or owner, not %q", token.Role)
 	}
-	bearer := protocol.Bearer{Issuer: r.Grant.here, Secret: protocol.NewSecret()}
+	return r.Grant.issue(r.Context(), token)
+}
+
+// issue saves a token with the given name and role, and fills in the rest.
+func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
+	bearer := protocol.Bearer{Issuer: g.here, Secret: protocol.NewSecret()}
 	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role)}
-	err := save(r.Context(), r.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
-	token.Token, token.Hosts = bearer.Token(), protocol.Contacts(r.Body.View())
+	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+	token.Token, token.Hosts = bearer.Token(), protocol.Contacts(g.Body.View())
 	return token, err
 }
 
@@ -158,12 +164,17 @@ func revokeToken(r *Request) (any, error) {
 	if err := r.Decode(&token); err != nil {
 		return nil, err
 	}
-	gone := func(v *ledger.View) bool {
-		return !slices.ContainsFunc(v.Tokens, func(t ledger.Token) bool { return t.Name == token.Name })
-	}
 	// A slip in the name must not pass for a revocation.
-	if gone(r.Body.View()) {
+	if !hasToken(r.Body.View(), token.Name) {
 		return nil, protocol.Errorf(body.Rejected, "no token is named %q", token.Name)
 	}
-	return done, save(r.Context(), r.Body, ledger.Command{Revoke: &token.Name}, gone)
+	return done, revoke(r.Context(), r.Body, token.Name)
+}
+
+func revoke(ctx context.Context, b *host.Body, name string) error {
+	return save(ctx, b, ledger.Command{Revoke: &name}, func(v *ledger.View) bool { return !hasToken(v, name) })
+}
+
+func hasToken(view *ledger.View, name string) bool {
+	return slices.ContainsFunc(view.Tokens, func(t ledger.Token) bool { return t.Name == name })
 }

@@ -26,6 +26,8 @@ type Server struct {
 	registry *component.Registry
 	http     *http.Server
 	stop     context.CancelFunc
+	passes   passes
+	surveyor surveyor
 }
 
 // Handler answers a request that has been let in. It returns the JSON response, or nil if it has
@@ -93,7 +95,9 @@ func (s *Server) route() {
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
+	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.Survey(), nil })
 	s.routeHost()
+	s.routeLogin()
 }
 
 // Handle adds a route about one Body, for callers who have at least the given role in it.
@@ -127,8 +131,8 @@ func (s *Server) Close() {
 
 // health tells anyone whether the host works, and only the host's owner why not.
 func (s *Server) health(w http.ResponseWriter, r *http.Request) {
-	health := s.host.Health()
-	report := map[string]any{"healthy": health.Storage == "" && health.Stuck == 0}
+	health := s.Survey()
+	report := map[string]any{"healthy": health.Healthy}
 	if s.isOwner(r) {
 		report["storage"], report["stuck_bodies"] = health.Storage, health.Stuck
 		report["peers"], report["peers_up"] = health.Peers, health.PeersUp

@@ -14,7 +14,7 @@ import (
 
 // Status reports what this host knows of a Body.
 func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
-	status, err := onLoop(ctx, b, func(m *body.Member, done func(body.Status, *body.Error)) { done(m.Status(), nil) })
+	status, err := memberStatus(ctx, b)
 	if err != nil {
 		return nil, err
 	}

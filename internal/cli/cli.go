@@ -13,7 +13,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"text/tabwriter"
@@ -86,7 +85,7 @@ func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "bodyline",
 		Short:         "Run one program across several devices, as one computer that outlives any of them",
-		Version:       version(),
+		Version:       thisBuild().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(*cobra.Command, []string) error {
@@ -116,20 +115,14 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.offer(), a.remove(), a.bodies())
+	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.service(), a.offer(), a.remove(), a.bodies())
 	group("Programs", a.check(), a.format(), a.test(), a.deploy())
 	group("Values", a.send(), a.recv(), a.tap())
-	group("Reports", a.status(), a.plan(), a.history(), a.losses(), a.traffic())
+	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
 	group("Ownership", a.tokens(), a.secret(), a.folder(), a.set())
 	group("Repair", a.settle(), a.vouch(), a.backup(), a.recover())
+	root.AddCommand(a.version())
 	return root
-}
-
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }
 
 // takes checks the number of arguments, and shows the usage line when it is wrong.

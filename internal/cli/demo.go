@@ -21,7 +21,7 @@ var demoSource string
 
 const demoName = "bodyline-demo"
 
-func (k *cluster) show(p *page, status *protocol.Status) {
+func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 	p.line("Body %.12s is running on %d hosts, led by %s.\n", k.Body, len(k.Hosts), status.Leader)
 	p.line("HOST\tPID\tOFFERS\tRUNS")
 	for _, c := range k.Hosts {
@@ -36,7 +36,8 @@ func (k *cluster) show(p *page, status *protocol.Status) {
 	for _, change := range changes(&protocol.Status{Majority: true, Placement: status.Placement, Members: status.Members}, status) {
 		p.line("%s", change)
 	}
-	p.line("\nFrom another terminal:")
+	k.showLink(ctx, p, status)
+	p.line("From another terminal:")
 	if victim := k.victim(status); victim != nil {
 		p.line("  kill -9 %d\t# lose %s, and watch the Body carry on", victim.PID, victim.Name)
 	}

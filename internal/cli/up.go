@@ -101,7 +101,7 @@ func (a *app) runCluster(ctx context.Context, dir string, count int, program *pr
 	if err != nil {
 		return err
 	}
-	if err := a.print(k, func(p *page) { k.show(p, status) }); err != nil {
+	if err := a.print(k, func(p *page) { k.show(ctx, p, status) }); err != nil {
 		return err
 	}
 	if a.json {

@@ -9,6 +9,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/api"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/kinds"
+	"github.com/hearthnet/bodyline/internal/metrics"
+	"github.com/hearthnet/bodyline/internal/web"
 )
 
 // Registry holds the built-in kinds and the given ones.
@@ -31,6 +33,8 @@ func Start(options host.Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
+	web.Mount(n.api)
+	metrics.Mount(n.api, h)
 	h.Start()
 	go func() {
 		n.served <- n.api.Serve()

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+const linkAdvice = "The link signs in one browser, within 15 minutes. Expect a warning: hosts sign their own certificates."
+
+func (a *app) webPage() *cobra.Command {
+	var role string
+	cmd := &cobra.Command{
+		Use: "page", Short: "Print a link that signs a browser in to the Body's page", Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			if role != string(protocol.Watch) && role != string(protocol.Use) {
+				return usagef("--role is watch or use, not %q", role)
+			}
+			link, err := c.PageLink(ctx, protocol.Role(role))
+			if err != nil {
+				return err
+			}
+			if !a.json {
+				fmt.Fprintln(os.Stderr, linkAdvice)
+			}
+			return a.print(link, func(p *page) {
+				for _, url := range link.URLs {
+					p.line("%s", url)
+				}
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&role, "role", string(protocol.Use), "watch (only look) or use (also send to inputs)")
+	_ = cmd.RegisterFlagCompletionFunc("role", completeChoices("watch", "use"))
+	return cmd
+}
+
+// showLink offers the page of a host other than the one that the user is invited to kill.
+func (k *cluster) showLink(ctx context.Context, p *page, status *protocol.Status) {
+	server := k.Hosts[0]
+	if server == k.victim(status) {
+		server = k.Hosts[len(k.Hosts)-1]
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	err := server.with(k.Body, func(c *client.Client) error {
+		link, err := c.PageLink(ctx, protocol.Use)
+		if err == nil {
+			p.line("\nWatch it at %s\n%s\n", link.URLs[0], linkAdvice)
+		}
+		return err
+	})
+	if err != nil {
+		p.line("\nThere is no link to the page: %v\n", err)
+	}
+}
+
+func (a *app) health() *cobra.Command {
+	return &cobra.Command{
+		Use: "health", Short: "Check this host, and list its Bodies that lack a majority or have refused components", Args: takes(0, 0),
+		Long: "Health exits 0 only if the host is running and healthy, and none of its Bodies is listed.",
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			survey, err := c.Survey(ctx)
+			if err == nil {
+				err = a.print(survey, func(p *page) { showSurvey(p, survey) })
+			}
+			switch {
+			case err != nil:
+				return err
+			case !survey.Healthy:
+				return errors.New("this host is not healthy")
+			case len(survey.Troubled) > 0:
+				return fmt.Errorf("%d of %d Bodies need attention", len(survey.Troubled), survey.Bodies)
+			}
+			return nil
+		}),
+	}
+}
+
+func showSurvey(p *page, s *protocol.Survey) {
+	if s.Healthy {
+		p.line("Host\thealthy")
+	}
+	if s.Storage != "" {
+		p.line("Host\tNOT healthy: %s", s.Storage)
+	}
+	if s.Stuck > 0 {
+		p.line("Host\tNOT healthy: %d Bodies are on a stuck loop", s.Stuck)
+	}
+	p.line("Peers\t%d of %d connected", s.PeersUp, s.Peers)
+	p.line("Bodies\t%d, of which %d need attention and %d survive no further loss", s.Bodies, len(s.Troubled), s.Fragile)
+	if len(s.Troubled) > 0 {
+		p.line("\nBODY\tPROGRAM\tTROUBLE")
+	}
+	for _, t := range s.Troubled {
+		row := func(format string, args ...any) {
+			p.line("%.12s\t%s\t%s", t.Body, cmp.Or(t.Program, "-"), fmt.Sprintf(format, args...))
+		}
+		if !t.Majority {
+			row("no majority: %s", t.Reason)
+		}
+		if t.Advice != "" {
+			p.line("\t\t%s", t.Advice)
+		}
+		for _, reason := range slices.Sorted(maps.Keys(t.Refused)) {
+			row("%d refused: %s", t.Refused[reason], reason)
+		}
+		if t.Disk != "" {
+			row("this host's disk: %s", t.Disk)
+		}
+	}
+}
+
+func (a *app) metrics() *cobra.Command {
+	var issue, revoke bool
+	show := a.briefly(func(ctx context.Context, c *client.Client, _ []string) error { return c.Metrics(ctx, os.Stdout) })
+	cmd := &cobra.Command{
+		Use: "metrics", Short: "Print this host's Prometheus metrics, or make a token for a scraper", Args: takes(0, 0),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			switch {
+			case issue && revoke:
+				return usagef("give --new-token or --revoke-token, not both")
+			case !issue && !revoke:
+				return show(cmd, args)
+			}
+			dir := a.hostFolder()
+			if _, err := client.Inspect(dir); err != nil {
+				return err
+			}
+			if revoke {
+				if err := host.RevokeMonitorToken(dir); err != nil {
+					return err
+				}
+				return a.say(map[string]bool{"revoked": true}, "Revoked the token for metrics.")
+			}
+			token, err := host.NewMonitorToken(dir)
+			if err != nil {
+				return err
+			}
+			return a.say(map[string]string{"token": token}, "%s", token)
+		},
+	}
+	cmd.Flags().BoolVar(&issue, "new-token", false, "print a token that reads only this host's metrics and health; it replaces the last")
+	cmd.Flags().BoolVar(&revoke, "revoke-token", false, "end that token")
+	return cmd
+}

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+// PageLink returns a link that signs one browser in to the page of the member that answers.
+func (c *Client) PageLink(ctx context.Context, role protocol.Role) (*protocol.PageLink, error) {
+	return fetch[protocol.PageLink](ctx, c, http.MethodPost, "/v1/page/link", protocol.LinkRequest{Role: role})
+}
+
+// Survey reports on the running host in Options.Dir, and lists its Bodies that are in trouble.
+func (c *Client) Survey(ctx context.Context) (*protocol.Survey, error) {
+	survey := new(protocol.Survey)
+	if err := c.request(ctx, hostItself, http.MethodGet, "/v1/host/health", nil, decodeInto(survey)); err != nil {
+		return nil, err
+	}
+	return survey, nil
+}
+
+// Metrics writes the Prometheus metrics of the running host in Options.Dir.
+func (c *Client) Metrics(ctx context.Context, w io.Writer) error {
+	return c.request(ctx, hostItself, http.MethodGet, "/metrics", nil, func(r io.Reader) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
+}
