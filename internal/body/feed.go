@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/runner"
 )
 
 // unwatchDelay is how long a stream stays written for a tap that may be coming back.
@@ -173,11 +172,6 @@ func (l *leader) pollFeeds() {
 			for _, f := range l.byStream[i][stream] {
 				l.enqueue(f)
 			}
-			if runner.Commits != runner.RunAhead && i == 0 {
-				for _, f := range l.byStream[1][stream] {
-					l.enqueue(f)
-				}
-			}
 		}
 	}
 	for _, f := range l.queue {
@@ -195,10 +189,9 @@ func (l *leader) pollFeeds() {
 
 func (l *leader) pump(f *feed) {
 	for f.credit > 0 {
-		ahead := f.ahead && runner.Commits == runner.RunAhead
-		if ahead && f.next <= l.tip.Flows[f.stream].Head {
+		if f.ahead && f.next <= l.tip.Flows[f.stream].Head {
 			l.chunks = l.tip.Read(f.stream, f.next, f.credit, l.chunks[:0])
-		} else if !ahead && f.next <= l.saved.Flows[f.stream].Head {
+		} else if !f.ahead && f.next <= l.saved.Flows[f.stream].Head {
 			l.chunks = l.saved.Read(f.stream, f.next, f.credit, l.chunks[:0])
 		}
 		if len(l.chunks) == 0 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/runner"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
@@ -242,7 +241,7 @@ func (l *leader) proposeIfRipe() {
 		return
 	}
 	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
-	if runner.Commits != runner.RunAhead || !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
+	if !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
 		l.propose()
 	}
 }

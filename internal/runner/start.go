@@ -79,9 +79,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 		w := &window{stream: stream, base: in.Uint(), watched: in.Bool(), local: true}
 		u.outlets = append(u.outlets, w)
-		if Commits != CommitPerComponent {
-			r.shared[stream] = w
-		}
+		r.shared[stream] = w
 	}
 	for range in.Count() {
 		name, stored := string(in.Bytes()), wire.NewReader(in.Bytes())

@@ -100,7 +100,7 @@ func (r *Runner) connect(u *unit) {
 		if i < len(u.instance.Ports) {
 			w.valueType = u.instance.Ports[i]
 		}
-		w.remote = Commits == CommitPerComponent || r.graph.IsOutbox(w.stream) || slices.ContainsFunc(r.graph.Streams[w.stream].Readers, func(edge int) bool {
+		w.remote = r.graph.IsOutbox(w.stream) || slices.ContainsFunc(r.graph.Streams[w.stream].Readers, func(edge int) bool {
 			reader := r.units[r.graph.Edges[edge].Reader]
 			return reader == nil || reader.instance.Err != nil
 		})
@@ -213,7 +213,7 @@ func (r *Runner) stir(w *window) {
 func (r *Runner) settleWindows() {
 	for i := 0; i < len(r.stirred); i++ {
 		w := r.stirred[i]
-		if shared := r.shared[w.stream]; w != shared && !w.local && r.rejoin(w, shared) {
+		if shared := r.shared[w.stream]; w != shared && r.rejoin(w, shared) {
 			continue
 		}
 		r.trim(w)
