@@ -102,8 +102,10 @@ func (m *Member) pollElection() {
 		m.election = election{}
 		return
 	}
+	// An outgoing holder stands even if it has heard that it is out: its log may be the only one
+	// that can win among those who have not.
 	saved := m.saved()
-	if saved == nil || !saved.View.Holders.Votes(r.Seat()) || m.View().Retired(r.Seat()) ||
+	if saved == nil || !saved.View.Holders.Votes(r.Seat()) || m.View().Retired(r.Seat()) && len(saved.View.Holders.Outgoing) == 0 ||
 		m.stalled() || !saved.View.Holders.Majority(m.ready) {
 		m.election = election{}
 	} else if !m.election.running {
