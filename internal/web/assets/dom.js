@@ -1,0 +1,63 @@
+// Builds the page from elements and text nodes. Nothing here, or anywhere, parses markup.
+
+export const byId = (id) => document.getElementById(id);
+
+// el("p.quiet", "text", child) makes an element with classes. Empty children are left out.
+export function el(description, ...children) {
+  const [tag, ...classes] = description.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  element.append(...children.flat().filter(Boolean));
+  return element;
+}
+
+export function button(label, action) {
+  return Object.assign(el("button.plain", label), { type: "button", onclick: action });
+}
+
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+const drawn = new WeakMap();
+
+// redraw replaces an element's children only if the facts behind them have changed, so that
+// selection and focus survive a pulse.
+export function redraw(element, facts, build) {
+  const key = JSON.stringify(facts);
+  if (drawn.get(element) === key) return;
+  drawn.set(element, key);
+  element.replaceChildren(...build().filter(Boolean));
+}
+
+const hues = [168, 218, 32, 282, 338, 96, 192, 252];
+
+// tint gives an element the colour of a member.
+export function tint(element, members, name) {
+  const place = members.findIndex((member) => member.name === name);
+  if (place >= 0) element.style.setProperty("--hue", hues[place % hues.length]);
+  return element;
+}
+
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+
+export const compact = (n) => compactFormat.format(n);
+
+export const counted = (n, one, many = one + "s") => `${n.toLocaleString("en")} ${n === 1 ? one : many}`;
+
+export function perSecond(rate) {
+  return rate >= 0.95 ? `${compact(rate < 10 ? rate : Math.round(rate))}/s` : `${Math.max(1, Math.round(rate * 60))}/min`;
+}
+
+export function bytes(n) {
+  const power = Math.min(3, Math.floor(Math.log2(Math.max(n, 1)) / 10));
+  return `${+(n / 1024 ** power).toFixed(1)} ${["bytes", "KiB", "MiB", "GiB"][power]}`;
+}
+
+const clockFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
+const dayFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export function when(time) {
+  const date = new Date(time);
+  return (date.toDateString() === new Date().toDateString() ? clockFormat : dayFormat).format(date);
+}

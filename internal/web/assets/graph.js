@@ -1,0 +1,226 @@
+// The graph: a column for each host, and a row for each set of connected components. Rows keep the
+// wires short however large the program, and on a phone a row's hosts stack instead.
+
+import { button, byId, bytes, compact, counted, el, perSecond, redraw, setText, tint } from "./dom.js";
+
+const pageSize = 400;
+// Rates are averaged over about this many milliseconds.
+const rateWindow = 6000;
+// A row with more wires than this shows them faintly, until a component is picked.
+const tangle = 40;
+
+const graph = byId("graph");
+let layout = null;
+let members = [];
+let limit = pageSize;
+let picked = null;
+// chips has the elements that are on show, by component number.
+let chips = new Map();
+let rows = [];
+let samples = [];
+
+export function showGraph(current, currentMembers) {
+  if (current.version !== layout?.version) {
+    if (program(current.version) !== program(layout?.version)) [samples, picked] = [[], null];
+    layout = { ...current, flows: flows(current.components) };
+  }
+  members = currentMembers;
+  draw();
+}
+
+const program = (version) => version?.split("-")[1];
+
+// flows groups the components that are connected, keeping the program's order.
+function flows(components) {
+  const parent = components.map((_, c) => c);
+  const root = (c) => {
+    while (parent[c] !== c) c = parent[c] = parent[parent[c]];
+    return c;
+  };
+  components.forEach((component, c) => component.from?.forEach((source) => (parent[root(c)] = root(source))));
+  const groups = new Map();
+  components.forEach((_, c) => (groups.get(root(c)) ?? groups.set(root(c), []).get(root(c))).push(c));
+  return [...groups.values()];
+}
+
+// select returns the flows that match the search, cut to the limit, and how many components that leaves out.
+function select(matches) {
+  const refused = (flow) => flow.some((c) => !layout.components[c].host);
+  const found = layout.flows.filter((flow) => flow.some(matches)).sort((a, b) => refused(b) - refused(a));
+  const shown = [];
+  let [room, left] = [limit, 0];
+  for (const flow of found) {
+    // Of a flow too large to show, the matches matter most.
+    const wanted = flow.length > limit ? flow.filter(matches) : flow;
+    const taken = room > 0 ? wanted.slice(0, limit) : [];
+    if (taken.length) shown.push(taken);
+    room -= taken.length;
+    left += wanted.length - taken.length;
+  }
+  return { shown, left };
+}
+
+// columns orders the hosts so that values mostly travel rightwards, and weighs each by its share.
+function columns(shown) {
+  const hosts = new Map();
+  for (const flow of shown) {
+    const counts = new Map();
+    flow.forEach((c, place) => {
+      const name = layout.components[c].host ?? "";
+      const host = hosts.get(name) ?? hosts.set(name, { name, places: 0, count: 0, widest: 0 }).get(name);
+      counts.set(name, (counts.get(name) ?? 0) + 1);
+      host.places += place / flow.length;
+      host.count++;
+      host.widest = Math.max(host.widest, Math.min(counts.get(name), 6));
+    });
+  }
+  return [...hosts.values()].sort((a, b) => a.places / a.count - b.places / b.count);
+}
+
+function draw() {
+  const query = byId("search").value.trim().toLowerCase();
+  redraw(graph, [layout.version, query, limit, members.map((member) => member.name)], () => {
+    const matches = (c) => ["name", "kind", "host"].some((key) => layout.components[c][key]?.toLowerCase().includes(query));
+    const { shown, left } = select(matches);
+    const hosts = columns(shown);
+    graph.style.setProperty("--columns", hosts.map((host) => `minmax(8.5rem, ${host.widest + 0.15}fr)`).join(" "));
+    graph.classList.toggle("crowded", hosts.length > 7);
+    byId("more").hidden = !left;
+    setText(byId("more"), `Show more (${counted(left, "component")} left)`);
+    chips = new Map();
+    rows = shown.map((flow) => row(flow, hosts));
+    if (query) chips.forEach((chip, c) => chip.element.classList.toggle("match", matches(c)));
+    requestAnimationFrame(wire);
+    if (!rows.length) return [el("p.quiet.empty", query ? "Nothing matches." : "There is no program yet.")];
+    return [el("div.flow.lanes", hosts.map((host) => lane(host.name))), ...rows.map(({ element }) => element)];
+  });
+}
+
+function lane(host, ...content) {
+  const element = el(host ? "div.lane" : "div.lane.refused", el("h3", el("span.dot"), el("bdi", host || "Not running")), content);
+  return tint(element, members, host);
+}
+
+function row(flow, hosts) {
+  const svg = document.createElementNS("http://www.w3.org/2000/svg", "svg");
+  const lanes = hosts.map(({ name }) => {
+    const here = flow.filter((c) => (layout.components[c].host ?? "") === name);
+    const element = lane(name, ...here.map(chip));
+    element.classList.toggle("vacant", !here.length);
+    element.style.setProperty("--first", here[0] ?? 0);
+    return element;
+  });
+  return { flow, svg, element: el("div.flow", svg, lanes) };
+}
+
+function chip(c) {
+  const { name, kind } = layout.components[c];
+  const [rate, backlog] = [el("span.rate"), el("span.backlog")];
+  // Of a group's long names, the end tells most.
+  const dot = name.lastIndexOf(".");
+  const element = el("button.chip", dot > 0 && el("span.group", name.slice(0, dot)), el("b", name.slice(dot + 1)), el("span.facts", el("span.kind", kind), rate), backlog);
+  Object.assign(element, { title: name, onclick: () => pick(picked === c ? null : c) });
+  chips.set(c, { element, rate, backlog, wires: [] });
+  return element;
+}
+
+// wire draws the connections between the chips, wherever the browser has put them.
+function wire() {
+  const boxes = new Map([...chips].map(([c, chip]) => [c, chip.element.getBoundingClientRect()]));
+  const origins = rows.map(({ element }) => element.getBoundingClientRect());
+  chips.forEach((chip) => (chip.wires = []));
+  rows.forEach(({ flow, svg }, i) => {
+    const paths = flow.flatMap((to) =>
+      (layout.components[to].from ?? []).filter((from) => chips.has(from)).map((from) => {
+        const path = document.createElementNS(svg.namespaceURI, "path");
+        path.setAttribute("d", curve(boxes.get(from), boxes.get(to), origins[i]));
+        chips.get(from).wires.push({ path, to });
+        return path;
+      }),
+    );
+    svg.classList.toggle("tangled", paths.length > tangle);
+    svg.replaceChildren(...paths);
+  });
+  paint();
+}
+
+// curve joins the facing sides of two boxes, and ends in an arrowhead.
+function curve(a, b, origin) {
+  const middle = (box) => [(box.left + box.right) / 2 - origin.left, (box.top + box.bottom) / 2 - origin.top];
+  const [[ax, ay], [bx, by]] = [middle(a), middle(b)];
+  const sideways = b.left > a.right || Math.abs(by - ay) < a.height;
+  const [dx, dy] = sideways ? [Math.sign(bx - ax) || 1, 0] : [0, Math.sign(by - ay)];
+  const [x1, y1] = [ax + (dx * a.width) / 2, ay + (dy * a.height) / 2];
+  const [x2, y2] = [bx - (dx * b.width) / 2, by - (dy * b.height) / 2];
+  const bend = sideways ? Math.abs(x2 - x1) / 2 : Math.max(Math.abs(y2 - y1) / 2, 14);
+  const barb = (side) => `M${x2 - 4 * dx + side * 3 * dy},${y2 - 4 * dy + side * 3 * dx}L${x2},${y2}`;
+  return `M${x1},${y1}C${x1 + dx * bend},${y1 + dy * bend} ${x2 - dx * bend},${y2 - dy * bend} ${x2},${y2}${barb(1)}${barb(-1)}`;
+}
+
+export function showTraffic({ layout: version, time, counts }) {
+  if (!counts || program(version) !== program(layout.version)) samples = [];
+  else if (time !== samples.at(-1)?.time) samples.push({ time, ...counts });
+  while (samples.length > 2 && (time - samples[1].time >= rateWindow || samples[0].time > time)) samples.shift();
+  const latest = samples.at(-1);
+  const waiting = latest?.waiting.reduce((sum, n) => sum + n, 0);
+  const facts = [counted(layout.components.length, "component"), latest && `${compact(waiting)} waiting`, latest && `${bytes(latest.stored_bytes)} stored`];
+  setText(byId("graph-summary"), facts.filter(Boolean).join(" · "));
+  paint();
+}
+
+function rateOf(c) {
+  const [first, last] = [samples[0], samples.at(-1)];
+  return first === last ? 0 : Math.max(0, ((last.handled[c] - first.handled[c]) * 1000) / (last.time - first.time));
+}
+
+function paint() {
+  const latest = samples.at(-1);
+  chips.forEach((chip, c) => {
+    const rate = rateOf(c);
+    setText(chip.rate, rate ? perSecond(rate) : "");
+    setText(chip.backlog, latest?.waiting[c] ? `${compact(latest.waiting[c])} waiting` : "");
+    chip.element.classList.toggle("picked", c === picked);
+    for (const { path, to } of chip.wires) {
+      path.classList.toggle("busy", rate > 0 && rateOf(to) > 0);
+      path.classList.toggle("picked", c === picked || to === picked);
+    }
+  });
+  describe(latest);
+}
+
+function pick(c) {
+  picked = c;
+  paint();
+}
+
+function describe(latest) {
+  const detail = byId("detail");
+  detail.hidden = picked === null;
+  if (picked === null) return;
+  const { name, kind, host, from = [], needs = [] } = layout.components[picked];
+  const number = (n) => n?.toLocaleString("en");
+  const names = (list) => list.slice(0, 12).map((c) => layout.components[c].name).join(", ") + (list.length > 12 ? ", …" : "");
+  const facts = [
+    ["Kind", kind],
+    ["Runs on", host],
+    ["Refused", layout.refusals?.find((refusal) => refusal.components.includes(picked))?.reason],
+    ["Needs", needs.join(", ")],
+    ["Reads", names(from)],
+    ["Handled", number(latest?.handled[picked])],
+    ["Rate", rateOf(picked) ? perSecond(rateOf(picked)) : "quiet"],
+    ["Waiting", number(latest?.waiting[picked])],
+    ["Kept for a reader", number(latest?.unacknowledged[picked] || undefined)],
+  ].filter(([, fact]) => fact);
+  redraw(detail, name, () => [el("div.heading", el("h3", name), button("Close", () => pick(null))), el("dl")]);
+  redraw(detail.lastChild, facts, () => facts.flatMap(([label, fact]) => [el("dt", label), el("dd", fact)]));
+}
+
+byId("search").oninput = () => {
+  limit = pageSize;
+  draw();
+};
+byId("more").onclick = () => {
+  limit += pageSize;
+  draw();
+};
+new ResizeObserver(wire).observe(graph);

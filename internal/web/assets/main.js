@@ -1,0 +1,71 @@
+// Polls the host, and passes what it hears to the parts of the page.
+
+import { byId, setText } from "./dom.js";
+import { showGraph, showTraffic } from "./graph.js";
+import { showAttention, showDisplays, showMembers, showSilence, showTimeline, showVerdict } from "./panels.js";
+import { showInputs } from "./send.js";
+import { call, SignedOut, signIn, signOut } from "./session.js";
+
+let layout = null;
+let pulse = null;
+let heard = 0;
+
+async function poll() {
+  const response = await call("/v1/page/pulse");
+  const next = await response.json();
+  if (next.layout !== layout?.version) layout = await (await call("/v1/page/layout")).json();
+  [pulse, heard] = [next, Date.now()];
+
+  const name = layout.program || "Bodyline";
+  document.title = name;
+  setText(byId("title"), name);
+  setText(byId("subtitle"), `Body ${pulse.status.body.slice(0, 12)} · epoch ${pulse.status.epoch} · seen from ${pulse.status.host}`);
+  byId("main").hidden = byId("sign-out").hidden = false;
+  byId("main").classList.remove("stale");
+  showVerdict(layout, pulse);
+  showMembers(layout, pulse.status);
+  showAttention(layout, pulse);
+  showDisplays(pulse.displays);
+  showInputs(layout, response.headers.get("Bodyline-Role") !== "watch");
+  showGraph(layout, pulse.status.members);
+  showTraffic(pulse);
+  showTimeline(pulse.events ?? []);
+}
+
+function showSignedOut(reason) {
+  byId("main").replaceChildren();
+  byId("sign-out").hidden = true;
+  byId("signed-out").hidden = false;
+  setText(byId("why-signed-out"), reason);
+}
+
+// rest waits for the next pulse, and for as long as nobody can see the tab.
+async function rest() {
+  await new Promise((resolve) => setTimeout(resolve, pulse?.pace ?? 1000));
+  while (document.hidden) {
+    await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}
+
+async function watch() {
+  await signIn();
+  for (; byId("signed-out").hidden; await rest()) {
+    try {
+      await poll();
+    } catch (error) {
+      if (!byId("signed-out").hidden) return;
+      if (error instanceof SignedOut) throw error;
+      byId("main").hidden = false;
+      byId("main").classList.add("stale");
+      showSilence(pulse?.status, heard);
+    }
+  }
+}
+
+byId("sign-out").onclick = async () => {
+  showSignedOut("You have signed out.");
+  if (!(await signOut())) showSignedOut("This browser has forgotten its token, but the Body could not revoke it. `bodyline token list` shows it.");
+};
+// A link that is pasted into this tab changes only the fragment, which loads nothing.
+addEventListener("hashchange", () => location.reload());
+watch().catch((error) => showSignedOut(error.message));

@@ -1,0 +1,77 @@
+// Keeps the token and talks to the host. The token travels only in a header that this code sets.
+// There is no cookie, so another site's request carries no authority.
+
+const body = new URLSearchParams(location.search).get("body") ?? localStorage.getItem("body") ?? "";
+const slot = `token:${body}`;
+const handOver = "continue";
+
+// Refusal is a failure that is sure to have had no effect.
+export class Refusal extends Error {}
+
+export class SignedOut extends Refusal {}
+
+export async function call(path, { token = localStorage.getItem(slot), patience = 8000, ...options } = {}) {
+  if (!token) throw new SignedOut("This browser is not signed in.");
+  const response = await fetch(path, {
+    ...options,
+    headers: { Authorization: `Bearer ${token}` },
+    credentials: "omit",
+    signal: AbortSignal.timeout(patience),
+  });
+  if (response.status === 401) throw new SignedOut("This browser's sign-in has ended.");
+  if (response.ok) return response;
+  const { error } = await response.json();
+  throw error.unsure ? new Error(error.reason) : new Refusal(error.reason);
+}
+
+function keep(token) {
+  localStorage.setItem(slot, token);
+  localStorage.setItem("body", body);
+}
+
+// signIn trades the link's pass for a token, if the address has one.
+export async function signIn() {
+  const pass = location.hash.slice(1);
+  if (!pass) return;
+  history.replaceState(null, "", location.pathname + location.search);
+  if (pass === handOver) return takeOver();
+  // A link that is opened twice leaves the first sign-in alone, and a new link replaces it.
+  const old = localStorage.getItem(slot);
+  try {
+    const response = await call("/v1/page/login", { method: "POST", token: pass, patience: 20000 });
+    const login = await response.json();
+    keep(login.token);
+    if (old) end(old);
+  } catch (error) {
+    if (!old) throw error instanceof SignedOut ? new SignedOut("That link has been used, or has expired.") : new SignedOut("The host did not answer.");
+  }
+}
+
+const end = (token) => call("/v1/page/logout", { method: "POST", token }).then(() => true, () => false);
+
+// signOut forgets the token here in any case, and reports whether the Body has revoked it too.
+export function signOut() {
+  const token = localStorage.getItem(slot);
+  localStorage.removeItem(slot);
+  return end(token);
+}
+
+// continueAt opens another member's page, and hands it the token without putting that in an address.
+export function continueAt(addr) {
+  const origin = new URL(`https://${addr}`).origin;
+  const tab = open(`${origin}/?body=${encodeURIComponent(body)}#${handOver}`);
+  addEventListener("message", (message) => {
+    if (message.source === tab && message.origin === origin) tab.postMessage(localStorage.getItem(slot), origin);
+  });
+}
+
+// takeOver keeps only a token that this host accepts, so a stranger's tab cannot sign anyone out.
+async function takeOver() {
+  if (!opener) return;
+  const token = await new Promise((resolve) => {
+    addEventListener("message", (message) => message.source === opener && resolve(message.data));
+    opener.postMessage(handOver, "*");
+    setTimeout(resolve, 5000, null);
+  });
+  await call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token }).then(() => keep(token), () => {});
+}
