@@ -7,9 +7,21 @@ import (
 	"github.com/hearthnet/bodyline/internal/history"
 )
 
-// makers holds a way to make each fault that may be combined with any other.
-var makers = []func(w *world, m *machine) heal{
+// maker makes a fault, on m if it needs a victim.
+type maker func(w *world, m *machine) heal
+
+// blows are the faults that a change of holders has most to fear from.
+var blows = []maker{
 	(*world).kill,
+	(*world).slowDisk,
+	(*world).emptyDisk,
+	func(w *world, m *machine) heal { return w.powerCut(m) },
+	func(w *world, m *machine) heal { return w.split(m) },
+	func(w *world, _ *machine) heal { return w.powerCut(w.members()...) },
+}
+
+// makers holds a way to make each fault that may be combined with any other.
+var makers = append([]maker{
 	(*world).kill,
 	(*world).handOver,
 	(*world).bridge,
@@ -18,7 +30,6 @@ var makers = []func(w *world, m *machine) heal{
 	(*world).jumpClock,
 	(*world).stallDisk,
 	(*world).fillDisk,
-	(*world).emptyDisk,
 	(*world).copyBack,
 	(*world).rollBack,
 	(*world).flipBits,
@@ -27,10 +38,7 @@ var makers = []func(w *world, m *machine) heal{
 	func(w *world, m *machine) heal { return w.clone(m, false) },
 	func(w *world, m *machine) heal { return w.pause(m, false) },
 	func(w *world, m *machine) heal { return w.pause(m, true) },
-	func(w *world, m *machine) heal { return w.powerCut(m) },
-	func(w *world, m *machine) heal { return w.split(m) },
 	func(w *world, m *machine) heal { return w.oneWayCut(m, w.oneIn(2)) },
-	func(w *world, _ *machine) heal { return w.powerCut(w.members()...) },
 	func(w *world, _ *machine) heal { return w.evenSplit() },
 	func(w *world, _ *machine) heal { return w.badWiFi() },
 	func(w *world, _ *machine) heal { return w.replay() },
@@ -43,7 +51,7 @@ var makers = []func(w *world, m *machine) heal{
 		}
 		return w.kill(m)
 	},
-}
+}, blows...)
 
 // chaos plays rounds of overlapping faults. Each run uses only some kinds, since a mix of
 // everything rarely repeats any one thing often enough to reach what lies behind it.
@@ -72,6 +80,30 @@ func (w *world) chaos() {
 		if w.harmed && w.oneIn(2) {
 			w.settle()
 		}
+	}
+}
+
+// churn replaces members, and strikes at some record of each change of holders.
+func (w *world) churn() {
+	for range 3 {
+		w.replace(w.victim())
+		var heals []heal
+		for range 1 + w.random.IntN(3) {
+			height := w.newest.Height + uint64(w.random.IntN(8))
+			w.watchFor(time.Second, func() bool { return w.newest.Height > height })
+			w.wait(w.between(0, 3*w.latency))
+			victim := pick(&w.timeline, w.victim(), pick(&w.timeline, filter(w.machines, func(m *machine) bool { return !m.gone })...))
+			h := pick(&w.timeline, blows...)(w, victim)
+			if heals = append(heals, h); w.oneIn(2) {
+				h()
+				heals = heals[:len(heals)-1]
+			}
+		}
+		w.hold()
+		all(heals...)()
+		w.recover()
+		w.settle()
+		w.takeBackups()
 	}
 }
 

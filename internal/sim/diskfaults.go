@@ -22,6 +22,11 @@ func (w *world) stallDisk(m *machine) heal {
 	}), m)
 }
 
+func (w *world) slowDisk(m *machine) heal {
+	m.drive.slow++
+	return w.bring("slow disk", func() { m.drive.slow-- }, m)
+}
+
 // fillDisk fails every write. The host carries on without storage until there is room again.
 func (w *world) fillDisk(m *machine) heal {
 	if m.drive.full {

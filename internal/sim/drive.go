@@ -34,6 +34,7 @@ type drive struct {
 	// failure is what every append fails with, until the drive is opened again.
 	failure error
 
+	slow                   int
 	stalled, full, damaged bool
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
@@ -108,13 +109,20 @@ func (d *drive) image() files {
 	return image
 }
 
+func (d *drive) delay() time.Duration {
+	if d.slow > 0 {
+		return d.world.between(10*ms, 80*ms)
+	}
+	return d.world.about(d.typical)
+}
+
 func (d *drive) syncSoon() {
 	if d.syncing || len(d.queue) == 0 {
 		return
 	}
 	d.syncing = true
 	count := len(d.queue)
-	d.world.after(d.world.about(d.typical), func() {
+	d.world.after(d.delay(), func() {
 		if d.syncing = false; !d.stalled {
 			d.sync(min(count, len(d.queue)))
 			d.syncSoon()

@@ -203,7 +203,7 @@ func (p *process) Send(to ident.Key, message []byte, bulk bool) {
 
 // Go implements body.Env. Work that has used a stalled drive does not finish until that mends.
 func (p *process) Go(work, then func()) {
-	p.after(p.about(p.drive.typical), func() {
+	p.after(p.drive.delay(), func() {
 		p.aside(func() {
 			uses := p.drive.uses
 			work()

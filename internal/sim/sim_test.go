@@ -42,6 +42,31 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+// Each of these failed once. A seed changes its meaning as the code changes, so the bugs also have
+// stories that aim at them.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, kept := range []struct {
+		bug, story string
+		seeds      []uint64
+	}{
+		{"a lagging leader shuts out a new tenure", "slow-leader-disk", []uint64{18, 34, 106}},
+		{"a lagging leader shuts out a new tenure", "chaos", []uint64{374, 1677}},
+		{"a dead seat is kept before a live one", "chaos", []uint64{3772}},
+		{"a member never hears of the new leader", "unknown-heir", []uint64{1}},
+		{"a member never hears of the new leader", "chaos", []uint64{7634}},
+		{"the heir does not know that the joint state is over", "heir-restarts", []uint64{2, 4, 8, 9}},
+		{"the heir does not know that the joint state is over", "chaos", []uint64{3724}},
+		{"the outgoing holder will not stand", "heir-restarts", []uint64{22, 26, 199}},
+	} {
+		t.Run(kept.bug, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range kept.seeds {
+				play(t, kept.story, seed)
+			}
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}

@@ -27,7 +27,10 @@ func Stories() (names []string) {
 
 func (w *world) chooseStory() story {
 	chosen := stories[0]
-	if w.oneIn(4) {
+	switch w.random.IntN(8) {
+	case 0:
+		chosen = stories[1]
+	case 1, 2:
 		chosen = pick(&w.timeline, stories...)
 	}
 	if i := slices.Index(Stories(), w.result.Story); i >= 0 {
@@ -42,6 +45,7 @@ func (w *world) chooseStory() story {
 
 var stories = []story{
 	{"chaos", 0, 0, (*world).chaos},
+	{"churn", 0, 0, (*world).churn},
 	{"calm", 0, 0, (*world).calm},
 
 	{"long-pause", 0, 3, func(w *world) { w.endure(40*time.Second, w.pause(w.victim(), w.oneIn(2))) }},
@@ -65,6 +69,9 @@ var stories = []story{
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
+	{"heir-restarts", 3, 1, (*world).heirRestarts},
+	{"slow-leader-disk", 5, 5, (*world).slowLeaderDisk},
+	{"unknown-heir", 3, 1, (*world).unknownHeir},
 	{"joins-at-once", 3, 3, (*world).joinsAtOnce},
 	{"idle-leader-lost", 0, 3, (*world).idleLeaderLost},
 
@@ -98,53 +105,6 @@ func (w *world) calm() {
 	}
 }
 
-// beginSwap takes a holder away, and returns once its swap is half done.
-func (w *world) beginSwap() heal {
-	w.await("a standby", settleLimit, func() bool { return len(w.newest.Holders.Learners) > 0 })
-	h := w.pause(w.follower(), false)
-	if !w.watchFor(settleLimit, w.joint) {
-		w.fail("stuck: a silent holder was not swapped")
-	}
-	return h
-}
-
-func (w *world) splitDuringSwap() {
-	w.outlast(w.evenSplit())
-	w.settle()
-	wake := w.beginSwap()
-	mend := w.evenSplit()
-	w.linger()
-	wake()
-	w.outlast(mend)
-}
-
-// crashInSwap loses the leader, or all power, around the end of a joint state. Raft can fork if
-// entries outlive their commit index, panic if applied passes it, and linger in the joint state.
-func (w *world) crashInSwap() {
-	wake := w.beginSwap()
-	if w.oneIn(2) {
-		w.watchFor(time.Second, func() bool { return !w.joint() })
-	}
-	w.wait(w.between(0, 4*w.latency))
-	if w.oneIn(2) {
-		w.powerCut(w.members()...)()
-	} else {
-		w.outlast(w.powerCut(w.leader()))
-	}
-	w.recover()
-	wake()
-}
-
-// joinsAtOnce asks for several changes of holders together, of which Raft silently drops all but
-// one, with the leader among those to go and newcomers that need a snapshot that names them.
-func (w *world) joinsAtOnce() {
-	w.wait(2 * time.Second)
-	w.replace(w.leader())
-	w.join([]string{ledger.Storage}, func() {})
-	w.join([]string{ledger.Storage}, func() {})
-	w.await("five holders", 2*settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
-}
-
 func (w *world) secondLoss() {
 	w.await("five holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
 	w.flurry()
@@ -175,24 +135,6 @@ func (w *world) awayAndBack() {
 		mend()
 		w.endure(time.Second, on)
 		w.settle()
-	}
-}
-
-// powerCuts requires that every seat survives, since no healthy disk may look stale.
-func (w *world) powerCuts() {
-	before := w.newest
-	for range 5 {
-		w.flurry()
-		w.powerCut(w.members()...)()
-		if w.linger(); w.oneIn(2) {
-			w.recover()
-		}
-	}
-	w.settle()
-	for _, member := range before.Members {
-		if w.newest.Member(member.ID).Seat != member.Seat {
-			w.fail("a power cut cost %s its seat", member.Name)
-		}
 	}
 }
 
@@ -239,120 +181,10 @@ func (w *world) fullBody() {
 	all(readers...)()
 }
 
-// shrinkAndGrow loses two of five holders for minutes, and then a third.
-func (w *world) shrinkAndGrow() {
-	voters := func(n int) func() bool {
-		return func() bool { return len(w.newest.Holders.Voters) == n && !w.joint() }
-	}
-	w.await("five holders", settleLimit, voters(5))
-	away := w.powerCut(shuffled(&w.timeline, w.members())[:2]...)
-	w.rest(5 * time.Minute)
-	w.await("three holders", settleLimit, voters(3))
-	w.wait(time.Second)
-	w.outlast(w.kill(w.follower()))
-	away()
-	w.await("five holders again", settleLimit, voters(5))
-}
-
-// movedFolders moves every holder's folder, so that the Body waits until the owner vouches.
-func (w *world) movedFolders() {
-	w.flurry()
-	on := w.powerCut(w.members()...)
-	for _, m := range w.members() {
-		m.condemn()
-		m.drive.lineage.Copied = w.random.Uint64()
-	}
-	on()
-	height := w.newest.Height
-	if w.wait(3 * time.Second); w.leader().process.member.Status().Majority {
-		w.fail("copied folders led on from height %d", height)
-	}
-	for _, m := range shuffled(&w.timeline, w.members())[:2] {
-		m.process.do(func() { w.must(m.process.member.Vouch()) })
-	}
-}
-
-func (w *world) replaceFounders() {
-	for _, m := range w.members() {
-		w.replace(m)
-		w.recover()
-		w.settle()
-	}
-}
-
 func (w *world) handOvers() {
 	for range 3 {
 		w.flurry()
 		w.endure(time.Second, w.handOver(w.victim()))
-		w.settle()
-	}
-}
-
-// intruders removes a member while it sleeps, so that it wakes believing that it belongs.
-func (w *world) intruders() {
-	m := w.victim()
-	w.flurry()
-	wake := w.pause(m, w.oneIn(2))
-	w.replace(m)
-	w.await("the removal", settleLimit, func() bool { return w.newest.MemberByKey(m.key) == nil })
-	wake()
-	w.await("the removed member to be told", settleLimit, func() bool { return m.gone })
-	for range 3 {
-		w.endure(time.Second, w.replay())
-	}
-}
-
-// oldDiskMajority saves values on two holders, turns one's disk back, and leaves it alone with the
-// third. Plain Raft loses the values, and if the disk was the leader's, uses its term twice.
-func (w *world) oldDiskMajority() {
-	w.turnBackAmongStrangers(pick(&w.timeline, w.copyBack, w.rollBack, w.emptyDisk))
-}
-
-// strictRollCall is oldDiskMajority without local evidence, which only a strict roll call survives.
-func (w *world) strictRollCall() {
-	w.command(ledger.Command{Settings: &ledger.Settings{StrictRollCall: true}}, func(ledger.Result) {})
-	w.wait(2 * time.Second)
-	w.settle()
-	w.turnBackAmongStrangers(w.reimage)
-}
-
-func (w *world) turnBackAmongStrangers(turnBack func(*machine) heal) {
-	w.takeBackups()
-	behind := w.follower()
-	rejoin := w.split(behind)
-	w.wait(2 * time.Second)
-	pair := shuffled(&w.timeline, without(w.holders(), behind))
-	mend := w.split(pair[0])
-	on := turnBack(pair[1])
-	rejoin()
-	on()
-	w.outlast(mend)
-}
-
-// oldHolders pairs an ex-holder that slept through its demotion with a restored disk. Together
-// they are a majority of the holders that once were.
-func (w *world) oldHolders() {
-	w.takeBackups()
-	former := w.holders()
-	wake := w.beginSwap()
-	w.await("the swap", settleLimit, func() bool { return !w.joint() })
-	w.wait(time.Second)
-	sleeper := filter(former, func(m *machine) bool { return m.asleep > 0 })[0]
-	restored := pick(&w.timeline, without(former, sleeper)...)
-	mend := w.split(sleeper, restored)
-	w.copyBack(restored)()
-	wake()
-	w.outlast(mend)
-}
-
-// withEveryoneUp turns a disk back while all its witnesses can speak. Plain Raft panics at the
-// leader's first heartbeat.
-func (w *world) withEveryoneUp(turnBack func(*machine) heal) {
-	for range 2 {
-		w.takeBackups()
-		w.wait(w.between(0, time.Second))
-		w.flurry()
-		w.endure(w.between(0, 3*time.Second), turnBack(w.victim()))
 		w.settle()
 	}
 }

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// powerCuts requires that every seat survives, since no healthy disk may look stale.
+func (w *world) powerCuts() {
+	before := w.newest
+	for range 5 {
+		w.flurry()
+		w.powerCut(w.members()...)()
+		if w.linger(); w.oneIn(2) {
+			w.recover()
+		}
+	}
+	w.settle()
+	for _, member := range before.Members {
+		if w.newest.Member(member.ID).Seat != member.Seat {
+			w.fail("a power cut cost %s its seat", member.Name)
+		}
+	}
+}
+
+// slowLeaderDisk moves work while the leader's disk is the slowest, so that followers apply each
+// plan, and act on it, before the leader has.
+func (w *world) slowLeaderDisk() {
+	for range 4 {
+		w.endure(500*ms, all(w.slowDisk(w.leader()), w.kill(w.follower())))
+	}
+}
+
+// movedFolders moves every holder's folder, so that the Body waits until the owner vouches.
+func (w *world) movedFolders() {
+	w.flurry()
+	on := w.powerCut(w.members()...)
+	for _, m := range w.members() {
+		m.condemn()
+		m.drive.lineage.Copied = w.random.Uint64()
+	}
+	on()
+	height := w.newest.Height
+	if w.wait(3 * time.Second); w.leader().process.member.Status().Majority {
+		w.fail("copied folders led on from height %d", height)
+	}
+	for _, m := range shuffled(&w.timeline, w.members())[:2] {
+		m.process.do(func() { w.must(m.process.member.Vouch()) })
+	}
+}
+
+// oldDiskMajority saves values on two holders, turns one's disk back, and leaves it alone with the
+// third. Plain Raft loses the values, and if the disk was the leader's, uses its term twice.
+func (w *world) oldDiskMajority() {
+	w.turnBackAmongStrangers(pick(&w.timeline, w.copyBack, w.rollBack, w.emptyDisk))
+}
+
+// strictRollCall is oldDiskMajority without local evidence, which only a strict roll call survives.
+func (w *world) strictRollCall() {
+	w.command(ledger.Command{Settings: &ledger.Settings{StrictRollCall: true}}, func(ledger.Result) {})
+	w.wait(2 * time.Second)
+	w.settle()
+	w.turnBackAmongStrangers(w.reimage)
+}
+
+func (w *world) turnBackAmongStrangers(turnBack func(*machine) heal) {
+	w.takeBackups()
+	behind := w.follower()
+	rejoin := w.split(behind)
+	w.wait(2 * time.Second)
+	pair := shuffled(&w.timeline, without(w.holders(), behind))
+	mend := w.split(pair[0])
+	on := turnBack(pair[1])
+	rejoin()
+	on()
+	w.outlast(mend)
+}
+
+// oldHolders pairs an ex-holder that slept through its demotion with a restored disk. Together
+// they are a majority of the holders that once were.
+func (w *world) oldHolders() {
+	w.takeBackups()
+	former := w.holders()
+	wake := w.beginSwap()
+	w.await("the swap", settleLimit, func() bool { return !w.joint() })
+	w.wait(time.Second)
+	sleeper := filter(former, func(m *machine) bool { return m.asleep > 0 })[0]
+	restored := pick(&w.timeline, without(former, sleeper)...)
+	mend := w.split(sleeper, restored)
+	w.copyBack(restored)()
+	wake()
+	w.outlast(mend)
+}
+
+// withEveryoneUp turns a disk back while all its witnesses can speak. Plain Raft panics at the
+// leader's first heartbeat.
+func (w *world) withEveryoneUp(turnBack func(*machine) heal) {
+	for range 2 {
+		w.takeBackups()
+		w.wait(w.between(0, time.Second))
+		w.flurry()
+		w.endure(w.between(0, 3*time.Second), turnBack(w.victim()))
+		w.settle()
+	}
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// beginSwap takes a holder away, and returns once its swap is half done.
+func (w *world) beginSwap() heal {
+	w.await("a standby", settleLimit, func() bool { return len(w.newest.Holders.Learners) > 0 })
+	h := w.pause(w.follower(), false)
+	if !w.watchFor(settleLimit, w.joint) {
+		w.fail("stuck: a silent holder was not swapped")
+	}
+	return h
+}
+
+func (w *world) splitDuringSwap() {
+	w.outlast(w.evenSplit())
+	w.settle()
+	wake := w.beginSwap()
+	mend := w.evenSplit()
+	w.linger()
+	wake()
+	w.outlast(mend)
+}
+
+// crashInSwap loses the leader, or all power, around the end of a joint state. Raft can fork if
+// entries outlive their commit index, panic if applied passes it, and linger in the joint state.
+func (w *world) crashInSwap() {
+	wake := w.beginSwap()
+	if w.oneIn(2) {
+		w.watchFor(time.Second, func() bool { return !w.joint() })
+	}
+	w.wait(w.between(0, 4*w.latency))
+	if w.oneIn(2) {
+		w.powerCut(w.members()...)()
+	} else {
+		w.outlast(w.powerCut(w.leader()))
+	}
+	w.recover()
+	wake()
+}
+
+// heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
+// heir may wake still needing the vote of the founder, whose log is longer.
+func (w *world) heirRestarts() {
+	heir := w.replace(w.leader())
+	heir.drive.typical = 8 * ms
+	w.watchFor(settleLimit, w.joint)
+	w.watchFor(settleLimit, func() bool { return !w.joint() })
+	w.wait(w.between(0, 2*w.latency))
+	w.powerCut(heir)()
+}
+
+// unknownHeir replaces the only holder while one member is cut off from it, so that only a third
+// can tell that member of the heir.
+func (w *world) unknownHeir() {
+	founder := w.leader()
+	w.bring("split", w.impairBothWays([]*machine{founder}, w.machines[1:2], cutting))
+	w.wait(3 * time.Second)
+	w.replace(founder)
+}
+
+// joinsAtOnce asks for several changes of holders together, of which Raft silently drops all but
+// one, with the leader among those to go and newcomers that need a snapshot that names them.
+func (w *world) joinsAtOnce() {
+	w.wait(2 * time.Second)
+	w.replace(w.leader())
+	w.join([]string{ledger.Storage}, func() {})
+	w.join([]string{ledger.Storage}, func() {})
+	w.await("five holders", 2*settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
+}
+
+// shrinkAndGrow loses two of five holders for minutes, and then a third.
+func (w *world) shrinkAndGrow() {
+	voters := func(n int) func() bool {
+		return func() bool { return len(w.newest.Holders.Voters) == n && !w.joint() }
+	}
+	w.await("five holders", settleLimit, voters(5))
+	away := w.powerCut(shuffled(&w.timeline, w.members())[:2]...)
+	w.rest(5 * time.Minute)
+	w.await("three holders", settleLimit, voters(3))
+	w.wait(time.Second)
+	w.outlast(w.kill(w.follower()))
+	away()
+	w.await("five holders again", settleLimit, voters(5))
+}
+
+func (w *world) replaceFounders() {
+	for _, m := range w.members() {
+		w.replace(m)
+		w.recover()
+		w.settle()
+	}
+}
+
+// intruders removes a member while it sleeps, so that it wakes believing that it belongs.
+func (w *world) intruders() {
+	m := w.victim()
+	w.flurry()
+	wake := w.pause(m, w.oneIn(2))
+	w.replace(m)
+	w.await("the removal", settleLimit, func() bool { return w.newest.MemberByKey(m.key) == nil })
+	wake()
+	w.await("the removed member to be told", settleLimit, func() bool { return m.gone })
+	for range 3 {
+		w.endure(time.Second, w.replay())
+	}
+}
