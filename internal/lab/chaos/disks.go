@@ -71,6 +71,33 @@ func (e *episode) oldDisk() error {
 	})
 }
 
+// staleMajority is the case that makes plain Raft lose saved values. A bare majority saves some
+// and goes down; one of it comes back with an old or empty disk, and meets the holders that missed
+// them. Together they must save nothing, and wait for a holder that knows.
+func (e *episode) staleMajority() error {
+	holders := e.holders()
+	knowing, behind := holders[:len(holders)/2+1], holders[len(holders)/2+1:]
+	m, backup := knowing[0], knowing[0].Dir+".old"
+	defer os.RemoveAll(backup)
+	if err := errors.Join(e.snapshot(m, backup), e.lose("kill", behind, kill)); err != nil {
+		return err
+	}
+	e.awaitFlow()
+	e.wait(time.Second)
+	stop := []func(*hosts.Member) error{kill, reboot}[e.random.IntN(2)]
+	err := errors.Join(e.lose("kill", knowing, atOnce(knowing, stop)), os.RemoveAll(m.Data()))
+	empty := e.random.IntN(4) == 0
+	if !empty {
+		err = errors.Join(err, copyTree(filepath.Join(backup, "data"), m.Data()))
+	}
+	e.say("start %v, and %s on an old disk (empty: %v)", names(behind), m.Name, empty)
+	for _, each := range append([]*hosts.Member{m}, behind...) {
+		err = errors.Join(err, each.Start(e.ctx))
+	}
+	e.hold += 4 * time.Second // for the roll call to give up on the absent ones
+	return err
+}
+
 // clonedDisk runs a copy of a holder's folder beside the original. Either may be shut out, so
 // the healing ends the copy and restarts the original.
 func (e *episode) clonedDisk() error {

@@ -47,6 +47,7 @@ var catalogue = []fault{
 
 	{"empty-disk", leading, (*episode).emptyDisk},
 	{"old-disk", leading, (*episode).oldDisk},
+	{"stale-majority", whole, (*episode).staleMajority},
 	{"cloned-disk", leading, (*episode).clonedDisk},
 	{"flipped-bits", leading, (*episode).flippedBits},
 	{"full-disk", leading, (*episode).fullDisk},

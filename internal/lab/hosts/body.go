@@ -208,14 +208,15 @@ func (b *Body) whole(ctx context.Context) (first *bodyline.Status, err error) {
 		if first == nil {
 			first = status
 		}
-		if flaw := flawIn(status, first.Epoch, len(members), storing); flaw != "" {
+		if flaw := Flaw(status, first.Epoch, len(members), storing); flaw != "" {
 			return nil, fmt.Errorf("%s %s", m.Name, flaw)
 		}
 	}
 	return first, nil
 }
 
-func flawIn(s *bodyline.Status, epoch uint64, members, storing int) string {
+// Flaw says what keeps a status from being that of a whole Body with so many members, or is empty.
+func Flaw(s *bodyline.Status, epoch uint64, members, storing int) string {
 	switch {
 	case !s.Majority:
 		return "has no majority: " + s.Reason

@@ -1,0 +1,192 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab"
+)
+
+// Report is what a run showed. docs/fleet.md explains its figures.
+type Report struct {
+	Config
+	Makeup
+	Cores int `json:"cores"`
+	history.Summary
+	WorstRecovery float64 `json:"worst_recovery_s"`
+	LostMajority  int64   `json:"lost_majority"`
+	// UntouchedPlans counts the plans made by Bodies that lost nothing.
+	UntouchedPlans int64 `json:"untouched_plans"`
+	// Figures holds each distribution that has samples, under its name and unit.
+	Figures  map[string]Distribution `json:"figures"`
+	Refusals map[string]int64        `json:"refusals"`
+	Phases   []Phase                 `json:"phases"`
+	// Disk is the size of the hosts' folders at the end, for each Body.
+	Disk float64 `json:"disk_mib_per_body"`
+
+	digest *Digest
+}
+
+// Distribution sums up the samples of one figure.
+type Distribution struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// Phase is the load, cost and latency of one stretch of a run.
+type Phase struct {
+	Name         string             `json:"name"`
+	Seconds      float64            `json:"seconds"`
+	Rate         float64            `json:"inputs_per_s"`
+	HostCores    float64            `json:"host_cores"`
+	LabCores     float64            `json:"lab_cores"`
+	MachineCores float64            `json:"machine_cores"`
+	Written      float64            `json:"written_bytes_per_body_s"`
+	Latency      map[string]Latency `json:"latency,omitempty"`
+}
+
+// Latency is that of one class of Body. A delivery that never came counts as infinitely late.
+type Latency struct {
+	P50     lab.Millis `json:"p50_ms"`
+	P99     lab.Millis `json:"p99_ms"`
+	Max     lab.Millis `json:"max_ms"`
+	Missing int64      `json:"missing"`
+}
+
+func (b *bin) latency() Latency {
+	expected := b.Expected.Load()
+	return Latency{
+		P50: lab.Millis(b.Latency.quantile(0.5, expected) / 1e3), P99: lab.Millis(b.Latency.quantile(0.99, expected) / 1e3),
+		Max: lab.Millis(b.Latency.max.Load()) / 1e3, Missing: max(0, expected-b.Latency.total()),
+	}
+}
+
+// shown lists the distributions in a report.
+var shown = []struct {
+	figure      figure
+	title, unit string
+}{
+	{recoveryTime, "recovery", "s"},
+	{overlapTime, "recovery from overlapping losses", "s"},
+	{returnTime, "flow after a return", "s"},
+	{resumeTime, "resuming with a majority", "s"},
+	{replaceTime, "replacing a member", "s"},
+	{plansToRecover, "plans to recover", ""},
+	{plansInAll, "plans in all", ""},
+	{recordsAdded, "records added", ""},
+	{recordBytes, "bytes of records added", ""},
+	{untouchedSlowest, "slowest delivery of an untouched Body", "s"},
+	{idleResident, "idle process", "MiB"},
+	{peakResident, "peak of a process", "MiB"},
+	{memberResident, "resident for an idle member", "KiB"},
+	{memberHeap, "heap for an idle member", "KiB"},
+	{formTime, "forming a machine's share", "s"},
+	{faultLateness, "lateness of a fault", "s"},
+}
+
+var units = map[string]float64{"": 1, "s": 1e6, "KiB": 1 << 10, "MiB": 1 << 20}
+
+func figureKey(f figure, unit string) string {
+	return strings.ToLower(strings.Join(strings.Fields(string(f)+" "+unit), "_"))
+}
+
+// Report sums the digest up.
+func (d *Digest) Report() *Report {
+	r := &Report{
+		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
+		WorstRecovery: float64(d.spread(recoveryTime).max.Load()) / units["s"],
+		LostMajority:  d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
+		Figures: map[string]Distribution{}, Refusals: map[string]int64{},
+		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
+	}
+	for _, row := range shown {
+		s := d.spread(row.figure)
+		if total := s.total(); total > 0 {
+			at := func(q float64) float64 { return s.quantile(q, total) / units[row.unit] }
+			r.Figures[figureKey(row.figure, row.unit)] = Distribution{total, at(0.5), at(0.9), at(0.99), at(1)}
+		}
+	}
+	for f, n := range d.Counts {
+		if reason, ok := strings.CutPrefix(string(f), string(refusedFor)); ok {
+			r.Refusals[reason] = n
+		}
+	}
+	for at, p := range d.Phases {
+		if at != censusPhase && at != warmPhase {
+			r.Phases = append(r.Phases, d.describe(p))
+		}
+	}
+	return r
+}
+
+func (d *Digest) describe(p phaseCost) Phase {
+	seconds := (p.To - p.From).Seconds()
+	cores := func(cpu time.Duration) float64 { return cpu.Seconds() / seconds }
+	described := Phase{
+		Name: p.Name, Seconds: seconds, Latency: map[string]Latency{},
+		HostCores: cores(p.Cost.Hosts), LabCores: cores(p.Cost.Lab), MachineCores: cores(p.Cost.Machine),
+		Written: float64(p.Cost.Written) / seconds / float64(d.Config.Bodies),
+	}
+	for class, t := range d.Tracks {
+		if sum := t.between(p.From, p.To); sum.Inputs.Load() > 0 {
+			described.Rate += float64(sum.Inputs.Load()) / seconds
+			described.Latency[class] = sum.latency()
+		}
+	}
+	return described
+}
+
+func (r *Report) String() string {
+	var t lab.Table
+	share := func(n int) int { return 100 * n / max(r.Members, 1) }
+	t.Row("fleet", "%d Bodies, %d at %.0f inputs/s; %d processes; %d of %d machines, %d cores; seed %d",
+		r.Bodies, r.Full, r.Rate, r.Processes, len(r.digest.Positions), r.Machines, r.Cores, r.Seed)
+	t.Row("members", "%d: %d%% storage, %d%% display, %d%% sensor", r.Members, share(r.Storage), share(r.Display), share(r.Sensor))
+	t.Row(string(r.Scenario), "%d Bodies lose %d members, with %d processes and %d disks; %d are left without a majority",
+		r.Makeup.Hit, r.Losses, r.ProcessLosses, r.DisksLost, r.LostMajority)
+	for _, p := range r.Phases {
+		p.write(&t)
+	}
+	for _, row := range shown {
+		if f, ok := r.Figures[figureKey(row.figure, row.unit)]; ok {
+			t.Row(row.title, "p50 %.4g, p90 %.4g, p99 %.4g, max %.4g %s of %d%s", f.P50, f.P90, f.P99, f.Max, row.unit, f.Count, r.unmeasured(row.figure))
+		}
+	}
+	t.Row("plans of untouched Bodies", "%d", r.UntouchedPlans)
+	t.Row("disk", "%.2f MiB a Body", r.Disk)
+	for _, reason := range slices.Sorted(maps.Keys(r.Refusals)) {
+		t.Row("refused", "%d: %s", r.Refusals[reason], reason)
+	}
+	t.Verdict(r.Summary)
+	return t.String()
+}
+
+func (r *Report) unmeasured(f figure) (text string) {
+	if n := r.digest.Counts[f+nothingCanFlow]; n > 0 {
+		text += fmt.Sprintf("; %d had nothing that could flow", n)
+	}
+	if n := r.digest.Counts[f+overtaken]; n > 0 {
+		text += fmt.Sprintf("; %d met the next change first", n)
+	}
+	return text
+}
+
+func (p *Phase) write(t *lab.Table) {
+	perInput := ""
+	if p.Rate > 0 {
+		perInput = fmt.Sprintf(" (%.1f µs an input)", (p.HostCores+p.LabCores)/p.Rate*1e6)
+	}
+	t.Row(fmt.Sprintf("%s, %.0f s", p.Name, p.Seconds), "%.0f inputs/s; cores: hosts %.1f and lab %.1f%s, whole machines %.1f; %.0f bytes/s written a Body",
+		p.Rate, p.HostCores, p.LabCores, perInput, p.MachineCores, p.Written)
+	for _, class := range slices.Sorted(maps.Keys(p.Latency)) {
+		l := p.Latency[class]
+		t.Row("  "+class, "p50 %v, p99 %v, max %v; %d missing", l.P50, l.P99, l.Max, l.Missing)
+	}
+}

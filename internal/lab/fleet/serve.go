@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/pprof"
+	"syscall"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/kinds"
+	"github.com/hearthnet/bodyline/internal/node"
+	"github.com/hearthnet/bodyline/internal/workload"
+)
+
+// heapProfileVariable names a file for a heap profile, which is written at each census.
+const heapProfileVariable = "BODYLAB_HEAP_PROFILE"
+
+// Serve is one process of a fleet: the product's host, until ctx ends. When it is serving, and
+// then at each SIGUSR2, it writes a line with the bytes of heap and stack that it has in use.
+func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
+	registry, err := harmlessKinds()
+	if err != nil {
+		return err
+	}
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGUSR2)
+	n, err := node.Start(host.Options{Dir: dir, Listen: listen, Registry: registry, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	if err != nil {
+		return err
+	}
+	for {
+		if err := writeCensus(census); err != nil {
+			return errors.Join(err, n.Close())
+		}
+		select {
+		case <-asked:
+		case <-ctx.Done():
+			return n.Close()
+		}
+	}
+}
+
+// harmlessKinds leaves out all that touch the machine, since a fleet's keys are easily worked out.
+func harmlessKinds() (*component.Registry, error) {
+	builtin, registry := kinds.Builtin(), new(component.Registry)
+	for _, name := range []workload.Kind{workload.Input, workload.Map, workload.Filter, workload.Fold, workload.Merge, workload.Output} {
+		kind, _ := builtin.Lookup(string(name))
+		if err := registry.Add(kind); err != nil {
+			return nil, err
+		}
+	}
+	return registry, nil
+}
+
+func writeCensus(w io.Writer) error {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	if path := os.Getenv(heapProfileVariable); path != "" {
+		file, err := os.Create(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(pprof.WriteHeapProfile(file), file.Close()); err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(w).Encode(memory.HeapAlloc + memory.StackInuse)
+}

@@ -1,0 +1,58 @@
+# Checking outputs as they flow
+
+## The problem
+
+A run at 500,000 inputs a second, or of 30 minutes, cannot keep its history and check it afterwards. Yet an output's
+right value depends on every value before it, on how merges interleaved their sources, and on whether each value of
+unknown outcome entered the Body.
+
+## Options
+
+- **Search for a legal order, as Porcupine does.** Not built. It needs the whole history, and the search grows with the
+  number of unknown outcomes.
+- **Calculate ahead from what was sent.** Not built. It cannot know an interleaving or an unknown outcome, so it would
+  cover only straight paths without faults.
+- **Replay in the order delivered.** Chosen. Each value names its sender, number and route, and its contents are a pure
+  function of those. For each output the checker unfolds the graph into a tree with its own fold states, and pushes each
+  delivered value through it. Separately, one byte per value in flight gathers evidence for and against that value having
+  entered, and any contradiction is a violation.
+
+The price is one rule for generated programs: no filter that drops values follows a fold, since it would hide the order
+in which they passed. So a fold's `when`, and a dropping filter after a fold, are not exercised under faults here.
+
+Sending, calculating and checking one reference value takes 0.76 µs, the test's own calculation included
+(`go test ./internal/history -bench .`).
+
+## The generator was the first limit
+
+Offered 500,000 inputs a second, the first load generator fell behind, and the product looked slower than it was. These
+are single runs of 3 s on a busy 32-core machine:
+
+| Generator | p99 behind its schedule |
+|---|---|
+| 5 workers, any of which sends to any input | 2,228 ms |
+| 2, 4 and 8 workers, each with its own inputs | 950, 1,769 and 918 ms |
+| 3 workers with their own inputs, and each burst grouped by input | 16 and 8 ms in two runs |
+
+The wrong guess was that the workers only fought over the popular inputs. A mutex profile showed them waiting on the
+client's lock and on the checker's, each taken for every value. Reports now give the generator's lateness and the rate
+really sent, so that such a limit shows.
+
+## Does it catch a broken build?
+
+`bodylab chaos` was run on builds with one safeguard removed each:
+
+| Removed | Result |
+|---|---|
+| the wait for a sync | `missing` and `wrong-result`, at the first `power-cut-all` |
+| duplicate tracking | `repeated`, at the first `kill` |
+| `needs` | `needs`, in the first plan |
+| the old-disk rule | nothing in 18 episodes of `old-disk` and `kill`; `minority` under `stale-majority` |
+| the judge's checks of epoch, host and state version | nothing in 17 episodes of pauses and cuts |
+
+`old-disk` alone was too weak, because an up-to-date majority was always there to repair the disk; `stale-majority` was
+added for that reason. Real processes did not expose the missing fence. The likely reason is that a member whose connection
+breaks abandons its epoch by itself, so no stale step reaches the judge.
+
+The first run of every fault found one real defect: a leader whose links passed only small packets kept leading for 12 s,
+because its followers dropped it and reconnected out of step with each other.
