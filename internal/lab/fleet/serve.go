@@ -29,6 +29,7 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 	if err != nil {
 		return err
 	}
+	node.OwnProcess()
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR2)
 	n, err := node.Start(host.Options{Dir: dir, Listen: listen, Registry: registry, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
