@@ -66,6 +66,12 @@ func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
 	}
 	c.trace("record", len(fields))
 	of := value.RecordOf(fields...)
+	// Most records are an argument with some field changed; sharing its type keeps an idle Body small.
+	for _, v := range c.Vars {
+		if len(fields) > 0 && v.Type != nil && slices.Equal(v.Type.Fields(), of.Fields()) {
+			of = v.Type
+		}
+	}
 	runs := make([]code, len(fields))
 	for i, field := range of.Fields() {
 		runs[i] = byName[field.Name]

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/shape"
@@ -59,6 +60,7 @@ func DecodeGraph(data []byte) (*Graph, error) {
 	if len(g.Components) > shape.MaxComponents {
 		return nil, fmt.Errorf("a program has at most %d components", shape.MaxComponents)
 	}
+	g.Components = slices.Clone(g.Components) // without the room that decoding left to grow in
 	g.Nodes = make([]Node, len(g.Components))
 	g.byName = make(map[string]int, len(g.Components))
 	types := map[string]string{}
