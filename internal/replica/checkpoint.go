@@ -75,8 +75,10 @@ func (r *Replica) unwritten() int {
 
 // Congested reports whether the state store is too far behind for more entries to be applied.
 func (r *Replica) Congested() bool {
-	return r.ledger != nil && r.checkpointing && r.unwritten() > maxCheckpointsBehind*max(r.CheckpointBytes, 1<<20)
+	return r.ledger != nil && r.checkpointing && r.unwritten() > r.mostUnwritten()
 }
+
+func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.CheckpointBytes, 1<<20) }
 
 func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.ledger == nil || r.checkpointing || r.installing {

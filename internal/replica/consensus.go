@@ -41,8 +41,12 @@ type consensus struct {
 // Start joins Raft. The replica must be Sound, and its boot synced.
 func (r *Replica) Start() {
 	defer r.guard()
+	var applied uint64
+	if r.ledger != nil {
+		applied = r.ledger.Index
+	}
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.meta.seat, Storage: storage{&r.log, r}, Applied: r.checkpoint.Index, Logger: quiet,
+		ID: r.meta.seat, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,

@@ -86,9 +86,14 @@ func Salvage(storage disk.Storage) (*Image, error) {
 		return nil, err
 	}
 	for len(extents) > 0 && salvaged.Index < extents[len(extents)-1].Index {
-		if err := replay(storage, salvaged, extents[len(extents)-1].Index); err != nil {
+		if err := replay(storage.Log, salvaged, extents[len(extents)-1].Index); err != nil {
 			return nil, err
 		}
+		checkpoint := salvaged.BeginCheckpoint()
+		if err := errors.Join(salvaged.Err(), checkpoint.Write(storage.State)); err != nil {
+			return nil, err
+		}
+		salvaged.EndCheckpoint(checkpoint)
 	}
 	return &Image{storage.State.Snapshot(), scratch}, nil
 }
@@ -110,9 +115,9 @@ func copyArea(state disk.State, from, to byte) error {
 	return nil
 }
 
-// replay applies one batch of the entries up to last, and checkpoints it.
-func replay(storage disk.Storage, l *ledger.Ledger, last uint64) error {
-	entries, err := storage.Log.Entries(l.Index+1, last+1, offlineBatchBytes)
+// replay applies one batch of the entries up to last.
+func replay(stored disk.Log, l *ledger.Ledger, last uint64) error {
+	entries, err := stored.Entries(l.Index+1, last+1, offlineBatchBytes)
 	if err != nil {
 		return err
 	}
@@ -122,10 +127,5 @@ func replay(storage disk.Storage, l *ledger.Ledger, last uint64) error {
 		}
 		l.Apply(entry.Index, entry.Term, entry.Data, func(ledger.Result, *ledger.Rejection) {})
 	}
-	checkpoint := l.BeginCheckpoint()
-	if err := errors.Join(l.Err(), checkpoint.Write(storage.State)); err != nil {
-		return err
-	}
-	l.EndCheckpoint(checkpoint)
-	return nil
+	return l.Err()
 }
