@@ -23,12 +23,6 @@ type reports struct {
 	lossesStale time.Time
 }
 
-type event struct {
-	Time    int64  `json:"time"`
-	Kind    string `json:"kind"`
-	Summary string `json:"summary"`
-}
-
 type doubt struct {
 	protocol.Doubt
 	Text string `json:"text"`
@@ -39,7 +33,7 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	if height != r.height && ctx.Err() == nil {
 		if history, err := api.History(ctx, b); err == nil {
 			r.height, r.lossesStale = height, time.Time{}
-			r.Events = events(history.Records)
+			r.Events = timeline(history.Records, b.View())
 		}
 	}
 	if time.Now().Before(r.lossesStale) || ctx.Err() != nil {
@@ -58,14 +52,4 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 		d.Value = nil
 		r.Doubts = append(r.Doubts, doubt{d, text})
 	}
-}
-
-// events lists, newest first, the records that say how the Body has changed shape.
-func events(records []protocol.Record) (list []event) {
-	for _, record := range slices.Backward(records) {
-		if len(list) < listed && !slices.Contains([]string{"token", "revoke", "invite", "holders"}, record.Kind) {
-			list = append(list, event{record.Time.UnixMilli(), record.Kind, record.Summary})
-		}
-	}
-	return list
 }

@@ -133,7 +133,8 @@ function wire() {
     const paths = flow.flatMap((to) =>
       (layout.components[to].from ?? []).filter((from) => chips.has(from)).map((from) => {
         const path = document.createElementNS(svg.namespaceURI, "path");
-        path.setAttribute("d", curve(boxes.get(from), boxes.get(to), origins[i]));
+        const [a, b] = [boxes.get(from), boxes.get(to)];
+        path.setAttribute("d", curve(a, b, origins[i], flow.some((c) => between(a, boxes.get(c), b))));
         chips.get(from).wires.push({ path, to });
         return path;
       }),
@@ -144,17 +145,24 @@ function wire() {
   paint();
 }
 
-// curve joins the facing sides of two boxes, and ends in an arrowhead.
-function curve(a, b, origin) {
-  const middle = (box) => [(box.left + box.right) / 2 - origin.left, (box.top + box.bottom) / 2 - origin.top];
-  const [[ax, ay], [bx, by]] = [middle(a), middle(b)];
-  const sideways = b.left > a.right || Math.abs(by - ay) < a.height;
-  const [dx, dy] = sideways ? [Math.sign(bx - ax) || 1, 0] : [0, Math.sign(by - ay)];
-  const [x1, y1] = [ax + (dx * a.width) / 2, ay + (dy * a.height) / 2];
-  const [x2, y2] = [bx - (dx * b.width) / 2, by - (dy * b.height) / 2];
-  const bend = sideways ? Math.abs(x2 - x1) / 2 : Math.max(Math.abs(y2 - y1) / 2, 14);
-  const barb = (side) => `M${x2 - 4 * dx + side * 3 * dy},${y2 - 4 * dy + side * 3 * dx}L${x2},${y2}`;
-  return `M${x1},${y1}C${x1 + dx * bend},${y1 + dy * bend} ${x2 - dx * bend},${y2 - dy * bend} ${x2},${y2}${barb(1)}${barb(-1)}`;
+const level = (a, b) => Math.abs(a.top - b.top) < a.height / 2;
+
+const between = (a, box, b) => level(a, box) && level(box, b) && (box.left - a.left) * (b.left - box.left) > 0;
+
+// curve joins the facing sides of two boxes, and ends in an arrowhead. If a chip is in the way, it
+// dips under the row, or it would seem to join that chip.
+function curve(a, b, origin, blocked) {
+  const [across, down] = [Math.sign(b.left - a.left) || 1, Math.sign(b.top - a.top)];
+  const sideways = level(a, b) || b.left > a.right;
+  const [leave, enter] = blocked ? [[0, 1], [0, -1]] : Array(2).fill(sideways ? [across, 0] : [0, down]);
+  const side = (box, [dx, dy], sign) => [
+    box.left - origin.left + (box.width * (1 + sign * dx)) / 2,
+    box.top - origin.top + (box.height * (1 + sign * dy)) / 2,
+  ];
+  const [[x1, y1], [x2, y2], [dx, dy]] = [side(a, leave, 1), side(b, enter, -1), enter];
+  const bend = blocked ? 12 : sideways ? Math.abs(x2 - x1) / 2 : Math.max(Math.abs(y2 - y1) / 2, 14);
+  const barb = (hand) => `M${x2 - 4 * dx + hand * 3 * dy},${y2 - 4 * dy + hand * 3 * dx}L${x2},${y2}`;
+  return `M${x1},${y1}C${x1 + leave[0] * bend},${y1 + leave[1] * bend} ${x2 - dx * bend},${y2 - dy * bend} ${x2},${y2}${barb(1)}${barb(-1)}`;
 }
 
 export function showTraffic({ layout: version, time, counts }) {

@@ -19,22 +19,22 @@ async function poll() {
   const name = layout.program || "Bodyline";
   document.title = name;
   setText(byId("title"), name);
-  setText(byId("subtitle"), `Body ${pulse.status.body.slice(0, 12)} · epoch ${pulse.status.epoch} · seen from ${pulse.status.host}`);
+  const { body, epoch, host } = pulse.status;
+  const watching = response.headers.get("Bodyline-Role") === "watch";
+  setText(byId("subtitle"), `Body ${body.slice(0, 12)} · epoch ${epoch} · seen from ${host}${watching ? " · view only" : ""}`);
   byId("main").hidden = byId("sign-out").hidden = false;
   byId("main").classList.remove("stale");
   showVerdict(layout, pulse);
   showMembers(layout, pulse.status);
   showAttention(layout, pulse);
   showDisplays(pulse.displays);
-  showInputs(layout, response.headers.get("Bodyline-Role") !== "watch");
+  showInputs(layout, !watching);
   showGraph(layout, pulse.status.members);
   showTraffic(pulse);
   showTimeline(pulse.events ?? []);
 }
 
 function showSignedOut(reason) {
-  byId("main").replaceChildren();
-  byId("sign-out").hidden = true;
   byId("signed-out").hidden = false;
   setText(byId("why-signed-out"), reason);
 }

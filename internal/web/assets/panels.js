@@ -75,11 +75,10 @@ export function showAttention(layout, { status, losses, doubts, all_losses: allL
         note(
           d.not_done ? "not done" : "in doubt",
           el("b", d.component),
-          d.not_done ? ` on ${d.host} never acted on ` : ` on ${d.host} may or may not have acted on `,
-          el("bdi", d.text || `value ${d.seq}`),
-          ". Decide with ",
+          ` on ${d.host} ${d.not_done ? "never" : "may or may not have"} acted on value ${d.seq}. Decide with `,
           el("code", `bodyline settle ${d.component} ${d.seq} done`),
           ", retry or drop.",
+          el("bdi.quiet", d.text),
         ),
       ),
       rest("in doubt", doubts, allDoubts),
@@ -87,7 +86,7 @@ export function showAttention(layout, { status, losses, doubts, all_losses: allL
     const lost = (losses ?? []).map((l) =>
       note("lost", el("b", l.component), `: ${l.exact ? `readings ${l.first} to ${l.last}` : `any readings from ${l.first} on`}, taken on ${l.host} before ${when(l.time)}`),
     );
-    const summary = el("summary", `Readings were or may have been lost ${allLosses === 1 ? "once" : `${allLosses} times`}`);
+    const summary = el("summary", `${counted(allLosses, "report")} of readings that may be lost`);
     return [
       urgent.length && el("ul.card.notes", urgent),
       lost.length && el("details.card", summary, el("ul.notes", lost, rest("lost", losses, allLosses))),
@@ -123,7 +122,7 @@ export function showDisplays(displays) {
 function tile({ name, values }) {
   const [latest, ...earlier] = [...values].reverse();
   const heading = el("h3", el("bdi", name), latest && el("time", when(latest.time)));
-  if (!latest) return [heading, el("p.quiet", "Nothing to show yet")];
+  if (!latest) return [heading, el("p.quiet", "Nothing to show")];
   if (latest.fields) return [heading, el("dl", latest.fields.flatMap(([field, text]) => [el("dt", field), el("dd", el("bdi", text))]))];
   return [
     heading,
@@ -134,5 +133,5 @@ function tile({ name, values }) {
 
 export function showTimeline(events) {
   const shown = foldEvents(events);
-  redraw(byId("timeline"), shown, () => shown.map((e) => el("li", el("time", when(e.time)), el("span.badge", e.kind), el("p", e.summary))));
+  redraw(byId("timeline"), shown, () => shown.map((e) => el("li", el("time", when(e.time)), el("span.badge", e.kind), el("p", e.summary, el("span.quiet", e.detail)))));
 }

@@ -40,6 +40,7 @@ export async function signIn() {
   try {
     const response = await call("/v1/page/login", { method: "POST", token: pass, patience: 20000 });
     const login = await response.json();
+    if (login.name === "visitor" && (await accepted(old))) return;
     keep(login.token);
     if (old) end(old);
   } catch (error) {
@@ -47,7 +48,9 @@ export async function signIn() {
   }
 }
 
-const end = (token) => call("/v1/page/logout", { method: "POST", token }).then(() => true, () => false);
+const succeeds = (request) => request.then(() => true, () => false);
+const accepted = (token) => succeeds(call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token }));
+const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));
 
 // signOut forgets the token here in any case, and reports whether the Body has revoked it too.
 export function signOut() {
@@ -73,5 +76,5 @@ async function takeOver() {
     opener.postMessage(handOver, "*");
     setTimeout(resolve, 5000, null);
   });
-  await call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token }).then(() => keep(token), () => {});
+  if (await accepted(token)) keep(token);
 }
