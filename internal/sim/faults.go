@@ -248,9 +248,15 @@ func (w *world) flurry() {
 		}
 		w.wait(w.between(0, 4*w.latency+4*ms))
 	}
-	if saved := w.checker.Summary().Saved; w.oneIn(3) { // or until the instant of a promise
-		w.watchFor(100*ms, func() bool { return w.checker.Summary().Saved > saved })
+	if w.oneIn(3) {
+		w.awaitPromise()
 	}
+}
+
+// awaitPromise returns at the instant when a sender is told that a value is saved, if that is soon.
+func (w *world) awaitPromise() {
+	saved := w.checker.Summary().Saved
+	w.watchFor(100*ms, func() bool { return w.checker.Summary().Saved > saved })
 }
 
 // flood sends enough at once to fill every window.

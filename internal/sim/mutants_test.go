@@ -33,9 +33,14 @@ var mutants = []struct {
 	// The judge's checks of epoch and version cover for each other: either alone keeps the promises.
 	{"fence removed", "", []edit{noEpochCheck, noHostCheck, noVersionCheck}},
 	{"state version unchecked", "", []edit{noVersionCheck, {"body/work.go", "saved.Index < floor || ", ""}}},
-	{"sync skipped", "power-cuts", []edit{{"replica/write.go",
-		"r.Storage.Log.Append(batch, func(err error) { r.Owner.Post(func() { r.written(err) }) })",
-		"r.Storage.Log.Append(batch, func(error) {}); r.Owner.Post(func() { r.written(nil) })"}}},
+	{"sync skipped", "saved-then-dark", []edit{{"replica/write.go",
+		"w.entries, w.responses = request.Entries, request.Responses",
+		`w.entries, w.responses = request.Entries, request.Responses
+		for _, ack := range request.Responses {
+			if ack.GetType() == pb.MsgAppResp && ack.GetTo() != r.meta.seat {
+				r.send(ack)
+			}
+		}`}}},
 	{"duplicate tracking off", "two-hosts", []edit{
 		{"ledger/sender.go", "if send.Last() <= sender.Cursor {", "if false {"},
 		{"ledger/sender.go", "known := int(sender.Cursor + 1 - send.First)", "known := 0"},

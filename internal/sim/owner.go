@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
@@ -122,7 +123,7 @@ func (w *world) retire(old *machine) {
 	}
 	// A repeat is rejected if the first attempt has already had its effect.
 	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, Shrink: w.scarce}}, func(_ ledger.Result, err *body.Error) {
-		if w.chores--; err != nil && w.newest.MemberByKey(old.key) != nil {
+		if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
 			w.fail("%s cannot retire: %v", old.name, err)
 		}
 	})

@@ -60,6 +60,7 @@ var stories = []story{
 	{"two-hosts", 0, 3, (*world).sendThroughTwoHosts},
 	{"away-and-back", 5, 3, (*world).awayAndBack},
 	{"power-cuts", 0, 0, (*world).powerCuts},
+	{"saved-then-dark", 0, 3, (*world).savedThenDark},
 	{"quick-restarts", 0, 3, (*world).quickRestarts},
 	{"replace-founders", 0, 3, (*world).replaceFounders},
 	{"hand-overs", 0, 3, (*world).handOvers},

@@ -24,6 +24,21 @@ func (w *world) powerCuts() {
 	}
 }
 
+// savedThenDark cuts all power at the instant when a value is reported saved, and brings back
+// everyone but the leader, whose disk was the fastest.
+func (w *world) savedThenDark() {
+	leader := w.leader()
+	var slow []heal
+	for _, m := range without(w.members(), leader) {
+		slow = append(slow, w.slowDisk(m))
+	}
+	w.flurry()
+	w.awaitPromise()
+	last := w.powerCut(leader)
+	all(w.powerCut(without(w.members(), leader)...), all(slow...))()
+	w.endure(time.Second, last)
+}
+
 // slowLeaderDisk moves work while the leader's disk is the slowest, so that followers apply each
 // plan, and act on it, before the leader has.
 func (w *world) slowLeaderDisk() {
