@@ -221,3 +221,28 @@ func TestALinkSignsInOnce(t *testing.T) {
 	watcher.expect("GET /v1/page/pulse", "", 401, "denied")
 	use.expect("GET /v1/page/pulse", "", 200, "counts")
 }
+
+func TestTabsShareOneSceneAndHoldNothingBack(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	c := issue(t, dir, "watch")
+	// These tabs ask, and never read the answer.
+	for range 20 {
+		defer c.open("GET /v1/page/pulse", "").Body.Close()
+	}
+	const sent = 50_000
+	sendNumbers(t, dir, 1, sent)
+	var pulse string
+	eventually(t, "the newest sum", func() bool {
+		pulse = c.expect("GET /v1/page/pulse", "", 200, "displays")
+		return strings.Contains(pulse, fmt.Sprintf(`"text":"%d"`, sent*(sent+1)/2))
+	})
+	if shown := strings.Count(pulse, `"seq"`); shown != 4 {
+		t.Errorf("the page was sent %d values", shown)
+	}
+	eventually(t, "two tabs get the same pulse", func() bool {
+		first, second := c.expect("GET /v1/page/pulse", "", 200, "time"), c.expect("GET /v1/page/pulse", "", 200, "time")
+		return first == second
+	})
+	receiveSums(t, dir, 1, 10) // Looking acknowledged nothing.
+}

@@ -181,13 +181,17 @@ function rateOf(c) {
   return first === last ? 0 : Math.max(0, ((last.handled[c] - first.handled[c]) * 1000) / (last.time - first.time));
 }
 
+const readers = (source) => layout.components.flatMap((component, c) => (component.from?.includes(source) ? [c] : []));
+
 function paint() {
   const latest = samples.at(-1);
+  const near = new Set(picked === null ? [] : [...(layout.components[picked].from ?? []), ...readers(picked)]);
   chips.forEach((chip, c) => {
     const rate = rateOf(c);
     setText(chip.rate, rate ? perSecond(rate) : "");
     setText(chip.backlog, latest?.waiting[c] ? `${compact(latest.waiting[c])} waiting` : "");
     chip.element.classList.toggle("picked", c === picked);
+    chip.element.classList.toggle("near", near.has(c));
     for (const { path, to } of chip.wires) {
       path.classList.toggle("busy", rate > 0 && rateOf(to) > 0);
       path.classList.toggle("picked", c === picked || to === picked);
@@ -214,6 +218,7 @@ function describe(latest) {
     ["Refused", layout.refusals?.find((refusal) => refusal.components.includes(picked))?.reason],
     ["Needs", needs.join(", ")],
     ["Reads", names(from)],
+    ["Read by", names(readers(picked))],
     ["Handled", number(latest?.handled[picked])],
     ["Rate", rateOf(picked) ? perSecond(rateOf(picked)) : "quiet"],
     ["Waiting", number(latest?.waiting[picked])],
