@@ -46,6 +46,9 @@ type operation struct {
 
 // Submit implements Gateway.
 func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)) {
+	if command.Continues() {
+		command.Nonce = m.draw()
+	}
 	m.gateway.enqueue(upSubmit, mustJSON(command), func(r reply) { done(r.Result, r.Err) })
 }
 

@@ -45,10 +45,11 @@ type leader struct {
 
 	entry      []byte
 	entryHint  int
+	flowedAt   time.Duration
 	entryBegan time.Duration
-	// awaited is set if the entry holds a command.
-	awaited  bool
-	keepFrom uint64
+	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
+	awaited, flowing bool
+	keepFrom         uint64
 	// waiters has one element for each record that is proposed but not applied.
 	waiters      []waiter
 	unsavedBytes int
@@ -206,8 +207,14 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	if len(l.waiters) == 0 {
 		l.progressAt = m.now
 	}
+	if w.link != nil {
+		l.flowing, l.flowedAt = true, m.now
+	}
 	w.size = len(record)
 	l.waiters, l.unsavedBytes = append(l.waiters, w), l.unsavedBytes+w.size
+	if w.sender != 0 {
+		l.charge(w.sender, w.size)
+	}
 	return result, nil
 }
 
@@ -215,7 +222,9 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 func (l *leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
 	before := l.tip.View
 	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
-	l.awaited = l.awaited || rejection == nil
+	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
+	rides := command.Ack != nil && l.member.now-l.flowedAt < holdTime
+	l.awaited = l.awaited || rejection == nil && !rides
 	if l.tip.View != before {
 		l.reconsider(before)
 	}
@@ -241,7 +250,7 @@ func (l *leader) proposeIfRipe() {
 		return
 	}
 	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
-	if !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
+	if l.flowing && !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
 		l.propose()
 	}
 }
@@ -256,7 +265,7 @@ func (l *leader) propose() {
 func (l *leader) takeEntry() []byte {
 	entry := l.entry
 	if entry != nil {
-		l.awaited, l.tip.Handed = false, false
+		l.awaited, l.flowing, l.tip.Handed = false, false, false
 		l.entry, l.entryHint = nil, min(len(entry)+len(entry)/4, entryBytes)
 	}
 	return entry
@@ -291,6 +300,7 @@ func (l *leader) applied(result ledger.Result, rejection *ledger.Rejection) {
 	case w.epoch != 0:
 		w.link.stepSaved(w)
 	case w.link != nil:
+		l.charge(w.sender, -w.size)
 		w.link.sendSaved(w)
 	}
 }

@@ -15,8 +15,10 @@ import (
 const (
 	// idlePoll is how often a Member with nothing to do looks at its clocks.
 	idlePoll = 10 * time.Second
-	// localHops bounds the trips between a leader and its own runner within one round.
+	// localHops and localTime bound the trips between a leader and its own runner within one
+	// round. Everything that arrives from elsewhere waits for them.
 	localHops = 8
+	localTime = 1500 * time.Microsecond
 )
 
 // Member is one host's part in one Body.
@@ -63,8 +65,7 @@ func New(config Config, env Env) (*Member, error) {
 	config.Tuning = config.Tuning.withDefaults()
 	m := &Member{config: config, env: env, now: env.Now()}
 	m.started = m.now
-	// Boots appear in JSON, whose readers may not keep more than 53 bits.
-	m.self.Boot = env.Random()>>16 | 1
+	m.self.Boot = m.draw()
 	m.me = &peer{key: config.Key, up: true, boot: m.self.Boot, greeted: true}
 	m.gateway = gateway{member: m, sent: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: m.now}
 	m.clock.wallOffset = wallOffset(env.Wall().UnixNano(), m.now)
@@ -91,6 +92,9 @@ func New(config Config, env Env) (*Member, error) {
 	m.removed = m.self.Member == 0
 	return m, nil
 }
+
+// draw returns a random number that is not 0, and that fits the 53 bits that readers of JSON keep.
+func (m *Member) draw() uint64 { return m.env.Random()>>16 | 1 }
 
 // Self names this member and this boot of it.
 func (m *Member) Self() ledger.Host { return m.self }
@@ -168,7 +172,9 @@ func (m *Member) exchange() {
 		if len(m.loopback) == 0 {
 			return
 		}
-		m.drainLoopback()
+		if m.drainLoopback(); m.env.Now()-m.now > localTime {
+			return
+		}
 	}
 }
 

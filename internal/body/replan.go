@@ -47,6 +47,8 @@ func (l *leader) welcome(link *downlink, h hello) {
 	before, greeted := link.hello, link.greeted
 	link.hello, link.greeted, l.seatsDue = h, true, 0
 	switch {
+	case !greeted && l.tip.View.Plan.Term != l.term && slices.Contains(l.tip.View.Plan.Hosts, link.host):
+		// It has only followed the lead, and the term's first plan is on its way.
 	case !greeted:
 		l.replan(link.name()+" is up", min(returnDelay<<min(link.peer.losses, 16), maxReturnDelay))
 	case h.Condition.Leaving && !before.Condition.Leaving:
@@ -108,7 +110,7 @@ func (l *leader) pollPlan() {
 func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 	m, view, graph := l.member, l.tip.View, l.tip.Graph
 	plan := &ledger.Plan{
-		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.self.Member, Program: view.Program, Cause: strings.Join(l.causes, "; "),
+		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.self.Member, Program: view.Program,
 	}
 	links := slices.DeleteFunc(slices.Clone(l.downlinks), func(link *downlink) bool {
 		member := view.Member(link.host.Member)
@@ -120,6 +122,7 @@ func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 		plan.Hosts = append(plan.Hosts, link.host)
 		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
 	}
+	plan.Cause = strings.Join(append(l.lostWithLeader(plan), l.causes...), "; ")
 	placement := planner.Place(input)
 	plan.Placement = make([]byte, len(graph.Components))
 	refusals := map[string]int{}
@@ -137,6 +140,19 @@ func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 		refusal.Components = append(refusal.Components, c)
 	}
 	return plan, links
+}
+
+// lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.
+func (l *leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
+	view := l.tip.View
+	for _, old := range view.Plan.Hosts {
+		member := view.Member(old.Member)
+		stays := slices.ContainsFunc(plan.Hosts, func(host ledger.Host) bool { return host.Member == old.Member })
+		if view.Plan.Term != l.term && member != nil && !member.Retiring && !stays {
+			causes = append(causes, member.Name+" was lost")
+		}
+	}
+	return causes
 }
 
 // previous says which of the links ran each component last, following names across a deploy.

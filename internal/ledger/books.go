@@ -28,9 +28,11 @@ type Books struct {
 
 	Senders map[uint64]*Sender `json:"senders"`
 	// Uses counts sends and opens, to tell which sender was used least recently.
-	Uses   uint64  `json:"uses"`
-	Losses []Loss  `json:"losses,omitempty"`
-	Doubts []Doubt `json:"doubts,omitempty"`
+	Uses uint64 `json:"uses"`
+	// Nonces holds those of the latest continuity records.
+	Nonces []uint64 `json:"nonces,omitempty"`
+	Losses []Loss   `json:"losses,omitempty"`
+	Doubts []Doubt  `json:"doubts,omitempty"`
 
 	shelf shelf
 	step  Step // reused between records
@@ -134,7 +136,7 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 		if json.Unmarshal(text, &command) != nil {
 			return Result{}, errMalformed
 		}
-		if command.continues() {
+		if command.Continues() {
 			return b.extendChain(term, &command, text, r.Rest())
 		}
 		return b.applyFlowCommand(&command)
@@ -145,7 +147,7 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 // Encode makes the record of a command that follows everything in these Books.
 func (b *Books) Encode(command Command) []byte {
 	var program []byte
-	if command.continues() {
+	if command.Continues() {
 		command.Prev = b.View.Head
 	}
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {

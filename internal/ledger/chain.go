@@ -12,7 +12,11 @@ import (
 // keptLinks is how much recent history stays readable. The rest is folded into the head.
 const keptLinks = 1000
 
-func (c *Command) continues() bool {
+// keptNonces is far more commands than an owner gives while one is being retried.
+const keptNonces = 64
+
+// Continues reports whether a command becomes a record of the chain.
+func (c *Command) Continues() bool {
 	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
 		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil
 }
@@ -26,6 +30,9 @@ func (c *Command) LeaderOnly() bool {
 func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Result, *Rejection) {
 	if c.Prev != b.View.Head {
 		return Result{}, reject(Invalid, "the record does not follow the chain's head")
+	}
+	if c.Nonce != 0 && slices.Contains(b.Nonces, c.Nonce) {
+		return Result{}, nil
 	}
 	next := *b.View
 	next.Height, next.Head = next.Height+1, ident.Sum(record)
@@ -67,6 +74,9 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 		return result, rejection
 	}
 	b.View = &next
+	if c.Nonce != 0 {
+		b.Nonces = append(slices.Clone(b.Nonces[max(0, len(b.Nonces)+1-keptNonces):]), c.Nonce)
+	}
 	link := Link{Height: next.Height, Time: b.Time, Hash: next.Head, Record: record}
 	b.shelf.put(folder{kind: historyKeys}, numberKey(link.Height), mustJSON(link))
 	if link.Height > keptLinks+1 {

@@ -13,6 +13,9 @@ type Command struct {
 	// Prev is the hash of the continuity record before this one. The leader fills it in.
 	Prev ident.Hash `json:"prev,omitzero"`
 
+	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
+	Nonce uint64 `json:"nonce,omitempty"`
+
 	// Continuity records that only the leader makes.
 	Found  *Found    `json:"found,omitempty"`
 	Plan   *Plan     `json:"plan,omitempty"`
