@@ -16,6 +16,10 @@ const (
 	// An input refuses values once this much waits for its host.
 	lagValues = 32 << 10
 	lagBytes  = 64 << 20
+	// A sender with less than 1/trickleShare of the room unsaved is not what overloads the Body,
+	// and is taken until there is trickleRoom times too much.
+	trickleShare = 256
+	trickleRoom  = 16
 )
 
 // admission decides which inputs must refuse values.
@@ -25,6 +29,31 @@ type admission struct {
 	// The Body is measured again once appliedBytes could have used up its headroom.
 	appliedBytes, headroom int64
 	admissionDue           time.Duration
+	// unsavedBy holds the bytes that each sender has in unsaved records.
+	unsavedBy map[uint64]int
+}
+
+// charge adds to a sender's unsaved bytes.
+func (a *admission) charge(sender uint64, bytes int) {
+	if a.unsavedBy == nil {
+		a.unsavedBy = map[uint64]int{}
+	}
+	if a.unsavedBy[sender] += bytes; a.unsavedBy[sender] == 0 {
+		delete(a.unsavedBy, sender)
+	}
+}
+
+// overloaded reports whether a send must wait for the disks. Bulk must not shut out small values.
+func (l *leader) overloaded(send ledger.Send, again bool) bool {
+	room := l.member.config.Tuning.UnsavedBytes
+	if l.unsavedBy[send.Sender]+len(send.Values) <= room/trickleShare {
+		return l.unsavedBytes >= trickleRoom*room
+	}
+	// Refusing a repeat would leave its sender in doubt, so repeats get more room.
+	if again {
+		room *= 4
+	}
+	return l.unsavedBytes >= room || l.member.replica.Congested()
 }
 
 // refuse returns why a send cannot be taken now, or nothing.
@@ -33,18 +62,13 @@ func (l *leader) refuse(send ledger.Send, again bool) string {
 	if sender == nil || send.Last() <= sender.Cursor {
 		return "" // it adds nothing, and the log has the answer
 	}
-	// Refusing a repeat would leave its sender in doubt, so repeats get more room.
-	room := l.member.config.Tuning.UnsavedBytes
-	if again {
-		room *= 4
-	}
 	c, known := l.tip.Graph.Index(sender.Input)
 	switch {
 	case !known:
 		return ""
 	case l.health != "" && !again:
 		return l.health
-	case l.unsavedBytes >= room || l.member.replica.Congested():
+	case l.overloaded(send, again):
 		return "overloaded: the holders' disks are not keeping up"
 	case l.blocked[sender.Input] != "":
 		return l.blocked[sender.Input]
