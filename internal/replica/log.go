@@ -11,8 +11,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/disk"
 )
 
-// cachedLogBytes bounds the applied entries that a leader keeps in memory for its followers.
-const cachedLogBytes = 4 << 20
+const (
+	// cachedLogBytes bounds the applied entries that a leader keeps in memory for its followers.
+	cachedLogBytes = 4 << 20
+	// waitingLogBytes bounds those that wait to be applied, as when the state store is slow.
+	waitingLogBytes = 16 << 20
+)
 
 // log is Raft's view of the entries that are on disk.
 type log struct {
@@ -90,16 +94,17 @@ func (l *log) append(entries []*pb.Entry) {
 	l.cache = append(l.cache, entries...)
 }
 
-// release drops from memory the applied entries that no follower is about to need.
+// release drops from memory the entries that nobody is about to need.
 func (l *log) release(applied, needed uint64) {
 	first := l.last() + 1 - uint64(len(l.cache))
 	n := 0
 	for ; n < len(l.cache); n++ {
-		if index := first + uint64(n); index > applied || index > needed && l.bytesAfter(index) <= cachedLogBytes {
+		index := first + uint64(n)
+		if after := l.bytesAfter(index); index > applied && after <= waitingLogBytes || index > needed && after <= cachedLogBytes {
 			break
 		}
 	}
-	if n > 0 && 2*n >= len(l.cache) {
+	if n > 0 && (2*n >= len(l.cache) || l.bytesAfter(first-1)-l.bytesAfter(first-1+uint64(n)) >= cachedLogBytes) {
 		l.cache = append([]*pb.Entry(nil), l.cache[n:]...)
 	}
 }

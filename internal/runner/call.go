@@ -211,7 +211,7 @@ func (c *call) write(key string, v component.Value, present bool) {
 
 func (c *call) find(key string) *cell {
 	if cell := c.unit.cells[key]; cell != nil {
-		cell.used = true
+		cell.used, cell.seen = true, c.runner.rounds
 		return cell
 	}
 	if c.unit.instance.State == nil {

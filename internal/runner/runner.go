@@ -46,6 +46,9 @@ const (
 	// message, or once it has produced memoryBytes in all.
 	stepBytes   = 2 << 20
 	memoryBytes = 32 << 20
+	// It also ends once its timed turns have taken roundTime, so that many slow components
+	// cannot keep their host from the rest of its duties.
+	roundTime = 20 * time.Millisecond
 )
 
 // Runner runs the components that one plan places on one member.
@@ -57,6 +60,8 @@ type Runner struct {
 	ready  []uint64
 	resume int // where the last round ran out of room
 	slow   bool
+	rounds uint64
+	spent  time.Duration // in this round's timed turns
 
 	shared   map[int]*window // by stream
 	feeds    map[uint64]*window
@@ -94,7 +99,7 @@ func (r *Runner) Round(now int64) {
 		return
 	}
 	began := r.Link.Now()
-	r.call.now = max(r.call.now, now)
+	r.rounds, r.spent, r.call.now = r.rounds+1, 0, max(r.call.now, now)
 	r.fireTimers()
 
 	share := roundBytes / max(1, r.countReady())
@@ -124,7 +129,9 @@ func (r *Runner) runReady(from, to, share int) {
 	}
 }
 
-func (r *Runner) hasRoom() bool { return r.produced-r.passed < stepBytes && r.produced < memoryBytes }
+func (r *Runner) hasRoom() bool {
+	return r.produced-r.passed < stepBytes && r.produced < memoryBytes && r.spent < roundTime
+}
 
 func (r *Runner) wake(u *unit) {
 	if !u.fetching {

@@ -9,8 +9,12 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-// cellOverhead is about what a cached key costs beyond its stored bytes.
-const cellOverhead = 192
+const (
+	// cellOverhead is about what a cached key costs beyond its stored bytes.
+	cellOverhead = 192
+	// A sweep gives up once it has met this many cells that must stay.
+	maxPinnedLooks = 256
+)
 
 // cell is one cached key of a component's state. It may record that the key is absent.
 type cell struct {
@@ -21,7 +25,9 @@ type cell struct {
 	// stored is the key's share of the component's bytes as of the last step.
 	stored int
 	// The cell stays in memory until the step that last wrote it is saved.
-	step  uint64
+	step uint64
+	// seen is the last round in which a call used the cell.
+	seen  uint64
 	dirty bool
 	used  bool
 }
@@ -50,7 +56,7 @@ func (u *unit) recall(key string) *cell {
 
 // remember caches a key's stored form, which is empty if the key is absent.
 func (u *unit) remember(key string, stored []byte) *cell {
-	c := &cell{unit: u, key: strings.Clone(key), used: true}
+	c := &cell{unit: u, key: strings.Clone(key), used: true, seen: u.runner.rounds}
 	if len(stored) > 0 && u.instance.State != nil {
 		c.value, c.present, c.stored = u.decodeState(stored), true, len(key)+len(stored)
 	}
@@ -84,7 +90,7 @@ func (u *unit) decodeState(stored []byte) component.Value {
 
 func (u *unit) fetch() {
 	r := u.runner
-	u.fetching = true
+	u.fetching, u.fetchedIn = true, r.rounds
 	r.Link.Fetch(u.index, r.cache.missing)
 	r.cache.missing = r.cache.missing[:0]
 }
@@ -108,14 +114,22 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 	r.wake(u)
 }
 
+// pinned reports whether a cell is unsaved, or may be needed by a call that waits for one more key.
+func (c *cell) pinned() bool {
+	u := c.unit
+	return c.step > u.runner.savedSteps || u.fetching && c.seen == u.fetchedIn
+}
+
 // evict drops saved cells that were not used since the last sweep passed them.
 func (r *Runner) evict() {
 	cache := &r.cache
-	for looks := len(cache.cells); looks > 0 && cache.bytes > r.CacheBytes; looks-- {
+	for looks, pinned := len(cache.cells), 0; looks > 0 && pinned < maxPinnedLooks && cache.bytes > r.CacheBytes; looks-- {
 		c := cache.cells[0]
 		cache.cells[0], cache.cells = nil, cache.cells[1:]
-		// A call that is waiting for one more key must still find those that it fetched before.
-		if c.used || c.step > r.savedSteps || c.unit.fetching {
+		if c.pinned() {
+			pinned++
+		}
+		if c.used || c.pinned() {
 			c.used = false
 			cache.cells = append(cache.cells, c)
 			continue

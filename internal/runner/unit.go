@@ -34,10 +34,12 @@ type unit struct {
 	// whole is set while cells holds every key that exists.
 	whole bool
 	// aliases is set if state can share memory with the values that it was made from.
-	aliases  bool
-	fetching bool
-	timers   map[string]*timer
-	parked   []*timer // due, but waiting for a fetch
+	aliases bool
+	// fetching is set while keys that were asked for in the round fetchedIn are on their way.
+	fetching  bool
+	fetchedIn uint64
+	timers    map[string]*timer
+	parked    []*timer // due, but waiting for a fetch
 
 	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
 	// so turns are timed only while there is reason to.
@@ -76,7 +78,9 @@ func (u *unit) turn(share int) {
 	}
 	u.timed = done >= u.quota
 	if timed && done > 0 {
-		each := max(1, (r.Link.Now()-began)/time.Duration(done))
+		took := r.Link.Now() - began
+		r.spent += took
+		each := max(1, took/time.Duration(done))
 		u.quota = int(min(max(turnTime/each, 1), maxQuota))
 		u.timed = u.timed || u.quota < maxQuota/16
 	}
