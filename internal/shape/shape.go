@@ -11,7 +11,7 @@ import "time"
 const (
 	MaxMembers    = 16
 	MaxComponents = 10_000
-	MaxValueBytes = 16 << 20
+	MaxValueBytes = 16<<20 + 4 // text or bytes of 16 MiB, after their length
 )
 
 // Errors names the output that every Body has for values that made a component fail.
