@@ -180,7 +180,11 @@ func (w *world) devicesIdle(answer body.Answer) bool {
 		traffic := answer.Traffic[name]
 		return traffic.In == count && traffic.Waiting == 0 && (traffic.Unacknowledged == 0 || name == "metered")
 	}
-	return !w.withDevices || uint64(len(w.devices.rung)) == count && idle("metered") && idle("valve") && idle("lamp")
+	rung := uint64(len(w.devices.rung))
+	if !w.timeIsKnown() {
+		rung += uint64(answer.Traffic["alarm"].Timers) // set by a wrong calendar, for its own future
+	}
+	return !w.withDevices || rung == count && idle("metered") && idle("valve") && idle("lamp")
 }
 
 // reportLosses gives the checker the Body's account of its sources and effects.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -56,7 +57,9 @@ func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *led
 // advance notes the newest view that any host has.
 func (w *world) advance(view *ledger.View) {
 	before := w.newest
-	w.newest = view
+	if w.newest = view; w.joint() {
+		w.unconfirmed = view
+	}
 	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
 	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Holders.Outgoing) != len(view.Holders.Outgoing) {
 		w.review()
@@ -87,6 +90,13 @@ func (w *world) review() {
 	if live := w.reliable(); len(live) > 0 {
 		w.trace("the Body", "must recover on", live)
 		w.recovery = w.checker.Disturbed(w.now, live)
+	}
+}
+
+// confirmHolders notes that a batch first sent when the Body was at this view has been saved.
+func (w *world) confirmHolders(view *ledger.View) {
+	if w.unconfirmed != nil && view.Height > w.unconfirmed.Height && len(view.Holders.Outgoing) == 0 {
+		w.unconfirmed = nil
 	}
 }
 
@@ -158,7 +168,7 @@ func (w *world) canDecide(side []*machine) bool {
 			clique = append(clique, m)
 		}
 	}
-	for _, view := range []*ledger.View{w.newest, known} {
+	for _, view := range []*ledger.View{w.newest, known, cmp.Or(w.unconfirmed, known)} {
 		intact := func(seat uint64) bool {
 			member := view.MemberBySeat(seat)
 			return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })

@@ -57,6 +57,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"the heir does not know that the joint state is over", "heir-restarts", []uint64{2, 4, 8, 9}},
 		{"the heir does not know that the joint state is over", "chaos", []uint64{3724}},
 		{"the outgoing holder will not stand", "heir-restarts", []uint64{22, 26, 199}},
+		{"correcting a guessed clock fires timers early", "chaos", []uint64{875}},
 		{"the roll call waits for a holder that has left", "churn", []uint64{286, 771, 1185, 1381, 3145}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
