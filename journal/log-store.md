@@ -58,44 +58,15 @@ A whole store, with its state database:
 
 With 300-byte entries the two are close, because the sync is most of the cost. In the paced runs from 4 KiB up,
 the segment log takes under a third of the CPU, writes under a quarter of the bytes and has about half the p99
-or less. It also frees space without waiting for more writes. It costs 970 lines, against 135. These are figures for
-the store alone; `defaultLog` in `internal/store/options.go` says which engine hosts use.
+or less. It also frees space without waiting for more writes. It costs 970 lines, against 135. 
+In a whole Body at 5,000 inputs a second (three alternating runs on an idle 32-core machine, at commit `b070391`):
 
-Pebble was not tuned for this. Its memtable is 2 MiB, to suit a 50 MiB host. One large enough to hold a whole checkpoint
-interval should write much less, and was not tried.
+| Pebble / segments | p50 ms | p99 ms | CPU µs per input | Bytes written per input |
+|---|---|---|---|---|
+| Loopback | 2.94 / 2.62 | 5.06 / 4.61 | 490 / 454 | 3,793 / 4,007 |
+| Loopback, 2 cores | 5.82 / 5.38 | 12.4 / 10.2 | 178 / 157 | 2,251 / 2,816 |
+| Home conditions | 15.4 / 14.6 | 21.0 / 18.7 | 271 / 267 | 2,376 / 2,927 |
 
-## How the segment log stays small
-
-- There is one kind of record. It states a log's metadata and retained range, and the newest copy of an index wins.
-  Append, overwrite, trim, drop and copying forward need no cases of their own in recovery.
-- Only one frame is ever unsynced. A header with a later number therefore proves that an unreadable frame is damage.
-- Headers name their segment, so a recycled file's old frames are never valid, and nothing has to be erased.
-- Copying a quiet log forward whole was the first plan, and was dropped unbuilt: a log kept for an absent holder can be
-  as large as the state. Entries move in small steps instead.
-
-## What the tests found
-
-The tests crash a disk that forgets before every write, keeping none, half or all of what was unsynced, and crash it again
-after recovery. They also fail every write in turn, and flip, cut and remove every file. Eight seeds passed, with 490 to 730
-crash points for each engine and seed. Seven deliberate bugs were each caught: no sync of a frame, of a new segment's name
-or of the recovered tail; no segment check; no search past the tail; no tally; and the marker raised before the sync.
-
-All the surprises were in Pebble, and so still apply to state:
-
-- **It does not survive a failed write.** It exits, panics with locks held, or retries for ever. So it is never told: the
-  first failure stops all writing beneath it and fails every call above it, and it is then closed as usual. Its write stall
-  and compaction scheduler would outlast that, and were replaced, which also removed ten wake-ups a second.
-- **It expects directory changes to persist in order.** A new MANIFEST, the marker file that names it and the removal of the
-  old marker share one sync. The crash test kept the marker without the MANIFEST, and a healthy store was set aside. The
-  folder is now synced before a marker comes or goes.
-- **It can open with a hole in its history**, since lost files or a lost end of a file can look like a crash. Each commit
-  now adds one to a tally, which must equal the newest commit's number. Nothing is removed until all checks have passed.
-- **It frees a deleted range only when later writes push it down.** A dropped 1 GiB state was all still there 4 s later.
-  Large deletions now start a compaction, which left 0.4 MB.
-
-## A wrong guess
-
-Zeros were first written to new segments 16 KiB at a time. With 300-byte entries the kernel then charged the process 10
-to 12 bytes for each byte of entry, no better than Pebble. Writing them a page at a time brought that to 4.4. The likely cause
-is that Linux caches a larger write as one unit, and counts all of it as dirty. With 4 KiB entries the charge is still 3.1,
-against Pebble's 6.0. What reaches the device was not measured, as the disk was shared.
+So the gain there is about a tenth, and in runs this short the segment log writes *more*, probably because it is still
+filling new segments with zeros. Recovery from a kill did not differ. Segments won on the large entries, the memory and
+the prompt return of space. The Pebble log has left the tree; commit `b070391` has both.

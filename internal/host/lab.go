@@ -52,7 +52,7 @@ func newLab(h *Host) (_ *lab, err error) {
 func (l *lab) attach(network *transport.Config, disk *store.Options) {
 	c := l.current.Load()
 	network.Wrap = l.network.Wrap
-	disk.SyncDelay, disk.HoldUnsynced, disk.Log = time.Duration(c.SyncDelay), c.DiskVolatile, c.LogEngine
+	disk.SyncDelay, disk.HoldUnsynced = time.Duration(c.SyncDelay), c.DiskVolatile
 	disk.Faults, disk.MarkerDir = &l.faults, cmp.Or(c.MarkerDir, disk.MarkerDir)
 	l.apply(c)
 	if l.path != "" {

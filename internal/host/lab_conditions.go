@@ -31,7 +31,6 @@ type Conditions struct {
 	// These count only as they are when the host is opened.
 	SyncDelay    Duration `json:"sync_delay,omitempty"`
 	DiskVolatile bool     `json:"disk_volatile,omitempty"`
-	LogEngine    string   `json:"log_engine,omitempty"`
 	MarkerDir    string   `json:"marker_dir,omitempty"`
 }
 

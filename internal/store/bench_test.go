@@ -70,23 +70,21 @@ func (l *appendLoad) flood(b *testing.B, count int) {
 func eachShape(b *testing.B, run func(b *testing.B, s *Store, load *appendLoad, size int)) {
 	for _, size := range []int{300, 4 << 10, 256 << 10} {
 		for _, logs := range []int{1, 60} {
-			for _, engine := range engineNames() {
-				b.Run(fmt.Sprintf("%dB/%dlogs/%s", size, logs, engine), func(b *testing.B) {
-					before := liveHeap()
-					s := mustOpen(b, b.TempDir(), Options{Log: engine, MarkerDir: b.TempDir()})
-					load := newAppendLoad(s, logs, size)
-					load.flood(b, 64<<20/(size+250)) // until files are being recycled
-					stats := s.Stats()
-					cpu, written := usage()
-					run(b, s, load, size)
-					cpuAfter, writtenAfter := usage()
-					payload := float64(b.N) * float64(size)
-					b.ReportMetric(float64((cpuAfter-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
-					b.ReportMetric(float64(s.Stats().BytesWritten-stats.BytesWritten)/payload, "file-B/B")
-					b.ReportMetric(float64(writtenAfter-written)/payload, "disk-B/B")
-					b.ReportMetric((liveHeap()-before)/(1<<20), "heap-MiB")
-				})
-			}
+			b.Run(fmt.Sprintf("%dB/%dlogs", size, logs), func(b *testing.B) {
+				before := liveHeap()
+				s := mustOpen(b, b.TempDir(), Options{MarkerDir: b.TempDir()})
+				load := newAppendLoad(s, logs, size)
+				load.flood(b, 64<<20/(size+250)) // until files are being recycled
+				stats := s.Stats()
+				cpu, written := usage()
+				run(b, s, load, size)
+				cpuAfter, writtenAfter := usage()
+				payload := float64(b.N) * float64(size)
+				b.ReportMetric(float64((cpuAfter-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
+				b.ReportMetric(float64(s.Stats().BytesWritten-stats.BytesWritten)/payload, "file-B/B")
+				b.ReportMetric(float64(writtenAfter-written)/payload, "disk-B/B")
+				b.ReportMetric((liveHeap()-before)/(1<<20), "heap-MiB")
+			})
 		}
 	}
 }
@@ -129,27 +127,23 @@ func BenchmarkFlood(b *testing.B) {
 // BenchmarkIdle holds 20 stores open, each with a little in it, for a second at a time.
 func BenchmarkIdle(b *testing.B) {
 	const stores = 20
-	for _, engine := range engineNames() {
-		b.Run(engine, func(b *testing.B) {
-			heap, goroutines, size := liveHeap(), runtime.NumGoroutine(), int64(0)
-			for range stores {
-				s := mustOpen(b, b.TempDir(), Options{Log: engine, MarkerDir: b.TempDir()})
-				check(b, appendNow(s.Share(1).Log, batchOf(1, 10, 300)))
-				check(b, s.Share(1).State.Write([]disk.Change{{Key: []byte("k"), Value: []byte("v")}}))
-				size = s.Stats().Size
-			}
-			heap = liveHeap() - heap
-			cpu, _ := usage()
-			for b.Loop() {
-				time.Sleep(time.Second)
-			}
-			cpuAfter, _ := usage()
-			b.ReportMetric(float64((cpuAfter-cpu).Microseconds())/float64(b.N)/stores, "cpu-µs/s/store")
-			b.ReportMetric(heap/stores/1024, "heap-KiB/store")
-			b.ReportMetric(float64(runtime.NumGoroutine()-goroutines)/stores, "goroutines/store")
-			b.ReportMetric(float64(size)/1024, "disk-KiB/store")
-		})
+	heap, goroutines, size := liveHeap(), runtime.NumGoroutine(), int64(0)
+	for range stores {
+		s := mustOpen(b, b.TempDir(), Options{MarkerDir: b.TempDir()})
+		check(b, appendNow(s.Share(1).Log, batchOf(1, 10, 300)))
+		check(b, s.Share(1).State.Write([]disk.Change{{Key: []byte("k"), Value: []byte("v")}}))
+		size = s.Stats().Size
 	}
+	heap = liveHeap() - heap
+	cpu, _ := usage()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	cpuAfter, _ := usage()
+	b.ReportMetric(float64((cpuAfter-cpu).Microseconds())/float64(b.N)/stores, "cpu-µs/s/store")
+	b.ReportMetric(heap/stores/1024, "heap-KiB/store")
+	b.ReportMetric(float64(runtime.NumGoroutine()-goroutines)/stores, "goroutines/store")
+	b.ReportMetric(float64(size)/1024, "disk-KiB/store")
 }
 
 func BenchmarkSyncDelay(b *testing.B) {

@@ -28,7 +28,7 @@ func wantSpan(t *testing.T, log disk.Log, first, end uint64) {
 }
 
 func TestLogEdges(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		log := s.Share(math.MaxUint64).Log
 		if meta, _, err := log.Load(); meta != nil || err != nil {
@@ -67,7 +67,7 @@ func TestLogEdges(t *testing.T) {
 func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestAgreesWithModel(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		rapid.Check(t, func(t *rapid.T) {
 			opts.FS = vfs.NewMem()
 			s, err := Open(testDir, opts)
@@ -92,7 +92,7 @@ func TestAgreesWithModel(t *testing.T) {
 }
 
 func TestSharesShareSyncsInOrder(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		opts.Faults.SetStalled(true)
 		var order []int
@@ -114,7 +114,7 @@ func TestSharesShareSyncsInOrder(t *testing.T) {
 
 // One group may append to, overwrite, trim and reset the same log.
 func TestOneGroupWithManyChanges(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		random := rand.New(rand.NewPCG(1, 1))
 		var last step
 		for range 20 {
@@ -137,7 +137,7 @@ func TestOneGroupWithManyChanges(t *testing.T) {
 
 // The quiet log is read while busy ones force its entries to move, and must not hold their space.
 func TestQuietLogIsReadableAndPinsNothing(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		quiet := batchOf(1, 40, 1000)
 		check(t, appendNow(s.Share(0).Log, quiet))
@@ -167,8 +167,8 @@ func TestQuietLogIsReadableAndPinsNothing(t *testing.T) {
 }
 
 func TestLargeEntryOnRealFiles(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
-		dir, opts := t.TempDir(), Options{Log: opts.Log, MarkerDir: opts.MarkerDir}
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		dir, opts := t.TempDir(), Options{MarkerDir: opts.MarkerDir}
 		s := mustOpen(t, dir, opts)
 		if size := s.Stats().Size; size > 100<<10 {
 			t.Errorf("an empty store takes %d bytes", size)
@@ -185,7 +185,7 @@ func TestLargeEntryOnRealFiles(t *testing.T) {
 }
 
 func TestIdleStoreWritesNothing(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		synctest.Test(t, func(t *testing.T) {
 			s := mustOpen(t, testDir, opts)
 			steps := script(3, 300)
@@ -218,7 +218,7 @@ func TestDropFreesStateWithoutFurtherWrites(t *testing.T) {
 }
 
 func TestSnapshotsAndClose(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		share := s.Share(7)
 		for i := range 5 {

@@ -127,7 +127,7 @@ func (p *progress) play(opts Options, steps []step) error {
 }
 
 func TestCrashAtEveryWrite(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		steps, random := script(*crashSeed, 120), rand.New(rand.NewPCG(*crashSeed, 2))
 		var p progress
 		files, after := opts.FS, opts
@@ -151,14 +151,14 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		})
 		check(t, p.play(opts, steps))
 		t.Logf("%d crash points, %d recycled segments", points, recycled)
-		if opts.Log == "segments" && recycled == 0 {
+		if recycled == 0 {
 			t.Error("the script recycled no segment")
 		}
 	})
 }
 
 func TestFailureAtEveryWrite(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		steps := script(*crashSeed+1, 60)
 		for failAt, reached := 1, true; reached; failAt += stride {
 			var p progress
@@ -183,7 +183,7 @@ func TestFailureAtEveryWrite(t *testing.T) {
 }
 
 func TestCrashCannotWashDoubtAway(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		random := rand.New(rand.NewPCG(1, 3))
 		s := mustOpen(t, testDir, opts)
 		trusted, old := s.Share(0).Lineage, crashed(opts.FS, 0, nil)
@@ -212,7 +212,7 @@ func TestCrashCannotWashDoubtAway(t *testing.T) {
 }
 
 func TestFullDiskRecovers(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		steps := script(4, 30)
 		s := mustOpen(t, testDir, opts)
 		runAll(t, s, steps)
@@ -252,7 +252,7 @@ func TestRoomAndReserve(t *testing.T) {
 }
 
 func TestCloseEndsAStall(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		opts.Faults.SetStalled(true)
 		result := make(chan error, 1)
@@ -265,7 +265,7 @@ func TestCloseEndsAStall(t *testing.T) {
 }
 
 func TestHoldUnsynced(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		opts.HoldUnsynced = true
 		steps := script(5, 100)
 		s := mustOpen(t, testDir, opts)

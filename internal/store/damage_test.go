@@ -88,7 +88,7 @@ func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, i
 // Each injury must be noticed, or change nothing. There is a witness in each case: the
 // manifest after a clean stop and a reboot, and the marker after the process was killed.
 func TestInjuriesNeverGoUnnoticed(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		steps, random, outcomes := script(*crashSeed+5, 150), rand.New(rand.NewPCG(*crashSeed, 4)), map[string]int{}
 		for _, clean := range []bool{true, false} {
 			opts.MarkerDir = t.TempDir()
@@ -131,7 +131,7 @@ func injure(t *testing.T, files vfs.FS, path string, attempt int, random *rand.R
 
 // After a power cut there is no witness, and only the log itself can tell damage from a torn tail.
 func TestDamageBeforeTheTailWithoutWitness(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		opts.segmentSize, opts.memTableSize = 0, 0
 		s := mustOpen(t, testDir, opts)
 		for index := range uint64(100) {
@@ -160,7 +160,7 @@ func flipEntry(t *testing.T, files vfs.FS, data []byte) {
 }
 
 func TestDamageFoundWhileReading(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s, b := mustOpen(t, testDir, opts), batchOf(1, 20, 5000)
 		check(t, appendNow(s.Share(0).Log, b))
 		check(t, s.Close())
@@ -178,7 +178,7 @@ func TestDamageFoundWhileReading(t *testing.T) {
 }
 
 func TestHalvesThatDoNotBelongTogether(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, opts)
 		write := func() {
 			for range 2 {
@@ -206,8 +206,8 @@ func TestHalvesThatDoNotBelongTogether(t *testing.T) {
 }
 
 func TestCopiesAndRollbacksOnRealFiles(t *testing.T) {
-	eachEngine(t, func(t *testing.T, opts Options) {
-		root, opts := t.TempDir(), Options{Log: opts.Log, MarkerDir: opts.MarkerDir}
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		root, opts := t.TempDir(), Options{MarkerDir: opts.MarkerDir}
 		at := func(name string) string { return filepath.Join(root, name) }
 		boot := func(name string) disk.Lineage {
 			s := mustOpen(t, at(name), opts)

@@ -32,20 +32,12 @@ func check(t failer, err error) {
 	}
 }
 
-func engineNames() []string { return slices.Sorted(maps.Keys(logEngines)) }
-
-// eachEngine runs test with options for a store in memory whose files fill quickly.
-func eachEngine(t *testing.T, test func(t *testing.T, opts Options)) {
+// withSmallFiles runs test with options for a store in memory whose files fill quickly.
+func withSmallFiles(t *testing.T, test func(t *testing.T, opts Options)) {
 	t.Parallel()
-	for _, name := range engineNames() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, Options{
-				Log: name, FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir(), Faults: new(Faults),
-				segmentSize: 16 << 10, memTableSize: 64 << 10,
-			})
-		})
-	}
+	test(t, Options{
+		FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir(), Faults: new(Faults), segmentSize: 16 << 10, memTableSize: 64 << 10,
+	})
 }
 
 func mustOpen(t testing.TB, dir string, opts Options) *Store {

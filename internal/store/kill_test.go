@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 )
 
 const victimSteps = 400
 
 // victim runs a script in its own process, and prints the number of each finished step.
-func victim(t *testing.T, root, engine string) {
-	s := mustOpen(t, root+"/data", Options{Log: engine, MarkerDir: root + "/markers", HoldUnsynced: true, segmentSize: 16 << 10, memTableSize: 64 << 10})
+func victim(t *testing.T, root string) {
+	s := mustOpen(t, root+"/data", Options{MarkerDir: root + "/markers", HoldUnsynced: true, segmentSize: 16 << 10, memTableSize: 64 << 10})
 	for i, step := range script(8, victimSteps) {
 		check(t, step.run(s))
 		fmt.Println(i)
@@ -23,15 +22,15 @@ func victim(t *testing.T, root, engine string) {
 }
 
 func TestKilledProcess(t *testing.T) {
-	if engine, root, found := strings.Cut(os.Getenv("STORE_VICTIM"), ":"); found {
-		victim(t, root, engine)
+	if root := os.Getenv("STORE_VICTIM"); root != "" {
+		victim(t, root)
 		return
 	}
-	eachEngine(t, func(t *testing.T, opts Options) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
 		root := t.TempDir()
-		opts = Options{Log: opts.Log, MarkerDir: root + "/markers"}
+		opts = Options{MarkerDir: root + "/markers"}
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestKilledProcess$")
-		child.Env = append(os.Environ(), "STORE_VICTIM="+opts.Log+":"+root)
+		child.Env = append(os.Environ(), "STORE_VICTIM="+root)
 		_, inErr := child.StdinPipe()
 		out, outErr := child.StdoutPipe()
 		check(t, errors.Join(inErr, outErr, child.Start()))

@@ -6,25 +6,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/disk"
 )
 
-// logEngine keeps the logs of all shares. One goroutine commits while any number read.
-type logEngine interface {
-	// commit applies ops in order, atomically with the stamp, and syncs them.
-	// It may ask for another commit, which will come soon even if there is nothing to write.
-	commit(ops []logOp, at stamp) (again bool, err error)
-	load(id uint64) (meta []byte, entries []disk.Extent, err error)
-	entries(id, lo, hi uint64, maxBytes int) ([]disk.Entry, error)
-	close() error
-}
-
-// engineKind makes and opens the folders of one logEngine. open returns the last stamp.
-type engineKind struct {
-	create func(files *watchedFS, dir string, opts Options, first stamp) error
-	open   func(files *watchedFS, dir string, opts Options) (logEngine, stamp, error)
-}
-
-// logEngines is filled by each engine's own file.
-var logEngines = map[string]engineKind{}
-
 type opKind uint8
 
 const (

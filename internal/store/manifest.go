@@ -21,7 +21,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // in every format, so that a newer folder is never mistaken for a damaged one.
 type manifest struct {
 	Format  int
-	Log     string
 	Lineage disk.Lineage
 	Anchor  fileIdentity
 	// Floor is the stamp at the last clean Close.

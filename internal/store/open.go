@@ -79,20 +79,16 @@ func (s *Store) createIfAbsent() error {
 		// The rename may be that of a process that died before syncing it.
 		return errors.Join(err, syncDir(s.fs, s.dir))
 	}
-	engine, known := logEngines[s.opts.Log]
-	if !known {
-		return fmt.Errorf("there is no log engine called %q", s.opts.Log)
-	}
 	staging := s.path(stagingName)
 	first := manifest{
-		Format: format, Log: s.opts.Log, Floor: stamp{Store: rand.Uint64()},
+		Format: format, Floor: stamp{Store: rand.Uint64()},
 		Lineage: disk.Lineage{Copied: rand.Uint64(), Behind: rand.Uint64()},
 	}
 	return inOrder(
 		func() error { return s.fs.RemoveAll(staging) },
 		func() error { return makeDir(s.fs, s.path(stagingName, logName)) },
 		func() error { return makeDir(s.fs, s.path(stagingName, stateName)) },
-		func() error { return engine.create(s.fs, s.path(stagingName, logName), s.opts, first.Floor) },
+		func() error { return createSegmentLog(s.fs, s.path(stagingName, logName), s.opts, first.Floor) },
 		func() error { return createDatabase(s.fs, s.path(stagingName, stateName), s.opts, first.Floor) },
 		func() error { return writeFile(s.fs, s.path(stagingName, anchorName), []byte(anchorText)) },
 		func() (err error) { first.Anchor, err = identify(s.fs, s.path(stagingName, anchorName)); return err },
@@ -117,12 +113,8 @@ func (s *Store) openEngines() (err error) {
 	if s.manifest, err = readManifest(s.fs, s.path(currentName)); err != nil {
 		return err
 	}
-	engine, known := logEngines[s.manifest.Log]
-	if !known {
-		return fmt.Errorf("%w: this version has no %q log engine", ErrFormat, s.manifest.Log)
-	}
 	var log, state stamp
-	if s.log, log, err = engine.open(s.fs, s.path(currentName, logName), s.opts); err != nil {
+	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
 	}
 	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts); err != nil {

@@ -8,17 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// defaultLog is the log engine of new stores.
-const defaultLog = "segments"
-
 // Options configures a Store. The zero value is right for a host.
 type Options struct {
 	// Logger receives warnings. The default discards them.
 	Logger *slog.Logger
 	// FS holds the files. The default is the operating system's.
 	FS vfs.FS
-	// Log names the log engine of a new store. An existing store keeps its own.
-	Log string
 	// MarkerDir holds the count of completed syncs, outside the store's folder.
 	// The default is a private folder in memory-backed storage.
 	MarkerDir string
@@ -43,7 +38,6 @@ func (o Options) withDefaults() Options {
 		o.MarkerDir = defaultMarkerDir()
 	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.Log = cmp.Or(o.Log, defaultLog)
 	o.Faults = cmp.Or(o.Faults, new(Faults))
 	o.segmentSize = cmp.Or(o.segmentSize, 4<<20)
 	o.memTableSize = cmp.Or(o.memTableSize, 2<<20)

@@ -13,10 +13,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/disk"
 )
 
-func init() {
-	logEngines["segments"] = engineKind{create: createSegmentLog, open: openSegmentLog}
-}
-
 // segmentLog writes every share's log into one sequence of numbered files. A commit is one
 // frame, one write and one fdatasync, and the next starts only after it. So only the last
 // frame can be torn, and a later one proves that an unreadable frame was once whole.

@@ -14,7 +14,7 @@ import (
 )
 
 func TestTrimFreesSegmentsWithoutFurtherWrites(t *testing.T) {
-	opts := Options{Log: "segments", FS: vfs.NewMem(), MarkerDir: t.TempDir(), segmentSize: 16 << 10}
+	opts := Options{FS: vfs.NewMem(), MarkerDir: t.TempDir(), segmentSize: 16 << 10}
 	synctest.Test(t, func(t *testing.T) {
 		s := mustOpen(t, testDir, opts)
 		check(t, appendNow(s.Share(0).Log, batchOf(1, 3, 100)))
@@ -32,7 +32,7 @@ func TestTrimFreesSegmentsWithoutFurtherWrites(t *testing.T) {
 
 // With no witness, a missing segment must still be noticed, whether first, last or between.
 func TestMissingSegmentWithoutWitness(t *testing.T) {
-	opts := Options{Log: "segments", FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir(), segmentSize: 16 << 10}
+	opts := Options{FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir(), segmentSize: 16 << 10}
 	synctest.Test(t, func(t *testing.T) {
 		s := mustOpen(t, testDir, opts)
 		for index := range uint64(30) {
@@ -68,7 +68,7 @@ func FuzzSegment(f *testing.F) {
 		}
 		check(t, err)
 		defer func() { check(t, engine.close()) }()
-		for id, log := range engine.(*segmentLog).index.logs {
+		for id, log := range engine.index.logs {
 			entries, err := engine.entries(id, log.span.first, log.span.end, math.MaxInt)
 			if err != nil || len(entries) != len(log.places) {
 				t.Fatalf("log %d opened, but gave %d of %d entries: %v", id, len(entries), len(log.places), err)

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func openSegmentLog(files *watchedFS, dir string, opts Options) (logEngine, stamp, error) {
+func openSegmentLog(files *watchedFS, dir string, opts Options) (*segmentLog, stamp, error) {
 	l := newSegmentLog(files, dir, opts)
 	segments, err := l.files.list()
 	if err != nil {

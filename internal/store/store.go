@@ -40,7 +40,7 @@ type Store struct {
 	marker   *marker
 	room     room
 
-	log     logEngine
+	log     *segmentLog
 	appends committer[logOp]
 	state   *database
 	writes  committer[stateWrite]
