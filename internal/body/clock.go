@@ -8,6 +8,10 @@ import (
 const (
 	// Calendar clocks within clockTolerance of each other agree.
 	clockTolerance = 2 * time.Second
+	// An error of up to maxSlew is worked off by slewStep every slewInterval.
+	maxSlew      = time.Minute
+	slewStep     = 50 * time.Millisecond
+	slewInterval = time.Second
 	// loneJumpDelay is how long the only calendar clock must insist before it is believed.
 	loneJumpDelay = 10 * time.Minute
 )
@@ -21,6 +25,8 @@ type clock struct {
 	offset time.Duration
 	// running is set once offset means something, and anchored if it came from a calendar.
 	running, anchored bool
+	slewing           bool
+	slewedAt          time.Duration
 
 	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
 	wallOffset time.Duration
@@ -78,9 +84,12 @@ func (m *Member) chooseTime(lastSaved int64) (changed bool) {
 		}
 	}
 	before := *c
+	c.slewing = c.slewing && found
 	switch {
-	case found && (!c.anchored || (target-c.offset).Abs() > clockTolerance):
-		c.offset, c.anchored = target, true
+	case found && (!c.anchored || (target-c.offset).Abs() > maxSlew):
+		c.offset, c.anchored, c.slewing = target, true, false
+	case found && (c.slewing || (target-c.offset).Abs() > clockTolerance):
+		c.slew(target, m.now)
 	case !c.running:
 		c.offset = floor
 	}
@@ -90,6 +99,14 @@ func (m *Member) chooseTime(lastSaved int64) (changed bool) {
 	}
 	c.running = true
 	return *c != before
+}
+
+// slew moves the clock a little toward target. A step would fire running timers early.
+func (c *clock) slew(target, now time.Duration) {
+	if now >= c.slewedAt+slewInterval {
+		c.offset, c.slewedAt = c.offset+min(max(target-c.offset, -slewStep), slewStep), now
+	}
+	c.slewing = (target - c.offset).Abs() > slewStep
 }
 
 // agreed returns the reading that most of the sorted clocks, and at least two, are close to.

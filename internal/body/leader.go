@@ -80,7 +80,6 @@ func (l *leader) open() {
 	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.now, l.saved.View, l.saved.Graph
 	m.me.lastLine = 0
 	m.chooseTime(l.saved.Time)
-	l.clockDue = m.now + clockInterval
 	l.planDue = never
 	l.replan(m.View().Member(m.self.Member).Name+" was elected leader", 0)
 }
@@ -141,8 +140,11 @@ func (l *leader) poll() {
 	}
 	m := l.member
 	if m.due(l.clockDue) {
-		l.clockDue = m.now + clockInterval
 		m.chooseTime(l.tip.Time)
+		if l.clockDue = m.now + clockInterval; m.clock.slewing {
+			l.clockDue = m.now + slewInterval
+			m.wakeAt(l.clockDue)
+		}
 		for _, link := range l.downlinks {
 			link.tellTime()
 		}
