@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
 	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/transport"
 	"github.com/hearthnet/bodyline/internal/value"
 )
 
@@ -137,14 +138,15 @@ func (s *session) emit(settled int, add func(*protocol.Buffer)) {
 }
 
 func (s *session) write(conn net.Conn) {
-	ticker := time.NewTicker(protocol.BeatInterval)
-	defer ticker.Stop()
+	beat := time.NewTimer(transport.UntilBeat(protocol.BeatInterval))
+	defer beat.Stop()
 	var spare protocol.Buffer
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-beat.C:
+			beat.Reset(transport.UntilBeat(protocol.BeatInterval))
 			s.requestBeat()
 		case <-s.wake:
 			s.mu.Lock()

@@ -67,6 +67,8 @@ type Host struct {
 	workers   []*worker
 	// busy counts the Bodies that have much to do.
 	busy atomic.Int64
+	// building has room for each program that may be loading at once.
+	building chan struct{}
 	// lab is nil unless lab conditions are on.
 	lab *lab
 
@@ -149,6 +151,7 @@ func (h *Host) assemble(listener net.Listener) {
 	}
 	h.transport = transport.New(network)
 	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
+	h.building = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
 	h.saver = newSaver(h.identity, h.logger)
 	count := h.options.Workers
 	if count <= 0 {

@@ -139,7 +139,7 @@ func (l *Life) begin() {
 	config := body.Config{
 		Key:  h.Key(),
 		View: l.body.View(),
-		Load: func(p *shape.Program) []component.Instance { return program.Load(p, h.options.Registry) },
+		Load: h.build,
 	}
 	config.Storage, config.NoStorage = l.mount.share(l.body.share)
 	member, err := body.New(config, env)
@@ -163,6 +163,14 @@ func (l *Life) begin() {
 	l.declare()
 	l.relist()
 	l.catchUp()
+}
+
+// build loads a program, leaving a core free. A host that starts with sixty Bodies would otherwise
+// have its loops and heartbeats queue behind sixty parsers, and hold all their garbage at once.
+func (h *Host) build(p *shape.Program) []component.Instance {
+	h.building <- struct{}{}
+	defer func() { <-h.building }()
+	return program.Load(p, h.options.Registry)
 }
 
 // turn handles some events, and then gives the Member its round.

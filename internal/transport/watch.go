@@ -15,6 +15,14 @@ const (
 
 var errUnwanted = errors.New("no Body is shared any more")
 
+// UntilBeat returns the time to the next multiple of period on the calendar clock. Hosts whose
+// clocks agree then beat together, and each wakes once for all its peers and clients. Hosts whose
+// clocks disagree lose only that saving.
+func UntilBeat(period time.Duration) time.Duration {
+	at := time.Now()
+	return at.Truncate(period).Add(period).Sub(at)
+}
+
 // watch sends the heartbeats of all sessions together, and ends those that have fallen silent.
 func (t *Transport) watch() {
 	timer := time.NewTimer(0)
@@ -33,7 +41,7 @@ func (t *Transport) watch() {
 		}
 		beat := at >= nextBeat
 		if beat {
-			nextBeat = at + beatEvery
+			nextBeat = at + UntilBeat(beatEvery)
 			t.sweep(at)
 		}
 		wake = nextBeat
