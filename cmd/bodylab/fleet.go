@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -43,14 +44,15 @@ func fleetCommand() *cobra.Command {
 	flags.IntVar(&f.Bodies, "bodies", 300, "Bodies, of 3 to 8 members and 200 components")
 	flags.IntVar(&f.Processes, "processes", 50, "host processes, on all machines together")
 	flags.StringVar((*string)(&f.Scenario), "scenario", string(fleet.Storm), fmt.Sprint(fleet.Scenarios))
-	flags.IntVar(&f.Full, "full", 0, "Bodies at the full --rate; the others take 1 to 10 inputs/s (default: one in 600)")
+	flags.IntVar(&f.Full, "full", 0, "Bodies at the full --rate (default: one in 600)")
 	flags.Float64Var(&f.Rate, "rate", 5000, "inputs a second at full rate")
+	flags.Float64Var(&f.Least, "least", 1, "the other Bodies take from this many inputs a second to ten times as many; a lone machine that is too small lowers the default")
 	flags.DurationVar(&f.Tick, "tick", 10*time.Millisecond, "the least time between one Body's sends; the wait counts as latency")
 	flags.IntVar(&f.Hit, "hit", 0, "Bodies in the storm's path (default: a third, up to 2000)")
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
-	flags.DurationVar(&f.Duration, "duration", 0, "of the scenario (default: 3m of churn, 100s of restarts, otherwise 20s)")
+	flags.DurationVar(&f.Duration, "duration", 0, "of the scenario (default: 3m of churn, 100s of restarts, 15s of storm, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
-	flags.IntVar(&f.Threads, "threads", 2, "GOMAXPROCS of each process")
+	flags.IntVar(&f.Threads, "threads", 1, "GOMAXPROCS of each process")
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")
 	flags.IntVar(&f.Position, "position", 0, "this machine's place in --machines, from 0")
 	flags.Int64Var(&f.start, "start", 0, "the Unix time by which all machines have formed their Bodies")
@@ -68,6 +70,11 @@ func (f *fleetRun) check() error {
 	if !f.flags.Changed("hit") {
 		f.Hit = min(f.Bodies/3, 2000)
 	}
+	if !f.flags.Changed("least") && len(f.machines) <= 1 {
+		// An input that comes alone takes milliseconds of CPU, spread over its Body's hosts.
+		const quietBodiesPerCore = 20
+		f.Least = min(1, float64(quietBodiesPerCore*runtime.NumCPU())/float64(max(f.Bodies, 1)))
+	}
 	if !f.flags.Changed("duration") {
 		f.Duration = f.Scenario.UsualDuration()
 	}
@@ -78,7 +85,8 @@ func (f *fleetRun) check() error {
 		return errors.New("--calm, --duration and --closing must each be at least 1s")
 	}
 	err := errors.Join(within("bodies", f.Bodies, 1, 100_000), within("processes", f.Processes, 5, 1000), within("threads", f.Threads, 1, 256),
-		within("full", f.Full, 0, f.Bodies), within("hit", f.Hit, 0, f.Bodies), within("rate", f.Rate, 1, maxRate))
+		within("full", f.Full, 0, f.Bodies), within("hit", f.Hit, 0, f.Bodies), within("rate", f.Rate, 1, maxRate),
+		within("least", f.Least, 0.001, maxRate))
 	if err != nil {
 		return err
 	}

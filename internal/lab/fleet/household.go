@@ -36,6 +36,8 @@ type household struct {
 	feeds   []*feed // by position in the program
 	// slowest is the longest that a delivery has taken since the calm.
 	slowest atomic.Int64
+	// unsaved is set if a value has failed to be saved since the last sweep.
+	unsaved atomic.Bool
 
 	// mutex guards the rest.
 	mutex     sync.Mutex
@@ -79,7 +81,16 @@ func (h *household) form(ctx context.Context) error {
 			return fmt.Errorf("admitting host %d: %w", s.number, err)
 		}
 	}
-	return persist(ctx, func() error { return hosts.Deploy(ctx, h.client, h.program.Source()) })
+	if err := persist(ctx, func() error { return hosts.Deploy(ctx, h.client, h.program.Source()) }); err != nil {
+		return err
+	}
+	if err := h.connect(ctx); err != nil {
+		return fmt.Errorf("connecting: %w", err)
+	}
+	// The others' word is costly, and is had at the end.
+	var err error
+	h.formed, err = h.settle(ctx, 0, h.members[:1])
+	return err
 }
 
 func (h *household) found(ctx context.Context) error {
@@ -191,11 +202,11 @@ func (h *household) witness(s *site, generation int) (*hosts.Witness, error) {
 	return h.witnesses[name], nil
 }
 
-// settle waits until all members, as they are at the given time, are in use and agree.
-func (h *household) settle(ctx context.Context, at time.Duration) (first *bodyline.Status, err error) {
+// settle waits until those asked agree that all members, as they are at the given time, are in use.
+func (h *household) settle(ctx context.Context, at time.Duration, asked []*site) (first *bodyline.Status, err error) {
 	err = persist(ctx, func() error {
 		first = nil
-		for _, s := range h.members {
+		for _, s := range asked {
 			status, err := h.ask(ctx, s, at)
 			if err != nil {
 				return fmt.Errorf("host %d: %w", s.number, err)
@@ -220,7 +231,7 @@ func (h *household) settle(ctx context.Context, at time.Duration) (first *bodyli
 func (h *household) conclude(ctx context.Context) {
 	digest := h.run.digest
 	lab.Await(ctx, lab.Patience, func() bool { return h.checker.Outstanding() == 0 })
-	status, err := h.settle(ctx, h.run.end())
+	status, err := h.settle(ctx, h.run.end(), h.members)
 	if err != nil {
 		h.checker.Report(history.Stuck, "it did not become whole: %v", err)
 		return

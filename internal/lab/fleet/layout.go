@@ -23,9 +23,10 @@ type Config struct {
 	Bodies    int      `json:"bodies"`
 	Processes int      `json:"processes"`
 	Machines  int      `json:"machines"`
-	// Full Bodies take Rate inputs a second, and the others from 1 to 10.
-	Full int     `json:"full_rate_bodies"`
-	Rate float64 `json:"full_rate"`
+	// Full Bodies take Rate inputs a second, and the others from Least to ten times that.
+	Full  int     `json:"full_rate_bodies"`
+	Rate  float64 `json:"full_rate"`
+	Least float64 `json:"least_rate"`
 	// Hit Bodies are in the storm's path.
 	Hit int `json:"-"`
 	// Calm is measured before the scenario, which lasts for Duration.
@@ -78,7 +79,7 @@ func newLayout(config Config) *layout {
 	for number := range l.Bodies {
 		h := &home{number: number, rate: l.Rate, shape: workload.Reference}
 		if number >= l.Full {
-			h.rate = math.Pow(10, math.Pow(random.Float64(), 2))
+			h.rate = l.Least * math.Pow(10, math.Pow(random.Float64(), 2))
 			h.shape = []workload.Shape{workload.Reference, workload.Mixed}[random.IntN(2)]
 		}
 		h.members = drawMembers(random, l.neighbourhoods[number%len(l.neighbourhoods)])
@@ -110,6 +111,9 @@ func (l *layout) placeSites(random *rand.Rand) {
 		l.sites, l.neighbourhoods[at] = append(l.sites, s), append(l.neighbourhoods[at], s)
 	}
 	for _, sites := range l.neighbourhoods {
+		for i := 0; offering(sites, "storage") < 3; i++ {
+			sites[i].offers = []string{"storage"}
+		}
 		for _, offer := range []string{"display", "sensor"} {
 			for _, s := range shuffled(random, sites)[:len(sites)*2/5] {
 				s.offers = append(s.offers, offer)

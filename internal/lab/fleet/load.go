@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
@@ -25,25 +27,23 @@ type feed struct {
 	counted figure
 }
 
-// connect opens every output and input.
+// connect opens every output and input, together, so that they share commits.
 func (h *household) connect(ctx context.Context) error {
+	var group errgroup.Group
+	open := func(try func() error) { group.Go(func() error { return persist(ctx, try) }) }
 	for _, at := range h.program.Outputs {
 		name := h.program.Components[at].Name
 		options := bodyline.ReceiverOptions{Handle: func(d bodyline.Delivery) { h.delivered(name, d) }}
-		if err := persist(ctx, func() error { _, err := h.client.Receiver(ctx, name, options); return err }); err != nil {
-			return err
-		}
+		open(func() error { _, err := h.client.Receiver(ctx, name, options); return err })
 	}
 	for _, at := range h.program.Inputs {
 		name := h.program.Components[at].Name
 		f := &feed{checked: h.checker.Sender(name, "")}
 		options := bodyline.SenderOptions{RefuseWhenFull: true, OnOutcome: func(o bodyline.Outcome) { h.told(f, o) }}
-		if err := persist(ctx, func() (err error) { f.sender, err = h.client.Sender(ctx, name, options); return err }); err != nil {
-			return err
-		}
+		open(func() (err error) { f.sender, err = h.client.Sender(ctx, name, options); return err })
 		h.feeds[at] = f
 	}
-	return nil
+	return group.Wait()
 }
 
 func (h *household) delivered(output string, raw bodyline.Delivery) {
@@ -61,15 +61,18 @@ func (h *household) delivered(output string, raw bodyline.Delivery) {
 }
 
 // particulars are the names and numbers that would make every reason unlike the next.
-var particulars = regexp.MustCompile(`(\S*\d\S*(,| and| or)? ?)+`)
+var particulars = regexp.MustCompile(`\S*\d\S*|[:;(] .* out of reach.*`)
 
 func (h *household) told(f *feed, o bodyline.Outcome) {
 	f.checked.Told(int64(o.N), int64(o.N), history.Outcome(o.Outcome))
+	if o.Outcome != bodyline.Saved {
+		h.unsaved.Store(true)
+	}
 	if o.Outcome != bodyline.Refused {
 		return
 	}
 	if o.Reason != f.reason {
-		f.reason, f.counted = o.Reason, refusedFor+figure(particulars.ReplaceAllString(o.Reason, "… "))
+		f.reason, f.counted = o.Reason, refusedFor+figure(particulars.ReplaceAllString(o.Reason, "…"))
 	}
 	h.run.digest.count(f.counted, 1)
 }
@@ -116,6 +119,7 @@ func (h *household) load(ctx context.Context) {
 func (h *household) sweep() {
 	h.sending.Lock()
 	defer h.sending.Unlock()
+	h.unsaved.Store(false)
 	for _, at := range h.program.Inputs {
 		f, now := h.feeds[at], h.run.now()
 		if f.due = append(f.due, now); h.shape != workload.Reference {

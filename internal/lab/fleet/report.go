@@ -146,8 +146,8 @@ func (d *Digest) describe(p phaseCost) Phase {
 func (r *Report) String() string {
 	var t lab.Table
 	share := func(n int) int { return 100 * n / max(r.Members, 1) }
-	t.Row("fleet", "%d Bodies, %d at %.0f inputs/s; %d processes; %d of %d machines, %d cores; seed %d",
-		r.Bodies, r.Full, r.Rate, r.Processes, len(r.digest.Positions), r.Machines, r.Cores, r.Seed)
+	t.Row("fleet", "%d Bodies, %d at %.0f inputs/s and the rest at %.2g to %.3g; %d processes; %d of %d machines, %d cores; seed %d",
+		r.Bodies, r.Full, r.Rate, r.Least, 10*r.Least, r.Processes, len(r.digest.Positions), r.Machines, r.Cores, r.Seed)
 	t.Row("members", "%d: %d%% storage, %d%% display, %d%% sensor", r.Members, share(r.Storage), share(r.Display), share(r.Sensor))
 	t.Row(string(r.Scenario), "%d Bodies lose %d members, with %d processes and %d disks; %d are left without a majority",
 		r.Makeup.Hit, r.Losses, r.ProcessLosses, r.DisksLost, r.LostMajority)

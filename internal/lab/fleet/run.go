@@ -134,14 +134,8 @@ func (r *run) form(ctx context.Context) error {
 	}
 	r.Log.Printf("%d processes are up; forming %d Bodies", len(r.processes), len(r.households))
 	var formed atomic.Int64
-	err := each(r.households, func(h *household) (err error) {
-		if err = h.form(ctx); err == nil {
-			h.formed, err = h.settle(ctx, 0)
-		}
-		if err == nil {
-			err = h.connect(ctx)
-		}
-		if err != nil {
+	err := each(r.households, func(h *household) error {
+		if err := h.form(ctx); err != nil {
 			return fmt.Errorf("forming Body %d, after %d others: %w", h.number, formed.Load(), err)
 		}
 		formed.Add(1)

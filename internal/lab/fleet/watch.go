@@ -14,8 +14,8 @@ const (
 	// skew allows for other machines' clocks and for signals in flight. A household believes in a
 	// loss that much late, which is the shortest recovery it can measure, and in a return that much early.
 	skew = 100 * time.Millisecond
-	// sweepEvery repeats a sweep whose values may have been refused.
-	sweepEvery = 500 * time.Millisecond
+	// sweepEvery is how soon a sweep is repeated if values were refused.
+	sweepEvery = 250 * time.Millisecond
 	// A Body that is left alone for long enough is asked for its claims, from askFrom after a loss.
 	askFrom, askWithin = history.RecoveryLimit + time.Second, 4 * time.Second
 )
@@ -32,6 +32,7 @@ const (
 
 // watch holds the Body to its promises through each change in its schedule.
 func (h *household) watch(ctx context.Context) {
+	h.takeBearings(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	times := append(changes(h.outages), h.run.end()+h.run.Closing/2)
@@ -65,6 +66,15 @@ func (h *household) watch(ctx context.Context) {
 			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, next, live)
 		}
 		lacked = lacked || outlook == loses
+	}
+}
+
+// takeBearings notes the epoch and the holders during the warm-up, once forming is long over.
+func (h *household) takeBearings(ctx context.Context) {
+	warm := h.run.phases[warmPhase]
+	_ = h.run.await(ctx, warm.from+(warm.to-warm.from)*time.Duration(h.number)/time.Duration(h.run.Bodies))
+	if status, err := h.ask(ctx, h.members[0], 0); err == nil {
+		h.formed.Epoch, h.formed.Holders = status.Epoch, status.Holders
 	}
 }
 
@@ -142,8 +152,10 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 		digest.count(kind+nothingCanFlow, 1)
 		return
 	}
-	for ctx.Err() == nil && h.run.now() < next && !flowing() {
-		h.sweep()
+	for h.unsaved.Store(true); ctx.Err() == nil && h.run.now() < next && !flowing(); {
+		if h.unsaved.Load() {
+			h.sweep()
+		}
 		lab.Await(ctx, min(sweepEvery, next-h.run.now()), flowing)
 	}
 	took, done := recovery.Took()

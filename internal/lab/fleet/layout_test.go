@@ -1,0 +1,102 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+func fullSize(scenario Scenario) *layout {
+	return newLayout(Config{
+		Seed: 7, Scenario: scenario, Bodies: 12_000, Processes: 1000, Machines: 40, Full: 20, Rate: 5000, Least: 1,
+		Hit: 2000, Calm: 10 * time.Second, Duration: scenario.UsualDuration(),
+	})
+}
+
+func describe(l *layout) (lines []string) {
+	for _, h := range l.homes {
+		line := fmt.Sprint(h.rate, h.shape)
+		for _, s := range h.members {
+			line += fmt.Sprint(" ", s.number, s.offers)
+		}
+		for _, o := range h.outages {
+			line += fmt.Sprint(" ", o.site.number, o.how, o.from, o.to)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func TestMachinesAgree(t *testing.T) {
+	for _, scenario := range []Scenario{Split, Churn} {
+		if !slices.Equal(describe(fullSize(scenario)), describe(fullSize(scenario))) {
+			t.Errorf("two layouts of one %s differ", scenario)
+		}
+	}
+}
+
+func TestStormIsAsStated(t *testing.T) {
+	l := fullSize(Storm)
+	f := newDigest(l, Machine{}).Fleet
+	if f.Members < 58_000 || f.Members > 63_000 {
+		t.Errorf("%d members, not about 60,000", f.Members)
+	}
+	if share := float64(f.Losses) / (float64(f.Members) * 2000 / 12_000); share < 0.3 || share > 0.36 || f.Hit > 2000 {
+		t.Errorf("the storm takes %.2f of the members in its path, from %d Bodies", share, f.Hit)
+	}
+	if f.ProcessLosses < 3 || f.DisksLost == 0 {
+		t.Errorf("the storm takes %d processes and %d disks", f.ProcessLosses, f.DisksLost)
+	}
+	for _, h := range l.homes {
+		apart := slices.ContainsFunc(h.members, func(s *site) bool { return s.machine != h.members[0].machine })
+		if len(h.members) < 3 || len(h.members) > 8 || !h.members[0].stores() || !apart {
+			t.Fatalf("Body %d has the wrong members", h.number)
+		}
+		if count(h.outages, func(o outage) bool { return o.how == wiped }) > 1 {
+			t.Fatalf("Body %d loses two disks at once", h.number)
+		}
+	}
+}
+
+func TestEveryProcessHasItsTurn(t *testing.T) {
+	for scenario, least := range map[Scenario]int{Restart: 1000, Churn: 980} {
+		if n := count(fullSize(scenario).sites, func(s *site) bool { return len(s.outages) == 1 }); n < least {
+			t.Errorf("%s takes only %d processes once", scenario, n)
+		}
+	}
+}
+
+func TestSmallNeighbourhoodsStillMakeBodies(t *testing.T) {
+	for seed := range uint64(30) {
+		l := newLayout(Config{Seed: seed, Scenario: Storm, Bodies: 3, Processes: 5 + int(seed%5), Machines: 1 + int(seed%4), Hit: 1})
+		for _, h := range l.homes {
+			if offering(h.members, "storage") < 3 {
+				t.Fatalf("seed %d gives a Body that survives no loss", seed)
+			}
+		}
+	}
+}
+
+func TestSpread(t *testing.T) {
+	var odd, even spread
+	for n := range int64(100_000) {
+		[]*spread{&even, &odd}[n%2].add(n + 1)
+	}
+	text, err := odd.MarshalJSON()
+	read := new(spread)
+	if err != nil || read.UnmarshalJSON(text) != nil {
+		t.Fatal("a spread does not survive JSON")
+	}
+	read.merge(&even)
+	if p99 := read.quantile(0.99, 100_000); p99 < 99_000 || p99 > 100_000 {
+		t.Errorf("p99 is %v", p99)
+	}
+	if small := read.quantile(0.0002, 100_000); small != 20 {
+		t.Errorf("the 20th is %v", small)
+	}
+	if p99 := read.quantile(0.99, 102_000); !math.IsInf(p99, 1) {
+		t.Errorf("p99 is %v with 2%% missing", p99)
+	}
+}
