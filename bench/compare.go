@@ -127,12 +127,16 @@ func (o *options) timeNATS(ctx context.Context, name, server, parent string) (*l
 	if err != nil {
 		return nil, err
 	}
-	layout := peer.Layout{Pace: o.pace}
+	options := peer.Options{Binary: server, Dir: dir, Layout: peer.Layout{Pace: o.pace}, Home: o.conditions == "home", Procs: o.procs}
 	if name == tuned {
-		layout.Hops, layout.Packed = o.hops, true
+		options.Layout.Hops, options.Layout.Packed = o.hops, true
+		// One packed program is quickest with few threads to wake. More work gets all the cores.
+		if o.procs == 0 && o.cores == 0 && o.Bodies == 1 && o.PeakStep == 0 {
+			options.Procs = 2
+		}
 	}
 	debug.FreeOSMemory() // of the system before
-	system, err := peer.Start(peer.Options{Binary: server, Dir: dir, Layout: layout, Home: o.conditions == "home", Procs: o.procs})
+	system, err := peer.Start(options)
 	if err != nil {
 		return nil, err
 	}

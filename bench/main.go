@@ -99,7 +99,7 @@ func parse(args []string, stderr io.Writer) (*options, error) {
 	flags.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's folder; its disk is the one that is measured")
 	flags.IntVar(&o.hops, "hops", 3, "streams that a value passes through in "+tuned)
 	flags.DurationVar(&o.pace, "pace", 0, "the least time between the bursts into a NATS stream")
-	flags.IntVar(&o.procs, "procs", 0, "GOMAXPROCS of each NATS server (default: Go's choice)")
+	flags.IntVar(&o.procs, "procs", 0, "GOMAXPROCS of each NATS server (default: chosen for the run)")
 	flags.BoolVar(&o.json, "json", false, "print one line of JSON in place of the table")
 	if err := flags.Parse(args); err != nil {
 		return nil, err
