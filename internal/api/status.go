@@ -23,6 +23,7 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 
 func describe(s body.Status, program *body.Program) *protocol.Status {
 	view := s.View
+	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	report := &protocol.Status{
 		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),
@@ -64,6 +65,21 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 	return report
 }
 
+// upByHearsay goes by the plan for the members that this one can never hear from itself, because
+// both only dial out.
+func upByHearsay(s body.Status) (up []ledger.MemberID) {
+	dialsOnly := func(id ledger.MemberID) bool {
+		member := s.View.Member(id)
+		return member != nil && len(member.Addrs) == 0
+	}
+	for _, h := range s.View.Plan.Hosts {
+		if s.Majority && dialsOnly(s.Self.Member) && dialsOnly(h.Member) && !slices.Contains(s.Up, h.Member) {
+			up = append(up, h.Member)
+		}
+	}
+	return up
+}
+
 // nameOf is empty for the id 0, and for a member that has been removed.
 func nameOf(view *ledger.View, id ledger.MemberID) string {
 	if member := view.Member(id); member != nil {
@@ -101,9 +117,20 @@ func margin(s body.Status) (survives int, advice string) {
 	if len(view.Holders.Outgoing) > 0 {
 		survives = min(survives, spare(view.Holders.Outgoing))
 	}
+	// Holders that only dial out make no majority among themselves.
+	dialable := 0
+	for _, m := range view.Members {
+		if len(m.Addrs) > 0 && view.Holders.Votes(m.Seat) && slices.Contains(s.Up, m.ID) {
+			dialable++
+		}
+	}
 	switch missing := 3 - view.Storers(); {
 	case s.Removed || s.Forked:
 		return 0, ""
+	case survives > 0 && dialable == 1:
+		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
+	case survives > 0 && dialable > 1:
+		return min(survives, dialable-1), ""
 	case survives > 0:
 		return survives, ""
 	case survives < 0 && len(away) > 0:
