@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +21,9 @@ import (
 
 // The tests run this binary as the bodyline command, so every host is a process of its own.
 func TestMain(m *testing.M) {
+	if os.Getenv("BODYLINE_TEST_KINDS") != "" {
+		bodyline.Main(tally)
+	}
 	if os.Getenv("BODYLINE_TEST_COMMAND") != "" {
 		main()
 	}
@@ -31,8 +36,17 @@ const (
 	patience = time.Minute
 )
 
+// launchers gives, for the folder of a device, the command line that stands for bodyline there.
+var launchers sync.Map
+
 func command(t *testing.T, args ...string) *exec.Cmd {
 	cmd := exec.Command(os.Args[0], args...)
+	for _, arg := range args {
+		if launcher, found := launchers.Load(arg); found {
+			words := slices.Concat(launcher.([]string), args)
+			cmd = exec.Command(words[0], words[1:]...)
+		}
+	}
 	cmd.Env = append(os.Environ(), "BODYLINE_TEST_COMMAND=1", "BODYLINE_DIR="+t.TempDir(), "GORACE=atexit_sleep_ms=0 halt_on_error=1")
 	return cmd
 }

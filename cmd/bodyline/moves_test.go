@@ -1,0 +1,188 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/component"
+)
+
+// noon is when the tests of time begin. They move the clocks rather than wait, so a busy machine
+// cannot make a timer fire before the fault that it is meant to outlast.
+var noon = time.Date(2031, time.March, 3, 12, 0, 0, 0, time.UTC)
+
+// movers gives, for each stateful kind, its block, and all that it must emit before the move and
+// after. The inputs before and after are sent on either side of it; both reads the two.
+var movers = map[string]struct{ block, before, after string }{
+	"fold":       {`from = both; start = 0; next = state + value`, `1 3`, `5 8`},
+	"changed":    {`from = both`, `1 2`, `3`},
+	"threshold":  {`from = both; on = value == 2; off = value == 3`, `true`, `false`},
+	"gate":       {`from = after; by = before; when = true; emit = latest`, ``, `2 2`},
+	"variable":   {`from = before; get = after; start = 0`, `0 1 2`, `2 2`},
+	"combine":    {`from = { a = before, b = after }`, ``, `{"a":2,"b":2} {"a":2,"b":3}`},
+	"rate_limit": {`from = both; count = 3; every = "1d"`, `1 2`, `2`},
+	"window":     {`from = both; count = 3; sliding = true`, `[1] [1,2]`, `[1,2,2] [2,2,3]`},
+	"wasm":       {`from = both; module = "news.wasm"; type = int; state = int`, `1 2`, `3`},
+	"delay":      {`from = before; for = "10m"`, ``, `1 2`},
+	"held":       {`from = before; when = value == 2; for = "10m"`, ``, `2`},
+	"debounce":   {`from = before; for = "10m"`, ``, `2`},
+	"watchdog":   {`from = before; for = "10m"`, ``, `true`},
+	"script": {`from = before; start = null; next = now + "10m"; deadline = state; timeout = null;
+		send = value == null ? ["late"] : []`, ``, `"late"`},
+	"schedule": {`at = "12:30"; late = "run"`, ``, `"2031-03-03T12:30:00Z"`},
+	"during":   {`start = "11:00"; end = "12:30"`, `true`, `false`},
+	"interval": {`every = "50m"`, ``, `"2031-03-03T12:5`},
+}
+
+// deployMovers puts the movers on a member that offers worker, and returns a function that checks
+// what each has emitted since.
+func deployMovers(home *device) (check func(moved bool)) {
+	t := home.t
+	source := `zone = "UTC"; input "before" { type = int }; input "after" { type = int }; merge "both" { from = [before, after] };`
+	for kind, mover := range movers {
+		source += fmt.Sprintf(`%s %[1]q {; needs = ["worker"]; %s; }; output "%[1]s_out" { from = %[1]s };`, kind, mover.block)
+	}
+	path := write(t, "movers.hcl", strings.ReplaceAll(source, ";", "\n"))
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(path), "news.wasm"), []byte(read(t, "../../examples/wasm/news.wasm")), 0o600))
+	home.do("deploy", path)
+
+	return func(moved bool) {
+		t.Helper()
+		totals := map[string]int{}
+		for kind, mover := range movers {
+			want := strings.Fields(mover.before)
+			if totals[kind] = len(want); moved {
+				want = strings.Fields(mover.after)
+				totals[kind] += len(want)
+			}
+			got := strings.Fields(home.do("recv", kind+"_out", "--count", fmt.Sprint(len(want))))
+			if !slices.EqualFunc(got, want, func(got, want string) bool { return got == want || kind == "interval" && strings.HasPrefix(got, want) }) {
+				t.Errorf("%s gave %v, want %v", kind, got, want)
+			}
+		}
+		traffic := home.traffic()
+		for kind, total := range totals {
+			if got := traffic.Components[kind+"_out"].In; int(got) != total {
+				t.Errorf("%s gave %d values in all, want %d", kind, got, total)
+			}
+		}
+	}
+}
+
+func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
+	t.Parallel()
+	offset := time.Until(noon)
+	home := labDevice(t, "home", offset).found("storage")
+	first := labDevice(t, "first", offset).join(home, "worker")
+	check := deployMovers(home)
+	home.send("before", "1", "2")
+	eventually(t, "the values taken", func() bool {
+		for _, flow := range home.traffic().Components {
+			if flow.Waiting > 0 {
+				return false
+			}
+		}
+		return true
+	})
+	check(false)
+
+	second := labDevice(t, "second", offset).join(home, "worker")
+	if on := second.awaitUp("first").Placement["fold"]; on != "first" {
+		t.Fatalf("the fold is on %s before the kill", on)
+	}
+	first.kill()
+	home.send("after", "2", "3")
+	for _, d := range []*device{home, second} {
+		d.impose("clock_offset", (offset + time.Hour).String())
+	}
+	eventually(t, "the hour pass", func() bool {
+		return home.traffic().Components["interval"].Out+second.traffic().Components["interval"].Out > 0
+	})
+	check(true)
+}
+
+// tally is a kind that only some of the tests' hosts have. It counts its values.
+var tally = component.Kind{Name: "tally", Build: func(b component.Builder) component.Processor {
+	b.From()
+	out, saved := component.Emits[int64](b), component.Keeps[int64](b)
+	return component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
+		count, _ := saved.Load(ctx, "")
+		if err := saved.Store(ctx, "", count+1); err != nil {
+			return err
+		}
+		return out.Emit(ctx, count+1)
+	})
+}}
+
+func TestACustomKindRunsOnlyOnHostsThatHaveIt(t *testing.T) {
+	t.Parallel()
+	const source = "input \"in\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\noutput \"echo\" { from = in }\n"
+	home := newDevice(t, "home").found("storage")
+	custom := func(name string) *device { return newDevice(t, name, "env", "BODYLINE_TEST_KINDS=1").join(home, "") }
+	expect(t, 2, "tally", "", "deploy", write(t, "program.hcl", source), "--dir", home.dir)
+	first := custom("first")
+	first.deploy(source)
+	home.send("in", "7", "7")
+	if got := home.do("recv", "out", "--count", "2"); got != "1\n2\n" || home.awaitUp("first").Placement["count"] != "first" {
+		t.Fatalf("counted %q", got)
+	}
+
+	first.kill()
+	home.await("the kind refused", func(s bodyline.Status) bool { return strings.Contains(s.Refused["count"], "kind:tally") })
+	home.send("in", "8")
+	if got := home.do("recv", "echo", "--count", "3"); got != "7\n7\n8\n" {
+		t.Errorf("the rest of the program gave %q", got)
+	}
+	custom("second")
+	if got := home.do("recv", "out", "--count", "1"); got != "3\n" {
+		t.Errorf("after the move it counted %q", got)
+	}
+}
+
+// 25 rooms of 8 components each, with named ports and feedback through a delay.
+func TestOneGroupMakesTwentyFiveRooms(t *testing.T) {
+	t.Parallel()
+	source := read(t, "testdata/rooms.hcl")
+	var rooms []string
+	for n := range 25 {
+		source += fmt.Sprintf("room \"room%d\" {\n  from   = presses\n  number = %[1]d\n}\n", n)
+		rooms = append(rooms, fmt.Sprint("room", n))
+	}
+	source += fmt.Sprintf("output \"out\" { from = [%s] }\n", strings.Join(rooms, ", "))
+	k := up(t, t.TempDir(), write(t, "house.hcl", source))
+	home := k.dir("host1")
+	status := await(t, home, "a settled Body", settled)
+	if len(status.Placement) != 202 {
+		t.Fatalf("%d components are placed", len(status.Placement))
+	}
+	for round := 1; round <= 2; round++ {
+		expect(t, 0, "saved", numbers(0, 24), "send", "presses", "--dir", home)
+		got := succeed(t, "recv", "out", "--count", "25", "--dir", home)
+		for n := range 25 {
+			if want := fmt.Sprintf("\"room %d has blinked %d times\"\n", n, 3*round); !strings.Contains(got, want) {
+				t.Fatalf("%s is not in:\n%s", want, got)
+			}
+		}
+		if round == 1 {
+			k.signal(syscall.SIGKILL, status.Placement["room7.blinks"])
+		}
+	}
+}
+
+func TestTheExamplesPassTheirCases(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"washer", "garage", "shower-fan", "motion-light", "window-heating", "garden-lights", "thermostat", "wasm"} {
+		expect(t, 0, "ok    ", "", "test", "../../examples/"+name+"/program.hcl")
+	}
+	broken := write(t, "program.hcl", strings.Replace(read(t, "../../examples/garage/program.hcl"), `"10m"`, `"11m"`, 1))
+	cases := "\ufeff" + strings.ReplaceAll(read(t, "../../examples/garage/program.test.hcl"), "\n", "\r\n")
+	must(t, os.WriteFile(strings.TrimSuffix(broken, "hcl")+"test.hcl", []byte(cases), 0o600))
+	expect(t, 1, "1 of 2 cases failed", "", "test", broken)
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/godbus/dbus/v5"
+
+	"github.com/hearthnet/bodyline"
+)
+
+// systemctl and loginctl are stand-ins here, so no real service manager is touched.
+func TestTheServiceIsOneCommand(t *testing.T) {
+	t.Parallel()
+	home := filepath.Join(t.TempDir(), "50% Küche")
+	must(t, os.Mkdir(home, 0o700))
+	binary, calls := filepath.Join(home, "bodyline"), filepath.Join(home, "calls")
+	if output, err := exec.Command("cp", os.Args[0], binary).CombinedOutput(); err != nil {
+		t.Fatal(err, string(output))
+	}
+	for _, tool := range []string{"systemctl", "loginctl"} {
+		must(t, os.Symlink(write(t, tool, "#!/bin/sh\necho "+tool+` "$@" >>"$XDG_CONFIG_HOME/calls"`+"\n"), filepath.Join(home, tool)))
+		must(t, os.Chmod(filepath.Join(home, tool), 0o700))
+	}
+	d := newDevice(t, `my "$HOME"`)
+	d.name = "home"
+	launchers.Store(d.dir, []string{"env", "PATH=" + home, "XDG_CONFIG_HOME=" + home, binary})
+	expect(t, 1, "not a host's folder", "", "service", "install", "--dir", d.dir)
+	d.found("storage")
+	expect(t, 1, "already running", "", "service", "install", "--dir", d.dir)
+	expect(t, 2, "flags of `bodyline run`", "", "service", "install", "--dir", d.dir, "--", "--capcity", "9")
+	d.host.stop()
+
+	install := start(t, "service", "install", "--dir", d.dir, "--", "--capacity", "9")
+	eventually(t, "the service started", func() bool {
+		said, _ := os.ReadFile(calls)
+		return strings.Contains(string(said), "restart")
+	})
+	d.run()
+	install.lineWith("at every boot")
+	path := filepath.Join(home, "systemd", "user", "bodyline.service")
+	if unit := read(t, path); !strings.Contains(unit, `/50%% Küche/bodyline" "run" "--dir" "`) || !strings.Contains(unit, `/my \"$$HOME\"" "--watch-sleep" "--capacity" "9"`) {
+		t.Errorf("the unit is:\n%s", unit)
+	}
+	t.Run("verify", func(t *testing.T) {
+		if _, err := exec.LookPath("systemd-analyze"); err != nil {
+			t.Skip("systemd-analyze is not installed")
+		}
+		verify := exec.Command("systemd-analyze", "verify", "--user", write(t, "bodyline.service", read(t, path)))
+		verify.Env = append(os.Environ(), "XDG_RUNTIME_DIR="+t.TempDir())
+		if output, err := verify.CombinedOutput(); err != nil || strings.Contains(string(output), "bodyline.service") {
+			t.Errorf("%v\n%s", err, output)
+		}
+	})
+
+	d.do("service", "remove")
+	expect(t, 1, "no service is installed", "", "service", "remove", "--dir", d.dir)
+	const want = "loginctl enable-linger\nsystemctl --user daemon-reload\nsystemctl --user enable bodyline.service\n" +
+		"systemctl --user restart bodyline.service\nsystemctl --user disable --now bodyline.service\nsystemctl --user daemon-reload\n"
+	if got := read(t, calls); got != want {
+		t.Errorf("it ran:\n%s", got)
+	}
+}
+
+// logind stands in for systemd-logind, on a message bus of the test's own.
+type logind struct {
+	t       *testing.T
+	address string
+	bus     *dbus.Conn
+	locks   chan [2]*os.File
+}
+
+func newLogind(t *testing.T) *logind {
+	if _, err := exec.LookPath("dbus-daemon"); err != nil {
+		t.Skip("dbus-daemon is not installed")
+	}
+	config := write(t, "bus.conf", fmt.Sprintf(`<busconfig><listen>unix:dir=%s</listen><policy context="default">
+		<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`, os.TempDir()))
+	daemon := exec.Command("dbus-daemon", "--nofork", "--print-address", "--config-file", config)
+	stdout, err := daemon.StdoutPipe()
+	must(t, err)
+	must(t, daemon.Start())
+	t.Cleanup(func() {
+		must(t, daemon.Process.Signal(syscall.SIGTERM))
+		_ = daemon.Wait()
+	})
+	address, err := bufio.NewReader(stdout).ReadString('\n')
+	must(t, err)
+	l := &logind{t: t, address: strings.TrimSpace(address), locks: make(chan [2]*os.File, 1)}
+	l.bus, err = dbus.Connect(l.address, dbus.WithContext(t.Context()))
+	must(t, err)
+	must(t, l.bus.Export(l, "/org/freedesktop/login1", "org.freedesktop.login1.Manager"))
+	_, err = l.bus.RequestName("org.freedesktop.login1", 0)
+	must(t, err)
+	return l
+}
+
+// Inhibit gives out one end of a pipe, as logind does. The lock is held until that is closed.
+func (l *logind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
+	ours, theirs, err := os.Pipe()
+	if err != nil || what != "sleep" || mode != "delay" {
+		return 0, &dbus.ErrMsgInvalidArg
+	}
+	descriptor := dbus.UnixFD(theirs.Fd())
+	l.locks <- [2]*os.File{ours, theirs}
+	return descriptor, nil
+}
+
+func (l *logind) announce(sleeping bool) {
+	must(l.t, l.bus.Emit("/org/freedesktop/login1", "org.freedesktop.login1.Manager.PrepareForSleep", sleeping))
+}
+
+// suspend announces sleep, waits for the hand-over with left, and then for the lock to be released.
+func (l *logind) suspend(left func()) {
+	l.t.Helper()
+	select {
+	case lock := <-l.locks:
+		l.announce(true)
+		left()
+		must(l.t, lock[1].Close())
+		must(l.t, lock[0].SetReadDeadline(time.Now().Add(patience)))
+		_, err := io.ReadAll(lock[0])
+		must(l.t, err)
+	case <-time.After(patience):
+		l.t.Fatal("nobody asked to be told of sleep")
+	}
+}
+
+func TestALaptopHandsOverBeforeItSleeps(t *testing.T) {
+	t.Parallel()
+	logind := newLogind(t)
+	laptop := newDevice(t, "laptop", "env", "DBUS_SYSTEM_BUS_ADDRESS="+logind.address).found("storage,sensor,display", "--watch-sleep")
+	laptop.do("deploy", sums)
+	server := newDevice(t, "server").join(laptop, "storage,sensor")
+	newDevice(t, "pi").join(laptop, "storage")
+	for night := 1; night <= 2; night++ {
+		server.await("the laptop at work", func(s bodyline.Status) bool {
+			return s.Settled && s.Survives == 1 && s.Placement["screen"] == "laptop"
+		})
+		sendNumbers(t, laptop.dir, night, night)
+		logind.suspend(func() {
+			server.await("the laptop idle", func(s bodyline.Status) bool {
+				return s.Settled && s.Leader != "laptop" && s.Placement["numbers"] == "server" && s.Placement["total"] != "laptop"
+			})
+		})
+		logind.announce(false)
+		receiveSums(t, server.dir, night, night)
+	}
+}
+
+func TestAHostRunsWithoutLogind(t *testing.T) {
+	t.Parallel()
+	d := newDevice(t, "home", "env", "DBUS_SYSTEM_BUS_ADDRESS=unix:path="+filepath.Join(t.TempDir(), "absent"))
+	d.found("storage", "--watch-sleep").do("status", "--wait")
+}
