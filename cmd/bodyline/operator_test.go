@@ -41,8 +41,13 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func awaitHealth(t *testing.T, dir string, status int, saying string) {
 	t.Helper()
+	var last result
 	eventually(t, "health say "+saying, func() bool {
 		r := attempt(t, "", "health", "--dir", dir)
+		if r != last {
+			t.Log(r.stdout, r.stderr)
+		}
+		last = r
 		return r.status == status && strings.Contains(r.stdout, saying)
 	})
 }

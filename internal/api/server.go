@@ -1,5 +1,5 @@
 // Package api serves a host's HTTP API: JSON for commands, JSON lines for streams, and the
-// upgraded connection that the Go client uses. Nothing but /healthz answers without a credential.
+// upgraded connection that the Go client uses. Nothing of a Body is served without a credential.
 package api
 
 import (

@@ -117,6 +117,7 @@ func margin(s body.Status) (survives int, advice string) {
 	if len(view.Holders.Outgoing) > 0 {
 		survives = min(survives, spare(view.Holders.Outgoing))
 	}
+	slices.Sort(away) // Seats are in no order that a person would know.
 	// Holders that only dial out make no majority among themselves.
 	dialable := 0
 	for _, m := range view.Members {

@@ -96,7 +96,7 @@ func tally(report *protocol.Survey, s body.Status, program *body.Program) {
 	if program != nil {
 		trouble.Program = program.Name
 	}
-	if !s.Majority && len(s.Up) > 0 {
+	if !s.Majority && len(s.Up) > 0 && !s.Vouchable {
 		trouble.Advice = advice
 	}
 	for _, refusal := range plan.Refusals {

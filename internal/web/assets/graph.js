@@ -160,7 +160,7 @@ function curve(a, b, origin, blocked) {
     box.top - origin.top + (box.height * (1 + sign * dy)) / 2,
   ];
   const [[x1, y1], [x2, y2], [dx, dy]] = [side(a, leave, 1), side(b, enter, -1), enter];
-  const bend = blocked ? 12 : sideways ? Math.abs(x2 - x1) / 2 : Math.max(Math.abs(y2 - y1) / 2, 14);
+  const bend = blocked ? 10 : sideways ? Math.abs(x2 - x1) / 2 : Math.max(Math.abs(y2 - y1) / 2, 14);
   const barb = (hand) => `M${x2 - 4 * dx + hand * 3 * dy},${y2 - 4 * dy + hand * 3 * dx}L${x2},${y2}`;
   return `M${x1},${y1}C${x1 + leave[0] * bend},${y1 + leave[1] * bend} ${x2 - dx * bend},${y2 - dy * bend} ${x2},${y2}${barb(1)}${barb(-1)}`;
 }
