@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -40,8 +39,7 @@ type household struct {
 	unsaved atomic.Bool
 
 	// mutex guards the rest.
-	mutex     sync.Mutex
-	witnesses map[string]*hosts.Witness
+	mutex sync.Mutex
 	// repairs counts the replacements under way, and repaired is when the last was done.
 	repairs  int
 	repaired time.Duration
@@ -54,7 +52,7 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	}
 	return &household{
 		home: plan, run: r, program: program, checker: history.New(program), track: r.trackOf(plan),
-		feeds: make([]*feed, len(program.Components)), witnesses: map[string]*hosts.Witness{},
+		feeds: make([]*feed, len(program.Components)),
 	}, nil
 }
 
@@ -76,10 +74,8 @@ func (h *household) form(ctx context.Context) error {
 	if err := h.found(ctx); err != nil {
 		return fmt.Errorf("founding: %w", err)
 	}
-	for _, s := range h.members[1:] {
-		if err := h.admit(ctx, s, 0); err != nil {
-			return fmt.Errorf("admitting host %d: %w", s.number, err)
-		}
+	if err := each(h.members[1:], func(s *site) error { return h.admit(ctx, s, 0) }); err != nil {
+		return fmt.Errorf("admitting a host: %w", err)
 	}
 	if err := persist(ctx, func() error { return hosts.Deploy(ctx, h.client, h.program.Source()) }); err != nil {
 		return err
@@ -170,108 +166,4 @@ func (h *household) replace(ctx context.Context, o outage) error {
 		}
 		return h.client.Remove(ctx, old, false)
 	})
-}
-
-// ask puts a member's claims before the checker, and returns its status.
-func (h *household) ask(ctx context.Context, s *site, at time.Duration) (*bodyline.Status, error) {
-	w, err := h.witness(s, s.generation(at))
-	if err != nil {
-		return nil, err
-	}
-	return w.Ask(ctx)
-}
-
-func (h *household) witness(s *site, generation int) (*hosts.Witness, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	name := h.name(s, generation)
-	if w := h.witnesses[name]; w != nil {
-		return w, nil
-	}
-	c, err := h.run.keys.credential(s, generation)
-	if err != nil {
-		return nil, err
-	}
-	client, err := bodyline.Connect(bodyline.Options{Addr: h.run.addr(s), Key: c.key.String(), Token: h.token, Body: h.id})
-	if err != nil {
-		return nil, err
-	}
-	h.witnesses[name] = &hosts.Witness{Client: client, Checker: h.checker, Boot: func() uint64 {
-		return uint64(count(s.outages, func(o outage) bool { return o.how < paused && o.to <= h.run.now() }))
-	}}
-	return h.witnesses[name], nil
-}
-
-// settle waits until those asked agree that all members, as they are at the given time, are in use.
-func (h *household) settle(ctx context.Context, at time.Duration, asked []*site) (first *bodyline.Status, err error) {
-	err = persist(ctx, func() error {
-		first = nil
-		for _, s := range asked {
-			status, err := h.ask(ctx, s, at)
-			if err != nil {
-				return fmt.Errorf("host %d: %w", s.number, err)
-			}
-			if first == nil {
-				first = status
-			}
-			if flaw := hosts.Flaw(status, first.Epoch, len(h.members), offering(h.members, "storage")); flaw != "" {
-				return errors.New(status.Host + " " + flaw)
-			}
-			if len(status.Placement) != len(h.program.Components) {
-				return fmt.Errorf("%s has %d components placed", status.Host, len(status.Placement))
-			}
-		}
-		first.Placement = nil // thousands of these are kept
-		return nil
-	})
-	return first, err
-}
-
-// conclude waits for what is owed, has every member's word on the outcome, and sums up.
-func (h *household) conclude(ctx context.Context) {
-	digest := h.run.digest
-	lab.Await(ctx, lab.Patience, func() bool { return h.checker.Outstanding() == 0 })
-	status, err := h.settle(ctx, h.run.end(), h.members)
-	if err != nil {
-		h.checker.Report(history.Stuck, "it did not become whole: %v", err)
-		return
-	}
-	plans := int64(status.Epoch - h.formed.Epoch)
-	if len(h.outages) > 0 {
-		digest.sample(plansInAll, plans)
-		h.weighRecords(ctx)
-	} else if !h.floods {
-		digest.count(untouchedPlans, plans)
-		digest.sampleTime(untouchedSlowest, time.Duration(h.slowest.Load()))
-	}
-}
-
-// weighRecords measures what the scenario added to the continuity chain.
-func (h *household) weighRecords(ctx context.Context) {
-	chain, err := h.client.History(ctx)
-	if err != nil {
-		return
-	}
-	var records, bytes int64
-	for _, record := range chain.Records {
-		if record.Time.After(h.run.Start) {
-			records, bytes = records+1, bytes+int64(len(record.Record))
-		}
-	}
-	if kept := int64(len(chain.Records)); records < kept-1 { // otherwise some were folded away
-		h.run.digest.sample(recordsAdded, records)
-		h.run.digest.sample(recordBytes, bytes)
-	}
-}
-
-// close gives the verdict.
-func (h *household) close() {
-	if h.client != nil {
-		h.client.Close()
-	}
-	summary := h.checker.Finish()
-	for i := range summary.First {
-		summary.First[i].Detail = fmt.Sprintf("Body %d (%.12s): %s", h.number, h.id, summary.First[i].Detail)
-	}
-	h.run.digest.add(summary)
 }

@@ -61,7 +61,7 @@ func (h *household) delivered(output string, raw bodyline.Delivery) {
 }
 
 // particulars are the names and numbers that would make every reason unlike the next.
-var particulars = regexp.MustCompile(`\S*\d\S*|[:;(] .* out of reach.*`)
+var particulars = regexp.MustCompile(`[^\s(]*\d\S*|[:;(] .* out of reach.*`)
 
 func (h *household) told(f *feed, o bodyline.Outcome) {
 	f.checked.Told(int64(o.N), int64(o.N), history.Outcome(o.Outcome))
