@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -32,11 +33,18 @@ var (
 	tallyKey = []byte("!tally")
 )
 
+// separation keeps large values out of the tables, so that compactions move only their keys.
+// Values move again once their table refers to 100 files, which frees what was overwritten.
+// Pebble's other way to free it, rewriting one file alone, is off: it panics on a damaged block.
+var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+
 // database is a Pebble that is small, sleeps when idle, and neither exits nor hangs on errors.
 type database struct {
 	*pebble.DB
-	fuse    *fuse
-	commits uint64
+	fuse *fuse
+	// startCompacting is left to the first commit, so that files are checked before they are used.
+	startCompacting func()
+	commits         uint64
 	// flushed is set when the tables have grown since tableBytes was read.
 	flushed    atomic.Bool
 	tableBytes uint64
@@ -60,7 +68,10 @@ func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp,
 	if err != nil {
 		return nil, stamp{}, readFailure(err)
 	}
-	last, err := db.lastStamp()
+	var last stamp
+	if err = db.findBlobs(files, dir); err == nil {
+		last, err = db.lastStamp()
+	}
 	if err != nil {
 		_ = db.Close()
 		return nil, stamp{}, err
@@ -81,7 +92,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 	options := &pebble.Options{
 		FS:                    muffledFS{files},
 		ErrorIfNotExists:      mustExist,
-		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,
 		CacheSize:             cacheSize + 2*int64(opts.memTableSize),
@@ -100,14 +111,30 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 			FlushEnd:       func(pebble.FlushInfo) { db.flushed.Store(true) },
 		},
 	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level
+	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separation }
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
-	options.Experimental.CompactionScheduler = &scheduler{fuse: files.fuse}
+	compactions := &scheduler{fuse: files.fuse}
+	compactions.busy.Store(true)
+	options.Experimental.CompactionScheduler, db.startCompacting = compactions, sync.OnceFunc(compactions.Done)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
 		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
 	})
 	db.DB, err = pebble.Open(dir, options)
 	return db, err
+}
+
+// findBlobs checks that every file of large values exists. Pebble checks only its tables, and
+// would panic later. No compaction has started yet, so the list cannot change.
+func (db *database) findBlobs(files *watchedFS, dir string) error {
+	for blob := range db.DebugCurrentVersion().BlobFiles.All() {
+		if _, err := files.Stat(files.PathJoin(dir, fmt.Sprintf("%s.blob", blob.Physical.FileNum))); err != nil {
+			return readFailure(err)
+		}
+	}
+	return nil
 }
 
 func (db *database) lastStamp() (stamp, error) {
@@ -125,6 +152,7 @@ func (db *database) lastStamp() (stamp, error) {
 
 // commit stamps and syncs a batch. Only one goroutine may be in it.
 func (db *database) commit(batch *pebble.Batch, at stamp) error {
+	db.startCompacting()
 	db.awaitCompactions()
 	db.commits++
 	_ = batch.Set(stampKey, binary.LittleEndian.AppendUint64(at.append(nil), db.commits), nil)
@@ -144,7 +172,7 @@ func (db *database) awaitCompactions() {
 	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil; metrics = db.Metrics() {
 		time.Sleep(5 * time.Millisecond)
 	}
-	db.tableBytes = uint64(metrics.Total().TablesSize)
+	db.tableBytes = uint64(metrics.Total().TablesSize) + metrics.BlobFiles.LiveSize
 }
 
 // reclaim frees the space of a deleted range that was a large part of the database, such as

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"os"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -48,6 +52,33 @@ func (m muffledFS) OpenDir(path string) (vfs.File, error) {
 		return nil, err // a missing folder is not a failed write
 	}
 	return muffle(m.watchedFS.OpenDir(path))
+}
+
+// Open vets a file of large values first, because Pebble panics if it is gone or has a damaged
+// footer. The error that Pebble gets instead looks like neither.
+func (m muffledFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(path, ".blob") {
+		if err := m.vetBlob(path); err != nil {
+			m.fuse.blow(readFailure(err))
+			return nil, errUnreadableBlob
+		}
+	}
+	return m.watchedFS.Open(path, options...)
+}
+
+var errUnreadableBlob = errors.New("a file of large values is unreadable")
+
+func (m muffledFS) vetBlob(path string) error {
+	file, err := m.watchedFS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
 }
 
 func (m muffledFS) Link(old, path string) error   { return ignore(m.watchedFS.Link(old, path)) }

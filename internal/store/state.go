@@ -19,6 +19,9 @@ const (
 // maxStateWrite stays clear of the batch size at which Pebble panics.
 const maxStateWrite = 1 << 30
 
+// A batch takes at most these bytes beyond its keys and values.
+const batchOverhead, changeOverhead = 1 << 10, 32
+
 func shareKey(prefix byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), prefix), id)
 }
@@ -41,6 +44,16 @@ type stateWrite struct {
 	changes []disk.Change
 	// dropping leaves a reminder that the share's log must go too, and dropped removes it.
 	dropping, dropped bool
+}
+
+// size is at least what w takes in a batch.
+func (w stateWrite) size() (size int) {
+	for _, change := range w.changes {
+		if size += len(change.Key) + len(change.Value) + len(change.End) + changeOverhead; size > maxStateWrite {
+			break // before it can overflow
+		}
+	}
+	return size
 }
 
 // stage adds w to a plain batch, whose methods cannot fail.
@@ -68,7 +81,11 @@ func (w stateWrite) stage(batch *pebble.Batch) {
 func (s *Store) commitState(writes []stateWrite) error {
 	return s.commit(&s.stateSyncs, func() error {
 		s.tendReserve()
-		batch := s.state.NewBatch()
+		size := batchOverhead
+		for _, write := range writes {
+			size += write.size()
+		}
+		batch := s.state.NewBatch(pebble.WithInitialSizeBytes(size)) // growing would double it
 		defer batch.Close()
 		for _, write := range writes {
 			write.stage(batch)
@@ -139,13 +156,12 @@ func (r *reader) read(work func() error) error {
 type stateShare struct{ reader }
 
 func (s *stateShare) Write(changes []disk.Change) error {
-	size := 0
-	for _, change := range changes {
-		if size += len(change.Key) + len(change.Value); size > maxStateWrite {
-			return fmt.Errorf("a state write is over the limit of %d MiB", maxStateWrite>>20)
-		}
+	write := stateWrite{id: s.id, changes: changes}
+	size := write.size()
+	if size > maxStateWrite {
+		return fmt.Errorf("a state write is over the limit of %d MiB", maxStateWrite>>20)
 	}
-	return s.store.writes.wait(stateWrite{id: s.id, changes: changes}, size)
+	return s.store.writes.wait(write, size)
 }
 
 func (s *stateShare) Snapshot() disk.Snapshot {
