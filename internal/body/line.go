@@ -40,6 +40,7 @@ const (
 	downStepsSaved            // epoch; steps, log index
 	downWatch                 // epoch; stream, whether watched
 	downFetched               // epoch; component, keys and values
+	downStartPiece            // epoch; the beginning of a long downStart
 )
 
 // messageBytes is the size past which a line starts another message.

@@ -206,7 +206,15 @@ func (l *leader) start(plan *ledger.Plan, links []*downlink) {
 	for i, link := range links {
 		if !link.closed && slices.Contains(plan.Placement, byte(i+1)) {
 			link.epoch, link.savedSteps, link.untold = plan.Epoch, 0, 0
-			link.put(downStart, plan.Epoch, runner.AppendStart(nil, l.saved, link.host, link.hello.Seat == 0))
+			link.putStart(runner.AppendStart(nil, l.saved, link.host, link.hello.Seat == 0))
 		}
 	}
+}
+
+// putStart sends a start in pieces, because its timers may not fit in a message.
+func (link *downlink) putStart(start []byte) {
+	for size := link.member.config.Tuning.PageBytes; len(start) > size; start = start[size:] {
+		link.put(downStartPiece, link.epoch, start[:size])
+	}
+	link.put(downStart, link.epoch, start)
 }

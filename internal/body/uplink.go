@@ -24,6 +24,8 @@ type uplink struct {
 	stalled bool
 	// asked is the program that has been asked for on this line.
 	asked ident.Hash
+	// start gathers the pieces of a start.
+	start []byte
 }
 
 func (u *uplink) flush() {
@@ -156,6 +158,11 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		if m.leader == nil {
 			m.setTime(in.Int(), number != 0)
 		}
+	case downStartPiece:
+		m.uplink.start = append(m.uplink.start, payload...)
+	case downStart:
+		m.takeStart(number, append(m.uplink.start, payload...))
+		m.uplink.start = nil
 	case downHealth:
 		m.uplink.health = string(payload)
 	case downReply:

@@ -30,14 +30,16 @@ func (m *Member) followPlan(view *ledger.View) {
 	}
 }
 
+func (m *Member) takeStart(epoch uint64, start []byte) {
+	if view := m.View(); view.Plan.Epoch == epoch && view.Plan.Program == view.Program {
+		m.work = work{plan: &view.Plan, start: start}
+		m.wakeAt(m.now)
+	}
+}
+
 // takeWork handles an item about one epoch.
 func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 	w := &m.work
-	if view := m.View(); kind == downStart && view.Plan.Epoch == epoch && view.Plan.Program == view.Program {
-		*w = work{plan: &view.Plan, start: in.Rest()}
-		m.wakeAt(m.now)
-		return true
-	}
 	if w.plan == nil || w.plan.Epoch != epoch {
 		return true
 	}

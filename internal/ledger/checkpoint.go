@@ -147,22 +147,30 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 	var values []byte
 	for rest := s.add; len(rest) > 0; {
 		joined, began := rest[0], rest[0].Time
+		if len(joined.Values) >= storedChunkBytes {
+			changes, rest = append(changes, c.storeChunk(&s, joined)), rest[1:]
+			continue
+		}
 		values = append(values[:0], joined.Values...)
 		for rest = rest[1:]; len(rest) > 0 && len(values) < storedChunkBytes; rest = rest[1:] {
 			next := rest[0]
-			if next.Epoch != joined.Epoch || next.First != joined.Last()+1 || next.Time-began > storedChunkSpan {
+			if next.Epoch != joined.Epoch || next.First != joined.Last()+1 || next.Time-began > storedChunkSpan ||
+				len(next.Values) >= storedChunkBytes {
 				break
 			}
 			joined.Count, joined.Time, values = joined.Count+next.Count, next.Time, append(values, next.Values...)
 		}
 		joined.Values = values
-		changes = append(changes, disk.Change{
-			Key:   c.keys.path(s.folder, numberKey(joined.Last())),
-			Value: joined.Append(wire.AppendInt(make([]byte, 0, len(values)+64), s.offset)),
-		})
-		s.offset += int64(len(values))
+		changes = append(changes, c.storeChunk(&s, joined))
 	}
 	return changes
+}
+
+// storeChunk returns the write of a stream's next chunk.
+func (c *Checkpoint) storeChunk(s *streamChange, chunk Chunk) disk.Change {
+	value := chunk.Append(wire.AppendInt(make([]byte, 0, len(chunk.Values)+64), s.offset))
+	s.offset += int64(len(chunk.Values))
+	return disk.Change{Key: c.keys.path(s.folder, numberKey(chunk.Last())), Value: value}
 }
 
 // EndCheckpoint follows a successful Write.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/disk"
@@ -83,23 +82,29 @@ type Pair struct{ Key, Value []byte }
 
 // all returns a copy of a folder, in order of key.
 func (k *keys) all(f folder) []Pair {
-	found := map[string][]byte{}
-	start := k.path(f, nil)
+	var pairs []Pair
+	add := func(key, value []byte) {
+		if len(value) > 0 {
+			both := slices.Concat(key, value)
+			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
+		}
+	}
+	fresh, flushing, start := k.fresh[f], k.flushing[f], k.path(f, nil)
 	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
-		found[string(key[len(start):])] = bytes.Clone(value)
+		if key = key[len(start):]; fresh[string(key)] == nil && flushing[string(key)] == nil {
+			add(key, value)
+		}
 		return true
 	}))
-	for _, layer := range [...]overlay{k.flushing, k.fresh} {
-		for key, cell := range layer[f] {
-			found[key] = bytes.Clone(*cell)
+	for key, cell := range flushing {
+		if fresh[key] == nil {
+			add([]byte(key), *cell)
 		}
 	}
-	var pairs []Pair
-	for _, key := range slices.Sorted(maps.Keys(found)) {
-		if len(found[key]) > 0 {
-			pairs = append(pairs, Pair{Key: []byte(key), Value: found[key]})
-		}
+	for key, cell := range fresh {
+		add([]byte(key), *cell)
 	}
+	slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) })
 	return pairs
 }
 

@@ -16,6 +16,8 @@ const (
 	estimatedBytes = 512 << 10
 	// maxKeyBytes bounds a state key or a timer's name.
 	maxKeyBytes = 4 << 10
+	// maxTimers bounds one component's timers, which are kept in memory and read at each replan.
+	maxTimers = 1_000_000
 	// A failed value is left out of its report past reportedBytes, and the cause is cut at causeBytes.
 	reportedBytes = 1 << 20
 	causeBytes    = 4 << 10
@@ -231,6 +233,9 @@ func checkKey(key string) {
 
 func (c *call) SetTimer(name string, at time.Time) {
 	checkKey(name)
+	if len(c.unit.timers) >= maxTimers && c.unit.timers[name] == nil {
+		refuse("the component is at the limit of %d timers", maxTimers)
+	}
 	// Sub saturates where UnixNano would wrap a far future into the past.
 	c.setTimer(c.unit.timer(name), int64(at.Sub(time.Unix(0, 0))), true)
 }

@@ -1,0 +1,164 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/kinds"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// farHost runs a whole program on a member without a replica. Each reading of its clock takes tick.
+type farHost struct {
+	*Runner
+	t         *testing.T
+	now, tick time.Duration
+	fed       uint64
+	failures  string
+	fetcher   int
+	asked     [][]byte
+}
+
+func (*farHost) Open(uint64, int, uint64, int)           {}
+func (*farHost) Credit(uint64, int)                      {}
+func (*farHost) Close(uint64)                            {}
+func (*farHost) Read(int, string, uint64) ([]byte, bool) { return nil, false }
+
+func (h *farHost) Now() time.Duration {
+	h.now += h.tick
+	return h.now
+}
+
+func (h *farHost) Step(step *ledger.Step) int {
+	h.failures += string(step.Failures)
+	return 1
+}
+
+func (h *farHost) Fetch(c int, keys []string) {
+	h.fetcher = c
+	for _, key := range keys {
+		h.asked = append(h.asked, []byte(key))
+	}
+}
+
+// startFar starts a program whose only input is "in", of type int.
+func startFar(t *testing.T, source string, cacheBytes int) *farHost {
+	registry := kinds.Builtin()
+	compiled, err := program.Compile("test.hcl", []byte("input \"in\" { type = int }\n"+source), registry, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	graph, err := ledger.DecodeGraph(ledger.EncodeProgram(compiled))
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := ledger.Host{Member: 1, Boot: 1}
+	plan := ledger.Plan{Epoch: 1, Hosts: []ledger.Host{host}, Placement: slices.Repeat([]byte{1}, len(graph.Nodes))}
+	saved := &ledger.Ledger{Books: ledger.Books{
+		View: &ledger.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]ledger.Account{{Bytes: 1}}, len(graph.Nodes)),
+		Flows: make([]ledger.Flow, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
+	}}
+	h := &farHost{t: t}
+	h.Runner, err = New(Config{
+		Link: h, Graph: graph, Instances: program.Load(compiled, registry), Plan: &plan, Host: host,
+		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20,
+	}, AppendStart(nil, saved, host, false))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
+// feed sends the next count numbers.
+func (h *farHost) feed(count int) {
+	chunk := ledger.Chunk{First: h.fed + 1, Count: count}
+	for range count {
+		h.fed++
+		value, err := h.Instances[0].Inbox.FromJSON(nil, fmt.Append(nil, h.fed))
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		chunk.Values = wire.AppendBytes(chunk.Values, value)
+	}
+	if err := h.Feed(1, chunk); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// finish runs rounds until there is no work, and calls each after every one. No key exists.
+func (h *farHost) finish(each func()) {
+	for h.Ready(0) {
+		h.Round(0)
+		each()
+		h.Saved(h.steps, h.steps)
+		if asked := h.asked; asked != nil {
+			h.asked = nil
+			h.Fetched(h.fetcher, asked, make([][]byte, len(asked)))
+		}
+	}
+}
+
+func TestCacheStaysBoundedWhileEveryRoundEndsInAFetch(t *testing.T) {
+	const keys, cacheBytes = 20_000, 256 << 10
+	h := startFar(t, "fold \"seen\" {\n from = in\n key = value\n start = 0\n next = state + 1\n}", cacheBytes)
+	h.feed(keys)
+	h.finish(func() {
+		if h.cache.bytes > 2*cacheBytes {
+			t.Fatalf("the cache holds %d bytes, with a limit of %d", h.cache.bytes, cacheBytes)
+		}
+	})
+	if done := h.units[1].inlets[0].cursor; done != keys {
+		t.Errorf("%d of %d values were processed", done, keys)
+	}
+}
+
+func TestManySlowComponentsTakeTurnsAcrossRounds(t *testing.T) {
+	var source strings.Builder
+	for i := range 200 {
+		fmt.Fprintf(&source, "map \"slow%d\" {\n from = in\n to = value\n}\n", i)
+	}
+	h := startFar(t, source.String(), 1<<20)
+	h.tick = 5 * time.Millisecond
+	h.feed(3)
+	var last time.Duration
+	h.finish(func() {
+		if took := h.now - last; took > 100*time.Millisecond {
+			t.Fatalf("a round took %v", took)
+		}
+		last = h.now
+	})
+	for _, u := range h.units {
+		if u.inlets[0].cursor != 3 {
+			t.Fatalf("component %d processed %d of 3 values", u.index, u.inlets[0].cursor)
+		}
+	}
+}
+
+// alarm sets a timer named after each value.
+type alarm struct{ *component.Type }
+
+func (a alarm) Process(ctx component.Context, _ int, v component.Value) error {
+	ctx.SetTimer(string(a.AppendJSON(nil, v)), time.Unix(1, 0))
+	return nil
+}
+
+func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
+	h := startFar(t, "map \"alarm\" {\n from = in\n to = value\n}", 1<<20)
+	h.Instances[1].Processor = alarm{h.Instances[0].Inbox}
+	u := h.units[1]
+	u.timer("2")
+	for i := 1; i < maxTimers; i++ {
+		u.timers[fmt.Sprint(-i)] = nil
+	}
+	h.feed(2)
+	h.finish(func() {})
+	if strings.Count(h.failures, "limit of 1000000 timers") != 1 || len(h.timers) != 1 || h.timers[0].name != "2" {
+		t.Errorf("%d timers are set, and the failures are %q", len(h.timers), h.failures)
+	}
+}
