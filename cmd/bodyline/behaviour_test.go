@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -99,7 +101,7 @@ func TestStatusIsNotHealthyWhileWritesAreWedged(t *testing.T) {
 		_, _ = fmt.Fprintln(send.stdin, 2) // Only a write can show that writes are wedged.
 		return !s.Majority && !s.Settled && strings.Contains(s.Reason, "stalled")
 	})
-	expect(t, 1, "no progress for 3s", "", "status", "--wait", "--timeout", "3s", "--dir", pi.dir)
+	expect(t, 1, "\nbodyline: no progress for 3s", "", "status", "--wait", "--timeout", "3s", "--dir", pi.dir)
 	for _, d := range []*device{server, laptop, pi} {
 		d.impose("disk_stalled", false)
 	}
@@ -156,4 +158,24 @@ func TestAnIdleBodyWritesNothing(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		return files() == before
 	})
+}
+
+func TestASlowBackupShowsItsProgress(t *testing.T) {
+	t.Parallel()
+	home := newDevice(t, "home").found("storage")
+	home.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }\n")
+	home.send("in", `"`+strings.Repeat("x", 2<<20)+`"`)
+
+	backup := command(t, "backup", "-", "--dir", home.dir)
+	stdout, err := backup.StdoutPipe()
+	must(t, err)
+	stderr, err := backup.StderrPipe()
+	must(t, err)
+	must(t, backup.Start())
+	defer time.AfterFunc(patience, func() { _ = backup.Process.Kill() }).Stop()
+	said, _ := bufio.NewReader(stderr).ReadString('\n') // Until then, the backup waits for its reader.
+	written, _ := io.Copy(io.Discard, stdout)
+	if err := backup.Wait(); err != nil || !strings.Contains(said, "so far") || written < 2<<20 {
+		t.Errorf("the backup said %q and wrote %d bytes: %v", said, written, err)
+	}
 }
