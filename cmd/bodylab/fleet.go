@@ -52,7 +52,7 @@ func fleetCommand() *cobra.Command {
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
 	flags.DurationVar(&f.Duration, "duration", 0, "of the scenario (default: 3m of churn, 100s of restarts, 15s of storm, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
-	flags.IntVar(&f.Threads, "threads", 1, "GOMAXPROCS of each process")
+	flags.IntVar(&f.Threads, "threads", 2, "GOMAXPROCS of each process; 1 if there are over four to a core")
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")
 	flags.IntVar(&f.Position, "position", 0, "this machine's place in --machines, from 0")
 	flags.Int64Var(&f.start, "start", 0, "the Unix time by which all machines have formed their Bodies")
@@ -74,6 +74,9 @@ func (f *fleetRun) check() error {
 		// An input that comes alone takes milliseconds of CPU, spread over its Body's hosts.
 		const quietBodiesPerCore = 20
 		f.Least = min(1, float64(quietBodiesPerCore*runtime.NumCPU())/float64(max(f.Bodies, 1)))
+	}
+	if !f.flags.Changed("threads") && f.Processes > 4*runtime.NumCPU()*max(len(f.machines), 1) {
+		f.Threads = 1
 	}
 	if !f.flags.Changed("duration") {
 		f.Duration = f.Scenario.UsualDuration()
