@@ -45,7 +45,7 @@ heavily loaded. `FromJSON` moved between 260 and 560 ns across runs, so read the
 | Map to a two-field record | 137 ns | 1 |
 | Keyed fold with `emit`, on a map in memory | 346 ns | 2 |
 | Window of 10; of 10,000, per value | 0.7; 1.4 µs | 6; 9 |
-| Sliding window of 10; of 1,000 | 2.6; 140 µs | 34; 1,904 |
+| Sliding window of 10; of 1,000 | 1.9; 29 µs | 30; 106 |
 | Check; load 200 components | 16; 13 ms | |
 | Check; load 10,000, in chains of 8 | 620; 590 ms | |
 | Check; load 10,000, in one chain | 720; 490 ms | |
@@ -61,4 +61,5 @@ Two hundred loaded components keep 87 KiB (`TestLoadKeepsNoSyntax`).
   first attempt to avoid it. Only text that needs escaping goes through it now, and there are none.
 - HCL does not tell `21` from `21.0`, so numbers are read from the source text. It also reads `count-1` as one name, which the
   checker explains. Its parser recurses without a limit, so the tokens are screened for depth first.
-- A sliding window reads each of its values from state for every new one. It is the slowest thing in the table, and has not been tuned.
+- A sliding window first read each of its values from a key of its own, for every new one: 140 µs and 1,904 allocations for 1,000. It now packs
+  each 32 into a page, which writes every value twice, and it is still the slowest thing in the table, since it emits the whole list.
