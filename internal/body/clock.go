@@ -64,7 +64,8 @@ func (m *Member) watchWall() {
 // chooseTime sets the leader's clock, and reports whether it changed. Calendar clocks move it
 // only if most of them agree, or if there is nothing better.
 func (m *Member) chooseTime(lastSaved int64) (changed bool) {
-	c := &m.clock
+	c, before := &m.clock, m.clock
+	m.inheritTime()
 	walls := []time.Duration{c.wallOffset}
 	for _, p := range m.peers {
 		if p.present() {
@@ -83,7 +84,6 @@ func (m *Member) chooseTime(lastSaved int64) (changed bool) {
 			target = walls[(len(walls)-1)/2]
 		}
 	}
-	before := *c
 	c.slewing = c.slewing && found
 	switch {
 	case found && (!c.anchored || (target-c.offset).Abs() > maxSlew):
@@ -99,6 +99,19 @@ func (m *Member) chooseTime(lastSaved int64) (changed bool) {
 	}
 	c.running = true
 	return *c != before
+}
+
+// inheritTime lets a leader that has just started carry on the time that its peers have kept.
+func (m *Member) inheritTime() {
+	c := &m.clock
+	if c.anchored {
+		return
+	}
+	for _, p := range m.peers {
+		if p.present() && p.greeting.Time != 0 && (!c.anchored || p.timeOffset > c.offset) {
+			c.offset, c.running, c.anchored = p.timeOffset, true, true
+		}
+	}
 }
 
 // slew moves the clock a little toward target. A step would fire running timers early.

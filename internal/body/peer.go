@@ -43,6 +43,13 @@ type peer struct {
 	// Within one boot, greetings and lines only count up, so replays are recognised.
 	lastBoot, lastGreeting, lastLine uint64
 
+	// keptAt is the count of syncs at which this member has the peer's boot on disk, and toldKept
+	// is set once the peer has heard so.
+	keptAt   uint64
+	toldKept bool
+	// timeOffset follows the Body's time as the peer keeps it, if it does.
+	timeOffset time.Duration
+
 	preVote []byte
 	losses  int
 	lostAt  time.Duration
@@ -72,7 +79,11 @@ type greeting struct {
 	Number uint64 `json:"number"`
 	// Heard is the receiver's boot, if the sender has heard from it in this session.
 	Heard uint64 `json:"heard,omitempty"`
-	Wall  int64  `json:"wall"`
+	// Kept says that the sender has saved the receiver's mark.
+	Kept bool `json:"kept,omitempty"`
+	// Wall is the sender's calendar clock, and Time the Body's time if the sender keeps it.
+	Wall int64 `json:"wall"`
+	Time int64 `json:"time,omitempty"`
 
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
@@ -131,6 +142,7 @@ func (m *Member) lose(p *peer) {
 	}
 	seat := p.seat
 	p.boot, p.greeted, p.greeting, p.seat, p.preVote, p.diverges = 0, false, greeting{}, 0, nil, false
+	p.keptAt, p.toldKept = 0, false
 	if seat != 0 && m.replica != nil {
 		m.replica.Reconnected(seat)
 	}
@@ -248,7 +260,7 @@ func (m *Member) hear(p *peer, boot uint64, g greeting) {
 		p.toldView = false
 	}
 	before := p.greeting
-	p.boot, p.greeting, p.wallOffset = boot, g, wallOffset(g.Wall, m.now)
+	p.boot, p.greeting, p.wallOffset, p.timeOffset = boot, g, wallOffset(g.Wall, m.now), wallOffset(g.Time, m.now)
 	if heard && !p.greeted {
 		p.greeted, p.greetedAt = true, m.now
 	}
@@ -285,7 +297,7 @@ func (m *Member) announce() {
 	changed := now != m.announced
 	m.announced = now
 	for _, p := range m.peers {
-		if p.up && (changed || p.mustGreet) {
+		if p.up && (changed || p.mustGreet || !p.toldKept && !p.greeting.Started && m.keeps(p)) {
 			m.greet(p, now)
 		}
 	}
@@ -302,6 +314,10 @@ func (m *Member) greet(p *peer, now presence) {
 	g := greeting{
 		presence: now, Number: m.greetings, Heard: p.boot, Wall: m.env.Wall().UnixNano(), Witnesses: m.witnesses.Seen,
 		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges,
+	}
+	p.toldKept = m.keeps(p)
+	if g.Kept = p.toldKept; m.clock.anchored {
+		g.Time = m.timeAt(m.env.Now())
 	}
 	if now.Seat != 0 {
 		g.Chain, g.Last = m.replica.Chain(), m.replica.Last()

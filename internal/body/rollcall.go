@@ -45,7 +45,16 @@ func (m *Member) examine(p *peer) (tell bool) {
 	}
 	p.seat = g.Seat
 	m.witnesses.Note(p.seat, g.Chain.Last())
+	if m.replica != nil && !g.Started && p.keptAt == 0 {
+		p.keptAt = m.replica.SaveWitnesses()
+	}
 	return false
+}
+
+// keeps reports whether this member has a starting peer's mark as safe as it can have it. Until
+// then it could restart, forget a clone, and accept the original again.
+func (m *Member) keeps(p *peer) bool {
+	return p.seat != 0 && (m.replica == nil || m.replica.Synced() >= p.keptAt)
 }
 
 // contradicts reports whether a greeting's chain and this member's differ at the same height.
@@ -130,7 +139,7 @@ func (m *Member) rollCallDone(view *ledger.View) bool {
 	for i := range view.Members {
 		if member := &view.Members[i]; member.ID != m.self.Member {
 			p := m.peer(member.Key)
-			answered := p != nil && p.greeted
+			answered := p != nil && p.greeted && p.greeting.Kept
 			everyone, everyHolder = everyone && answered, everyHolder && (answered || !view.Holders.Votes(member.Seat))
 		}
 	}

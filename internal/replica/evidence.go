@@ -61,8 +61,8 @@ type Witness struct {
 // Witnesses is what a member remembers of all seats.
 type Witnesses struct {
 	Seen []Witness
-	// changed is set while something here is not in any write, and rebooted if that is a new boot.
-	changed, rebooted bool
+	// changed is set while something here is not in any write.
+	changed bool
 }
 
 // MarkOf returns what seen holds of a seat, which is zero if nothing.
@@ -82,8 +82,7 @@ func (w *Witnesses) Note(seat uint64, mark Mark) {
 		i, w.Seen = len(w.Seen), append(w.Seen, Witness{Seat: seat})
 	}
 	if seen := &w.Seen[i]; mark.Count > seen.Count {
-		w.changed, w.rebooted = true, w.rebooted || mark.Boot != seen.Boot
-		seen.Mark = mark
+		seen.Mark, w.changed = mark, true
 	}
 }
 

@@ -145,6 +145,18 @@ func (r *Replica) Chain() Chain {
 // Covers reports whether what a peer remembers of this seat fits this disk.
 func (r *Replica) Covers(witness Mark) bool { return r.meta.chain.Covers(witness) }
 
+// SaveWitnesses has what is remembered of peers written now, and returns the count that Synced
+// reaches once that is done.
+func (r *Replica) SaveWitnesses() uint64 {
+	if r.meta.seat == 0 {
+		return 0
+	}
+	if r.Witnesses.changed {
+		r.write(disk.Batch{}, nil)
+	}
+	return r.meta.chain.Last().Count
+}
+
 // Ledger is the saved state, or nil while the replica has none that it can trust.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
 
@@ -234,7 +246,7 @@ func (r *Replica) Poll(now time.Duration) (next time.Duration) {
 	switch {
 	case !r.Witnesses.changed || r.meta.seat == 0:
 		r.witnessDue = 0
-	case r.Witnesses.rebooted || r.witnessDue != 0 && now >= r.witnessDue:
+	case r.witnessDue != 0 && now >= r.witnessDue:
 		r.write(disk.Batch{}, nil)
 	case r.witnessDue == 0:
 		r.witnessDue = now + witnessDelay

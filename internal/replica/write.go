@@ -26,7 +26,7 @@ func (r *Replica) write(batch disk.Batch, then func()) *write {
 	boot := &r.meta.chain.Boots[len(r.meta.chain.Boots)-1]
 	boot.Count++
 	batch.Meta = r.meta.append(make([]byte, 0, 160), r.Witnesses)
-	r.Witnesses.changed, r.Witnesses.rebooted, r.witnessDue = false, false, 0
+	r.Witnesses.changed, r.witnessDue = false, 0
 	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, then: then})
 	r.Storage.Log.Append(batch, func(err error) { r.Owner.Post(func() { r.written(err) }) })
 	return &r.writes[len(r.writes)-1]
