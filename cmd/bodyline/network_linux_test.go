@@ -93,7 +93,7 @@ func (m machine) awaitAt(addresses map[string]string) {
 	m.await(fmt.Sprint(addresses), func(s bodyline.Status) bool {
 		return s.Settled && s.Host == m.name && !slices.ContainsFunc(s.Members, func(member bodyline.MemberStatus) bool {
 			address, wanted := addresses[member.Name]
-			return wanted && !(member.Up && slices.Equal(member.Addrs, []string{address + ":7447"}))
+			return wanted && (!member.Up || !slices.Equal(member.Addrs, []string{address + ":7447"}))
 		})
 	})
 }
@@ -105,18 +105,22 @@ func TestMembersMeetAgainAfterEveryAddressChanges(t *testing.T) {
 	server.found("storage")
 	laptop.join(server.device, "storage,display")
 	pi.join(server.device, "storage,sensor")
+	hidden := home.plug("hidden", "192.0.2.4")
+	hidden.join(server.device, "", "--advertise", "none")
 	server.do("deploy", sums)
-	pi.awaitUp("server", "laptop")
+	pi.awaitUp("server", "laptop", "hidden")
 	sendNumbers(t, pi.dir, 1, 3)
 
 	// A new router hands out another network.
 	server.move("198.51.100.1")
 	laptop.move("198.51.100.2")
 	pi.move("198.51.100.3")
-	pi.awaitAt(map[string]string{"server": "198.51.100.1", "laptop": "198.51.100.2", "pi": "198.51.100.3"})
+	hidden.move("198.51.100.4")
+	hidden.awaitAt(map[string]string{"server": "198.51.100.1", "laptop": "198.51.100.2", "pi": "198.51.100.3"})
 	sendNumbers(t, pi.dir, 4, 6)
 
 	// After a power cut, the laptop has the address that the server had.
+	hidden.kill()
 	for m, address := range map[*machine]string{&server: "198.51.100.11", &laptop: "198.51.100.1", &pi: "198.51.100.13"} {
 		m.kill()
 		m.move(address)
