@@ -21,6 +21,9 @@ type Env interface {
 	// Send passes a message to a peer without blocking; nobody modifies it afterwards. Between
 	// PeerUp and PeerDown, messages arrive in order, and bulk ones in an order of their own.
 	Send(to ident.Key, message []byte, bulk bool)
+	// Doubt says that another member has given up on a peer. If that peer is silent here too,
+	// its session should end without the patience that a poor link is otherwise given.
+	Doubt(peer ident.Key)
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.

@@ -18,13 +18,17 @@ const (
 	// A member that returns is planned for after returnDelay, doubled for each recent loss.
 	returnDelay    = 20 * time.Millisecond
 	maxReturnDelay = 2 * time.Second
-	maxCauses      = 4
+	// A loss within lossSpread of the last, or of an election, is planned for after lossGather.
+	lossSpread = 500 * time.Millisecond
+	lossGather = 120 * time.Millisecond
+	maxCauses  = 4
 )
 
 // replanner decides when an epoch ends. At most one plan is in flight.
 type replanner struct {
 	planDue time.Duration
 	causes  []string
+	lostAt  time.Duration
 	// placed is the program of the tip's plan, if the leader has seen it.
 	placed *ledger.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
@@ -40,6 +44,17 @@ func (l *leader) replan(cause string, delay time.Duration) {
 		l.causes = append(l.causes, cause)
 	}
 	l.member.wakeAt(l.planDue)
+}
+
+// replanForLoss acts on one loss at once. If another follows, more are probably being noticed,
+// a heartbeat apart, and they share a plan.
+func (l *leader) replanForLoss(cause string) {
+	now, delay := l.member.now, time.Duration(0)
+	if now-max(l.lostAt, l.openedAt) < lossSpread {
+		delay = lossGather
+	}
+	l.lostAt = now
+	l.replan(cause, delay)
 }
 
 // welcome takes a member's hello.

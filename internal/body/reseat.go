@@ -44,6 +44,8 @@ const (
 type seat struct {
 	id      uint64
 	fitness fitness
+	// dialOnly marks a member without an address. Two such cannot reach each other.
+	dialOnly bool
 }
 
 func (l *leader) pollSeats() {
@@ -77,6 +79,7 @@ func (l *leader) review() (seats []seat) {
 	m.replica.Progress(func(id, match uint64, flowing bool) {
 		member := view.MemberBySeat(id)
 		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), m.ready(id)
+		dialOnly := member != nil && len(member.Addrs) == 0
 		if wanted {
 			l.keepFrom = min(l.keepFrom, match)
 		}
@@ -89,21 +92,21 @@ func (l *leader) review() (seats []seat) {
 		switch quiet := m.now - absent[id]; {
 		case !votes && (!wanted || !ready || l.leaving(member)):
 		case !votes && flowing && match >= l.reviewedIndex && match > 0:
-			seats = append(seats, seat{id, standby})
+			seats = append(seats, seat{id, standby, dialOnly})
 		case !votes:
 			l.seatsDue = min(l.seatsDue, m.now+seatsInterval)
 		case !wanted && !ready:
-			seats = append(seats, seat{id, useless})
+			seats = append(seats, seat{id, useless, dialOnly})
 		case !wanted:
-			seats = append(seats, seat{id, unwanted})
+			seats = append(seats, seat{id, unwanted, dialOnly})
 		case ready:
-			seats = append(seats, seat{id, serving})
+			seats = append(seats, seat{id, serving, dialOnly})
 		case quiet < swapAfter:
-			seats, l.seatsDue = append(seats, seat{id, napping}), min(l.seatsDue, absent[id]+swapAfter)
+			seats, l.seatsDue = append(seats, seat{id, napping, dialOnly}), min(l.seatsDue, absent[id]+swapAfter)
 		case quiet < shrinkAfter:
-			seats, l.seatsDue = append(seats, seat{id, silent}), min(l.seatsDue, absent[id]+shrinkAfter)
+			seats, l.seatsDue = append(seats, seat{id, silent, dialOnly}), min(l.seatsDue, absent[id]+shrinkAfter)
 		default:
-			seats = append(seats, seat{id, gone})
+			seats = append(seats, seat{id, gone, dialOnly})
 		}
 	})
 	l.absent, l.reviewedIndex, l.reviewedAt = absent, l.saved.Index, m.now
@@ -166,16 +169,24 @@ func chooseVoters(seats []seat, current, storers int, leader uint64) []uint64 {
 	case current == 5 && storers-count(gone) < 5, current == 1 && ready >= 3:
 		size = 3
 	}
-	rank := func(s seat) int {
-		if s.id == leader && s.fitness == serving {
-			return -1
-		}
+	for i, s := range seats {
 		if s.fitness == napping && size < current {
-			return int(silent) // a smaller set has no room for a holder that may not return
+			seats[i].fitness = silent // a smaller set has no room for a holder that may not return
 		}
-		return int(s.fitness)
 	}
-	slices.SortFunc(seats, func(a, b seat) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.id, b.id)) })
+	// A member that can be dialled goes before one that cannot, if both are fit to hold.
+	tier := func(s seat) int {
+		switch {
+		case s.id == leader && s.fitness == serving:
+			return 0
+		case s.fitness <= standby && !s.dialOnly:
+			return 1
+		}
+		return 2
+	}
+	slices.SortFunc(seats, func(a, b seat) int {
+		return cmp.Or(tier(a)-tier(b), cmp.Compare(a.fitness, b.fitness), cmp.Compare(a.id, b.id))
+	})
 	voters := make([]uint64, size)
 	for i := range voters {
 		voters[i] = seats[i].id

@@ -52,7 +52,7 @@ func (l *leader) drop(p *peer, cause string) {
 	link.closed = true
 	l.closeFeeds(link)
 	if link.planned {
-		l.replan(link.name()+" "+cause, 0)
+		l.replanForLoss(link.name() + " " + cause)
 	}
 }
 

@@ -30,6 +30,12 @@ func (e *env) Send(to ident.Key, message []byte, bulk bool) {
 	}
 }
 
+func (e *env) Doubt(peer ident.Key) {
+	if c := e.channels[peer]; c != nil {
+		c.Doubt()
+	}
+}
+
 func (e *env) Go(work, then func()) {
 	e.background.Go(func() {
 		defer (*Life)(e).contain()

@@ -121,7 +121,7 @@ func (l *lab) profileInto(path string) {
 	var err error
 	if l.profile != nil && l.profile.Name() != path {
 		pprof.StopCPUProfile()
-		err, l.profile = l.profile.Close(), nil
+		err, l.profile = errors.Join(l.profile.Close(), writeHeapProfile(l.profile.Name()+".heap")), nil
 	}
 	if l.profile == nil && path != "" {
 		if l.profile, err = os.Create(path); err == nil {
@@ -131,6 +131,14 @@ func (l *lab) profileInto(path string) {
 	if err != nil {
 		l.host.logger.Error("cannot take a CPU profile", "error", err)
 	}
+}
+
+func writeHeapProfile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }
 
 func (l *lab) stops(id ident.Body) bool { return slices.Contains(l.current.Load().Stopped, id) }

@@ -28,7 +28,9 @@ type end struct {
 	open bool
 	// heard is when the last sign of life arrived, and tolerance the silence that ends the session.
 	heard, tolerance time.Duration
-	control, bulk    lane
+	// doubted is when the member last passed on another's doubt of the peer.
+	doubted       time.Duration
+	control, bulk lane
 }
 
 // lane holds what is on its way to an end. A nil message says that the peer has closed.
@@ -84,7 +86,7 @@ func (w *world) watch(e *end) {
 	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
 		e.heard = w.now
 	}
-	if w.now-e.heard > e.tolerance || !e.process.wants(e.peer.process.key) {
+	if silence := w.now - e.heard; silence > e.tolerance || e.doubted > e.heard && silence > 300*ms || !e.process.wants(e.peer.process.key) {
 		w.close(e)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
@@ -22,6 +23,8 @@ type session struct {
 	introduced func(key ident.Key, addr string)
 	// Of the silence since silentSince, excused was this host's own. Only the watcher uses them.
 	silentSince, excused time.Duration
+	// doubted is when another host last reported the peer lost.
+	doubted atomic.Int64
 
 	mu sync.Mutex
 	// cause is why the session ended, or nil.

@@ -63,6 +63,9 @@ func (t *Transport) watch() {
 // peer may have been paused with it.
 func (s *session) check(at, paused time.Duration) time.Duration {
 	heard, tolerance := s.socket.lastHeard(), s.tolerance()
+	if time.Duration(s.doubted.Load()) > heard {
+		tolerance = leastTolerance
+	}
 	if heard != s.silentSince {
 		s.silentSince, s.excused = heard, 0
 	}
@@ -79,6 +82,10 @@ func (s *session) check(at, paused time.Duration) time.Duration {
 	}
 	return at + beatEvery
 }
+
+// Doubt says that another host has lost this peer. Two hosts that stop hearing it together have
+// better evidence than either link's history, so the present silence gets the least tolerance.
+func (c *Channel) Doubt() { c.session.doubted.Store(int64(now())) }
 
 // sweep forgets the peers that nothing has wanted for a while.
 func (t *Transport) sweep(at time.Duration) {
