@@ -271,7 +271,7 @@ func (m *Member) adopt(view *ledger.View) {
 	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
 	for _, p := range m.peers {
 		left := view.MemberByKey(p.key) == nil
-		if p.greeted && (left || joined) {
+		if left && p.greeted || joined && !left && p.up {
 			p.toldView = false
 			m.sendView(p)
 		}

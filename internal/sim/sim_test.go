@@ -54,6 +54,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a dead seat is kept before a live one", "chaos", []uint64{3772}},
 		{"a member never hears of the new leader", "unknown-heir", []uint64{1}},
 		{"a member never hears of the new leader", "chaos", []uint64{7634}},
+		{"a member misses that news while it is greeting", "churn", []uint64{33999, 67341}},
 		{"the heir does not know that the joint state is over", "heir-restarts", []uint64{2, 4, 8, 9}},
 		{"the heir does not know that the joint state is over", "chaos", []uint64{3724}},
 		{"the outgoing holder will not stand", "heir-restarts", []uint64{22, 26, 199}},
