@@ -75,6 +75,7 @@ finds nothing. It cannot be closed, because those present see exactly what an ho
 A clone of an image is wider. If the original keeps running and the roll call ends without some member, the original
 and the clone can each form a majority with one peer, though nobody knew better at the time. Strict mode closes both.
 
-The model has three holders, one bad disk and no changes of membership. It takes the floor to last, where the product
-must drop it once its greeter is lost, which is the first case above. Five holders, swaps and the real code are the
-simulator's job.
+The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in two places. It
+drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. And it starts the write of a new boot's
+mark at once but does not wait for it, which leaves a clone a window of one sync. Five holders, swaps and the real code
+are the simulator's job.
