@@ -295,7 +295,7 @@ func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
 	var err error
 	m.env.Go(func() {
 		if program.Graph, err = graph(); err == nil {
-			program.Instances = m.config.Load(program.Graph.Program)
+			program.Instances = m.config.Load(program.Program)
 		}
 	}, func() {
 		if m.stopped || m.loading != hash {
