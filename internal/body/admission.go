@@ -16,9 +16,10 @@ const (
 	// An input refuses values once this much waits for its host.
 	lagValues = 32 << 10
 	lagBytes  = 64 << 20
-	// A sender with less than 1/trickleShare of the room unsaved is not what overloads the Body,
-	// and is taken until there is trickleRoom times too much.
-	trickleShare = 256
+	// A sender within its share of the room for unsaved records is not what overloads the Body,
+	// and is taken until there is trickleRoom times too much. The room has at least trickleShare
+	// shares, each as large as what a waiting client keeps in flight.
+	trickleShare = 128
 	trickleRoom  = 16
 )
 
@@ -46,7 +47,7 @@ func (a *admission) charge(sender uint64, bytes int) {
 // overloaded reports whether a send must wait for the disks. Bulk must not shut out small values.
 func (l *leader) overloaded(send ledger.Send, again bool) bool {
 	room := l.member.config.Tuning.UnsavedBytes
-	if l.unsavedBy[send.Sender]+len(send.Values) <= room/trickleShare {
+	if l.unsavedBy[send.Sender]+len(send.Values) <= room/max(trickleShare, len(l.unsavedBy)) {
 		return l.unsavedBytes >= trickleRoom*room
 	}
 	// Refusing a repeat would leave its sender in doubt, so repeats get more room.

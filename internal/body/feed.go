@@ -9,8 +9,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
 
-// unwatchDelay is how long a stream stays written for a tap that may be coming back.
-const unwatchDelay = 30 * time.Second
+const (
+	// unwatchDelay is how long a stream stays written for a tap that may be coming back.
+	unwatchDelay = 30 * time.Second
+	// A line carries lineWindows windows of values at once, however many feeds it has. Past that,
+	// a feed may still send 1/lightShare of a window, so that small values do not wait for bulk.
+	lineWindows = 4
+	lightShare  = 256
+)
 
 // feed sends one stream down one line, as far as its credit goes.
 type feed struct {
@@ -23,7 +29,7 @@ type feed struct {
 	ahead  bool
 	follow Follow
 
-	begun, queued, closed bool
+	begun, queued, parked, closed bool
 }
 
 // feeds is the leader's index of feeds.
@@ -90,7 +96,7 @@ func (l *leader) credit(f *feed, bytes int) {
 }
 
 func (l *leader) enqueue(f *feed) {
-	if !f.queued && f.credit > 0 {
+	if !f.queued && !f.parked && f.credit > 0 {
 		f.queued = true
 		l.queue = append(l.queue, f)
 	}
@@ -137,7 +143,7 @@ func (l *leader) tryFollow(f *feed) (refusal string) {
 	l.openFeed(f)
 	if f.next == 0 {
 		f.next = l.saved.Flows[f.stream].Head + 1
-		f.link.putChunk(downChunk, f.id, ledger.Chunk{First: f.next})
+		f.link.travelling += f.link.putChunk(downChunk, f.id, ledger.Chunk{First: f.next})
 	}
 	if follow.Outbox && !f.begun {
 		l.skipUnkept(f)
@@ -188,27 +194,56 @@ func (l *leader) pollFeeds() {
 }
 
 func (l *leader) pump(f *feed) {
-	for f.credit > 0 {
-		if f.ahead && f.next <= l.tip.Flows[f.stream].Head {
-			l.chunks = l.tip.Read(f.stream, f.next, f.credit, l.chunks[:0])
-		} else if !f.ahead && f.next <= l.saved.Flows[f.stream].Head {
-			l.chunks = l.saved.Read(f.stream, f.next, f.credit, l.chunks[:0])
+	read, head := l.saved.Read, l.saved.Flows
+	if f.ahead {
+		read, head = l.tip.Read, l.tip.Flows
+	}
+	light := l.member.config.Tuning.WindowBytes / lightShare
+	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
+		if f.link.full() && l.saved.OnDisk(f.stream, f.next) {
+			f.park()
+			return
 		}
-		if len(l.chunks) == 0 {
+		if l.chunks = read(f.stream, f.next, f.credit, l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
 		for _, chunk := range l.chunks {
-			if f.ahead {
-				f.link.fed = true
-				f.link.putChunk(downFeed, f.link.epoch, chunk, f.id)
-			} else {
-				f.link.putChunk(downChunk, f.id, chunk)
+			if light -= len(chunk.Values); light < 0 && f.link.full() {
+				f.park()
+				break
 			}
-			f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+			f.send(chunk)
 		}
 		clear(l.chunks)
-		l.chunks = l.chunks[:0]
 	}
+}
+
+func (f *feed) send(chunk ledger.Chunk) {
+	if link := f.link; f.ahead {
+		link.fed = true
+		link.travelling += link.putChunk(downFeed, link.epoch, chunk, f.id)
+	} else {
+		link.travelling += link.putChunk(downChunk, f.id, chunk)
+	}
+	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+}
+
+func (f *feed) park() { f.parked, f.link.parked = true, append(f.link.parked, f) }
+
+func (link *downlink) full() bool {
+	return link.travelling >= lineWindows*link.member.config.Tuning.WindowBytes
+}
+
+// arrived lets the parked feeds try again, in the order in which they stopped.
+func (link *downlink) arrived(bytes int) {
+	if link.travelling -= bytes; link.full() {
+		return
+	}
+	for _, f := range link.parked {
+		f.parked = false
+		link.leader.enqueue(f)
+	}
+	link.parked = nil
 }
 
 // skipUnkept moves a follower that starts, or has been held up, past what the outbox has let go.

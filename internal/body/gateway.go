@@ -27,6 +27,8 @@ type gateway struct {
 	lastID uint64
 	queued []*operation
 	sent   map[uint64]*operation
+	// sentBytes is the size of the sent operations.
+	sentBytes int
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -91,8 +93,11 @@ func (g *gateway) enqueue(kind uint64, payload []byte, done func(reply)) {
 }
 
 func (g *gateway) hasWork() bool {
-	return g.member.uplink.line != nil && len(g.queued)+len(g.stirred) > 0
+	return g.member.uplink.line != nil && (len(g.queued) > 0 && g.hasRoom() || len(g.stirred) > 0)
 }
+
+// hasRoom keeps many clients together from flooding the link, which would end the epoch.
+func (g *gateway) hasRoom() bool { return g.sentBytes < 2*g.member.config.Tuning.UnsavedBytes }
 
 func (g *gateway) poll() {
 	m := g.member
@@ -103,12 +108,13 @@ func (g *gateway) poll() {
 		}
 		return
 	}
-	for _, op := range g.queued {
-		g.sent[op.id] = op
+	n := 0
+	for ; n < len(g.queued) && g.hasRoom(); n++ {
+		op := g.queued[n]
+		g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
 		line.put(op.kind, op.id, op.payload)
 	}
-	clear(g.queued)
-	g.queued = g.queued[:0]
+	g.queued = slices.Delete(g.queued, 0, n)
 	for _, s := range g.stirred {
 		s.tell(line)
 	}
@@ -141,6 +147,7 @@ func (g *gateway) answer(id uint64, r reply) bool {
 	op := g.sent[id]
 	if op != nil {
 		delete(g.sent, id)
+		g.sentBytes -= len(op.payload)
 		op.finish(r)
 	}
 	return op != nil
@@ -160,6 +167,7 @@ func (g *gateway) lineLost(welcomed bool) {
 	}
 	unanswered := slices.SortedFunc(maps.Values(g.sent), func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
 	clear(g.sent)
+	g.sentBytes = 0
 	for _, op := range unanswered {
 		op.unsure = op.kind != upAsk
 		if op.kind == upSend {

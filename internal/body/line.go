@@ -23,6 +23,7 @@ const (
 	upRefill              // epoch; feed, bytes
 	upClose               // epoch; feed
 	upFetch               // epoch; component, keys
+	upArrived             // bytes of values that have come down
 )
 
 // What the leader sends down.
@@ -110,11 +111,13 @@ func (l *line) putUints(kind, number uint64, fields ...uint64) {
 
 func (l *line) putJSON(kind, number uint64, v any) { l.put(kind, number, mustJSON(v)) }
 
-// putChunk sends a chunk after any leading fields, copying its values only once.
-func (l *line) putChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) {
+// putChunk sends a chunk after any leading fields, copying its values only once. It returns the
+// size of the payload.
+func (l *line) putChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
 	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
 	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
 	l.out = append(append(l.out, l.scratch...), chunk.Values...)
+	return len(l.scratch) + len(chunk.Values)
 }
 
 func (l *line) flush() {

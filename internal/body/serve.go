@@ -30,6 +30,10 @@ type downlink struct {
 	fed bool
 
 	follows, runnerFeeds map[uint64]*feed
+	// travelling counts the bytes of values that are not known to have arrived, and parked holds
+	// the feeds that wait for that to fall.
+	travelling int
+	parked     []*feed
 }
 
 func (l *leader) downlink(p *peer) *downlink {
@@ -159,6 +163,8 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		l.credit(link.follows[number], in.Small())
 	case upUnfollow:
 		l.closeFeed(link.follows[number])
+	case upArrived:
+		link.arrived(int(number))
 	case upStep:
 		return link.step(number, payload)
 	default:

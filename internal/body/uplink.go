@@ -26,6 +26,8 @@ type uplink struct {
 	asked ident.Hash
 	// start gathers the pieces of a start.
 	start []byte
+	// arrived counts the bytes of values that the leader has not been told have come.
+	arrived int
 }
 
 func (u *uplink) flush() {
@@ -142,8 +144,19 @@ func (m *Member) receiveFromLeader(p *peer, in *wire.Reader) {
 	}
 }
 
+func (m *Member) countArrived(bytes int) {
+	u := &m.uplink
+	if u.arrived += bytes; u.arrived >= m.config.Tuning.WindowBytes {
+		u.line.put(upArrived, uint64(u.arrived), nil)
+		u.arrived = 0
+	}
+}
+
 // takeItem handles one item from the leader, and reports whether it made sense.
 func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
+	if kind == downChunk || kind == downFeed {
+		m.countArrived(len(payload))
+	}
 	in := wire.NewReader(payload)
 	switch kind {
 	case downView:

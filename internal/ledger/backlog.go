@@ -136,6 +136,11 @@ func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chun
 	return into
 }
 
+// OnDisk reports whether reading a stream from seq may take the disk.
+func (l *Ledger) OnDisk(stream int, seq uint64) bool {
+	return stream < len(l.stocks) && seq <= l.stocks[stream].Stored
+}
+
 func (l *Ledger) scanChunks(stream int, seq uint64, visit func(offset int64, chunk Chunk) bool) {
 	f := folder{chunkKeys, l.Flows[stream].ID}
 	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool {

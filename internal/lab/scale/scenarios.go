@@ -26,6 +26,7 @@ var scenarios = map[string]struct {
 	"state":          {table("storage"), state},
 	"far-state":      {table(far), farState},
 	"timers":         {timersProgram, timers},
+	"crowd":          {crowdProgram(), crowd},
 	"members":        {pipe("display"), members},
 	"slow-holder":    {pipe("display"), slowHolder},
 	"slow-component": {slowProgram, slowComponent},
