@@ -34,9 +34,9 @@ var (
 )
 
 // separation keeps large values out of the tables, so that compactions move only their keys.
-// Values move again once their table refers to 100 files, which frees what was overwritten.
+// Values move again once their table refers to 250 files, which frees what was overwritten.
 // Pebble's other way to free it, rewriting one file alone, is off: it panics on a damaged block.
-var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 250, TargetGarbageRatio: 1}
 
 // database is a Pebble that is small, sleeps when idle, and neither exits nor hangs on errors.
 type database struct {
@@ -98,7 +98,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 		CacheSize:             cacheSize + 2*int64(opts.memTableSize),
 		MemTableSize:          uint64(opts.memTableSize),
 		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          128,
+		MaxOpenFiles:          2000,
 		LBaseMaxBytes:         16 << 20,
 		L0StopWritesThreshold: math.MaxInt32, // see awaitCompactions
 		EventListener: &pebble.EventListener{

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"os"
@@ -26,7 +27,11 @@ func muffle(file vfs.File, err error) (vfs.File, error) {
 
 func (m muffledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	m.orderMarker(path)
-	return muffle(m.watchedFS.Create(path, category))
+	file, err := muffle(m.watchedFS.Create(path, category))
+	if strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob") {
+		file = bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+	}
+	return file, err
 }
 
 func (m muffledFS) Remove(path string) error {
@@ -108,6 +113,20 @@ func (f muffledFile) SyncTo(length int64) (bool, error) {
 
 // Preallocate does nothing, to keep a quiet store small. Pebble recycles its journals anyway.
 func (muffledFile) Preallocate(int64, int64) error { return nil }
+
+const tableBufferBytes = 128 << 10
+
+// bufferedFile gathers the writes to a table, which Pebble makes 4 KiB at a time. The file beneath is muffled.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f bufferedFile) Sync() error     { return inOrder(f.buffer.Flush, f.File.Sync) }
+func (f bufferedFile) SyncData() error { return inOrder(f.buffer.Flush, f.File.SyncData) }
+func (f bufferedFile) Close() error    { return inOrder(f.buffer.Flush, f.File.Close) }
 
 // voidFile stands in for a file that could not be opened.
 type voidFile struct{ vfs.File }
