@@ -1,0 +1,86 @@
+package main
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+var newFormat = flag.String("new-format", "", "write what this version stores to testdata/formats/NAME.zip")
+
+const heldBack = `
+delay "later" {
+  from = numbers
+  for  = "876000h"
+}
+`
+
+// Each archive holds a host's folder and a backup, as one released version wrote them. They are
+// never rewritten: a change of format adds an archive, and must still open the others.
+func TestDataFromEveryReleaseOpens(t *testing.T) {
+	t.Parallel()
+	archives, _ := filepath.Glob("testdata/formats/*.zip")
+	if len(archives) == 0 {
+		t.Fatal("there are no archives")
+	}
+	for _, path := range archives {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, err := zip.OpenReader(path)
+			must(t, err)
+			defer archive.Close()
+			root := t.TempDir()
+			must(t, os.CopyFS(root, archive))
+
+			dir := filepath.Join(root, "host")
+			start(t, "run", "--dir", dir, "--listen", "127.0.0.1:0", "--json", "--tethered").line()
+			await(t, dir, "doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
+			succeed(t, "vouch", "--dir", dir)
+			await(t, dir, "a settled Body", settled)
+			succeed(t, "history", "--dir", dir)
+			carryOn(t, dir)
+
+			heir := filepath.Join(root, "heir")
+			succeed(t, "recover", filepath.Join(root, "backup"), "--dir", heir, "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
+			runHost(t, heir)
+			carryOn(t, heir)
+		})
+	}
+}
+
+// carryOn needs the old state, the sender's cursor, the reader's place, the waiting values and the timer.
+func carryOn(t *testing.T, dir string) {
+	t.Helper()
+	expect(t, 0, "saved", numbers(1, 30), "send", "numbers", "--sender", "file", "--dir", dir)
+	receiveSums(t, dir, 6, 30)
+	expect(t, 0, `"timers":1`, "", "traffic", "--json", "--dir", dir)
+}
+
+// Run it as: go test ./cmd/bodyline -run TestWriteAFormat -new-format 2
+func TestWriteAFormat(t *testing.T) {
+	if *newFormat == "" {
+		t.Skip("only with -new-format")
+	}
+	root := t.TempDir()
+	dir := filepath.Join(root, "host")
+	succeed(t, "init", "--dir", dir, "--name", "one", "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
+	host := runHost(t, dir)
+	succeed(t, "deploy", write(t, "sums.hcl", read(t, sums)+heldBack), "--dir", dir)
+	expect(t, 0, "saved", numbers(1, 10), "send", "numbers", "--sender", "file", "--dir", dir)
+	receiveSums(t, dir, 1, 5)
+	succeed(t, "backup", filepath.Join(root, "backup"), "--dir", dir)
+	// The backup took a checkpoint, so these are only in the log.
+	expect(t, 0, "saved", numbers(1, 20), "send", "numbers", "--sender", "file", "--dir", dir)
+	must(t, host.cmd.Process.Signal(syscall.SIGKILL))
+	host.wait()
+
+	file, err := os.OpenFile(filepath.Join("testdata/formats", *newFormat+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	must(t, err)
+	archive := zip.NewWriter(file)
+	must(t, errors.Join(archive.AddFS(os.DirFS(root)), archive.Close(), file.Close()))
+}
