@@ -13,7 +13,7 @@ const (
 	mostGCPercent  = 200
 	leastGCPercent = 50
 	// cheapGarbage is allowed between collections however little they cost.
-	cheapGarbage = 32 << 20
+	cheapGarbage = 64 << 20
 )
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.

@@ -11,7 +11,7 @@ func TestOnlyBulkTightensCollection(t *testing.T) {
 		{"before the first collection", 0, 0, 200},
 		{"a small host", 8 << 20, 2 << 20, 200},
 		{"many Bodies", 400 << 20, 400 << 20, 200},
-		{"some bulk", 32 << 20, 4 << 20, 100},
+		{"some bulk", 64 << 20, 4 << 20, 100},
 		{"large values", 400 << 20, 4 << 20, 50},
 	} {
 		if got := gcPercent(c.live, c.scanned); got != c.want {
