@@ -69,3 +69,14 @@ unluckiest before it, and the percentiles no longer hold. The stall model keeps 
 - A link that is flawless except for a rare stall of more than about 175 ms can be given up on at each one. It reconnects at once.
 - Heartbeats are per pair of hosts. A full mesh of 50 in one process on two threads spent 26 µs of CPU on each, sending and
   receiving together, which is 0.64 of a core. That was one run on a shared AMD EPYC virtual machine.
+
+## What separate machines showed
+
+On small virtual machines that were 60 to 88% busy, only 18 of 115 losses were noticed at 275 ms. Starvation and catching
+up look like a bad link, and a host that has just returned is still under suspicion. The peers of one paused leader gave up
+after 299, 300, 322, 430 and 2,000 ms, and the election waited for the last: recovery from a cut had a median of 820 ms and
+a worst of 2,050.
+
+Lowering the weights would have brought back false losses on Wi-Fi. Instead a member that loses a peer tells the others, and
+each applies the least tolerance *to the silence that it is hearing at that moment*. A host on bad Wi-Fi is bad on all its
+links, so nobody gives up early; and a link that is carrying bytes is not touched, so one broken link cannot spread.

@@ -82,9 +82,6 @@ func (m *Member) receiveReplica(p *peer, message []byte) {
 	case replica.IsPreVote(message) && m.led():
 		// The candidate may only have noticed the leader's loss first. If so, it need not ask again.
 		p.preVote = message
-		if leader := m.leadingPeer(); leader != nil && leader != p {
-			m.env.Doubt(leader.key)
-		}
 	default:
 		m.replica.Receive(p.seat, message)
 	}

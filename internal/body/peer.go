@@ -19,6 +19,7 @@ const (
 	kindReplica
 	kindToLeader
 	kindFromLeader
+	kindDoubt
 )
 
 // unsteadyFor is how long a loss counts against a member.
@@ -125,9 +126,20 @@ func (m *Member) PeerUp(key ident.Key) {
 func (m *Member) PeerDown(key ident.Key) {
 	if p := m.peer(key); p != nil && p.up && !m.stopped {
 		m.now, p.up = m.env.Now(), false
+		m.shareDoubt(p)
 		m.lose(p)
 		if view := m.View(); view.MemberByKey(key) == nil {
 			m.peers = slices.DeleteFunc(m.peers, func(other *peer) bool { return other == p })
+		}
+	}
+}
+
+// shareDoubt tells the others of a loss, so that the Body notices a silent member as soon as its
+// steadiest link does.
+func (m *Member) shareDoubt(lost *peer) {
+	for _, p := range m.peers {
+		if lost.greeted && p.greeted && p != lost {
+			m.send(p, append(m.message(kindDoubt, len(lost.key)), lost.key[:]...), false)
 		}
 	}
 }
@@ -220,6 +232,10 @@ func (m *Member) receive(p *peer, message []byte) {
 		m.receiveAsLeader(p, &in)
 	case kindFromLeader:
 		m.receiveFromLeader(p, &in)
+	case kindDoubt:
+		if key := in.Rest(); len(key) == len(ident.Key{}) {
+			m.env.Doubt(ident.Key(key))
+		}
 	}
 }
 
