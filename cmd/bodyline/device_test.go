@@ -64,8 +64,16 @@ func (d *device) found(offers string, flags ...string) *device {
 
 func (d *device) join(inviter *device, offers string, flags ...string) *device {
 	d.t.Helper()
-	d.do("join", strings.TrimSpace(inviter.do("invite")), "--name", d.name, "--offer", offers, "--listen", d.listen)
+	d.enrol(inviter.invite(), offers)
 	return d.run(flags...)
+}
+
+func (d *device) invite() string { return strings.TrimSpace(d.do("invite")) }
+
+// enrol joins a Body without running the host.
+func (d *device) enrol(code, offers string) {
+	d.t.Helper()
+	d.do("join", code, "--name", d.name, "--offer", offers, "--listen", d.listen)
 }
 
 func (d *device) run(flags ...string) *device {

@@ -107,10 +107,10 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 		return nil, err
 	}
 	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs()}
-	view, err := client.Apply(ctx, h.Certificate(), invite, application)
+	welcome, err := client.Apply(ctx, h.Certificate(), invite, application)
 	if err != nil {
 		return nil, err
 	}
-	_, err = h.Add(view)
-	return Membership(view, h.Key()), err
+	_, err = h.Add(&welcome.View, welcome.Admission)
+	return Membership(&welcome.View, h.Key()), err
 }

@@ -47,11 +47,11 @@ func (s *Server) invite(r *Request) (any, error) {
 
 // admit answers a joiner, whose credential is the invite's secret.
 func (s *Server) admit(w http.ResponseWriter, r *http.Request) {
-	view, err := s.admitted(&Request{Request: r, Writer: w})
-	respond(w, view, err)
+	welcome, err := s.admitted(&Request{Request: r, Writer: w})
+	respond(w, welcome, err)
 }
 
-func (s *Server) admitted(r *Request) (*ledger.View, error) {
+func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	key, ok := transport.KeyOf(r.TLS)
 	if !ok {
 		return nil, protocol.Errorf(protocol.Denied, "a joiner must prove its key with a client certificate")
@@ -76,7 +76,8 @@ func (s *Server) admitted(r *Request) (*ledger.View, error) {
 		return nil, err
 	}
 	if view := b.View(); joined(view) {
-		return view, nil
+		admission, err := b.Admit(view.MemberByKey(key))
+		return &protocol.Welcome{View: *view, Admission: admission}, err
 	}
 	return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
 }

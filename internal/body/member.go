@@ -257,6 +257,14 @@ func (m *Member) Stop() {
 	}
 }
 
+// Learn takes a saved view from a member that is not yet a peer, as it would from one that is.
+// The caller has checked that its sender joined after the View that this member has.
+func (m *Member) Learn(view *ledger.View) {
+	if m.active() {
+		m.adopt(view)
+	}
+}
+
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(view *ledger.View) {
 	known := m.View()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/backup"
-	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
@@ -150,14 +149,14 @@ func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol
 
 // Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
 // with the joiner in it.
-func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*ledger.View, error) {
+func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
 	c := newClient(Options{Body: invite.Body.String()})
 	defer c.Close()
 	c.certificate = &certificate
 	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
-	view, err := fetch[ledger.View](ctx, c, http.MethodPost, "/v1/join", application)
-	if err == nil && view.Body != invite.Body {
-		return nil, fmt.Errorf("the inviter answered for Body %s, not %s", view.Body.Short(), invite.Body.Short())
+	welcome, err := fetch[protocol.Welcome](ctx, c, http.MethodPost, "/v1/join", application)
+	if err == nil && welcome.Body != invite.Body {
+		return nil, fmt.Errorf("the inviter answered for Body %s, not %s", welcome.Body.Short(), invite.Body.Short())
 	}
-	return view, err
+	return welcome, err
 }

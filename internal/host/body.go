@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/admission"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -24,6 +25,8 @@ type Body struct {
 	id     ident.Body
 	share  uint64
 	logger *slog.Logger
+	// admission is empty on the Body's founder.
+	admission admission.Chain
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -48,7 +51,7 @@ type bodyState struct {
 
 func newBody(h *Host, w *worker, m membership) *Body {
 	b := &Body{
-		host: h, worker: w, id: m.View.Body, share: m.Share,
+		host: h, worker: w, id: m.View.Body, share: m.Share, admission: m.Admission,
 		logger:  h.logger.With("body", m.View.Body.Short()),
 		retired: make(chan struct{}),
 	}
@@ -112,7 +115,7 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 func (b *Body) publish(view *ledger.View, program *body.Program, running *Life) {
 	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	if worthSaving(old.view, view) {
-		b.host.saver.note(membership{View: view, Share: b.share})
+		b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission})
 	}
 	close(old.replaced)
 }

@@ -75,7 +75,9 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	member := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
 	submit(t, through, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}})
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
-	b, err := h.Add(through.View())
+	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
+	must(t, err)
+	b, err := h.Add(through.View(), admitted)
 	must(t, err)
 	return b
 }

@@ -144,7 +144,7 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 func (h *Host) assemble(listener net.Listener) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
-	network := transport.Config{Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger}
+	network := transport.Config{Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Porter: (*porter)(h)}
 	disk := store.Options{Logger: h.logger, MarkerDir: h.options.MarkerDir}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)

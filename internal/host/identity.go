@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"github.com/hearthnet/bodyline/internal/admission"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/transport"
@@ -31,6 +32,8 @@ type membership struct {
 	// Share names the Body's part of the store.
 	Share uint64       `json:"share,string"`
 	View  *ledger.View `json:"view"`
+	// Admission proves this host's join to members that missed it.
+	Admission admission.Chain `json:"admission,omitempty"`
 }
 
 // Identity is what anyone who can read a host's folder can know of it.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/admission"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -40,7 +41,7 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 
 // Add makes the host a member of a Body that has let it join. If the host had been removed from
 // that Body, it starts afresh.
-func (h *Host) Add(view *ledger.View) (*Body, error) {
+func (h *Host) Add(view *ledger.View, admitted admission.Chain) (*Body, error) {
 	self := view.MemberByKey(h.Key())
 	if self == nil {
 		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
@@ -58,7 +59,7 @@ func (h *Host) Add(view *ledger.View) (*Body, error) {
 			return nil, err
 		}
 	}
-	m := membership{View: view, Share: rand.Uint64()}
+	m := membership{View: view, Share: rand.Uint64(), Admission: admitted}
 	if err := h.identity.save(m); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (s *saver) flush() error {
 			return err
 		}
 		s.mu.Lock()
-		if s.unsaved[id] == m {
+		if s.unsaved[id].View == m.View {
 			delete(s.unsaved, id)
 		}
 		s.mu.Unlock()

@@ -45,6 +45,13 @@ type Application struct {
 	Addrs  []string `json:"addrs,omitempty"`
 }
 
+// Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's
+// proof of that, which is an admission.Chain.
+type Welcome struct {
+	ledger.View
+	Admission []byte `json:"admission"`
+}
+
 // Enrolment makes a host a member: of the Body that Code invites it to, or of a new one.
 type Enrolment struct {
 	Code   string   `json:"code,omitempty"`

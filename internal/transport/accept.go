@@ -56,7 +56,7 @@ func (t *Transport) accept() {
 	}
 }
 
-// serve passes an accepted connection on, as a peer's or a client's.
+// serve passes an accepted connection on, as a peer's, a knock or a client's.
 func (t *Transport) serve(conn net.Conn, config *tls.Config, shaken func()) error {
 	defer shaken()
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
@@ -74,7 +74,19 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config, shaken func()) erro
 		return err
 	}
 	shaken()
-	if secure.ConnectionState().NegotiatedProtocol != Protocol {
+	state := secure.ConnectionState()
+	if state.NegotiatedProtocol == knockProtocol {
+		caller, proved := KeyOf(&state)
+		if !proved || t.config.Porter == nil {
+			return errUnwanted
+		}
+		defer t.visit(ctx, caller, socket)()
+		if err := answer(ctx, t.config.Porter, secure, caller); err != nil {
+			t.config.Logger.Debug("knock declined", "from", conn.RemoteAddr(), "error", err)
+		}
+		return nil
+	}
+	if state.NegotiatedProtocol != Protocol {
 		return t.clients.offer(ctx, secure)
 	}
 	if err := t.establish(ctx, socket, secure); err != nil {

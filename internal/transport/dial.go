@@ -18,6 +18,8 @@ const (
 	connectTimeout = 2500 * time.Millisecond
 	// stagger is the head start that each of a peer's addresses has over the next.
 	stagger = 100 * time.Millisecond
+	// briskAttempts is how many are made at most a second apart.
+	briskAttempts = 100
 )
 
 // redialAfter is the pause after some failed attempts in a row. It can grow long, because a host
@@ -27,7 +29,7 @@ func redialAfter(failures int) time.Duration {
 		return 0
 	}
 	pause := min(10*time.Millisecond<<min(failures, 10), time.Second)
-	if failures > 100 {
+	if failures > briskAttempts {
 		pause = 4 * time.Second
 	}
 	return pause/2 + rand.N(pause/2)
@@ -64,7 +66,16 @@ func (t *Transport) redial(p *peer, failures int) {
 		if !t.dialAll(p) {
 			return
 		}
+		if !t.hasMet(p) { // it may not know of this host, and then will not dial it on its return
+			failures = min(failures, briskAttempts-1)
+		}
 	}
+}
+
+func (t *Transport) hasMet(p *peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return p.seen != ""
 }
 
 // targets returns the addresses to try. If there are none, the dialler's work is over.
@@ -126,8 +137,8 @@ func (t *Transport) dialAll(p *peer) bool {
 			select {
 			case <-ctx.Done():
 			case <-time.After(time.Duration(i) * stagger):
-				if err := t.dial(ctx, p.key, addr); err != nil {
-					t.noteFailure(p, addr, err)
+				if reached, err := t.dial(ctx, p.key, addr); err != nil {
+					t.noteFailure(p, addr, reached, err)
 				}
 			}
 		})
@@ -136,27 +147,44 @@ func (t *Transport) dialAll(p *peer) bool {
 	return len(addrs) > 0
 }
 
-func (t *Transport) noteFailure(p *peer, addr string, err error) {
+func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.session == nil {
-		p.problem = fmt.Sprintf("%s: %v", addr, err)
+	if p.session != nil {
+		return
+	}
+	p.problem = fmt.Sprintf("%s: %v", addr, err)
+	if reached {
+		p.refusedAt = addr
+		t.knockSoon(p)
+	} else if p.refusedAt == addr {
+		p.refusedAt = ""
 	}
 }
 
-func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) error {
+// dial tries for a session. It also reports whether the host with this key was there.
+func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
+	socket, secure, err := t.connect(ctx, key, addr, Protocol)
+	if err != nil {
+		return false, err
+	}
+	return true, t.establish(ctx, socket, secure)
+}
+
+// connect returns once the other side has proved its key, which is before it has judged ours.
+func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol string) (*socket, *tls.Conn, error) {
 	leave, err := t.outbound.enter(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer leave()
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	config := ClientConfig(&t.config.Certificate, func(found ident.Key) bool { return found == key })
-	config.NextProtos = []string{Protocol}
+	config.NextProtos = []string{protocol}
 	socket, err := newSocket(conn)
 	secure := tls.Client(socket, config)
 	if err == nil {
@@ -164,8 +192,7 @@ func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) error 
 	}
 	if err != nil {
 		conn.Close()
-		return err
+		return nil, nil, err
 	}
-	leave()
-	return t.establish(ctx, socket, secure)
+	return socket, secure, nil
 }

@@ -30,9 +30,7 @@ func (t *Transport) establish(ctx context.Context, socket *socket, conn *tls.Con
 	state := conn.ConnectionState()
 	key, _ := KeyOf(&state)
 	socket.tcp.limitUnsent()
-	if t.config.Wrap != nil {
-		socket.Wire = t.config.Wrap(key, socket.Wire)
-	}
+	t.wrap(key, socket)
 	defer func() {
 		if err != nil {
 			socket.Close()
@@ -57,6 +55,12 @@ func (t *Transport) establish(ctx context.Context, socket *socket, conn *tls.Con
 		}
 	}
 	return t.admit(ctx, key, process, socket, conn)
+}
+
+func (t *Transport) wrap(key ident.Key, socket *socket) {
+	if t.config.Wrap != nil {
+		socket.Wire = t.config.Wrap(key, socket.Wire)
+	}
 }
 
 // greet sends ours, which may be empty, and reads the peer's greeting.
@@ -129,11 +133,12 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	for e := range p.wanted {
 		s.list(e, !e.hidden)
 	}
-	p.session, p.problem = s, ""
+	p.session, p.problem, p.refusedAt = s, "", ""
 	p.seen, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
 	p.wake()
 	p.hangUp()
+	t.knockSoon(p)
 	t.tasks.Go(func() { t.run(p, s) })
 	return nil, nil
 }

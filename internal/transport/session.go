@@ -140,6 +140,13 @@ func (s *session) peerClosed(slot uint64) {
 	}
 }
 
+func (s *session) peerLists(body ident.Body) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, listed := s.theirs[body]
+	return listed
+}
+
 // connect brings up a Body's channel if both sides list it.
 func (s *session) connect(body ident.Body) {
 	l := s.ours[body]

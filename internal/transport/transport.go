@@ -32,6 +32,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Wrap, if set, is put around each wire once its peer is known.
 	Wrap func(peer ident.Key, wire Wire) Wire
+	// Porter, if set, lets this host knock and be knocked at.
+	Porter Porter
 }
 
 // Handler hears what happens to one Endpoint's channels. Its methods are called from any
@@ -79,6 +81,9 @@ type peer struct {
 	nudge    chan struct{}
 	// hangUp abandons the dials under way.
 	hangUp context.CancelFunc
+	// refusedAt is the address at which the peer is running but grants no session, if any.
+	refusedAt string
+	knocking  bool
 	// unwantedAt is when wanted became empty.
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"crypto"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/admission"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/transport"
+)
+
+// papers are what a device's folder holds of its one Body.
+type papers struct {
+	*host.Identity
+	Admission admission.Chain
+}
+
+func (d *device) papers() (p papers) {
+	identity, err := host.Inspect(d.dir)
+	must(d.t, err)
+	path := filepath.Join(d.dir, "identity", "bodies", identity.Views[0].Body.String()+".json")
+	must(d.t, json.Unmarshal([]byte(read(d.t, path)), &p))
+	p.Identity = identity
+	return p
+}
+
+// knock shows a proof to a running device, and reports whether it was accepted. It tells no news.
+func (p papers) knock(t *testing.T, at papers, proof []byte) bool {
+	config := transport.ClientConfig(&p.Certificate, func(key ident.Key) bool { return key == at.Key })
+	config.NextProtos = []string{"bodyline-knock/1"}
+	conn, err := tls.Dial("tcp", at.Local, config)
+	must(t, err)
+	defer conn.Close()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	request := slices.Concat(at.Views[0].Body[:], proof)
+	if _, err = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(request))), request...)); err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the knock got neither a yes nor a no")
+	}
+	return err == nil
+}
+
+func TestASleeperBelievesOnlyAMemberThatJoinedWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	founder := newDevice(t, "founder").found("storage")
+	sleeping := newDevice(t, "sleeper").join(founder, "")
+	leaving, joining, outside := newDevice(t, "removed"), newDevice(t, "newcomer"), newDevice(t, "stranger")
+	leaving.enrol(founder.invite(), "")
+	founder.do("remove", "removed")
+	outside.do("init", "--name", "stranger", "--listen", outside.listen)
+	eventually(t, "the sleeper save the removal", func() bool { return len(sleeping.papers().Views[0].Former) == 1 })
+	sleeping.kill()
+	joining.enrol(founder.invite(), "")
+	founder.kill()
+	sleeping.run()
+
+	sleeper, removed, newcomer, stranger := sleeping.papers(), leaving.papers(), joining.papers(), outside.papers()
+	signed := func(by, subject papers) admission.Chain {
+		chain, err := by.Admission.Extend(by.Certificate.PrivateKey.(crypto.Signer), sleeper.Views[0].Body, &ledger.Member{ID: 1000, Key: subject.Key})
+		must(t, err)
+		return chain
+	}
+	altered := slices.Clone(newcomer.Admission)
+	altered[0]++ // its id
+	for _, c := range []struct {
+		what   string
+		caller papers
+		proof  []byte
+	}{
+		{"a stranger with no proof", stranger, nil},
+		{"a stranger that signs for itself", stranger, signed(stranger, stranger)},
+		{"a stranger with a copy of a true proof", stranger, newcomer.Admission},
+		{"a stranger for whom a removed member signs", stranger, signed(removed, stranger)},
+		{"a removed member with its old proof", removed, removed.Admission},
+		{"a removed member that signs for itself", removed, signed(removed, removed)},
+		{"an altered proof", newcomer, altered},
+		{"a proof past the limit", newcomer, slices.Concat(newcomer.Admission, make([]byte, 16<<10))},
+	} {
+		if c.caller.knock(t, sleeper, c.proof) {
+			t.Errorf("the sleeper accepted %s", c.what)
+		}
+	}
+	if !newcomer.knock(t, sleeper, newcomer.Admission) {
+		t.Error("the sleeper refused a true proof")
+	}
+
+	joining.run()
+	sleeping.await("the newcomer, and nobody else", func(s bodyline.Status) bool {
+		return len(s.Members) == 3 && s.Members[2].Name == "newcomer" && s.Members[2].Up
+	})
+}

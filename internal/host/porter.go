@@ -1,0 +1,74 @@
+package host
+
+import (
+	"context"
+	"crypto"
+	"encoding/json"
+	"errors"
+
+	"github.com/hearthnet/bodyline/internal/admission"
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+// Admit signs for a member whose join is saved, so that it can prove it to those who were away.
+func (b *Body) Admit(member *ledger.Member) (admission.Chain, error) {
+	return b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
+}
+
+// porter is a Host as a transport.Porter. Its proof is its admission, and its news is its View.
+type porter Host
+
+// Proof is only for members that joined before this one. The others were told of it as they joined.
+func (p *porter) Proof(id ident.Body, peer ident.Key) []byte {
+	b := (*Host)(p).Body(id)
+	if b == nil {
+		return nil
+	}
+	view := b.View()
+	if self, other := view.MemberByKey(p.identity.key), view.MemberByKey(peer); self == nil || other == nil || other.ID > self.ID {
+		return nil
+	}
+	return b.admission
+}
+
+func (p *porter) News(id ident.Body, peer ident.Key) ([]byte, error) {
+	b := (*Host)(p).Body(id)
+	if b == nil {
+		return nil, errNotJoined(id)
+	}
+	return json.Marshal(b.View().For(peer))
+}
+
+func (p *porter) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
+	b := (*Host)(p).Body(id)
+	if b == nil {
+		return nil, errNotJoined(id)
+	}
+	judged := b.View()
+	if err := admission.Chain(proof).Verify(judged, caller); err != nil {
+		return nil, err
+	}
+	return func(news []byte) error { return b.learn(ctx, judged, caller, news) }, nil
+}
+
+// learn gives the Member the View of a caller that has proved to have joined since judged.
+func (b *Body) learn(ctx context.Context, judged *ledger.View, caller ident.Key, news []byte) error {
+	view := &ledger.View{}
+	if err := json.Unmarshal(news, view); err != nil {
+		return err
+	}
+	newcomer := view.MemberByKey(caller)
+	if newcomer == nil {
+		return errors.New("the caller is not in its own list of members")
+	}
+	return b.Call(ctx, func(m *body.Member) {
+		// A View that has arrived meanwhile may be the one that removes the caller.
+		if m.View() == judged {
+			if m.Learn(view); m.View() == view {
+				b.logger.Info("heard from a member that joined while this host was away", "member", newcomer.Name)
+			}
+		}
+	})
+}
