@@ -144,7 +144,8 @@ func (h *home) chooseFounder(driven []float64) {
 			h.members[0], h.members[i] = s, first
 		}
 	}
-	driven[h.members[0].machine] += h.rate
+	const likeOneMore = 300 // inputs a second, since they travel in batches
+	driven[h.members[0].machine] += 1 + h.rate/likeOneMore
 }
 
 // name is what the Body calls its member on a site, after so many replacements of that site's host.
