@@ -63,6 +63,8 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "holders", names.of(c.Reseat.For.Member) + " becomes a standby"
 	case c.Reseat != nil && len(c.Reseat.Holders.Outgoing) > 0:
 		return "holders", fmt.Sprintf("changing from %d to %d holders", len(c.Reseat.Holders.Outgoing), len(c.Reseat.Holders.Voters))
+	case c.Reseat != nil && c.Reseat.Confirms:
+		return "holders", "the change is complete"
 	case c.Reseat != nil:
 		return "holders", fmt.Sprintf("%d holders and %d standbys", len(c.Reseat.Holders.Voters), len(c.Reseat.Holders.Learners))
 	case c.Remove != nil:

@@ -41,7 +41,7 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring,
 		}
-		if view.Holders.Votes(m.Seat) {
+		if view.Needed().Votes(m.Seat) {
 			member.Role, report.Holders = "holder", append(report.Holders, m.Name)
 		} else if m.Seat != 0 {
 			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
@@ -114,8 +114,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return up - (len(seats)/2 + 1)
 	}
 	survives = spare(view.Holders.Voters)
-	if len(view.Holders.Outgoing) > 0 {
-		survives = min(survives, spare(view.Holders.Outgoing))
+	if outgoing := view.Needed().Outgoing; len(outgoing) > 0 {
+		survives = min(survives, spare(outgoing))
 	}
 	slices.Sort(away) // Seats are in no order that a person would know.
 	// Holders that only dial out make no majority among themselves.
@@ -148,7 +148,7 @@ func margin(s body.Status) (survives int, advice string) {
 
 func settled(s body.Status) bool {
 	view := s.View
-	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Holders.Outgoing) > 0 {
+	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Needed().Outgoing) > 0 {
 		return false
 	}
 	storers := 0

@@ -63,6 +63,8 @@ func (l *leader) pollSeats() {
 		if slices.Contains(holders.Voters, m.replica.Seat()) {
 			l.reseat(&ledger.Reseat{Holders: ledger.Holders{Voters: holders.Voters, Learners: holders.Learners}})
 		}
+	} else if len(view.Parting) > 0 {
+		l.confirmSwap()
 	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) {
 		l.removeRetired(view)
 	}
@@ -223,12 +225,25 @@ func (l *leader) reseat(reseat *ledger.Reseat) {
 	l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) {
 		// Followers use a configuration only once they know it is committed. One more saved entry
 		// makes sure that a majority does, before the next change or the removal of a member.
-		l.confirm(func() {
-			l.reseating, l.seatsDue = false, 0
-			l.member.wakeAt(l.member.now)
-		})
+		if len(l.tip.View.Parting) > 0 {
+			l.confirmSwap()
+		} else {
+			l.confirm(l.reseated)
+		}
 	})
 	if entry := l.takeEntry(); !l.broken && !l.member.replica.ProposeReseat(entry, reseat.Holders) {
 		l.fail("Raft dropped a change of holders")
 	}
+}
+
+// confirmSwap follows the end of a joint state, once that is applied, with the record that lets
+// every member report the swap as done.
+func (l *leader) confirmSwap() {
+	l.reseating = true
+	l.decide(ledger.Command{Reseat: &ledger.Reseat{Holders: l.tip.View.Holders, Confirms: true}}, func(ledger.Result) { l.reseated() })
+}
+
+func (l *leader) reseated() {
+	l.reseating, l.seatsDue = false, 0
+	l.member.wakeAt(l.member.now)
 }

@@ -63,7 +63,7 @@ func (m *Member) whyNoLeader() string {
 	}
 	missing := m.missingHolders()
 	switch {
-	case !m.seated(view.Holders):
+	case !m.seated(view.Needed()):
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
 	case m.replica != nil && m.replica.Seat() != 0 && m.replica.Standing() == replica.Sound && !m.replica.Started():
 		return "waiting for other members to confirm that this host's data is current"
@@ -74,7 +74,7 @@ func (m *Member) whyNoLeader() string {
 // missingHolders says what is wrong with each holder that cannot vote.
 func (m *Member) missingHolders() (missing []string) {
 	view := m.View()
-	seats := slices.Concat(view.Holders.Voters, view.Holders.Outgoing)
+	seats := slices.Concat(view.Holders.Voters, view.Needed().Outgoing)
 	slices.Sort(seats)
 	for _, seat := range slices.Compact(seats) {
 		member := view.MemberBySeat(seat)

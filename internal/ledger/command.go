@@ -59,6 +59,8 @@ type Reseat struct {
 	Holders Holders `json:"holders"`
 	For     Host    `json:"for,omitzero"`
 	Seat    uint64  `json:"seat,omitempty"`
+	// Confirms marks the record after a joint state, which changes nothing but clears View.Parting.
+	Confirms bool `json:"confirms,omitempty"`
 }
 
 // Join adds a member. Only Name, Key, Offers and Addrs of Member are read.

@@ -185,7 +185,9 @@ func (v *View) grant(token *Token) *Rejection {
 }
 
 func (v *View) reseat(reseat *Reseat) *Rejection {
-	if !v.Holders.leadsTo(reseat.Holders, reseat.Seat) {
+	if reseat.Confirms {
+		reseat = &Reseat{Holders: v.Holders}
+	} else if !v.Holders.leadsTo(reseat.Holders, reseat.Seat) {
 		return reject(Invalid, "the holders cannot change that way in one step")
 	}
 	if reseat.Seat != 0 {
@@ -195,9 +197,9 @@ func (v *View) reseat(reseat *Reseat) *Rejection {
 		}
 		member.Seat, member.SeatBoot = reseat.Seat, reseat.For.Boot
 	}
-	v.Holders = reseat.Holders
+	v.Holders, v.Parting = reseat.Holders, v.Holders.Outgoing
 	for i := range v.Members {
-		if member := &v.Members[i]; !v.Holders.Has(member.Seat) {
+		if member := &v.Members[i]; !v.Needed().Has(member.Seat) {
 			member.Seat, member.SeatBoot = 0, 0
 		}
 	}

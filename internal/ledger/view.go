@@ -17,11 +17,14 @@ type View struct {
 
 	Members []Member `json:"members"`
 	// Former holds the keys of recently removed members, so that they can be told.
-	Former   []ident.Key `json:"former,omitempty"`
-	Holders  Holders     `json:"holders"`
-	Invites  []Invite    `json:"invites,omitempty"`
-	Tokens   []Token     `json:"tokens,omitempty"`
-	Settings Settings    `json:"settings,omitzero"`
+	Former  []ident.Key `json:"former,omitempty"`
+	Holders Holders     `json:"holders"`
+	// Parting keeps the outgoing holders for one more record after a joint state. Until that is
+	// saved, a majority need not know that the joint state is over, and may wait for them.
+	Parting  []uint64 `json:"parting,omitempty"`
+	Invites  []Invite `json:"invites,omitempty"`
+	Tokens   []Token  `json:"tokens,omitempty"`
+	Settings Settings `json:"settings,omitzero"`
 
 	// Program is the hash of the deployed program, and zero before the first deploy.
 	Program ident.Hash `json:"program,omitzero"`
@@ -181,6 +184,15 @@ func (v *View) find(match func(*Member) bool) *Member {
 
 // Retired reports whether a seat was given out and has since been given up.
 func (v *View) Retired(seat uint64) bool { return seat <= v.Height && !v.Holders.Has(seat) }
+
+// Needed returns the holders whose majority is sure to be enough to elect a leader.
+func (v *View) Needed() Holders {
+	needed := v.Holders
+	if len(v.Parting) > 0 {
+		needed.Outgoing = v.Parting
+	}
+	return needed
+}
 
 // Votes reports whether a seat counts toward a majority.
 func (h Holders) Votes(seat uint64) bool {

@@ -251,13 +251,14 @@ func (p *process) Changed() {
 	})
 }
 
-// Restart implements body.Env.
+// Doubt implements body.Env.
 func (p *process) Doubt(peer ident.Key) {
 	if e := p.endTo(peer); e != nil {
 		e.doubted = p.now
 	}
 }
 
+// Restart implements body.Env.
 func (p *process) Restart(err error) {
 	p.trace(p.name, "asks to restart:", err)
 	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged

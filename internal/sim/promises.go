@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -57,11 +56,9 @@ func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *led
 // advance notes the newest view that any host has.
 func (w *world) advance(view *ledger.View) {
 	before := w.newest
-	if w.newest = view; w.joint() {
-		w.unconfirmed = view
-	}
+	w.newest = view
 	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
-	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Holders.Outgoing) != len(view.Holders.Outgoing) {
+	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Needed().Outgoing) != len(view.Needed().Outgoing) {
 		w.review()
 	}
 }
@@ -90,13 +87,6 @@ func (w *world) review() {
 	if live := w.reliable(); len(live) > 0 {
 		w.trace("the Body", "must recover on", live)
 		w.recovery = w.checker.Disturbed(w.now, live)
-	}
-}
-
-// confirmHolders notes that a batch first sent when the Body was at this view has been saved.
-func (w *world) confirmHolders(view *ledger.View) {
-	if w.unconfirmed != nil && view.Height > w.unconfirmed.Height && len(view.Holders.Outgoing) == 0 {
-		w.unconfirmed = nil
 	}
 }
 
@@ -154,32 +144,23 @@ func (w *world) acquainted(a, b *machine) bool {
 }
 
 // canDecide reports whether these machines hold a majority of intact seats that all reach each
-// other, both among the true holders and among those that they know of.
+// other. The holders are those that status shows, so a swap counts as done once it is reported done.
 func (w *world) canDecide(side []*machine) bool {
-	known := side[0].process.member.View()
-	for _, m := range side {
-		if view := m.process.member.View(); view.Height > known.Height {
-			known = view
-		}
-	}
 	var clique []*machine
 	for _, m := range side {
 		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.acquainted(m, other) }) {
 			clique = append(clique, m)
 		}
 	}
-	for _, view := range []*ledger.View{w.newest, known, cmp.Or(w.unconfirmed, known)} {
-		intact := func(seat uint64) bool {
-			member := view.MemberBySeat(seat)
-			return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
-		}
-		absent := func(seat uint64) bool { return !intact(seat) }
-		if !view.Holders.Majority(intact) ||
-			view.Settings.StrictRollCall && slices.ContainsFunc(slices.Concat(view.Holders.Voters, view.Holders.Outgoing), absent) {
-			return false
-		}
+	intact := func(seat uint64) bool {
+		member := w.newest.MemberBySeat(seat)
+		return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
 	}
-	return true
+	holders := w.newest.Needed()
+	if w.newest.Settings.StrictRollCall {
+		return len(filter(slices.Concat(holders.Voters, holders.Outgoing), intact)) == len(holders.Voters)+len(holders.Outgoing)
+	}
+	return holders.Majority(intact)
 }
 
 // settled reports whether every member is up to date and seated as the design says.
@@ -203,5 +184,5 @@ func (w *world) settled() bool {
 	if view.Storers() < 3 {
 		wanted = 1
 	}
-	return len(view.Holders.Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program
+	return len(view.Needed().Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program
 }

@@ -29,8 +29,6 @@ type sender struct {
 type batch struct {
 	body.Batch
 	attempts int
-	// since is the newest view when the batch was begun.
-	since *ledger.View
 	// via is where the latest attempt went, while it is unanswered.
 	via *process
 }
@@ -72,7 +70,7 @@ func (s *sender) produce() {
 		data, err := s.inbox.FromJSON(nil, v.AppendJSON(nil))
 		s.must(err)
 		if len(s.open) == 0 || s.open[len(s.open)-1].attempts > 0 {
-			s.open = append(s.open, &batch{since: s.newest, Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
+			s.open = append(s.open, &batch{Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
 		}
 		last := s.open[len(s.open)-1]
 		last.Count, last.Values = last.Count+1, wire.AppendBytes(last.Values, data)
@@ -117,7 +115,6 @@ func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 			s.record.Told(n, n, outcome)
 		}
 		s.moved = s.now
-		s.confirmHolders(b.since)
 	case err.Code == body.Rejected || err.Code == body.Closed:
 		s.fail("%s turned %v away: %v", via.name, s.record, err)
 	case b.attempts == 1 && !err.Unsure && s.oneIn(2):

@@ -70,6 +70,7 @@ var stories = []story{
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
+	{"end-of-swap", 4, 4, (*world).endOfSwap},
 	{"heir-restarts", 3, 1, (*world).heirRestarts},
 	{"slow-leader-disk", 5, 5, (*world).slowLeaderDisk},
 	{"unknown-heir", 3, 1, (*world).unknownHeir},

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
 
@@ -41,6 +43,26 @@ func (w *world) crashInSwap() {
 	}
 	w.recover()
 	wake()
+}
+
+// endOfSwap loses the leader as well as the outgoing holder, at the instant when the joint state
+// ends or the swap is reported done. The rest must carry on, unless the holders that they show
+// lack a majority, and must then say whom they are waiting for.
+func (w *world) endOfSwap() {
+	wake := w.beginSwap()
+	reported := w.oneIn(2)
+	w.watchFor(time.Second, func() bool { return !w.joint() && (!reported || len(w.newest.Parting) == 0) })
+	leader := w.leader()
+	on := w.powerCut(leader)
+	w.wait(history.RecoveryLimit)
+	for _, m := range filter(w.members(), (*machine).running) {
+		s := m.process.member.Status()
+		up := func(seat uint64) bool { return w.machine(s.View.MemberBySeat(seat).Name).running() }
+		if !s.Majority && (s.View.Needed().Majority(up) || !strings.Contains(s.Reason, leader.name+" is out of reach")) {
+			w.fail("%s shows the holders as %+v, yet waits: %s", m.name, s.View.Needed(), s.Reason)
+		}
+	}
+	w.endure(time.Second, all(on, wake))
 }
 
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The

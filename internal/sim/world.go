@@ -63,13 +63,10 @@ type world struct {
 	machines []*machine
 	names    map[ledger.MemberID]string
 	newest   *ledger.View
-	// unconfirmed is the last joint view, until a value has been saved after its end. Before that,
-	// the holders need not know that it is over.
-	unconfirmed *ledger.View
-	senders     []*sender
-	readers     []*follower
-	devices     devicesRecord
-	recovery    *history.Recovery
+	senders  []*sender
+	readers  []*follower
+	devices  devicesRecord
+	recovery *history.Recovery
 
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
