@@ -63,8 +63,9 @@ func (l *Ledger) Expire(stream int, now int64) {
 		if len(oldest) == 0 || keepFor > 0 && oldest[0].Time >= now-keepFor {
 			return
 		}
-		l.stocks[stream].expired = oldest[0].Last()
-		l.holding.add(stream)
+		s := &l.stocks[stream]
+		s.expired = oldest[0].Last()
+		s.recent.dropThrough(s.expired, 0) // or Backlog would go on counting them
 	}
 }
 

@@ -19,7 +19,8 @@ type Books struct {
 	// LastID is the last id given to an account, flow, sender or tenure.
 	LastID uint64 `json:"last_id"`
 	// Void is set from a record that was rejected until the next plan: the leader that proposed
-	// it had run ahead on it, so later steps of that epoch cannot be trusted.
+	// it had run ahead on it, so later steps of that epoch cannot be trusted. A deploy sets it too,
+	// so that going back to the old program does not revive the old epoch.
 	Void bool `json:"void,omitempty"`
 
 	Accounts []Account `json:"accounts"` // by component

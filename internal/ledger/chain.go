@@ -118,3 +118,13 @@ func Verify(body ident.Body, history []Link) error {
 	}
 	return nil
 }
+
+// Newest folds a history further, to its first record and about maxBytes of the latest.
+func Newest(history []Link, maxBytes int) []Link {
+	for i := len(history) - 1; i > 0; i-- {
+		if maxBytes -= len(history[i].Record); maxBytes < 0 && i < len(history)-1 {
+			return slices.Delete(history, 1, i+1)
+		}
+	}
+	return history
+}

@@ -186,7 +186,7 @@ func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *R
 		}
 	}
 	b.reshape(k, program)
-	next.Program = g.Hash
+	next.Program, b.Void = g.Hash, true
 	return changes, nil
 }
 
@@ -236,7 +236,7 @@ func (b *Books) reshape(k *carry, program []byte) {
 func (b *Books) droppedFolders(k *carry) []folder {
 	var dropped []folder
 	for c, kept := range taken(k.states, len(b.Accounts)) {
-		if !kept && b.Graph.Components[c].State != "" {
+		if !kept && (b.Graph.Components[c].State != "" || b.Accounts[c].Timers > 0) {
 			dropped = append(dropped, b.stateFolder(c, false), b.stateFolder(c, true))
 		}
 	}

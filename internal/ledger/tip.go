@@ -48,7 +48,10 @@ func (t *Tip) Tidy() {
 	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
 	t.holding.retain(func(stream int) bool {
-		t.unsaved[stream].dropThrough(t.saved.Flows[stream].Head, 0)
+		// Two unsaved deploys can leave the same program, with a stream that starts again from 1.
+		if saved := t.saved.Flows[stream]; saved.ID == t.Flows[stream].ID {
+			t.unsaved[stream].dropThrough(saved.Head, 0)
+		}
 		return len(t.unsaved[stream].list) > 0
 	})
 }
