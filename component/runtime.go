@@ -107,6 +107,8 @@ type Instance struct {
 	From, Ports []*Type
 	// Inbox, Outbox and State are nil where the component has none.
 	Inbox, Outbox, State *Type
+	// Unchecked is set if nothing has shown that the values it emits and stores have their types.
+	Unchecked bool
 	// Err says why this host cannot run the component. The other fields are then unset.
 	Err error
 }

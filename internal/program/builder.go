@@ -90,7 +90,7 @@ func (b *builder) finish(processor component.Processor) {
 		b.note(b.d.Kind, b.d.Needs, b.d.Ports, b.d.Inbox, b.d.Outbox, b.d.State)
 		b.d.Config = digest(b.config)
 	}
-	b.instance.Processor = b.stated.around(processor)
+	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
 	b.d.instance = b.instance
 }
 

@@ -18,8 +18,12 @@ const (
 	maxKeyBytes = 4 << 10
 	// maxTimers bounds one component's timers, which are kept in memory and read at each replan.
 	maxTimers = 1_000_000
-	// A failed value is left out of its report past reportedBytes, and the cause is cut at causeBytes.
+	// A value whose estimated size is past hopelessBytes is not encoded to find the true one.
+	hopelessBytes = 8 * shape.MaxValueBytes
+	// A failed value is left out of its report past reportedBytes, or if its text, which repeats
+	// the names of fields, takes the report past failureBytes. The cause is cut at causeBytes.
 	reportedBytes = 1 << 20
+	failureBytes  = 8 << 20
 	causeBytes    = 4 << 10
 )
 
@@ -91,7 +95,7 @@ func (c *call) close(err error, t *component.Type, v component.Value) bool {
 	}
 	if err != nil {
 		c.undo()
-		c.fail(err.Error(), t, v)
+		c.fail(fmt.Sprint(err), t, v) // unlike err.Error, this survives an error that panics
 		return true
 	}
 	c.runner.produced += c.bytes
@@ -106,6 +110,7 @@ func (c *call) close(err error, t *component.Type, v component.Value) bool {
 	}
 	for _, cause := range c.reports {
 		c.fail(cause, t, v)
+		t = nil // only the first repeats the value
 	}
 	return true
 }
@@ -130,15 +135,15 @@ func (c *call) undo() {
 func (c *call) fail(cause string, t *component.Type, v component.Value) {
 	r := c.runner
 	failure := ledger.Failure{Component: r.graph.Components[c.unit.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
-	switch {
-	case t == nil:
-	case v.Size() > reportedBytes:
-		failure.Cause += fmt.Sprintf(" (the value, of about %d bytes, is too large to repeat)", v.Size())
-	default:
+	if t != nil && v.Size() <= reportedBytes {
 		failure.Value = t.AppendJSON(nil, v)
 	}
 	before := len(r.failures)
-	r.failures = failure.Append(r.failures)
+	if r.failures = failure.Append(r.failures); t != nil && (failure.Value == nil || len(r.failures)-before > failureBytes) {
+		failure.Cause += fmt.Sprintf(" (the value, of about %d bytes, is too large to repeat)", v.Size())
+		failure.Value = nil
+		r.failures = failure.Append(r.failures[:before])
+	}
 	r.failed++
 	r.produced += len(r.failures) - before
 }
@@ -147,7 +152,12 @@ func (c *call) fail(cause string, t *component.Type, v component.Value) {
 // call comes near enough to a limit for that to matter.
 func (c *call) measure(t *component.Type, v component.Value) int {
 	size := v.Size()
-	if c.bytes+size > estimatedBytes {
+	if c.unit.instance.Unchecked && size <= hopelessBytes {
+		if err := t.Check(v); err != nil {
+			refuse("the component made a value that does not have its type: %w", err)
+		}
+	}
+	if c.bytes+size > estimatedBytes && size <= hopelessBytes {
 		c.runner.value = t.Append(c.runner.value[:0], v)
 		size = len(c.runner.value)
 	}

@@ -107,10 +107,7 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 		}
 	}
 	u.fetching = false
-	for _, t := range u.parked {
-		r.timers.set(t, t.due, t.set)
-	}
-	u.parked = nil
+	u.unpark()
 	r.wake(u)
 }
 

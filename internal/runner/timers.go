@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (r *Runner) fireTimers() {
 		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
 			return
 		}
-		if u := t.unit; u.fetching || !u.begun && !u.begin() {
+		if u := t.unit; u.fetching || u.held || !u.begun && !u.begin() {
 			u.park(t)
 		} else if t.set && t.due <= r.call.now { // Begin may have moved it
 			u.fire(t)
@@ -80,10 +81,27 @@ func (u *unit) fire(t *timer) {
 	u.fetch()
 }
 
-// park takes a due timer out of the heap until the unit's fetch is answered.
+// park takes a due timer out of the heap until the unit's fetch is answered, or it is let go.
 func (u *unit) park(t *timer) {
 	heap.Remove(&u.runner.timers, t.slot-1)
 	u.parked = append(u.parked, t)
+}
+
+func (u *unit) unpark() {
+	for _, t := range u.parked {
+		u.runner.timers.set(t, t.due, t.set)
+	}
+	u.parked = nil
+}
+
+// Hold keeps the timers of these components, which are in order, from firing until the next Hold.
+func (r *Runner) Hold(components []int) {
+	for c, u := range r.units {
+		if u != nil {
+			_, u.held = slices.BinarySearch(components, c)
+			u.unpark()
+		}
+	}
 }
 
 // timerHeap orders the timers that are set by when they are due.

@@ -10,9 +10,12 @@ import (
 
 const (
 	// turnTime is about how long one component may keep the others waiting.
-	turnTime   = 2 * time.Millisecond
-	firstQuota = 8
-	maxQuota   = 4096
+	turnTime = 2 * time.Millisecond
+	// A component whose values take over slowValueTime gains little from long turns, and gets short ones.
+	slowValueTime = 50 * time.Microsecond
+	slowTurnTime  = 500 * time.Microsecond
+	firstQuota    = 8
+	maxQuota      = 4096
 	// lookAhead values are tried after a missing key, to fetch their keys in the same trip.
 	lookAhead = 256
 )
@@ -39,7 +42,8 @@ type unit struct {
 	fetching  bool
 	fetchedIn uint64
 	timers    map[string]*timer
-	parked    []*timer // due, but waiting for a fetch
+	parked    []*timer // due, but waiting for a fetch or held
+	held      bool
 
 	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
 	// so turns are timed only while there is reason to.
@@ -73,15 +77,22 @@ func (u *unit) turn(share int) {
 	done := 0
 	for turns := len(u.waiting); turns > 0 && done < u.quota && !u.fetching; turns-- {
 		in := u.waiting[0]
-		done += u.drain(in, u.quota-done, share)
-		u.rotate(in.available() > 0)
+		taken := u.drain(in, u.quota-done, share)
+		// A value that waits for keys stays first, or the other inlets' keys could evict them for ever.
+		if done += taken; taken > 0 || !u.fetching {
+			u.rotate(in.available() > 0)
+		}
 	}
 	u.timed = done >= u.quota
 	if timed && done > 0 {
 		took := r.Link.Now() - began
 		r.spent += took
 		each := max(1, took/time.Duration(done))
-		u.quota = int(min(max(turnTime/each, 1), maxQuota))
+		length := turnTime
+		if each > slowValueTime {
+			length = slowTurnTime
+		}
+		u.quota = int(min(max(length/each, 1), maxQuota))
 		u.timed = u.timed || u.quota < maxQuota/16
 	}
 	if len(u.waiting) > 0 {

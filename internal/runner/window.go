@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
@@ -85,6 +86,7 @@ func (w *window) dropThrough(seq uint64) {
 		w.freed += item.size + 1
 	}
 	w.base = seq
+	maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
 	if 2*n >= len(w.items) {
 		w.items = slices.Delete(w.items, 0, n)
 	} else {
