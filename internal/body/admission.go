@@ -3,6 +3,7 @@ package body
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -100,13 +101,32 @@ func (l *leader) pollAdmission() {
 	limit := cmp.Or(l.saved.View.Settings.LimitBytes, ledger.DefaultLimitBytes)
 	l.saved.Expire(ledger.ErrorStream, 0)
 	l.saved.Tidy()
-	stored := l.saved.StoredBytes()
+	// The error stream has a bound of its own, and must never hold up the program.
+	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
 	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, never
 	l.headroom = min(max(limit-stored, limit/64, 1), 64<<20)
 	if stored >= limit {
 		l.block(limit, stored)
 		l.admissionDue = l.member.now + admissionInterval
 		l.member.wakeAt(l.admissionDue)
+	}
+	l.holdClocks(stored >= limit+limit/8)
+}
+
+// holdClocks stops the blocked components that read nothing. Only their timers feed them, so
+// there is no send to refuse. They stop later than inputs do, because a tick may be what empties a state.
+func (l *leader) holdClocks(overfull bool) {
+	var held []uint64
+	for c := 0; c < len(l.saved.Graph.Nodes) && overfull; c++ {
+		if graph := l.saved.Graph; graph.Nodes[c].Ins == 0 && l.blocked[graph.Components[c].Name] != "" {
+			held = append(held, uint64(c))
+		}
+	}
+	for _, link := range l.downlinks {
+		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
+			link.held = held
+			link.putUints(downHold, link.epoch, held...)
+		}
 	}
 }
 

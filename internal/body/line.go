@@ -42,6 +42,7 @@ const (
 	downWatch                 // epoch; stream, whether watched
 	downFetched               // epoch; component, keys and values
 	downStartPiece            // epoch; the beginning of a long downStart
+	downHold                  // epoch; the components whose timers must wait
 )
 
 // messageBytes is the size past which a line starts another message.

@@ -220,7 +220,7 @@ func (l *leader) start(plan *ledger.Plan, links []*downlink) {
 	l.running = plan.Epoch
 	for i, link := range links {
 		if !link.closed && slices.Contains(plan.Placement, byte(i+1)) {
-			link.epoch, link.savedSteps, link.untold = plan.Epoch, 0, 0
+			link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
 			link.putStart(runner.AppendStart(nil, l.saved, link.host, link.hello.Seat == 0))
 		}
 	}

@@ -11,6 +11,8 @@ const (
 	// fetchBytes bounds one answer with state, and doubtBytes the values in one report.
 	fetchBytes = 1 << 20
 	doubtBytes = 4 << 20
+	// historyBytes keeps a history of large plans within one message.
+	historyBytes = 8 << 20
 )
 
 // downlink is the leader's end of one member's line.
@@ -28,6 +30,9 @@ type downlink struct {
 	untold            int
 	// fed is set from when values go to the runner until it sends a step.
 	fed bool
+
+	// held is what the runner was last told to hold.
+	held []uint64
 
 	follows, runnerFeeds map[uint64]*feed
 	// travelling counts the bytes of values that are not known to have arrived, and parked holds
@@ -289,7 +294,7 @@ func (link *downlink) stepSaved(w waiter) {
 func (m *Member) answer(question Question) reply {
 	saved, answer := m.saved(), &Answer{}
 	if question.History {
-		answer.History = saved.History()
+		answer.History = ledger.Newest(saved.History(), historyBytes)
 	}
 	if question.Losses {
 		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)

@@ -11,9 +11,10 @@ import (
 // work is this member's part in one epoch. It lasts no longer than the line that started it.
 type work struct {
 	plan *ledger.Plan
-	// start waits for the program to be built, and watches with it.
+	// start waits for the program to be built, and watches and held, if not nil, with it.
 	start   []byte
 	watches []watch
+	held    []int
 	runner  *runner.Runner
 	record  []byte
 }
@@ -45,6 +46,13 @@ func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 	}
 	if kind == downWatch {
 		w.watches = append(w.watches, watch{in.Small(), in.Bool()})
+		return true
+	}
+	if kind == downHold {
+		for w.held = []int{}; in.More(); {
+			w.held = append(w.held, in.Small())
+		}
+		m.wakeAt(m.now)
 		return true
 	}
 	if w.runner == nil {
@@ -80,7 +88,10 @@ func (m *Member) runRound() {
 	for _, watch := range w.watches {
 		w.runner.Watch(watch.stream, watch.on)
 	}
-	w.watches = nil
+	if w.held != nil {
+		w.runner.Hold(w.held)
+	}
+	w.watches, w.held = nil, nil
 	w.runner.Round(m.timeAt(m.now))
 }
 
