@@ -201,6 +201,23 @@ func TestFailedAndPanickingActionsGoToTheErrorStream(t *testing.T) {
 	equal(t, "failures", causes, []string{"1 panic: bug", "2 no such lamp"})
 }
 
+// flood gives more results than one request can carry.
+type flood struct{}
+
+func (flood) Act(context.Context, component.Site, component.Action) ([]component.Value, error) {
+	return slices.Repeat([]component.Value{component.Int(1 << 62)}, 1_200_000), nil
+}
+
+func TestResultsThatCannotBeSavedDoNotHoldUpTheEffect(t *testing.T) {
+	w := newWorld(t, shape.Component{Edge: shape.Effect}, component.Instance{Effect: flood{}})
+	w.place()
+	w.hand(1)
+	w.run(time.Second)
+	if len(w.acks) != 1 || len(w.acks[0].Results) > 0 || len(w.acks[0].Failures) != 1 {
+		t.Errorf("%d acknowledgements; want one, with a failure in place of the results", len(w.acks))
+	}
+}
+
 func TestDrainLeavesNothingInDoubt(t *testing.T) {
 	w, l := newLamp(t, false)
 	w.place()

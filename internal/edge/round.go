@@ -13,8 +13,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/shape"
 )
 
-// shownBytes bounds a value that is copied into the error stream.
-const shownBytes = 64 << 10
+const (
+	// shownBytes bounds a value that is copied into the error stream.
+	shownBytes = 64 << 10
+	// resultOverhead is about what a result takes in a request, beyond its own bytes.
+	resultOverhead = 5
+)
 
 // round is consecutive actions under one claim, performed off the loop. While it runs, the loop
 // only reads tasks and sets halt.
@@ -52,7 +56,7 @@ func (o outcome) size() int {
 		size = len(o.failure.Cause) + len(o.failure.Value)
 	}
 	for _, result := range o.results {
-		size += len(result)
+		size += len(result) + resultOverhead
 	}
 	return size
 }
@@ -125,6 +129,10 @@ func (r *round) succeeded(t task, results []component.Value) outcome {
 			return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its result cannot be saved: %w", err))
 		}
 		o.results = append(o.results, data)
+	}
+	// They all go in one request, which would be rejected for ever if it were too large.
+	if o.size() > shape.MaxValueBytes+resultOverhead {
+		return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its results are over the limit of %d MiB", shape.MaxValueBytes>>20))
 	}
 	return o
 }
