@@ -129,8 +129,8 @@ func (w *world) retire(old *machine) {
 	})
 }
 
-// membersKnowEachOther reports whether news can still reach every member that is to stay. A host
-// lets in only the members that it has heard of, so one whose acquaintances all leave is stranded.
+// membersKnowEachOther reports whether news can still reach every member that is to stay. Simulated
+// hosts cannot knock as real ones do, so one whose acquaintances all leave is stranded.
 func (w *world) membersKnowEachOther() bool {
 	members := w.members()
 	return len(members) == len(reach(members[0], members, func(a, b *machine) bool {

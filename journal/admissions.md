@@ -1,0 +1,65 @@
+# Members that missed a join
+
+A host lets in only the members in its own View. The simulator found what follows from that (seeds 2244, 3410 and 9752 at the
+time). S is down while X joins, and then every member that knows both is lost. S and X refuse to meet, even if they are a
+majority of the holders, which breaks promise 4. A member that sleeps while all the others are replaced is stranded for good.
+Both were reproduced on real processes in `cmd/bodyline/sleeper_test.go`, and neither had recovered after 60 s.
+
+## What X can show
+
+| Option | Why it lost |
+|---|---|
+| The records since S's height | The chain is hashed but not signed. Watch tokens and removed members know its head, so any of them could invent an extension. Old records are also folded away. |
+| A secret that all members share | A removed member keeps it. If it changes at each removal, S has only an old one, so the old ones must be kept and handed to newcomers, in the log or beside it. |
+| A signature on every change of members, in the log | It puts keys and signing into the core and the log's format, and X would have to keep records that it never needs otherwise. |
+| S asks X, and trusts the answer | S has no reason to believe a key that it has never seen. |
+| The owner repairs it by hand | Not within 5 s. |
+| **The inviter's signature, on top of the inviter's own** | Chosen. The log and the View do not change. |
+
+A member's id is the height of its join, and the signature covers it. S believes a chain only if every link up to a signer
+that S lists is above S's height. A member removed before that height has an id below it, so it can neither enter nor sign.
+The rule misses nobody: walk back from X to the first inviter whose id is not above S's height. It was a member before that
+height and signed after it, so S lists it.
+
+What remains is that S cannot know of a removal that it slept through. Any host that was a member at some time after S's View
+can lie to S until S hears the truth. Expiry would narrow that, but would strand long sleepers again and make admission depend on a clock.
+
+## How it gets there
+
+The first design read the proof in the peer handshake, then let X in on probation, with the right to send only its View. It was
+dropped before it was built, for three reasons.
+
+- Two hosts that share another Body already have a connection, so there is no handshake in which to show anything.
+- Probation is a new state in both the transport and the core.
+- It required ids to rise along the chain. A join that is repeated through a younger member breaks that, and safety does not need it.
+
+So X knocks on a short connection of its own, with the proof and then its View. S adopts the View as it would a peer's, and from
+there everything is as usual: S lists X, dials it, and checks for a fork in the greeting. The core gained one method, of three lines.
+An HTTP route would have done too, but only the transport knows that a peer is running and shuts a Body out, and the lab's
+partitions would not have applied to it.
+
+## The wait for the next dial
+
+Redials slowed to 4 s because "a host that returns dials everyone itself". S does not dial X. A peer that has not been met since
+the host started is therefore redialled at least once a second for ever. The times are from S's return until its components
+were placed, on loopback on a busy 32-core machine. One second of each is the roll call.
+
+| S was away for | Longest pause between dials | Runs | Resumed after |
+|---|---|---|---|
+| about 1 s | 1 s | 5 | 1.3 to 1.5 s |
+| 90 s | 4 s | 8 | 1.4 to 4.2 s |
+| 90 s | 1 s | 8 | 1.4 to 2.2 s |
+
+## What an outsider can cost
+
+Signatures are checked from the known member's end. From the caller's end, anyone could have 63 good signatures of their own
+checked first. These are for the longest chain, of 64 links (`go test ./internal/admission -bench .`), and come on top of TLS.
+
+| Chain | Refused after |
+|---|---|
+| Leads to no known member | 20 µs |
+| Names a known member, with a false signature | 89 µs |
+| A true one, copied from a member's folder | 4.6 ms, or 72 µs a link |
+
+With the test of height removed, the guard test let in a removed member and a stranger for whom it signed. With signatures
+ignored, it let in a copied and an altered proof.
