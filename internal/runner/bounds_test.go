@@ -162,3 +162,28 @@ func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
 		t.Errorf("%d timers are set, and the failures are %q", len(h.timers), h.failures)
 	}
 }
+
+// A long window closes by reading every one of its keys.
+func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
+	const keys = 20_000
+	h := startFar(t, "map \"wide\" {\n from = in\n to = value\n}", 1<<30)
+	calls, padding := 0, strings.Repeat("x", 200)
+	h.Instances[1].State = component.IntType
+	h.Instances[1].Processor = component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
+		calls++
+		h.now += turnTime
+		for i := range keys {
+			ctx.Load(fmt.Sprint(padding, i))
+		}
+		return nil
+	})
+	h.feed(firstQuota)
+	h.finish(func() {
+		if bytes := len(h.asked) * len(padding); bytes > fetchBytes {
+			t.Fatalf("one trip asks for %d bytes of keys", bytes)
+		}
+	})
+	if done := h.units[1].inlets[0].cursor; done != firstQuota || calls > 3*firstQuota {
+		t.Errorf("%d values took %d calls", done, calls)
+	}
+}

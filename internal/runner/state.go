@@ -3,7 +3,6 @@ package runner
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/component"
@@ -14,6 +13,8 @@ const (
 	cellOverhead = 192
 	// A sweep gives up once it has met this many cells that must stay.
 	maxPinnedLooks = 256
+	// fetchBytes bounds the keys that are asked for in one trip.
+	fetchBytes = 1 << 20
 )
 
 // cell is one cached key of a component's state. It may record that the key is absent.
@@ -36,7 +37,23 @@ type cell struct {
 type cache struct {
 	cells   []*cell
 	bytes   int
-	missing []string
+	missing missing
+}
+
+// missing is the keys of the next fetch, in the order in which calls wanted them.
+type missing struct {
+	keys  []string
+	has   map[string]bool
+	bytes int
+}
+
+func (m *missing) add(key string) {
+	if m.has == nil {
+		m.has = map[string]bool{}
+	}
+	if !m.has[key] && m.bytes+len(key) < fetchBytes {
+		m.keys, m.has[key], m.bytes = append(m.keys, key), true, m.bytes+len(key)+1
+	}
 }
 
 // recall brings a key into memory, or notes it as missing and returns nil.
@@ -48,9 +65,7 @@ func (u *unit) recall(key string) *cell {
 	if stored, ok := r.Link.Read(u.index, key, r.readFloor); ok {
 		return u.remember(key, stored)
 	}
-	if !slices.Contains(r.cache.missing, key) {
-		r.cache.missing = append(r.cache.missing, key)
-	}
+	r.cache.missing.add(key)
 	return nil
 }
 
@@ -91,8 +106,8 @@ func (u *unit) decodeState(stored []byte) component.Value {
 func (u *unit) fetch() {
 	r := u.runner
 	u.fetching, u.fetchedIn = true, r.rounds
-	r.Link.Fetch(u.index, r.cache.missing)
-	r.cache.missing = r.cache.missing[:0]
+	r.Link.Fetch(u.index, r.cache.missing.keys)
+	r.cache.missing = missing{}
 }
 
 // Fetched answers Link.Fetch with some or all of the keys and their stored forms.

@@ -161,7 +161,11 @@ func (u *unit) drain(in *inlet, quota, share int) (done int) {
 
 // probe runs later values only to learn which keys they need, then fetches them all.
 func (u *unit) probe(in *inlet, later []item) {
+	began := u.runner.Link.Now()
 	for _, item := range later[:min(len(later), lookAhead, u.quota)] {
+		if u.runner.Link.Now()-began >= turnTime {
+			break
+		}
 		c := u.runner.call.open(u)
 		_ = c.process(in.input, item.value) // the call is undone whatever it gives
 		c.undo()
