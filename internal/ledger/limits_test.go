@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -75,5 +76,24 @@ func TestAHistoryOfLargePlansIsFoldedToFitAMessage(t *testing.T) {
 	}
 	if whole := r.History(); len(Newest(whole, 1<<20)) != int(r.View.Height) {
 		t.Error("a history that fits was folded")
+	}
+}
+
+func TestSenderNamesCanBeFreedByRenamingTheirInput(t *testing.T) {
+	r := newRig(t)
+	for i := range maxNamedSenders {
+		id := r.newID()
+		r.Senders[id] = &Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}
+	}
+	r.tip = NewTip(r.Ledger, r.term)
+	if _, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: "new"}}); rejection == nil || rejection.Kind != Full {
+		t.Fatalf("one name too many got the verdict %v", rejection)
+	}
+	renamed := program()
+	renamed.Components[in].Name = "other"
+	r.must(Command{Deploy: &Deploy{Program: renamed}})
+	before := len(r.Senders)
+	if r.must(Command{OpenSender: &OpenSender{Input: "other", Name: "new"}}); len(r.Senders) != before {
+		t.Errorf("the senders went from %d to %d", before, len(r.Senders))
 	}
 }

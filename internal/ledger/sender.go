@@ -137,10 +137,10 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 	case sender != nil:
 		// A new id fences the earlier run's values that are still on their way.
 		delete(b.Senders, sender.ID)
-	case open.Name != "" && alike >= maxNamedSenders:
-		return Result{}, reject(Full, "a Body remembers at most %d named senders", maxNamedSenders)
+	case open.Name != "" && alike >= maxNamedSenders && oldest == nil:
+		return Result{}, reject(Full, "a Body remembers at most %d named senders; rename an input to let its senders be forgotten", maxNamedSenders)
 	default:
-		if open.Name == "" && alike >= maxAnonymousSenders {
+		if open.Name == "" && alike >= maxAnonymousSenders || alike >= maxNamedSenders {
 			delete(b.Senders, oldest.ID)
 		}
 		sender = &Sender{Input: open.Input, Name: open.Name}
@@ -152,14 +152,15 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 }
 
 // findSender returns the sender that open refers to, if it exists. Of those alike in having a
-// name or none, it also returns the least recently used and the count.
+// name or none, it also returns the count, and the least recently used that may be evicted:
+// a named one only once its input is gone.
 func (b *Books) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
 	for _, s := range b.Senders {
 		if s.Source || (s.Name == "") != (open.Name == "") {
 			continue
 		}
 		alike++
-		if oldest == nil || s.Used < oldest.Used {
+		if _, fed := b.Graph.Index(s.Input); (s.Name == "" || !fed) && (oldest == nil || s.Used < oldest.Used) {
 			oldest = s
 		}
 		if s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {
