@@ -53,6 +53,13 @@ type Waker interface {
 	Wake(ctx Context, name string, due time.Time) error
 }
 
+// Dated is a Waker whose timers stand for dates. When the Body's time is corrected, other timers
+// keep their durations; these keep their dates, and Begin is called again.
+type Dated interface {
+	Beginner
+	KeepsDates()
+}
+
 // Site is the host on which a source or effect runs.
 type Site interface {
 	// Body, Host and Component name what is running, and where.

@@ -3,6 +3,8 @@ package body
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
 )
 
 const (
@@ -19,14 +21,16 @@ const (
 // earliestWall is before any Body. A clock that reads less has not been set.
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// clock keeps the Body's time as an offset from the steady clock, so that no jump of this host's
-// calendar moves it. The leader chooses the time, and tells the others.
+// clock keeps the Body's steady time as an offset from this host's steady clock, so that no jump of
+// a calendar moves it. The leader tells it to the others. With the ledger's skew, it is the Body's time.
 type clock struct {
 	offset time.Duration
-	// running is set once offset means something, and anchored if it came from a calendar.
-	running, anchored bool
-	slewing           bool
-	slewedAt          time.Duration
+	// term is that of the leader which started this steady time, or 0 while there is none.
+	term uint64
+	// unset says that this member started it without a calendar.
+	unset    bool
+	slewing  bool
+	slewedAt time.Duration
 
 	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
 	wallOffset time.Duration
@@ -36,20 +40,22 @@ type clock struct {
 
 func wallOffset(wall int64, now time.Duration) time.Duration { return time.Duration(wall) - now }
 
+func (c *clock) steady(now time.Duration) int64 { return int64(c.offset + now) }
+
 // Time is the Body's time.
 func (m *Member) Time() time.Time { return time.Unix(0, m.timeAt(m.env.Now())) }
 
 // timeAt returns the Body's time, in Unix nanoseconds, at a reading of the steady clock.
 func (m *Member) timeAt(now time.Duration) int64 {
-	if !m.clock.running {
+	if m.clock.term == 0 {
 		return int64(m.clock.wallOffset + now)
 	}
-	return int64(m.clock.offset + now)
+	return m.clock.steady(now) + m.View().Clock.Skew
 }
 
 // setTime follows the leader. The news is a little old, so timers are never early by it.
-func (m *Member) setTime(leaders int64, anchored bool) {
-	m.clock.offset, m.clock.running, m.clock.anchored = wallOffset(leaders, m.env.Now()), true, anchored
+func (m *Member) setTime(steady int64, term uint64) {
+	m.clock.offset, m.clock.term = wallOffset(steady, m.env.Now()), term
 }
 
 func (m *Member) watchWall() {
@@ -61,72 +67,94 @@ func (m *Member) watchWall() {
 	}
 }
 
-// chooseTime sets the leader's clock, and reports whether it changed. Calendar clocks move it
-// only if most of them agree, or if there is nothing better.
-func (m *Member) chooseTime(lastSaved int64) (changed bool) {
-	c, before := &m.clock, m.clock
-	m.inheritTime()
-	walls := []time.Duration{c.wallOffset}
+// time is the Body's time at the tip of the log.
+func (l *leader) time() int64 { return l.member.clock.steady(l.member.now) + l.tip.View.Clock.Skew }
+
+// startClock carries on the steady time that this member or a peer has kept. Only if there is none
+// does it go by calendars. Either way the time is not before the log's last entry.
+func (l *leader) startClock() {
+	m, c, kept := l.member, &l.member.clock, l.tip.View.Clock
+	if c.term == 0 || c.term != kept.Term {
+		c.term = 0
+		for _, p := range m.peers {
+			if p.present() && p.greeting.TimeTerm == kept.Term && (c.term == 0 || p.timeOffset > c.offset) {
+				c.offset, c.term = p.timeOffset, kept.Term
+			}
+		}
+	}
+	if c.term == 0 {
+		m.env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
+		target, found := l.calendar(true)
+		c.offset, c.term, c.unset = wallOffset(target-kept.Skew, m.now), l.term, !found
+	}
+	l.keepToLog()
+}
+
+// keepToLog undoes a step back, as from a follower's delayed view of the time, which would reorder steps.
+func (l *leader) keepToLog() {
+	l.member.clock.offset += time.Duration(max(0, l.tip.Time-l.time()))
+}
+
+// calendar returns the time by the calendars in reach, if most of them agree. With nothing better
+// to go by, it takes the earliest that the log allows, which fires no timer early if any is true.
+func (l *leader) calendar(guess bool) (reading int64, found bool) {
+	m := l.member
+	walls := append(make([]int64, 0, 8), int64(m.clock.wallOffset+m.now))
 	for _, p := range m.peers {
 		if p.present() {
-			walls = append(walls, p.wallOffset)
+			walls = append(walls, int64(p.wallOffset+m.now))
 		}
 	}
-	walls = slices.DeleteFunc(walls, func(offset time.Duration) bool { return int64(offset+m.now) < earliestWall })
+	walls = slices.DeleteFunc(walls, func(wall int64) bool { return wall < earliestWall })
 	slices.Sort(walls)
-	floor := wallOffset(lastSaved, m.now)
-
-	target, found := agreed(walls)
-	alone := len(m.View().Members) == 1 && m.now-c.jumpedAt >= loneJumpDelay
-	if !found && (!c.anchored || alone) {
-		walls = slices.DeleteFunc(walls, func(offset time.Duration) bool { return offset < floor-clockTolerance && !alone })
-		if found = len(walls) > 0; found {
-			target = walls[(len(walls)-1)/2]
+	if wall, ok := agreed(walls); ok {
+		return wall, true
+	}
+	alone := len(m.View().Members) == 1 && m.now-m.clock.jumpedAt >= loneJumpDelay
+	for _, wall := range walls {
+		if alone || guess && wall >= l.tip.Time-int64(clockTolerance) {
+			return wall, true
 		}
 	}
-	c.slewing = c.slewing && found
-	switch {
-	case found && (!c.anchored || (target-c.offset).Abs() > maxSlew):
-		c.offset, c.anchored, c.slewing = target, true, false
-	case found && (c.slewing || (target-c.offset).Abs() > clockTolerance):
-		c.slew(target, m.now)
-	case !c.running:
-		c.offset = floor
-	}
-	// A small step back, as from a follower's delayed view of the time, would reorder steps.
-	if behind := floor - c.offset; behind > 0 && (behind <= clockTolerance || !found) {
-		c.offset = floor
-	}
-	c.running = true
-	return *c != before
+	return l.tip.Time, false
 }
 
-// inheritTime lets a leader that has just started carry on the time that its peers have kept.
-func (m *Member) inheritTime() {
-	c := &m.clock
-	if c.anchored {
-		return
+// retiming returns what the next plan must say of the time, and how far off the calendars find it.
+func (l *leader) retiming() (r ledger.Retiming, off time.Duration) {
+	c, kept := &l.member.clock, l.tip.View.Clock
+	r.Fresh = c.term != kept.Term
+	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
+	target, found := l.calendar(unset)
+	if found {
+		off = time.Duration(target - l.time())
 	}
-	for _, p := range m.peers {
-		if p.present() && p.greeting.Time != 0 && (!c.anchored || p.timeOffset > c.offset) {
-			c.offset, c.running, c.anchored = p.timeOffset, true, true
-		}
+	if r.Unset = unset && !found; off.Abs() > maxSlew || unset && off > 0 {
+		r.By, off = int64(off), 0
 	}
+	return r, off
 }
 
-// slew moves the clock a little toward target. A step would fire running timers early.
-func (c *clock) slew(target, now time.Duration) {
-	if now >= c.slewedAt+slewInterval {
-		c.offset, c.slewedAt = c.offset+min(max(target-c.offset, -slewStep), slewStep), now
+// reviewClock works off a small error, and asks for a plan to correct a large one. It reports
+// whether the members must be told the time.
+func (l *leader) reviewClock() (slewing bool) {
+	c, now := &l.member.clock, l.member.now
+	r, off := l.retiming()
+	if r.By != 0 {
+		l.replan("the time was corrected", 0)
 	}
-	c.slewing = (target - c.offset).Abs() > slewStep
+	c.slewing = off.Abs() > clockTolerance || c.slewing && off.Abs() > slewStep
+	if c.slewing && now >= c.slewedAt+slewInterval {
+		c.offset, c.slewedAt = c.offset+min(max(off, -slewStep), slewStep), now
+		l.keepToLog()
+	}
+	return c.slewing
 }
 
 // agreed returns the reading that most of the sorted clocks, and at least two, are close to.
-func agreed(walls []time.Duration) (offset time.Duration, ok bool) {
+func agreed(walls []int64) (wall int64, ok bool) {
 	most := max(2, len(walls)/2+1)
 	for i := 0; i+most <= len(walls); i++ {
-		if walls[i+most-1]-walls[i] <= clockTolerance {
+		if walls[i+most-1]-walls[i] <= int64(clockTolerance) {
 			return walls[i+(most-1)/2], true
 		}
 	}

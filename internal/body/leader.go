@@ -79,7 +79,7 @@ func (l *leader) open() {
 	m := l.member
 	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.now, l.saved.View, l.saved.Graph
 	m.me.lastLine = 0
-	m.chooseTime(l.saved.Time)
+	l.startClock()
 	l.planDue = never
 	l.replan(m.View().Member(m.self.Member).Name+" was elected leader", 0)
 }
@@ -140,8 +140,7 @@ func (l *leader) poll() {
 	}
 	m := l.member
 	if m.due(l.clockDue) {
-		m.chooseTime(l.tip.Time)
-		if l.clockDue = m.now + clockInterval; m.clock.slewing {
+		if l.clockDue = m.now + clockInterval; l.reviewClock() {
 			l.clockDue = m.now + slewInterval
 			m.wakeAt(l.clockDue)
 		}
@@ -195,14 +194,15 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.propose()
 	}
 	if len(l.entry) == 0 {
-		l.tip.Time = m.timeAt(m.now)
+		l.tip.Time = l.time()
 	}
+	began := l.tip.Time // a plan may correct it
 	result, rejection := l.tip.Apply(record)
 	if rejection != nil {
 		return result, rejection
 	}
 	if len(l.entry) == 0 {
-		l.entry = ledger.BeginEntry(make([]byte, 0, max(l.entryHint, len(record)+32)), l.tip.Time, l.keepFrom)
+		l.entry = ledger.BeginEntry(make([]byte, 0, max(l.entryHint, len(record)+32)), began, l.keepFrom)
 		l.entryBegan = m.now
 	}
 	l.entry = wire.AppendBytes(l.entry, record)
@@ -327,7 +327,7 @@ func (l *leader) noticed(p *peer) {
 		l.drop(p, "stopped")
 	}
 	l.seatsDue = 0
-	if m := l.member; l.tip != nil && m.chooseTime(l.tip.Time) {
+	if m := l.member; l.tip != nil && l.reviewClock() {
 		l.clockDue = m.now
 	}
 }

@@ -48,7 +48,7 @@ type peer struct {
 	// is set once the peer has heard so.
 	keptAt   uint64
 	toldKept bool
-	// timeOffset follows the Body's time as the peer keeps it, if it does.
+	// timeOffset follows the Body's steady time as the peer keeps it, if it does.
 	timeOffset time.Duration
 
 	preVote []byte
@@ -72,6 +72,8 @@ type presence struct {
 	Absent bool `json:"absent,omitempty"`
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
+	// TimeTerm names the steady time that the member keeps, if any.
+	TimeTerm uint64 `json:"time_term,omitempty"`
 }
 
 // greeting opens every session and is the roll call.
@@ -82,7 +84,7 @@ type greeting struct {
 	Heard uint64 `json:"heard,omitempty"`
 	// Kept says that the sender has saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
-	// Wall is the sender's calendar clock, and Time the Body's time if the sender keeps it.
+	// Wall is the sender's calendar clock, and Time the Body's steady time if the sender keeps it.
 	Wall int64 `json:"wall"`
 	Time int64 `json:"time,omitempty"`
 
@@ -296,7 +298,7 @@ func (m *Member) hear(p *peer, boot uint64, g greeting) {
 }
 
 func (m *Member) presence() presence {
-	now := presence{Absent: !m.active(), WallJumps: m.clock.jumps}
+	now := presence{Absent: !m.active(), WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
 	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
 		now.Ready, now.Willing = now.Started && !m.stalled(), m.willing()
@@ -332,8 +334,8 @@ func (m *Member) greet(p *peer, now presence) {
 		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges,
 	}
 	p.toldKept = m.keeps(p)
-	if g.Kept = p.toldKept; m.clock.anchored {
-		g.Time = m.timeAt(m.env.Now())
+	if g.Kept = p.toldKept; now.TimeTerm != 0 {
+		g.Time = m.clock.steady(m.env.Now())
 	}
 	if now.Seat != 0 {
 		g.Chain, g.Last = m.replica.Chain(), m.replica.Last()

@@ -121,11 +121,7 @@ func (l *leader) accept(p *peer, id uint64) {
 
 func (link *downlink) tellTime() {
 	m := link.member
-	var anchored uint64
-	if m.clock.anchored {
-		anchored = 1
-	}
-	link.put(downTime, anchored, wire.AppendInt(nil, m.timeAt(m.env.Now())))
+	link.put(downTime, m.clock.term, wire.AppendInt(nil, m.clock.steady(m.env.Now())))
 }
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.

@@ -169,7 +169,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.uplink.asked = ident.Hash{}
 	case downTime:
 		if m.leader == nil {
-			m.setTime(in.Int(), number != 0)
+			m.setTime(in.Int(), number)
 		}
 	case downStartPiece:
 		m.uplink.start = append(m.uplink.start, payload...)

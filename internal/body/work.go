@@ -101,7 +101,7 @@ func (m *Member) startRunner() bool {
 		return false
 	}
 	started, err := runner.New(runner.Config{
-		Link: runnerLink{m}, Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Host: m.self,
+		Link: runnerLink{m}, Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Host: m.self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes,
 	}, w.start)
 	if err != nil {

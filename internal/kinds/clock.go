@@ -100,6 +100,8 @@ func (s *schedule) arm(ctx component.Context) {
 	ctx.Report("the sun does not do that here within a year, so this schedule has stopped")
 }
 
+func (*schedule) KeepsDates() {}
+
 // Begin leaves a timer that is already due, so that an edit cannot swallow a run.
 func (s *schedule) Begin(ctx component.Context) error {
 	if due, set := ctx.Timer(""); !set || due.After(ctx.Now()) {
@@ -186,6 +188,8 @@ type periodClock struct {
 	clockOnly
 	*period
 }
+
+func (periodClock) KeepsDates() {}
 
 func (p periodClock) Begin(ctx component.Context) error {
 	inside, until := p.at(ctx.Now())

@@ -95,6 +95,9 @@ func (b *Books) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
 		return reject(Invalid, "the plan does not fit the program and the members")
 	}
 	next.Plan = *plan
+	if plan.Retiming != nil {
+		next.Clock, b.Time = next.Clock.after(plan), b.Time+plan.Retiming.By
+	}
 	b.followPlan(next)
 	b.Void = false
 	return nil

@@ -29,6 +29,7 @@ type View struct {
 	// Program is the hash of the deployed program, and zero before the first deploy.
 	Program ident.Hash `json:"program,omitzero"`
 	Plan    Plan       `json:"plan"`
+	Clock   Clock      `json:"clock,omitzero"`
 	// Tenures has an entry for each source and effect that is placed, by component name.
 	Tenures map[string]Tenure `json:"tenures,omitempty"`
 }
@@ -103,6 +104,8 @@ type Plan struct {
 	Refusals  []Refusal `json:"refusals,omitempty"`
 	// Cause says why this epoch opened.
 	Cause string `json:"cause,omitempty"`
+	// Retiming is set if the Body's time starts afresh or takes a step with this epoch.
+	Retiming *Retiming `json:"retiming,omitempty"`
 }
 
 // Host is one boot of a member.

@@ -34,6 +34,7 @@ type Config struct {
 	Graph     *ledger.Graph
 	Instances []component.Instance
 	Plan      *ledger.Plan
+	Clock     ledger.Clock
 	Host      ledger.Host
 
 	CacheBytes, WindowBytes, UnsavedBytes int

@@ -85,7 +85,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		name, stored := string(in.Bytes()), wire.NewReader(in.Bytes())
 		t := u.timer(name)
 		t.stored = true
-		r.timers.set(t, stored.Int(), u.instance.Err == nil)
+		r.timers.set(t, u.corrected(stored.Int(), stored.Uint()), u.instance.Err == nil)
 	}
 	u.whole = in.Bool()
 	for range in.Count() {

@@ -141,7 +141,7 @@ func (r *Runner) addTimers(u *unit) (growth int64) {
 		name := r.keep(t.name)
 		start := len(r.buffer)
 		if t.set {
-			r.buffer = wire.AppendInt(r.buffer, t.due)
+			r.buffer = wire.AppendUints(wire.AppendInt(r.buffer, t.due), r.Plan.Epoch)
 			growth++
 		}
 		if t.stored {

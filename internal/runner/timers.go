@@ -37,6 +37,17 @@ func (u *unit) timer(name string) *timer {
 	return t
 }
 
+// corrected returns when a timer that was saved in an epoch is due, if the Body's time has taken
+// steps since. A timer keeps its duration, but a component that keeps dates works them out again.
+func (u *unit) corrected(due int64, epoch uint64) int64 {
+	by := u.runner.Clock.Shift(epoch)
+	if _, dated := u.instance.Processor.(component.Dated); dated {
+		u.begun = u.begun && by == 0
+		return due
+	}
+	return int64(time.Unix(0, due).Add(time.Duration(by)).Sub(time.Unix(0, 0))) // Sub saturates
+}
+
 func (u *unit) tidyTimer(t *timer) {
 	if !t.set && !t.stored && !t.dirty {
 		delete(u.timers, t.name)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strconv"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/body"
@@ -44,9 +42,6 @@ output "rung" {
 }
 `
 
-// alarmDelay is how long after each reading its timer is due.
-const alarmDelay = 2 * time.Second
-
 // reading is what the meter emits: its tenure and its number within that, in one integer.
 type reading int64
 
@@ -55,7 +50,6 @@ func (r reading) number() uint64 { return uint64(r & math.MaxUint32) }
 
 // devicesRecord is what the devices have done, beyond what the checker keeps.
 type devicesRecord struct {
-	taken   map[reading]time.Duration
 	counts  map[uint64]int64
 	metered []reading
 	rung    map[reading]bool
@@ -77,7 +71,7 @@ func (w *world) deviceKinds() []component.Kind {
 		{Name: "alarm", Standard: true, Build: func(b component.Builder) component.Processor {
 			b.Port("", b.From())
 			b.State(integer)
-			return alarm{}
+			return alarm{w}
 		}},
 	}
 }
@@ -102,7 +96,6 @@ func (d devices) Read(instance *component.Instance, site component.Site, feed ed
 		}
 		d.devices.counts[tenure]++
 		r := reading(int64(tenure)<<32 | d.devices.counts[tenure])
-		d.devices.taken[r] = d.now
 		d.checker.ReadingTaken(site.Component(), tenure, r.number())
 		feed.Offer(edge.Reading{Value: instance.Inbox.Append(nil, value.Int(int64(r)))})
 	}
@@ -130,19 +123,6 @@ func (a actuator) Act(_ context.Context, site component.Site, action component.A
 	return nil, nil
 }
 
-type alarm struct{}
-
-func (alarm) Process(ctx component.Context, _ int, v component.Value) error {
-	ctx.SetTimer(strconv.FormatInt(v.Int(), 10), ctx.Now().Add(alarmDelay))
-	return nil
-}
-
-func (alarm) Wake(ctx component.Context, name string, _ time.Time) error {
-	n, err := strconv.ParseInt(name, 10, 64)
-	ctx.Emit(0, value.Int(n))
-	return err
-}
-
 func (w *world) watchDevices() {
 	d := &w.devices
 	w.startReader("metered", func(seq uint64, _ ledger.Chunk, v component.Value) {
@@ -156,21 +136,11 @@ func (w *world) watchDevices() {
 	})
 	w.startReader("rung", func(_ uint64, _ ledger.Chunk, v component.Value) {
 		r := reading(v.Int())
-		// Members learn the Body's time over the network, so they may differ by a message's delay.
-		if waited := w.now - d.taken[r]; waited < alarmDelay-500*ms && w.timeIsKnown() {
-			w.fail("a timer of %v fired after %v", alarmDelay, waited)
-		}
 		if d.rung[r] {
 			w.checker.Report(history.Repeated, "the timer for reading %d of tenure %d fired twice", r.number(), r.tenure())
 		}
 		d.rung[r] = true
 	})
-}
-
-// timeIsKnown reports whether true clocks outnumber the wrong one in every majority.
-func (w *world) timeIsKnown() bool {
-	wrong := filter(w.machines, func(m *machine) bool { return m.clock.wrong })
-	return len(wrong) == 0 || len(wrong) == 1 && wrong[0].clock.lag == 0 && wrong[0].asleep == 0 && !w.scarce
 }
 
 // devicesIdle reports whether every reading has had all its consequences.
@@ -180,11 +150,7 @@ func (w *world) devicesIdle(answer body.Answer) bool {
 		traffic := answer.Traffic[name]
 		return traffic.In == count && traffic.Waiting == 0 && (traffic.Unacknowledged == 0 || name == "metered")
 	}
-	rung := uint64(len(w.devices.rung))
-	if !w.timeIsKnown() {
-		rung += uint64(answer.Traffic["alarm"].Timers) // set by a wrong calendar, for its own future
-	}
-	return !w.withDevices || rung == count && idle("metered") && idle("valve") && idle("lamp")
+	return !w.withDevices || uint64(len(w.devices.rung)) == count && idle("metered") && idle("valve") && idle("lamp")
 }
 
 // reportLosses gives the checker the Body's account of its sources and effects.

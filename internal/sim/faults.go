@@ -222,10 +222,13 @@ func (w *world) replay() heal {
 
 // jumpClock sets m's calendar wrong. It is not put right, since no promise depends on it.
 func (w *world) jumpClock(m *machine) heal {
-	const day = 24 * time.Hour
-	date := pick(&w.timeline, time.Unix(0, 0), dawn.Add(w.between(-day, day)), dawn.Add(w.between(0, 3650*day)), m.clock.wall(w.now))
-	m.clock.set(w.now, date, w.oneIn(4))
+	m.clock.set(w.now, w.wrongDate(m), w.oneIn(4))
 	return w.bring("clock jump", func() {}, m)
+}
+
+func (w *world) wrongDate(m *machine) time.Time {
+	const day = 24 * time.Hour
+	return pick(&w.timeline, time.Unix(0, 0), dawn.Add(w.between(-day, day)), dawn.Add(w.between(0, 3650*day)), m.clock.wall(w.now))
 }
 
 func (w *world) stallReader() heal { return w.stall(w.readers[w.random.IntN(len(w.workload.Outputs))]) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
@@ -61,6 +62,8 @@ type process struct {
 	diskless  bool
 	// shown is the last view whose plan the checker has seen from here.
 	shown *ledger.View
+	// keptTime is the Clock.Term of the last plan that it took part in.
+	keptTime uint64
 
 	dead, paused bool
 	// held is what has come due during a pause.
@@ -281,6 +284,9 @@ func (p *process) Restart(err error) {
 func (p *process) Log(message string, attrs ...any) {
 	p.trace(p.name, message, attrs)
 	p.stir(p.machine)
+	if strings.HasSuffix(message, "from the calendars") {
+		p.noteGuess()
+	}
 }
 
 // devices runs a process's sources and effects.

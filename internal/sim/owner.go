@@ -20,6 +20,7 @@ const settleLimit = 60 * time.Second
 // tell plays a story from the founding of the Body to the last delivery.
 func (w *world) tell(s story) {
 	w.drawHabits()
+	w.withDevices = w.withDevices || slices.ContainsFunc(timeStories, func(other story) bool { return other.name == s.name })
 	w.drawProgram()
 	w.checker = history.New(w.workload)
 	w.every(50*ms, w.tendNetwork)

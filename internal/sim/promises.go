@@ -19,6 +19,9 @@ func (w *world) observe(p *process) {
 	for _, member := range view.Members {
 		w.names[member.ID] = member.Name
 	}
+	if status.Leader != 0 && slices.Contains(view.Plan.Hosts, status.Self) {
+		p.keptTime = view.Clock.Term
+	}
 	claim := history.Claim{
 		Host: p.name, Boot: status.Self.Boot, Body: view.Body.String(), Majority: status.Majority,
 		Height: view.Height, Head: view.Head.String(), Epoch: view.Plan.Epoch,

@@ -43,7 +43,7 @@ func (w *world) chooseStory() story {
 	return chosen
 }
 
-var stories = []story{
+var stories = append([]story{
 	{"chaos", 0, 0, (*world).chaos},
 	{"churn", 0, 0, (*world).churn},
 	{"calm", 0, 0, (*world).calm},
@@ -82,7 +82,7 @@ var stories = []story{
 	{"old-image", 0, 3, func(w *world) { w.withEveryoneUp(w.reimage) }},
 	{"cloned-image", 0, 3, func(w *world) { w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) }) }},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}
+}, timeStories...)
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {

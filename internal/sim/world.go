@@ -66,6 +66,7 @@ type world struct {
 	senders  []*sender
 	readers  []*follower
 	devices  devicesRecord
+	timekeeping
 	recovery *history.Recovery
 
 	// harmed is set from when a disk loses data until the Body has made up for it.
@@ -106,7 +107,7 @@ func Run(config Config) (result Result) {
 		result:   Result{Story: config.Story, Faults: map[string]int{}},
 		built:    map[string][]component.Instance{},
 		names:    map[ledger.MemberID]string{},
-		devices:  devicesRecord{taken: map[reading]time.Duration{}, counts: map[uint64]int64{}, rung: map[reading]bool{}},
+		devices:  devicesRecord{counts: map[uint64]int64{}, rung: map[reading]bool{}},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -1,0 +1,62 @@
+package ledger
+
+import "slices"
+
+// keptCorrections is far more steps than the Body's time takes in the life of one timer.
+const keptCorrections = 16
+
+// Clock relates the Body's time to the steady time that its members keep and pass on. A step is
+// part of a plan, so that every host takes it between epochs, together with its timers.
+type Clock struct {
+	// Term is that of the leader which last had to start the steady time, and Since its first epoch.
+	Term  uint64 `json:"term,omitempty"`
+	Since uint64 `json:"since,omitempty"`
+	// Unset says that no calendar has had a say since then.
+	Unset bool `json:"unset,omitempty"`
+	// Skew is what the Body's time adds to the steady time, in nanoseconds.
+	Skew        int64        `json:"skew,omitempty"`
+	Corrections []Correction `json:"corrections,omitempty"`
+}
+
+// Correction moves the timers that were set in the epochs from First until Before.
+type Correction struct {
+	First  uint64 `json:"first,omitempty"`
+	Before uint64 `json:"before"`
+	By     int64  `json:"by"`
+}
+
+// Retiming is what a plan does to the Clock.
+type Retiming struct {
+	// Fresh says that nobody in reach had kept the steady time, so the plan's leader started another.
+	Fresh bool  `json:"fresh,omitempty"`
+	Unset bool  `json:"unset,omitempty"`
+	By    int64 `json:"by,omitempty"`
+}
+
+func (c Clock) after(plan *Plan) Clock {
+	r := plan.Retiming
+	if c.Unset = r.Unset; r.Fresh {
+		c.Term, c.Since = plan.Term, plan.Epoch
+	}
+	if r.By == 0 {
+		return c
+	}
+	// For an older timer, a step forward is time that passed while the Body was down.
+	correction := Correction{Before: plan.Epoch, By: r.By}
+	if r.By > 0 {
+		correction.First = c.Since
+	}
+	c.Skew += r.By
+	c.Corrections = append(slices.Clone(c.Corrections[max(0, len(c.Corrections)+1-keptCorrections):]), correction)
+	return c
+}
+
+// Shift returns how far to move a timer that was set in an epoch, so that it keeps its duration.
+func (c *Clock) Shift(epoch uint64) (by int64) {
+	for _, correction := range c.Corrections {
+		if correction.First <= epoch && epoch < correction.Before {
+			by += correction.By
+		}
+	}
+	return by
+}

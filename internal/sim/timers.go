@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/value"
+)
+
+const (
+	// alarmDelay is how long after each reading its timer is due.
+	alarmDelay = 2 * time.Second
+	// Members learn the Body's time over the network, so they may differ by a message's delay.
+	timeSlack = 500 * ms
+)
+
+// timekeeping is what the truth says of the Body's time.
+type timekeeping struct {
+	// guessedAt is when a leader last heard nobody who had kept the time, and blindAt when it heard
+	// no true calendar either. It cannot know then how long the Body was down.
+	guessedAt, blindAt time.Duration
+	// mostLate is the longest that a timer has been overdue.
+	mostLate time.Duration
+}
+
+// noteGuess is called when a leader takes the time from calendars. That excuses nothing unless it had to.
+func (p *process) noteGuess() {
+	up := p.member.Status().Up
+	heard := filter(p.machines, func(m *machine) bool {
+		member := p.member.View().MemberByKey(m.key)
+		return member != nil && slices.Contains(up, member.ID)
+	})
+	if slices.ContainsFunc(heard, func(m *machine) bool {
+		return m.process != nil && !m.cloned && m.process.keptTime >= max(1, p.newest.Clock.Term)
+	}) {
+		return
+	}
+	p.guessedAt = p.now
+	if !slices.ContainsFunc(heard, func(m *machine) bool { return !m.clock.wrong }) {
+		p.blindAt = p.now
+	}
+}
+
+// alarm sets a timer for each reading. Its name says when that truly was, and how wrong the Body's time.
+type alarm struct{ *world }
+
+const alarmName = "%d at %d off %d"
+
+func (a alarm) Process(ctx component.Context, _ int, v component.Value) error {
+	ctx.SetTimer(fmt.Sprintf(alarmName, v.Int(), a.now, ctx.Now().Sub(dawn.Add(a.now))), ctx.Now().Add(alarmDelay))
+	return nil
+}
+
+func (a alarm) Wake(ctx component.Context, name string, _ time.Time) error {
+	var n int64
+	var setAt, off time.Duration
+	_, err := fmt.Sscanf(name, alarmName, &n, &setAt, &off)
+	// A timer that spans a guess depends on the calendars at both ends.
+	unknowable := setAt <= a.blindAt || setAt <= a.guessedAt && off.Abs() > timeSlack/2
+	waited := a.now - setAt
+	if waited < alarmDelay-timeSlack-a.stoodStill() && !unknowable {
+		a.fail("a timer of %v fired after %v", alarmDelay, waited)
+	}
+	a.mostLate = max(a.mostLate, waited-alarmDelay)
+	ctx.Emit(0, value.Int(n))
+	return err
+}
+
+// stoodStill is for how long steady clocks have been frozen, which no host can measure.
+func (w *world) stoodStill() (total time.Duration) {
+	for _, m := range w.machines {
+		total += w.now - m.clock.monotonic(w.now)
+	}
+	return total
+}
+
+// timeStories always have timers.
+var timeStories = []story{
+	{"clocks-jump", 0, 0, (*world).clocksJump},
+	{"wrong-guess", 0, 0, (*world).wrongGuess},
+	{"time-is-kept", 0, 0, (*world).timeIsKept},
+}
+
+// clocksJump sets many calendars to one wrong date, so that the Body believes them. No timer may notice.
+func (w *world) clocksJump() {
+	for range 3 {
+		date := w.wrongDate(w.machines[0])
+		for _, m := range shuffled(&w.timeline, w.members())[w.random.IntN(3):] {
+			m.clock.set(w.now, date, false)
+		}
+		w.endure(w.between(0, 3*time.Second), w.bring("clock jump", func() {}))
+	}
+	if w.wait(alarmDelay + time.Second); w.mostLate > timeSlack {
+		w.fail("a timer of %v fired %v late", alarmDelay, w.mostLate)
+	}
+}
+
+// wrongGuess restarts every host with a wrong calendar, and then puts the calendars right. The timers
+// that were set meanwhile must neither fire early nor wait for a date that is years away.
+func (w *world) wrongGuess() {
+	on := w.powerCut(w.members()...)
+	for _, m := range w.members() {
+		w.jumpClock(m)
+	}
+	w.wait(w.between(0, 2*time.Minute))
+	on()
+	w.recover()
+	w.wait(w.between(0, 3*time.Second))
+	for _, m := range shuffled(&w.timeline, w.members()) {
+		m.clock.set(w.now, dawn.Add(w.now), false)
+		w.wait(w.between(0, 300*ms))
+	}
+	w.wait(3 * time.Second)
+}
+
+// timeIsKept makes every calendar wrong, and restarts all hosts but one, which must pass the time on.
+func (w *world) timeIsKept() {
+	for _, m := range w.members() {
+		w.jumpClock(m)
+	}
+	for range 2 {
+		w.endure(w.between(0, 300*ms), w.powerCut(shuffled(&w.timeline, w.members())[1:]...))
+		w.settle()
+	}
+}
