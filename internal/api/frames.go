@@ -104,10 +104,7 @@ func (s *session) meet(sender uint64, typeText string) (*value.Type, error) {
 }
 
 func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
-	failed := func(err *body.Error) {
-		delete(s.follows, id)
-		s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, err) })
-	}
+	failed := func(err *body.Error) { s.fail(id, err) }
 	s.unfollow(id)
 	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
 		failed(asFailure(err))
@@ -119,11 +116,27 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	}
 	f := new(following)
 	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) {
-		f.uncredited += len(chunk.Values)
-		host := nameOf(m.View(), chunk.Member)
-		s.emit(0, func(out *protocol.Buffer) { out.Chunk(id, host, chunk) })
-	}, failed)
+	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, nameOf(m.View(), chunk.Member), chunk) }, failed)
+}
+
+// deliver passes a chunk on. Each stream has a window of its own, so a client that follows many
+// and reads slowly is told to come back for some of them.
+func (s *session) deliver(id uint64, host string, chunk ledger.Chunk) {
+	s.mu.Lock()
+	unwritten := s.out.Len()
+	s.mu.Unlock()
+	if unwritten > maxUnwrittenBytes {
+		s.unfollow(id)
+		s.fail(id, protocol.Errorf(body.Busy, "this connection has over %d MiB of values unread", maxUnwrittenBytes>>20))
+		return
+	}
+	s.follows[id].uncredited += len(chunk.Values)
+	s.emit(0, func(out *protocol.Buffer) { out.Chunk(id, host, chunk) })
+}
+
+func (s *session) fail(id uint64, err *body.Error) {
+	delete(s.follows, id)
+	s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, err) })
 }
 
 func (s *session) credit(id uint64, size int) {

@@ -22,6 +22,8 @@ const (
 	// maxOwedBytes bounds a session's unanswered requests, and again its unwritten answers. Past
 	// it the session stops reading, which the client feels through TCP.
 	maxOwedBytes = 16 << 20
+	// maxUnwrittenBytes bounds the values that wait for a client, however many streams it follows.
+	maxUnwrittenBytes = 4 * maxOwedBytes
 	// batchWeight and callWeight stand for the bookkeeping of one request.
 	batchWeight = 512
 	callWeight  = 16 << 10
