@@ -8,7 +8,7 @@ import (
 
 func TestBulkDoesNotShutOutSmallValues(t *testing.T) {
 	const bulky, light, busy = 1, 2, 3
-	l := &leader{member: &Member{config: Config{Tuning: Tuning{}.withDefaults()}}, unsavedBytes: 32 << 20}
+	l := &leader{member: &Member{config: Config{Tuning: Tuning{}.withDefaults()}}, proposer: proposer{unsavedBytes: 32 << 20}}
 	l.charge(bulky, 16<<20)
 	l.charge(light, 1<<10)
 	l.charge(busy, 1<<20)

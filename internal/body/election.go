@@ -172,15 +172,6 @@ func (m *Member) voted(granted bool) {
 	}
 }
 
-func (m *Member) resign() {
-	m.leader.propose()
-	m.leader.flush()
-	m.replica.Advance()
-	m.replica.Resign()
-	m.advance()
-	m.wakeAt(m.now)
-}
-
 // followRole makes the leader part exist exactly while Raft leads.
 func (m *Member) followRole() {
 	term := m.replica.Leading()
@@ -197,43 +188,5 @@ func (m *Member) followRole() {
 	if l := m.leader; l != nil && l.tip == nil && m.saved().Term == term {
 		l.open()
 		m.wakeAt(m.now)
-	}
-}
-
-// owner is the Member as its replica sees it.
-type owner struct{ *Member }
-
-func (o owner) Now() time.Duration { return o.env.Now() }
-func (o owner) Voted(granted bool) { o.voted(granted) }
-
-func (o owner) Go(work, then func()) { o.env.Go(work, then) }
-
-func (o owner) Post(f func()) {
-	o.env.Post(func() {
-		if !o.stopped {
-			f()
-		}
-	})
-}
-
-func (o owner) Reaches(seat uint64) bool {
-	p := o.inSeat(seat)
-	return p != nil && p.greeting.Started
-}
-
-func (o owner) Message(size int) []byte { return o.message(kindReplica, size) }
-
-func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
-	if p := o.inSeat(seat); p != nil {
-		o.send(p, message, bulk)
-	}
-}
-
-func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Rejection) {
-	if rejection != nil {
-		o.env.Log("the log holds a rejected record", "reason", rejection.Reason)
-	}
-	if l := o.leader; l != nil && l.term == term {
-		l.applied(result, rejection)
 	}
 }

@@ -148,3 +148,12 @@ func decode[T any](payload []byte) (v T, ok bool) {
 	ok = json.Unmarshal(payload, &v) == nil
 	return v, ok
 }
+
+// mustJSON encodes our own plain structs, which cannot fail.
+func mustJSON(v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return text
+}

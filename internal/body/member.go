@@ -3,7 +3,6 @@ package body
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -256,68 +255,3 @@ func (m *Member) Stop() {
 		m.replica.Close()
 	}
 }
-
-// Learn takes a saved view from a member that is not yet a peer, as it would from one that is.
-// The caller has checked that its sender joined after the View that this member has.
-func (m *Member) Learn(view *ledger.View) {
-	if m.active() {
-		m.adopt(view)
-	}
-}
-
-// adopt takes a saved view if it is newer.
-func (m *Member) adopt(view *ledger.View) {
-	known := m.View()
-	if view.Body != known.Body || view.Height <= known.Height || m.forked {
-		return
-	}
-	m.view.Store(view)
-	m.witnesses.Prune(view)
-	m.removed = m.removed || view.Member(m.self.Member) == nil
-	m.followPlan(view)
-	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
-	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
-	for _, p := range m.peers {
-		left := view.MemberByKey(p.key) == nil
-		if left && p.greeted || joined && !left && p.up {
-			p.toldView = false
-			m.sendView(p)
-		}
-		if p.greeted && left {
-			m.lose(p)
-		}
-	}
-	m.env.Changed()
-}
-
-// lacks reports whether a program is neither built nor being built.
-func (m *Member) lacks(hash ident.Hash) bool {
-	program := m.Program()
-	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
-}
-
-// build builds a program off the loop.
-func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
-	m.loading = hash
-	var program Program
-	var err error
-	m.env.Go(func() {
-		if program.Graph, err = graph(); err == nil {
-			program.Instances = m.config.Load(program.Program)
-		}
-	}, func() {
-		if m.stopped || m.loading != hash {
-			return
-		}
-		m.loading = ident.Hash{}
-		if err != nil || len(program.Instances) != len(program.Nodes) {
-			m.restart(fmt.Errorf("the program cannot be loaded: %w", errors.Join(err, errUnbuilt)))
-			return
-		}
-		m.program.Store(&program)
-		m.uplink.stale = true
-		m.env.Changed()
-	})
-}
-
-var errUnbuilt = errors.New("its components were not built")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/replica"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -54,50 +53,6 @@ type peer struct {
 	preVote []byte
 	losses  int
 	lostAt  time.Duration
-}
-
-// presence is what a member announces whenever it changes.
-type presence struct {
-	// Seat is set if the member's replica is sound. It takes Raft messages once Started, and
-	// counts toward a majority while Ready.
-	Seat    uint64 `json:"seat,omitempty"`
-	Started bool   `json:"started,omitempty"`
-	Ready   bool   `json:"ready,omitempty"`
-	Willing bool   `json:"willing,omitempty"`
-	Term    uint64 `json:"term,omitempty"`
-	// Leading is the term that the member leads, and Open says that it takes lines.
-	Leading uint64 `json:"leading,omitempty"`
-	Open    bool   `json:"open,omitempty"`
-	// Absent marks a member that takes no part in the Body.
-	Absent bool `json:"absent,omitempty"`
-	// WallJumps makes a jump of the calendar clock a change.
-	WallJumps int `json:"wall_jumps,omitempty"`
-	// TimeTerm names the steady time that the member keeps, if any.
-	TimeTerm uint64 `json:"time_term,omitempty"`
-}
-
-// greeting opens every session and is the roll call.
-type greeting struct {
-	presence
-	Number uint64 `json:"number"`
-	// Heard is the receiver's boot, if the sender has heard from it in this session.
-	Heard uint64 `json:"heard,omitempty"`
-	// Kept says that the sender has saved the receiver's mark.
-	Kept bool `json:"kept,omitempty"`
-	// Wall is the sender's calendar clock, and Time the Body's steady time if the sender keeps it.
-	Wall int64 `json:"wall"`
-	Time int64 `json:"time,omitempty"`
-
-	Chain     replica.Chain     `json:"chain,omitzero"`
-	Last      replica.Position  `json:"last,omitzero"`
-	Witnesses []replica.Witness `json:"witnesses,omitempty"`
-
-	// Height and Head are those of the sender's own data, and View the height that it knows of.
-	Height uint64     `json:"height"`
-	Head   ident.Hash `json:"head"`
-	View   uint64     `json:"view"`
-	// Diverges says that the receiver's history is not the sender's.
-	Diverges bool `json:"diverges,omitempty"`
 }
 
 func (m *Member) peer(key ident.Key) *peer {
@@ -239,120 +194,4 @@ func (m *Member) receive(p *peer, message []byte) {
 			m.env.Doubt(ident.Key(key))
 		}
 	}
-}
-
-func (m *Member) receiveView(text []byte) {
-	view := &ledger.View{}
-	if json.Unmarshal(text, view) == nil {
-		m.adopt(view)
-	}
-}
-
-func (m *Member) sendView(p *peer) {
-	if !p.toldView && !m.forked && !m.removed {
-		p.toldView = true
-		m.sendJSON(p, kindView, m.View().For(p.key))
-	}
-}
-
-// tellFormer answers a removed member with the view that says so. Anyone else gets nothing.
-func (m *Member) tellFormer(p *peer) {
-	if slices.Contains(m.View().Former, p.key) {
-		m.sendView(p)
-	}
-}
-
-// hear takes a greeting.
-func (m *Member) hear(p *peer, boot uint64, g greeting) {
-	if boot != p.lastBoot {
-		p.lastBoot, p.lastGreeting, p.lastLine = boot, 0, 0
-	}
-	if g.Number <= p.lastGreeting {
-		return
-	}
-	p.lastGreeting = g.Number
-	heard := g.Heard == m.self.Boot
-	answer := boot != p.boot || !heard
-	if answer {
-		m.lose(p)
-		p.toldView = false
-	}
-	before := p.greeting
-	p.boot, p.greeting, p.wallOffset, p.timeOffset = boot, g, wallOffset(g.Wall, m.now), wallOffset(g.Time, m.now)
-	if heard && !p.greeted {
-		p.greeted, p.greetedAt = true, m.now
-	}
-	answer = m.examine(p) || answer
-	if answer {
-		m.greet(p, m.presence())
-	}
-	if g.View < m.View().Height && !p.diverges {
-		m.sendView(p)
-	}
-	if p.seat != 0 && g.Started && m.replica != nil && (!before.Started || before.Seat != g.Seat || g.Term > m.replica.Term() || answer) {
-		m.replica.Reconnected(p.seat)
-	}
-	if m.leader != nil {
-		m.leader.noticed(p)
-	}
-}
-
-func (m *Member) presence() presence {
-	now := presence{Absent: !m.active(), WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
-	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
-		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
-		now.Ready, now.Willing = now.Started && !m.stalled(), m.willing()
-	}
-	if m.leader != nil {
-		now.Leading, now.Open = m.leader.term, m.leader.tip != nil
-	}
-	return now
-}
-
-// announce greets the peers that have not heard the member's presence as it is now.
-func (m *Member) announce() {
-	now := m.presence()
-	changed := now != m.announced
-	m.announced = now
-	for _, p := range m.peers {
-		if p.up && (changed || p.mustGreet || !p.toldKept && !p.greeting.Started && m.keeps(p)) {
-			m.greet(p, now)
-		}
-	}
-}
-
-func (m *Member) greet(p *peer, now presence) {
-	view := m.View()
-	p.mustGreet = false
-	if view.MemberByKey(p.key) == nil {
-		m.tellFormer(p)
-		return
-	}
-	m.greetings++
-	g := greeting{
-		presence: now, Number: m.greetings, Heard: p.boot, Wall: m.env.Wall().UnixNano(), Witnesses: m.witnesses.Seen,
-		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges,
-	}
-	p.toldKept = m.keeps(p)
-	if g.Kept = p.toldKept; now.TimeTerm != 0 {
-		g.Time = m.clock.steady(m.env.Now())
-	}
-	if now.Seat != 0 {
-		g.Chain, g.Last = m.replica.Chain(), m.replica.Last()
-	}
-	if saved := m.saved(); saved != nil {
-		g.Height, g.Head = saved.View.Height, saved.View.Head
-	}
-	m.sendJSON(p, kindGreeting, g)
-	// This peer is now ahead of the others, and must hear if things go back to how they were.
-	p.mustGreet = now != m.announced
-}
-
-// mustJSON encodes our own plain structs, which cannot fail.
-func mustJSON(v any) []byte {
-	text, err := json.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return text
 }

@@ -1,138 +1,12 @@
 package body
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-const (
-	// fetchBytes bounds one answer with state, and doubtBytes the values in one report.
-	fetchBytes = 1 << 20
-	doubtBytes = 4 << 20
-	// historyBytes keeps a history of large plans within one message.
-	historyBytes = 8 << 20
-)
-
-// downlink is the leader's end of one member's line.
-type downlink struct {
-	line
-	leader *leader
-	host   ledger.Host
-	hello  hello
-	// greeted is set once the hello has come, and planned once a plan has counted on this line.
-	greeted, planned, closed bool
-
-	// epoch is the one whose start was sent here. Its runner has not heard of the last untold
-	// bytes of its saved steps.
-	epoch, savedSteps uint64
-	untold            int
-	// fed is set from when values go to the runner until it sends a step.
-	fed bool
-
-	// held is what the runner was last told to hold.
-	held []uint64
-
-	follows, runnerFeeds map[uint64]*feed
-	// travelling counts the bytes of values that are not known to have arrived, and parked holds
-	// the feeds that wait for that to fall.
-	travelling int
-	parked     []*feed
-}
-
-func (l *leader) downlink(p *peer) *downlink {
-	for _, link := range l.downlinks {
-		if link.peer == p {
-			return link
-		}
-	}
-	return nil
-}
-
-// drop ends a peer's line. If the plan counts on it, the epoch ends too.
-func (l *leader) drop(p *peer, cause string) {
-	l.seatsDue = 0
-	link := l.downlink(p)
-	if link == nil {
-		return
-	}
-	l.downlinks = slices.DeleteFunc(l.downlinks, func(other *downlink) bool { return other == link })
-	link.closed = true
-	l.closeFeeds(link)
-	if link.planned {
-		l.replanForLoss(link.name() + " " + cause)
-	}
-}
-
-func (link *downlink) name() string {
-	if member := link.leader.tip.View.Member(link.host.Member); member != nil {
-		return member.Name
-	}
-	return "a removed member"
-}
-
-func (m *Member) receiveAsLeader(p *peer, in *wire.Reader) {
-	term, id, number := in.Uint(), in.Uint(), in.Uint()
-	l := m.leader
-	if l == nil || l.term != term || l.tip == nil || l.broken {
-		return // the member will see from a greeting that this is not the leader
-	}
-	if number == 1 && id > p.lastLine {
-		p.lastLine = id
-		l.drop(p, "reconnected")
-		l.accept(p, id)
-	}
-	link := l.downlink(p)
-	if link == nil || link.id != id {
-		if number != 0 && id >= p.lastLine {
-			m.sendHangUp(p, kindFromLeader, term, id)
-		}
-		return
-	}
-	next, intact := link.accept(number)
-	for next && intact && in.More() && !link.closed {
-		intact = link.take(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
-	}
-	if !intact {
-		l.drop(p, "lost its line")
-		m.sendHangUp(p, kindFromLeader, term, id)
-	}
-}
-
-func (l *leader) accept(p *peer, id uint64) {
-	m := l.member
-	member := m.View().MemberByKey(p.key)
-	if member == nil {
-		return
-	}
-	link := &downlink{
-		line:   line{member: m, peer: p, kind: kindFromLeader, term: l.term, id: id},
-		leader: l, host: ledger.Host{Member: member.ID, Boot: p.boot},
-		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
-	}
-	l.downlinks = append(l.downlinks, link)
-	if p != m.me {
-		link.putJSON(downView, 0, l.told)
-	}
-	link.tellTime()
-	link.put(downHealth, 0, []byte(l.health))
-}
-
-func (link *downlink) tellTime() {
-	m := link.member
-	link.put(downTime, m.clock.term, wire.AppendInt(nil, m.clock.steady(m.env.Now())))
-}
-
-// flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
-func (link *downlink) flush() {
-	tuning := link.member.config.Tuning
-	if link.untold > 0 && (link.out != nil || link.untold >= min(tuning.UnsavedBytes, tuning.CacheBytes)/8) {
-		link.putUints(downStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index)
-		link.untold = 0
-	}
-	link.line.flush()
-}
+// fetchBytes bounds one answer with state.
+const fetchBytes = 1 << 20
 
 // take handles one item from a member, and reports whether it made sense.
 func (link *downlink) take(kind, number uint64, payload []byte) bool {
@@ -284,28 +158,4 @@ func (link *downlink) stepSaved(w waiter) {
 		link.savedSteps++
 		link.untold += w.size
 	}
-}
-
-// answer reports on this member's own ledger.
-func (m *Member) answer(question Question) reply {
-	saved, answer := m.saved(), &Answer{}
-	if question.History {
-		answer.History = ledger.Newest(saved.History(), historyBytes)
-	}
-	if question.Losses {
-		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
-	}
-	if question.Traffic {
-		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()
-	}
-	var err error
-	if question.Preview != nil {
-		if answer.Changes, err = saved.Preview(question.Preview); err != nil {
-			return reply{Err: &Error{Code: Rejected, Reason: err.Error()}}
-		}
-	}
-	if err = saved.Err(); err != nil {
-		return reply{Err: &Error{Code: Unavailable, Reason: err.Error()}}
-	}
-	return reply{Answer: answer}
 }

@@ -5,7 +5,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/replica"
+)
+
+const (
+	// doubtBytes bounds the values in one report.
+	doubtBytes = 4 << 20
+	// historyBytes keeps a history of large plans within one message.
+	historyBytes = 8 << 20
 )
 
 // Status reports what this member knows now.
@@ -101,4 +109,28 @@ func (m *Member) missingHolders() (missing []string) {
 		}
 	}
 	return missing
+}
+
+// answer reports on this member's own ledger.
+func (m *Member) answer(question Question) reply {
+	saved, answer := m.saved(), &Answer{}
+	if question.History {
+		answer.History = ledger.Newest(saved.History(), historyBytes)
+	}
+	if question.Losses {
+		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
+	}
+	if question.Traffic {
+		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()
+	}
+	var err error
+	if question.Preview != nil {
+		if answer.Changes, err = saved.Preview(question.Preview); err != nil {
+			return reply{Err: &Error{Code: Rejected, Reason: err.Error()}}
+		}
+	}
+	if err = saved.Err(); err != nil {
+		return reply{Err: &Error{Code: Unavailable, Reason: err.Error()}}
+	}
+	return reply{Answer: answer}
 }

@@ -1,0 +1,41 @@
+package body
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/ledger"
+)
+
+var errUnbuilt = errors.New("its components were not built")
+
+// lacks reports whether a program is neither built nor being built.
+func (m *Member) lacks(hash ident.Hash) bool {
+	program := m.Program()
+	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
+}
+
+// build builds a program off the loop.
+func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
+	m.loading = hash
+	var program Program
+	var err error
+	m.env.Go(func() {
+		if program.Graph, err = graph(); err == nil {
+			program.Instances = m.config.Load(program.Program)
+		}
+	}, func() {
+		if m.stopped || m.loading != hash {
+			return
+		}
+		m.loading = ident.Hash{}
+		if err != nil || len(program.Instances) != len(program.Nodes) {
+			m.restart(fmt.Errorf("the program cannot be loaded: %w", errors.Join(err, errUnbuilt)))
+			return
+		}
+		m.program.Store(&program)
+		m.uplink.stale = true
+		m.env.Changed()
+	})
+}
