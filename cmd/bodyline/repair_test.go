@@ -90,6 +90,9 @@ func TestBackupAndRecovery(t *testing.T) {
 		}
 		runHost(t, dir)
 		sendNumbers(t, dir, 6, 6)
-		receiveSums(t, dir, 1, 6)
+		if first := fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--count", "1"); first.Seq != 1 || first.Host != "" {
+			t.Fatalf("a value from the ancestor came as %+v", first)
+		}
+		receiveSums(t, dir, 2, 6)
 	}
 }

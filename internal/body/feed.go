@@ -136,6 +136,9 @@ func (l *leader) pump(f *feed) {
 			return
 		}
 		for _, chunk := range l.chunks {
+			if chunk.Epoch <= l.saved.View.Inherited {
+				chunk.Member = 0
+			}
 			if light -= len(chunk.Values); light < 0 && f.link.full() {
 				f.park()
 				break

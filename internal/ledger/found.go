@@ -31,7 +31,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	}
 	found.Ancestor, found.AncestorHead = old.Body, old.Head
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &View{Program: old.Program, Settings: old.Settings, Plan: Plan{Epoch: old.Plan.Epoch}}
+	l.View = &View{Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
 	l.View.Clock.Corrections = old.Clock.Corrections
 	if err := l.found(found, now); err != nil {
 		return err

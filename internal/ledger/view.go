@@ -11,6 +11,8 @@ import (
 type View struct {
 	Body     ident.Body `json:"body"`
 	Ancestor ident.Body `json:"ancestor,omitzero"`
+	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
+	Inherited uint64 `json:"inherited,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.
 	Height uint64     `json:"height"`
 	Head   ident.Hash `json:"head"`
