@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/api"
 	"github.com/hearthnet/bodyline/internal/backup"
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/durable"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
@@ -100,22 +101,9 @@ func (a *app) backup() *cobra.Command {
 
 // writeFile replaces path only with a file that is whole and synced.
 func writeFile(path string, mode os.FileMode, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return durable.Replace(path, filepath.Base(path)+".partial-*", func(file *os.File) error {
+		return errors.Join(write(file), file.Chmod(mode))
+	})
 }
 
 func (a *app) recover() *cobra.Command {

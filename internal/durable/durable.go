@@ -1,0 +1,35 @@
+// Package durable changes ordinary files in ways that survive a power cut.
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Replace leaves path with either all that it held or all that fill writes. Until then the new
+// file is private, and named by an os.CreateTemp pattern in the same folder.
+func Replace(path, pattern string, fill func(*os.File) error) error {
+	dir := filepath.Dir(path)
+	file, err := os.CreateTemp(dir, pattern)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return SyncFolder(dir)
+}
+
+// SyncFolder saves the names that have been added to a folder or removed from it.
+func SyncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
