@@ -49,7 +49,8 @@ func (link *downlink) name() string {
 	return "a removed member"
 }
 
-func (m *Member) receiveAsLeader(p *peer, in *wire.Reader) {
+// receiveFromMember takes one message of a line that ends here. Its first message opens the line.
+func (m *Member) receiveFromMember(p *peer, in *wire.Reader) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
 	l := m.leader
 	if l == nil || l.term != term || l.tip == nil || l.broken {
@@ -58,7 +59,7 @@ func (m *Member) receiveAsLeader(p *peer, in *wire.Reader) {
 	if number == 1 && id > p.lastLine {
 		p.lastLine = id
 		l.drop(p, "reconnected")
-		l.accept(p, id)
+		l.openDownlink(p, id)
 	}
 	link := l.downlink(p)
 	if link == nil || link.id != id {
@@ -77,7 +78,7 @@ func (m *Member) receiveAsLeader(p *peer, in *wire.Reader) {
 	}
 }
 
-func (l *leader) accept(p *peer, id uint64) {
+func (l *leader) openDownlink(p *peer, id uint64) {
 	m := l.member
 	member := m.View().MemberByKey(p.key)
 	if member == nil {

@@ -29,9 +29,14 @@ type feed struct {
 	begun, queued, parked, closed bool
 }
 
+// Followers read the saved ledger, and runners the tip.
+const (
+	ofFollowers = iota
+	ofRunners
+)
+
 // feeds is the leader's index of feeds.
 type feeds struct {
-	// byStream has runners' feeds at index 1 and followers' at 0.
 	byStream [2]map[int][]*feed
 	queue    []*feed
 	chunks   []ledger.Chunk
@@ -44,9 +49,9 @@ type feeds struct {
 
 func (f *feed) tables() (byID map[uint64]*feed, byStream *map[int][]*feed) {
 	if f.ahead {
-		return f.link.runnerFeeds, &f.link.leader.byStream[1]
+		return f.link.runnerFeeds, &f.link.leader.byStream[ofRunners]
 	}
-	return f.link.follows, &f.link.leader.byStream[0]
+	return f.link.follows, &f.link.leader.byStream[ofFollowers]
 }
 
 func (l *leader) openFeed(f *feed) {
@@ -99,11 +104,12 @@ func (l *leader) enqueue(f *feed) {
 	}
 }
 
+// pollFeeds passes on what each stream has gained since the last time.
 func (l *leader) pollFeeds() {
 	l.reindex()
-	for i, touched := range [...][]int{l.saved.Touched(), l.tip.Touched()} {
+	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.tip.Touched()} {
 		for _, stream := range touched {
-			for _, f := range l.byStream[i][stream] {
+			for _, f := range l.byStream[readers][stream] {
 				l.enqueue(f)
 			}
 		}
@@ -121,6 +127,7 @@ func (l *leader) pollFeeds() {
 	}
 }
 
+// pump sends a feed its next values, until it runs out of them or of credit, or its line is full.
 func (l *leader) pump(f *feed) {
 	read, head := l.saved.Read, l.saved.Flows
 	if f.ahead {

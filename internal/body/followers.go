@@ -70,7 +70,7 @@ func (l *leader) reindex() {
 		return
 	}
 	l.recheck, l.indexed = false, l.saved.Graph.Hash
-	clear(l.byStream[0])
+	clear(l.byStream[ofFollowers])
 	for _, link := range l.downlinks {
 		for _, id := range slices.Sorted(maps.Keys(link.follows)) {
 			if f := link.follows[id]; !f.closed {
@@ -116,7 +116,7 @@ func (l *leader) unwatchIdle() {
 	}
 	l.unwatchDue = never
 	for stream, flow := range l.tip.Flows {
-		if flow.Watched && len(l.byStream[0][stream]) == 0 {
+		if flow.Watched && len(l.byStream[ofFollowers][stream]) == 0 {
 			l.watch(stream, false)
 		}
 	}

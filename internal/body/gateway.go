@@ -99,6 +99,7 @@ func (g *gateway) hasWork() bool {
 // hasRoom keeps many clients together from flooding the link, which would end the epoch.
 func (g *gateway) hasRoom() bool { return g.sentBytes < 2*g.member.config.Tuning.UnsavedBytes }
 
+// poll puts queued operations on the line. Without one, it fails them once patience runs out.
 func (g *gateway) poll() {
 	m := g.member
 	line := m.uplink.line

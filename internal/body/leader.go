@@ -46,6 +46,7 @@ func newLeader(m *Member, term uint64) *leader {
 	return &leader{member: m, term: term, saved: m.saved(), proposer: proposer{progressAt: m.now}}
 }
 
+// open makes the tip, after which the leader takes lines, and asks for the term's first plan.
 func (l *leader) open() {
 	m := l.member
 	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.now, l.saved.View, l.saved.Graph

@@ -186,7 +186,7 @@ func (m *Member) receive(p *peer, message []byte) {
 	case kindReplica:
 		m.receiveReplica(p, in.Rest())
 	case kindToLeader:
-		m.receiveAsLeader(p, &in)
+		m.receiveFromMember(p, &in)
 	case kindFromLeader:
 		m.receiveFromLeader(p, &in)
 	case kindDoubt:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/planner"
@@ -82,7 +83,12 @@ func (l *leader) previous(links []*downlink) []int {
 
 // justLost reports whether the member's trouble is so recent that its work should move anyway.
 func (link *downlink) justLost() bool {
-	return link.hello.Shaky || link.peer.losses > 0 && link.member.now-link.peer.lostAt < maxReturnDelay
+	return link.troubledWithin(maxReturnDelay)
+}
+
+// troubledWithin reports whether the member doubts its own links, or was lost less than span ago.
+func (link *downlink) troubledWithin(span time.Duration) bool {
+	return link.hello.Shaky || link.peer.losses > 0 && link.member.now-link.peer.lostAt < span
 }
 
 func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
@@ -98,7 +104,7 @@ func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
 	return planner.Candidate{
 		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
 		Leader: link.peer == m.me, Replica: link.hello.Seat != 0, Leaving: condition.Leaving,
-		Unsteady: link.hello.Shaky || link.peer.losses > 0 && m.now-link.peer.lostAt < unsteadyFor,
+		Unsteady: link.troubledWithin(unsteadyFor),
 	}
 }
 

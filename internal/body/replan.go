@@ -99,6 +99,7 @@ func (l *leader) reconsider(before *ledger.View) {
 	}
 }
 
+// pollPlan appends a plan once one is due, and the members in touch have had time to open lines.
 func (l *leader) pollPlan() {
 	m := l.member
 	if l.planDue == never || !m.due(l.planDue) || l.tip.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.downlink(m.me) == nil {

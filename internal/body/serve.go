@@ -22,14 +22,14 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		link.put(downProgram, 0, l.saved.Source())
 	case upSubmit:
 		command, ok := decode[ledger.Command](payload)
-		link.submit(number, command)
+		link.takeSubmit(number, command)
 		return ok
 	case upAsk:
 		question, ok := decode[Question](payload)
 		link.reply(number, l.member.answer(question))
 		return ok
 	case upSend, upResend:
-		return link.send(number, payload, kind == upResend)
+		return link.takeSend(number, payload, kind == upResend)
 	case upFollow:
 		request, ok := decode[followRequest](payload)
 		l.follow(link, number, request)
@@ -41,7 +41,7 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 	case upArrived:
 		link.arrived(int(number))
 	case upStep:
-		return link.step(number, payload)
+		return link.takeStep(number, payload)
 	default:
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}
@@ -91,7 +91,7 @@ func errorOf(rejection *ledger.Rejection) *Error {
 	return &Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
-func (link *downlink) submit(operation uint64, command ledger.Command) {
+func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
 	l := link.leader
 	if command.LeaderOnly() || command.Watch != nil {
 		link.reply(operation, reply{Err: &Error{Code: Rejected, Reason: "only the leader makes such a record"}})
@@ -106,7 +106,8 @@ func (link *downlink) submit(operation uint64, command ledger.Command) {
 	}
 }
 
-func (link *downlink) send(operation uint64, record []byte, again bool) bool {
+// takeSend puts a batch of values in the log, to be answered by sendSaved, or says why not.
+func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
 	l := link.leader
 	send, ok := ledger.ReadSend(record)
 	if !ok {
@@ -129,6 +130,7 @@ func (link *downlink) send(operation uint64, record []byte, again bool) bool {
 	return true
 }
 
+// sendSaved answers a send whose record a majority has synced.
 func (link *downlink) sendSaved(w waiter) {
 	saved := link.leader.saved
 	sender, epoch := saved.Senders[w.sender], saved.View.Plan.Epoch
@@ -139,7 +141,8 @@ func (link *downlink) sendSaved(w waiter) {
 	}
 }
 
-func (link *downlink) step(epoch uint64, record []byte) bool {
+// takeStep puts a runner's step in the log, and reports whether the line can go on.
+func (link *downlink) takeStep(epoch uint64, record []byte) bool {
 	l := link.leader
 	if host, ok := ledger.StepHost(record); !ok || host != link.host || epoch == 0 {
 		return false
@@ -153,6 +156,7 @@ func (link *downlink) step(epoch uint64, record []byte) bool {
 	return true
 }
 
+// stepSaved counts a saved step, for flush to tell its runner of.
 func (link *downlink) stepSaved(w waiter) {
 	if w.epoch == link.epoch {
 		link.savedSteps++

@@ -127,6 +127,7 @@ func (m *Member) hello() hello {
 	return h
 }
 
+// receiveFromLeader takes one message of this member's own line.
 func (m *Member) receiveFromLeader(p *peer, in *wire.Reader) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
 	line := m.uplink.line

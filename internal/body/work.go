@@ -80,6 +80,7 @@ func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 	return true
 }
 
+// runRound gives the runner its turn, starting it first if it can be.
 func (m *Member) runRound() {
 	w := &m.work
 	if w.plan == nil || w.runner == nil && !m.startRunner() {
