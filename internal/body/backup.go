@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/disk"
-	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/replica"
 )
@@ -75,11 +74,6 @@ func Found(storage disk.Storage, founder ledger.Member, nonce uint64, now time.T
 		each = ancestor.Each
 	}
 	return replica.Found(storage, ledger.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
-}
-
-// NewIdentity is the identity that Found gives a Body without an ancestor.
-func NewIdentity(founder ledger.Member, nonce uint64) ident.Body {
-	return ledger.Identity(ledger.Found{Nonce: nonce, Founder: founder})
 }
 
 // Salvage returns everything that a stopped member's storage holds.

@@ -94,15 +94,6 @@ func (b *Body) Await(ctx context.Context) (*Life, error) {
 	}
 }
 
-// Do is Life.Do on the current Life. It reports false if there is none.
-func (b *Body) Do(f func(*body.Member)) bool {
-	l := b.Current()
-	if l != nil {
-		l.Do(f)
-	}
-	return l != nil
-}
-
 // Call is Life.Call on the current Life. It returns ErrStopped if there is none.
 func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 	l := b.Current()

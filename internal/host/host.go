@@ -255,9 +255,6 @@ func (h *Host) Local() string { return h.identity.settings.local() }
 // Listener yields a *tls.Conn, past its handshake, for each client of the HTTP API.
 func (h *Host) Listener() net.Listener { return h.transport.Clients() }
 
-// Suggest gives more addresses at which a member of one of the host's Bodies may be found.
-func (h *Host) Suggest(key ident.Key, addrs []string) { h.transport.Suggest(key, addrs) }
-
 // Links describes the connection to each peer.
 func (h *Host) Links() []transport.Link { return h.transport.Links() }
 
@@ -284,9 +281,7 @@ func (h *Host) unsortedBodies() []*Body {
 // Health sums up the state of a host, apart from that of its Bodies.
 type Health struct {
 	// Storage says why the store is not working or is nearly full. It is empty if all is well.
-	Storage string
-	// Notice is what opening the store found that the owner should know.
-	Notice         string
+	Storage        string
 	Peers, PeersUp int
 	// Stuck counts the Bodies whose loop has stopped turning.
 	Stuck int
@@ -294,8 +289,7 @@ type Health struct {
 
 // Health reports on the host without waiting for any loop.
 func (h *Host) Health() Health {
-	var health Health
-	health.Storage, health.Notice = h.storage.trouble()
+	health := Health{Storage: h.storage.trouble()}
 	for _, link := range h.Links() {
 		health.Peers++
 		if link.Up {

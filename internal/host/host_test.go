@@ -73,7 +73,7 @@ func TestAStuckLoopIsDownForItsPeers(t *testing.T) {
 	hosts := runHosts(t, 3)
 	bodies := form(t, hosts)
 	release := make(chan struct{})
-	bodies[0].Do(func(*body.Member) { <-release })
+	bodies[0].Current().Do(func(*body.Member) { <-release })
 	eventually(t, "the watchdog notices", func() bool { return hosts[0].Health().Stuck == 1 })
 	await(t, bodies[1], "the others carry on", hears(2))
 	close(release)

@@ -142,14 +142,14 @@ func (s *storage) noRoom() string {
 	return ""
 }
 
-func (s *storage) trouble() (problem, notice string) {
+func (s *storage) trouble() string {
 	switch m := s.peek(); {
 	case m == nil:
-		return "", ""
+		return ""
 	case m.store == nil:
-		return *s.problem.Load(), ""
+		return *s.problem.Load()
 	default:
-		return s.noRoom(), m.store.Notice()
+		return s.noRoom()
 	}
 }
 

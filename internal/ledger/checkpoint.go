@@ -64,9 +64,6 @@ func newLedger(state disk.Reader, area byte) *Ledger {
 	return l
 }
 
-// Unwritten is about how many bytes of changed state the next checkpoint would write.
-func (l *Ledger) Unwritten() int { return l.freshBytes }
-
 // Checkpoint is everything that changed up to one log position, ready to be written.
 type Checkpoint struct {
 	Index, Term uint64
@@ -87,7 +84,7 @@ type streamChange struct {
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
-	l.flushing, l.fresh, l.freshBytes = l.fresh, overlay{}, 0
+	l.flushing, l.fresh = l.fresh, overlay{}
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, dropped: l.dropped}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))

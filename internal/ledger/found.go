@@ -5,11 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/disk"
-	"github.com/hearthnet/bodyline/internal/ident"
 )
-
-// Identity returns the identity of the Body that a first record founds.
-func Identity(found Found) ident.Body { return ident.Sum(mustJSON(Command{Found: &found})) }
 
 // New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
 func New(state disk.Reader, area byte, found Found, now int64) (*Ledger, error) {

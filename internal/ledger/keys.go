@@ -34,7 +34,6 @@ type keys struct {
 	area byte
 	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
 	fresh, flushing overlay
-	freshBytes      int
 	// err is the first failed read. The Ledger is unusable after it.
 	err error
 }
@@ -59,9 +58,7 @@ func (k *keys) put(f folder, key, value []byte) {
 	if cell == nil {
 		cell = new([]byte)
 		changed[string(key)] = cell
-		k.freshBytes += len(key)
 	}
-	k.freshBytes += len(value) - len(*cell)
 	*cell = append((*cell)[:0], value...)
 }
 
