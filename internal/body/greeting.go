@@ -19,6 +19,8 @@ type presence struct {
 	Open    bool   `json:"open,omitempty"`
 	// Absent marks a member that takes no part in the Body.
 	Absent bool `json:"absent,omitempty"`
+	// Forked says that the member has stopped because the Body has two histories.
+	Forked bool `json:"forked,omitempty"`
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
@@ -85,7 +87,7 @@ func (m *Member) hear(p *peer, boot uint64, g greeting) {
 }
 
 func (m *Member) presence() presence {
-	now := presence{Absent: !m.active(), WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
+	now := presence{Absent: !m.active(), Forked: m.forked, WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
 	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
 		now.Ready, now.Willing = now.Started && !m.stalled(), m.willing()

@@ -28,7 +28,7 @@ type rollCall struct {
 // round. It reports whether the peer must be told what was found.
 func (m *Member) examine(p *peer) (tell bool) {
 	g := &p.greeting
-	if !g.Absent && !m.forked && m.contradicts(g) || g.Diverges && p.greeted {
+	if !g.Absent && !m.forked && m.contradicts(g) || (g.Diverges || g.Forked) && p.greeted {
 		tell, p.diverges = !p.diverges, true
 		m.fork()
 		return tell
