@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/admission"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/edge"
@@ -21,10 +23,13 @@ type machine struct {
 	number int
 	name   string
 	key    ident.Key
-	offers []string
-	links  []*link
-	clock  clock
-	drive  *drive
+	// private signs for those that it invites, and admission is its own inviter's word.
+	private   *ecdsa.PrivateKey
+	admission admission.Chain
+	offers    []string
+	links     []*link
+	clock     clock
+	drive     *drive
 	// view is the one in the identity folder.
 	view *ledger.View
 	// marker is the count of syncs that the machine remembers until it loses power.
@@ -59,11 +64,14 @@ type process struct {
 	edges     *edge.Edges
 	condition body.Condition
 	ends      []*end
+	knocks    map[*machine]knocking
 	diskless  bool
 	// shown is the last view whose plan the checker has seen from here.
 	shown *ledger.View
 	// keptTime is the Clock.Term of the last plan that it took part in.
 	keptTime uint64
+	// copied is how much of a copy of the state it had at the last survey.
+	copied int64
 
 	dead, paused bool
 	// held is what has come due during a pause.
@@ -77,7 +85,7 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, diskless: m.drive.full, polling: never}
+	p := &process{machine: m, diskless: m.drive.full, polling: never, knocks: map[*machine]knocking{}}
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	if p.diskless {
 		config.NoStorage = errFull.Error()

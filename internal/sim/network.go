@@ -71,6 +71,11 @@ func (w *world) tendNetwork() {
 		for _, e := range slices.Clone(a.process.ends) {
 			w.watch(e)
 		}
+		for _, b := range w.machines {
+			if a.key != b.key {
+				w.tendKnock(a, b)
+			}
+		}
 		for _, b := range w.machines[:i] {
 			if w.mayConnect(a, b) && w.oneIn(2) {
 				w.connect(a.process, b.process)

@@ -29,8 +29,9 @@ func (w *world) tell(s story) {
 	w.build(w.drawOffers(s.hosts, s.storers))
 	w.startClients()
 	w.wait(w.between(200*ms, time.Second))
-	s.play(w)
-	w.finish()
+	if s.play(w); !w.outsidePromises {
+		w.finish()
+	}
 }
 
 // drawOffers equips the first hosts so that the whole program can run. Zero means any number.
@@ -58,8 +59,9 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 
 func (w *world) newMachine(offers []string) *machine {
 	name := fmt.Sprint("host", len(w.machines)+1)
-	m := &machine{world: w, number: len(w.machines), name: name, key: ident.Sum([]byte(name)), offers: offers, drive: w.newDrive()}
+	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, drive: w.newDrive()}
 	m.clock.origin = dawn
+	m.identify()
 	w.machines = append(w.machines, m)
 	w.checker.Offers(name, offers...)
 	w.trace(name, "offers", offers)
@@ -93,7 +95,9 @@ func (w *world) join(offers []string, then func()) *machine {
 		w.command(ledger.Command{Join: &ledger.Join{Secret: secret, Member: m.member()}}, func(ledger.Result) {
 			w.insist(func(p *process, done func() bool) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {
-					m.view = view
+					chain, err := p.admission.Extend(p.private, view.Body, view.MemberByKey(m.key))
+					w.must(err)
+					m.view, m.admission = view, chain
 					w.chores--
 					w.after(w.about(20*ms), m.start)
 					then()
@@ -115,28 +119,12 @@ func (w *world) replace(old *machine) *machine {
 }
 
 func (w *world) retire(old *machine) {
-	if !w.membersKnowEachOther() {
-		w.after(100*ms, func() { w.retire(old) })
-		return
-	}
-	for _, m := range w.members() {
-		m.backup.view = m.view
-	}
 	// A repeat is rejected if the first attempt has already had its effect.
 	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, Shrink: w.scarce}}, func(_ ledger.Result, err *body.Error) {
 		if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
 			w.fail("%s cannot retire: %v", old.name, err)
 		}
 	})
-}
-
-// membersKnowEachOther reports whether news can still reach every member that is to stay. Simulated
-// hosts cannot knock as real ones do, so one whose acquaintances all leave is stranded.
-func (w *world) membersKnowEachOther() bool {
-	members := w.members()
-	return len(members) == len(reach(members[0], members, func(a, b *machine) bool {
-		return a.view.MemberByKey(b.key) != nil && b.view.MemberByKey(a.key) != nil
-	}))
 }
 
 // deploy makes the next revision the Body's program. Revisions differ by a branch without data.
@@ -180,6 +168,7 @@ func (w *world) survey() {
 			w.observe(m.process)
 		}
 	}
+	w.awaitCopies()
 	w.checker.Tick(w.now)
 	w.check()
 }

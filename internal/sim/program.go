@@ -33,7 +33,7 @@ func (w *world) drawHabits() {
 func (w *world) drawProgram() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
 	if w.oneIn(50) {
-		form, w.tuning.PageBytes = workload.LargeState, 0 // tiny pages would take seconds to copy it
+		form = workload.LargeState
 	}
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))

@@ -10,6 +10,9 @@ import (
 
 // observe passes what a process believes to the checker.
 func (w *world) observe(p *process) {
+	if w.outsidePromises {
+		return
+	}
 	status := p.member.Status()
 	if status.Removed {
 		w.after(0, p.leave)
@@ -123,16 +126,35 @@ func reach(m *machine, among []*machine, joined func(a, b *machine) bool) []*mac
 	return side
 }
 
+// fit returns the machines that the promises count on.
+func (w *world) fit() []*machine {
+	return filter(w.machines, func(m *machine) bool {
+		return m.running() && m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
+	})
+}
+
+// awaitCopies starts the time for recovery again while a majority needs a long copy of the state,
+// provided that the copy has advanced since the last survey.
+func (w *world) awaitCopies() {
+	fit := w.fit()
+	copying := filter(fit, func(m *machine) bool {
+		before := m.process.copied
+		m.process.copied = m.process.member.Status().Copied
+		return before > 0 && m.process.copied > before
+	})
+	if len(copying) > 0 && !w.canDecide(without(fit, copying...)) {
+		w.trace("the Body", "is waiting for a copy to", copying[0].name)
+		w.review()
+	}
+}
+
 // reliable names the hosts that any leader must be able to use, if there must be a leader.
 func (w *world) reliable() (names []string) {
-	running := filter(w.machines, (*machine).running)
-	fit := filter(running, func(m *machine) bool {
-		return m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
-	})
+	running, fit := filter(w.machines, (*machine).running), w.fit()
 	for _, m := range fit {
 		side := reach(m, fit, w.linked)
 		// An unfit machine may lead all the same.
-		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.acquainted(m, other) })
+		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.linked(m, other) })
 		if central && !m.retiring && w.canDecide(side) {
 			names = append(names, m.name)
 		}
@@ -140,18 +162,12 @@ func (w *world) reliable() (names []string) {
 	return names
 }
 
-// acquainted reports whether two running machines can open a session. One that was away when the
-// other joined does not let it in, until some member that it knows has told it.
-func (w *world) acquainted(a, b *machine) bool {
-	return w.linked(a, b) && a.process.wants(b.key) && b.process.wants(a.key)
-}
-
 // canDecide reports whether these machines hold a majority of intact seats that all reach each
 // other. The holders are those that status shows, so a swap counts as done once it is reported done.
 func (w *world) canDecide(side []*machine) bool {
 	var clique []*machine
 	for _, m := range side {
-		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.acquainted(m, other) }) {
+		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.linked(m, other) }) {
 			clique = append(clique, m)
 		}
 	}

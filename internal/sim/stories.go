@@ -74,6 +74,8 @@ var stories = append([]story{
 	{"heir-restarts", 3, 1, (*world).heirRestarts},
 	{"slow-leader-disk", 5, 5, (*world).slowLeaderDisk},
 	{"unknown-heir", 3, 1, (*world).unknownHeir},
+	{"missed-join", 4, 3, (*world).missedJoin},
+	{"long-sleeper", 4, 3, (*world).longSleeper},
 	{"joins-at-once", 3, 3, (*world).joinsAtOnce},
 	{"idle-leader-lost", 0, 3, (*world).idleLeaderLost},
 
@@ -81,6 +83,7 @@ var stories = append([]story{
 	{"old-holders", 4, 4, (*world).oldHolders},
 	{"old-image", 0, 3, func(w *world) { w.withEveryoneUp(w.reimage) }},
 	{"cloned-image", 0, 3, func(w *world) { w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) }) }},
+	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
 }, timeStories...)
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -83,6 +84,33 @@ func (w *world) unknownHeir() {
 	w.bring("split", w.impairBothWays([]*machine{founder}, w.machines[1:2], cutting))
 	w.wait(3 * time.Second)
 	w.replace(founder)
+}
+
+// missedJoin replaces a holder while another is off, and then loses everyone who knows both that
+// one and the newcomer. The two are a majority, and must meet.
+func (w *world) missedJoin() {
+	sleeper := w.follower()
+	on := w.kill(sleeper)
+	heir := w.replace(pick(&w.timeline, without(w.holders(), sleeper)...))
+	w.await("the heir's seat", settleLimit, func() bool {
+		return slices.Contains(w.holders(), heir) && len(w.newest.Needed().Outgoing) == 0
+	})
+	others := w.powerCut(without(w.machines, sleeper, heir)...)
+	on()
+	w.outlast(others)
+}
+
+// longSleeper keeps a member off while all the others are replaced, twice over.
+func (w *world) longSleeper() {
+	sleeper := w.machines[3]
+	on := w.kill(sleeper)
+	for range 2 {
+		for _, m := range without(w.members(), sleeper) {
+			w.replace(m)
+			w.await("the removal", settleLimit, func() bool { return w.newest.MemberByKey(m.key) == nil })
+		}
+	}
+	on()
 }
 
 // joinsAtOnce asks for several changes of holders together, of which Raft silently drops all but

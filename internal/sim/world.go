@@ -71,6 +71,8 @@ type world struct {
 
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
+	// outsidePromises is set by the one story that forks a Body, and which then does its own checking.
+	outsidePromises bool
 	// scarce is set if too few members offer storage for the Body to survive the loss of a disk.
 	scarce bool
 	// chores counts the joins, retirements and deploys that are under way.
@@ -140,7 +142,7 @@ func (w *world) must(err error) {
 }
 
 func (w *world) check() {
-	if w.checker != nil {
+	if w.checker != nil && !w.outsidePromises {
 		if violations := w.checker.Summary().First; len(violations) > 0 {
 			w.fail("%v", violations[0])
 		}
