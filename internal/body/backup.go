@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/replica"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // Image is a Body's whole saved state, as keys and values in order. It is used off the loop.
@@ -24,7 +25,7 @@ type backup struct {
 
 // Backup gives an image of everything that was saved before the call.
 func (m *Member) Backup(done func(Image, *Error)) {
-	m.gateway.enqueue(upSubmit, mustJSON(ledger.Command{Barrier: &struct{}{}}), func(r reply) {
+	m.gateway.enqueue(upSubmit, wire.MustJSON(ledger.Command{Barrier: &struct{}{}}), func(r reply) {
 		switch {
 		case r.Err != nil:
 			done(nil, r.Err)

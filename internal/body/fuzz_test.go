@@ -36,11 +36,11 @@ func FuzzReceive(f *testing.F) {
 	}
 	newer := *view
 	newer.Height++
-	f.Add(message(kindView, mustJSON(newer)))
-	f.Add(message(kindGreeting, mustJSON(greeting{Number: 2})))
-	f.Add(item(downView, mustJSON(newer)))
+	f.Add(message(kindView, wire.MustJSON(newer)))
+	f.Add(message(kindGreeting, wire.MustJSON(greeting{Number: 2})))
+	f.Add(item(downView, wire.MustJSON(newer)))
 	f.Add(item(downChunk, ledger.Chunk{First: 1, Count: 1, Values: []byte{0}}.Append(nil)))
-	f.Add(item(downReply, mustJSON(reply{Err: &Error{Code: Busy}})))
+	f.Add(item(downReply, wire.MustJSON(reply{Err: &Error{Code: Busy}})))
 	f.Add(item(downStart, []byte{1, 2, 3}))
 
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -51,7 +51,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		m.PeerUp(leader)
 		m.PeerUp(stranger)
-		m.Receive(leader, message(kindGreeting, mustJSON(greeting{presence: presence{Leading: term, Open: true}, Number: 1, Heard: m.self.Boot})))
+		m.Receive(leader, message(kindGreeting, wire.MustJSON(greeting{presence: presence{Leading: term, Open: true}, Number: 1, Heard: m.self.Boot})))
 		m.Follow(Follow{}, func(ledger.Chunk) {}, func(*Error) {})
 		m.Poll()
 		if m.uplink.line == nil {

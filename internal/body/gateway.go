@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 const (
@@ -51,7 +52,7 @@ func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)
 	if command.Continues() {
 		command.Nonce = m.draw()
 	}
-	m.gateway.enqueue(upSubmit, mustJSON(command), func(r reply) { done(r.Result, r.Err) })
+	m.gateway.enqueue(upSubmit, wire.MustJSON(command), func(r reply) { done(r.Result, r.Err) })
 }
 
 // Send implements Gateway.
@@ -70,7 +71,7 @@ func (m *Member) Send(batch Batch, done func(Receipt)) {
 
 // Ask implements Gateway.
 func (m *Member) Ask(question Question, done func(Answer, *Error)) {
-	m.gateway.enqueue(upAsk, mustJSON(question), func(r reply) {
+	m.gateway.enqueue(upAsk, wire.MustJSON(question), func(r reply) {
 		if saved := m.saved(); r.Err != nil && r.Err.Code == Unavailable && saved != nil && !m.stopped {
 			r = m.answer(question)
 		}

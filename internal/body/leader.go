@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 const (
@@ -121,7 +122,7 @@ func (l *leader) fail(reason string) {
 
 func (l *leader) tellView() {
 	l.told = l.saved.View
-	text := mustJSON(l.told)
+	text := wire.MustJSON(l.told)
 	for _, link := range l.downlinks {
 		if link.peer == l.member.me {
 			l.member.wakeAt(l.member.now)

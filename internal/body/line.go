@@ -110,7 +110,7 @@ func (l *line) putUints(kind, number uint64, fields ...uint64) {
 	l.put(kind, number, l.scratch)
 }
 
-func (l *line) putJSON(kind, number uint64, v any) { l.put(kind, number, mustJSON(v)) }
+func (l *line) putJSON(kind, number uint64, v any) { l.put(kind, number, wire.MustJSON(v)) }
 
 // putChunk sends a chunk after any leading fields, copying its values only once. It returns the
 // size of the payload.
@@ -147,13 +147,4 @@ func (m *Member) sendHangUp(p *peer, kind, term, id uint64) {
 func decode[T any](payload []byte) (v T, ok bool) {
 	ok = json.Unmarshal(payload, &v) == nil
 	return v, ok
-}
-
-// mustJSON encodes our own plain structs, which cannot fail.
-func mustJSON(v any) []byte {
-	text, err := json.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return text
 }

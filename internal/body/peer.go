@@ -146,7 +146,7 @@ func (m *Member) send(p *peer, message []byte, bulk bool) {
 }
 
 func (m *Member) sendJSON(p *peer, kind uint64, v any) {
-	text := mustJSON(v)
+	text := wire.MustJSON(v)
 	m.send(p, append(m.message(kind, len(text)), text...), false)
 }
 

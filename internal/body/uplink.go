@@ -73,7 +73,7 @@ func (m *Member) pollUplink() {
 	}
 	if stalled := m.replica != nil && m.stalled(); u.stale || stalled != u.stalled {
 		u.stale, u.stalled = false, stalled
-		if text := mustJSON(m.hello()); !bytes.Equal(text, u.said) {
+		if text := wire.MustJSON(m.hello()); !bytes.Equal(text, u.said) {
 			u.said = text
 			u.line.put(upHello, 0, text)
 		}

@@ -156,7 +156,7 @@ func (b *Books) Encode(command Command) []byte {
 		program = EncodeProgram(deploy.Program)
 		command.Deploy = &Deploy{Hash: ident.Sum(program), Discard: deploy.Discard}
 	}
-	return append(wire.AppendBytes([]byte{kindCommand}, mustJSON(command)), program...)
+	return append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), program...)
 }
 
 func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {

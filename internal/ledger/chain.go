@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // keptLinks is how much recent history stays readable. The rest is folded into the head.
@@ -78,7 +79,7 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 		b.Nonces = append(slices.Clone(b.Nonces[max(0, len(b.Nonces)+1-keptNonces):]), c.Nonce)
 	}
 	link := Link{Height: next.Height, Time: b.Time, Hash: next.Head, Record: record}
-	b.shelf.put(folder{kind: historyKeys}, numberKey(link.Height), mustJSON(link))
+	b.shelf.put(folder{kind: historyKeys}, numberKey(link.Height), wire.MustJSON(link))
 	if link.Height > keptLinks+1 {
 		b.shelf.put(folder{kind: historyKeys}, numberKey(link.Height-keptLinks), nil)
 	}

@@ -102,7 +102,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 			c.streams = append(c.streams, change)
 		}
 	}
-	c.books = mustJSON(storedBooks{Format: FormatVersion, Index: l.Index, Term: l.Term, Books: &l.Books, Stocks: stocks})
+	c.books = wire.MustJSON(storedBooks{Format: FormatVersion, Index: l.Index, Term: l.Term, Books: &l.Books, Stocks: stocks})
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // None stands for no stream or no component.
@@ -49,7 +50,7 @@ type Edge struct{ Stream, Reader int }
 var noProgram = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None}}}
 
 // EncodeProgram gives the bytes that the log stores, and whose hash names the program.
-func EncodeProgram(p *shape.Program) []byte { return mustJSON(p) }
+func EncodeProgram(p *shape.Program) []byte { return wire.MustJSON(p) }
 
 // DecodeGraph reads what EncodeProgram wrote.
 func DecodeGraph(data []byte) (*Graph, error) {
@@ -184,12 +185,3 @@ func (g *Graph) Upstream(c int, visit func(c int) bool) {
 // TypeTag is the short form of a type that a send carries, so that values encoded for one
 // program are not read by another.
 func TypeTag(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
-
-// mustJSON encodes our own plain structs, which cannot fail.
-func mustJSON(v any) []byte {
-	data, err := json.Marshal(v)
-	if err != nil {
-		panic(err)
-	}
-	return data
-}

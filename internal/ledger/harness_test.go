@@ -90,7 +90,7 @@ func (r *rig) record(record []byte) (result Result, rejection *Rejection) {
 			r.Fatalf("the tip accepted what the log rejects: %v", late)
 		}
 	})
-	if a, b := mustJSON(&r.tip.Books), mustJSON(&r.Books); !bytes.Equal(a, b) {
+	if a, b := wire.MustJSON(&r.tip.Books), wire.MustJSON(&r.Books); !bytes.Equal(a, b) {
 		r.Fatalf("the tip and the log differ:\n%s\n%s", a, b)
 	}
 	return result, nil

@@ -32,11 +32,11 @@ func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
 			_ = r.send(r.open("", 1), 1, "a", "b")
 			step := r.through("a")
 			spoil(r, step)
-			before := mustJSON(&r.tip.Books)
+			before := wire.MustJSON(&r.tip.Books)
 			if r.step(step) == nil {
 				t.Fatal("the step was accepted")
 			}
-			if !bytes.Equal(before, mustJSON(&r.tip.Books)) {
+			if !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
 				t.Fatal("the rejected step changed the books")
 			}
 		})
@@ -236,8 +236,8 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		r := newRig(t)
 		_ = r.send(r.open("", 1), 1, "a", "b")
-		before := mustJSON(&r.tip.Books)
-		if _, rejection := r.record(record); rejection != nil && !bytes.Equal(before, mustJSON(&r.tip.Books)) {
+		before := wire.MustJSON(&r.tip.Books)
+		if _, rejection := r.record(record); rejection != nil && !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
 			t.Fatalf("%v, yet the books changed", rejection)
 		}
 		r.restart()

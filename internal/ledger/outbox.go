@@ -97,7 +97,7 @@ func (b *Books) takeOutcomes(outbox int, ack *Ack) {
 }
 
 // Append adds the failure to packed values of the error stream.
-func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, mustJSON(f)) }
+func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, wire.MustJSON(f)) }
 
 func (b *Books) doubt(outbox int, component string, seq uint64) {
 	tenure := b.View.Tenures[component]
