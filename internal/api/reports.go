@@ -103,11 +103,13 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 	}
 	report := &protocol.Losses{Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
 	for _, l := range answer.Losses {
-		if !l.Exact || l.Last >= l.First {
-			report.Losses = append(report.Losses, protocol.Loss{
-				Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
-			})
+		list := &report.Losses
+		if l.Exact && l.Last < l.First {
+			list = &report.Cleared
 		}
+		*list = append(*list, protocol.Loss{
+			Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
+		})
 	}
 	for _, d := range answer.Doubts {
 		report.Doubts = append(report.Doubts, protocol.Doubt{

@@ -97,8 +97,10 @@ type Record struct {
 
 // Losses lists readings that were never saved, and actions that may or may not have happened.
 type Losses struct {
-	Losses []Loss  `json:"losses"`
-	Doubts []Doubt `json:"doubts"`
+	Losses []Loss `json:"losses"`
+	// Cleared holds the reports whose host has since said that no reading was lost.
+	Cleared []Loss  `json:"cleared,omitempty"`
+	Doubts  []Doubt `json:"doubts"`
 }
 
 // Loss says that a source's readings from First on are lost: up to Last, if its host has said so.

@@ -35,7 +35,8 @@ output "out" { from = meter }`)
 	old := read()
 	var loss bodyline.Loss
 	reported := func() bool {
-		losses := h.losses().Losses
+		report := h.losses()
+		losses := slices.Concat(report.Losses, report.Cleared)
 		i := slices.IndexFunc(losses, func(l bodyline.Loss) bool { return l.Tenure == old })
 		if i >= 0 {
 			loss = losses[i]
