@@ -91,6 +91,9 @@ type Action struct {
 	Seq   uint64
 	// Handed is the Body's time when the value entered the outbox, and Now the Body's time now.
 	Handed, Now time.Time
+	// Lease fails, with ErrNotDone, if another host may have taken over since Act was called. An
+	// effect that must first do something slow, such as connect, calls it just before it acts.
+	Lease func() error
 }
 
 // Effect acts on the world, only on saved values, in order, on one host at a time.

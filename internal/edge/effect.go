@@ -46,6 +46,8 @@ type effect struct {
 	// up to granted, until the Env's clock reads expires.
 	asked, granted uint64
 	expires        time.Duration
+	// renewal is busy until half the lease is gone. A round keeps its lease, as it may be connecting.
+	renewal lane
 	// window is how many values to have claimed and not yet acted on.
 	window int
 	// saving is a moving average of how long a claim takes to save.
@@ -192,7 +194,12 @@ func (f *effect) claim() {
 		f.granted = seq
 	case seq <= f.done:
 		return
-	case seq <= f.granted && (sent < f.expires || f.round != nil):
+	case seq <= f.granted && f.round == nil && sent < f.expires:
+		return
+	case seq <= f.granted && f.round != nil && sent < f.expires-Lease/2:
+		if !f.renewal.busy {
+			f.renewal.pause(f.edges, f.expires-Lease/2-sent, f)
+		}
 		return
 	default:
 		seq = max(seq, f.granted)
@@ -206,6 +213,9 @@ func (f *effect) claim() {
 		}
 		f.claiming.succeeded()
 		f.asked, f.granted, f.expires = seq, seq, sent+Lease
+		if f.round != nil {
+			f.round.renewed.Store(int64(f.expires))
+		}
 		f.saving += (min(f.edges.Env.Now()-sent, Lease) - f.saving) / 4
 		f.done = max(f.done, result.Cursor)
 		for len(f.waiting) > 0 && f.waiting[0].seq <= result.Cursor {
@@ -257,6 +267,7 @@ func (f *effect) act() {
 		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
 		epoch: f.edges.view.Plan.Epoch, began: now, bodyTime: f.edges.Member.Time(),
 	}
+	r.renewed.Store(int64(f.expires))
 	f.round, f.waiting = r, f.waiting[count:]
 	f.cancel = f.edges.Devices.Go(r.perform, f.acted)
 }

@@ -22,6 +22,8 @@ type lamp struct {
 	expiry time.Duration
 	// during, if set, runs in each attempt and gives its error.
 	during func(seq uint64) error
+	// lease is that of the latest attempt.
+	lease func() error
 }
 
 func (l *lamp) Expiry() time.Duration { return l.expiry }
@@ -30,7 +32,7 @@ func (l *lamp) Act(_ context.Context, _ component.Site, action component.Action)
 	if action.Seq > l.w.claimed {
 		l.w.t.Errorf("acted on %d, but claimed only %d", action.Seq, l.w.claimed)
 	}
-	l.tokens = append(l.tokens, action.Token)
+	l.tokens, l.lease = append(l.tokens, action.Token), action.Lease
 	if l.during != nil {
 		if err := l.during(action.Seq); err != nil {
 			return nil, err
@@ -241,4 +243,26 @@ func TestTokenIsTheSameInTheNextTenure(t *testing.T) {
 	w.run(time.Minute)
 	equal(t, "actions", l.acted, upTo(1))
 	equal(t, "distinct tokens", slices.Compact(slices.Clone(l.tokens)), l.tokens[:1])
+}
+
+func TestASlowActionKeepsItsLeaseOnlyWhileTheBodyAnswers(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		w, l := newLamp(t, false)
+		var late error
+		l.during = func(uint64) error {
+			l.during, w.cut = nil, cut
+			w.run(3 * Lease) // The loop goes on while the effect connects.
+			late = l.lease()
+			return late
+		}
+		w.place()
+		w.hand(1)
+		w.run(Lease)
+		if errors.Is(late, component.ErrNotDone) != cut {
+			t.Errorf("cut off: %v, but the lease said %v", cut, late)
+		}
+		w.cut = false
+		w.run(time.Minute)
+		equal(t, "actions", l.acted, upTo(1))
+	}
 }

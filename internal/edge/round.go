@@ -21,7 +21,7 @@ const (
 )
 
 // round is consecutive actions under one claim, performed off the loop. While it runs, the loop
-// only reads tasks and sets halt.
+// only reads tasks, and sets renewed and halt.
 type round struct {
 	tenure
 	tasks []task
@@ -29,6 +29,8 @@ type round struct {
 	clock   func() time.Duration
 	expires time.Duration
 	halt    atomic.Bool
+	// renewed is when the newest claim expires. An action that has begun may go on until then.
+	renewed atomic.Int64
 	epoch   uint64
 	// bodyTime was the Body's time when clock read began.
 	began    time.Duration
@@ -81,7 +83,7 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	}
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
-		Handed: t.handed, Now: r.bodyTime.Add(r.clock() - r.began),
+		Handed: t.handed, Now: r.bodyTime.Add(r.clock() - r.began), Lease: r.lease,
 	}
 	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
 		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {
@@ -113,6 +115,15 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	default:
 		return r.failed(t, "", fmt.Errorf("in doubt: %w", err)), true
 	}
+}
+
+var errLapsed = component.NotDone(errors.New("the lease ran out before the device could be reached"))
+
+func (r *round) lease() error {
+	if r.halt.Load() || r.clock() >= time.Duration(r.renewed.Load()) {
+		return errLapsed
+	}
+	return nil
 }
 
 // token names a value for all time. The epoch tells it from a value with the same number in an

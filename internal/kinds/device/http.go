@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -240,8 +239,16 @@ func (e *endpoint) Probe(site component.Site) error {
 func (e *endpoint) act(ctx context.Context, site component.Site, action component.Action, c call) (*message, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
+	var connected bool
+	var lapsed error
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if lapsed = action.Lease(); lapsed != nil {
+			_ = got.Conn.Close()
+		} else {
+			connected = true
+		}
+	}})
 	s := &secrets{site: site}
 	request, err := e.request(ctx, s, c)
 	if err != nil {
@@ -256,8 +263,8 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
 	response, err := e.transport.RoundTrip(request)
 	switch {
-	case err != nil && !connected.Load():
-		return nil, component.NotDone(s.clean(err))
+	case err != nil && !connected:
+		return nil, cmp.Or(lapsed, component.NotDone(s.clean(err)))
 	case err != nil:
 		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
 	}

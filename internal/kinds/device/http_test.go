@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) *httptest.Server {
@@ -88,4 +91,18 @@ func TestNotifyKeepsItsTitleInOneHeader(t *testing.T) {
 	equal(t, got, "POST /topic", title, "", "Done")
 	r.secrets["url"] = "hunter2"
 	mentions(t, r.probe(), "looks like")
+}
+
+func TestHTTPSendsNothingIfConnectingOutlastedTheLease(t *testing.T) {
+	for _, repeatable := range []bool{false, true} {
+		url, requests := record(t)
+		r := newRig(t, `http "it" { ; from = in ; url = %q ; repeatable = %v ; }`, url, repeatable)
+		must(t, r.act("first"))
+		r.lapsed = component.NotDone(errors.New("lapsed"))
+		mentions(t, r.expect("late", "not done"), "lapsed")
+		r.lapsed = nil
+		must(t, r.act("last"))
+		equal(t, receive(t, requests), "POST /", `"first"`)
+		equal(t, receive(t, requests), "POST /", `"last"`)
+	}
 }

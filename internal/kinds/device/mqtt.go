@@ -133,7 +133,7 @@ func validTopic(topic string) bool {
 	return topic != "" && len(topic) <= maxTopicBytes && !strings.ContainsFunc(topic, unicode.IsControl)
 }
 
-func (p *publisher) act(ctx context.Context, site component.Site, _ component.Action, order publication) (*message, error) {
+func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (*message, error) {
 	kept, _ := p.idle.LoadAndDelete(place(site))
 	client, _ := kept.(paho.Client)
 	if client == nil || !client.IsConnectionOpen() {
@@ -141,6 +141,10 @@ func (p *publisher) act(ctx context.Context, site component.Site, _ component.Ac
 		if client, err = p.connect(ctx, site, guest()); err != nil {
 			return nil, component.NotDone(err)
 		}
+	}
+	if err := action.Lease(); err != nil { // Connecting can outlast it.
+		client.Disconnect(0)
+		return nil, err
 	}
 	err := await(ctx, client.Publish(order.Topic, p.qos, p.retain, order.Payload))
 	if err == nil {

@@ -1,8 +1,10 @@
 package device_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/kinds/device/testbroker"
 )
 
@@ -67,6 +69,9 @@ func TestMQTTOut(t *testing.T) {
 	r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "lamp/${value}" ; payload = { on = true } ; }`, broker.URL)
 	published := broker.Subscribe("#")
 	must(t, r.probe())
+	r.lapsed = component.NotDone(errors.New("lapsed"))
+	mentions(t, r.expect("late", "not done"), "lapsed")
+	r.lapsed = nil
 	must(t, r.act("hall"))
 	equal(t, []string{receive(t, published)}, `lamp/hall {"on":true}`)
 	mentions(t, r.act("#"), "cannot publish")

@@ -31,6 +31,8 @@ type rig struct {
 	state   map[string]component.Value
 	emitted []string
 	handed  []component.Value
+	// lapsed is what an action's Lease returns.
+	lapsed error
 }
 
 func compile(block string) (*shape.Program, error) {
@@ -97,7 +99,9 @@ func (r *rig) act(text string) error {
 	if err != nil {
 		return err
 	}
-	results, err := r.Effect.Act(r.t.Context(), r, component.Action{Value: r.handed[len(r.handed)-1], Token: "t0k", Epoch: 3, Seq: uint64(len(r.handed))})
+	results, err := r.Effect.Act(r.t.Context(), r, component.Action{
+		Value: r.handed[len(r.handed)-1], Token: "t0k", Epoch: 3, Seq: uint64(len(r.handed)), Lease: func() error { return r.lapsed },
+	})
 	for _, result := range results {
 		err = errors.Join(err, r.Inbox.Check(result), r.Processor.Process(r, component.Inbox, result))
 	}
