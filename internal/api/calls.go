@@ -121,9 +121,9 @@ func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 }
 
 func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow, error) {
-	follow := &body.Follow{Component: name, Outbox: true}
+	follow := body.Follow{Component: name, Outbox: true}
 	if name == shape.Errors {
-		return follow, nil
+		return fromNow(ctx, b, follow)
 	}
 	program, err := deployed(ctx, b)
 	if err != nil {
@@ -136,7 +136,18 @@ func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow,
 	if follow.Type = output.Outbox; follow.Type == "" {
 		return nil, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
 	}
-	return follow, nil
+	return fromNow(ctx, b, follow)
+}
+
+// fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
+// move to another member before its first.
+func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (*body.Follow, error) {
+	next, err := onLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
+	if err != nil {
+		return nil, err
+	}
+	follow.Next = next
+	return &follow, nil
 }
 
 func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*body.Follow, error) {
@@ -158,7 +169,7 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*bod
 	}
 	source := &program.Components[reader.From[i].Component]
 	port := source.Ports[reader.From[i].Port]
-	return &body.Follow{Component: source.Name, Port: port.Name, Type: port.Type}, nil
+	return fromNow(ctx, b, body.Follow{Component: source.Name, Port: port.Name, Type: port.Type})
 }
 
 // sources names the ports that a component reads, as a program would.

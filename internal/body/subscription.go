@@ -9,6 +9,8 @@ type subscription struct {
 	request Follow
 	deliver func(ledger.Chunk)
 	failed  func(*Error)
+	// located is set by Locate.
+	located func(next uint64)
 
 	// held bytes are with the follower, and freed ones have not been credited to the leader yet.
 	held, freed int
@@ -27,6 +29,17 @@ func (m *Member) Follow(request Follow, deliver func(ledger.Chunk), failed func(
 		m.env.Post(func() { g.end(s.id, &Error{Code: Unavailable, Reason: "the host stopped"}) })
 	}
 	return s
+}
+
+// Locate gives the sequence number of a stream's next value to be saved. A watcher that starts
+// from it can tell what it misses, whichever members it then follows the stream through.
+func (m *Member) Locate(stream Follow, done func(next uint64, err *Error)) {
+	stream.Next = 0
+	s := m.Follow(stream, nil, func(err *Error) { done(0, err) }).(*subscription)
+	s.located = func(next uint64) {
+		s.Close()
+		done(next, nil)
+	}
 }
 
 func (s *subscription) window() int { return s.gateway.member.config.Tuning.WindowBytes }
@@ -74,7 +87,9 @@ func (g *gateway) deliver(id uint64, chunk ledger.Chunk) {
 	}
 	s.request.Next = chunk.First + uint64(chunk.Count)
 	// An empty chunk only says where a watcher starts.
-	if chunk.Count > 0 {
+	if s.located != nil {
+		s.located(chunk.First)
+	} else if chunk.Count > 0 {
 		s.held += len(chunk.Values)
 		s.deliver(chunk)
 	}

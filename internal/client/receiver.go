@@ -61,7 +61,7 @@ type Receiver struct {
 	taking sync.Mutex
 	ready  []Delivery
 	taken  int
-	// expected is the next sequence number, or 0 before a tap's first value.
+	// expected is the next sequence number.
 	expected uint64
 
 	// Client.mu guards the rest.
@@ -99,7 +99,7 @@ func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOp
 }
 
 // Tap watches the connection between two components. It acknowledges nothing and holds nothing
-// back, so a tap that falls behind misses values.
+// back. Each value saved after Tap returns is either delivered, or counted in a Delivery's Missed.
 func (c *Client) Tap(ctx context.Context, from, to string, options ReceiverOptions) (*Receiver, error) {
 	return c.receiver(ctx, protocol.Call{Tap: &protocol.Tap{From: from, To: to}}, from+"->"+to, options)
 }
@@ -205,9 +205,7 @@ func (r *Receiver) refill() bool {
 			text = texts[start:len(texts):len(texts)]
 		}
 		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
-		if r.expected != 0 {
-			delivery.Missed = seq - r.expected
-		}
+		delivery.Missed = seq - r.expected
 		r.ready = append(r.ready, delivery)
 		seq++
 		r.expected = seq
@@ -256,7 +254,7 @@ func (r *Receiver) announce() {
 func (r *Receiver) Ack(seq uint64) {
 	r.client.mu.Lock()
 	defer r.client.mu.Unlock()
-	if r.follow.Reader != 0 && r.follow.Next > 0 {
+	if r.follow.Reader != 0 {
 		r.acked = max(r.acked, min(seq, r.follow.Next-1))
 	}
 }

@@ -30,6 +30,9 @@ const (
 // headStart is how long the client's own host has to answer before the others are dialled.
 const headStart = 500 * time.Millisecond
 
+// probePause is how long a request goes unanswered between checks that its host is still there.
+const probePause = time.Second
+
 func fetch[T any](ctx context.Context, c *Client, method, path string, message any) (*T, error) {
 	result := new(T)
 	if err := c.request(ctx, anyMember, method, path, message, decodeInto(result)); err != nil {
@@ -71,13 +74,15 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		if err != nil {
 			return cmp.Or(refusal, err)
 		}
-		err = c.requestOn(ctx, conn, method, path, content, read)
+		targets = slices.DeleteFunc(targets, func(t target) bool { return t.key == conn.target.key })
+		// Any member can answer a question, but only the one that was asked knows how a command went.
+		impatient := method == http.MethodGet && len(targets) > 0
+		err = c.requestOn(ctx, conn, impatient, method, path, content, read)
 		var failure *protocol.Error
 		if !errors.As(err, &failure) || failure.Code != body.Unavailable || failure.Unsure {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)
-		targets = slices.DeleteFunc(targets, func(t target) bool { return t.key == conn.target.key })
 	}
 }
 
@@ -109,10 +114,34 @@ func (c *Client) dialAny(ctx context.Context, targets []target) (dialled, error)
 	return race(ctx, targets, 0, attempt, func(dialled) bool { return true })
 }
 
+// silence returns once a host no longer answers a handshake, or ctx ends. That tells a host that
+// is gone from one that is slow to reply.
+func (c *Client) silence(ctx context.Context, t target) error {
+	for {
+		select {
+		case <-time.After(probePause):
+		case <-ctx.Done():
+			return nil
+		}
+		probing, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := c.dial(probing, t)
+		cancel()
+		if err != nil {
+			return errors.New("the host fell silent")
+		}
+		conn.Close()
+	}
+}
+
 func (c *Client) isHome(t target) bool { return t.key == c.home.key }
 
-func (c *Client) requestOn(ctx context.Context, conn dialled, method, path string, content []byte, read func(io.Reader) error) error {
+func (c *Client) requestOn(ctx context.Context, conn dialled, impatient bool, method, path string, content []byte, read func(io.Reader) error) error {
 	defer conn.Close()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if impatient {
+		go func() { giveUp(c.silence(ctx, conn.target)) }()
+	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	request, err := c.newRequest(method, path, bytes.NewReader(content))
 	if err != nil {
