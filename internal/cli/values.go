@@ -25,6 +25,9 @@ func (a *app) send() *cobra.Command {
 			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout}, os.Stdin, out); err != nil {
 				return err
 			}
+			if out.earlier > 0 {
+				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved its first %d values, so those lines were not sent again; for other values, use another name\n", name, out.earlier)
+			}
 			if out.unsaved > 0 {
 				return fmt.Errorf("%d of %d values were not saved; line %d is %s: %s", out.unsaved, out.count, out.first.N, out.first.Outcome, out.first.Reason)
 			}
@@ -41,6 +44,8 @@ type outcomes struct {
 	json           bool
 	count, unsaved int
 	first          client.Outcome
+	// earlier counts the values that an earlier run under the same name had saved.
+	earlier int
 }
 
 func (p *outcomes) Print(o client.Outcome) (err error) {
@@ -48,6 +53,8 @@ func (p *outcomes) Print(o client.Outcome) (err error) {
 		if p.unsaved++; p.unsaved == 1 {
 			p.first = o
 		}
+	} else if o.Epoch == 0 {
+		p.earlier++
 	}
 	switch {
 	case p.json:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 		dst = s.out
 	} else if bytes.ContainsRune(bytes.TrimSpace(text), '\r') && !bytes.ContainsRune(text, '\n') {
 		err = fmt.Errorf("%w (it holds a bare CR; end lines with LF or CRLF)", err)
+	} else if wanted := t.Required().Kind(); (wanted == KindString || wanted == KindEnum) && !bytes.ContainsRune(text, '"') && len(text) > 0 && !json.Valid(text) {
+		err = fmt.Errorf(`%w (text needs double quotes; in a shell, write '"text"')`, err)
 	}
 	s.in.ResetBytes(nil)
 	if s.out = nil; cap(s.spans) <= MaxTypeParts {
