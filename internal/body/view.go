@@ -27,9 +27,11 @@ func (m *Member) adopt(view *ledger.View) {
 	m.followPlan(view)
 	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
 	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
+	// Nor has one in its roll call, which would go on waiting for holders that have left.
+	reseated := !slices.Equal(view.Holders.Voters, known.Holders.Voters) || len(view.Needed().Outgoing) != len(known.Needed().Outgoing)
 	for _, p := range m.peers {
 		left := view.MemberByKey(p.key) == nil
-		if left && p.greeted || joined && !left && p.up {
+		if left && p.greeted || !left && p.up && (joined || reseated && !p.greeting.Started) {
 			p.toldView = false
 			m.sendView(p)
 		}
