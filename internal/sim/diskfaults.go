@@ -43,7 +43,7 @@ func (w *world) fillDisk(m *machine) heal {
 
 // mayHarm reports whether one more disk can lose its data within promise 2.
 func (w *world) mayHarm(m *machine) bool {
-	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && !w.scarce && m.backup.view != nil
+	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && m.backup.view != nil
 }
 
 // harm stops the machine and spoils its disk.

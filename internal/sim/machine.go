@@ -187,6 +187,10 @@ func (p *process) endTo(key ident.Key) *end {
 	return nil
 }
 
+func (p *process) awaitsBulk() bool {
+	return slices.ContainsFunc(p.ends, func(e *end) bool { return len(e.bulk.packets) > 0 })
+}
+
 // wants reports whether the transport lets a host in.
 func (p *process) wants(key ident.Key) bool {
 	view := p.member.View()

@@ -121,6 +121,9 @@ func (w *world) connect(a, b *process) {
 		}
 		e.open, e.heard = true, w.now
 		e.tolerance = pick(&w.timeline, w.between(300*ms, 500*ms), w.between(300*ms, 500*ms), w.between(300*ms, 2000*ms))
+		if w.patient {
+			e.tolerance = 2 * time.Second
+		}
 		e.process.ends = append(e.process.ends, e)
 	}
 	for _, e := range ends {

@@ -17,6 +17,7 @@ func (w *world) drawHabits() {
 		pace:        pick(t, 150*ms, 300*ms, 300*ms),
 		doubleSends: pick(t, 5, 50),
 		withDevices: w.oneIn(3),
+		patient:     w.oneIn(8),
 		// Zero is the product's own size. The others make a short run trim, copy, evict and block.
 		tuning: body.Tuning{
 			CheckpointBytes: pick(t, 0, 2<<10, 8<<10, 32<<10),

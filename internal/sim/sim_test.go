@@ -60,6 +60,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"the outgoing holder will not stand", "heir-restarts", []uint64{22, 26, 199}},
 		{"correcting a guessed clock fires timers early", "chaos", []uint64{875}},
 		{"the roll call waits for a holder that has left", "churn", []uint64{286, 771, 1185, 1381, 3145}},
+		{"a holder in its roll call never hears of a swap", "churn", []uint64{5}},
+		{"a holder in its roll call never hears of a swap", "roll-call-in-swap", []uint64{197, 199}},
+		{"a step of the time holds timers back", "clocks-jump", []uint64{384, 387}},
+		{"a step of the time holds timers back", "wrong-guess", []uint64{387, 399}},
+		{"only the first hosts to meet a second history stop", "two-histories", []uint64{363, 379}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
 			t.Parallel()

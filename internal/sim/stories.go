@@ -77,9 +77,15 @@ var stories = append([]story{
 	{"missed-join", 4, 3, (*world).missedJoin},
 	{"long-sleeper", 4, 3, (*world).longSleeper},
 	{"joins-at-once", 3, 3, (*world).joinsAtOnce},
+	{"idle-swap", 4, 4, (*world).idleSwap},
+	{"election-in-swap", 3, 3, (*world).electionInSwap},
+	{"roll-call-in-swap", 3, 3, (*world).rollCallInSwap},
+	{"broken-copy", 3, 3, (*world).brokenCopy},
+	{"short-log", 0, 3, (*world).shortLog},
 	{"idle-leader-lost", 0, 3, (*world).idleLeaderLost},
 
 	{"old-disk-majority", 3, 3, (*world).oldDiskMajority},
+	{"old-leader", 5, 5, (*world).oldLeader},
 	{"old-holders", 4, 4, (*world).oldHolders},
 	{"old-image", 0, 3, func(w *world) { w.withEveryoneUp(w.reimage) }},
 	{"cloned-image", 0, 3, func(w *world) { w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) }) }},
@@ -149,6 +155,19 @@ func (w *world) quickRestarts() {
 		w.flurry()
 		w.kill(w.leader())()
 		w.recover()
+	}
+}
+
+// shortLog loses the leader just as a holder that is behind comes back, and may be first to stand.
+func (w *world) shortLog() {
+	for range 3 {
+		mend := w.split(w.follower())
+		w.wait(w.between(100*ms, 3*time.Second))
+		w.flurry()
+		on := w.kill(w.leader())
+		mend()
+		w.endure(time.Second, on)
+		w.settle()
 	}
 }
 

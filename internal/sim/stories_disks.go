@@ -92,6 +92,25 @@ func (w *world) turnBackAmongStrangers(turnBack func(*machine) heal) {
 	w.outlast(mend)
 }
 
+// oldLeader turns a leader's disk back to before its election, and leaves it with the two of five
+// holders that missed that. Plain Raft lets it win the same term again.
+func (w *world) oldLeader() {
+	w.await("five holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
+	w.takeBackups()
+	behind, term := shuffled(&w.timeline, without(w.holders(), w.leader()))[:2], w.newest.Plan.Term
+	rejoin := w.split(behind...)
+	w.wait(2 * time.Second)
+	w.kill(w.leader())()
+	w.await("an election", settleLimit, func() bool { return w.newest.Plan.Term > term })
+	w.recover()
+	leader := w.leader()
+	mend := w.split(without(without(w.members(), behind...), leader)...)
+	on := pick(&w.timeline, w.copyBack, w.rollBack)(leader)
+	rejoin()
+	on()
+	w.outlast(mend)
+}
+
 // oldHolders pairs an ex-holder that slept through its demotion with a restored disk. Together
 // they are a majority of the holders that once were.
 func (w *world) oldHolders() {

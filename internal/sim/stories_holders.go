@@ -66,6 +66,62 @@ func (w *world) endOfSwap() {
 	w.endure(time.Second, all(on, wake))
 }
 
+// idleSwap interrupts a swap while no value flows, so that no later entry comes to finish it.
+func (w *world) idleSwap() {
+	w.draining = true
+	w.review()
+	wake := w.beginSwap()
+	pick(&w.timeline, w.kill, w.handOver)(w.leader())()
+	w.await("the swap to end", history.RecoveryLimit, func() bool { return len(w.newest.Needed().Outgoing) == 0 })
+	w.draining = false
+	wake()
+}
+
+// electionInSwap loses the leader when slow disks have yet to apply a change of holders. Raft
+// silently refuses to campaign until they have.
+func (w *world) electionInSwap() {
+	leader := w.leader()
+	heir := w.replace(w.follower())
+	var slow []heal
+	for _, m := range without(w.machines, leader) {
+		slow = append(slow, w.slowDisk(m))
+	}
+	w.await("the heir to start", settleLimit, heir.running)
+	w.watchFor(settleLimit, w.joint)
+	w.wait(w.between(0, 100*ms))
+	w.outlast(all(w.kill(leader), all(slow...)))
+}
+
+// rollCallInSwap restarts a holder that only the newcomer can reach while a swap goes by. Its roll
+// call must not go on waiting for the holders that it remembers.
+func (w *world) rollCallInSwap() {
+	leader, old := w.leader(), w.follower()
+	starter := without(w.holders(), leader, old)[0]
+	on := w.kill(starter)
+	mend := w.bring("split", w.impairBothWays([]*machine{starter}, []*machine{leader, old}, cutting))
+	heir := w.join(old.offers, func() {})
+	w.await("a standby", settleLimit, func() bool { return len(w.newest.Holders.Learners) > 0 })
+	on()
+	w.await("the newcomer's news", settleLimit, func() bool { return starter.process.endTo(heir.key) != nil })
+	w.wait(100 * ms)
+	old.retiring = true
+	w.chores++
+	w.retire(old)
+	w.await("the removal", settleLimit, func() bool { return old.gone })
+	w.outlast(all(w.kill(leader), mend))
+}
+
+// brokenCopy cuts off a newcomer again and again as the pages of its copy arrive. Raft sends a
+// follower nothing more until it is told how the last copy ended.
+func (w *world) brokenCopy() {
+	newcomer := w.replace(w.follower())
+	for range 3 {
+		if w.watchFor(3*time.Second, func() bool { return newcomer.running() && newcomer.process.awaitsBulk() }) {
+			w.endure(w.between(0, 3*time.Second), w.split(newcomer))
+		}
+	}
+}
+
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
 // heir may wake still needing the vote of the founder, whose log is longer.
 func (w *world) heirRestarts() {

@@ -92,7 +92,9 @@ type habits struct {
 	// One attempt in doubleSends goes through a second host as well.
 	doubleSends int
 	withDevices bool
-	tuning      body.Tuning
+	// patient gives every session the longest tolerance, so that a shared doubt saves no time.
+	patient bool
+	tuning  body.Tuning
 }
 
 // stranger is the key of a host that never joins.
