@@ -77,7 +77,7 @@ func TestSendAndReceive(t *testing.T) {
 	for _, last := range []int{5, 5, 9} {
 		expect(t, 0, "saved", numbers(4, last), "send", "numbers", "--dir", dir, "--sender", "meter")
 	}
-	expect(t, 0, "already saved its first 1 values", "100\n", "send", "numbers", "--dir", dir, "--sender", "meter")
+	expect(t, 0, "already saved 1 line,", "100\n", "send", "numbers", "--dir", dir, "--sender", "meter")
 	receiveSums(t, dir, 1, 2)
 	receiveSums(t, dir, 3, 4)
 	expect(t, 0, "28\n", "", "recv", "screen", "--dir", dir, "--after", "6", "--count", "1")

@@ -105,6 +105,9 @@ func TestStreamsOverPlainHTTP(t *testing.T) {
 	c.expect("POST /v1/send/numbers?timeout=soon", "1", 400, "timeout must be")
 	c.expect("POST /v1/deploy", `{"source":"nonsense"}`, 422, "program.hcl:1:")
 	c.expect("POST /v1/deploy", `{"sorce":""}`, 400, "unknown field")
+	c.expect("POST /v1/deploy?dry_run=true", "", 400, "unknown parameter")
+	c.expect("POST /v1/send/numbers?sendr=meter", "1", 400, "takes sender, timeout")
+	c.expect("POST /v1/offer", `{"name":"one"}`, 400, "offers is missing")
 	for range 2 {
 		c.expect("POST /v1/send/numbers?sender=meter", numbers(1, 5000)+"x\n", 200, `{"n":5001,"outcome":"refused"`)
 	}
@@ -113,6 +116,9 @@ func TestStreamsOverPlainHTTP(t *testing.T) {
 		for i, d := range decode[bodyline.Delivery](t, c.expect("POST /v1/recv/screen?count=2&"+query, "", 200, "seq")) {
 			checkSum(t, d, first+i)
 		}
+	}
+	if got := c.expect("POST /v1/recv/screen?count=0&ack=true", "", 200, ""); got != "" {
+		t.Errorf("count=0 gave %.100s", got)
 	}
 	receive("", 1)
 	receive("ack=true", 1)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"math"
 	"net"
 	"net/http"
 	"strconv"
@@ -126,7 +127,7 @@ func deliver(r *Request, open opener) (any, error) {
 		return nil, err
 	}
 	if count == nil {
-		count = new(uint64)
+		count = new(uint64(math.MaxInt64))
 	}
 	acknowledging := r.URL.Query().Get("ack")
 	if acknowledging != "" && acknowledging != "true" && acknowledging != "false" {
@@ -140,7 +141,7 @@ func deliver(r *Request, open opener) (any, error) {
 		if reader := receiver.Reader(); reader != 0 {
 			r.Writer.Header().Set("Bodyline-Reader", strconv.FormatUint(reader, 10))
 		}
-		if _, err = s.Write(nil); err == nil {
+		if _, err = s.Write(nil); err == nil && *count > 0 {
 			err = receiver.Drain(s.ctx, *count, acknowledging == "true", client.JSONLines[client.Delivery]{Writer: bufio.NewWriter(s)})
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)

@@ -115,7 +115,10 @@ func offer(r *Request) (any, error) {
 	if err := r.Decode(&offer); err != nil {
 		return nil, err
 	}
-	name, offers := cmp.Or(offer.Name, r.Grant.name()), append([]string{}, offer.Offers...)
+	name, offers := cmp.Or(offer.Name, r.Grant.name()), offer.Offers
+	if offers == nil {
+		return nil, protocol.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
+	}
 	return done, save(r.Context(), r.Body, ledger.Command{Update: &ledger.Update{Name: name, Offers: &offers}}, func(v *ledger.View) bool {
 		member := v.MemberByName(name)
 		return member == nil || slices.Equal(member.Offers, offers)

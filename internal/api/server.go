@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,9 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -76,11 +80,11 @@ func (s *Server) route() {
 	s.Handle("GET /v1/traffic", protocol.Watch, func(r *Request) (any, error) { return Traffic(r.Context(), r.Body) })
 	s.Handle("GET /v1/settings", protocol.Watch, settings)
 	s.Handle("GET /v1/stream", protocol.Watch, upgrade)
-	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap)
-	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch)
+	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "count")
+	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "count")
 
-	s.Handle("POST /v1/send/{input}", protocol.Use, send)
-	s.Handle("POST /v1/recv/{output}", protocol.Use, recv)
+	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout")
+	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
 	s.Handle("POST /v1/ack", protocol.Use, ack)
 
 	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
@@ -100,12 +104,14 @@ func (s *Server) route() {
 	s.routeLogin()
 }
 
-// Handle adds a route about one Body, for callers who have at least the given role in it.
-func (s *Server) Handle(pattern string, role protocol.Role, handler Handler) {
+// Handle adds a route about one Body, for callers who have at least the given role in it. Its query
+// may have body and the parameters named.
+func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, parameters ...string) {
+	parameters = append(parameters, "body")
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if err == nil {
-			err = grant.Allow(role)
+			err = cmp.Or(grant.Allow(role), checkQuery(r.URL.RawQuery, parameters))
 		}
 		var result any
 		if err == nil {
@@ -113,6 +119,20 @@ func (s *Server) Handle(pattern string, role protocol.Role, handler Handler) {
 		}
 		respond(w, result, err)
 	})
+}
+
+// checkQuery keeps a slip, such as sendr= or dry_run= in a query, from passing for the default.
+func checkQuery(text string, known []string) error {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return protocol.Errorf(body.Rejected, "the query: %v", err)
+	}
+	for name := range query {
+		if !slices.Contains(known, name) {
+			return protocol.Errorf(body.Rejected, "unknown parameter %q; this route takes %s", name, strings.Join(known, ", "))
+		}
+	}
+	return nil
 }
 
 // Serve answers requests until Close.

@@ -237,6 +237,13 @@ func (p *page) line(format string, args ...any) { _, _ = fmt.Fprintf(p, format+"
 
 func list(names []string) string { return cmp.Or(strings.Join(names, ", "), "none") }
 
+func counted(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
+}
+
 // confirm asks a person. Without a terminal there is nobody to ask, and the answer is no.
 func confirm(ctx context.Context, question string) bool {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {

@@ -192,7 +192,7 @@ func (a *app) run() *cobra.Command {
 			if sleeps {
 				go watchSleep(ctx, n.Host)
 			}
-			err = a.say(serving{n.Local(), os.Getpid()}, "Serving %d Bodies on %s as process %d.", len(n.Bodies()), n.Local(), os.Getpid())
+			err = a.say(serving{n.Local(), os.Getpid()}, "Serving %s on %s as process %d.", counted(len(n.Bodies()), "Body", "Bodies"), n.Local(), os.Getpid())
 			if err == nil {
 				<-ctx.Done()
 			}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,7 +109,7 @@ func showSurvey(p *page, s *protocol.Survey) {
 			p.line("%.12s\t%s\t%s", t.Body, cmp.Or(t.Program, "-"), fmt.Sprintf(format, args...))
 		}
 		if !t.Majority {
-			row("no majority: %s", t.Reason)
+			row("no majority: %s", strings.TrimPrefix(t.Reason, "no majority of holders is reachable: "))
 		}
 		if t.Advice != "" {
 			p.line("\t\t%s", t.Advice)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (a *app) check() *cobra.Command {
 			slices.Sort(needs)
 			needs = slices.Compact(needs)
 			result := map[string]any{"ok": true, "name": checked.Name, "components": len(checked.Components), "needs": needs}
-			return a.say(result, "%s is fine: %d components, which need %s.", args[0], len(checked.Components), list(needs))
+			return a.say(result, "%s is fine: %s; it needs %s.", args[0], counted(len(checked.Components), "component", "components"), cmp.Or(strings.Join(needs, ", "), "no capability"))
 		},
 	}
 }

@@ -70,7 +70,7 @@ func showStatus(p *page, s *protocol.Status) {
 	if s.Ancestor != "" {
 		p.line("Ancestor\t%.12s", s.Ancestor)
 	}
-	p.line("Plan\tepoch %d, with %d components placed and %d refused", s.Epoch, len(s.Placement), len(s.Refused))
+	p.line("Plan\tepoch %d, with %s placed and %d refused", s.Epoch, counted(len(s.Placement), "component", "components"), len(s.Refused))
 	if s.Majority {
 		p.line("Majority\tyes, led by %s", s.Leader)
 	} else {

@@ -26,7 +26,8 @@ func (a *app) send() *cobra.Command {
 				return err
 			}
 			if out.earlier > 0 {
-				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved its first %d values, so those lines were not sent again; for other values, use another name\n", name, out.earlier)
+				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved %s, matched by position and not sent again; for other values, use another name\n",
+					name, counted(out.earlier, "line", "lines"))
 			}
 			if out.unsaved > 0 {
 				return fmt.Errorf("%d of %d values were not saved; line %d is %s: %s", out.unsaved, out.count, out.first.N, out.first.Outcome, out.first.Reason)

@@ -76,7 +76,7 @@ func (c *Client) Remove(ctx context.Context, name string, shrink bool) error {
 
 // Offer replaces what a member offers.
 func (c *Client) Offer(ctx context.Context, name string, offers []string) error {
-	return c.post(ctx, "/v1/offer", protocol.Offer{Name: name, Offers: offers})
+	return c.post(ctx, "/v1/offer", protocol.Offer{Name: name, Offers: append([]string{}, offers...)})
 }
 
 // IssueToken makes a credential for a client. Its text cannot be shown again.
