@@ -96,3 +96,53 @@ func TestBackupAndRecovery(t *testing.T) {
 		receiveSums(t, dir, 2, 6)
 	}
 }
+
+func TestARecoveredBodyDoesNotRepeatQueuedActions(t *testing.T) {
+	t.Parallel()
+	calls, release := make(chan string, 8), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		content, _ := io.ReadAll(r.Body)
+		calls <- string(content)
+		select {
+		case <-release:
+		case <-r.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	expectCalls := func(contents ...string) {
+		t.Helper()
+		for _, want := range contents {
+			select {
+			case got := <-calls:
+				if got != want {
+					t.Fatalf("the call carried %s, want %s", got, want)
+				}
+			case <-time.After(patience):
+				t.Fatalf("no call with %s came", want)
+			}
+		}
+	}
+	dir, host := alone(t)
+	source := fmt.Sprintf("input \"numbers\" { type = int }\nhttp \"call\" {\n from = numbers\n url = %q\n timeout = \"1m\"\n}\n", server.URL)
+	succeed(t, "deploy", write(t, "calling.hcl", source), "--dir", dir, "--yes")
+	sendNumbers(t, dir, 1, 3)
+	expectCalls("1")
+	eventually(t, "the actions queued", func() bool {
+		return fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["call"].In == 3
+	})
+	file, heir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "heir")
+	succeed(t, "backup", file, "--dir", dir)
+	close(release)
+	expectCalls("2", "3")
+	host.stop()
+
+	succeed(t, "recover", file, "--dir", heir, "--listen", "127.0.0.1:0")
+	runHost(t, heir)
+	sendNumbers(t, heir, 4, 4)
+	expectCalls("4")
+	if doubts := fetch[bodyline.Losses](t, "losses", "--dir", heir).Doubts; len(doubts) != 3 {
+		t.Fatalf("in doubt: %+v", doubts)
+	}
+	succeed(t, "settle", "call", "3", "retry", "--dir", heir)
+	expectCalls("3")
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/shape"
 )
 
 // New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
@@ -22,6 +23,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 		c, _ := l.Graph.Index(name)
 		l.endTenure(&old, c)
 	}
+	l.doubtQueuedActions()
 	for _, link := range l.History() {
 		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
 	}
@@ -33,6 +35,30 @@ func (l *Ledger) Refound(found Found, now int64) error {
 		return err
 	}
 	return l.err
+}
+
+// inheritedDoubtBytes bounds the values that Refound copies, in memory, to put them in doubt.
+const inheritedDoubtBytes = 64 << 20
+
+// doubtQueuedActions keeps the new Body from repeating what the old one may have gone on to do.
+// It leaves room for later doubts, since effects stop when there is none.
+func (l *Ledger) doubtQueuedActions() {
+	room := inheritedDoubtBytes
+	for c := range l.Graph.Components {
+		component := &l.Graph.Components[c]
+		if component.Edge != shape.Effect || component.Repeatable {
+			continue
+		}
+		outbox := l.Graph.Nodes[c].Outbox
+		flow := &l.Flows[outbox]
+		for ; flow.Acked < flow.Head && len(l.Doubts) < maxDoubts/2 && room > 0; flow.Acked++ {
+			seq := flow.Acked + 1
+			l.Doubts = append(l.Doubts, Doubt{Component: component.Name, Seq: seq, Host: "the old Body", Epoch: l.View.Plan.Epoch})
+			l.keepDoubt(outbox, seq)
+			room -= len(l.doubtValue(outbox, seq))
+		}
+		flow.Claimed = flow.Acked
+	}
 }
 
 func (l *Ledger) found(found Found, now int64) error {
