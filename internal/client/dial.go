@@ -16,6 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/protocol"
 	"github.com/hearthnet/bodyline/internal/transport"
 )
@@ -42,9 +43,7 @@ func (c *Client) targets() []target {
 func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 	dial := c.options.Dial
 	if dial == nil {
-		dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		dial = dialTCP
 	}
 	conn, err := dial(ctx, t.addr)
 	if err != nil {
@@ -56,6 +55,14 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 		return nil, fmt.Errorf("%s: %w", t.addr, err)
 	}
 	return abrupt{secured}, nil
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return nonblock.Wrap(conn.(*net.TCPConn))
 }
 
 // abrupt closes without TLS's farewell, whose write could wait for a host that has gone silent.

@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/protocol"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -112,6 +112,8 @@ func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
 func (l *link) write() {
 	c := l.client
 	var spare protocol.Buffer
+	var alarm nonblock.Alarm
+	defer alarm.Close()
 	for {
 		select {
 		case <-l.wake:
@@ -135,7 +137,7 @@ func (l *link) write() {
 			l.fail(err)
 			return
 		}
-		time.Sleep(rest)
+		alarm.Sleep(rest)
 	}
 }
 

@@ -4,9 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/transport"
 )
 
@@ -82,14 +81,8 @@ func (r *receiver) Receive(c *transport.Channel, message []byte) {
 	(*Life)(r).post(event{channel: c, message: message})
 }
 
-// now reads a clock that, unlike Go's own, counts time spent suspended.
-func now() time.Duration {
-	var t unix.Timespec
-	if err := unix.ClockGettime(suspendClock, &t); err != nil {
-		panic("no clock that counts suspend: " + err.Error())
-	}
-	return time.Duration(t.Nano())
-}
+// now counts time spent suspended, unlike Go's own clock.
+func now() time.Duration { return nonblock.Uptime() }
 
 func (h *Host) wall() time.Time {
 	if h.lab != nil {

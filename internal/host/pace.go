@@ -22,7 +22,7 @@ const (
 // WaveGap is how far apart this host wants a client's waves of values. One wave takes about a
 // millisecond of CPU across a Body, which a small machine cannot spare a thousand times a second.
 func (h *Host) WaveGap() time.Duration {
-	small := min(max(10*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 5*time.Millisecond)
+	small := min(max(12*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 6*time.Millisecond)
 	return max(small, roundsPerWave*period(h.busy.Load()).Truncate(minPeriod))
 }
 

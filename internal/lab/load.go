@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/workload"
 )
 
@@ -104,9 +105,11 @@ func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG, mine
 	const largestBurst = 4096
 	dueAt := func(i int) time.Duration { return start + time.Duration(float64(i)*gap) }
 	var burst []*feed
+	var alarm nonblock.Alarm
+	defer alarm.Close()
 	for next, woke := 0, time.Duration(0); !l.stop.Load(); {
 		if now := Now(); dueAt(next) > woke && max(dueAt(next), woke+l.tick*3/4) > now {
-			nap(min(max(dueAt(next), woke+l.tick)-now, longestNap))
+			alarm.Sleep(min(max(dueAt(next), woke+l.tick)-now, longestNap))
 		}
 		woke = Now()
 		// Grouping by feed takes the checker's lock less often, the further behind the load is.

@@ -13,12 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// nap sleeps in the kernel, because Go's timers round short waits up to a millisecond.
-func nap(d time.Duration) {
-	length := unix.NsecToTimespec(int64(d))
-	_ = unix.Nanosleep(&length, nil) // a signal only makes the caller look at the clock sooner
-}
-
 // UsageOf reads a process's usage.
 func UsageOf(pid int) Usage {
 	// This is clock_getcpuclockid. It counts nanoseconds, where /proc counts hundredths.

@@ -5,10 +5,7 @@ package lab
 import (
 	"errors"
 	"syscall"
-	"time"
 )
-
-func nap(d time.Duration) { time.Sleep(d) }
 
 // UsageOf is zero, because only Linux says what another process uses.
 func UsageOf(int) Usage { return Usage{} }

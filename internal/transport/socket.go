@@ -1,14 +1,14 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/nonblock"
 )
 
 // Wire is the byte stream to a peer, beneath TLS.
@@ -25,52 +25,16 @@ type Wire interface {
 const unsentBytes = 64 << 10
 
 // tcpWire is a Wire on a real socket.
-type tcpWire struct {
-	*net.TCPConn
-	raw syscall.RawConn
+type tcpWire struct{ *nonblock.Conn }
 
-	// TryWrite's argument and results live here, so that its callback is allocated only once.
-	attempt func(fd uintptr) bool
-	pending []byte
-	written int
-	failure error
-}
-
-func newTCPWire(conn *net.TCPConn) (*tcpWire, error) {
-	raw, err := conn.SyscallConn()
-	w := &tcpWire{TCPConn: conn, raw: raw}
-	w.attempt = func(fd uintptr) bool {
-		w.written, w.failure = unix.Write(int(fd), w.pending)
-		return true
-	}
-	return w, err
-}
-
-func (w *tcpWire) limitUnsent() {
+func (w tcpWire) limitUnsent() {
 	// Without this option the link still works, and is only less fair.
-	_ = w.raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-	})
+	w.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
 }
 
-func (w *tcpWire) TryWrite(p []byte) (int, error) {
-	w.pending = p
-	err := w.raw.Write(w.attempt)
-	w.pending = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case errors.Is(w.failure, unix.EAGAIN), errors.Is(w.failure, unix.EINTR):
-		return 0, nil
-	}
-	return max(w.written, 0), w.failure
-}
-
-func (w *tcpWire) Unread() bool {
+func (w tcpWire) Unread() bool {
 	ready := 0
-	_ = w.raw.Control(func(fd uintptr) { // a closed socket has nothing to read
-		ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-	})
+	w.Control(func(fd int) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0) })
 	return ready > 0
 }
 
@@ -78,7 +42,7 @@ func (w *tcpWire) Unread() bool {
 // TLS records so that any number of them cost one system call, and none of them blocks.
 type socket struct {
 	Wire
-	tcp   *tcpWire
+	tcp   tcpWire
 	heard atomic.Int64
 
 	corked bool
@@ -87,8 +51,8 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) (*socket, error) {
-	tcp, err := newTCPWire(conn.(*net.TCPConn))
-	return &socket{Wire: tcp, tcp: tcp}, err
+	tcp, err := nonblock.Wrap(conn.(*net.TCPConn))
+	return &socket{Wire: tcpWire{tcp}, tcp: tcpWire{tcp}}, err
 }
 
 func (s *socket) Read(p []byte) (int, error) {

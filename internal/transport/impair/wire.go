@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/transport"
 )
 
@@ -145,11 +146,11 @@ func (w *wire) fail(err error) {
 
 func (w *wire) courier() {
 	defer w.Wire.Close()
-	var alarm alarm
-	defer alarm.close()
+	var alarm nonblock.Alarm
+	defer alarm.Close()
 	for {
 		next, open := w.oldest()
-		alarm.sleep(time.Until(next.due))
+		alarm.Sleep(time.Until(next.due))
 		blocks := func(r Rule) bool { return r.Cut || r.SmallPackets && len(next.data) > smallPacketBytes }
 		if !w.await(w.abandoned, blocks) || !open {
 			return
