@@ -1,7 +1,9 @@
 package body
 
 import (
+	"bytes"
 	"encoding/json"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -83,10 +85,13 @@ type line struct {
 	term, id uint64
 
 	sent, received uint64
-	out            []byte
-	sizeHint       int
-	scratch        []byte
+	// out is nil between messages, and otherwise began as the buffer in draft.
+	out, scratch []byte
+	draft        *[]byte
 }
+
+// drafts holds buffers to gather messages in. One that is sent is a copy of just the right size.
+var drafts = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *line) put(kind, number uint64, payload []byte) {
 	l.begin(kind, number, len(payload))
@@ -100,7 +105,8 @@ func (l *line) begin(kind, number uint64, size int) {
 	}
 	if l.out == nil {
 		l.sent++
-		l.out = wire.AppendUints(l.member.message(l.kind, max(l.sizeHint, size+48)), l.term, l.id, l.sent)
+		l.draft = drafts.Get().(*[]byte)
+		l.out = wire.AppendUints(l.member.beginMessage((*l.draft)[:0], l.kind), l.term, l.id, l.sent)
 	}
 	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
 }
@@ -122,11 +128,16 @@ func (l *line) putChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint6
 }
 
 func (l *line) flush() {
-	if l.out != nil {
-		l.sizeHint = min(len(l.out)+len(l.out)/4, messageBytes)
-		l.member.send(l.peer, l.out, false)
-		l.out = nil
+	message := l.out
+	if message == nil {
+		return
 	}
+	if cap(message) <= 2*messageBytes {
+		*l.draft, message = message, bytes.Clone(message)
+	}
+	drafts.Put(l.draft)
+	l.out, l.draft = nil, nil
+	l.member.send(l.peer, message, false)
 }
 
 // accept reports whether a message is the next one, and whether the line can go on.

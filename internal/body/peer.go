@@ -128,11 +128,15 @@ func (p *peer) present() bool { return p.greeted && !p.greeting.Absent }
 
 // message starts a message of one kind, with room for size more bytes.
 func (m *Member) message(kind uint64, size int) []byte {
+	return m.beginMessage(make([]byte, 0, 20+size), kind)
+}
+
+func (m *Member) beginMessage(dst []byte, kind uint64) []byte {
 	var count uint64
 	if m.replica != nil {
 		count = m.replica.Synced()
 	}
-	return wire.AppendUints(make([]byte, 0, 20+size), kind, m.self.Boot, count)
+	return wire.AppendUints(dst, kind, m.self.Boot, count)
 }
 
 func (m *Member) send(p *peer, message []byte, bulk bool) {
