@@ -5,38 +5,54 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 const (
-	// At most, the heap grows to three times what is live. Nearly all of a host's garbage is
-	// messages, and its live heap is a few MiB, so Go's default would collect ten times a second.
-	mostGCPercent  = 200
 	leastGCPercent = 50
-	// cheapGarbage is allowed between collections however little they cost.
+	mostGCPercent  = 400
+	// A heap may double up to cheapGarbage, however little a collection costs.
 	cheapGarbage = 64 << 20
+	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
+	leastGCPeriod = 300 * time.Millisecond
 )
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.
 func OwnProcess() {
 	if os.Getenv("GOGC") == "" {
-		retune(0)
+		retune(pacing{})
 	}
+}
+
+// pacing is what one collection passes on to the next.
+type pacing struct {
+	percent int
+	// rate is the bytes allocated in a second, measured up to a time and a total.
+	rate  float64
+	at    time.Time
+	total uint64
 }
 
 // retune sets the pace of collection, now and after each one.
-func retune(current int) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+func retune(p pacing) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
-	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64())
-	if percent != current {
+	// Over less than a second, loading a program would pass for a lasting rate.
+	if span, total := time.Since(p.at), heap[2].Value.Uint64(); span >= time.Second {
+		p.rate, p.at, p.total = float64(total-p.total)/span.Seconds(), time.Now(), total
+	}
+	if percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate); percent != p.percent {
+		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*int), retune, percent)
+	runtime.AddCleanup(new(*int), retune, p)
 }
 
-// gcPercent allows garbage in proportion to what a collection costs, which is the part of the
-// heap that has pointers. Large values have none, and would otherwise triple a host's memory.
-func gcPercent(live, scanned uint64) int {
-	percent := max(100*cheapGarbage, mostGCPercent*scanned) / max(live, 1)
+// gcPercent allows garbage in proportion to what collecting costs. That grows with the part of the
+// heap that has pointers, which large values do not, and with the rate of allocation.
+func gcPercent(live, scanned uint64, rate float64) int {
+	live = max(live, 1)
+	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(rate*leastGCPeriod.Seconds()))
+	percent := 100 * garbage / live
 	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))
 }

@@ -2,19 +2,20 @@ package node
 
 import "testing"
 
-func TestOnlyBulkTightensCollection(t *testing.T) {
+func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 	for _, c := range []struct {
 		name          string
 		live, scanned uint64
+		rate          float64
 		want          int
 	}{
-		{"before the first collection", 0, 0, 200},
-		{"a small host", 8 << 20, 2 << 20, 200},
-		{"many Bodies", 400 << 20, 400 << 20, 200},
-		{"some bulk", 64 << 20, 4 << 20, 100},
-		{"large values", 400 << 20, 4 << 20, 50},
+		{"before the first collection", 0, 0, 0, 100},
+		{"a small host", 8 << 20, 2 << 20, 10e6, 100},
+		{"a small host at its peak", 32 << 20, 4 << 20, 800e6, 400},
+		{"many Bodies", 400 << 20, 400 << 20, 800e6, 200},
+		{"large values", 400 << 20, 4 << 20, 200e6, 50},
 	} {
-		if got := gcPercent(c.live, c.scanned); got != c.want {
+		if got := gcPercent(c.live, c.scanned, c.rate); got != c.want {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
 		}
 	}
