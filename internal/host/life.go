@@ -51,6 +51,8 @@ type Life struct {
 	due      time.Duration
 	position int
 	activity activity
+	// laboured is set if its last turn was long.
+	laboured bool
 }
 
 // event is a function to call or, if that is nil, a message to receive.

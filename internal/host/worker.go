@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,8 +10,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/transport"
 )
 
-// eventsPerTurn keeps a flooded Body from holding up the others on its worker.
-const eventsPerTurn = 512
+// These keep Bodies that are flooded, or catching up, from holding up the others on their worker.
+const (
+	eventsPerTurn = 512
+	bytesPerTurn  = 1 << 20
+	// Of the Lives whose last turn took longer than longTurn, one runs in each round.
+	longTurn = 5 * time.Millisecond
+)
 
 const never = time.Duration(math.MaxInt64)
 
@@ -88,16 +94,41 @@ func (w *worker) run() {
 		if lives, began = w.await(lives); lives == nil {
 			return
 		}
-		for _, l := range lives {
-			w.steps.Add(1)
-			w.pacer.count(&l.activity, began)
-			w.turn(l)
-			w.steps.Add(1)
-		}
+		passed := w.round(lives, began)
 		w.sends.Flush()
+		if len(passed) > 0 {
+			w.putBack(passed)
+		} else {
+			w.pacer.rest(began)
+		}
 		clear(lives)
-		w.pacer.rest(began)
 	}
+}
+
+// round gives out turns, and returns the Lives that it passed over, in the memory of lives.
+func (w *worker) round(lives []*Life, began time.Duration) (passed []*Life) {
+	passed, indulged := lives[:0], false
+	for _, l := range lives {
+		if l.laboured && indulged {
+			passed = append(passed, l)
+			continue
+		}
+		start := time.Now()
+		w.steps.Add(1)
+		w.pacer.count(&l.activity, began)
+		w.turn(l)
+		w.steps.Add(1)
+		l.laboured = time.Since(start) > longTurn
+		indulged = indulged || l.laboured
+	}
+	return passed
+}
+
+// putBack makes Lives that are still scheduled the first of the next round.
+func (w *worker) putBack(lives []*Life) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ready = slices.Insert(w.ready, 0, lives...)
 }
 
 // await returns the Lives of the next round and the time, or nil if the worker is to quit.
@@ -143,7 +174,10 @@ func (w *worker) take(l *Life) bool {
 	if l.ending() || l.body.frozen.Load() {
 		return false
 	}
-	n := min(len(l.inbox), eventsPerTurn)
+	n := 0
+	for bytes := 0; n < min(len(l.inbox), eventsPerTurn) && bytes < bytesPerTurn; n++ {
+		bytes += len(l.inbox[n].message)
+	}
 	w.events = append(w.events[:0], l.inbox[:n]...)
 	clear(l.inbox[:n])
 	switch {
