@@ -22,6 +22,8 @@ const (
 
 	minPause = 20 * time.Millisecond
 	maxPause = 500 * time.Millisecond
+	// maxSpacing bounds the time between searches while the host answers but has no majority.
+	maxSpacing = 2 * time.Second
 )
 
 // keep sees to it that there is a link, and to the best host that can be found.
@@ -33,6 +35,7 @@ func (c *Client) keep() {
 		l := c.link
 		content := l.healthy() && (!c.options.PreferLeader || l.hello.Leader == l.hello.Host)
 		electing := l.usable() && !l.hello.Majority
+		waiting := l != nil && !l.silent && !l.hello.Majority
 		c.mu.Unlock()
 		if content {
 			troubled, pause = time.Time{}, minPause
@@ -43,6 +46,12 @@ func (c *Client) keep() {
 			troubled = time.Now()
 		}
 		if wait := election - time.Since(troubled); electing && wait > 0 {
+			c.rest(time.After(wait))
+			continue
+		}
+		// A search is a handshake with every member, and this host will say if it regains a majority.
+		// So the longer it has had none, the less often the others are asked.
+		if wait := min(searched.Sub(troubled)/2, maxSpacing) - time.Since(searched); waiting && searched.After(troubled) && wait > 0 {
 			c.rest(time.After(wait))
 			continue
 		}
