@@ -39,6 +39,8 @@ type process struct {
 	spent lab.Usage
 }
 
+const niceness = 5
+
 // boot is one execution of a host.
 type boot struct {
 	*os.Process
@@ -66,6 +68,8 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	// The lab stands for hundreds of clients, and must not get the share of one process.
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, niceness) // it can only have exited
 	b := &boot{Process: cmd.Process, census: make(chan int64, 2), exited: make(chan struct{})}
 	p.mutex.Lock()
 	p.boot = b

@@ -9,8 +9,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -104,6 +104,8 @@ func (r *run) takeShare() error {
 		}
 		r.households = append(r.households, h)
 	}
+	// Bodies that form together on the same hosts share their syncs and wake-ups.
+	slices.SortStableFunc(r.households, func(a, b *household) int { return a.number%len(r.neighbourhoods) - b.number%len(r.neighbourhoods) })
 	return nil
 }
 
@@ -117,7 +119,7 @@ func (r *run) addr(s *site) string {
 // each does something for every item, a few at a time.
 func each[T any](items []T, do func(T) error) error {
 	var group errgroup.Group
-	group.SetLimit(4 * min(runtime.GOMAXPROCS(0), 8))
+	group.SetLimit(32)
 	for _, item := range items {
 		group.Go(func() error { return do(item) })
 	}
