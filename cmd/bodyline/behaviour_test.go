@@ -43,6 +43,18 @@ func checkEmitted(d *device, want map[string]uint64) {
 	}
 }
 
+// downUntil kills every device, and restarts them with their calendars at offset. That is the one
+// way to make time pass without waiting, since a calendar that merely jumps fires no timer.
+func downUntil(offset time.Duration, devices ...*device) {
+	for _, d := range devices {
+		d.kill()
+		d.impose("clock_offset", offset.String())
+	}
+	for _, d := range devices {
+		d.run()
+	}
+}
+
 func TestWaitsOutlastAnEditAndAPowerCut(t *testing.T) {
 	t.Parallel()
 	offset := time.Until(noon)
@@ -52,13 +64,7 @@ func TestWaitsOutlastAnEditAndAPowerCut(t *testing.T) {
 	}
 	checkEmitted(server, map[string]uint64{"later": 0, "alarm": 0})
 
-	for _, d := range []*device{server, laptop, pi} {
-		d.kill()
-		d.impose("clock_offset", (offset + time.Hour).String())
-	}
-	for _, d := range []*device{server, laptop, pi} {
-		d.run()
-	}
+	downUntil(offset+time.Hour, server, laptop, pi)
 	expect(t, 0, "1\n", "", "recv", "delayed", "--count", "1", "--dir", laptop.dir)
 	expect(t, 0, "2\n", "", "recv", "scaled", "--count", "1", "--dir", laptop.dir)
 	expect(t, 0, "12:30:00Z", "", "recv", "alarms", "--count", "1", "--dir", laptop.dir)
@@ -80,13 +86,19 @@ func TestABoardThatBootsIn1970MisfiresNothing(t *testing.T) {
 	eventually(t, "the second value taken", func() bool { return pi.traffic().Components["later"].In == 2 })
 	checkEmitted(pi, map[string]uint64{"later": 0, "alarm": 0})
 
-	// An hour passes for the others. The pi, back in 1970, holds nothing up.
+	// The others are put forward an hour. That brings the date of the alarm, but shortens no wait.
 	pi.impose("clock_offset", time.Until(time.Unix(0, 0)).String())
 	laptop.impose("clock_offset", (offset + time.Hour).String())
 	server.impose("clock_offset", (offset + time.Hour).String())
 	server.run()
-	expect(t, 0, "1\n2\n", "", "recv", "delayed", "--count", "2", "--dir", laptop.dir)
 	expect(t, 0, "2031-03-03T12:30:00Z", "", "recv", "alarms", "--count", "1", "--dir", laptop.dir)
+	checkEmitted(pi, map[string]uint64{"later": 0, "alarm": 1})
+
+	// An hour truly passes. The pi, which boots in 1970 again, holds nothing up.
+	pi.kill()
+	downUntil(offset+2*time.Hour, server, laptop)
+	pi.run()
+	expect(t, 0, "1\n2\n", "", "recv", "delayed", "--count", "2", "--dir", laptop.dir)
 	checkEmitted(pi, map[string]uint64{"later": 2, "alarm": 1})
 }
 

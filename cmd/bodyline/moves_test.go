@@ -99,9 +99,11 @@ func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
 	}
 	first.kill()
 	home.send("after", "2", "3")
-	for _, d := range []*device{home, second} {
-		d.impose("clock_offset", (offset + time.Hour).String())
-	}
+	eventually(t, "the move", func() bool {
+		components := home.traffic().Components
+		return components["fold"].Out == 4 && components["delay"].Timers == 1
+	})
+	downUntil(offset+time.Hour, home, second)
 	eventually(t, "the hour pass", func() bool {
 		return home.traffic().Components["interval"].Out+second.traffic().Components["interval"].Out > 0
 	})
