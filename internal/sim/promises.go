@@ -104,7 +104,10 @@ func (w *world) outcasts() (names []string) {
 		// Half of a joint majority is enough, as the other half may be about to go.
 		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(seat uint64) bool {
 			member := w.newest.MemberBySeat(seat)
-			return member == nil || slices.ContainsFunc(side, func(other *machine) bool { return other.key == member.Key })
+			// A seat that its member has given up may live on in a clone, or in its original.
+			return slices.ContainsFunc(side, func(other *machine) bool {
+				return member == nil && other.suspect || member != nil && other.key == member.Key
+			})
 		})
 		if !majority && !m.cloned {
 			names = append(names, m.name)
