@@ -13,6 +13,13 @@ const (
 	longestQuiet = beatEvery + quietEnough
 )
 
+// A host with more than crowd sessions, which is more than one Body needs, makes only one beat in
+// sparseStride. It says so in each write, and its peers allow it that much more silence.
+const (
+	crowd        = 16
+	sparseStride = 3
+)
+
 // The detector's tuning; journal/failure-detection.md has the measurements behind it.
 const (
 	leastTolerance = 275 * time.Millisecond
@@ -43,16 +50,21 @@ type Detector struct {
 	arrived, unproven time.Duration
 	// debt is the weighted lateness as it stood at debtAt.
 	debt, debtAt time.Duration
+	// skipped counts the beats that the peer leaves out after each that it makes.
+	skipped time.Duration
 }
 
 // Start begins a session. What earlier sessions showed about the link still counts.
 func (d *Detector) Start(now time.Duration) { d.arrived, d.unproven = now, probation }
 
+// Expect says that the peer makes one beat in stride from now on.
+func (d *Detector) Expect(stride time.Duration) { d.skipped = stride - 1 }
+
 // Arrive records a write whose sender had been quiet for the given time before it.
 func (d *Detector) Arrive(now, quiet time.Duration) {
-	late := now - d.arrived - min(quiet, longestQuiet)
+	late := now - d.arrived - min(quiet, longestQuiet+d.skipped*beatEvery)
 	if late <= harmless {
-		d.unproven = max(d.unproven-min(now-d.arrived, glimpse), 0)
+		d.unproven = max(d.unproven-min(now-d.arrived, glimpse+d.skipped*glimpse), 0)
 	} else if d.unproven > 0 {
 		d.unproven = min(d.unproven+setback, probation)
 	}
@@ -67,7 +79,7 @@ func (d *Detector) GiveUp(now time.Duration) { d.charge(now, leastTolerance) }
 // Tolerance is the silence, from the last arrival on, that counts as loss.
 func (d *Detector) Tolerance() time.Duration {
 	caution := time.Duration(float64(mostTolerance) * float64(d.unproven) / float64(probation))
-	return min(leastTolerance+caution+d.owed(d.arrived), mostTolerance)
+	return min(leastTolerance+d.skipped*beatEvery+caution+d.owed(d.arrived), mostTolerance)
 }
 
 func (d *Detector) charge(now, late time.Duration) {

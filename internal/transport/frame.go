@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -29,20 +30,28 @@ const (
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
 	frameBulkPiece                // the same, in the other order of messages
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
+	frameSparseBeat               // a beat from a crowded host, in units of sparseStride milliseconds
 )
 
 // frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
 type frame struct {
-	kind         byte
-	quietMillis  uint64
-	to, from     uint64
-	follow, size uint64
-	body         ident.Body
-	port         uint64
-	key          ident.Key
+	kind          byte
+	quiet, stride time.Duration
+	to, from      uint64
+	follow, size  uint64
+	body          ident.Body
+	port          uint64
+	key           ident.Key
 }
 
 func appendBeat(dst []byte, quietMillis byte) []byte { return append(dst, frameBeat, quietMillis) }
+
+func strideOf(beat byte) time.Duration {
+	if beat == frameSparseBeat {
+		return sparseStride
+	}
+	return 1
+}
 
 func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
 	return append(wire.AppendUints(append(dst, frameOpen), slot), body[:]...)
@@ -75,8 +84,9 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		return n
 	}
 	switch f.kind {
-	case frameBeat:
-		f.quietMillis = min(number(), uint64(longestQuiet.Milliseconds()))
+	case frameBeat, frameSparseBeat:
+		f.stride = strideOf(f.kind)
+		f.quiet = time.Duration(min(number(), uint64(longestQuiet.Milliseconds()))) * f.stride * time.Millisecond
 	case frameOpen:
 		if f.from = number(); err == nil {
 			_, err = io.ReadFull(r, f.body[:])

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -18,9 +17,10 @@ func (s *session) receive(r *bufio.Reader) error {
 			return err
 		}
 		switch f.kind {
-		case frameBeat:
+		case frameBeat, frameSparseBeat:
 			s.mu.Lock()
-			s.detector.Arrive(s.socket.lastHeard(), time.Duration(f.quietMillis)*time.Millisecond)
+			s.detector.Expect(f.stride)
+			s.detector.Arrive(s.socket.lastHeard(), f.quiet)
 			s.mu.Unlock()
 		case frameOpen:
 			err = s.peerOpened(f.from, f.body)

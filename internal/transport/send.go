@@ -25,6 +25,8 @@ type outbox struct {
 	// writing is set while some goroutine is the session's writer.
 	writing bool
 	wroteAt time.Duration
+	// beatKind starts each write. It changes only with a beat, so the peer hears of it at once.
+	beatKind byte
 }
 
 // lane is one order of messages: a channel's ordinary ones, or its bulk ones.
@@ -110,7 +112,7 @@ func (o *outbox) take() []byte {
 	}
 	// The beat is stamped in place; longestQuiet in milliseconds is a varint of one byte.
 	at := now()
-	appendBeat(frames[:0], byte(min(at-o.wroteAt, longestQuiet).Milliseconds()))
+	frames[0], frames[1] = o.beatKind, byte(min((at-o.wroteAt)/strideOf(o.beatKind), longestQuiet).Milliseconds())
 	o.ready, o.spare, o.wroteAt = recycle(o.spare), frames, at
 	return frames
 }
@@ -184,10 +186,16 @@ func (s *session) write(frames []byte, how func(Wire, []byte) (int, error)) (don
 	return done && err == nil
 }
 
-// beat writes a heartbeat, unless data is doing that job.
-func (s *session) beat(at time.Duration) {
+// beat writes a heartbeat, unless data is doing that job. If this is a beat that sparse hosts
+// skip, it writes one only to make up for a missed one.
+func (s *session) beat(at time.Duration, kind byte, skipped bool) {
+	due := quietEnough
+	if kind == frameSparseBeat && skipped {
+		due = sparseStride * beatEvery
+	}
 	s.mu.Lock()
-	if at-s.wroteAt >= quietEnough {
+	if at-s.wroteAt >= due || kind != s.beatKind {
+		s.beatKind = kind
 		s.opened()
 	}
 	s.mu.Unlock()

@@ -88,3 +88,16 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestSparseBeatsAreNotLate(t *testing.T) {
+	var d Detector
+	d.Start(0)
+	d.Expect(sparseStride)
+	const gap = sparseStride * beatEvery
+	for at := gap; at < 12*time.Second; at += gap {
+		d.Arrive(at, gap)
+	}
+	if got, want := d.Tolerance(), leastTolerance+gap-beatEvery; got != want {
+		t.Errorf("the tolerance is %v, not %v", got, want)
+	}
+}

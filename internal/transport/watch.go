@@ -46,9 +46,13 @@ func (t *Transport) watch() {
 		}
 		wake = nextBeat
 		sessions = t.sessions(sessions[:0])
+		kind, skipped := frameBeat, UntilBeat(sparseStride*beatEvery) <= (sparseStride-1)*beatEvery
+		if len(sessions) > crowd {
+			kind = frameSparseBeat
+		}
 		for _, s := range sessions {
 			if beat {
-				s.beat(at)
+				s.beat(at, kind, skipped)
 			}
 			wake = min(wake, s.check(at, paused))
 		}
