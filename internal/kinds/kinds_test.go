@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,6 +151,32 @@ func TestWaitingKindsLeaveNoStateBehind(t *testing.T) {
 		}
 		if len(ctx.state) > 0 || ctx.emitted == 0 {
 			t.Errorf("%s emitted %d values and kept %d keys", c, ctx.emitted, len(ctx.state))
+		}
+	}
+}
+
+func TestADelayKeepsItsWaitsWhenTheTimeIsCorrected(t *testing.T) {
+	for _, step := range []time.Duration{-1000 * day, time.Hour} {
+		processor, ctx := alone(t, "delay", `for = "10m"`)
+		ctx.now = time.Date(2031, time.March, 3, 12, 0, 0, 0, time.UTC)
+		began := ctx.now.Add(step)
+		for n := range 3 {
+			if n == 2 {
+				ctx.now, ctx.timers[""] = ctx.now.Add(step), ctx.timers[""].Add(step)
+			}
+			_ = processor.Process(ctx, 0, reading)
+			ctx.now = ctx.now.Add(time.Minute)
+		}
+		var left []time.Duration
+		for len(ctx.timers) > 0 {
+			ctx.now = ctx.timers[""]
+			clear(ctx.timers)
+			if _ = processor.(component.Waker).Wake(ctx, "", ctx.now); ctx.emitted > len(left) {
+				left = append(left, ctx.now.Sub(began))
+			}
+		}
+		if want := []time.Duration{10 * time.Minute, 11 * time.Minute, 12 * time.Minute}; !slices.Equal(left, want) {
+			t.Errorf("after a step of %v the values left at %v", step, left)
 		}
 	}
 }

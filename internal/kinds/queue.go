@@ -20,6 +20,8 @@ type queue struct {
 	first, next, bytes int64
 	// Items with numbers below packed are in pages.
 	packed int64
+	// A delay notes when it armed its timer for, and so by how much its stamps have become wrong.
+	armed, skew int64
 }
 
 // queueType is the state type of a component with queues. It holds either a queue's counts, or a
@@ -35,6 +37,9 @@ func openQueue(ctx component.Context, key string) queue {
 	if state, found := ctx.Load(q.key); found {
 		counts := state.Index(0).Items()
 		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
+		if len(counts) > 4 {
+			q.armed, q.skew = counts[4].Int(), counts[5].Int()
+		}
 	}
 	return q
 }
@@ -120,6 +125,7 @@ func (q *queue) save() {
 		q.ctx.Delete(q.key)
 		return
 	}
-	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
+	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed),
+		component.Int(q.armed), component.Int(q.skew))
 	q.ctx.Store(q.key, component.Record(counts, component.List()))
 }
