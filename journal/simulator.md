@@ -35,19 +35,36 @@ at the time; each is kept in `TestSeedsThatOnceFailed`, but a seed drifts as cod
 The last three share a cause: Raft uses a change of holders when it is applied, and knowledge of a commit can be lost in a
 restart. The story written to pin the first of them found the second at once.
 
-## Failures that were not fixed
+## Expectations that had been narrowed
 
-For these the simulator's expectation was narrowed instead, and the docs list them as limits. The first sweep of 100,000
-seeds had six failures: the last two kinds, and one race in the simulated owner.
+After some failures the simulator was changed instead of the system. A review went through each such change.
 
-- Seeds 2244, 3410, 9752. Hosts let in only the members that they know, so a holder that slept through a join cannot form
-  a majority with the newcomer unless a third member introduces them. Closing that needs a stranger to prove its
-  membership from the chain.
-- Seeds 28229, 61327, 80947. The leader was lost within milliseconds of ending a joint state, with an outgoing holder also
-  gone. No surviving holder had applied the end, so they waited for one of the two. In general nobody else need know.
-- Seeds 8290, 9108, 72996, 74564. A restarted leader heard only wrong calendars, or mostly, and adopted their time. Timers
-  fired early, or were set far ahead and held back once the time was corrected. Shifting timers when the time steps back would
-  cure the second half.
+| Narrowing | Verdict | Now |
+|---|---|---|
+| The owner kept the last go-between, and a member that missed a join was excused (seeds 2244, 3410, 9752) | Broke promise 4 | Undone. The system has [admissions](admissions.md), and the simulator knocks with them. |
+| No recovery was expected after a swap until a client's next value was saved (28229, 61327, 80947), nor while the survivors' own view lacked a majority | Too wide, and it hid a false status | The end of a joint state is followed by one more record, and status lists the old holders until then. Recovery is expected from that record on. |
+| Timers went unchecked with two wrong clocks, a frozen one, or one wrong clock and one holder; pending ones counted as fired (8290, 9108, 72996, 74564) | Hid timers that were held back for years | Undone, but for timers that span a blind guess. See [time.md](time.md). |
+| Large states were always copied in large pages | A change of workload | Undone. The 5 s start again only while a copy that the majority needs is advancing. |
+| No disk was spoiled in a Body founded with under three storers; a retired seat counted as present on every side | Not needed in these sweeps | The first is undone, and the second holds only beside a spoiled or cloned disk. |
+| A host is counted on only if it reaches every host that might lead, even an unfit one | Sound, as members do not relay | Kept. |
+| A stalled disk holds up only work that touches it | The model was wrong | Kept. |
+
+The wait after a swap cannot be removed, since a joint state needs both majorities. Using the new holders as soon as the
+closing entry is in the log would end it one round trip sooner, but the library cannot take such a change back.
+
+Shared doubts are modelled as the transport has them, with 300 ms for its 275. They excuse nothing, but they made a slow
+detection rare, so one run in eight now gives every session 2 s.
+
+The stricter checks and new stories found two more bugs.
+
+| Found by | What happened | Fix | Story, and its failures without the fix |
+|---|---|---|---|
+| `churn` 5 | A holder restarted in a swap, and its roll call waited for ever for holders that had left. A peer knew better, but had sent its view once already. | A change of holders is passed to peers that have not started. | `roll-call-in-swap`, 180 of 200 |
+| `two-histories` | Only the first hosts to meet stopped. They then counted as absent, so the rest blamed the network, and the restored one marked its history for replacement. | A member that has stopped says why, and its peers stop too. | `two-histories`, 367 of 400 |
+
+Two new stories were wrong at first. `end-of-swap` required a waiting member to show the swap, though one that had not
+heard of it told the truth too; it now requires that the holders shown lack a majority. `two-histories` sometimes mended a
+link before its session had ended, so that the old disk was caught and there was no fork to check.
 
 ## Wrong guesses
 

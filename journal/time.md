@@ -1,0 +1,32 @@
+# Correcting the time without disturbing timers
+
+## The problem
+
+The Body keeps time on steady clocks, but must sometimes take a step: it guessed after a power cut, or most calendars were
+set. A step forward fired every running timer early. A step back held them until the old date, which can be years off. The
+simulator had excused both. Two stories that aim at steps failed for 320 and 235 of 400 seeds.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Never step | A Body that once booted in the wrong year would keep its schedules there. |
+| Keep all timers in steady time | When every board boots in 1970 and gets the date later, the hours of the outage would not count. |
+| Restart a timer that was set in the future | Cures only steps back, and doubles a wait. |
+| Step the leader's clock, and then move the timers | A leader lost between the two leaves one done without the other, or one done twice. |
+| **A step is part of a plan** | Chosen. |
+
+Members pass on only a steady time, named by the term that started it. The Body's time adds a skew from the view, so a
+step takes effect on each host exactly when an epoch ends. A timer is saved with its epoch, and a runner adds the corrections since
+then as it loads it. Nothing is rewritten. Both stories then passed for all 400 seeds.
+
+A step forward does not move timers from before the last guess, because for them it is time that really passed. A step back
+moves all. That is wrong for a long timer that outlived a guess into the future: it stays as early as the guess made it.
+
+Dates must not move, so `schedule` and `during` begin again instead. A `delay` has its stamps in its state, and moves them by
+as much as it finds its timer moved.
+
+## What changed in the tests
+
+Two tests on real processes made an hour pass by putting most calendars forward, which is the misfire that this removes. They now
+keep the Body down for that hour, and one also checks that the jump alone brings a date and shortens no wait.
