@@ -1,0 +1,56 @@
+# Running a fleet
+
+The aim was 12,000 real Bodies, each checked value by value, on machines that cannot be told what to do once started.
+Current figures are in [docs/fleet.md](../docs/fleet.md). Figures here marked *shared* come from a 32-core VM with a load
+average of 30 to 100 from other work, and are rough.
+
+## One schedule, worked out everywhere
+
+Members, programs, rates and faults are a pure function of the seed. A machine harms only its own processes, and checks
+only the Bodies founded on them, so it also knows when a *remote* member goes, and what must follow. That needs three things:
+
+- **Keys without messages.** Hosts' keys are derived from the seed, so a Body's owner can join a remote host through the
+  product's API. Such keys are no secret, so fleet hosts have only the six pure kinds, and refuse public addresses.
+- **Clocks.** A value sent just after the scheduled loss may pass through the host before a late signal lands, and
+  show a recovery of nothing. So the checker believes in a loss 100 ms late, which is the floor of every figure. On 55
+  machines, faults were 10 ms late at the median, 88 ms at p99 and 184 ms at worst.
+- **Knowing who holds.** The schedule cannot predict swaps. It judges a first loss by the holders seen just before,
+  a later one only if a single member with storage is away, and merely times the rest.
+
+At one input a second over 25 outputs, a Body's recovery cannot be told from its quiet, so each change is followed by a
+value to every input. Repeating that every 500 ms until the outputs flowed doubled the load on an overloaded machine.
+It is now repeated only after a refusal.
+
+## What broke first
+
+| Found | How | Done | Effect |
+|---|---|---|---|
+| Heartbeats | 50 idle hosts took 2.4 cores (shared): about 150 µs a beat, nearly all of it waking up | Peers and clients beat on multiples of the calendar clock, so a host wakes once for all | 25 idle hosts with 150 Bodies: 1.0 cores to 0.4 (shared) |
+| Heartbeats again | They still took a third of a 2-core machine | A host with over 16 peers makes one beat in three, and says so | 50 idle hosts: 0.7 cores to 0.4, on different machines |
+| Handshakes | A fifth of the CPU in a storm's profile: each client without a majority dialled every member twice a second | It waits half as long as it has already waited, up to 2 s | Not measured alone |
+| The lab's own handshakes | Status, plan and history from each member took 20 s at the end of a 2-core run | Status from each, and history once, since the leader answers that anyway | 4 s |
+| Compiling | A fifth of the CPU of forming is HCL, mostly its lexer. A starting host parsed all its programs at once | One fewer at a time than it has cores | Not measured alone |
+| Memory | 624 KiB of heap for a member; a tenth was one record type, copied for every `map` | Such types are shared | Lost in the noise of growth elsewhere; the target is still missed |
+| Catch-up | See below | | |
+
+What remains is that **an input that comes alone costs about 5 ms of CPU** across its Body, and 30 to 40 KB of disk
+writes, against 30 µs at full rate. It is dozens of messages, each waking a process, and several syncs. The fleet's
+33,000 quiet inputs a second cost about as much as 5 million at full rate. Pacing cannot help, since a host's 60 Bodies
+spread over 24 peers. The next step is to let acknowledgements wait for the next commit.
+
+## The fleet on two cores
+
+The 300-Body storm needs about 8 cores at 1 to 10 inputs a second. On 2 it fell seconds behind, and 15 recoveries took
+over 5 s. After that run the quiet rates were tied to the number of cores, and the storm and return were each shortened by
+5 s to fit two minutes. So a 2-core run is a lighter test than a 16-core one, and its report says so.
+
+With those settings a 2-core VM still had 4 slow recoveries in one run, and 29 in another while the machines beside it
+were busy. The settings were then left alone. With the second heartbeat change, a run pinned to 2 cores passed, with a
+worst recovery of 4.05 s, in 128 s. That is little margin, and over the two minutes.
+
+## Wrong guesses
+
+- Forming more Bodies at once, by neighbourhood, was expected to save syncs. It went from 23.3 s to 22.1 s.
+- Less garbage was expected to save page faults. `GOGC=60` and `GOGC=400` were both a quarter slower than 200.
+- Spreading clients over machines by input rate left the machines that had a full-rate Body with almost no others.
+  A full-rate client costs as much as about 16 quiet ones, not 1,800.
