@@ -145,8 +145,7 @@ func (w *worker) await(spare []*Life) ([]*Life, time.Duration) {
 			w.ready = spare[:0]
 			return lives, at
 		}
-		// A timer that is set too early is left alone: one idle wake is cheaper than many resets.
-		if next := w.alarms.next(); next < w.armed {
+		if next := w.alarms.next(); next != w.armed {
 			w.armed = next
 			w.timer.Reset(next - at)
 		}
