@@ -2,10 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,9 +26,22 @@ type device struct {
 	conditions map[string]any
 }
 
+var portsTaken atomic.Int32
+
+// ownAddress is below the range from which the kernel hands out ports, so no other test can take it
+// while its host is down. A host that has lost its address and knows no live member is not found.
+func ownAddress() string {
+	for {
+		addr := fmt.Sprint("127.0.0.1:", 12000+os.Getpid()%20*1000+int(portsTaken.Add(1))%1000)
+		if listener, err := net.Listen("tcp", addr); err == nil && listener.Close() == nil {
+			return addr
+		}
+	}
+}
+
 // newDevice runs all of a device's commands through a wrapper, such as env or nsenter.
 func newDevice(t *testing.T, name string, wrapper ...string) *device {
-	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: "127.0.0.1:0"}
+	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: ownAddress()}
 	launchers.Store(d.dir, append(wrapper, os.Args[0]))
 	return d
 }
