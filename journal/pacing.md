@@ -22,7 +22,7 @@ since only the host can make their rounds and syncs coincide.
 
 - **Waves** (`client/pace.go`). A value sent alone never waits. A client that streams rests between
   writes: a quarter of the time that a save takes, and at least what the host asks for, which is 1 ms
-  on a large machine and 5 ms on two cores.
+  on a large machine and 6 ms on two cores.
 - **One commit a wave** (`leader.proposeIfRipe`). The entry stays open while a runner is working on
   values in it, and closes when something reaches an outbox, or after 5 ms.
 - **A common beat** (`host/pace.go`). Each busy Body past the first lengthens the host's round, up to 8 ms.
@@ -49,6 +49,6 @@ right trade for a small board. On 32 cores it buys only a tenth, for half a mill
 - That fewer threads would save the futexes. `GOMAXPROCS=1` took the hosts from 293 to 248 µs on an
   8-core machine and raised p99.9 from 4.2 to 7.2 ms; 2 changed nothing.
 - That the collector did not matter with so small a heap. It mattered *because* the heap is small:
-  `GOGC=400` saved a quarter of the CPU in one run, for 11 MiB. Hosts use 200.
+  `GOGC=400` saved a quarter of the CPU in one run, for 11 MiB. Hosts now pace it themselves (`remaining-costs.md`).
 - That a gap could be any length. Go rounds sleeps up to whole milliseconds, so asking for 1.25 ms
-  gave about 2.
+  gave about 2. Waves are now timed by a `timerfd`.

@@ -1,0 +1,113 @@
+# What is left, and what was tried against it
+
+Five targets are missed: p99 on loopback, CPU on two cores, CPU with 60 Bodies, the peak, and memory
+without storage. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
+design that was built against it. Those that lost were trial edits of main, and are not in the history.
+
+All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
+a quarter, so each table compares only runs that shared one. A cell lists every run. CPU is µs for each input, of the
+hosts and the client together.
+
+## p99 on loopback
+
+The target is about 3 ms, a third of NATS's. A value waits for its wave, crosses six sockets and waits for one sync.
+Alone, a write and `fdatasync` takes 277 µs here; with three holders on the one disk it takes 433, and 680 at p99. But
+with the log's syncs *removed*, p50 was still 1.86 ms and p99 3.04. The rest is waking threads on halted virtual CPUs.
+
+| Design | p50, ms | p99, ms | Kept |
+|---|---|---|---|
+| **First VM:** as it was | 2.53 | 4.35 | |
+| An exact gap between waves, from a `timerfd`. The rows below have it too. | 2.37 | 3.81 | yes |
+| Waves twice as often, for 37% more CPU | 2.34 | 4.00 | no |
+| One follower is sent its entries 16 at a time, and the other makes the majority | 2.40 | 4.16 | no |
+| No collector at all, as a bound | 2.40 | 4.16 | |
+| **Second VM:** exact gap | 2.43, 2.43 | 4.35, 4.80 | |
+| Rounds run on the goroutine that read the message or did the sync, and write to clients themselves | 2.18, 2.34 | 4.00, 4.48 | no |
+| That, with waves twice as often | 1.97, 2.14 | 3.90, 4.99 | no |
+
+Running rounds in place is a real 0.3 ms. But it lets one stuck component block a link that other Bodies share, and one
+slow client block a loop, and would still miss the target. One `O_DIRECT|O_DSYNC` write in place of a write and a sync
+was no quicker in a program of its own: 454 µs against 433. The exact gap's gain in p99 did not repeat on a third VM
+(4.16 and 4.06, against 4.16 and 3.90); it stays because it is part of the next section's saving.
+
+## CPU on two cores
+
+The target is 110 µs, and we take about 130. A profile of both cores (`perf record -C`), as shares of their busy time:
+
+| | Kernel | Go |
+|---|---|---|
+| Hosts | 40% | 36% |
+| Client, generator and checker | 8% | 12% |
+
+The largest items are switching tasks (16%), waking them (10%) and notifying the disk (5%). No Go function reaches 1%.
+The leader switches about 20 times in a wave. The same work costs a tenth as much at the peak, so this is the price of
+starting cold, some 170 times a second. The generator wakes for every input, which NATS's figure includes too.
+
+Go's own profiles hid the one large avoidable item. Counting by thread showed the runtime's monitor taking 23% of all
+CPU: any system call wakes it, and it then polls every 20 µs.
+
+| Design | Before | After | Kept |
+|---|---|---|---|
+| Sockets, the clock and the wave timer use raw system calls (`internal/nonblock`); a worker's timer no longer fires for nothing | 149, 158 | 122, 136 | yes |
+| That, with 10 ms between waves in place of 6 | 122, 136 | 108, 121 | no |
+| Rounds run in place, as above | 169, 143 | 168, 150 | no |
+| The hosts' part only, four runs each: one follower is sent its entries four at a time | 129 to 149 | 116 to 129 | no |
+| Followers apply entries eight at a time | 129 to 149 | 129 to 147 | no |
+| `GOMAXPROCS=1` | 129 to 149 | 105 to 124 | no |
+
+The longer gap about reaches the target, but takes p99 from 9.5 to 14 ms, and p99 ranks higher. The thrifty leader and
+the single thread each added up to 3 and 5 ms to p99 as well.
+
+**A wrong turn.** Raw socket calls first gained nothing. The host's clock, which must count suspend, was an ordinary system
+call too, and one such call in a round is enough to wake the monitor.
+
+## 60 Bodies
+
+The target is 20 µs. The hosts' profile was 35% collector, 16% components, 11% applying the log, 7% system calls and 3%
+compaction. They allocated 4 KB for each input, and the largest part was message buffers whose size was guessed. The
+client, with its generator and checker, takes 10 µs on its own.
+
+| Design | CPU | p99, ms | Leader's RSS, MiB | Kept |
+|---|---|---|---|---|
+| As it was | 53 | 244 | 298 | |
+| Messages gathered in shared buffers, collection paced by the rate of allocation, and raw system calls | 42 | 110 | 320 | yes |
+| **Second VM:** `GOMAXPROCS=8` | 50 | 250 | 308 | no |
+| That, with `GOGC=600` and a generator that wakes every 2 ms | 38 | 162 | 1,063 | no |
+| **Third VM:** as it was | 43 | 93 | 289 | |
+| Acknowledgements every 2 s | 41 | 97 | 310 | no |
+
+A wave brings about six values to each path, so every component's code and state is cold each time. Closing a gap of two
+would take records that are not allocated at all, which is another representation of values.
+
+## The peak
+
+One loop leads and runs seven eighths of the program. At 400,000 inputs a second offered, that loop was 44% of its
+host's CPU: 16 points in expressions, 12 in the rest of the runner, and 16 in the log and the lines. The collector was 26%.
+
+| Design | Offered | p50 | Refused any | Kept |
+|---|---|---|---|---|
+| As it was | 450,000 | 1.7 s | yes | |
+| `GOGC=600` | 450,000 | 0.6 s | yes | as pacing by rate, up to 400 |
+| That, with checkpoints every 32 MiB in place of 4 | 450,000 | 0.6 s | yes | no |
+| **Second VM:** pacing by rate | 500,000 | 1.7 s | yes | |
+| The planner shares the work between the two hosts that must have some, at the same number of crossings | 500,000 | 0.3 s | no | no |
+
+Sharing comes near 500,000, though not near twice NATS. But at 5,000 a second it cost 11% more of the hosts' CPU on two
+cores (129 to 149 µs against 119 to 130), and p99 was no better (5.3 and 5.1 ms against 5.1 and 4.5). A household lives at
+that end. Running one host's components in parallel was not built.
+
+## Memory
+
+A host without storage has about 10 MiB of its own. The rest is clean pages of the program file, which all hosts on a machine
+share and the kernel can drop. Linux maps far more of them than are used. Of 15 MB of code, Pebble is 2.1, Bodyline 1.8,
+wazero 1.1, protobuf over 1.1 and cryptography 1.1, so no one dependency would close the gap.
+
+| Design | Leader, MiB | Without storage, MiB | Kept |
+|---|---|---|---|
+| Built with cgo, as `go build` does where there is a C compiler | 53 | 44 to 45 | |
+| Built without, as releases are | 50, 51 | 34 to 37 | yes |
+| `GOMAXPROCS=4` | 49 | 35 | no |
+| That, with `GOGC=100` | 43 | 31 to 33 | |
+| A quiet host's heap doubles between collections where it used to triple (from 53, on another VM) | 46 | 37 to 38 | yes |
+
+Telling the kernel to drop the file's pages after start-up would lower the figure and save nothing, so it was not done.
