@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"runtime"
 	"slices"
+	"sync"
+	"weak"
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/shape"
@@ -52,9 +55,29 @@ var noProgram = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None
 // EncodeProgram gives the bytes that the log stores, and whose hash names the program.
 func EncodeProgram(p *shape.Program) []byte { return wire.MustJSON(p) }
 
+// graphs holds a weak pointer to each Graph in use, by hash. One member meets its program at the
+// tip, in its saved state and from its leader, and a Graph is a quarter of its memory.
+var graphs sync.Map
+
 // DecodeGraph reads what EncodeProgram wrote.
 func DecodeGraph(data []byte) (*Graph, error) {
-	g := &Graph{Program: &shape.Program{}, Hash: ident.Sum(data), Streams: []Stream{{Owner: None}}}
+	hash := ident.Sum(data)
+	if known, ok := graphs.Load(hash); ok {
+		if g := known.(weak.Pointer[Graph]).Value(); g != nil {
+			return g, nil
+		}
+	}
+	g, err := decodeGraph(hash, data)
+	if err == nil {
+		pointer := weak.Make(g)
+		graphs.Store(hash, pointer)
+		runtime.AddCleanup(g, func(hash ident.Hash) { graphs.CompareAndDelete(hash, pointer) }, hash)
+	}
+	return g, err
+}
+
+func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
+	g := &Graph{Program: &shape.Program{}, Hash: hash, Streams: []Stream{{Owner: None}}}
 	if err := json.Unmarshal(data, g.Program); err != nil {
 		return nil, fmt.Errorf("unreadable program: %w", err)
 	}
