@@ -65,6 +65,7 @@ func New(config Config, env Env) (*Member, error) {
 	m := &Member{config: config, env: env, now: env.Now()}
 	m.started = m.now
 	m.self.Boot = m.draw()
+	m.uplink.lines = m.self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 	m.me = &peer{key: config.Key, up: true, boot: m.self.Boot, greeted: true}
 	m.gateway = gateway{member: m, sent: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: m.now}
 	m.clock.wallOffset = wallOffset(env.Wall().UnixNano(), m.now)
