@@ -19,7 +19,7 @@ from what hosts believe, who must recover and who must refuse. Most early failur
 
 ## Bugs found in the core
 
-None lost a value or forked. Each stopped a Body, a member or an effect for good. Seeds are those of the source
+None of these lost a value or forked. Each stopped a Body, a member or an effect for good. Seeds are those of the source
 at the time; each is kept in `TestSeedsThatOnceFailed`, but a seed drifts as code changes, so most also have a story.
 
 | Seeds | What happened | Fix | Story, and its failures without the fix |
@@ -55,12 +55,18 @@ closing entry is in the log would end it one round trip sooner, but the library 
 Shared doubts are modelled as the transport has them, with 300 ms for its 275. They excuse nothing, but they made a slow
 detection rare, so one run in eight now gives every session 2 s.
 
-The stricter checks and new stories found two more bugs.
+The stricter checks and new stories found three more bugs.
 
 | Found by | What happened | Fix | Story, and its failures without the fix |
 |---|---|---|---|
 | `churn` 5 | A holder restarted in a swap, and its roll call waited for ever for holders that had left. A peer knew better, but had sent its view once already. | A change of holders is passed to peers that have not started. | `roll-call-in-swap`, 180 of 200 |
+| 30619 | A reader missed two saved values. Each boot numbered its lines from 1, so a replayed message to the last boot fitted the new line, and the true one was dropped as a repeat. TLS allows no such replay, but the core should not depend on that. | Line ids start from the boot's random id. | `old-line`, 16 of 300 |
 | `two-histories` | Only the first hosts to meet stopped. They then counted as absent, so the rest blamed the network, and the restored one marked its history for replacement. | A member that has stopped says why, and its peers stop too. | `two-histories`, 367 of 400 |
+
+Seed 39667 forked in `cloned-image`, which assumes that everyone answers the clone's roll call. The network let the clone take
+one session and kept it from the other for the whole second, which is the [documented limit](disk-rules.md). The real transport
+refuses a clone while the original is heard, so it needs a partition for that. The story became two: in `cloned-image` the clone
+now gets through to everyone, and `strict-clone` keeps the old network, under the setting that promises to survive it.
 
 Two new stories were wrong at first. `end-of-swap` required a waiting member to show the swap, though one that had not
 heard of it told the truth too; it now requires that the holders shown lack a majority. `two-histories` sometimes mended a

@@ -65,6 +65,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a step of the time holds timers back", "clocks-jump", []uint64{384, 387}},
 		{"a step of the time holds timers back", "wrong-guess", []uint64{387, 399}},
 		{"only the first hosts to meet a second history stop", "two-histories", []uint64{363, 379}},
+		{"a message to an earlier boot takes the place of a new one", "old-line", []uint64{276, 296}},
+		{"a message to an earlier boot takes the place of a new one", "chaos", []uint64{30619}},
+		{"a clone misses a member in its roll call", "strict-clone", []uint64{39667}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
 			t.Parallel()

@@ -67,6 +67,7 @@ var stories = append([]story{
 	{"full-body", 0, 0, (*world).fullBody},
 	{"shrink-and-grow", 5, 5, (*world).shrinkAndGrow},
 	{"moved-folders", 3, 3, (*world).movedFolders},
+	{"old-line", 3, 3, (*world).oldLine},
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
@@ -88,7 +89,8 @@ var stories = append([]story{
 	{"old-leader", 5, 5, (*world).oldLeader},
 	{"old-holders", 4, 4, (*world).oldHolders},
 	{"old-image", 0, 3, func(w *world) { w.withEveryoneUp(w.reimage) }},
-	{"cloned-image", 0, 3, func(w *world) { w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) }) }},
+	{"cloned-image", 0, 3, (*world).clonedImage},
+	{"strict-clone", 0, 3, func(w *world) { w.beStrict(); w.clonedImage() }},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
 }, timeStories...)
@@ -154,6 +156,23 @@ func (w *world) quickRestarts() {
 	for range 4 {
 		w.flurry()
 		w.kill(w.leader())()
+		w.recover()
+	}
+}
+
+// oldLine replays to a restarted member what the same leader told its last boot.
+func (w *world) oldLine() {
+	for range 4 {
+		m := w.follower()
+		old := slices.Clone(w.link(w.leader(), m).overheard)
+		w.kill(m)()
+		for range 100 {
+			p, from := m.process, w.leader().key
+			for _, message := range old {
+				p.do(func() { p.member.Receive(from, message) })
+			}
+			w.wait(10 * ms)
+		}
 		w.recover()
 	}
 }

@@ -73,10 +73,18 @@ func (w *world) oldDiskMajority() {
 
 // strictRollCall is oldDiskMajority without local evidence, which only a strict roll call survives.
 func (w *world) strictRollCall() {
+	w.beStrict()
+	w.turnBackAmongStrangers(w.reimage)
+}
+
+func (w *world) clonedImage() {
+	w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) })
+}
+
+func (w *world) beStrict() {
 	w.command(ledger.Command{Settings: &ledger.Settings{StrictRollCall: true}}, func(ledger.Result) {})
 	w.wait(2 * time.Second)
 	w.settle()
-	w.turnBackAmongStrangers(w.reimage)
 }
 
 func (w *world) turnBackAmongStrangers(turnBack func(*machine) heal) {
