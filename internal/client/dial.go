@@ -159,7 +159,13 @@ func race[T io.Closer](ctx context.Context, targets []target, grace time.Duratio
 // telling prefers what a host said to why a host could not be reached.
 func telling(failures []error) *protocol.Error {
 	var said *protocol.Error
-	if slices.ContainsFunc(failures, func(err error) bool { return errors.As(err, &said) }) {
+	answers := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.As(err, new(*protocol.Error)) })
+	if len(answers) > 0 && errors.As(answers[0], &said) {
+		// A member that has only just joined knows neither the Body nor its tokens. A denial ends
+		// every receiver, so it takes a second, unless there is nobody else to ask.
+		if said.Code == protocol.Denied && len(answers) == 1 && len(failures) > 1 {
+			return protocol.Errorf(body.Unavailable, "only one member answers, and it says: %s", said.Reason)
+		}
 		return said
 	}
 	if len(failures) == 0 {
