@@ -30,8 +30,10 @@ It is now repeated only after a refusal.
 | Handshakes | A fifth of the CPU in a storm's profile: each client without a majority dialled every member twice a second | It waits half as long as it has already waited, up to 2 s | Not measured alone |
 | The lab's own handshakes | Status, plan and history from each member took 20 s at the end of a 2-core run | Status from each, and history once, since the leader answers that anyway | 4 s |
 | Compiling | A fifth of the CPU of forming is HCL, mostly its lexer. A starting host parsed all its programs at once | One fewer at a time than it has cores | Not measured alone |
-| Memory | 624 KiB of heap for a member; a tenth was one record type, copied for every `map` | Such types are shared | Lost in the noise of growth elsewhere; the target is still missed |
-| Catch-up | See below | | |
+| Memory | 624 KiB of heap for a member; a tenth was one record type, copied for every `map` | Such types are shared | Lost in the noise |
+| Memory again | A heap profile held 1.6 decoded programs for each member | A process decodes each once | 608 KiB to 496 |
+| Catch-up | On the mass return at full rate, untouched Bodies' p99 went from 0.35 s to 4.3 s | One long turn in a round, and 1 MiB of messages in a turn | Two pairs of small runs: 197 to 131 ms, and 295 to 258 ms (shared). **No gain on 106 machines**, so turns were not the main cause; catching up has no budget across Bodies |
+| Denial | In churn, 110 values were refused for an unknown token, and a denial ends a client's receivers | A member that has just joined denies all tokens, so one denial among silent members is no longer final | The cause is inferred from the code, and was not reproduced |
 
 What remains is that **an input that comes alone costs about 5 ms of CPU** across its Body, and 30 to 40 KB of disk
 writes, against 30 µs at full rate. It is dozens of messages, each waking a process, and several syncs. The fleet's
@@ -50,6 +52,8 @@ worst recovery of 4.05 s, in 128 s. That is little margin, and over the two minu
 
 ## Wrong guesses
 
+- 55 machines carried the storm at 70% busy, and were expected to carry churn. Churn and its probes added an eighth,
+  and the busiest machines fell seconds behind. Two minutes of churn first would have shown that for an eighth of the cost.
 - Forming more Bodies at once, by neighbourhood, was expected to save syncs. It went from 23.3 s to 22.1 s.
 - Less garbage was expected to save page faults. `GOGC=60` and `GOGC=400` were both a quarter slower than 200.
 - Spreading clients over machines by input rate left the machines that had a full-rate Body with almost no others.

@@ -15,6 +15,9 @@ import (
 
 // TestFleetOnTwoMachines runs each share as a process of its own, so that they share nothing.
 func TestFleetOnTwoMachines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds and runs other processes, for half a minute")
+	}
 	t.Parallel()
 	dir := t.TempDir()
 	self := filepath.Join(dir, "bodylab")
