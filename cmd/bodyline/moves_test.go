@@ -38,14 +38,15 @@ var movers = map[string]struct{ block, before, after string }{
 		send = value == null ? ["late"] : []`, ``, `"late"`},
 	"schedule": {`at = "12:30"; late = "run"`, ``, `"2031-03-03T12:30:00Z"`},
 	"during":   {`start = "11:00"; end = "12:30"`, `true`, `false`},
-	"interval": {`every = "50m"`, ``, `"2031-03-03T12:5`},
+	"interval": {`every = "50m"`, ``, `TICK`},
 }
 
 // deployMovers puts the movers on a member that offers worker, and returns a function that checks
-// what each has emitted since.
-func deployMovers(home *device) (check func(moved bool)) {
+// what each has emitted since. The interval's tick, whose seconds vary, must start with tick.
+func deployMovers(home *device, tick string) (check func(moved bool)) {
 	t := home.t
 	source := `zone = "UTC"; input "before" { type = int }; input "after" { type = int }; merge "both" { from = [before, after] };`
+	source += `input "brief" { type = int }; delay "briefly" {; needs = ["worker"]; from = brief; for = "2s"; }; output "brief_out" { from = briefly };`
 	for kind, mover := range movers {
 		source += fmt.Sprintf(`%s %[1]q {; needs = ["worker"]; %s; }; output "%[1]s_out" { from = %[1]s };`, kind, mover.block)
 	}
@@ -59,7 +60,7 @@ func deployMovers(home *device) (check func(moved bool)) {
 		for kind, mover := range movers {
 			want := strings.Fields(mover.before)
 			if totals[kind] = len(want); moved {
-				want = strings.Fields(mover.after)
+				want = strings.Fields(strings.ReplaceAll(mover.after, "TICK", tick))
 				totals[kind] += len(want)
 			}
 			got := strings.Fields(home.do("recv", kind+"_out", "--count", fmt.Sprint(len(want))))
@@ -76,12 +77,11 @@ func deployMovers(home *device) (check func(moved bool)) {
 	}
 }
 
-func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
-	t.Parallel()
-	offset := time.Until(noon)
-	home := labDevice(t, "home", offset).found("storage")
-	first := labDevice(t, "first", offset).join(home, "worker")
-	check := deployMovers(home)
+// startMovers runs the movers on the member first, up to the moment before it is killed.
+func startMovers(t *testing.T, offset time.Duration, tick string) (home, first *device, check func(moved bool)) {
+	home = labDevice(t, "home", offset).found("storage")
+	first = labDevice(t, "first", offset).join(home, "worker")
+	check = deployMovers(home, tick)
 	home.send("before", "1", "2")
 	eventually(t, "the values taken", func() bool {
 		for _, flow := range home.traffic().Components {
@@ -92,21 +92,50 @@ func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
 		return true
 	})
 	check(false)
+	return home, first, check
+}
 
+func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
+	t.Parallel()
+	offset := time.Until(noon)
+	home, first, check := startMovers(t, offset, `"2031-03-03T13:5`) // the calendars gain an hour
 	second := labDevice(t, "second", offset).join(home, "worker")
 	if on := second.awaitUp("first").Placement["fold"]; on != "first" {
 		t.Fatalf("the fold is on %s before the kill", on)
 	}
+	home.send("brief", "7")
+	eventually(t, "the brief wait begin", func() bool { return home.traffic().Components["briefly"].In == 1 })
 	first.kill()
 	home.send("after", "2", "3")
 	eventually(t, "the move", func() bool {
 		components := home.traffic().Components
 		return components["fold"].Out == 4 && components["delay"].Timers == 1
 	})
-	downUntil(offset+time.Hour, home, second)
-	eventually(t, "the hour pass", func() bool {
-		return home.traffic().Components["interval"].Out+second.traffic().Components["interval"].Out > 0
+
+	// Without a restart, the new host ends a wait that was running, and keeps the dates.
+	expect(t, 0, "7\n", "", "recv", "brief_out", "--count", "1", "--dir", home.dir)
+	for _, d := range []*device{home, second} {
+		d.impose("clock_offset", (offset + time.Hour).String())
+	}
+	eventually(t, "the dates come", func() bool {
+		components := home.traffic().Components
+		return components["schedule"].Out == 1 && components["during"].Out == 2
 	})
+	checkEmitted(home, map[string]uint64{"briefly": 1, "delay": 0, "interval": 0})
+
+	downUntil(offset+2*time.Hour, home, second)
+	check(true)
+}
+
+// The hour passes while no host can run the movers, so every timer fires on one that never restarted.
+func TestAFreshHostFiresEveryTimerOfAKilledOne(t *testing.T) {
+	t.Parallel()
+	offset := time.Until(noon)
+	home, first, check := startMovers(t, offset, `"2031-03-03T12:5`)
+	first.kill()
+	home.send("after", "2", "3")
+	downUntil(offset+time.Hour, home)
+	labDevice(t, "second", offset+time.Hour).join(home, "worker")
 	check(true)
 }
 

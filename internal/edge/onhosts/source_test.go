@@ -36,12 +36,18 @@ output "out" { from = meter }`)
 	var loss bodyline.Loss
 	reported := func() bool {
 		report := h.losses()
-		losses := slices.Concat(report.Losses, report.Cleared)
-		i := slices.IndexFunc(losses, func(l bodyline.Loss) bool { return l.Tenure == old })
-		if i >= 0 {
-			loss = losses[i]
+		others := func(l bodyline.Loss) bool { return l.Tenure != old }
+		cleared := slices.DeleteFunc(report.Cleared, others)
+		found := slices.Concat(slices.DeleteFunc(report.Losses, others), cleared)
+		if len(found) == 0 {
+			return false
 		}
-		return i >= 0
+		// A report may be kept from the owner only once it is certain that nothing was lost.
+		loss = found[0]
+		if nothingLost := loss.Exact && loss.Last < loss.First; len(found) > 1 || nothingLost != (len(cleared) == 1) {
+			t.Fatalf("the reports are %+v, of which %d are cleared", found, len(cleared))
+		}
+		return true
 	}
 	wake := h.pause(h.hostOf("meter"))
 	h.eventually("the loss is reported", reported)
