@@ -64,9 +64,14 @@ The stricter checks and new stories found three more bugs.
 | `two-histories` | Only the first hosts to meet stopped. They then counted as absent, so the rest blamed the network, and the restored one marked its history for replacement. | A member that has stopped says why, and its peers stop too. | `two-histories`, 367 of 400 |
 
 Seed 39667 forked in `cloned-image`, which assumes that everyone answers the clone's roll call. The network let the clone take
-one session and kept it from the other for the whole second, which is the [documented limit](disk-rules.md). The real transport
-refuses a clone while the original is heard, so it needs a partition for that. The story became two: in `cloned-image` the clone
+one session and kept it from the other for the whole second. The story became two: in `cloned-image` the clone
 now gets through to everyone, and `strict-clone` keeps the old network, under the setting that promises to survive it.
+
+We first took that fork for the [limit that no protocol removes](disk-rules.md). It was not. The holder that accepted the clone
+had a live session with the original, which the real transport would have kept. It was also connected throughout to the third
+holder, which had a longer log, and never asked it. With the simulator changed to refuse clones as the transport does, a clone of the
+leader, and one link cut between the leader and a follower, 51 of 300 seeds failed; with a strict roll call, none. This is
+an open gap. A member that refuses a clone could tell it so, and a holder could ask its peers before it answers a new boot.
 
 Two new stories were wrong at first. `end-of-swap` required a waiting member to show the swap, though one that had not
 heard of it told the truth too; it now requires that the holders shown lack a majority. `two-histories` sometimes mended a
