@@ -79,3 +79,19 @@ The model has three holders, one bad disk and no changes of membership. The prod
 drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. And it starts the write of a new boot's
 mark at once but does not wait for it, which leaves a clone a window of one sync. Five holders, swaps and the real code
 are the simulator's job.
+
+## Evidence at second hand
+
+The model treats a roll call as a set of members that answer. It missed that a member can be up, know better, and not
+answer: one that still hears the original refuses the clone's connection, and the clone counts it as away. With one link
+cut between the leader and a follower, and the leader's image started, 51 of 300 simulated runs forked or repeated an effect.
+
+| Option | Verdict |
+|---|---|
+| The refusing member tells the clone | Not built. It needs a verdict in the handshake, and does nothing if the clone cannot reach that member. |
+| Wait for everyone whom any answering member hears | Not built. Two phones never reach each other, so one of them rebooting would wait for ever. |
+| A member asks those that it hears before it answers | **Chosen** (`body/inquiry.go`). 2,000 of 2,000 runs pass. |
+
+The member that is asked stays silent while it hears another boot, and otherwise saves the new boot's mark, so that it will
+refuse the original later. The first version waited for that save unconditionally, and one stalled disk then held up every
+restart (seeds 268, 957 and 1064); a stalled member now answers from memory. The model does not include inquiries.

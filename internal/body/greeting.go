@@ -1,6 +1,8 @@
 package body
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/replica"
 )
@@ -33,7 +35,7 @@ type greeting struct {
 	Number uint64 `json:"number"`
 	// Heard is the receiver's boot, if the sender has heard from it in this session.
 	Heard uint64 `json:"heard,omitempty"`
-	// Kept says that the sender has saved the receiver's mark.
+	// Kept says that the sender and the members that it hears have saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
 	// Wall is the sender's calendar clock, and Time the Body's steady time if the sender keeps it.
 	Wall int64 `json:"wall"`
@@ -119,7 +121,7 @@ func (m *Member) greet(p *peer, now presence) {
 	}
 	m.greetings++
 	g := greeting{
-		presence: now, Number: m.greetings, Heard: p.boot, Wall: m.env.Wall().UnixNano(), Witnesses: m.witnesses.Seen,
+		presence: now, Number: m.greetings, Heard: p.boot, Wall: m.env.Wall().UnixNano(), Witnesses: slices.Concat(p.inquest.against, m.witnesses.Seen),
 		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges,
 	}
 	p.toldKept = m.keeps(p)

@@ -46,7 +46,9 @@ type Member struct {
 	witnesses replica.Witnesses
 	replica   *replica.Replica // nil without storage
 	rollCall  rollCall
-	election  election
+	// inquiryKeptAt is the count of syncs at which the marks learnt from inquiries are on disk.
+	inquiryKeptAt uint64
+	election      election
 	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
 	shakyUntil time.Duration
 	leader     *leader
@@ -130,6 +132,7 @@ func (m *Member) Poll() (next time.Duration) {
 	}
 	m.watchWall()
 	m.pollRollCall()
+	m.pollInquiries()
 	m.advance()
 	m.pollElection()
 	m.pollUplink()

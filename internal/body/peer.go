@@ -19,6 +19,8 @@ const (
 	kindToLeader
 	kindFromLeader
 	kindDoubt
+	kindInquiry
+	kindFinding
 )
 
 // unsteadyFor is how long a loss counts against a member.
@@ -49,6 +51,8 @@ type peer struct {
 	toldKept bool
 	// timeOffset follows the Body's steady time as the peer keeps it, if it does.
 	timeOffset time.Duration
+
+	inquest inquest
 
 	preVote []byte
 	losses  int
@@ -111,7 +115,7 @@ func (m *Member) lose(p *peer) {
 	}
 	seat := p.seat
 	p.boot, p.greeted, p.greeting, p.seat, p.preVote, p.diverges = 0, false, greeting{}, 0, nil, false
-	p.keptAt, p.toldKept = 0, false
+	p.keptAt, p.toldKept, p.inquest = 0, false, inquest{}
 	if seat != 0 && m.replica != nil {
 		m.replica.Reconnected(seat)
 	}
@@ -193,6 +197,14 @@ func (m *Member) receive(p *peer, message []byte) {
 		m.receiveFromMember(p, &in)
 	case kindFromLeader:
 		m.receiveFromLeader(p, &in)
+	case kindInquiry:
+		if q, ok := decode[inquiry](in.Rest()); ok {
+			m.answerInquiry(p, q)
+		}
+	case kindFinding:
+		if f, ok := decode[finding](in.Rest()); ok {
+			m.takeFinding(p, f)
+		}
 	case kindDoubt:
 		if key := in.Rest(); len(key) == len(ident.Key{}) {
 			m.env.Doubt(ident.Key(key))

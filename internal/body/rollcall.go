@@ -54,7 +54,7 @@ func (m *Member) examine(p *peer) (tell bool) {
 // keeps reports whether this member has a starting peer's mark as safe as it can have it. Until
 // then it could restart, forget a clone, and accept the original again.
 func (m *Member) keeps(p *peer) bool {
-	return p.seat != 0 && (m.replica == nil || m.replica.Synced() >= p.keptAt)
+	return p.seat != 0 && (m.replica == nil || m.replica.Synced() >= p.keptAt) && len(m.unasked(p)) == 0
 }
 
 // contradicts reports whether a greeting's chain and this member's differ at the same height.
@@ -151,7 +151,10 @@ func (m *Member) rollCallDone(view *ledger.View) bool {
 		m.rollCall.majoritySince = m.now
 	}
 	m.rollCall.majority = enough
-	return enough && m.due(m.rollCall.majoritySince+rollCallWait)
+	return enough && m.due(m.rollCall.majoritySince+rollCallWait) && view.Holders.Majority(func(seat uint64) bool {
+		p := m.inSeat(seat)
+		return seat == m.replica.Seat() || p != nil && p.greeting.Kept
+	})
 }
 
 // seated reports whether a majority of holders are in touch, with disks that nothing has ruled out.

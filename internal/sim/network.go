@@ -106,7 +106,7 @@ func (w *world) mayConnect(a, b *machine) bool {
 	}
 	// A machine and its clone take each other's sessions, though not without pause.
 	displaces := func(e *end, other *machine) bool { return e != nil && e.peer.process.machine != other }
-	if (displaces(ours, b) || displaces(theirs, a)) && !slices.Contains(a.toGreet, b) && !w.oneIn(10) {
+	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || !slices.Contains(a.toGreet, b) && !w.oneIn(10)) {
 		return false
 	}
 	return a.process.wants(b.key) && b.process.wants(a.key)

@@ -91,6 +91,7 @@ var stories = append([]story{
 	{"old-image", 0, 3, func(w *world) { w.withEveryoneUp(w.reimage) }},
 	{"cloned-image", 0, 3, (*world).clonedImage},
 	{"strict-clone", 0, 3, func(w *world) { w.beStrict(); w.clonedImage() }},
+	{"clone-past-a-cut", 3, 3, (*world).clonePastACut},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
 }, timeStories...)

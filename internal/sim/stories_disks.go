@@ -81,6 +81,20 @@ func (w *world) clonedImage() {
 	w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) })
 }
 
+// clonePastACut starts an image of the leader while one follower cannot reach the original. The
+// other follower refuses the clone, so only through the first can it say what it knows.
+func (w *world) clonePastACut() {
+	w.refusesClones = true
+	m, f := w.leader(), w.follower()
+	w.takeBackups()
+	mend := w.bring("one link cut", w.impairBothWays([]*machine{m}, []*machine{f}, cutting), m, f)
+	w.wait(w.between(0, time.Second))
+	w.takeBackups()
+	w.endure(4*time.Second, w.clone(m, true))
+	mend()
+	w.settle()
+}
+
 func (w *world) beStrict() {
 	w.command(ledger.Command{Settings: &ledger.Settings{StrictRollCall: true}}, func(ledger.Result) {})
 	w.wait(2 * time.Second)

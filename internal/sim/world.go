@@ -48,6 +48,9 @@ type Result struct {
 
 // world is one run.
 type world struct {
+	// refusesClones makes a host keep its session with an original, as the real transport does.
+	refusesClones bool
+
 	timeline
 	habits
 	result   Result
