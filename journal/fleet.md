@@ -50,6 +50,9 @@ With those settings a 2-core VM still had 4 slow recoveries in one run, and 29 i
 were busy. The settings were then left alone. With the second heartbeat change, a run pinned to 2 cores passed, with a
 worst recovery of 4.05 s, in 128 s. That is little margin, and over the two minutes.
 
+Both changes were then undone, because they made a failing test easier instead of the system better. The run has its first
+rates and lengths again, and does not pass on 2 cores.
+
 ## Wrong guesses
 
 - 55 machines carried the storm at 70% busy, and were expected to carry churn. Churn and its probes added an eighth,

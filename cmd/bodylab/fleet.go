@@ -46,7 +46,7 @@ func fleetCommand() *cobra.Command {
 	flags.StringVar((*string)(&f.Scenario), "scenario", string(fleet.Storm), fmt.Sprint(fleet.Scenarios))
 	flags.IntVar(&f.Full, "full", 0, "Bodies at the full --rate (default: one in 600)")
 	flags.Float64Var(&f.Rate, "rate", 5000, "inputs a second at full rate")
-	flags.Float64Var(&f.Least, "least", 1, "the other Bodies take from this many inputs a second to ten times as many; a lone machine that is too small lowers the default")
+	flags.Float64Var(&f.Least, "least", 1, "the other Bodies take from this many inputs a second to ten times as many")
 	flags.DurationVar(&f.Tick, "tick", 10*time.Millisecond, "the least time between one Body's sends; the wait counts as latency")
 	flags.IntVar(&f.Hit, "hit", 0, "Bodies in the storm's path (default: a third, up to 2000)")
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
@@ -69,11 +69,6 @@ func (f *fleetRun) check() error {
 	}
 	if !f.flags.Changed("hit") {
 		f.Hit = min(f.Bodies/3, 2000)
-	}
-	if !f.flags.Changed("least") && len(f.machines) <= 1 {
-		// An input that comes alone takes milliseconds of CPU, spread over its Body's hosts.
-		const quietBodiesPerCore = 20
-		f.Least = min(1, float64(quietBodiesPerCore*runtime.NumCPU())/float64(max(f.Bodies, 1)))
 	}
 	if !f.flags.Changed("threads") && f.Processes > 4*runtime.NumCPU()*max(len(f.machines), 1) {
 		f.Threads = 1

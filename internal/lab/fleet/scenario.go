@@ -33,8 +33,6 @@ func (s Scenario) UsualDuration() time.Duration {
 	switch s {
 	case Churn:
 		return churnPeriod
-	case Storm:
-		return 15 * time.Second
 	case Restart:
 		return 100 * time.Second
 	}
@@ -104,11 +102,11 @@ func (l *layout) schedule(random *rand.Rand) {
 	switch l.Scenario {
 	case Storm:
 		l.storm(random, during, during.to)
-		l.addPhase("return", l.Calm)
+		l.addPhase("return", l.Calm*3/2)
 	case Split:
 		l.storm(random, during, during.from+l.Duration*3/5)
 		l.split(random, during)
-		l.addPhase("return", l.Calm)
+		l.addPhase("return", l.Calm*3/2)
 	case Churn:
 		l.churn(random, during)
 		l.addPhase("after", l.Calm/2)
