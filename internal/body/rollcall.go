@@ -19,7 +19,7 @@ const (
 type rollCall struct {
 	majoritySince time.Duration
 	majority      bool
-	passedAt      time.Duration
+	floorUntil    time.Duration
 	// guarded is set from the roll call until the replica has caught up with a leader.
 	guarded bool
 }
@@ -128,7 +128,11 @@ func (m *Member) pollRollCall() {
 		return
 	}
 	if taken := view.Member(m.self.Member).SeatBoot == m.self.Boot; taken || m.rollCallDone(view) {
-		m.rollCall.passedAt, m.rollCall.guarded = m.now, !taken
+		m.rollCall.floorUntil, m.rollCall.guarded = m.now+floorFor, !taken
+		if call := &m.rollCall; call.majority {
+			// Time spent waiting for inquiries comes out of the floor's, to keep within five seconds.
+			call.floorUntil = min(call.floorUntil, max(call.majoritySince+rollCallWait+floorFor, m.now+rollCallWait))
+		}
 		r.Start()
 		m.guardElections(view)
 	}
@@ -188,7 +192,7 @@ func (m *Member) guardElections(view *ledger.View) {
 	}
 	leader := m.leadingPeer()
 	caughtUp := m.leader != nil || leader != nil && m.saved() != nil && m.saved().Term == leader.greeting.Leading
-	if caughtUp || !view.Settings.StrictRollCall && m.due(m.rollCall.passedAt+floorFor) {
+	if caughtUp || !view.Settings.StrictRollCall && m.due(m.rollCall.floorUntil) {
 		m.rollCall.guarded, floor = false, replica.Position{}
 	}
 	m.replica.SetFloor(floor)
