@@ -1,7 +1,7 @@
 # What is left, and what was tried against it
 
-Five targets are missed: p99 on loopback, CPU on two cores, CPU with 60 Bodies, the peak, and memory
-without storage. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
+These targets are missed: p99 on loopback, CPU on two cores and with 60 Bodies, the peak, memory, idle CPU, and
+the median recovery from repeated pauses. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
 design that was built against it. Those that lost were trial edits of main, and are not in the history.
 
 All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
@@ -32,7 +32,7 @@ was no quicker in a program of its own: 454 µs against 433. The exact gap's gai
 
 ## CPU on two cores
 
-The target is 110 µs, and we take about 130. A profile of both cores (`perf record -C`), as shares of their busy time:
+The target is 110 µs, and we take 122 to 187, depending on the VM. A profile of both cores (`perf record -C`), as shares of their busy time:
 
 | | Kernel | Go |
 |---|---|---|
@@ -96,6 +96,9 @@ Sharing comes near 500,000, though not near twice NATS. But at 5,000 a second it
 cores (129 to 149 µs against 119 to 130), and p99 was no better (5.3 and 5.1 ms against 5.1 and 4.5). A household lives at
 that end. Running one host's components in parallel was not built.
 
+The final runs found a peak of only 250,000 to 325,000. That is not a regression: commit `b070391` reached 237,000 on the
+same VM, in one run.
+
 ## Memory
 
 A host without storage has about 10 MiB of its own. The rest is clean pages of the program file, which all hosts on a machine
@@ -111,3 +114,13 @@ wazero 1.1, protobuf over 1.1 and cryptography 1.1, so no one dependency would c
 | A quiet host's heap doubles between collections where it used to triple (from 53, on another VM) | 46 | 37 to 38 | yes |
 
 Telling the kernel to drop the file's pages after start-up would lower the figure and save nothing, so it was not done.
+
+Short runs misled here. They show 46 MiB for the leader, but ten minutes on a busy machine took it to 57.
+
+## Found too late to work on
+
+The final runs showed two more misses. No design has been tried against either.
+
+- **Idle CPU** with 500 Bodies is 0.26 cores, against a target of 0.05. It was not profiled. The suspect is the 5,000
+  heartbeats a second that 500 connected clients get, each of which passes through its Body's loop.
+- **Repeated pauses** of one host take 419 to 784 ms to recover from, because the detector remembers the last for a while.
