@@ -65,7 +65,8 @@ The stricter checks and new stories found three more bugs.
 
 Seed 39667 forked in `cloned-image`, which assumes that everyone answers the clone's roll call. The network let the clone take
 one session and kept it from the other for the whole second. The story became two: in `cloned-image` the clone
-now gets through to everyone, and `strict-clone` keeps the old network, under the setting that promises to survive it.
+got through to everyone, and `strict-clone` kept the old network, under the setting that promises to survive it. That eased a
+failing test. Once the roll call was fixed, `cloned-image` got its first network back.
 
 We first took that fork for the [limit that no protocol removes](disk-rules.md). It was not. The holder that accepted the clone
 had a live session with the original, which the real transport would have kept. It was also connected throughout to the third

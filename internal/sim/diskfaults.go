@@ -117,9 +117,6 @@ func (w *world) clone(m *machine, image bool) heal {
 	if twin.restore(); !image {
 		name, twin.drive.lineage.Copied = "cloned files", w.random.Uint64()
 	}
-	if image && !w.newest.Settings.StrictRollCall {
-		twin.toGreet = w.members()
-	}
 	w.machines = append(w.machines, twin)
 	m.condemn()
 	twin.condemn()

@@ -48,8 +48,6 @@ type machine struct {
 	retiring, gone bool
 	// cloned is set while another machine has the same key.
 	cloned bool
-	// toGreet holds the members that a clone gets through to without delay, the first time.
-	toGreet []*machine
 }
 
 type backup struct {

@@ -106,7 +106,7 @@ func (w *world) mayConnect(a, b *machine) bool {
 	}
 	// A machine and its clone take each other's sessions, though not without pause.
 	displaces := func(e *end, other *machine) bool { return e != nil && e.peer.process.machine != other }
-	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || !slices.Contains(a.toGreet, b) && !w.oneIn(10)) {
+	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || !w.oneIn(10)) {
 		return false
 	}
 	return a.process.wants(b.key) && b.process.wants(a.key)
@@ -114,7 +114,6 @@ func (w *world) mayConnect(a, b *machine) bool {
 
 func (w *world) connect(a, b *process) {
 	ends := [2]*end{{process: a, link: w.link(b.machine, a.machine)}, {process: b, link: w.link(a.machine, b.machine)}}
-	a.toGreet = without(a.toGreet, b.machine)
 	ends[0].peer, ends[1].peer = ends[1], ends[0]
 	for _, e := range ends {
 		if old := e.process.endTo(e.peer.process.key); old != nil {
