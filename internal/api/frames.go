@@ -87,10 +87,8 @@ func (s *session) meet(sender uint64, typeText string) (*value.Type, error) {
 	if err := s.grant.Allow(protocol.Use); err != nil {
 		return nil, err
 	}
-	for name, tenure := range s.grant.Body.View().Tenures {
-		if tenure.ID == sender {
-			return nil, protocol.Errorf(protocol.Forbidden, "only its own host sends for %s", name)
-		}
+	if !ledger.OpenedByClient(sender) {
+		return nil, protocol.Errorf(protocol.Forbidden, "no client opened this sender; only its own host sends for a source")
 	}
 	typ, err := value.ParseType(typeText)
 	if err != nil {

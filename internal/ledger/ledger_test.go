@@ -78,6 +78,21 @@ func TestASenderHasOneCursor(t *testing.T) {
 	}
 }
 
+func TestASendersIDCannotBeGuessedFromAnother(t *testing.T) {
+	r := newRig(t)
+	theirs, mine := r.open("", 1), r.open("", 2)
+	for distance := uint64(1); distance < 1000; distance++ {
+		for _, guess := range []uint64{distance, clientBit | distance, mine - distance, mine + distance} {
+			if _, rejection := r.tip.Apply(sendRecord(guess, 1, "forged")); rejection == nil && OpenedByClient(guess) || guess == theirs {
+				t.Fatalf("%d was guessed from %d", guess, mine)
+			}
+		}
+	}
+	if other := newRig(t).open("", 3); other == theirs || !OpenedByClient(other) {
+		t.Fatalf("the id %d does not depend on the opener's nonce", other)
+	}
+}
+
 func TestAnEvictedSenderDoesNotStartOver(t *testing.T) {
 	r := newRig(t)
 	oldest := r.open("", 1)

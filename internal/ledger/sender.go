@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/shape"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -145,10 +147,27 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 		}
 		sender = &Sender{Input: open.Input, Name: open.Name}
 	}
-	sender.ID, sender.Nonce = b.newID(), open.Nonce
+	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
 	b.Senders[sender.ID] = sender
 	b.use(sender)
 	return Result{Sender: sender.clone()}, nil
+}
+
+// clientBit is set in the id of every sender that a client opened, and in no tenure's.
+const clientBit = 1 << 62
+
+// OpenedByClient reports whether a sender's id is of the kind that OpenSender gives out.
+func OpenedByClient(id uint64) bool { return id&clientBit != 0 }
+
+// secretID returns an unused id that only the opener is told. Whoever knows an id can move its
+// cursor, and the true sender's values would then be taken for repeats and reported saved.
+func (b *Books) secretID(nonce uint64) uint64 {
+	for {
+		hash := ident.Sum(wire.AppendUints(nil, b.newID(), nonce))
+		if id := binary.LittleEndian.Uint64(hash[:])%clientBit | clientBit; b.Senders[id] == nil {
+			return id
+		}
+	}
 }
 
 // findSender returns the sender that open refers to, if it exists. Of those alike in having a
