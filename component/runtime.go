@@ -15,6 +15,9 @@ const Inbox = -1
 type Context interface {
 	// Now is the Body's time at this step.
 	Now() time.Time
+	// Stamp turns a time into a form that can be kept in state, and When turns it back.
+	Stamp(at time.Time) Stamp
+	When(stamp Stamp) time.Time
 	// Emit sends v on one of the component's ports.
 	Emit(port int, v Value)
 	// Hand puts v in the outbox of an output or effect.
@@ -25,7 +28,8 @@ type Context interface {
 	Store(key string, v Value)
 	// Delete removes the state under key.
 	Delete(key string)
-	// SetTimer makes the timer with this name fire once, at or after at.
+	// SetTimer makes the timer with this name fire once, at or after at. Setting it again for the
+	// same time changes nothing, even if a correction of the Body's time has moved it since.
 	SetTimer(name string, at time.Time)
 	// CancelTimer stops the timer with this name, if it is set.
 	CancelTimer(name string)
@@ -33,6 +37,14 @@ type Context interface {
 	Timer(name string) (time.Time, bool)
 	// Report writes to the error stream without failing the call, as for a skipped schedule.
 	Report(cause string)
+}
+
+// Stamp is a moment from which or until which a component measures. When the Body's time is
+// corrected, it moves as a timer does, and so keeps its distance from Now. A plain time in state
+// is a date, and stays as it is.
+type Stamp struct {
+	// Nanos is the Unix time as the Body reckoned it in Epoch.
+	Nanos, Epoch int64
 }
 
 // Processor is a component's behaviour. It keeps nothing between calls except through the

@@ -23,8 +23,23 @@ then as it loads it. Nothing is rewritten. Both stories then passed for all 400 
 A step forward does not move timers from before the last guess, because for them it is time that really passed. A step back
 moves all. That is wrong for a long timer that outlived a guess into the future: it stays as early as the guess made it.
 
-Dates must not move, so `schedule` and `during` begin again instead. A `delay` has its stamps in its state, and moves them by
-as much as it finds its timer moved.
+Dates must not move, so `schedule` and `during` begin again instead.
+
+## Times that are not timers
+
+At first only timers moved, and `delay` moved its stamps by as much as it found its timer moved. That left four wrong answers. A
+sliding `window` lost its values at a step forward and kept them too long after a step back. A `script` set its timer again from
+the unmoved deadline in its state. An output's `keep` dropped saved values early, and an effect's actions expired early.
+
+| Option | Why not |
+|---|---|
+| The trick of `delay`, in each kind | Needs a timer that is always set, and is no help to a custom kind. |
+| A second reading of the time that never steps | One number cannot do it: a step after a guess must age what is older than the guess, and nothing else. |
+| Rewrite every time in state | A plan would cost as much as the state, and dates that came in as data would change. |
+| **A stamp is a time and its epoch** | Chosen. It is what timers and stored values already had, and `Clock.Corrected` serves all. |
+
+A `script`'s state is the program's own data, so it has no stamps. Instead, setting a timer for the time that it was already set
+for changes nothing. A second deadline that waits in the state is still a date.
 
 ## What changed in the tests
 

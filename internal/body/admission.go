@@ -141,7 +141,7 @@ func (l *leader) block(limit, stored int64) {
 	}
 	for stream := range graph.Streams {
 		if owner := graph.Streams[stream].Owner; owner != ledger.None {
-			l.saved.Expire(stream, l.member.timeAt(l.member.now))
+			l.expire(stream)
 			held[owner] += l.saved.Backlog(stream)
 			most = max(most, held[owner])
 		}

@@ -70,6 +70,11 @@ func (m *Member) watchWall() {
 // time is the Body's time at the tip of the log.
 func (l *leader) time() int64 { return l.member.clock.steady(l.member.now) + l.tip.View.Clock.Skew }
 
+// expire drops what an output no longer keeps. The time and the ages must have taken the same steps.
+func (l *leader) expire(stream int) {
+	l.saved.Expire(stream, l.member.clock.steady(l.member.now)+l.saved.View.Clock.Skew)
+}
+
 // startClock carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
 func (l *leader) startClock() {

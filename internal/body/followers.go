@@ -83,7 +83,7 @@ func (l *leader) reindex() {
 // skipUnkept moves a follower that starts, or has been held up, past what the outbox has let go.
 // One that keeps up gets every value, however little the outbox keeps.
 func (l *leader) skipUnkept(f *feed) {
-	l.saved.Expire(f.stream, l.member.timeAt(l.member.now))
+	l.expire(f.stream)
 	f.next = max(f.next, l.saved.FirstKept(f.stream))
 }
 

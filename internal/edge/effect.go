@@ -72,7 +72,7 @@ type effect struct {
 type task struct {
 	// epoch is that of the step that handed the value, and handed is about when.
 	seq, epoch uint64
-	handed     time.Time
+	handed     int64
 	value      []byte
 	// release is set on the last value of a chunk, and makes room for another.
 	release func()
@@ -157,7 +157,7 @@ func (f *effect) delivered(chunk ledger.Chunk) {
 	f.following.succeeded()
 	seq := chunk.First
 	for value := range wire.Each(chunk.Values) {
-		t := task{seq: seq, epoch: chunk.Epoch, handed: time.Unix(0, chunk.Time), value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, handed: chunk.Time, value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {
@@ -265,7 +265,7 @@ func (f *effect) act() {
 	}
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
-		epoch: f.edges.view.Plan.Epoch, began: now, bodyTime: f.edges.Member.Time(),
+		epoch: f.edges.view.Plan.Epoch, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.expires))
 	f.round, f.waiting = r, f.waiting[count:]

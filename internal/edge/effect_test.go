@@ -161,6 +161,17 @@ func TestBlockedEffectGivesItsClaimBackAndValuesExpire(t *testing.T) {
 	}
 }
 
+func TestACorrectedTimeDoesNotAgeAnAction(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.expiry = time.Hour
+	w.hand(2)
+	const step = int64(24 * time.Hour)
+	w.view.Clock = ledger.Clock{Skew: step, Corrections: []ledger.Correction{{Before: 100, By: step}}}
+	w.place()
+	w.run(time.Second)
+	equal(t, "actions", l.acted, upTo(2))
+}
+
 func TestUncertainActionIsRepeatedOnlyIfRepeatable(t *testing.T) {
 	for _, repeatable := range []bool{false, true} {
 		w, l := newLamp(t, repeatable)

@@ -32,9 +32,10 @@ type round struct {
 	// renewed is when the newest claim expires. An action that has begun may go on until then.
 	renewed atomic.Int64
 	epoch   uint64
-	// bodyTime was the Body's time when clock read began.
-	began    time.Duration
-	bodyTime time.Time
+	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
+	began     time.Duration
+	bodyTime  time.Time
+	bodyClock ledger.Clock
 
 	// outcomes has an entry for each task that needs no more attempts. If obstacle is set, it
 	// says why the next task does.
@@ -83,7 +84,7 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	}
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
-		Handed: t.handed, Now: r.bodyTime.Add(r.clock() - r.began), Lease: r.lease,
+		Handed: time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch)), Now: r.bodyTime.Add(r.clock() - r.began), Lease: r.lease,
 	}
 	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
 		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {

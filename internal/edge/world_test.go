@@ -130,7 +130,7 @@ func (w *world) Self() ledger.Host      { return here }
 func (w *world) Status() body.Status    { return body.Status{Majority: !w.cut} }
 func (w *world) View() *ledger.View     { return w.view }
 func (w *world) Program() *body.Program { return w.program }
-func (w *world) Time() time.Time        { return time.Unix(0, int64(w.now)) }
+func (w *world) Time() time.Time        { return time.Unix(0, int64(w.now)+w.view.Clock.Skew) }
 
 // request applies a request after half a commit, and answers after the other half.
 func (w *world) request(apply func() *body.Error, answer func(*body.Error)) {

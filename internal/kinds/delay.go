@@ -23,45 +23,28 @@ func buildDelay(b component.Builder) component.Processor {
 
 func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	q, due := openQueue(ctx, ""), later(ctx.Now(), d.wait)
-	if timer, set := ctx.Timer(""); set {
-		follow(&q, timer)
-	} else {
-		arm(&q, due)
+	if _, set := ctx.Timer(""); !set {
+		ctx.SetTimer("", due)
 	}
-	q.push(later(due, time.Duration(-q.skew)), v)
+	q.push(due, v)
 	q.save()
 	return nil
 }
 
-func (d delay) Wake(ctx component.Context, _ string, timer time.Time) error {
+func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	q, now := openQueue(ctx, ""), ctx.Now()
 	if q.length() == 0 {
 		return nil
 	}
-	follow(&q, timer)
-	if due := later(q.oldest(), time.Duration(q.skew)); due.After(now) {
-		arm(&q, due)
-	} else {
-		ctx.Emit(0, q.pop())
-		// The timer also keeps the spacing, so it is set even if nothing waits.
-		if q.length() > 0 || d.spacing > 0 {
-			arm(&q, later(now, d.spacing))
-		}
+	if due := q.oldest(); due.After(now) {
+		ctx.SetTimer("", due)
+		return nil
+	}
+	ctx.Emit(0, q.pop())
+	// The timer also keeps the spacing, so it is set even if nothing waits.
+	if q.length() > 0 || d.spacing > 0 {
+		ctx.SetTimer("", later(now, d.spacing))
 	}
 	q.save()
 	return nil
-}
-
-func arm(q *queue, at time.Time) {
-	q.armed = at.UnixNano()
-	q.ctx.SetTimer("", at)
-}
-
-// follow moves the whole queue with its timer, which a correction of the Body's time has moved
-// if it is no longer as it was armed.
-func follow(q *queue, timer time.Time) {
-	if q.armed != 0 {
-		q.skew += timer.UnixNano() - q.armed
-	}
-	q.armed = timer.UnixNano()
 }

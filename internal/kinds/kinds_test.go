@@ -95,14 +95,22 @@ func TestSun(t *testing.T) {
 // memory is a Context with no host behind it, on which timers never fire by themselves.
 type memory struct {
 	component.Context
-	now     time.Time
-	state   map[string]component.Value
-	timers  map[string]time.Time
+	now    time.Time
+	state  map[string]component.Value
+	timers map[string]time.Time
+	// skew is the sum of the corrections so far. It stands in for the epoch in stamps.
+	skew    int64
 	emitted int
 	last    component.Value
 }
 
-func (m *memory) Now() time.Time                          { return m.now }
+func (m *memory) Now() time.Time { return m.now }
+func (m *memory) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: at.UnixNano(), Epoch: m.skew}
+}
+func (m *memory) When(stamp component.Stamp) time.Time {
+	return time.Unix(0, stamp.Nanos+m.skew-stamp.Epoch)
+}
 func (m *memory) Emit(_ int, v component.Value)           { m.emitted, m.last = m.emitted+1, v }
 func (m *memory) Store(key string, v component.Value)     { m.state[key] = v }
 func (m *memory) Delete(key string)                       { delete(m.state, key) }
@@ -162,7 +170,7 @@ func TestADelayKeepsItsWaitsWhenTheTimeIsCorrected(t *testing.T) {
 		began := ctx.now.Add(step)
 		for n := range 3 {
 			if n == 2 {
-				ctx.now, ctx.timers[""] = ctx.now.Add(step), ctx.timers[""].Add(step)
+				ctx.now, ctx.timers[""], ctx.skew = ctx.now.Add(step), ctx.timers[""].Add(step), int64(step)
 			}
 			_ = processor.Process(ctx, 0, reading)
 			ctx.now = ctx.now.Add(time.Minute)

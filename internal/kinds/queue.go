@@ -20,12 +20,10 @@ type queue struct {
 	first, next, bytes int64
 	// Items with numbers below packed are in pages.
 	packed int64
-	// A delay notes when it armed its timer for, and so by how much its stamps have become wrong.
-	armed, skew int64
 }
 
 // queueType is the state type of a component with queues. It holds either a queue's counts, or a
-// run of values and their stamps, under the number of the last of them.
+// run of values and their stamps, of two numbers each, under the number of the last of them.
 func queueType(of *component.Type) *component.Type {
 	return component.RecordOf(
 		component.Field{Name: "numbers", Type: component.ListOf(component.IntType)},
@@ -37,9 +35,6 @@ func openQueue(ctx component.Context, key string) queue {
 	if state, found := ctx.Load(q.key); found {
 		counts := state.Index(0).Items()
 		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
-		if len(counts) > 4 {
-			q.armed, q.skew = counts[4].Int(), counts[5].Int()
-		}
 	}
 	return q
 }
@@ -62,22 +57,22 @@ func (q *queue) run(n int64) (stamps, values []component.Value) {
 	last := q.lastWith(n)
 	state, found := q.ctx.Load(q.itemKey(last))
 	if !found {
-		missing := make([]component.Value, last-n+1)
-		return missing, missing
+		missing := make([]component.Value, 2*(last-n+1))
+		return missing, missing[:last-n+1]
 	}
 	stamps, values = state.Index(0).Items(), state.Index(1).Items()
 	gone := len(values) - int(last-n+1)
-	return stamps[gone:], values[gone:]
+	return stamps[2*gone:], values[gone:]
 }
 
 func (q *queue) store(last int64, stamps, values []component.Value) {
 	q.ctx.Store(q.itemKey(last), component.Record(component.List(stamps...), component.List(values...)))
 }
 
-// oldest returns the stamp of the item that pop would return.
+// oldest returns the time of the item that pop would return.
 func (q *queue) oldest() time.Time {
 	stamps, _ := q.run(q.first)
-	return stamps[0].Time()
+	return q.ctx.When(component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()})
 }
 
 // all returns the values, oldest first.
@@ -90,9 +85,10 @@ func (q *queue) all() []component.Value {
 	return all
 }
 
-func (q *queue) push(stamp time.Time, v component.Value) {
-	item := []component.Value{component.Int(stamp.UnixNano()), v}
-	q.store(q.next, item[:1], item[1:])
+func (q *queue) push(at time.Time, v component.Value) {
+	stamp := q.ctx.Stamp(at)
+	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), v}
+	q.store(q.next, item[:2], item[2:])
 	q.next, q.bytes = q.next+1, q.bytes+int64(v.Size())
 }
 
@@ -125,7 +121,6 @@ func (q *queue) save() {
 		q.ctx.Delete(q.key)
 		return
 	}
-	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed),
-		component.Int(q.armed), component.Int(q.skew))
+	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
 	q.ctx.Store(q.key, component.Record(counts, component.List()))
 }

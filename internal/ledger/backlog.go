@@ -60,7 +60,7 @@ func (l *Ledger) Expire(stream int, now int64) {
 	}
 	for keepFor > 0 || stream == ErrorStream && l.Backlog(stream) > keptErrorBytes {
 		oldest := l.Read(stream, l.unneeded(stream)+1, 1, nil)
-		if len(oldest) == 0 || keepFor > 0 && oldest[0].Time >= now-keepFor {
+		if len(oldest) == 0 || keepFor > 0 && l.View.Clock.Corrected(oldest[0].Time, oldest[0].Epoch) >= now-keepFor {
 			return
 		}
 		s := &l.stocks[stream]

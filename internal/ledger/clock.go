@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // keptCorrections is far more steps than the Body's time takes in the life of one timer.
 const keptCorrections = 16
@@ -18,7 +21,7 @@ type Clock struct {
 	Corrections []Correction `json:"corrections,omitempty"`
 }
 
-// Correction moves the timers that were set in the epochs from First until Before.
+// Correction moves the times that were noted in the epochs from First until Before.
 type Correction struct {
 	First  uint64 `json:"first,omitempty"`
 	Before uint64 `json:"before"`
@@ -51,12 +54,13 @@ func (c Clock) after(plan *Plan) Clock {
 	return c
 }
 
-// Shift returns how far to move a timer that was set in an epoch, so that it keeps its duration.
-func (c *Clock) Shift(epoch uint64) (by int64) {
+// Corrected moves a time that was noted in an epoch by the steps since, so that a wait until it, or
+// an age from it, keeps its length.
+func (c *Clock) Corrected(at int64, epoch uint64) int64 {
 	for _, correction := range c.Corrections {
 		if correction.First <= epoch && epoch < correction.Before {
-			by += correction.By
+			at = int64(time.Unix(0, at).Add(time.Duration(correction.By)).Sub(time.Unix(0, 0))) // Sub saturates
 		}
 	}
-	return by
+	return at
 }

@@ -1,6 +1,11 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/shape"
+)
 
 func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
 	var clock Clock
@@ -17,8 +22,29 @@ func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
 	}
 	// Before epoch 5 the step forward is time that passed while the Body was down.
 	for epoch, want := range map[uint64]int64{4: -30, 5: 70, 6: 70, 7: -30, 9: 0} {
-		if got := clock.Shift(epoch); got != want {
+		if got := clock.Corrected(0, epoch); got != want {
 			t.Errorf("a timer of epoch %d moves by %d, not %d", epoch, got, want)
+		}
+	}
+}
+
+func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
+	for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		r, p := newRig(t), program()
+		p.Components = append(p.Components, shape.Component{
+			Name: "out", Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: in}}, KeepFor: time.Hour,
+		})
+		r.must(Command{Deploy: &Deploy{Program: p}})
+		out := r.Graph.Outbox("out")
+		r.append(out, 1, pack("kept"))
+		r.View.Clock = r.View.Clock.after(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
+		for _, c := range []struct {
+			age   time.Duration
+			first uint64
+		}{{59 * time.Minute, 1}, {61 * time.Minute, 2}} {
+			if r.Expire(out, r.Time+int64(by+c.age)); r.FirstKept(out) != c.first {
+				t.Errorf("corrected by %v: after %v the first value kept is %d", by, c.age, r.FirstKept(out))
+			}
 		}
 	}
 }

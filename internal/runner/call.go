@@ -50,9 +50,9 @@ type cellUndo struct {
 }
 
 type timerUndo struct {
-	timer *timer
-	due   int64
-	set   bool
+	timer      *timer
+	due, asked int64
+	set        bool
 }
 
 func (c *call) open(u *unit) *call {
@@ -125,6 +125,7 @@ func (c *call) undo() {
 	}
 	for i := len(c.timers) - 1; i >= 0; i-- {
 		undo := c.timers[i]
+		undo.timer.asked = undo.asked
 		c.runner.timers.set(undo.timer, undo.due, undo.set)
 	}
 	for _, undo := range c.timers {
@@ -174,6 +175,17 @@ func (c *call) spend(bytes int) {
 }
 
 func (c *call) Now() time.Time { return time.Unix(0, c.now) }
+
+func (c *call) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: unixNano(at), Epoch: int64(c.runner.Plan.Epoch)}
+}
+
+func (c *call) When(stamp component.Stamp) time.Time {
+	return time.Unix(0, c.runner.Clock.Corrected(stamp.Nanos, uint64(stamp.Epoch)))
+}
+
+// unixNano saturates where Time.UnixNano would wrap a far future into the past.
+func unixNano(at time.Time) int64 { return int64(at.Sub(time.Unix(0, 0))) }
 
 func (c *call) Emit(port int, v component.Value) {
 	if port < 0 || port >= len(c.unit.instance.Ports) {
@@ -246,8 +258,9 @@ func (c *call) SetTimer(name string, at time.Time) {
 	if len(c.unit.timers) >= maxTimers && c.unit.timers[name] == nil {
 		refuse("the component is at the limit of %d timers", maxTimers)
 	}
-	// Sub saturates where UnixNano would wrap a far future into the past.
-	c.setTimer(c.unit.timer(name), int64(at.Sub(time.Unix(0, 0))), true)
+	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
+		c.setTimer(t, due, true)
+	}
 }
 
 func (c *call) CancelTimer(name string) {
@@ -258,7 +271,8 @@ func (c *call) CancelTimer(name string) {
 
 func (c *call) setTimer(t *timer, due int64, set bool) {
 	c.spend(len(t.name))
-	c.timers = append(c.timers, timerUndo{t, t.due, t.set})
+	c.timers = append(c.timers, timerUndo{t, t.due, t.asked, t.set})
+	t.asked = due
 	c.runner.timers.set(t, due, set)
 }
 

@@ -3,6 +3,7 @@ package runner
 import (
 	"bytes"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -174,9 +175,13 @@ func (w *world) deploy(program *shape.Program, instances []component.Instance, h
 }
 
 // replan places the components at random. Steps that are still on their way are lost.
-func (w *world) replan(hosts int) {
+func (w *world) replan(hosts int) { w.correct(hosts, 0) }
+
+// correct is replan with a step of the time.
+func (w *world) correct(hosts int, by time.Duration) {
+	w.now += int64(by)
 	view := w.tip.View
-	plan := &ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Program: view.Program}
+	plan := &ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Program: view.Program, Retiming: &ledger.Retiming{By: int64(by)}}
 	for boot := range hosts {
 		plan.Hosts = append(plan.Hosts, ledger.Host{Member: 1, Boot: uint64(boot + 1)})
 	}
@@ -189,7 +194,7 @@ func (w *world) replan(hosts int) {
 	for _, host := range plan.Hosts {
 		s := &site{world: w, stores: w.random.IntN(2) == 0, supplies: map[uint64]*supply{}}
 		config := w.config
-		config.Link, config.Graph, config.Plan, config.Host = s, w.saved.Graph, plan, host
+		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
 		var err error
 		s.Runner, err = New(config, AppendStart(nil, w.saved, host, w.random.IntN(3) == 0))
 		w.must(err)
@@ -212,7 +217,10 @@ func (w *world) send(values ...[]byte) {
 func (w *world) sent() uint64 { return w.tip.Senders[w.sender].Cursor }
 
 // settle runs everything until nothing is left to do, timers included.
-func (w *world) settle() {
+func (w *world) settle() { w.runUntil(math.MaxInt64) }
+
+// runUntil is settle, but does not wait for timers that are due after a time.
+func (w *world) runUntil(end int64) {
 	for busy, idle := true, 0; busy; idle++ {
 		if w.saved.Index < w.last() {
 			idle = 0
@@ -224,8 +232,8 @@ func (w *world) settle() {
 		w.save(w.last())
 		for _, s := range w.sites {
 			s.pump()
-			_, timed := s.NextTimer()
-			busy = busy || timed || s.Ready(w.now) || len(s.up)+len(s.down) > 0
+			due, timed := s.NextTimer()
+			busy = busy || timed && due <= end || s.Ready(w.now) || len(s.up)+len(s.down) > 0
 			pass(&s.down, len(s.down))
 			s.Round(w.now)
 			pass(&s.up, len(s.up))

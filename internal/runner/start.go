@@ -84,8 +84,8 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	for range in.Count() {
 		name, stored := string(in.Bytes()), wire.NewReader(in.Bytes())
 		t := u.timer(name)
-		t.stored = true
-		r.timers.set(t, u.corrected(stored.Int(), stored.Uint()), u.instance.Err == nil)
+		t.stored, t.asked = true, stored.Int()
+		r.timers.set(t, u.corrected(t.asked, stored.Uint()), u.instance.Err == nil)
 	}
 	u.whole = in.Bool()
 	for range in.Count() {

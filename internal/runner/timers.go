@@ -19,6 +19,8 @@ type timer struct {
 	name string
 	due  int64
 	set  bool
+	// asked is when the component set it for, which is due unless the time was corrected since.
+	asked int64
 	// stored is whether the timer was set as of the last step.
 	stored bool
 	dirty  bool
@@ -40,12 +42,12 @@ func (u *unit) timer(name string) *timer {
 // corrected returns when a timer that was saved in an epoch is due, if the Body's time has taken
 // steps since. A timer keeps its duration, but a component that keeps dates works them out again.
 func (u *unit) corrected(due int64, epoch uint64) int64 {
-	by := u.runner.Clock.Shift(epoch)
+	moved := u.runner.Clock.Corrected(due, epoch)
 	if _, dated := u.instance.Processor.(component.Dated); dated {
-		u.begun = u.begun && by == 0
+		u.begun = u.begun && moved == due
 		return due
 	}
-	return int64(time.Unix(0, due).Add(time.Duration(by)).Sub(time.Unix(0, 0))) // Sub saturates
+	return moved
 }
 
 func (u *unit) tidyTimer(t *timer) {

@@ -66,6 +66,12 @@ func decode(of *component.Type, data []byte) component.Value {
 
 func (c *call) Now() time.Time { return c.now }
 
+// A case's clock is never corrected, so its stamps need no epoch.
+func (c *call) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: int64(at.Sub(time.Unix(0, 0)))}
+}
+func (c *call) When(stamp component.Stamp) time.Time { return time.Unix(0, stamp.Nanos) }
+
 func (c *call) Emit(port int, v component.Value) {
 	c.put(port, c.instances[c.component].Ports[port], v)
 }
