@@ -58,6 +58,33 @@ func TestCheckAndFormat(t *testing.T) {
 	expect(t, 0, "bodyline", "", "completion", "bash")
 }
 
+func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	send := func(lines string) string {
+		var fates []byte
+		for _, o := range decode[bodyline.Outcome](t, expect(t, 1, "", lines, "send", "numbers", "--dir", dir, "--sender", "file", "--json")) {
+			fates = append(fates, o.Outcome[0])
+		}
+		return string(fates)
+	}
+	for _, run := range []struct {
+		lines, fates string
+	}{
+		{"1\n{\n2\n3\n4\n5\n6\n", "srsssss"},
+		{"100\n", "u"},
+		{"1\n{\n2\n3\n40\n5\n6\n7\n", "srssuuur"},
+		{"1\n{\n{\n", "sru"},
+		{"1\n9\n2\n3\n4\n", "slsss"},
+		{"1\n{\n2\n3\n4\n5\n6\n7\n", "srssssss"},
+	} {
+		if fates := send(run.lines); fates != run.fates {
+			t.Errorf("%q gave %s, want %s", run.lines, fates, run.fates)
+		}
+	}
+	receiveSums(t, dir, 1, 7)
+}
+
 func TestSendAndReceive(t *testing.T) {
 	t.Parallel()
 	dir, _ := alone(t)
@@ -77,7 +104,7 @@ func TestSendAndReceive(t *testing.T) {
 	for _, last := range []int{5, 5, 9} {
 		expect(t, 0, "saved", numbers(4, last), "send", "numbers", "--dir", dir, "--sender", "meter")
 	}
-	expect(t, 0, "already saved 1 line,", "100\n", "send", "numbers", "--dir", dir, "--sender", "meter")
+	expect(t, 0, "already saved 1 line,", "4\n", "send", "numbers", "--dir", dir, "--sender", "meter")
 	receiveSums(t, dir, 1, 2)
 	receiveSums(t, dir, 3, 4)
 	expect(t, 0, "28\n", "", "recv", "screen", "--dir", dir, "--after", "6", "--count", "1")

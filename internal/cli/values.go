@@ -26,7 +26,7 @@ func (a *app) send() *cobra.Command {
 				return err
 			}
 			if out.earlier > 0 {
-				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved %s, matched by position and not sent again; for other values, use another name\n",
+				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved %s, not sent again\n",
 					name, counted(out.earlier, "line", "lines"))
 			}
 			if out.unsaved > 0 {

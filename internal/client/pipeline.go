@@ -313,6 +313,7 @@ func (s *Sender) tend(now time.Time) {
 	if refusal == ErrClosed {
 		s.end(verdict{fate: Refused, reason: refusal.Reason})
 	}
+	s.releaseIfStill()
 	for _, b := range s.queue {
 		b.sealed = true
 		switch {

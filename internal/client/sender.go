@@ -40,7 +40,7 @@ type Outcome struct {
 // SenderOptions configure a Sender. The zero value is usable.
 type SenderOptions struct {
 	// Name makes the sender outlive this process. Opened again and given the same values from
-	// the first on, it duplicates nothing and settles what was unknown.
+	// the first on, it duplicates nothing and settles what was unknown. Other values are turned down.
 	Name string
 	// Timeout bounds the wait for each value's outcome. The default is DefaultTimeout.
 	Timeout time.Duration
@@ -72,8 +72,6 @@ type Sender struct {
 	client  *Client
 	input   string
 	options SenderOptions
-	// earlier is what the log held of a named sender when it was opened.
-	earlier ledger.Sender
 
 	// sending orders calls of Send, and guards scratch.
 	sending sync.Mutex
@@ -94,6 +92,7 @@ type Sender struct {
 	// ended is set once nothing more can be sent.
 	ended *verdict
 	pipeline
+	replay
 }
 
 // Sender opens a sender on an input. That takes a majority.
@@ -113,7 +112,7 @@ func (c *Client) senderAfter(ctx context.Context, input string, options SenderOp
 	if err != nil {
 		return nil, err
 	}
-	s.earlier = *reply.Sender
+	s.beginReplay(*reply.Sender)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.streams[s] = struct{}{}
@@ -167,8 +166,9 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 	c.mu.Lock()
 	s.last++
 	n := s.last
-	v := s.prejudge(n, flaw)
-	if v == nil {
+	if n <= s.earlier.Cursor {
+		s.replayed(encoded, flaw)
+	} else if v := s.prejudge(flaw); v == nil {
 		s.enqueue(n, typ, encoded)
 	} else {
 		s.enqueueDecided(n, *v)
@@ -195,14 +195,8 @@ func (s *Sender) encode(typ *value.Type, text []byte) ([]byte, error) {
 	return encoded, err
 }
 
-// prejudge returns the verdict on a value that need not, or cannot, be sent.
-func (s *Sender) prejudge(n uint64, flaw error) *verdict {
-	if n <= s.earlier.Cursor {
-		v := verdict{lost: s.earlier.Skipped, forgotten: s.earlier.Forgotten}
-		if flaw == nil || v.on(n).Outcome == Saved {
-			return &v
-		}
-	}
+// prejudge returns the verdict on a value that cannot be sent.
+func (s *Sender) prejudge(flaw error) *verdict {
 	switch {
 	case flaw != nil:
 		return &verdict{fate: Refused, reason: flaw.Error()}
@@ -251,6 +245,7 @@ func (s *Sender) Flush(ctx context.Context) error {
 	})()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	s.release(s.last)
 	for last := s.last; s.announced < last; s.room.Wait() {
 		if err := ctx.Err(); err != nil {
 			return err

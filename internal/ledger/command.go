@@ -189,6 +189,8 @@ type Sender struct {
 	Skipped []Range `json:"skipped,omitempty"`
 	// Forgotten is the last value for which the log no longer knows which.
 	Forgotten uint64 `json:"forgotten,omitempty"`
+	// Digest is kept for a named sender, until its values change their type.
+	Digest *Digest `json:"digest,omitempty"`
 	// Used orders senders for eviction.
 	Used uint64 `json:"used,omitempty"`
 	// Source marks the sender of a source's tenure.

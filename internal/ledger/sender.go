@@ -73,10 +73,27 @@ func (b *Books) applySend(r *wire.Reader) *Rejection {
 		sender.skipTo(send.First - 1)
 	}
 	known := int(sender.Cursor + 1 - send.First)
-	b.append(b.Graph.Nodes[c].Inbox, send.Count-known, wire.Skip(send.Values, known))
+	values := wire.Skip(send.Values, known)
+	b.append(b.Graph.Nodes[c].Inbox, send.Count-known, values)
+	sender.digest(send.TypeTag, values)
 	sender.Cursor = send.Last()
 	b.use(sender)
 	return nil
+}
+
+// digest adds the values that follow the cursor to the sender's Digest.
+func (s *Sender) digest(typeTag uint32, values []byte) {
+	if s.Digest == nil || s.Digest.TypeTag != typeTag {
+		s.Digest = nil
+		return
+	}
+	n := s.Cursor
+	s.Digest.reach(n)
+	for value := range wire.Each(values) {
+		n++
+		s.Digest.Add(value)
+		s.Digest.reach(n)
+	}
 }
 
 func (b *Books) accepts(c int, sender *Sender) bool {
@@ -121,12 +138,13 @@ func (s *Sender) LostAmong(first, last uint64) []Range {
 
 func (s *Sender) clone() *Sender {
 	c := *s
-	c.Skipped = slices.Clone(s.Skipped)
+	c.Skipped, c.Digest = slices.Clone(s.Skipped), s.Digest.clone()
 	return &c
 }
 
 func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
-	if c, ok := b.Graph.Index(open.Input); !ok || b.Graph.Components[c].Edge != shape.Input {
+	c, ok := b.Graph.Index(open.Input)
+	if !ok || b.Graph.Components[c].Edge != shape.Input {
 		return Result{}, reject(Invalid, "the program has no input named %q", open.Input)
 	}
 	if len(open.Name) > maxSenderNameBytes {
@@ -146,6 +164,9 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 			delete(b.Senders, oldest.ID)
 		}
 		sender = &Sender{Input: open.Input, Name: open.Name}
+	}
+	if open.Name != "" && sender.Cursor == 0 {
+		sender.Digest = &Digest{TypeTag: b.typeTag(sender, c)}
 	}
 	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
 	b.Senders[sender.ID] = sender

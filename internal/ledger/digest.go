@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"hash/crc32"
+	"math/bits"
+	"slices"
+)
+
+// Digest sums up the values that a named sender has saved, so that a run which gives other values
+// under the same name is found out, and is not told that they are saved.
+type Digest struct {
+	// TypeTag is that of the values.
+	TypeTag uint32 `json:"type"`
+	// Sum covers the saved values up to the sender's cursor, and Marks[i] those up to number 1<<i.
+	Sum   uint32   `json:"sum"`
+	Marks []uint32 `json:"marks,omitempty"`
+}
+
+// Add takes in the next saved value, in binary form.
+func (d *Digest) Add(value []byte) { d.Sum = crc32.Update(d.Sum, crc32.IEEETable, value) }
+
+// reach notes that every value up to cursor has been added or skipped.
+func (d *Digest) reach(cursor uint64) {
+	for len(d.Marks) < bits.Len64(cursor) {
+		d.Marks = append(d.Marks, d.Sum)
+	}
+}
+
+func (d *Digest) clone() *Digest {
+	if d == nil {
+		return nil
+	}
+	return &Digest{TypeTag: d.TypeTag, Sum: d.Sum, Marks: slices.Clone(d.Marks)}
+}
+
+// SumAt returns what the Digest's Sum was after value n, if that is kept.
+func (s *Sender) SumAt(n uint64) (sum uint32, kept bool) {
+	switch mark := bits.TrailingZeros64(n); {
+	case s.Digest == nil:
+	case n == s.Cursor:
+		return s.Digest.Sum, true
+	case n == 1<<mark && mark < len(s.Digest.Marks):
+		return s.Digest.Marks[mark], true
+	}
+	return 0, false
+}
