@@ -143,6 +143,19 @@ func TestAValueDoesNotOvertakeAnOverdueTimer(t *testing.T) {
 	}
 }
 
+func TestAWindowStaysWithinTheLimitOfItems(t *testing.T) {
+	flags := component.List(slices.Repeat([]component.Value{component.Bool(true)}, 300_000)...)
+	for _, sliding := range []string{"true", "false"} {
+		window, ctx := alone(t, "window", "count = 5\nsliding = "+sliding)
+		for range 5 {
+			_ = window.Process(ctx, 0, flags)
+		}
+		if ctx.last.Len() != 3 {
+			t.Errorf("sliding %s: the window has %d values, of which 3 fit", sliding, ctx.last.Len())
+		}
+	}
+}
+
 func TestWaitingKindsLeaveNoStateBehind(t *testing.T) {
 	for _, c := range [][2]string{
 		{"debounce", `for = "1m"`}, {"delay", `for = "1m"`}, {"rate_limit", "every = \"1m\"\nexcess = \"latest\""},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/value"
 )
 
 // pageItems is how many items pack puts under one key.
@@ -16,7 +17,7 @@ const pageItems = 32
 type queue struct {
 	ctx component.Context
 	key string
-	// first and next number the oldest item and the one to come. bytes is their total size.
+	// first and next number the oldest item and the one to come. bytes is their total weight.
 	first, next, bytes int64
 	// Items with numbers below packed are in pages.
 	packed int64
@@ -85,11 +86,17 @@ func (q *queue) all() []component.Value {
 	return all
 }
 
+// weight is a value's size, or more if it has many tiny items, so that a window which is within
+// its bytes is also within the limit of items.
+func weight(v component.Value) int64 {
+	return max(int64(v.Size()), int64(1+v.CountItems())*maxWindowBytes/value.MaxItems+1)
+}
+
 func (q *queue) push(at time.Time, v component.Value) {
 	stamp := q.ctx.Stamp(at)
 	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), v}
 	q.store(q.next, item[:2], item[2:])
-	q.next, q.bytes = q.next+1, q.bytes+int64(v.Size())
+	q.next, q.bytes = q.next+1, q.bytes+weight(v)
 }
 
 func (q *queue) pop() component.Value {
@@ -97,7 +104,7 @@ func (q *queue) pop() component.Value {
 	if len(values) == 1 {
 		q.ctx.Delete(q.itemKey(q.first))
 	}
-	q.first, q.bytes = q.first+1, q.bytes-int64(values[0].Size())
+	q.first, q.bytes = q.first+1, q.bytes-weight(values[0])
 	return values[0]
 }
 

@@ -36,7 +36,7 @@ func buildWindow(b component.Builder) component.Processor {
 
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
-	if q.length() > 0 && q.bytes+int64(v.Size()) > maxWindowBytes {
+	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes {
 		drain(&q)
 	}
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {

@@ -24,7 +24,7 @@ type Step struct {
 type Part struct {
 	Component int
 	Version   uint64
-	// Bytes and Timers say how much the state grew, and how many more timers are set.
+	// Bytes and Timers say how much the state and timers grew, and how many more timers are set.
 	Bytes, Timers int64
 }
 

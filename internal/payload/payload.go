@@ -63,11 +63,30 @@ func parse(text string) (any, error) {
 			return nil, fmt.Errorf("invalid JSON: %w", err)
 		}
 	}
+	if len(data) > value.MaxItems && countItems(data) > value.MaxItems {
+		return nil, value.ErrTooManyItems
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	var node any
 	err := decoder.Decode(&node)
 	return node, err
+}
+
+// countItems counts the items and keys in valid JSON, by the marks that come before them.
+func countItems(data []byte) (count int) {
+	quoted := false
+	for i := 0; i < len(data); i++ {
+		switch mark := data[i]; {
+		case mark == '\\':
+			i++
+		case mark == '"':
+			quoted = !quoted
+		case !quoted && (mark == '[' || mark == '{' || mark == ',' || mark == ':'):
+			count++
+		}
+	}
+	return count
 }
 
 func descend(t *value.Type, node any, zone *time.Location, path []string) (value.Value, error) {

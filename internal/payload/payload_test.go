@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -111,5 +112,15 @@ func BenchmarkRead(b *testing.B) {
 		if _, err := Read(value.FloatType, []byte(tasmota), zone, "DS18B20-1", "Temperature"); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestTooManyItemsAreRefusedBeforeTheyAreRead(t *testing.T) {
+	many := strings.Repeat("0,", value.MaxItems)
+	if _, err := Read(value.IntType, []byte("["+many+"0]"), time.UTC, "0"); !errors.Is(err, value.ErrTooManyItems) {
+		t.Errorf("a long list: %v", err)
+	}
+	if v, err := Read(value.IntType, []byte(`[7, "\"`+many+`"]`), time.UTC, "0"); err != nil || v.Int() != 7 {
+		t.Errorf("a long text: %v", err)
 	}
 }

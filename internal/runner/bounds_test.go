@@ -21,8 +21,11 @@ type farHost struct {
 	now, tick time.Duration
 	fed       uint64
 	failures  string
-	fetcher   int
-	asked     [][]byte
+	// stored is what the steps say that they have added, and largest the bytes of the largest.
+	stored  int64
+	largest int
+	fetcher int
+	asked   [][]byte
 }
 
 func (*farHost) Open(uint64, int, uint64, int)           {}
@@ -37,6 +40,10 @@ func (h *farHost) Now() time.Duration {
 
 func (h *farHost) Step(step *ledger.Step) int {
 	h.failures += string(step.Failures)
+	h.largest = max(h.largest, len(step.Append(nil)))
+	for _, part := range step.Parts {
+		h.stored += part.Bytes
+	}
 	return 1
 }
 
@@ -160,6 +167,42 @@ func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
 	h.finish(func() {})
 	if strings.Count(h.failures, "limit of 1000000 timers") != 1 || len(h.timers) != 1 || h.timers[0].name != "2" {
 		t.Errorf("%d timers are set, and the failures are %q", len(h.timers), h.failures)
+	}
+}
+
+// longAlarm is an alarm with the longest names, whose timers do nothing.
+type longAlarm struct{}
+
+func (longAlarm) Wake(component.Context, string, time.Time) error { return nil }
+
+func (longAlarm) Process(ctx component.Context, _ int, v component.Value) error {
+	ctx.SetTimer(fmt.Sprintf("%0*d", maxKeyBytes, v.Int()), time.Unix(1, 0))
+	return nil
+}
+
+func TestTimerNamesCountAsBytes(t *testing.T) {
+	const fit = maxTimerBytes / maxKeyBytes
+	h := startFar(t, "map \"alarm\" {\n from = in\n to = value\n}", 1<<20)
+	h.Instances[1].Processor = longAlarm{}
+	h.feed(fit + 1)
+	h.finish(func() {})
+	if strings.Count(h.failures, "timers are at the limit of 64 MiB") != 1 || len(h.timers) != fit || h.stored < maxTimerBytes {
+		t.Fatalf("%d timers count as %d bytes, and the failures are %q", len(h.timers), h.stored, h.failures)
+	}
+	for len(h.timers) > 0 {
+		h.Round(int64(time.Second))
+	}
+	if h.stored != 0 || h.units[1].timerBytes != 0 || h.largest > stepBytes*9/8 {
+		t.Errorf("once all have fired they count as %d and %d bytes, and a step had %d", h.stored, h.units[1].timerBytes, h.largest)
+	}
+}
+
+func TestAValueWithTooManyItemsGoesToTheErrors(t *testing.T) {
+	h := startFar(t, "map \"rows\" {\n from = in\n to = [for row in [[for i in range(2000) : true]] : [for j in range(value * 300) : row]]\n}", 1<<20)
+	h.feed(2)
+	h.finish(func() {})
+	if strings.Count(h.failures, "at most 1000000 items") != 1 || !strings.Contains(h.failures, `"value":2`) {
+		t.Errorf("the failures are %q", h.failures)
 	}
 }
 

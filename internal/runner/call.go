@@ -16,8 +16,9 @@ const (
 	estimatedBytes = 512 << 10
 	// maxKeyBytes bounds a state key or a timer's name.
 	maxKeyBytes = 4 << 10
-	// maxTimers bounds one component's timers, which are kept in memory and read at each replan.
-	maxTimers = 1_000_000
+	// These bound one component's timers and their names, which are kept in memory and read at each replan.
+	maxTimers     = 1_000_000
+	maxTimerBytes = 64 << 20
 	// A value whose estimated size is past hopelessBytes is not encoded to find the true one.
 	hopelessBytes = 8 * shape.MaxValueBytes
 	// A failed value is left out of its report past reportedBytes, or if its text, which repeats
@@ -153,6 +154,9 @@ func (c *call) fail(cause string, t *component.Type, v component.Value) {
 // call comes near enough to a limit for that to matter.
 func (c *call) measure(t *component.Type, v component.Value) int {
 	size := v.Size()
+	if err := v.CheckItems(); err != nil {
+		refuse("%w", err)
+	}
 	if c.unit.instance.Unchecked && size <= hopelessBytes {
 		if err := t.Check(v); err != nil {
 			refuse("the component made a value that does not have its type: %w", err)
@@ -255,8 +259,12 @@ func checkKey(key string) {
 
 func (c *call) SetTimer(name string, at time.Time) {
 	checkKey(name)
-	if len(c.unit.timers) >= maxTimers && c.unit.timers[name] == nil {
+	switch u := c.unit; {
+	case u.timers[name] != nil:
+	case len(u.timers) >= maxTimers:
 		refuse("the component is at the limit of %d timers", maxTimers)
+	case u.timerBytes+len(name) > maxTimerBytes:
+		refuse("the names of the component's timers are at the limit of %d MiB", maxTimerBytes>>20)
 	}
 	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
 		c.setTimer(t, due, true)
@@ -270,7 +278,7 @@ func (c *call) CancelTimer(name string) {
 }
 
 func (c *call) setTimer(t *timer, due int64, set bool) {
-	c.spend(len(t.name))
+	c.spend(t.size())
 	c.timers = append(c.timers, timerUndo{t, t.due, t.asked, t.set})
 	t.asked = due
 	c.runner.timers.set(t, due, set)

@@ -60,7 +60,7 @@ func (r *Runner) submit() {
 		r.addTakes(u)
 		r.addEmissions(u)
 		part.Bytes = r.addCells(u)
-		part.Timers = r.addTimers(u)
+		r.addTimers(u, &part)
 		step.Parts = append(step.Parts, part)
 		u.version++
 		u.inStep = false
@@ -136,23 +136,22 @@ func (r *Runner) addCells(u *unit) (growth int64) {
 	return growth
 }
 
-func (r *Runner) addTimers(u *unit) (growth int64) {
+func (r *Runner) addTimers(u *unit, part *ledger.Part) {
 	for _, t := range u.dirtyTimers {
 		name := r.keep(t.name)
 		start := len(r.buffer)
 		if t.set {
 			r.buffer = wire.AppendUints(wire.AppendInt(r.buffer, t.due), r.Plan.Epoch)
-			growth++
+			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}
 		if t.stored {
-			growth--
+			part.Timers, part.Bytes = part.Timers-1, part.Bytes-int64(t.size())
 		}
 		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Timer: true, Key: name, Value: r.buffer[start:]})
 		t.stored, t.dirty = t.set, false
 		u.tidyTimer(t)
 	}
 	u.dirtyTimers = u.dirtyTimers[:0]
-	return growth
 }
 
 func (r *Runner) keep(text string) []byte {

@@ -11,8 +11,12 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-// timersPerRound keeps a burst of due timers from holding up values.
-const timersPerRound = 1024
+const (
+	// timersPerRound keeps a burst of due timers from holding up values.
+	timersPerRound = 1024
+	// timerOverhead is about what a timer takes in a step or on disk, beyond its name.
+	timerOverhead = 16
+)
 
 type timer struct {
 	unit *unit
@@ -27,6 +31,8 @@ type timer struct {
 	slot   int // in the heap, plus one
 }
 
+func (t *timer) size() int { return len(t.name) + timerOverhead }
+
 func (u *unit) timer(name string) *timer {
 	t := u.timers[name]
 	if t == nil {
@@ -34,7 +40,7 @@ func (u *unit) timer(name string) *timer {
 			u.timers = map[string]*timer{}
 		}
 		t = &timer{unit: u, name: strings.Clone(name)}
-		u.timers[t.name] = t
+		u.timers[t.name], u.timerBytes = t, u.timerBytes+len(name)
 	}
 	return t
 }
@@ -51,8 +57,9 @@ func (u *unit) corrected(due int64, epoch uint64) int64 {
 }
 
 func (u *unit) tidyTimer(t *timer) {
-	if !t.set && !t.stored && !t.dirty {
+	if !t.set && !t.stored && !t.dirty && u.timers[t.name] == t {
 		delete(u.timers, t.name)
+		u.timerBytes -= len(t.name)
 	}
 }
 
@@ -86,6 +93,7 @@ func (u *unit) fire(t *timer) {
 	}), nil, component.Value{})
 	t.dirty = wasDirty
 	if done {
+		u.runner.produced += t.size()
 		u.changeTimer(t)
 		return
 	}

@@ -39,11 +39,12 @@ type unit struct {
 	// aliases is set if state can share memory with the values that it was made from.
 	aliases bool
 	// fetching is set while keys that were asked for in the round fetchedIn are on their way.
-	fetching  bool
-	fetchedIn uint64
-	timers    map[string]*timer
-	parked    []*timer // due, but waiting for a fetch or held
-	held      bool
+	fetching   bool
+	fetchedIn  uint64
+	timers     map[string]*timer
+	timerBytes int      // of their names
+	parked     []*timer // due, but waiting for a fetch or held
+	held       bool
 
 	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
 	// so turns are timed only while there is reason to.

@@ -139,6 +139,8 @@ type reader struct {
 	// promised counts the items allocated but not yet begun. Each needs a byte of rest, which
 	// keeps nested lists from each claiming all of it.
 	promised int
+	// items counts toward MaxItems.
+	items int
 }
 
 func (r *reader) value(t *Type) Value {
@@ -182,6 +184,15 @@ func (r *reader) value(t *Type) Value {
 
 // itemCount returns the length of Items() for the list, map or record that comes next.
 func (r *reader) itemCount(t *Type) int {
+	count := r.statedCount(t)
+	if r.items += count; r.items > MaxItems {
+		r.fail()
+		return 0
+	}
+	return count
+}
+
+func (r *reader) statedCount(t *Type) int {
 	switch {
 	case t.kind == KindList:
 		return r.below(len(r.rest) - r.promised)
@@ -249,6 +260,9 @@ func (r *reader) take(n int) []byte {
 func (r *reader) fail() { r.rest, r.failed = nil, true }
 
 func (r *reader) finish() error {
+	if r.items > MaxItems {
+		return ErrTooManyItems
+	}
 	if r.failed || len(r.rest) > 0 {
 		return ErrMalformed
 	}

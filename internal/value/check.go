@@ -8,12 +8,44 @@ import (
 	"strings"
 )
 
+// MaxItems bounds the items, fields and keys of one value, at all depths together. Each takes 24
+// bytes of memory, however little it takes in JSON or in the binary form.
+const MaxItems = 1_000_000
+
+// ErrTooManyItems is returned for a value past MaxItems.
+var ErrTooManyItems = fmt.Errorf("a value may have at most %d items, counting every field, key and nested item", MaxItems)
+
+// CheckItems returns an error if v is past MaxItems. It walks only a value that is large enough to be.
+func (v Value) CheckItems() error {
+	if v.size > MaxItems && v.CountItems() > MaxItems {
+		return ErrTooManyItems
+	}
+	return nil
+}
+
+// CountItems counts the items in v as MaxItems does, and gives up once it is past that.
+func (v Value) CountItems() int {
+	items := v.Items()
+	count := len(items)
+	for i := 0; i < len(items) && count <= MaxItems; i++ {
+		count += items[i].CountItems()
+	}
+	return count
+}
+
 // Finite reports whether f is a number that a Value may hold.
 func Finite(f float64) bool { return math.Abs(f) <= math.MaxFloat64 }
 
 // Check returns an error unless v has type t. Values that were decoded, parsed or computed by an
 // expression need no check; those built by hand do.
 func (t *Type) Check(v Value) error {
+	if err := v.CheckItems(); err != nil {
+		return err
+	}
+	return t.check(v)
+}
+
+func (t *Type) check(v Value) error {
 	if v.IsNull() && t.Nullable() {
 		return nil
 	}
@@ -36,7 +68,7 @@ func (t *Type) Check(v Value) error {
 
 func (t *Type) checkItems(items []Value) error {
 	for i, item := range items {
-		err := t.itemType(i).Check(item)
+		err := t.itemType(i).check(item)
 		if t.kind == KindMap && i%2 == 0 && i > 0 && item.Text() <= items[i-2].Text() {
 			err = errors.New("a map's keys must ascend")
 		}

@@ -31,7 +31,7 @@ func (t *Type) ParseJSON(text []byte) (Value, error) {
 func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 	s := scanners.Get().(*scanner)
 	s.in.ResetBytes(text)
-	s.out, s.spans = dst, s.spans[:0]
+	s.out, s.spans, s.items = dst, s.spans[:0], 0
 	err := s.value(t)
 	if err == nil && s.in.Skip() != io.EOF { //nolint:errorlint // only a bare EOF means that nothing follows
 		err = errors.New("invalid JSON: text follows the value")
@@ -58,6 +58,15 @@ type scanner struct {
 	out []byte
 	// spans is a stack of where, in out, the fields of the objects being read have landed.
 	spans []span
+	items int
+}
+
+// count stops the scan as soon as the value is past MaxItems.
+func (s *scanner) count(items int) error {
+	if s.items += items; s.items > MaxItems {
+		return ErrTooManyItems
+	}
+	return nil
 }
 
 type span struct{ start, end int }
@@ -160,6 +169,9 @@ func (s *scanner) list(t *Type) error {
 	}
 	start, count := s.reserveCount(), 0
 	for ; items.Next(); count++ {
+		if err := s.count(1); err != nil {
+			return err
+		}
 		if err := s.value(t.elem); err != nil {
 			return AtIndex(count, err)
 		}
@@ -169,6 +181,9 @@ func (s *scanner) list(t *Type) error {
 }
 
 func (s *scanner) record(t *Type) error {
+	if err := s.count(len(t.fields)); err != nil {
+		return err
+	}
 	fields, err := s.in.ObjIter()
 	if err != nil {
 		return syntax(err)
@@ -215,6 +230,9 @@ func (s *scanner) entries(t *Type) error {
 	}
 	start, base := s.reserveCount(), len(s.spans)
 	for entries.Next() {
+		if err := s.count(2); err != nil {
+			return err
+		}
 		from, key := len(s.out), entries.Key()
 		if !utf8.Valid(key) {
 			return errNotUTF8

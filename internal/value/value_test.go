@@ -3,6 +3,7 @@ package value
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -213,4 +214,26 @@ func BenchmarkForms(b *testing.B) {
 	run("Validate", func() { _ = of.Validate(data) })
 	run("Append", func() { of.Append(scratch, v) })
 	run("Decode", func() { _, _ = of.Decode(data) })
+}
+
+func TestAValueHasALimitOfItems(t *testing.T) {
+	for _, c := range []struct {
+		of, item string
+		each     int
+	}{{"list(int)", "0", 1}, {"list({ a = optional(int) })", "{}", 2}, {"list(map(list(int)))", `{"k":[0]}`, 4}} {
+		of := mustType(t, c.of)
+		items := strings.Repeat(c.item+",", MaxItems/c.each-1) + c.item
+		most, err := of.ParseJSON([]byte("[" + items + "]"))
+		if err != nil || most.CheckItems() != nil {
+			t.Fatalf("%s at the limit: %v", c.of, err)
+		}
+		over := List(append(most.Items(), most.Index(0))...)
+		_, scanned := of.FromJSON(nil, []byte("["+items+","+c.item+", and the scan never gets here"))
+		_, decoded := of.Decode(of.Append(nil, over))
+		for i, err := range []error{scanned, decoded, of.Validate(of.Append(nil, over)), of.Check(over)} {
+			if !errors.Is(err, ErrTooManyItems) {
+				t.Errorf("%s past the limit, by way %d: %v", c.of, i, err)
+			}
+		}
+	}
 }
