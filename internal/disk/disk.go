@@ -19,7 +19,7 @@ type Storage struct {
 // finds evidence against its own files. A replica saves the lineage that it trusts,
 // so no restart can wash the doubt away.
 type Lineage struct {
-	// Copied is redrawn when the files are not the originals.
+	// Copied is redrawn when the files are not the originals, or are on another machine.
 	Copied uint64
 	// Behind is redrawn when the files hold fewer syncs than this machine saw completed.
 	Behind uint64

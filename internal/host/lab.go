@@ -54,6 +54,7 @@ func (l *lab) attach(network *transport.Config, disk *store.Options) {
 	network.Wrap = l.network.Wrap
 	disk.SyncDelay, disk.HoldUnsynced = time.Duration(c.SyncDelay), c.DiskVolatile
 	disk.Faults, disk.MarkerDir = &l.faults, cmp.Or(c.MarkerDir, disk.MarkerDir)
+	disk.MachineDir = c.MachineDir
 	l.apply(c)
 	if l.path != "" {
 		signals := make(chan os.Signal, 1)

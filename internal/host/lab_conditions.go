@@ -32,6 +32,7 @@ type Conditions struct {
 	SyncDelay    Duration `json:"sync_delay,omitempty"`
 	DiskVolatile bool     `json:"disk_volatile,omitempty"`
 	MarkerDir    string   `json:"marker_dir,omitempty"`
+	MachineDir   string   `json:"machine_dir,omitempty"`
 }
 
 // Duration is a time.Duration whose text form is such as "4ms".

@@ -3,9 +3,12 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/hardware"
 )
 
 const anchorText = "Bodyline tells this folder from a copy by this file's inode and change time.\n"
@@ -50,13 +53,17 @@ func (s *Store) settleLineage() error {
 		s.manifest.Anchor, s.manifest.Lineage.Copied = anchor, rand.Uint64()
 		s.notices = append(s.notices, "The stored files are not the originals: they were copied, restored, or given a new owner or mode")
 	}
+	if part := s.recogniseMachine(); part != "" {
+		s.manifest.Lineage.Copied = rand.Uint64()
+		s.notices = append(s.notices, fmt.Sprintf("The stored files were moved or cloned from other hardware: the %s has changed", part))
+	}
 	if seen := s.marker.read(); seen.Log > now.Log || seen.State > now.State {
 		s.manifest.Lineage.Behind = rand.Uint64()
 		s.notices = append(s.notices, fmt.Sprintf(
 			"The stored files went back in time: they hold %d log and %d state syncs, but this machine saw %d and %d completed",
 			now.Log, now.State, seen.Log, seen.State))
 	}
-	if s.manifest != found {
+	if !reflect.DeepEqual(s.manifest, found) {
 		err = s.manifest.write(s.fs, s.path(currentName))
 	} else { // it may come from a process that died before syncing its name
 		err = syncDir(s.fs, s.path(currentName))
@@ -65,4 +72,14 @@ func (s *Store) settleLineage() error {
 		s.marker.reset(now)
 	}
 	return err
+}
+
+// recogniseMachine notes this machine's signs in the manifest, and names one that has changed.
+// An image of the whole disk keeps the anchor as it is, so only these can give it away.
+func (s *Store) recogniseMachine() (differs string) {
+	next, differs := s.manifest.Machine.Compare(hardware.Read(s.opts.MachineDir, s.dir))
+	if len(next) > 0 {
+		s.manifest.Machine = next
+	}
+	return differs
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/hardware"
 )
 
 // format is the version of everything in the folder.
@@ -23,6 +24,8 @@ type manifest struct {
 	Format  int
 	Lineage disk.Lineage
 	Anchor  fileIdentity
+	// Machine is what is known of the hardware that the files belong on.
+	Machine hardware.Signs `json:",omitempty"`
 	// Floor is the stamp at the last clean Close.
 	Floor stamp
 }

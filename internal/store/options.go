@@ -17,6 +17,8 @@ type Options struct {
 	// MarkerDir holds the count of completed syncs, outside the store's folder.
 	// The default is a private folder in memory-backed storage.
 	MarkerDir string
+	// MachineDir describes the machine's hardware. The default is /sys.
+	MachineDir string
 
 	// SyncDelay is added to every sync, to measure slow disks on a fast one.
 	SyncDelay time.Duration
@@ -37,6 +39,7 @@ func (o Options) withDefaults() Options {
 	if o.MarkerDir == "" {
 		o.MarkerDir = defaultMarkerDir()
 	}
+	o.MachineDir = cmp.Or(o.MachineDir, "/sys")
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Faults = cmp.Or(o.Faults, new(Faults))
 	o.segmentSize = cmp.Or(o.segmentSize, 4<<20)

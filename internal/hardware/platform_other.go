@@ -1,0 +1,5 @@
+//go:build !darwin
+
+package hardware
+
+func platformUUID() string { return "" }
