@@ -74,6 +74,7 @@ func (m *Member) hear(p *peer, boot uint64, g greeting) {
 		p.greeted, p.greetedAt = true, m.now
 	}
 	answer = m.examine(p) || answer
+	m.recollect(p)
 	if answer {
 		m.greet(p, m.presence())
 	}

@@ -64,19 +64,19 @@ func (m *Member) pollInquiries() {
 }
 
 func (m *Member) answerInquiry(from *peer, q inquiry) {
-	mark, seen := q.Chain.Last(), replica.MarkOf(m.witnesses.Seen, q.Seat)
-	if seen.Boot != mark.Boot && !q.Chain.Covers(seen) {
-		m.sendJSON(from, kindFinding, finding{Key: q.Key, Boot: mark.Boot, Against: &replica.Witness{Seat: q.Seat, Mark: seen}})
+	mark := q.Chain.Last()
+	if against, refuted := m.witnesses.Against(q.Seat, q.Chain); refuted {
+		m.sendJSON(from, kindFinding, finding{Key: q.Key, Boot: mark.Boot, Against: &against})
 		return
 	}
 	if p := m.peer(q.Key); p != nil && p.boot != 0 && p.boot != mark.Boot {
 		return // either that one is about to be found dead, or this one is its clone
 	}
-	if m.witnesses.Note(q.Seat, mark); seen.Boot != mark.Boot && m.replica != nil {
-		m.inquiryKeptAt = m.replica.SaveWitnesses()
+	if m.witnesses.Accept(q.Seat, mark) && m.replica != nil {
+		m.saveBoots()
 	}
-	// A stalled disk must not hold up the others, so then memory has to do.
-	if p := m.peer(q.Key); m.replica == nil || m.stalled() || m.replica.Synced() >= m.inquiryKeptAt && (p == nil || m.replica.Synced() >= p.keptAt) {
+	// A stalled disk must not hold up the others, so then memory has to do; see recollect.
+	if m.replica == nil || m.stalled() || m.replica.Synced() >= m.bootsKeptAt {
 		m.sendJSON(from, kindFinding, finding{Key: q.Key, Boot: mark.Boot})
 	}
 }

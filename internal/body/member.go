@@ -46,9 +46,9 @@ type Member struct {
 	witnesses replica.Witnesses
 	replica   *replica.Replica // nil without storage
 	rollCall  rollCall
-	// inquiryKeptAt is the count of syncs at which the marks learnt from inquiries are on disk.
-	inquiryKeptAt uint64
-	election      election
+	// bootsKeptAt is the count of syncs at which the marks of all starting boots are on disk.
+	bootsKeptAt uint64
+	election    election
 	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
 	shakyUntil time.Duration
 	leader     *leader

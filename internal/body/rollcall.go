@@ -33,22 +33,46 @@ func (m *Member) examine(p *peer) (tell bool) {
 		m.fork()
 		return tell
 	}
-	if r := m.replica; r != nil && r.Seat() != 0 && r.Standing() <= replica.Copied && !r.Covers(replica.MarkOf(g.Witnesses, r.Seat())) {
+	if r := m.replica; r != nil && r.Seat() != 0 && r.Standing() <= replica.Copied && !r.Covers(g.Witnesses) {
 		m.retireSeat("another member has seen this disk further on, or under another boot")
 	}
 	p.seat = 0
 	if !p.greeted || g.Seat == 0 || !m.maySit(p, g.Seat) {
 		return false
 	}
-	if seen := replica.MarkOf(m.witnesses.Seen, g.Seat); seen.Boot != p.boot && !g.Chain.Covers(seen) {
+	if _, refuted := m.witnesses.Against(g.Seat, g.Chain); refuted {
 		return true // our witness will show it that it is behind
 	}
 	p.seat = g.Seat
-	m.witnesses.Note(p.seat, g.Chain.Last())
+	m.witnesses.Accept(p.seat, g.Chain.Last())
 	if m.replica != nil && !g.Started && p.keptAt == 0 {
-		p.keptAt = m.replica.SaveWitnesses()
+		p.keptAt = m.saveBoots()
 	}
 	return false
+}
+
+// recollect has a starting member take a peer's word on the boots of the others. It may have been
+// away for a clone's roll call, or cleared the clone from memory while its disk took no writes.
+func (m *Member) recollect(from *peer) {
+	if m.replica == nil || m.replica.Started() || !from.greeted || from.diverges {
+		return
+	}
+	view := m.View()
+	for _, witness := range from.greeting.Witnesses {
+		if witness.Seat == m.replica.Seat() || view.Retired(witness.Seat) || !m.witnesses.Learn(witness) {
+			continue
+		}
+		m.saveBoots()
+		if p := m.inSeat(witness.Seat); p != nil && m.examine(p) {
+			p.mustGreet = true
+		}
+	}
+}
+
+// saveBoots has the marks of new boots written, and returns the count of syncs at which they are.
+func (m *Member) saveBoots() uint64 {
+	m.bootsKeptAt = m.replica.SaveWitnesses()
+	return m.bootsKeptAt
 }
 
 // keeps reports whether this member has a starting peer's mark as safe as it can have it. Until

@@ -52,7 +52,7 @@ func (c Chain) then(boot uint64) Chain {
 	return c
 }
 
-// Witness is the latest Mark that a member has seen of one seat.
+// Witness is a Mark that some member has seen of one seat.
 type Witness struct {
 	Seat uint64 `json:"seat"`
 	Mark
@@ -60,29 +60,48 @@ type Witness struct {
 
 // Witnesses is what a member remembers of all seats.
 type Witnesses struct {
+	// Seen has the latest mark of each seat. After it may come marks of that seat's other boots,
+	// learnt at second hand, until a chain is found that covers them all.
 	Seen []Witness
 	// changed is set while something here is not in any write.
 	changed bool
 }
 
-// MarkOf returns what seen holds of a seat, which is zero if nothing.
-func MarkOf(seen []Witness, seat uint64) Mark {
-	for _, witness := range seen {
-		if witness.Seat == seat {
-			return witness.Mark
+// Against returns a mark which shows that a seat's boot is behind, superseded or on a second
+// branch. Marks of that boot itself are left out, since a chain in a message is soon out of date.
+func (w *Witnesses) Against(seat uint64, chain Chain) (Witness, bool) {
+	for _, seen := range w.Seen {
+		if seen.Seat == seat && seen.Boot != chain.Last().Boot && !chain.Covers(seen.Mark) {
+			return seen, true
 		}
 	}
-	return Mark{}
+	return Witness{}, false
 }
 
-// Note remembers a mark of a boot whose chain was found to cover what came before.
-func (w *Witnesses) Note(seat uint64, mark Mark) {
-	i := slices.IndexFunc(w.Seen, func(witness Witness) bool { return witness.Seat == seat })
-	if i < 0 {
-		i, w.Seen = len(w.Seen), append(w.Seen, Witness{Seat: seat})
+// Accept puts the mark of a boot that nothing is against in place of the seat's other boots'.
+// It reports whether the boot is new here.
+func (w *Witnesses) Accept(seat uint64, mark Mark) (fresh bool) {
+	fresh = w.Learn(Witness{seat, mark})
+	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.Seat == seat && seen.Boot != mark.Boot })
+	w.Note(seat, mark)
+	return fresh
+}
+
+// Learn keeps the mark of a boot that is new here, beside any others, and reports whether it was.
+func (w *Witnesses) Learn(witness Witness) (fresh bool) {
+	if slices.ContainsFunc(w.Seen, func(seen Witness) bool { return seen.Seat == witness.Seat && seen.Boot == witness.Boot }) {
+		return false
 	}
-	if seen := &w.Seen[i]; mark.Count > seen.Count {
-		seen.Mark, w.changed = mark, true
+	w.Seen, w.changed = append(w.Seen, witness), true
+	return true
+}
+
+// Note raises the count of a boot that was accepted.
+func (w *Witnesses) Note(seat uint64, mark Mark) {
+	for i := range w.Seen {
+		if seen := &w.Seen[i]; seen.Seat == seat && seen.Boot == mark.Boot && seen.Count < mark.Count {
+			seen.Count, w.changed = mark.Count, true
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -142,8 +143,10 @@ func (r *Replica) Chain() Chain {
 	return chain
 }
 
-// Covers reports whether what a peer remembers of this seat fits this disk.
-func (r *Replica) Covers(witness Mark) bool { return r.meta.chain.Covers(witness) }
+// Covers reports whether all that a peer remembers of this seat fits this disk.
+func (r *Replica) Covers(seen []Witness) bool {
+	return !slices.ContainsFunc(seen, func(witness Witness) bool { return witness.Seat == r.meta.seat && !r.meta.chain.Covers(witness.Mark) })
+}
 
 // SaveWitnesses has what is remembered of peers written now, and returns the count that Synced
 // reaches once that is done.

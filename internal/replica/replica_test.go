@@ -29,6 +29,27 @@ func TestAChainCoversOnlyItsOwnPast(t *testing.T) {
 	}
 }
 
+func TestAMarkAtSecondHandCountsUntilAChainCoversIt(t *testing.T) {
+	const seat = 7
+	original := Chain{Boots: []Mark{{Boot: 1, Count: 30}}}
+	clone := Chain{Boots: []Mark{{Boot: 1, Count: 10}, {Boot: 2, Count: 11}}}
+	successor := Chain{Boots: []Mark{{Boot: 1, Count: 30}, {Boot: 2, Count: 31}, {Boot: 3, Count: 32}}}
+	var w Witnesses
+	w.Accept(seat, original.Last())
+	w.Learn(Witness{seat, clone.Last()})
+	for _, chain := range []Chain{original, clone} {
+		if _, refuted := w.Against(seat, chain); !refuted {
+			t.Errorf("nothing in %v is against %v", w.Seen, chain)
+		}
+	}
+	if against, refuted := w.Against(seat, successor); refuted {
+		t.Errorf("%v is against %v", against, successor)
+	}
+	if w.Accept(seat, successor.Last()); !reflect.DeepEqual(w.Seen, []Witness{{seat, successor.Last()}}) {
+		t.Errorf("still remembered: %v", w.Seen)
+	}
+}
+
 func TestALogMustContinueItsCheckpoint(t *testing.T) {
 	stored := []disk.Extent{{Index: 4, Term: 1}, {Index: 5, Term: 2}, {Index: 6, Term: 2}}
 	for checkpoint, fits := range map[Position]bool{{3, 1}: true, {4, 1}: true, {6, 2}: true, {2, 1}: false, {5, 1}: false, {7, 2}: false} {

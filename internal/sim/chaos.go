@@ -35,7 +35,7 @@ var makers = append([]maker{
 	(*world).flipBits,
 	(*world).withdraw,
 	func(w *world, _ *machine) heal { return w.flood() },
-	func(w *world, m *machine) heal { return w.clone(m, false) },
+	func(w *world, m *machine) heal { return w.clone(m, copiedFiles) },
 	func(w *world, m *machine) heal { return w.pause(m, false) },
 	func(w *world, m *machine) heal { return w.pause(m, true) },
 	func(w *world, m *machine) heal { return w.oneWayCut(m, w.oneIn(2)) },

@@ -105,24 +105,35 @@ func (w *world) flipBits(m *machine) heal {
 	}), m)
 }
 
-// clone starts a second machine from a copy of m's folder, or from an image, which leaves no
-// local evidence and is within the promises only as reimage is. Healing destroys the clone.
-func (w *world) clone(m *machine, image bool) heal {
+// likeness says how close a clone is to its original.
+type likeness string
+
+const (
+	copiedFiles    likeness = "cloned files"
+	imageElsewhere likeness = "image on other hardware"
+	// perfectImage leaves no local evidence, and is within the promises only as reimage is.
+	perfectImage likeness = "cloned image"
+)
+
+// clone starts a second machine from a copy of m's disk. Healing destroys the clone.
+func (w *world) clone(m *machine, how likeness) heal {
 	if !w.mayHarm(m) {
 		return w.kill(m)
 	}
 	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, private: m.private, admission: m.admission, offers: m.offers, drive: w.newDrive(), clock: clock{origin: dawn}}
 	twin.backup = pick(&w.timeline, m.backup, backup{m.drive.image(), m.view})
-	name := "cloned image"
-	if twin.restore(); !image {
-		name, twin.drive.lineage.Copied = "cloned files", w.random.Uint64()
+	if how != imageElsewhere {
+		twin.mimics = m
+	}
+	if twin.restore(); how == copiedFiles {
+		twin.drive.lineage.Copied = w.random.Uint64()
 	}
 	w.machines = append(w.machines, twin)
 	m.condemn()
 	twin.condemn()
 	m.cloned, twin.cloned, twin.retiring = true, true, true
 	w.after(w.between(0, time.Second/2), twin.start)
-	return w.bring(name, func() {
+	return w.bring(string(how), func() {
 		twin.gone = true
 		twin.stop(w.oneIn(2))
 		m.cloned, m.sound = false, nil

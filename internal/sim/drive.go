@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/hardware"
 )
 
 var errFull = errors.New("no space left on device")
@@ -18,6 +19,7 @@ type files struct {
 	entries []disk.Entry
 	state   table
 	lineage disk.Lineage
+	signs   hardware.Signs
 	syncs   uint64
 }
 
@@ -57,6 +59,14 @@ func (d *drive) erase() {
 }
 
 func (d *drive) load(image files) { d.files, d.trimmed, d.damaged = image, 0, false }
+
+// recognise does what a store does with the signs of the machine that opens it.
+func (d *drive) recognise(signs hardware.Signs) {
+	var differs string
+	if d.signs, differs = d.signs.Compare(signs); differs != "" {
+		d.lineage.Copied++
+	}
+}
 
 func (d *drive) storage() *disk.Storage {
 	d.failure = nil

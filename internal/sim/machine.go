@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/edge"
+	"github.com/hearthnet/bodyline/internal/hardware"
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -30,6 +33,8 @@ type machine struct {
 	links     []*link
 	clock     clock
 	drive     *drive
+	// mimics is the machine whose hardware this one cannot be told from, if any.
+	mimics *machine
 	// view is the one in the identity folder.
 	view *ledger.View
 	// marker is the count of syncs that the machine remembers until it loses power.
@@ -56,6 +61,16 @@ type backup struct {
 }
 
 func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.process.dead }
+
+// signs returns what the host can read of its hardware. Some of that comes and goes.
+func (m *machine) signs() hardware.Signs {
+	serial := fmt.Sprint(cmp.Or(m.mimics, m).number)
+	signs := hardware.Signs{"network": {serial}}
+	if m.drive.syncs%2 == 0 {
+		signs["board"], signs["network"] = []string{serial}, []string{serial, "second " + serial}
+	}
+	return signs
+}
 
 // process is one boot of a Member, and its Env. It does what package host does for a real one.
 type process struct {
@@ -90,6 +105,7 @@ func (m *machine) start() {
 	if p.diskless {
 		config.NoStorage = errFull.Error()
 	} else {
+		m.drive.recognise(m.signs())
 		config.Storage = m.drive.storage()
 	}
 	m.process = p

@@ -92,6 +92,8 @@ var stories = append([]story{
 	{"cloned-image", 0, 3, (*world).clonedImage},
 	{"strict-clone", 0, 3, func(w *world) { w.beStrict(); w.clonedImage() }},
 	{"clone-past-a-cut", 3, 3, (*world).clonePastACut},
+	{"clone-across-a-split", 0, 3, (*world).cloneAcrossASplit},
+	{"forgetful-witness", 3, 3, (*world).forgetfulWitness},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
 }, timeStories...)

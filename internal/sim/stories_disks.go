@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
 
@@ -78,7 +80,7 @@ func (w *world) strictRollCall() {
 }
 
 func (w *world) clonedImage() {
-	w.withEveryoneUp(func(m *machine) heal { return w.clone(m, true) })
+	w.withEveryoneUp(func(m *machine) heal { return w.clone(m, perfectImage) })
 }
 
 // clonePastACut starts an image of the leader while one follower cannot reach the original. The
@@ -90,8 +92,43 @@ func (w *world) clonePastACut() {
 	mend := w.bring("one link cut", w.impairBothWays([]*machine{m}, []*machine{f}, cutting), m, f)
 	w.wait(w.between(0, time.Second))
 	w.takeBackups()
-	w.endure(4*time.Second, w.clone(m, true))
+	w.endure(4*time.Second, w.clone(m, perfectImage))
 	mend()
+	w.settle()
+}
+
+// cloneAcrossASplit starts an image of a holder on other hardware, and splits the network so that
+// the clone and its original each have a bare majority.
+func (w *world) cloneAcrossASplit() {
+	holders := shuffled(&w.timeline, w.holders())
+	m, far := holders[0], holders[1:1+len(holders)/2]
+	w.takeBackups()
+	w.flurry()
+	destroy := w.clone(m, imageElsewhere)
+	mend := w.split(append(slices.Clone(far), w.machines[len(w.machines)-1])...)
+	w.outlast(all(shuffled(&w.timeline, []heal{mend, destroy})...))
+	w.settle()
+}
+
+// forgetfulWitness has a holder that cannot write clear a clone from memory, restart, and meet
+// the original. Only the third holder, which the original cannot reach, can remind it.
+func (w *world) forgetfulWitness() {
+	holders := shuffled(&w.timeline, w.holders())
+	m, witness, third := holders[0], holders[1], holders[2]
+	cut := func(a, b *machine) heal {
+		return w.bring("one link cut", w.impairBothWays([]*machine{a}, []*machine{b}, cutting), a, b)
+	}
+	mendThird, mendWitness := cut(m, third), cut(m, witness)
+	mendDisk := pick(&w.timeline, w.stallDisk, w.fillDisk)(witness)
+	w.wait(3 * time.Second)
+	w.takeBackups()
+	destroy := w.clone(m, perfectImage)
+	mendClone := cut(w.machines[len(w.machines)-1], witness)
+	w.wait(history.RecoveryLimit)
+
+	on := w.powerCut(witness)
+	all(mendDisk, mendWitness, on)()
+	w.outlast(all(destroy, mendThird, mendClone))
 	w.settle()
 }
 
