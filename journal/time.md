@@ -45,3 +45,17 @@ for changes nothing. A second deadline that waits in the state is still a date.
 
 Two tests on real processes made an hour pass by putting most calendars forward, which is the misfire that this removes. They now
 keep the Body down for that hour, and one also checks that the jump alone brings a date and shortens no wait.
+
+## The guesses that were foundings
+
+The logs of a fleet in churn seemed to show that one leader change in four took the time from calendars, although members
+had kept it. The first guess was a race between an election and the greetings that carry the time. Counting showed none.
+
+| Run | Guesses at founding | Later, nobody alive had the time | Later, a member that had it was cut off | Later, it was in reach |
+|---|---|---|---|---|
+| `bodylab fleet --scenario churn`, 80 Bodies, 147 changes of leader | 80 | 0 | 0 | 0 |
+| `bodylab sim --seeds 1-1500` | 1,500 | 299 | 3 | 0 |
+
+A new Body has no time to keep, and its first leader logged the same words as one that had lost it. It no longer does, and the
+simulator counts guesses. The logs of the first run are gone, so that they held only foundings is an inference. In each of the three
+runs with a member cut off, the only holder had restarted behind a partition. Waiting for that member would stop a Body that has its majority.

@@ -88,7 +88,9 @@ func (l *leader) startClock() {
 		}
 	}
 	if c.term == 0 {
-		m.env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
+		if founding := l.tip.View.Plan.Epoch == 0; !founding {
+			m.env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
+		}
 		target, found := l.calendar(true)
 		c.offset, c.term, c.unset = wallOffset(target-kept.Skew, m.now), l.term, !found
 	}

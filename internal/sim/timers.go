@@ -27,6 +27,7 @@ type timekeeping struct {
 
 // noteGuess is called when a leader takes the time from calendars. That excuses nothing unless it had to.
 func (p *process) noteGuess() {
+	p.result.Guesses++
 	up := p.member.Status().Up
 	heard := filter(p.machines, func(m *machine) bool {
 		member := p.member.View().MemberByKey(m.key)

@@ -40,7 +40,9 @@ type Result struct {
 	Failure string
 	history.Summary
 	// Faults counts those that were brought on, by name.
-	Faults  map[string]int
+	Faults map[string]int
+	// Guesses counts the leaders that took the time from calendars.
+	Guesses int
 	Elapsed time.Duration
 	// Digest sums up every message and when it arrived. Equal runs have equal digests.
 	Digest uint64
