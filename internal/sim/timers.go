@@ -27,15 +27,18 @@ type timekeeping struct {
 
 // noteGuess is called when a leader takes the time from calendars. That excuses nothing unless it had to.
 func (p *process) noteGuess() {
-	p.result.Guesses++
+	keeps := func(m *machine) bool {
+		return m.process != nil && !m.cloned && m.process.keptTime >= max(1, p.newest.Clock.Term)
+	}
+	if p.result.Guesses++; slices.ContainsFunc(p.machines, keeps) {
+		p.result.GuessesDespiteKeeper++
+	}
 	up := p.member.Status().Up
 	heard := filter(p.machines, func(m *machine) bool {
 		member := p.member.View().MemberByKey(m.key)
 		return member != nil && slices.Contains(up, member.ID)
 	})
-	if slices.ContainsFunc(heard, func(m *machine) bool {
-		return m.process != nil && !m.cloned && m.process.keptTime >= max(1, p.newest.Clock.Term)
-	}) {
+	if slices.ContainsFunc(heard, keeps) {
 		return
 	}
 	p.guessedAt = p.now

@@ -41,9 +41,10 @@ type Result struct {
 	history.Summary
 	// Faults counts those that were brought on, by name.
 	Faults map[string]int
-	// Guesses counts the leaders that took the time from calendars.
-	Guesses int
-	Elapsed time.Duration
+	// Guesses counts the leaders that took the time from calendars, and GuessesDespiteKeeper those
+	// that did so while a running member had kept it.
+	Guesses, GuessesDespiteKeeper int
+	Elapsed                       time.Duration
 	// Digest sums up every message and when it arrived. Equal runs have equal digests.
 	Digest uint64
 }
