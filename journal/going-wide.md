@@ -107,3 +107,17 @@ first thing to build if large values matter.
 But the process had passed 51 MiB to `write` while the kernel charged it 2,414 MiB. The likely cause is the one in
 [log-store.md](log-store.md): the program is one large write, and the cache pages that it leaves are then counted whole.
 What reaches the device was not measured.
+
+## Loops that feed themselves
+
+A loop that copies its values, or circles for ever beside an unread output, grew without bound although every input was refused.
+
+| Option | Why not |
+|---|---|
+| Send its values to `errors` | That stream is bounded, so saved values would be dropped. |
+| Pause every loop in an overfull Body, as clocks are | A loop whose own waiting values fill the Body could never work them off. |
+| Pause at a higher mark | Values can swell many times on their way in, and take an honest loop past any mark. |
+| **Pause a loop while it is larger than when the Body became overfull** | Chosen. |
+
+Growth in the loop's delays is excused in the proportion that values came in from outside, which the cursors give exactly.
+What remains: while that excuse holds, values that grow on each round without multiplying are bounded only by the limit on a value.

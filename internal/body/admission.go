@@ -3,7 +3,6 @@ package body
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -31,6 +30,7 @@ type admission struct {
 	// The Body is measured again once appliedBytes could have used up its headroom.
 	appliedBytes, headroom int64
 	admissionDue           time.Duration
+	overflow               overflow
 	// unsavedBy holds the bytes that each sender has in unsaved records.
 	unsavedBy map[uint64]int
 }
@@ -110,41 +110,21 @@ func (l *leader) pollAdmission() {
 		l.admissionDue = l.member.now + admissionInterval
 		l.member.wakeAt(l.admissionDue)
 	}
-	l.holdClocks(stored >= limit+limit/8)
-}
-
-// holdClocks stops the blocked components that read nothing. Only their timers feed them, so
-// there is no send to refuse. They stop later than inputs do, because a tick may be what empties a state.
-func (l *leader) holdClocks(overfull bool) {
-	var held []uint64
-	for c := 0; c < len(l.saved.Graph.Nodes) && overfull; c++ {
-		if graph := l.saved.Graph; graph.Nodes[c].Ins == 0 && l.blocked[graph.Components[c].Name] != "" {
-			held = append(held, uint64(c))
-		}
-	}
-	for _, link := range l.downlinks {
-		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
-			link.held = held
-			link.putUints(downHold, link.epoch, held...)
-		}
-	}
+	l.hold(l.selfFed(limit, stored))
 }
 
 // block refuses the inputs that feed the components holding most of a full Body. Other branches
 // go on, unless they take it a quarter past its limit.
 func (l *leader) block(limit, stored int64) {
 	graph := l.saved.Graph
+	for stream := range graph.Streams {
+		l.expire(stream)
+	}
 	held := make([]int64, len(graph.Nodes))
 	var most int64
 	for c := range held {
-		held[c] = l.saved.Accounts[c].Bytes
-	}
-	for stream := range graph.Streams {
-		if owner := graph.Streams[stream].Owner; owner != ledger.None {
-			l.expire(stream)
-			held[owner] += l.saved.Backlog(stream)
-			most = max(most, held[owner])
-		}
+		held[c] = l.saved.Holding(c)
+		most = max(most, held[c])
 	}
 	l.blocked = map[string]string{}
 	for c, bytes := range held {

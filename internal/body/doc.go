@@ -7,7 +7,7 @@
 //   - It keeps one line to the leader (line.go, uplink.go). The line carries the work of its
 //     clients (gateway.go, subscription.go) and of the components placed on it (work.go).
 //   - While it leads (leader.go, resign.go), it serves every member's line, its own included
-//     (downlink.go, serve.go). Records go into the log (admission.go, propose.go), and values come
+//     (downlink.go, serve.go). Records go into the log (admission.go, overflow.go, propose.go), and values come
 //     out of it (feed.go, followers.go). It decides plans (replan.go, plan.go) and holders (reseat.go).
 //   - It keeps up with the Body's view (view.go), program (program.go) and time (clock.go).
 //

@@ -137,6 +137,82 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 	}
 }
 
+// sendTo sends values, in their binary form, to the input "in".
+func (s *solo) sendTo(of string, values ...[]byte) {
+	batch := Batch{Sender: s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID, Type: of, First: 1, Count: len(values)}
+	for _, value := range values {
+		batch.Values = wire.AppendBytes(batch.Values, value)
+	}
+	s.member.Send(batch, func(receipt Receipt) {
+		if receipt.Err != nil {
+			s.t.Fatal(receipt.Err)
+		}
+	})
+}
+
+func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
+	for name, rest := range map[string]string{
+		"multiplies": `merge "back" { from = [again, copy] }
+			merge "copy" { from = [again] }`,
+		"feeds an output": `merge "back" { from = [again] }
+			output "out" { from = again }`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSolo(t, `input "in" { type = string }
+				delay "again" {
+				  from    = [in, back]
+				  type    = string
+				  spacing = "10ms"
+				}
+				`+rest)
+			s.sendTo("string", wire.AppendBytes(nil, strings.Repeat("x", 4000)))
+			saved := s.member.saved()
+			if s.run(20 * time.Second); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
+				t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
+			}
+			s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 2 * smallLimit}})
+			if s.run(20 * time.Second); saved.StoredBytes() < 2*smallLimit || saved.Flows[ledger.ErrorStream].Head > 0 {
+				t.Errorf("with twice the room it holds %d bytes, after %d errors", saved.StoredBytes(), saved.Flows[ledger.ErrorStream].Head)
+			}
+		})
+	}
+}
+
+// The values swell on their way in, so the loop goes on filling long after the input is refused.
+func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
+	const values = 200
+	s := newSolo(t, `input "in" { type = int }
+		delay "slowly" {
+		  from    = in
+		  spacing = "50ms"
+		}
+		map "swollen" {
+		  from = slowly
+		  to   = { rounds = value, load = "`+strings.Repeat("x", 20_000)+`" }
+		}
+		delay "again" {
+		  from = [swollen, less]
+		  type = { rounds = int, load = string }
+		  for  = "8s"
+		}
+		filter "left" {
+		  from = again
+		  when = value.rounds > 0
+		}
+		map "less" {
+		  from = left
+		  to   = { rounds = value.rounds - 1, load = value.load }
+		}`)
+	s.sendTo("int", slices.Repeat([][]byte{wire.AppendInt(nil, 2)}, values)...)
+	saved := s.member.saved()
+	if s.run(11 * time.Second); saved.StoredBytes() < 3*smallLimit {
+		t.Fatalf("the loop holds only %d bytes", saved.StoredBytes())
+	}
+	if s.run(time.Minute); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
+		t.Errorf("%d bytes are left after %d rounds", saved.StoredBytes(), saved.Flows[saved.Graph.Port("again", "")].Head)
+	}
+}
+
 func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
 	s := newSolo(t, `input "in" { type = string }
 		map "broken" {
