@@ -83,10 +83,7 @@ type Buffer struct {
 	size  int
 }
 
-const (
-	copyLimit = 32 << 10
-	keepLimit = 1 << 20
-)
+const copyLimit = 32 << 10
 
 // Len is the number of bytes gathered.
 func (b *Buffer) Len() int { return b.size + len(b.tail) }
@@ -95,9 +92,7 @@ func (b *Buffer) Len() int { return b.size + len(b.tail) }
 func (b *Buffer) Flush(w io.Writer) error {
 	parts, tail := b.parts, b.tail
 	*b = Buffer{}
-	if cap(tail) <= keepLimit {
-		b.tail = tail[:0]
-	}
+	defer wire.GiveBack(tail)
 	for _, part := range parts {
 		if _, err := w.Write(part); err != nil {
 			return err
@@ -111,6 +106,9 @@ func (b *Buffer) Flush(w io.Writer) error {
 }
 
 func (b *Buffer) begin(kind Kind, id uint64) (start int) {
+	if b.tail == nil {
+		b.tail = wire.Borrow()
+	}
 	start = len(b.tail)
 	b.tail = wire.AppendUints(append(b.tail, 0, 0, 0, 0, byte(kind)), id)
 	return start
@@ -125,7 +123,7 @@ func (b *Buffer) end(start int, rest []byte) {
 	}
 	b.parts = append(b.parts, b.tail, rest)
 	b.size += len(b.tail) + len(rest)
-	b.tail = b.tail[len(b.tail):]
+	b.tail = nil
 }
 
 // Numbers adds a frame of varints.

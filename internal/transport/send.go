@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 const (
@@ -19,9 +21,9 @@ const (
 // A small message is framed straight into ready. A large one, and whatever follows it in its
 // lane, waits there; the lanes take turns to add a piece to each write.
 type outbox struct {
-	ready, spare []byte
-	turns        []*lane
-	queuedBytes  int
+	ready       []byte
+	turns       []*lane
+	queuedBytes int
 	// writing is set while some goroutine is the session's writer.
 	writing bool
 	wroteAt time.Duration
@@ -97,14 +99,14 @@ func (o *outbox) countQueued(c *Channel, bytes int) {
 // opened returns ready, begun with the beat that starts every write.
 func (o *outbox) opened() []byte {
 	if len(o.ready) == 0 {
-		o.ready = appendBeat(o.ready, 0)
+		o.ready = appendBeat(wire.Borrow(), 0)
 	}
 	return o.ready
 }
 
 func (o *outbox) empty() bool { return len(o.ready) == 0 && len(o.turns) == 0 }
 
-// take returns the next write. It is valid until take is called again.
+// take returns the next write, in a borrowed buffer.
 func (o *outbox) take() []byte {
 	frames := o.opened()
 	for len(frames) < writeBytes && len(o.turns) > 0 {
@@ -113,7 +115,7 @@ func (o *outbox) take() []byte {
 	// The beat is stamped in place; longestQuiet in milliseconds is a varint of one byte.
 	at := now()
 	frames[0], frames[1] = o.beatKind, byte(min((at-o.wroteAt)/strideOf(o.beatKind), longestQuiet).Milliseconds())
-	o.ready, o.spare, o.wroteAt = recycle(o.spare), frames, at
+	o.ready, o.wroteAt = nil, at
 	return frames
 }
 
@@ -177,6 +179,7 @@ func (s *session) next() []byte {
 // write encrypts frames and reports whether they, and all before them, have reached the wire.
 func (s *session) write(frames []byte, how func(Wire, []byte) (int, error)) (done bool) {
 	_, err := s.tls.Write(frames)
+	wire.GiveBack(frames)
 	if err == nil {
 		done, err = s.socket.flush(how)
 	}

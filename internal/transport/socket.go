@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/nonblock"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // Wire is the byte stream to a peer, beneath TLS.
@@ -71,6 +72,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.out == nil {
+		s.out = wire.Borrow()
+	}
 	s.out = append(s.out, p...)
 	return len(p), nil
 }
@@ -84,20 +88,12 @@ func (s *socket) flush(write func(Wire, []byte) (int, error)) (bool, error) {
 	}
 	n, err := write(s.Wire, s.out)
 	if n == len(s.out) {
-		s.out = recycle(s.out)
+		wire.GiveBack(s.out)
+		s.out = nil
 	} else {
 		s.out = s.out[:copy(s.out, s.out[n:])]
 	}
 	return len(s.out) == 0, err
-}
-
-// recycle empties a buffer for reuse, unless a burst has left it far larger than it now needs
-// to be. Buffers therefore shrink at the first heartbeat of an idle session.
-func recycle(buffer []byte) []byte {
-	if cap(buffer) > 16<<10 && len(buffer) < 64 {
-		return nil
-	}
-	return buffer[:0]
 }
 
 var origin = time.Now()
