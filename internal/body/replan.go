@@ -92,11 +92,18 @@ func (l *leader) reconsider(before *ledger.View) {
 		switch old := before.Member(member.ID); {
 		case old == nil:
 		case old.Retiring != member.Retiring:
-			l.replan(member.Name+" is retiring", 0)
+			if countsOn(view, member.ID) {
+				l.replan(member.Name+" is retiring", 0)
+			}
 		case !slices.Equal(old.Offers, member.Offers):
 			l.replan(member.Name+" changed its offers", 0)
 		}
 	}
+}
+
+// countsOn reports whether a member is among the plan's hosts.
+func countsOn(view *ledger.View, id ledger.MemberID) bool {
+	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
 }
 
 // pollPlan appends a plan once one is due, and the members in touch have had time to open lines.

@@ -12,6 +12,8 @@ const (
 	// A holder is swapped after swapAfter of silence, and five become three after shrinkAfter.
 	swapAfter   = 10 * time.Second
 	shrinkAfter = 5 * time.Minute
+	// redialTime is what any holder gets after an election, in case the new leader was the one away.
+	redialTime = time.Second
 	// seatsInterval is how often the holders are reviewed while a standby is catching up or the log grows.
 	seatsInterval = 100 * time.Millisecond
 	keepInterval  = time.Second
@@ -26,9 +28,12 @@ type reseater struct {
 	// A standby is caught up if it holds what was saved at the review before.
 	reviewedIndex uint64
 	reviewedAt    time.Duration
+	// filling is set while a holder that is new has yet to get the state.
+	filling bool
 }
 
-// fitness orders seats by how much they are wanted as holders.
+// fitness orders seats by how much they are wanted as holders. A seat with no data yet beats one
+// that is gone for good: it can vote, so the Body outlives another loss during the copy.
 type fitness int
 
 const (
@@ -38,6 +43,7 @@ const (
 	silent                  // a holder that has been quiet for a while
 	gone                    // a holder that has been quiet for minutes
 	unwanted                // a holder that is ready, but whose member stops storing
+	behind                  // a learner that is in touch, and still catching up
 	useless                 // a holder that is neither wanted nor ready, as in a retired seat
 )
 
@@ -65,7 +71,7 @@ func (l *leader) pollSeats() {
 		}
 	} else if len(view.Parting) > 0 {
 		l.confirmSwap()
-	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) {
+	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) && !l.filling {
 		l.removeRetired(view)
 	}
 	if l.seatsDue != never {
@@ -77,7 +83,7 @@ func (l *leader) pollSeats() {
 func (l *leader) review() (seats []seat) {
 	m, view := l.member, l.tip.View
 	absent := map[uint64]time.Duration{}
-	l.keepFrom = l.saved.Index
+	l.keepFrom, l.filling = l.saved.Index, false
 	m.replica.Progress(func(id, match uint64, flowing bool) {
 		member := view.MemberBySeat(id)
 		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), m.ready(id)
@@ -86,17 +92,18 @@ func (l *leader) review() (seats []seat) {
 			l.keepFrom = min(l.keepFrom, match)
 		}
 		if !ready {
-			absent[id] = m.now
-			if since, known := l.absent[id]; known {
-				absent[id] = since
-			}
+			absent[id] = l.absentSince(id, member)
+		}
+		newcomer := wanted && l.newcomer(member)
+		if newcomer && votes && match == 0 {
+			l.filling, l.seatsDue = true, min(l.seatsDue, m.now+seatsInterval)
 		}
 		switch quiet := m.now - absent[id]; {
-		case !votes && (!wanted || !ready || l.leaving(member)):
-		case !votes && flowing && match >= l.reviewedIndex && match > 0:
+		case !votes && (!wanted || !ready && !newcomer || l.leaving(member)):
+		case !votes && ready && flowing && match >= l.reviewedIndex && match > 0:
 			seats = append(seats, seat{id, standby, dialOnly})
 		case !votes:
-			l.seatsDue = min(l.seatsDue, m.now+seatsInterval)
+			seats, l.seatsDue = append(seats, seat{id, behind, dialOnly}), min(l.seatsDue, m.now+seatsInterval)
 		case !wanted && !ready:
 			seats = append(seats, seat{id, useless, dialOnly})
 		case !wanted:
@@ -113,6 +120,27 @@ func (l *leader) review() (seats []seat) {
 	})
 	l.absent, l.reviewedIndex, l.reviewedAt = absent, l.saved.Index, m.now
 	return seats
+}
+
+// absentSince counts from when this member lost a holder, even if that was before it led.
+// Otherwise each election would put the swap off again.
+func (l *leader) absentSince(seat uint64, member *ledger.Member) time.Duration {
+	if since, known := l.absent[seat]; known {
+		return since
+	}
+	if member != nil {
+		if p := l.member.peer(member.Key); p != nil && !p.up && p.losses > 0 {
+			return max(p.lostAt, l.member.now-swapAfter+redialTime)
+		}
+	}
+	return l.member.now
+}
+
+// newcomer reports whether the boot that was given a member's seat is in touch, and can vote
+// as soon as it has heard of that.
+func (l *leader) newcomer(member *ledger.Member) bool {
+	p := l.member.peer(member.Key)
+	return p != nil && p.present() && p.boot == member.SeatBoot && (p.greeting.Ready || !p.greeting.Started)
 }
 
 func (l *leader) leaving(member *ledger.Member) bool {
@@ -211,8 +239,7 @@ func (l *leader) dropLearner(view *ledger.View) bool {
 
 func (l *leader) removeRetired(view *ledger.View) {
 	for _, member := range view.Members {
-		planned := slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == member.ID })
-		if member.Retiring && member.Seat == 0 && !planned {
+		if member.Retiring && member.Seat == 0 && !countsOn(view, member.ID) {
 			l.decide(ledger.Command{Remove: &member.ID}, nil)
 		}
 	}

@@ -126,6 +126,7 @@ func cutting(l *link) *int    { return &l.cut }
 func flickering(l *link) *int { return &l.flicker }
 func narrowing(l *link) *int  { return &l.smallOnly }
 func slowing(l *link) *int    { return &l.slow }
+func choking(l *link) *int    { return &l.choked }
 
 // split cuts these machines off from the rest.
 func (w *world) split(side ...*machine) heal {

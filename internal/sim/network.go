@@ -8,10 +8,14 @@ import (
 // smallPacket is the largest message that passes a link which drops full-size packets.
 const smallPacket = 200
 
+const chokeTime = 4 * time.Second
+
 // link is one direction between two machines.
 type link struct {
 	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
 	cut, flicker, smallOnly, slow int
+	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
+	choked int
 	// overheard holds some of the messages that have passed, for replaying.
 	overheard [][]byte
 }
@@ -158,6 +162,9 @@ func (w *world) transmit(to *end, message []byte, bulk bool) {
 	l, delay := &to.control, w.delay(to.link)
 	if bulk {
 		l, delay = &to.bulk, delay+w.about(ms)
+		if to.link.choked > 0 {
+			delay += chokeTime
+		}
 	}
 	l.packets = append(l.packets, packet{w.now + delay, message})
 	w.move(to, l)

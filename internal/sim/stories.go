@@ -82,6 +82,8 @@ var stories = append([]story{
 	{"election-in-swap", 3, 3, (*world).electionInSwap},
 	{"roll-call-in-swap", 3, 3, (*world).rollCallInSwap},
 	{"broken-copy", 3, 3, (*world).brokenCopy},
+	{"loss-during-copy", 3, 3, (*world).lossDuringCopy},
+	{"elections-before-swap", 5, 4, (*world).electionsBeforeSwap},
 	{"short-log", 0, 3, (*world).shortLog},
 	{"idle-leader-lost", 0, 3, (*world).idleLeaderLost},
 

@@ -122,6 +122,37 @@ func (w *world) brokenCopy() {
 	}
 }
 
+// lossDuringCopy loses a holder for good, and then another before the first one's heir has any
+// of the state. The third has all that was saved, and the heir must be able to vote for it.
+func (w *world) lossDuringCopy() {
+	first := w.follower()
+	second := pick(&w.timeline, without(w.holders(), first)...)
+	w.kill(first)
+	heir := w.replace(first)
+	unchoke := w.impair(w.machines, []*machine{heir}, choking)
+	w.await("the heir to hold", chokeTime, func() bool {
+		return slices.Contains(w.holders(), heir) && len(w.newest.Needed().Outgoing) == 0
+	})
+	if w.wait(200 * ms); w.newest.MemberByKey(first.key) == nil && heir.process.awaitsBulk() {
+		w.fail("%s was removed before its heir had the state", first.name)
+	}
+	unchoke()
+	w.outlast(w.kill(second))
+}
+
+// electionsBeforeSwap cuts the leader off for a moment while a holder is away, which must not put off its swap.
+func (w *world) electionsBeforeSwap() {
+	w.await("a standby", settleLimit, func() bool { return len(w.newest.Holders.Learners) > 0 })
+	away := w.follower()
+	on := w.kill(away)
+	w.wait(7 * time.Second)
+	mend := w.split(w.leader())
+	w.wait(2500 * ms)
+	mend()
+	w.await("the swap", 5*time.Second, func() bool { return !slices.Contains(w.holders(), away) })
+	on()
+}
+
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
 // heir may wake still needing the vote of the founder, whose log is longer.
 func (w *world) heirRestarts() {
