@@ -60,7 +60,9 @@ func newHousehold(r *run, plan *home) (*household, error) {
 func persist(ctx context.Context, try func() error) (last error) {
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := try()
-		if err == nil || last == nil || ctx.Err() == nil {
+		// A dial notices a deadline a moment before ctx does.
+		deadline, limited := ctx.Deadline()
+		if over := ctx.Err() != nil || limited && !time.Now().Before(deadline); err == nil || last == nil || !over {
 			last = err
 		}
 		if err == nil || lab.Sleep(ctx, pause) != nil {
