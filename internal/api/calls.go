@@ -74,7 +74,7 @@ func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*bo
 func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Component, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
-	err = until(ctx, b, func() bool {
+	err = untilBuilt(ctx, b, func() bool {
 		if program := b.Program(); program != nil && program.Hash == b.View().Program {
 			found, _ = find(program, name)
 		}

@@ -88,13 +88,22 @@ func until(ctx context.Context, b *host.Body, holds func() bool) error {
 	}
 }
 
+// untilBuilt is until for a condition that needs the program, which the host may have put off.
+func untilBuilt(ctx context.Context, b *host.Body, holds func() bool) error {
+	if holds() {
+		return nil
+	}
+	b.Hurry()
+	return until(ctx, b, holds)
+}
+
 // deployed returns the program that the member's View names, waiting for it if it is on its way.
 func deployed(ctx context.Context, b *host.Body) (*body.Program, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
 	var program *body.Program
 	var view *ledger.View
-	err := until(ctx, b, func() bool {
+	err := untilBuilt(ctx, b, func() bool {
 		program, view = b.Program(), b.View()
 		return view.Program.IsZero() || program != nil && program.Hash == view.Program
 	})

@@ -46,7 +46,7 @@ func (s *Server) deploy(r *Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
 	defer cancel()
 	hash := ident.Sum(ledger.EncodeProgram(checked))
-	_ = until(ctx, r.Body, func() bool {
+	_ = untilBuilt(ctx, r.Body, func() bool {
 		built := r.Body.Program()
 		return r.Body.View().Plan.Program == hash && built != nil && built.Hash == hash
 	})

@@ -174,7 +174,7 @@ func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
 	defer cancel()
 	var view *ledger.View
 	var program *body.Program
-	err := until(ctx, b, func() bool {
+	err := untilBuilt(ctx, b, func() bool {
 		view, program = b.View(), b.Program()
 		return view.Program.IsZero() || program != nil && program.Hash == view.Plan.Program
 	})

@@ -37,12 +37,8 @@ func (m *Member) Status() Status {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
-	running := false
-	for i, host := range view.Plan.Hosts {
-		running = running || host == m.self && slices.Contains(view.Plan.Placement, byte(i+1))
-	}
 	// Without a majority there is nobody to hand anything to.
-	s.Idle = !running && m.leader == nil && s.Leader != 0 || !m.active() || !m.seated(view.Holders) || len(s.Up) == 1
+	s.Idle = !view.Plan.Employs(m.self) && m.leader == nil && s.Leader != 0 || !m.active() || !m.seated(view.Holders) || len(s.Up) == 1
 	return s
 }
 

@@ -32,6 +32,7 @@ type Body struct {
 	cancel context.CancelFunc
 	// retired is closed when the supervisor has finished.
 	retired chan struct{}
+	hurry   chan struct{}
 
 	// life is the newest Life, which may be starting or over.
 	life  atomic.Pointer[Life]
@@ -53,7 +54,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 	b := &Body{
 		host: h, worker: w, id: m.View.Body, share: m.Share, admission: m.Admission,
 		logger:  h.logger.With("body", m.View.Body.Short()),
-		retired: make(chan struct{}),
+		retired: make(chan struct{}), hurry: make(chan struct{}, 1),
 	}
 	b.ctx, b.cancel = context.WithCancel(h.ctx)
 	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})

@@ -66,9 +66,8 @@ type Host struct {
 	saver     *saver
 	workers   []*worker
 	// busy counts the Bodies that have much to do.
-	busy atomic.Int64
-	// building has room for each program that may be loading at once.
-	building chan struct{}
+	busy    atomic.Int64
+	builder builder
 	// lab is nil unless lab conditions are on.
 	lab *lab
 
@@ -151,7 +150,7 @@ func (h *Host) assemble(listener net.Listener) {
 	}
 	h.transport = transport.New(network)
 	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
-	h.building = make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
+	h.builder = newBuilder(runtime.GOMAXPROCS(0))
 	h.saver = newSaver(h.identity, h.logger)
 	count := h.options.Workers
 	if count <= 0 {

@@ -15,7 +15,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/edge"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/program"
 	"github.com/hearthnet/bodyline/internal/shape"
 	"github.com/hearthnet/bodyline/internal/transport"
 )
@@ -138,10 +137,11 @@ func (l *Life) contain() {
 // begin is a Life's first event.
 func (l *Life) begin() {
 	h, env := l.body.host, (*env)(l)
+	var self ledger.Host
 	config := body.Config{
 		Key:  h.Key(),
 		View: l.body.View(),
-		Load: h.build,
+		Load: func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
 	config.Storage, config.NoStorage = l.mount.share(l.body.share)
 	member, err := body.New(config, env)
@@ -149,7 +149,7 @@ func (l *Life) begin() {
 		env.Restart(err)
 		return
 	}
-	l.member, l.leaving = member, h.leaving.Load()
+	l.member, self, l.leaving = member, member.Self(), h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
 		Premises: premises(h.options.Dir), Extra: h.options.Registry.Offers(),
@@ -165,14 +165,6 @@ func (l *Life) begin() {
 	l.declare()
 	l.relist()
 	l.catchUp()
-}
-
-// build loads a program, leaving a core free. A host that starts with sixty Bodies would otherwise
-// have its loops and heartbeats queue behind sixty parsers, and hold all their garbage at once.
-func (h *Host) build(p *shape.Program) []component.Instance {
-	h.building <- struct{}{}
-	defer func() { <-h.building }()
-	return program.Load(p, h.options.Registry)
 }
 
 // turn handles some events, and then gives the Member its round.

@@ -139,6 +139,12 @@ func (p *Plan) HostOf(c int) (Host, bool) {
 	return p.Hosts[p.Placement[c]-1], true
 }
 
+// Employs reports whether any component is placed on a host.
+func (p *Plan) Employs(host Host) bool {
+	at := slices.Index(p.Hosts, host)
+	return at >= 0 && slices.Contains(p.Placement, byte(at+1))
+}
+
 // Reason returns why component c is refused.
 func (p *Plan) Reason(c int) string {
 	for _, r := range p.Refusals {
