@@ -5,89 +5,118 @@ import (
 	"time"
 )
 
-// The rhythm of heartbeats. A session that wrote within the last quietEnough skips its beat,
-// so a live host is never quiet for longer than longestQuiet.
-const (
-	beatEvery    = 100 * time.Millisecond
-	quietEnough  = 25 * time.Millisecond
-	longestQuiet = beatEvery + quietEnough
-)
-
-// A host with more than crowd sessions, which is more than one Body needs, makes only one beat in
-// sparseStride. It says so in each write, and its peers allow it that much more silence.
-const (
-	crowd        = 16
-	sparseStride = 3
-)
-
 // The detector's tuning; journal/failure-detection.md has the measurements behind it.
 const (
-	leastTolerance = 275 * time.Millisecond
-	mostTolerance  = 2 * time.Second
-	// harmless is lateness that any busy machine shows, and that says nothing about the link.
+	// margin is the stall that any link is allowed, beyond what its peer has pledged.
+	margin        = 175 * time.Millisecond
+	mostTolerance = 2 * time.Second
+	// harmless is lateness that any busy machine shows, and that says nothing.
 	harmless = 10 * time.Millisecond
+	// absence is a silence that costs more to wait out than to replan for. It earns no patience.
+	absence = 750 * time.Millisecond
 	// weight turns lateness into tolerance, and memory is the time in which that fades by 1/e.
 	weight = 4
 	memory = 15 * time.Second
-	// probation is how much punctual traffic a new session needs before its evidence is trusted.
-	// Each late arrival during it adds setback. A write vouches for at most glimpse, because
-	// sparse heartbeats slip between the stalls that a stream would meet.
+	// probation is how much punctual traffic a new link needs before its evidence is trusted.
+	// Each late arrival during it adds setback. A write vouches for at most glimpse, or half the
+	// time between sparse heartbeats, because they slip between the stalls that a stream would meet.
 	probation = 5 * time.Second
 	setback   = time.Second
 	glimpse   = 50 * time.Millisecond
 )
 
+// Beat starts every write.
+type Beat struct {
+	// Quiet is how long the sender had nothing on its way before this write.
+	Quiet time.Duration
+	// Pledge is how soon it expects to write again, allowing for its own stalls.
+	Pledge time.Duration
+}
+
 // Detector decides how long a link may be silent before its peer counts as lost.
 //
-// Every write says how long its sender had been quiet, so the receiver knows how much later
-// than its predecessor it arrived. The tolerance is a floor plus a fading sum of that lateness.
-// A sum, unlike a maximum, treats one hiccup on a wire lightly, yet learns from the many small
-// delays of a bad radio link to expect the rare long ones before it has met any.
+// Silence has three causes, and each host answers for its own. The sender's is in its pledge, the
+// receiver's is never counted, and what remains is the link's lateness. The tolerance is the pledge,
+// a margin, and a fading sum of that lateness. A sum, unlike a maximum, treats one hiccup on a wire
+// lightly, yet learns from the many small delays of a bad radio link to expect the rare long ones
+// before it has met any.
 //
 // It reads no clock and is not safe for concurrent use. The zero value is ready for Start.
 type Detector struct {
+	arrived, pledge time.Duration
 	// unproven is what remains of the probation.
-	arrived, unproven time.Duration
-	// debt is the weighted lateness as it stood at debtAt.
-	debt, debtAt time.Duration
-	// skipped counts the beats that the peer leaves out after each that it makes.
-	skipped time.Duration
+	unproven time.Duration
+	// debt is the weighted lateness.
+	debt   fading
+	gaveUp bool
 }
 
-// Start begins a session. What earlier sessions showed about the link still counts.
-func (d *Detector) Start(now time.Duration) { d.arrived, d.unproven = now, probation }
+// Start begins a session with a process, or at an address, that is new.
+func (d *Detector) Start(now time.Duration) {
+	d.Resume(now)
+	d.unproven = probation
+}
 
-// Expect says that the peer makes one beat in stride from now on.
-func (d *Detector) Expect(stride time.Duration) { d.skipped = stride - 1 }
-
-// Arrive records a write whose sender had been quiet for the given time before it.
-func (d *Detector) Arrive(now, quiet time.Duration) {
-	late := now - d.arrived - min(quiet, longestQuiet+d.skipped*beatEvery)
-	if late <= harmless {
-		d.unproven = max(d.unproven-min(now-d.arrived, glimpse+d.skipped*glimpse), 0)
-	} else if d.unproven > 0 {
-		d.unproven = min(d.unproven+setback, probation)
+// Resume begins another session over the same link, which is trusted as far as it was.
+// A peer that is back at once was there all along, so its link is given longer next time.
+func (d *Detector) Resume(now time.Duration) {
+	d.debt = fading{d.owed(), now}
+	if d.gaveUp && now-d.arrived < absence {
+		d.charge(now, now-d.arrived)
 	}
-	d.charge(now, late)
-	d.arrived = now
+	d.arrived, d.pledge, d.gaveUp = now, beatEvery, false
 }
 
-// GiveUp records that the session ended in silence, so that a link which only stalled
-// is given longer next time.
-func (d *Detector) GiveUp(now time.Duration) { d.charge(now, leastTolerance) }
+// Arrive records a write, and the longest silence that was seen since the one before.
+func (d *Detector) Arrive(now, silence time.Duration, beat Beat) {
+	if late := silence - beat.Quiet; late <= harmless {
+		vouched := max(glimpse, min(beat.Quiet, sparseBeat)/2)
+		d.unproven = max(d.unproven-min(now-d.arrived, vouched), 0)
+	} else {
+		d.charge(now, late)
+		if d.unproven > 0 {
+			d.unproven = min(d.unproven+setback, probation)
+		}
+	}
+	d.arrived, d.pledge = now, beat.Pledge
+}
+
+// GiveUp records that the session ended in silence.
+func (d *Detector) GiveUp() { d.gaveUp = true }
 
 // Tolerance is the silence, from the last arrival on, that counts as loss.
 func (d *Detector) Tolerance() time.Duration {
 	caution := time.Duration(float64(mostTolerance) * float64(d.unproven) / float64(probation))
-	return min(leastTolerance+d.skipped*beatEvery+caution+d.owed(d.arrived), mostTolerance)
+	return min(d.LeastTolerance()+caution+d.owed(), mostTolerance)
 }
 
+// LeastTolerance is what Tolerance would be if the link were flawless.
+func (d *Detector) LeastTolerance() time.Duration { return min(d.pledge+margin, mostTolerance) }
+
 func (d *Detector) charge(now, late time.Duration) {
-	if late > harmless {
-		d.debt, d.debtAt = min(d.owed(now)+weight*(late-harmless), 2*mostTolerance), now
+	d.debt = fading{min(d.debt.at(now)+weight*max(late-harmless, 0), 2*mostTolerance), now}
+}
+
+func (d *Detector) owed() time.Duration { return d.debt.at(d.arrived) }
+
+// strain is a host's longest recent stall of its own.
+type strain struct{ worst fading }
+
+// strainWeight is how many times its longest recent stall a host asks its peers to wait for.
+const strainWeight = 3
+
+func (s *strain) note(now, stall time.Duration) {
+	if stall < absence && stall-harmless > s.worst.at(now) {
+		s.worst = fading{stall - harmless, now}
 	}
 }
 
-func (d *Detector) owed(now time.Duration) time.Duration {
-	return time.Duration(float64(d.debt) * math.Exp(-float64(max(0, now-d.debtAt))/float64(memory)))
+// allowance is what the host adds to its pledges.
+func (s *strain) allowance(now time.Duration) time.Duration { return strainWeight * s.worst.at(now) }
+
+// fading is an amount as it stood at some time.
+type fading struct{ amount, since time.Duration }
+
+func (f fading) at(now time.Duration) time.Duration {
+	return time.Duration(float64(f.amount) * math.Exp(-float64(max(0, now-f.since))/float64(memory)))
 }

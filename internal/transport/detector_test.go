@@ -22,6 +22,31 @@ type judge interface {
 	Tolerance() time.Duration
 }
 
+// summed is the product's detector, on a receiver that never stalls.
+type summed struct {
+	transport.Detector
+	arrived time.Duration
+}
+
+func (s *summed) Start(now time.Duration) {
+	if s.arrived = now; now == 0 {
+		s.Detector.Start(now)
+	} else {
+		s.Resume(now)
+	}
+}
+
+func (s *summed) Arrive(now, quiet time.Duration) {
+	pledge := 100 * ms
+	if quiet <= 10*ms {
+		pledge = 20 * ms
+	}
+	s.Detector.Arrive(now, now-s.arrived, transport.Beat{Quiet: quiet, Pledge: pledge})
+	s.arrived = now
+}
+
+func (s *summed) GiveUp(time.Duration) { s.Detector.GiveUp() }
+
 type fixed time.Duration
 
 func (fixed) Start(time.Duration)        {}
@@ -53,7 +78,7 @@ var judges = []struct {
 	{"fixed 500 ms", func() judge { return fixed(500 * ms) }},
 	{"fixed 2 s", func() judge { return fixed(2 * time.Second) }},
 	{"worst lateness", func() judge { return new(worstLateness) }},
-	{"summed lateness", func() judge { return new(transport.Detector) }},
+	{"summed lateness", func() judge { return new(summed) }},
 }
 
 func profile(p impair.Profile) func(*rand.Rand) impair.Delay {
@@ -124,7 +149,7 @@ func TestTheDetectorIsQuickOnAWireAndPatientOnBadWiFi(t *testing.T) {
 	for i, trace := range traces[:3] {
 		for seed := range uint64(10) {
 			for _, every := range []time.Duration{100 * ms, 10 * ms} {
-				lost, tolerances := simulate(new(transport.Detector), trace.make(rand.New(rand.NewPCG(seed, 0))), every)
+				lost, tolerances := simulate(new(summed), trace.make(rand.New(rand.NewPCG(seed, 0))), every)
 				slices.Sort(tolerances)
 				median, limit := tolerances[len(tolerances)/2], []time.Duration{275 * ms, 400 * ms, 2000 * ms}[i]
 				if lost > 0 || median > limit {

@@ -98,7 +98,7 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 
 // provesAlive waits until the session is heard from or has ended.
 func (s *session) provesAlive(ctx context.Context) (bool, error) {
-	ticker := time.NewTicker(quietEnough)
+	ticker := time.NewTicker(briskBeat)
 	defer ticker.Stop()
 	for heard := s.socket.lastHeard(); ; {
 		select {
@@ -127,6 +127,13 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	case p.session != nil:
 		return p.session, nil
 	}
+	seen, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	if seen == p.seen && process == p.process {
+		p.detector.Resume(now())
+	} else {
+		p.detector.Start(now())
+	}
+	p.seen, p.process = seen, process
 	s := newSession(key, process, socket, conn, p.detector)
 	s.introduced = func(other ident.Key, addr string) { t.introduced(key, other, addr) }
 	s.opened()
@@ -134,7 +141,6 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 		s.list(e, !e.hidden)
 	}
 	p.session, p.problem, p.refusedAt = s, "", ""
-	p.seen, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
 	p.wake()
 	p.hangUp()

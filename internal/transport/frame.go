@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"net/netip"
 	"time"
 
@@ -24,33 +25,44 @@ const pieceBytes = 16 << 10
 // a host gives to one run of one Body. A piece names the slots of both ends, so none is ever
 // delivered across a restart of either.
 const (
-	frameBeat         byte = iota // milliseconds since the last write; starts every write
+	frameBeat         byte = iota // a Beat, as milliseconds in two bytes each, so that it can be filled in last
 	frameOpen                     // slot, then the Body's id
 	frameClose                    // slot
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
 	frameBulkPiece                // the same, in the other order of messages
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
-	frameSparseBeat               // a beat from a crowded host, in units of sparseStride milliseconds
 )
 
 // frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
 type frame struct {
-	kind          byte
-	quiet, stride time.Duration
-	to, from      uint64
-	follow, size  uint64
-	body          ident.Body
-	port          uint64
-	key           ident.Key
+	kind         byte
+	beat         Beat
+	to, from     uint64
+	follow, size uint64
+	body         ident.Body
+	port         uint64
+	key          ident.Key
 }
 
-func appendBeat(dst []byte, quietMillis byte) []byte { return append(dst, frameBeat, quietMillis) }
-
-func strideOf(beat byte) time.Duration {
-	if beat == frameSparseBeat {
-		return sparseStride
+func appendBeat(dst []byte, beat Beat) []byte {
+	dst = append(dst, frameBeat)
+	for _, d := range [...]time.Duration{beat.Quiet, beat.Pledge} {
+		dst = binary.BigEndian.AppendUint16(dst, uint16(min(d.Milliseconds(), math.MaxUint16)))
 	}
-	return 1
+	return dst
+}
+
+func readBeat(r *bufio.Reader) (Beat, error) {
+	fields, err := r.Peek(4)
+	if err != nil {
+		return Beat{}, err
+	}
+	millis := func(at int) time.Duration {
+		return time.Duration(binary.BigEndian.Uint16(fields[at:])) * time.Millisecond
+	}
+	beat := Beat{Quiet: millis(0), Pledge: millis(2)}
+	_, err = r.Discard(len(fields))
+	return beat, err
 }
 
 func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
@@ -84,9 +96,8 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		return n
 	}
 	switch f.kind {
-	case frameBeat, frameSparseBeat:
-		f.stride = strideOf(f.kind)
-		f.quiet = time.Duration(min(number(), uint64(longestQuiet.Milliseconds()))) * f.stride * time.Millisecond
+	case frameBeat:
+		f.beat, err = readBeat(r)
 	case frameOpen:
 		if f.from = number(); err == nil {
 			_, err = io.ReadFull(r, f.body[:])

@@ -17,10 +17,9 @@ func (s *session) receive(r *bufio.Reader) error {
 			return err
 		}
 		switch f.kind {
-		case frameBeat, frameSparseBeat:
+		case frameBeat:
 			s.mu.Lock()
-			s.detector.Expect(f.stride)
-			s.detector.Arrive(s.socket.lastHeard(), f.quiet)
+			s.detector.Arrive(s.socket.lastHeard(), s.socket.takeSilence(), f.beat)
 			s.mu.Unlock()
 		case frameOpen:
 			err = s.peerOpened(f.from, f.body)

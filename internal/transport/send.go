@@ -2,7 +2,6 @@ package transport
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -26,9 +25,7 @@ type outbox struct {
 	queuedBytes int
 	// writing is set while some goroutine is the session's writer.
 	writing bool
-	wroteAt time.Duration
-	// beatKind starts each write. It changes only with a beat, so the peer hears of it at once.
-	beatKind byte
+	rhythm
 }
 
 // lane is one order of messages: a channel's ordinary ones, or its bulk ones.
@@ -99,7 +96,7 @@ func (o *outbox) countQueued(c *Channel, bytes int) {
 // opened returns ready, begun with the beat that starts every write.
 func (o *outbox) opened() []byte {
 	if len(o.ready) == 0 {
-		o.ready = appendBeat(wire.Borrow(), 0)
+		o.ready = appendBeat(wire.Borrow(), Beat{})
 	}
 	return o.ready
 }
@@ -112,10 +109,8 @@ func (o *outbox) take() []byte {
 	for len(frames) < writeBytes && len(o.turns) > 0 {
 		frames = o.takeTurn(frames)
 	}
-	// The beat is stamped in place; longestQuiet in milliseconds is a varint of one byte.
-	at := now()
-	frames[0], frames[1] = o.beatKind, byte(min((at-o.wroteAt)/strideOf(o.beatKind), longestQuiet).Milliseconds())
-	o.ready, o.wroteAt = nil, at
+	appendBeat(frames[:0], o.wrote(now()))
+	o.ready = nil
 	return frames
 }
 
@@ -159,6 +154,9 @@ func (s *session) flush() {
 
 func (s *session) drain(frames []byte) {
 	for s.write(frames, Wire.Write) {
+		s.mu.Lock()
+		s.wroteAt = now() // a wait for the link was no quiet of this host's
+		s.mu.Unlock()
 		if frames = s.next(); frames == nil {
 			return
 		}
@@ -187,20 +185,4 @@ func (s *session) write(frames []byte, how func(Wire, []byte) (int, error)) (don
 		s.end(err)
 	}
 	return done && err == nil
-}
-
-// beat writes a heartbeat, unless data is doing that job. If this is a beat that sparse hosts
-// skip, it writes one only to make up for a missed one.
-func (s *session) beat(at time.Duration, kind byte, skipped bool) {
-	due := quietEnough
-	if kind == frameSparseBeat && skipped {
-		due = sparseStride * beatEvery
-	}
-	s.mu.Lock()
-	if at-s.wroteAt >= due || kind != s.beatKind {
-		s.beatKind = kind
-		s.opened()
-	}
-	s.mu.Unlock()
-	s.flush()
 }

@@ -81,9 +81,10 @@ func newSession(peer ident.Key, process uint64, socket *socket, conn *tls.Conn, 
 		theirBodies: map[uint64]ident.Body{},
 		channels:    map[uint64]*Channel{},
 	}
-	s.detector.Start(s.began)
-	s.wroteAt = s.began
+	s.rhythm = rhythm{period: beatEvery, wroteAt: s.began}
 	socket.heard.Store(int64(s.began))
+	socket.listening.Store(int64(s.began + beatEvery))
+	socket.silence = 0
 	return s
 }
 
@@ -205,8 +206,11 @@ func (s *session) end(cause error) {
 	}
 }
 
-func (s *session) tolerance() time.Duration {
+func (s *session) tolerance(doubted bool) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if doubted {
+		return s.detector.LeastTolerance()
+	}
 	return s.detector.Tolerance()
 }

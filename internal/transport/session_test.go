@@ -16,8 +16,9 @@ type stillWire struct {
 	unread bool
 }
 
-func (w *stillWire) Unread() bool { return w.unread }
-func (w *stillWire) Close() error { return nil }
+func (w *stillWire) Unread() bool               { return w.unread }
+func (w *stillWire) Read(p []byte) (int, error) { return len(p), nil }
+func (w *stillWire) Close() error               { return nil }
 
 // tally is a Handler that checks the order of its calls.
 type tally struct {
@@ -40,6 +41,7 @@ func (h *tally) move(from, to *Channel) {
 func stillSession(t *testing.T) (*session, *stillWire, *tally) {
 	wire, handler := new(stillWire), &tally{t: t}
 	s := newSession(ident.Key{}, 0, &socket{Wire: wire}, nil, Detector{})
+	s.detector.Start(s.began)
 	s.list(&Endpoint{body: ident.Body{1}, handler: handler}, true)
 	return s, wire, handler
 }
@@ -48,7 +50,7 @@ func TestAPausedHostListensBeforeItAccuses(t *testing.T) {
 	s, wire, _ := stillSession(t)
 	woke := s.began + beatEvery + 40*time.Second
 	deadline := s.check(woke, 40*time.Second)
-	if s.cause != nil || deadline != woke+s.tolerance()-beatEvery {
+	if s.cause != nil || deadline != woke+s.tolerance(false)-beatEvery {
 		t.Fatalf("on waking: cause %v, and %v left", s.cause, deadline-woke)
 	}
 	wire.unread = true
@@ -75,7 +77,7 @@ func TestAReceiverThatFallsBehindLosesItsChannel(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	open := appendOpen(appendBeat(nil, 100), 7, ident.Body{1})
+	open := appendOpen(appendBeat(nil, Beat{Quiet: beatEvery, Pledge: beatEvery}), 7, ident.Body{1})
 	whole, _ := appendPiece(bytes.Clone(open), framePiece, 1, 7, []byte("hello"))
 	f.Add(appendClose(whole, 7))
 	f.Add(appendIntroduction(nil, ident.Key{1}, netip.MustParseAddrPort("192.0.2.1:7447")))
@@ -87,17 +89,4 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("after the end: %d bytes held, still up: %v", s.heldBytes, handler.up != nil)
 		}
 	})
-}
-
-func TestSparseBeatsAreNotLate(t *testing.T) {
-	var d Detector
-	d.Start(0)
-	d.Expect(sparseStride)
-	const gap = sparseStride * beatEvery
-	for at := gap; at < 12*time.Second; at += gap {
-		d.Arrive(at, gap)
-	}
-	if got, want := d.Tolerance(), leastTolerance+gap-beatEvery; got != want {
-		t.Errorf("the tolerance is %v, not %v", got, want)
-	}
 }

@@ -45,6 +45,10 @@ type socket struct {
 	Wire
 	tcp   tcpWire
 	heard atomic.Int64
+	// listening is the time up to which this host is known to have been ready for bytes.
+	listening atomic.Int64
+	// silence is the longest that was heard since takeSilence. Only the reader uses it.
+	silence time.Duration
 
 	corked bool
 	mu     sync.Mutex // TLS may write an alert from the reading goroutine
@@ -59,9 +63,15 @@ func newSocket(conn net.Conn) (*socket, error) {
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Wire.Read(p)
 	if n > 0 {
-		s.heard.Store(int64(now()))
+		at := int64(now())
+		s.silence = max(s.silence, time.Duration(min(at, s.listening.Load())-s.heard.Swap(at)))
 	}
 	return n, err
+}
+
+func (s *socket) takeSilence() (longest time.Duration) {
+	longest, s.silence = s.silence, 0
+	return longest
 }
 
 func (s *socket) lastHeard() time.Duration { return time.Duration(s.heard.Load()) }

@@ -54,6 +54,8 @@ type Transport struct {
 	clients *clientListener
 	// Handshakes in each direction are bounded apart, so that neither can starve the other.
 	inbound, outbound turnstile
+	// doubts wakes the watcher.
+	doubts chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -73,8 +75,9 @@ type peer struct {
 	// seen is the IP address that the last session came from or went to.
 	seen    string
 	session *session
-	// detector holds the evidence of earlier sessions.
+	// detector holds the evidence of earlier sessions, the last of which was with process.
 	detector Detector
+	process  uint64
 	// strays counts sessions in a row that ended young, and slows the next dial.
 	strays   int
 	dialling bool
@@ -97,6 +100,7 @@ func New(config Config) *Transport {
 		process:  rand.Uint64(),
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
+		doubts:   make(chan struct{}, 1),
 		peers:    map[ident.Key]*peer{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -176,7 +180,7 @@ func (t *Transport) Links() []Link {
 	for _, p := range t.peers {
 		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem}
 		if p.session != nil {
-			link.Up, link.Tolerance = true, p.session.tolerance()
+			link.Up, link.Tolerance = true, p.session.tolerance(false)
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

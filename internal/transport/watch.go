@@ -9,18 +9,36 @@ import (
 const (
 	// overslept is how late the watcher must wake to conclude that this host was not running.
 	overslept = 20 * time.Millisecond
+	// suspicious is the tolerance that lateness must have added before its cause is looked into.
+	suspicious = 40 * time.Millisecond
 	// linger keeps a session whose last Body has stopped, in case that is only restarting.
 	linger = 5 * time.Second
 )
 
 var errUnwanted = errors.New("no Body is shared any more")
 
-// UntilBeat returns the time to the next multiple of period on the calendar clock. Hosts whose
-// clocks agree then beat together, and each wakes once for all its peers and clients. Hosts whose
-// clocks disagree lose only that saving.
-func UntilBeat(period time.Duration) time.Duration {
-	at := time.Now()
-	return at.Truncate(period).Add(period).Sub(at)
+// round is one waking of the watcher.
+//
+// Rounds fall on multiples of their period on the calendar clock. Hosts whose clocks agree then beat
+// together, and each wakes once for all its peers. Hosts whose clocks disagree lose only that saving.
+type round struct {
+	at time.Duration
+	// calendar is the time of this round, and previous that of the one before.
+	calendar, previous time.Time
+	// paused is how long this host had not been running, if that was long enough to tell.
+	paused    time.Duration
+	allowance time.Duration
+	crowded   bool
+}
+
+// reaches reports whether this is the first round of a period.
+func (r round) reaches(period time.Duration) bool {
+	return !r.calendar.Truncate(period).Equal(r.previous.Truncate(period))
+}
+
+// next returns when the next period begins.
+func (r round) next(period time.Duration) time.Duration {
+	return r.at + r.calendar.Truncate(period).Add(period).Sub(r.calendar)
 }
 
 // watch sends the heartbeats of all sessions together, and ends those that have fallen silent.
@@ -28,37 +46,50 @@ func (t *Transport) watch() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var sessions []*session
-	for wake, nextBeat := now(), now(); ; {
+	var strain strain
+	var r round
+	for wake := now(); ; {
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-timer.C:
+		case <-t.doubts:
 		}
-		at := now()
-		var paused time.Duration
-		if at-wake >= overslept {
-			paused = at - wake
-		}
-		beat := at >= nextBeat
-		if beat {
-			nextBeat = at + UntilBeat(beatEvery)
-			t.sweep(at)
-		}
-		wake = nextBeat
 		sessions = t.sessions(sessions[:0])
-		kind, skipped := frameBeat, UntilBeat(sparseStride*beatEvery) <= (sparseStride-1)*beatEvery
-		if len(sessions) > crowd {
-			kind = frameSparseBeat
+		r = round{previous: r.calendar, calendar: time.Now(), at: now(), crowded: len(sessions) > crowd}
+		if r.at-wake >= overslept {
+			r.paused = r.at - wake
 		}
+		strain.note(r.at, r.at-wake)
+		r.allowance = strain.allowance(r.at)
+		if r.reaches(beatEvery) {
+			t.sweep(r.at)
+		}
+		wake = r.next(beatEvery)
 		for _, s := range sessions {
-			if beat {
-				s.beat(at, kind, skipped)
-			}
-			wake = min(wake, s.check(at, paused))
+			wake = min(wake, r.next(s.beat(r)), r.next(s.look(r)), s.check(r.at, r.paused))
 		}
 		clear(sessions)
 		timer.Reset(wake - now())
 	}
+}
+
+// look vouches that this host is listening, so that silence is the link's. It returns how often to look.
+//
+// Being awake is proof enough while the link seems punctual. Once it seems late, the fault may lie
+// with a reader that waits for a processor, so the socket must be seen to be empty.
+func (s *session) look(r round) time.Duration {
+	s.mu.Lock()
+	suspect := s.detector.owed() > suspicious
+	s.mu.Unlock()
+	period, vouched := beatEvery, beatEvery
+	if suspect {
+		period, vouched = briskBeat, harmless
+	}
+	if r.paused == 0 && (!suspect || !s.socket.Unread()) {
+		s.socket.listening.Store(int64(r.at + vouched))
+	}
+	return period
 }
 
 // check ends the session if it has been silent too long, and says when to check again.
@@ -66,10 +97,8 @@ func (t *Transport) watch() {
 // Time for which this host was paused does not count as silence. It was not listening, and its
 // peer may have been paused with it.
 func (s *session) check(at, paused time.Duration) time.Duration {
-	heard, tolerance := s.socket.lastHeard(), s.tolerance()
-	if time.Duration(s.doubted.Load()) > heard {
-		tolerance = leastTolerance
-	}
+	heard := s.socket.lastHeard()
+	tolerance := s.tolerance(time.Duration(s.doubted.Load()) > heard)
 	if heard != s.silentSince {
 		s.silentSince, s.excused = heard, 0
 	}
@@ -80,7 +109,7 @@ func (s *session) check(at, paused time.Duration) time.Duration {
 	// Bytes may be waiting for a reader that has not had its turn, or may just have been read.
 	if !s.socket.Unread() && s.socket.lastHeard() == heard {
 		s.mu.Lock()
-		s.detector.GiveUp(at)
+		s.detector.GiveUp()
 		s.mu.Unlock()
 		s.end(fmt.Errorf("silent for %v", (at - heard).Round(time.Millisecond)))
 	}
@@ -89,7 +118,13 @@ func (s *session) check(at, paused time.Duration) time.Duration {
 
 // Doubt says that another host has lost this peer. Two hosts that stop hearing it together have
 // better evidence than either link's history, so the present silence gets the least tolerance.
-func (c *Channel) Doubt() { c.session.doubted.Store(int64(now())) }
+func (c *Channel) Doubt() {
+	c.session.doubted.Store(int64(now()))
+	select {
+	case c.endpoint.transport.doubts <- struct{}{}:
+	default:
+	}
+}
 
 // sweep forgets the peers that nothing has wanted for a while.
 func (t *Transport) sweep(at time.Duration) {
