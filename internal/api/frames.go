@@ -129,7 +129,10 @@ func (s *session) deliver(id uint64, host string, chunk ledger.Chunk) {
 		return
 	}
 	s.follows[id].uncredited += len(chunk.Values)
-	s.emit(0, func(out *protocol.Buffer) { out.Chunk(id, host, chunk) })
+	s.emit(0, func(out *protocol.Buffer) {
+		out.Chunk(id, host, chunk)
+		s.pulse.delivered()
+	})
 }
 
 func (s *session) fail(id uint64, err *body.Error) {

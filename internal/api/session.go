@@ -14,7 +14,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
 	"github.com/hearthnet/bodyline/internal/shape"
-	"github.com/hearthnet/bodyline/internal/transport"
 	"github.com/hearthnet/bodyline/internal/value"
 )
 
@@ -31,6 +30,8 @@ const (
 	maxSenders  = 4096
 	// maxGathered bounds the requests handed to the loop at once.
 	maxGathered = 1024
+	// reviewEvery is how often a session too busy for beats checks that its last Hello still holds.
+	reviewEvery = protocol.BeatInterval
 )
 
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
@@ -48,15 +49,15 @@ type session struct {
 	senders  map[uint64]*value.Type
 
 	// The loop owns these.
-	follows map[uint64]*following
-	told    standing
+	follows  map[uint64]*following
+	told     standing
+	reviewed time.Time
 
-	mu   sync.Mutex
-	room *sync.Cond
-	out  protocol.Buffer
-	owed int
-	// beating is set while a beat waits for the loop.
-	beating bool
+	mu    sync.Mutex
+	room  *sync.Cond
+	out   protocol.Buffer
+	owed  int
+	pulse pulse
 }
 
 type following struct {
@@ -106,7 +107,10 @@ func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Co
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
-	life.Do(s.beat)
+	// Beats go through the loop, so that a client leaves a host whose loop is stuck.
+	s.pulse = newPulse(func() { life.Do(s.beat) })
+	defer s.pulse.timer.Stop()
+	life.Do(s.review)
 	var running sync.WaitGroup
 	running.Go(func() { s.write(conn); cancel() })
 	running.Go(func() { s.read(conn); cancel() })
@@ -140,20 +144,22 @@ func (s *session) emit(settled int, add func(*protocol.Buffer)) {
 }
 
 func (s *session) write(conn net.Conn) {
-	beat := time.NewTimer(transport.UntilBeat(protocol.BeatInterval))
-	defer beat.Stop()
 	var spare protocol.Buffer
+	changed := s.grant.Body.Changed()
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-beat.C:
-			beat.Reset(transport.UntilBeat(protocol.BeatInterval))
-			s.requestBeat()
+		case <-changed:
+			changed = s.grant.Body.Changed()
+			s.life.Do(s.review)
 		case <-s.wake:
 			s.mu.Lock()
 			s.out, spare = spare, s.out
 			s.room.Broadcast()
+			if spare.Len() > 0 {
+				s.pulse.spoke(s.owed > 0)
+			}
 			s.mu.Unlock()
 			if spare.Flush(conn) != nil {
 				return
@@ -162,32 +168,25 @@ func (s *session) write(conn net.Conn) {
 	}
 }
 
-// requestBeat goes through the loop, so that a client leaves a host whose loop is stuck.
-func (s *session) requestBeat() {
-	s.mu.Lock()
-	waiting := s.beating
-	s.beating = true
-	s.mu.Unlock()
-	if !waiting {
-		s.life.Do(s.beat)
+func (s *session) beat(m *body.Member) {
+	s.review(m)
+	var majority uint64
+	if s.told.majority {
+		majority = 1
 	}
+	s.emit(0, func(out *protocol.Buffer) {
+		out.Numbers(protocol.KindBeat, majority, uint64(s.pulse.slacken().Milliseconds()))
+	})
 }
 
-func (s *session) beat(m *body.Member) {
+// review sends a new Hello if the last no longer holds.
+func (s *session) review(m *body.Member) {
 	status := m.Status()
 	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason, s.grant.Body.Host().WaveGap()}
-	s.emit(0, func(out *protocol.Buffer) {
-		s.beating = false
-		switch {
-		case now != s.told:
-			out.JSON(protocol.KindHello, 0, s.hello(status))
-		case status.Majority:
-			out.Numbers(protocol.KindBeat, 1)
-		default:
-			out.Numbers(protocol.KindBeat, 0)
-		}
-	})
-	s.told = now
+	if now != s.told {
+		s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindHello, 0, s.hello(status)) })
+	}
+	s.told, s.reviewed = now, time.Now()
 }
 
 func (s *session) hello(status body.Status) protocol.Hello {
@@ -206,7 +205,7 @@ func (s *session) hello(status body.Status) protocol.Hello {
 func (s *session) read(conn net.Conn) {
 	frames := bufio.NewReaderSize(conn, 32<<10)
 	for {
-		frame, err := protocol.ReadFrame(frames)
+		frame, err := s.readFrame(frames)
 		if err != nil || s.take(frame) != nil {
 			return
 		}
@@ -220,6 +219,9 @@ func (s *session) read(conn net.Conn) {
 				for _, f := range work {
 					f(m)
 				}
+				if time.Since(s.reviewed) >= reviewEvery {
+					s.review(m)
+				}
 				s.owe(-len(work) * batchWeight)
 			})
 		}
@@ -229,9 +231,24 @@ func (s *session) read(conn net.Conn) {
 	}
 }
 
+// readFrame owes for a frame from its first byte on, since the client of a long upload is waiting.
+func (s *session) readFrame(frames *bufio.Reader) (protocol.Frame, error) {
+	if _, err := frames.Peek(1); err != nil {
+		return protocol.Frame{}, err
+	}
+	if !protocol.FrameWaiting(frames) {
+		s.owe(1)
+		defer s.owe(-1)
+	}
+	return protocol.ReadFrame(frames)
+}
+
 func (s *session) owe(weight int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.owed == 0 {
+		s.pulse.asked()
+	}
 	if s.owed += weight; weight < 0 {
 		s.room.Broadcast()
 	}

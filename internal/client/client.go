@@ -58,9 +58,9 @@ type Client struct {
 	cancel  context.CancelFunc
 	start   sync.Once
 	running sync.WaitGroup
-	// trouble wakes the keeper, and chores the housekeeper.
-	trouble, chores signal
-	gaps            gaps
+	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
+	trouble, chores, roused signal
+	gaps                    gaps
 
 	// mu guards the rest, and the state of every link, sender and receiver.
 	mu      sync.Mutex
@@ -73,6 +73,8 @@ type Client struct {
 	changed chan struct{}
 	streams map[stream]struct{}
 	due     []stream
+	// dozing is set while no stream needs tending.
+	dozing bool
 }
 
 // stream is a Sender or a Receiver. All its methods but announce are called with Client.mu held.
@@ -81,8 +83,8 @@ type stream interface {
 	transmit(l *link)
 	// detach forgets everything that was under way on a link that is gone.
 	detach()
-	// tend is called every tick, and when the refusal changes.
-	tend(now time.Time)
+	// tend is called every tick, and when the refusal changes. It reports whether it needs another tick.
+	tend(now time.Time) bool
 	// announce makes the callbacks that are owed.
 	announce()
 	mark() *bool
@@ -118,7 +120,7 @@ func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, ctx: ctx, cancel: cancel, body: options.Body,
-		trouble: newSignal(), chores: newSignal(),
+		trouble: newSignal(), chores: newSignal(), roused: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{},
 	}
 }
@@ -198,7 +200,7 @@ func (c *Client) Close() error {
 	c.refuse(ErrClosed)
 	c.mu.Unlock()
 	c.running.Wait()
-	c.housekeep()
+	c.housekeep(false)
 	return nil
 }
 
@@ -254,6 +256,7 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 
 // schedule has the link's writer ask s for what it has to send.
 func (c *Client) schedule(s stream) {
+	c.rouse()
 	if marked := s.mark(); !*marked {
 		*marked = true
 		c.due = append(c.due, s)
@@ -282,31 +285,51 @@ func (c *Client) refuse(refusal *protocol.Error) {
 const tick = 100 * time.Millisecond
 
 func (c *Client) keepHouse() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-c.roused:
+			timer.Reset(tick)
+		case <-timer.C:
+			if c.housekeep(true) {
+				timer.Reset(tick)
+			}
 		case <-c.chores:
+			c.housekeep(false)
 		case <-c.ctx.Done():
 			return
 		}
-		c.housekeep()
 	}
 }
 
-func (c *Client) housekeep() {
+// rouse sees to it that another tick comes. It needs c.mu.
+func (c *Client) rouse() {
+	if c.dozing {
+		c.dozing = false
+		c.roused.raise()
+	}
+}
+
+// housekeep tends every stream, and reports whether any needs another tick.
+func (c *Client) housekeep(ticked bool) (again bool) {
 	now := time.Now()
 	c.mu.Lock()
 	streams := make([]stream, 0, len(c.streams))
 	for s := range c.streams {
-		s.tend(now)
+		again = s.tend(now) || again
 		streams = append(streams, s)
+	}
+	if again {
+		c.rouse()
+	} else if ticked {
+		c.dozing = true
 	}
 	c.mu.Unlock()
 	for _, s := range streams {
 		s.announce()
 	}
+	return again
 }
 
 // signal wakes one goroutine. Raising it never blocks, and several raises may count as one.

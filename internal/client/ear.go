@@ -7,11 +7,15 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
 const (
-	minSilence = 300 * time.Millisecond
+	minSilence = 200 * time.Millisecond
 	maxSilence = 2 * time.Second
+	// A host that has lately taken slowGap to answer is allowed another beat.
+	slowGap = protocol.BeatInterval / 2
 	// secondLook is the end of each silence. If it takes much longer than it should, this process
 	// was paused or starved, and the silence may be its own.
 	secondLook  = 30 * time.Millisecond
@@ -25,15 +29,19 @@ type gaps struct {
 	at      time.Time
 }
 
-// limit is the silence that counts as loss.
+// limit is the silence that counts as loss while an answer is awaited.
 func (g *gaps) limit(now time.Time) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return min(max(g.faded(now)*3/2, minSilence), maxSilence)
+	longest := g.faded(now)
+	if longest < slowGap {
+		return minSilence
+	}
+	return min(max(longest*3/2, minSilence+protocol.BeatInterval), maxSilence)
 }
 
 func (g *gaps) observe(now time.Time, gap time.Duration) {
-	if gap*3/2 <= minSilence || gap > maxSilence {
+	if gap < slowGap || gap > maxSilence {
 		return
 	}
 	g.mu.Lock()
@@ -56,37 +64,86 @@ type ear struct {
 	gaps *gaps
 	// accuse is nil until the link is adopted.
 	accuse func(silent bool)
+
+	mu sync.Mutex
+	// pledge is the longest silence that the host has promised, and askedAt is since when an answer
+	// has been awaited, or zero.
+	pledge  time.Duration
+	askedAt time.Time
+	// began is when the present Read did, until its second look.
+	began time.Time
 }
+
+// expect notes the host's pledge, and whether it owes an answer.
+func (e *ear) expect(pledge time.Duration, answer bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.pledge = pledge
+	switch {
+	case !answer:
+		e.askedAt = time.Time{}
+	case e.askedAt.IsZero():
+		e.askedAt = time.Now()
+		if !e.began.IsZero() {
+			_ = e.conn.SetReadDeadline(e.deadline()) // the Read reports a broken connection
+		}
+	}
+}
+
+// due is the time after which the host is late. It needs e.mu, as does deadline.
+func (e *ear) due() time.Time {
+	pledged := e.began.Add(e.pledge)
+	switch {
+	case e.askedAt.IsZero() || e.askedAt.After(pledged):
+		return pledged
+	case e.askedAt.After(e.began):
+		return e.askedAt
+	}
+	return e.began
+}
+
+func (e *ear) deadline() time.Time { return e.due().Add(e.gaps.limit(e.began) - secondLook) }
 
 func (e *ear) Read(p []byte) (int, error) {
 	if e.accuse == nil {
 		return e.conn.Read(p)
 	}
-	began := time.Now()
-	n, quiet, err := e.listen(p, began.Add(e.gaps.limit(began)-secondLook))
-	for quiet {
+	n, due, err := e.firstLook(p)
+	for n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		looked := time.Now()
-		n, quiet, err = e.listen(p, looked.Add(secondLook))
-		if quiet && time.Since(looked) < 2*secondLook {
+		n, err = e.listen(p, looked.Add(secondLook))
+		if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && time.Since(looked) < 2*secondLook {
 			e.accuse(true)
-			n, quiet, err = e.listen(p, time.Time{})
+			n, err = e.listen(p, time.Time{})
 			e.accuse(err != nil)
 		}
 	}
-	now := time.Now()
-	if err == nil {
-		e.gaps.observe(now, now.Sub(began))
+	if n > 0 {
+		now := time.Now()
+		e.gaps.observe(now, now.Sub(due))
+		return n, nil
 	}
-	return n, err
+	return 0, err
 }
 
-func (e *ear) listen(p []byte, until time.Time) (n int, quiet bool, err error) {
+// firstLook reads until a deadline that a request may bring forward.
+func (e *ear) firstLook(p []byte) (n int, due time.Time, err error) {
+	e.mu.Lock()
+	e.began = time.Now()
+	err = e.conn.SetReadDeadline(e.deadline())
+	e.mu.Unlock()
+	if err == nil {
+		n, err = e.conn.Read(p)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	due, e.began = e.due(), time.Time{}
+	return n, due, err
+}
+
+func (e *ear) listen(p []byte, until time.Time) (int, error) {
 	if err := e.conn.SetReadDeadline(until); err != nil {
-		return 0, false, err
+		return 0, err
 	}
-	n, err = e.conn.Read(p)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return n, n == 0, nil
-	}
-	return n, false, err
+	return e.conn.Read(p)
 }

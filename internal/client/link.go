@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/nonblock"
@@ -26,6 +27,8 @@ type link struct {
 	wake   signal
 
 	hello protocol.Hello
+	// pledge is the longest that the host will be silent while it owes no answer.
+	pledge time.Duration
 	// silent is set while the host says nothing. gaveUp is set from when it answers Unavailable
 	// until it has a majority again; a host that merely lacks one still holds work for a while.
 	silent bool
@@ -42,7 +45,7 @@ type link struct {
 // connect opens a link and waits for the host's hello.
 func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	l := &link{
-		client: c, target: t, gone: make(chan struct{}), wake: newSignal(),
+		client: c, target: t, gone: make(chan struct{}), wake: newSignal(), pledge: protocol.BeatInterval,
 		calls: map[uint64]func(protocol.Reply){}, batches: map[uint64]*batch{}, follows: map[uint64]*Receiver{},
 	}
 	var err error
@@ -51,7 +54,7 @@ func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	} else if l.conn, err = c.dial(ctx, t); err != nil {
 		return nil, err
 	}
-	l.ear = &ear{conn: l.conn, gaps: &c.gaps}
+	l.ear = &ear{conn: l.conn, gaps: &c.gaps, pledge: l.pledge}
 	l.frames = bufio.NewReaderSize(l.ear, 32<<10)
 	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
 	err = l.greet()
@@ -131,6 +134,7 @@ func (l *link) write() {
 			c.due = c.due[:0]
 		}
 		l.out, spare = spare, l.out
+		l.brief()
 		rest := l.pace.wrote(flying, len(l.batches), l.lastID, l.hello.Gap)
 		c.mu.Unlock()
 		if err := spare.Flush(l.conn); err != nil {
@@ -140,6 +144,9 @@ func (l *link) write() {
 		alarm.Sleep(rest)
 	}
 }
+
+// brief tells the ear what to expect.
+func (l *link) brief() { l.ear.expect(l.pledge, len(l.calls)+len(l.batches) > 0) }
 
 func (l *link) read() {
 	l.ear.accuse = l.setSilent
@@ -169,6 +176,10 @@ func (l *link) handle(frame protocol.Frame) error {
 		return net.ErrClosed
 	}
 	touched, err := l.apply(frame)
+	l.brief()
+	if frame.Kind != protocol.KindBeat {
+		c.rouse()
+	}
 	c.mu.Unlock()
 	if touched != nil {
 		touched.announce()
@@ -191,6 +202,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		b.sender.answer(b, receipt)
 		return b.sender, nil
 	case protocol.KindChunk:
+		l.pledge = protocol.BeatInterval
 		host, chunk, err := protocol.ReadChunk(frame.Payload)
 		r := l.follows[frame.ID]
 		if err != nil || r == nil {
@@ -199,6 +211,8 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		r.arrive(host, chunk)
 		return r, nil
 	case protocol.KindBeat:
+		r := wire.NewReader(frame.Payload)
+		l.pledge = min(time.Duration(r.Small())*time.Millisecond, protocol.IdleBeatInterval)
 		l.stand(frame.ID == 1)
 	case protocol.KindHello:
 		var hello protocol.Hello

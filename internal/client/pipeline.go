@@ -308,7 +308,7 @@ func (s *Sender) detach() {
 	s.rewind = true
 }
 
-func (s *Sender) tend(now time.Time) {
+func (s *Sender) tend(now time.Time) bool {
 	refusal := s.client.refusal
 	if refusal == ErrClosed {
 		s.end(verdict{fate: Refused, reason: refusal.Reason})
@@ -335,6 +335,7 @@ func (s *Sender) tend(now time.Time) {
 	if s.sent < len(s.queue) || s.rewind && len(s.queue) > 0 {
 		s.client.schedule(s)
 	}
+	return len(s.queue) > 0 || s.held > 0 || !s.notBefore.IsZero() || !s.waryUntil.IsZero()
 }
 
 func (s *Sender) overdue(b *batch) string {

@@ -229,6 +229,7 @@ func (r *Receiver) dequeue() (arrival, bool) {
 	}
 	if chunk.id == r.id {
 		r.credit += chunk.size
+		c.rouse()
 	}
 	if r.credit >= creditBytes || r.id == 0 {
 		c.schedule(r)
@@ -256,6 +257,7 @@ func (r *Receiver) Ack(seq uint64) {
 	defer r.client.mu.Unlock()
 	if r.follow.Reader != 0 {
 		r.acked = max(r.acked, min(seq, r.follow.Next-1))
+		r.client.rouse()
 	}
 }
 
@@ -342,11 +344,11 @@ func (r *Receiver) end(err error) {
 	close(r.over)
 }
 
-func (r *Receiver) tend(now time.Time) {
+func (r *Receiver) tend(now time.Time) bool {
 	c := r.client
 	if c.refusal != nil && c.refusal.Code != body.Unavailable {
 		r.end(c.refusal)
-		return
+		return false
 	}
 	r.paused = false
 	if r.id == 0 || r.credit >= creditBytes/4 {
@@ -362,6 +364,7 @@ func (r *Receiver) tend(now time.Time) {
 			}
 		})
 	}
+	return r.id == 0 || r.acked > r.ackSaved
 }
 
 func (r *Receiver) mark() *bool { return &r.marked }

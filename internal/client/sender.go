@@ -164,6 +164,7 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 	}
 
 	c.mu.Lock()
+	c.rouse()
 	s.last++
 	n := s.last
 	if n <= s.earlier.Cursor {
