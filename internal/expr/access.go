@@ -34,7 +34,7 @@ func (c *checker) variable(path hcl.Traversal) node {
 		return c.slotted(slot, path)
 	case name == "now" && !c.Timeless:
 		c.outmost = -1
-		now := node{of: value.TimeType, run: func(f *frame) value.Value { return value.UnixNano(f.now) }}
+		now := node{of: value.TimeType, run: func(f *frame) value.Value { return value.UnixNano(f.Now) }}
 		return c.traverse(now, "", path[1:])
 	case (name == "const" || name == "param") && c.Constant != nil && len(path) > 1:
 		v, of := c.Constant(path.SourceRange(), name, stepName(path[1]))
@@ -46,13 +46,13 @@ func (c *checker) variable(path hcl.Traversal) node {
 	panic(c.unknown(name, at))
 }
 
-// slotted reads a variable. The commonest expression of all, value.field, is a single closure.
+// slotted reads a variable. The commonest expression of all, value.field, is a place too.
 func (c *checker) slotted(slot int, path hcl.Traversal) node {
-	root := node{of: c.Vars[slot].Type, run: func(f *frame) value.Value { return f.slots[slot] }}
+	root := placed(place{int32(slot), allFields}, c.Vars[slot].Type)
 	n := c.traverse(root, c.pathOf(path[:1]), path[1:])
 	if len(path) == 2 && root.of.Kind() == value.KindRecord {
 		field, _ := root.of.FieldIndex(stepName(path[1]))
-		n.run = func(f *frame) value.Value { return f.slots[slot].Index(field) }
+		return placed(place{int32(slot), int32(field)}, n.of)
 	}
 	return n
 }

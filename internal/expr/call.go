@@ -79,27 +79,24 @@ func (c call) arity(least, most int, usage string) {
 type form struct {
 	result  typ
 	params  []typ
-	compile func(args []code) code
+	compile func(args []node) code
 }
 
 func one(result, a typ, compute func(a val) val) form {
-	return form{result, []typ{a}, func(args []code) code {
-		a := args[0]
-		return func(f *frame) val { return compute(a(f)) }
+	return form{result, []typ{a}, func(args []node) code {
+		a := args[0].operand()
+		return func(f *frame) val { return compute(a.get(f)) }
 	}}
 }
 
 func two(result, a, b typ, compute func(a, b val) val) form {
-	return form{result, []typ{a, b}, func(args []code) code {
-		a, b := args[0], args[1]
-		return func(f *frame) val { return compute(a(f), b(f)) }
-	}}
+	return form{result, []typ{a, b}, func(args []node) code { return binary(args[0], args[1], compute) }}
 }
 
 func three(result, a, b, c typ, compute func(a, b, c val) val) form {
-	return form{result, []typ{a, b, c}, func(args []code) code {
-		a, b, c := args[0], args[1], args[2]
-		return func(f *frame) val { return compute(a(f), b(f), c(f)) }
+	return form{result, []typ{a, b, c}, func(args []node) code {
+		a, b, c := args[0].operand(), args[1].operand(), args[2].operand()
+		return func(f *frame) val { return compute(a.get(f), b.get(f), c.get(f)) }
 	}}
 }
 
@@ -109,7 +106,7 @@ func forms(choices ...form) function { return func(c call) node { return c.choos
 func (c call) choose(choices ...form) node {
 	for _, choice := range choices {
 		if args, ok := c.fit(choice.params); ok {
-			return node{of: choice.result, run: paid(choice.result, choice.compile(args))}
+			return paid(node{of: choice.result, run: choice.compile(args)})
 		}
 	}
 	if only := choices[0].params; len(choices) == 1 && len(only) == len(c.args) {
@@ -120,30 +117,31 @@ func (c call) choose(choices ...form) node {
 	panic(c.misfit(choices))
 }
 
-func (c call) fit(params []typ) ([]code, bool) {
+func (c call) fit(params []typ) ([]node, bool) {
 	if len(params) != len(c.args) {
 		return nil, false
 	}
-	args := make([]code, len(params))
+	args := make([]node, len(params))
 	for i, param := range params {
 		arg, err := tryConvert(c.args[i], param)
 		if err != nil {
 			return nil, false
 		}
-		args[i] = paid(param, arg.run)
+		args[i] = paid(arg)
 	}
 	return args, true
 }
 
 // paid charges for the length of each text and list that a form takes or gives.
-func paid(of typ, run code) code {
-	switch of.Kind() {
+func paid(n node) node {
+	from := n.operand()
+	switch n.of.Kind() {
 	case value.KindString, value.KindBytes:
-		return func(f *frame) val { return f.scan(run(f)) }
+		return n.computed(func(f *frame) val { return f.scan(from.get(f)) })
 	case value.KindList:
-		return func(f *frame) val { return f.walk(run(f)) }
+		return n.computed(func(f *frame) val { return f.walk(from.get(f)) })
 	}
-	return run
+	return n
 }
 
 func (c call) misfit(choices []form) *Mistake {

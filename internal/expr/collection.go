@@ -52,16 +52,16 @@ func KeyName(key hcl.Expression) (string, bool) {
 }
 
 func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
-	fields, byName := make([]value.Field, len(e.Items)), map[string]code{}
+	fields, byName := make([]value.Field, len(e.Items)), map[string]operand{}
 	for i, item := range e.Items {
 		name, ok := KeyName(item.KeyExpr)
 		if !ok {
 			reject(item.KeyExpr.Range(), "a field's name is a word or quoted text; put(map, key, value) takes a computed key")
-		} else if byName[name] != nil {
+		} else if _, repeated := byName[name]; repeated {
 			reject(item.KeyExpr.Range(), "the field %q is given twice", name)
 		}
 		n := c.check(item.ValueExpr, wantedPart(want, name))
-		fields[i], byName[name] = value.Field{Name: name, Type: n.of}, n.run
+		fields[i], byName[name] = value.Field{Name: name, Type: n.of}, n.operand()
 		c.trace("field", name)
 	}
 	c.trace("record", len(fields))
@@ -72,11 +72,17 @@ func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
 			of = v.Type
 		}
 	}
-	runs := make([]code, len(fields))
+	parts := make([]operand, len(fields))
 	for i, field := range of.Fields() {
-		runs[i] = byName[field.Name]
+		parts[i] = byName[field.Name]
 	}
-	return node{of: of, run: func(f *frame) value.Value { return value.Record(runAll(f, runs)...) }}
+	return node{of: of, run: func(f *frame) value.Value {
+		return f.Arena.Record(len(parts), func(fields []value.Value) {
+			for i, part := range parts {
+				fields[i] = part.get(f)
+			}
+		})
+	}}
 }
 
 // loop is a compiled for expression.

@@ -41,25 +41,25 @@ func Compile(e hcl.Expression, want *value.Type, env Env) (compiled *Expr, mista
 	mistake = Catch(func() {
 		c.declare(e.Range())
 		n := c.check(e, want)
-		compiled = &Expr{label: env.Label, of: n.of, run: n.run, slots: c.slots, fixed: n.constant}
+		compiled = &Expr{label: env.Label, of: n.of, root: n.operand()}
 	})
 	return compiled, mistake
 }
 
 // Fixed returns an expression that always gives v.
 func Fixed(v value.Value, of *value.Type) *Expr {
-	return &Expr{of: of, run: constant(v, of).run, fixed: true}
+	return &Expr{of: of, root: constant(v, of).operand()}
 }
 
 // Variable returns the expression that is just its variable number i.
 func Variable(i int, of *value.Type) *Expr {
-	return &Expr{of: of, run: func(f *frame) value.Value { return f.slots[i] }}
+	return &Expr{of: of, root: operand{place: place{int32(i), allFields}}}
 }
 
 // Then returns an expression that passes e's results through next, which gives type of.
 func (e *Expr) Then(of *value.Type, next func(value.Value) (value.Value, error)) *Expr {
-	run := e.run
-	return &Expr{label: e.label, of: of, slots: e.slots, run: func(f *frame) value.Value { return must(next(run(f))) }}
+	first := e.root
+	return &Expr{label: e.label, of: of, root: operand{run: func(f *frame) value.Value { return must(next(first.get(f))) }}}
 }
 
 // node is one checked part of an expression. Closures capture its code, never the node, so a
@@ -68,6 +68,7 @@ type node struct {
 	of       *value.Type
 	run      code
 	constant bool
+	place    *place // if run only reads one
 	at       hcl.Range
 }
 
@@ -77,7 +78,6 @@ func constant(v value.Value, of *value.Type) node {
 
 type checker struct {
 	Env
-	slots   int      // the most variables in scope at once
 	outmost int      // the lowest slot that the current node reads; -1 for now
 	present []string // paths that a condition has shown not to be null
 	guards  int      // the conditions around the current node
@@ -96,7 +96,7 @@ func (c *checker) trace(parts ...any) {
 // declare brings variables into scope, and returns the first one's slot.
 func (c *checker) declare(at hcl.Range, vars ...Var) int {
 	c.Vars = append(c.Vars, vars...)
-	if c.slots = max(c.slots, len(c.Vars)); c.slots > maxSlots {
+	if len(c.Vars) > maxSlots {
 		reject(at, "loops are nested too deeply")
 	}
 	return len(c.Vars) - len(vars)
@@ -133,7 +133,7 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 // fold computes a node that reads no variable. If that fails under a condition, the condition
 // may be there to prevent it, so the failure is left for later.
 func (c *checker) fold(n node) node {
-	v, err := (&Expr{run: n.run, slots: maxSlots}).Eval(time.Time{})
+	v, err := (&Expr{root: n.operand()}).Eval(time.Time{})
 	if err == nil {
 		n.run, n.constant = constant(v, n.of).run, true
 	} else if c.guards == 0 {
@@ -152,24 +152,24 @@ func convert(n node, to *value.Type) node {
 
 func tryConvert(n node, to *value.Type) (node, error) {
 	conversion, err := converter{parseText: n.constant}.between(n.of, to)
-	run := n.run
+	from := n.operand()
 	switch n.of = to; {
 	case conversion == nil:
 	case n.constant:
 		var v value.Value
-		v, err = (&Expr{run: func(f *frame) value.Value { return conversion(run(f)) }}).Eval(time.Time{})
+		v, err = (&Expr{root: operand{run: func(f *frame) value.Value { return conversion(from.get(f)) }}}).Eval(time.Time{})
 		n.run = constant(v, to).run
 	case to == value.FloatType:
-		n.run = func(f *frame) value.Value { return value.Float(run(f).Float()) }
+		n = n.computed(func(f *frame) value.Value { return value.Float(from.get(f).Float()) })
 	default:
-		n.run = func(f *frame) value.Value { return conversion(f.walk(run(f))) }
+		n = n.computed(func(f *frame) value.Value { return conversion(f.walk(from.get(f))) })
 	}
 	return n, err
 }
 
-// unify converts nodes to the narrowest type that holds them all. A constant such as "open" or
-// "2m" takes the type of the others if it can.
-func unify(nodes ...node) (*value.Type, []code) {
+// common returns the narrowest type that holds all the nodes. A constant such as "open" or "2m"
+// takes the type of the others if it can.
+func common(nodes ...node) *value.Type {
 	of := value.NothingType
 	for _, texts := range []bool{false, true} {
 		for _, n := range nodes {
@@ -186,7 +186,12 @@ func unify(nodes ...node) (*value.Type, []code) {
 			of = wider
 		}
 	}
-	runs := make([]code, len(nodes))
+	return of
+}
+
+// unify converts nodes to their common type.
+func unify(nodes ...node) (*value.Type, []code) {
+	of, runs := common(nodes...), make([]code, len(nodes))
 	for i, n := range nodes {
 		runs[i] = convert(n, of).run
 	}

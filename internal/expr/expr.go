@@ -35,11 +35,9 @@ type Var struct {
 
 // Expr is a compiled expression. It is safe for concurrent use.
 type Expr struct {
+	root  operand
 	label string
 	of    *value.Type
-	run   code
-	slots int
-	fixed bool // run needs no frame
 }
 
 // code computes one part of an expression. It reports an error by panicking with a failure,
@@ -58,14 +56,21 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// frame is the memory of one evaluation.
-type frame struct {
-	slots [maxSlots]value.Value
-	now   int64
+// Evaluator computes expressions, one at a time.
+type Evaluator struct {
+	// Now is the variable now, in Unix nanoseconds.
+	Now int64
+	// Arena, unless it is nil, holds the records that expressions make.
+	Arena *value.Arena
+
 	steps int64
+	slots [maxSlots]value.Value
 }
 
-var frames = sync.Pool{New: func() any { return new(frame) }}
+// frame is an Evaluator as the code of an expression sees it.
+type frame Evaluator
+
+var evaluators = sync.Pool{New: func() any { return new(Evaluator) }}
 
 func (f *frame) spend(steps int) {
 	if f.steps -= int64(steps); f.steps < 0 {
@@ -89,29 +94,39 @@ func (f *frame) scan(v value.Value) value.Value {
 func (e *Expr) Type() *value.Type { return e.of }
 
 // Eval computes the expression. The arguments are its variables, in the order they were declared.
-func (e *Expr) Eval(now time.Time, args ...value.Value) (result value.Value, err error) {
-	if e.fixed {
-		return e.run(nil), nil
-	}
-	f := frames.Get().(*frame)
-	f.now, f.steps = now.UnixNano(), baseSteps
+func (e *Expr) Eval(now time.Time, args ...value.Value) (value.Value, error) {
+	evaluator := evaluators.Get().(*Evaluator)
+	evaluator.Now = now.UnixNano()
+	result, err := evaluator.Eval(e, args...)
+	evaluator.Forget()
+	evaluators.Put(evaluator)
+	return result, err
+}
+
+// Eval is Expr.Eval in the Evaluator's memory, and at its time.
+func (ev *Evaluator) Eval(e *Expr, args ...value.Value) (result value.Value, err error) {
+	f, steps := (*frame)(ev), int64(baseSteps)
 	for i, arg := range args {
 		f.slots[i] = arg
-		f.steps = min(f.steps+stepsPerByte*int64(arg.Size()), maxSteps)
+		steps += stepsPerByte * int64(arg.Size())
 	}
+	f.steps = min(steps, maxSteps)
+	finished := false
 	defer func() {
-		clear(f.slots[:max(e.slots, len(args))])
-		frames.Put(f)
-		if caught := recover(); caught != nil {
-			err = e.explain(caught)
+		if !finished {
+			err = e.explain(recover())
 		}
 	}()
 	// Size overestimates small numbers fourfold; the exact limit applies when a value is saved.
-	if result = e.run(f); result.Size() > 4*shape.MaxValueBytes {
+	if result = e.root.get(f); result.Size() > 4*shape.MaxValueBytes {
 		fail("the result is larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
+	finished = true
 	return result, nil
 }
+
+// Forget lets go of the values that the Evaluator has seen.
+func (ev *Evaluator) Forget() { clear(ev.slots[:]) }
 
 func (e *Expr) explain(caught any) error {
 	failed, ok := caught.(failure)

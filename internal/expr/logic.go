@@ -47,10 +47,11 @@ func (c *checker) shortCircuit(e *hclsyntax.BinaryOpExpr, goOn bool) node {
 
 func (c *checker) equality(a, b node, wanted bool) node {
 	c.trace("equal", wanted)
-	_, runs := unify(likeOther(a, b.of), likeOther(b, a.of))
-	left, right := runs[0], runs[1]
+	a, b = likeOther(a, b.of), likeOther(b, a.of)
+	of := common(a, b)
+	left, right := convert(a, of).operand(), convert(b, of).operand()
 	return node{of: value.BoolType, run: func(f *frame) value.Value {
-		x, y := left(f), right(f)
+		x, y := left.get(f), right.get(f)
 		f.spend(min(x.Size(), y.Size()) / bytesPerStep)
 		return value.Bool(x.Equal(y) == wanted)
 	}}

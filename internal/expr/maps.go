@@ -142,13 +142,13 @@ func mergeRecords(records []node) node {
 		}
 	}
 	return node{of: of, run: func(f *frame) val {
-		fields := make([]val, len(of.Fields()))
-		for i, run := range runs {
-			for j, field := range f.scan(run(f)).Items() {
-				fields[places[i][j]] = field
+		return f.Arena.Record(len(of.Fields()), func(fields []val) {
+			for i, run := range runs {
+				for j, field := range f.scan(run(f)).Items() {
+					fields[places[i][j]] = field
+				}
 			}
-		}
-		return value.Record(fields...)
+		})
 	}}
 }
 

@@ -116,7 +116,9 @@ func subtract(a, b int64) int64 {
 }
 
 func multiply(a, b int64) int64 {
-	overflowIf(a != 0 && (a*b/a != b || a == -1 && b == math.MinInt64))
+	if a != int64(int32(a)) || b != int64(int32(b)) { // the test takes a division
+		overflowIf(a != 0 && (a*b/a != b || a == -1 && b == math.MinInt64))
+	}
 	return a * b
 }
 

@@ -88,8 +88,11 @@ func appendText(dst []byte, text string) []byte {
 }
 
 // Decode reads the binary form of one value. Its strings and bytes share memory with data.
-func (t *Type) Decode(data []byte) (Value, error) {
-	r := reader{rest: data}
+func (t *Type) Decode(data []byte) (Value, error) { return t.DecodeIn(nil, data) }
+
+// DecodeIn is Decode with its records in an arena.
+func (t *Type) DecodeIn(arena *Arena, data []byte) (Value, error) {
+	r := reader{rest: data, arena: arena}
 	v := r.value(t)
 	if err := r.finish(); err != nil {
 		return Value{}, err
@@ -136,6 +139,7 @@ func (r *reader) skip(t *Type) (text []byte) {
 type reader struct {
 	rest   []byte
 	failed bool
+	arena  *Arena
 	// promised counts the items allocated but not yet begun. Each needs a byte of rest, which
 	// keeps nested lists from each claiming all of it.
 	promised int
@@ -170,7 +174,11 @@ func (r *reader) value(t *Type) Value {
 		r.below(1)
 		return Value{}
 	}
-	items := make([]Value, r.itemCount(t))
+	var arena *Arena // a part of a list or map can become a value of its own, which would lose the mark
+	if t.kind == KindRecord {
+		arena = r.arena
+	}
+	items, mark := arena.take(r.itemCount(t))
 	r.promised += len(items)
 	for i := 0; i < len(items) && !r.failed; i++ {
 		r.promised--
@@ -179,7 +187,7 @@ func (r *reader) value(t *Type) Value {
 			r.fail()
 		}
 	}
-	return collection(t.kind, items)
+	return collection(head(t.kind)|mark, items)
 }
 
 // itemCount returns the length of Items() for the list, map or record that comes next.

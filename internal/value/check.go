@@ -17,7 +17,7 @@ var ErrTooManyItems = fmt.Errorf("a value may have at most %d items, counting ev
 
 // CheckItems returns an error if v is past MaxItems. It walks only a value that is large enough to be.
 func (v Value) CheckItems() error {
-	if v.size > MaxItems && v.CountItems() > MaxItems {
+	if v.head.size() > MaxItems && v.CountItems() > MaxItems {
 		return ErrTooManyItems
 	}
 	return nil
@@ -51,16 +51,16 @@ func (t *Type) check(v Value) error {
 	}
 	t = t.Required()
 	switch {
-	case v.kind == KindString && (t.kind == KindString || t.kind == KindEnum):
+	case v.Kind() == KindString && (t.kind == KindString || t.kind == KindEnum):
 		_, err := t.ParseText(v.Text())
 		return err
-	case v.kind != t.kind:
-		return fmt.Errorf("expected %s, found %s", brief(t.String()), v.kind)
-	case v.kind == KindFloat && !Finite(v.Float()):
+	case v.Kind() != t.kind:
+		return fmt.Errorf("expected %s, found %s", brief(t.String()), v.Kind())
+	case v.Kind() == KindFloat && !Finite(v.Float()):
 		return fmt.Errorf("%v is not a finite number", v.Float())
-	case v.kind == KindRecord && v.Len() != len(t.fields):
+	case v.Kind() == KindRecord && v.Len() != len(t.fields):
 		return fmt.Errorf("expected %s, found a record of %d fields", brief(t.String()), v.Len())
-	case v.kind == KindMap && len(v.Items())%2 != 0:
+	case v.Kind() == KindMap && len(v.Items())%2 != 0:
 		return errors.New("a map's last key has no value")
 	}
 	return t.checkItems(v.Items())

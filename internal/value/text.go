@@ -68,7 +68,7 @@ func ParseDuration(text string) (time.Duration, error) {
 
 // Format returns v as people read it: a text, time or duration bare, and anything else as JSON.
 func (t *Type) Format(v Value) string {
-	switch v.kind {
+	switch v.Kind() {
 	case KindString:
 		return v.Text()
 	case KindInt:

@@ -45,14 +45,23 @@ type Value struct {
 	_    [0]func()      // == would compare addresses; use Equal
 	data unsafe.Pointer // the bytes of a text, or the items of a collection
 	word uint64         // a scalar's bits, or the length of data
-	head
+	head head
 }
 
-// head is a struct of its own because the compiler keeps only structs of four fields in registers.
-type head struct {
-	kind Kind
-	size uint32
-}
+// head packs a value's kind, the mark borrowed and its estimated size, so that a Value is three
+// words and a call can pass two of them in registers.
+type head uint64
+
+const (
+	// borrowed is set if some of the value is in an Arena.
+	borrowed  head = 1 << 8
+	sizeShift      = 32
+)
+
+// sized keeps sizes within an int on 32-bit hosts. Anything that large is refused anyway.
+func (h head) sized(size uint64) head { return h | head(min(size, 1<<30))<<sizeShift }
+
+func (h head) size() uint64 { return uint64(h >> sizeShift) }
 
 // Null is the value of an optional that is missing.
 func Null() Value { return Value{} }
@@ -60,44 +69,50 @@ func Null() Value { return Value{} }
 // Bool returns b as a Value.
 func Bool(b bool) Value {
 	if b {
-		return Value{head: head{kind: KindBool}, word: 1}
+		return Value{head: head(KindBool), word: 1}
 	}
-	return Value{head: head{kind: KindBool}}
+	return Value{head: head(KindBool)}
 }
 
 // Int returns n as a Value.
-func Int(n int64) Value { return Value{head: head{KindInt, 3}, word: uint64(n)} }
+func Int(n int64) Value { return Value{head: head(KindInt) | 3<<sizeShift, word: uint64(n)} }
 
 // Float returns f, which must be finite, as a Value.
-func Float(f float64) Value { return Value{head: head{KindFloat, 7}, word: math.Float64bits(f)} }
+func Float(f float64) Value {
+	return Value{head: head(KindFloat) | 7<<sizeShift, word: math.Float64bits(f)}
+}
 
 // Duration returns d as a Value.
-func Duration(d time.Duration) Value { return Value{head: head{KindDuration, 7}, word: uint64(d)} }
+func Duration(d time.Duration) Value {
+	return Value{head: head(KindDuration) | 7<<sizeShift, word: uint64(d)}
+}
 
 // Time returns t, which must satisfy TimeFits, as a Value. Its zone is not kept.
 func Time(t time.Time) Value { return UnixNano(t.UnixNano()) }
 
 // UnixNano returns the time that many nanoseconds after 1970 began.
-func UnixNano(nanos int64) Value { return Value{head: head{KindTime, 8}, word: uint64(nanos)} }
+func UnixNano(nanos int64) Value {
+	return Value{head: head(KindTime) | 8<<sizeShift, word: uint64(nanos)}
+}
 
 // TimeFits reports whether a Value can hold t: the years 1678 to 2261 fit.
 func TimeFits(t time.Time) bool { return time.Unix(0, t.UnixNano()).Equal(t) }
 
 // String returns s, which must be UTF-8, as a string or a member of an enum.
 func String(s string) Value {
-	return Value{head: head{KindString, clamp(uint64(len(s)))}, data: unsafe.Pointer(unsafe.StringData(s)), word: uint64(len(s))}
+	return Value{head: head(KindString).sized(uint64(len(s))), data: unsafe.Pointer(unsafe.StringData(s)), word: uint64(len(s))}
 }
 
 // Bytes returns b as a Value.
 func Bytes(b []byte) Value {
-	return Value{head: head{KindBytes, clamp(uint64(len(b)))}, data: unsafe.Pointer(unsafe.SliceData(b)), word: uint64(len(b))}
+	return Value{head: head(KindBytes).sized(uint64(len(b))), data: unsafe.Pointer(unsafe.SliceData(b)), word: uint64(len(b))}
 }
 
 // List returns a list of items.
-func List(items ...Value) Value { return collection(KindList, items) }
+func List(items ...Value) Value { return collection(head(KindList), items) }
 
 // Record returns a record of fields in the order of Type.Fields, which is by name.
-func Record(fields ...Value) Value { return collection(KindRecord, fields) }
+func Record(fields ...Value) Value { return collection(head(KindRecord), fields) }
 
 // Map returns a map of entries.
 func Map(entries map[string]Value) Value {
@@ -114,27 +129,24 @@ func Map(entries map[string]Value) Value {
 }
 
 // SortedMap returns a map of alternating keys and values, with the keys strictly ascending.
-func SortedMap(pairs []Value) Value { return collection(KindMap, pairs) }
+func SortedMap(pairs []Value) Value { return collection(head(KindMap), pairs) }
 
-func collection(kind Kind, items []Value) Value {
-	size := uint64(len(items))
+func collection(h head, items []Value) Value {
+	size, marks := uint64(len(items)), head(0)
 	for i := range items {
-		size += uint64(items[i].size)
+		size, marks = size+items[i].head.size(), marks|items[i].head
 	}
-	return Value{head: head{kind, clamp(size)}, data: unsafe.Pointer(unsafe.SliceData(items)), word: uint64(len(items))}
+	return Value{head: (h | marks&borrowed).sized(size), data: unsafe.Pointer(unsafe.SliceData(items)), word: uint64(len(items))}
 }
 
-// clamp keeps sizes within an int on 32-bit hosts. Anything that large is refused anyway.
-func clamp(size uint64) uint32 { return uint32(min(size, 1<<30)) }
-
 // Kind returns the value's form.
-func (v Value) Kind() Kind { return v.kind }
+func (v Value) Kind() Kind { return Kind(v.head) }
 
 // IsNull reports whether v is a missing optional.
-func (v Value) IsNull() bool { return v.kind == KindNull }
+func (v Value) IsNull() bool { return v.Kind() == KindNull }
 
 // Size estimates the length of the binary form, in constant time.
-func (v Value) Size() int { return int(v.size) + 1 }
+func (v Value) Size() int { return int(v.head.size()) + 1 }
 
 // Bool returns the value of a bool.
 func (v Value) Bool() bool { return v.word != 0 }
@@ -144,7 +156,7 @@ func (v Value) Int() int64 { return int64(v.word) }
 
 // Float returns the value of a float or an int.
 func (v Value) Float() float64 {
-	if v.kind == KindFloat {
+	if v.Kind() == KindFloat {
 		return math.Float64frombits(v.word)
 	}
 	return float64(int64(v.word))
@@ -158,7 +170,7 @@ func (v Value) Time() time.Time { return time.Unix(0, int64(v.word)).UTC() }
 
 // Text returns the contents of a string, an enum or bytes, and otherwise "".
 func (v Value) Text() string {
-	if v.kind != KindString && v.kind != KindBytes {
+	if v.Kind() != KindString && v.Kind() != KindBytes {
 		return ""
 	}
 	return unsafe.String((*byte)(v.data), int(v.word))
@@ -172,7 +184,7 @@ func (v Value) Bytes() []byte {
 
 // Items returns a list's items, a record's fields, or a map's alternating keys and values.
 func (v Value) Items() []Value {
-	if v.kind < KindList {
+	if v.Kind() < KindList {
 		return nil
 	}
 	return unsafe.Slice((*Value)(v.data), int(v.word))
@@ -183,7 +195,7 @@ func (v Value) Index(i int) Value { return v.Items()[i] }
 
 // Len counts the items of a list, the entries of a map, the fields of a record or the bytes of a text.
 func (v Value) Len() int {
-	switch v.kind {
+	switch v.Kind() {
 	case KindMap:
 		return int(v.word / 2)
 	case KindString, KindBytes, KindList, KindRecord:
@@ -221,10 +233,10 @@ func (v Value) Get(key string) (Value, bool) {
 
 // Equal reports whether two values of one type are the same.
 func (v Value) Equal(other Value) bool {
-	if v.kind != other.kind {
+	if v.Kind() != other.Kind() {
 		return false
 	}
-	switch v.kind {
+	switch v.Kind() {
 	case KindFloat:
 		return v.Float() == other.Float()
 	case KindString, KindBytes:
@@ -238,7 +250,7 @@ func (v Value) Equal(other Value) bool {
 // Clone returns a copy that shares no memory with v, for keeping a decoded value without
 // keeping the buffer that it was decoded from.
 func (v Value) Clone() Value {
-	switch v.kind {
+	switch v.Kind() {
 	case KindString, KindBytes:
 		v.data = unsafe.Pointer(unsafe.StringData(strings.Clone(v.Text())))
 	case KindList, KindMap, KindRecord:
@@ -246,7 +258,7 @@ func (v Value) Clone() Value {
 		for i, item := range v.Items() {
 			items[i] = item.Clone()
 		}
-		v.data = unsafe.Pointer(unsafe.SliceData(items))
+		v.data, v.head = unsafe.Pointer(unsafe.SliceData(items)), v.head&^borrowed
 	}
 	return v
 }

@@ -1,0 +1,81 @@
+package value
+
+import (
+	"sync"
+	"unsafe"
+)
+
+const (
+	blockFields = 1024
+	// Past maxBlocks, records come from the heap, where those that are dropped can be collected.
+	maxBlocks = 256
+)
+
+type block [blockFields]Value
+
+// blocks are shared by all arenas, so that the next one works in memory that is still in the cache.
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
+// Arena is memory for records that all die together, as nearly all those of one round do. A value
+// that uses any of it is borrowed, and is void after Reset unless it went through Keep.
+// The nil Arena is the heap.
+type Arena struct {
+	blocks []*block
+	last   *block
+	free   int // at the end of last
+}
+
+// Record returns a record of count fields, which fill must set. They start as null.
+func (a *Arena) Record(count int, fill func(fields []Value)) Value {
+	fields, mark := a.take(count)
+	fill(fields)
+	return collection(head(KindRecord)|mark, fields)
+}
+
+func (a *Arena) take(count int) (fields []Value, mark head) {
+	if a == nil || count == 0 || count > a.free && !a.grow(count) {
+		return make([]Value, count), 0
+	}
+	from := blockFields - a.free
+	a.free -= count
+	return a.last[from : from+count : from+count], borrowed
+}
+
+func (a *Arena) grow(count int) bool {
+	if count > blockFields/4 || len(a.blocks) == maxBlocks {
+		return false
+	}
+	a.last, a.free = blocks.Get().(*block), blockFields
+	a.blocks = append(a.blocks, a.last)
+	return true
+}
+
+// Reset takes back all the memory.
+func (a *Arena) Reset() {
+	for _, b := range a.blocks {
+		if b == a.last {
+			clear(b[:blockFields-a.free])
+		} else {
+			clear(b[:])
+		}
+		blocks.Put(b)
+	}
+	clear(a.blocks)
+	*a = Arena{blocks: a.blocks[:0]}
+}
+
+// Keep returns v in memory that outlasts any Arena. It copies only the parts that are borrowed.
+func (v Value) Keep() Value {
+	if v.head&borrowed == 0 {
+		return v
+	}
+	return v.moved()
+}
+
+func (v Value) moved() Value {
+	items := make([]Value, v.word)
+	for i, item := range v.Items() {
+		items[i] = item.Keep()
+	}
+	return Value{data: unsafe.Pointer(unsafe.SliceData(items)), word: v.word, head: v.head &^ borrowed}
+}
