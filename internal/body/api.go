@@ -74,7 +74,8 @@ type Condition struct {
 type Gateway interface {
 	// Submit saves a command.
 	Submit(command ledger.Command, done func(ledger.Result, *Error))
-	// Send saves a batch of one sender's values. A sender's batches are sent in order.
+	// Send saves a batch of one sender's values. A sender's batches are sent in order. Nobody
+	// modifies the values afterwards.
 	Send(batch Batch, done func(Receipt))
 	// Follow delivers a stream's saved values in order until it is closed or fails.
 	Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription

@@ -25,7 +25,7 @@ type backup struct {
 
 // Backup gives an image of everything that was saved before the call.
 func (m *Member) Backup(done func(Image, *Error)) {
-	m.gateway.enqueue(upSubmit, wire.MustJSON(ledger.Command{Barrier: &struct{}{}}), func(r reply) {
+	m.gateway.enqueue(&operation{kind: upSubmit, payload: wire.MustJSON(ledger.Command{Barrier: &struct{}{}})}, func(r reply) {
 		switch {
 		case r.Err != nil:
 			done(nil, r.Err)

@@ -31,6 +31,8 @@ type downlink struct {
 	// the feeds that wait for that to fall.
 	travelling int
 	parked     []*feed
+	// shipping is set while a feed has a parcel going down, and gathering while one is coming up.
+	shipping, gathering bool
 }
 
 func (l *leader) downlink(p *peer) *downlink {
@@ -124,5 +126,6 @@ func (link *downlink) flush() {
 		link.putUints(downStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index)
 		link.untold = 0
 	}
+	link.carry(downPiece)
 	link.line.flush()
 }

@@ -135,7 +135,7 @@ func (l *leader) pump(f *feed) {
 	}
 	light := l.member.config.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
-		if f.link.full() && l.saved.OnDisk(f.stream, f.next) {
+		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.shipping && f.link.large(l.saved.Backlog(f.stream))) {
 			f.park()
 			return
 		}
@@ -148,9 +148,14 @@ func (l *leader) pump(f *feed) {
 			}
 			if light -= len(chunk.Values); light < 0 && f.link.full() {
 				f.park()
+			} else if f.link.large(int64(len(chunk.Values))) {
+				f.ship(chunk)
+			} else {
+				f.send(chunk)
+			}
+			if f.parked {
 				break
 			}
-			f.send(chunk)
 		}
 		clear(l.chunks)
 	}
@@ -163,6 +168,10 @@ func (f *feed) send(chunk ledger.Chunk) {
 	} else {
 		link.travelling += link.putChunk(downChunk, f.id, chunk)
 	}
+	f.pass(chunk)
+}
+
+func (f *feed) pass(chunk ledger.Chunk) {
 	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
 }
 

@@ -20,7 +20,7 @@ func TestManyLargeSendsTakeTurnsOnTheLine(t *testing.T) {
 	m.uplink.line = &up
 	g, payload, answered := &m.gateway, make([]byte, 8<<20), 0
 	for range 8 {
-		g.enqueue(upSend, payload, func(reply) { answered++ })
+		g.enqueue(&operation{kind: upSend, payload: payload}, func(reply) { answered++ })
 	}
 	for id := uint64(1); id <= 8; id++ {
 		if g.poll(); len(g.sent) > 2 || g.hasWork() {

@@ -18,7 +18,7 @@ const (
 	minorityPatience = 250 * time.Millisecond
 	startPatience    = 1500 * time.Millisecond
 
-	// maxOperationBytes keeps an operation within one message and one log entry.
+	// maxOperationBytes keeps an operation within one message or one parcel.
 	maxOperationBytes = 32 << 20
 )
 
@@ -30,6 +30,8 @@ type gateway struct {
 	sent   map[uint64]*operation
 	// sentBytes is the size of the sent operations.
 	sentBytes int
+	// behind holds the sends of each sender that wait for a large one to be through.
+	behind map[uint64][]*operation
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -42,6 +44,10 @@ type gateway struct {
 type operation struct {
 	id, kind uint64
 	payload  []byte
+	// A large send's values are in bulk, not payload. It is offered until they are on the line.
+	sender  uint64
+	bulk    []byte
+	offered bool
 	// unsure is set once an attempt has gone unanswered.
 	unsure bool
 	done   func(reply)
@@ -52,17 +58,21 @@ func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)
 	if command.Continues() {
 		command.Nonce = m.draw()
 	}
-	m.gateway.enqueue(upSubmit, wire.MustJSON(command), func(r reply) { done(r.Result, r.Err) })
+	m.gateway.enqueue(&operation{kind: upSubmit, payload: wire.MustJSON(command)}, func(r reply) { done(r.Result, r.Err) })
 }
 
 // Send implements Gateway.
 func (m *Member) Send(batch Batch, done func(Receipt)) {
 	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), First: batch.First, Count: batch.Count, Values: batch.Values}
-	kind := uint64(upSend)
+	op := &operation{kind: upSend, sender: batch.Sender}
 	if batch.Retry {
-		kind = upResend
+		op.kind = upResend
 	}
-	m.gateway.enqueue(kind, send.Append(make([]byte, 0, 32+len(batch.Values))), func(r reply) {
+	if len(send.Values) > m.config.Tuning.largeBytes() {
+		op.bulk, send.Values = send.Values, nil
+	}
+	op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
+	m.gateway.enqueue(op, func(r reply) {
 		receipt := *cmp.Or(r.Receipt, &Receipt{})
 		receipt.Err = r.Err
 		done(receipt)
@@ -71,7 +81,7 @@ func (m *Member) Send(batch Batch, done func(Receipt)) {
 
 // Ask implements Gateway.
 func (m *Member) Ask(question Question, done func(Answer, *Error)) {
-	m.gateway.enqueue(upAsk, wire.MustJSON(question), func(r reply) {
+	m.gateway.enqueue(&operation{kind: upAsk, payload: wire.MustJSON(question)}, func(r reply) {
 		if saved := m.saved(); r.Err != nil && r.Err.Code == Unavailable && saved != nil && !m.stopped {
 			r = m.answer(question)
 		}
@@ -79,17 +89,17 @@ func (m *Member) Ask(question Question, done func(Answer, *Error)) {
 	})
 }
 
-func (g *gateway) enqueue(kind uint64, payload []byte, done func(reply)) {
+func (g *gateway) enqueue(op *operation, done func(reply)) {
 	m := g.member
 	switch {
 	case m.stopped:
 		m.env.Post(func() { done(reply{Err: &Error{Code: Unavailable, Reason: "the host stopped"}}) })
-	case len(payload) > maxOperationBytes:
+	case len(op.payload)+len(op.bulk) > maxOperationBytes:
 		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
 		m.env.Post(func() { done(reply{Err: &Error{Code: Rejected, Reason: reason}}) })
 	default:
 		g.lastID++
-		g.queued = append(g.queued, &operation{id: g.lastID, kind: kind, payload: payload, done: done})
+		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
 	}
 }
 
@@ -112,9 +122,7 @@ func (g *gateway) poll() {
 	}
 	n := 0
 	for ; n < len(g.queued) && g.hasRoom(); n++ {
-		op := g.queued[n]
-		g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
-		line.put(op.kind, op.id, op.payload)
+		g.launch(g.queued[n])
 	}
 	g.queued = slices.Delete(g.queued, 0, n)
 	for _, s := range g.stirred {
@@ -123,6 +131,21 @@ func (g *gateway) poll() {
 	clear(g.stirred)
 	g.stirred = g.stirred[:0]
 }
+
+func (g *gateway) launch(op *operation) {
+	if waiting, held := g.behind[op.sender]; held && op.isSend() {
+		g.behind[op.sender] = append(waiting, op)
+		return
+	}
+	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
+	if op.bulk != nil {
+		g.offer(op)
+	} else {
+		g.member.uplink.line.put(op.kind, op.id, op.payload)
+	}
+}
+
+func (op *operation) isSend() bool { return op.kind == upSend || op.kind == upResend }
 
 func (g *gateway) deadline() time.Duration {
 	m := g.member
@@ -150,6 +173,7 @@ func (g *gateway) answer(id uint64, r reply) bool {
 	if op != nil {
 		delete(g.sent, id)
 		g.sentBytes -= len(op.payload)
+		g.release(op)
 		op.finish(r)
 	}
 	return op != nil
@@ -171,6 +195,7 @@ func (g *gateway) lineLost(welcomed bool) {
 	clear(g.sent)
 	g.sentBytes = 0
 	for _, op := range unanswered {
+		g.release(op)
 		op.unsure = op.kind != upAsk
 		if op.kind == upSend {
 			op.kind = upResend

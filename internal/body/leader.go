@@ -76,6 +76,7 @@ func (l *leader) poll() {
 	l.pollAdmission()
 	l.pollPlan()
 	l.pollSeats()
+	l.pollParcels()
 	l.pollFeeds()
 	if link := l.downlink(m.me); link != nil {
 		link.flush()

@@ -26,6 +26,12 @@ const (
 	upClose               // epoch; feed
 	upFetch               // epoch; component, keys
 	upArrived             // bytes of values that have come down
+
+	upOffer      // operation; whether it is a repeat, a send record without its values
+	upPiece      // a piece record
+	upSendParcel // operation, whose record the pieces add up to
+	upStepParcel // epoch, likewise
+	upPieceTaken // answers downPiece
 )
 
 // What the leader sends down.
@@ -45,6 +51,12 @@ const (
 	downFetched               // epoch; component, keys and values
 	downStartPiece            // epoch; the beginning of a long downStart
 	downHold                  // epoch; the components whose timers must wait
+
+	downWanted      // operation that was offered
+	downPieceTaken  // answers upPiece
+	downParcelSaved // epoch; the log index of an upStepParcel
+	downPiece       // a piece record
+	downParcel      // the number of the item whose payload the pieces add up to; its kind
 )
 
 // messageBytes is the size past which a line starts another message.
@@ -88,6 +100,8 @@ type line struct {
 	// out is nil between messages, and otherwise began as the buffer in draft.
 	out, scratch []byte
 	draft        *[]byte
+
+	carrier
 }
 
 // drafts holds buffers to gather messages in. One that is sent is a copy of just the right size.

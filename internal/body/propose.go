@@ -33,7 +33,8 @@ type proposer struct {
 // waiter says who is told when a record is saved.
 type waiter struct {
 	link *downlink
-	size int
+	// size is that of the record, and unwrapped that of any parcel that it stands for.
+	size, unwrapped int
 	// A send has an operation, a sender and a range, and a step has an epoch.
 	operation, sender, first, last uint64
 	epoch                          uint64
@@ -136,7 +137,7 @@ func (l *leader) applied(result ledger.Result, rejection *ledger.Rejection) {
 	w := l.waiters[0]
 	l.waiters[0], l.waiters = waiter{}, l.waiters[1:]
 	l.unsavedBytes, l.progressAt = l.unsavedBytes-w.size, l.member.now
-	l.appliedBytes += int64(w.size)
+	l.appliedBytes += int64(w.size + w.unwrapped)
 	if l.saved.View != l.told {
 		l.tellView()
 	}

@@ -41,7 +41,18 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 	case upArrived:
 		link.arrived(int(number))
 	case upStep:
-		return link.takeStep(number, payload)
+		link.fed = false
+		return number != 0 && link.appendStep(payload, payload, waiter{link: link, epoch: number})
+	case upOffer:
+		return link.takeOffer(number, &in)
+	case upPiece:
+		return link.takePiece(payload)
+	case upSendParcel:
+		return link.takeSendParcel(number)
+	case upStepParcel:
+		return link.takeStepParcel(number)
+	case upPieceTaken:
+		return link.pieceTaken()
 	default:
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}
@@ -72,7 +83,7 @@ func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
 			key := in.Bytes()
 			found = wire.AppendBytes(wire.AppendBytes(found, key), l.saved.State(c, key))
 		}
-		link.put(downFetched, link.epoch, found)
+		link.putFetched(found)
 	default:
 		return false
 	}
@@ -106,19 +117,23 @@ func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
 	}
 }
 
-// takeSend puts a batch of values in the log, to be answered by sendSaved, or says why not.
 func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
-	l := link.leader
 	send, ok := ledger.ReadSend(record)
-	if !ok {
-		return false
+	if ok {
+		link.admit(send, record, again, waiter{operation: operation})
 	}
+	return ok
+}
+
+// admit puts the record of a send in the log, to be answered by sendSaved, or says why not.
+func (link *downlink) admit(send ledger.Send, record []byte, again bool, w waiter) {
+	l, operation := link.leader, w.operation
 	if reason := l.refuse(send, again); reason != "" {
 		link.reply(operation, reply{Err: &Error{Code: Busy, Reason: reason}})
-		return true
+		return
 	}
-	_, rejection := l.append(record, waiter{link: link, operation: operation, sender: send.Sender, first: send.First, last: send.Last()})
-	if rejection != nil {
+	w.link, w.sender, w.first, w.last = link, send.Sender, send.First, send.Last()
+	if _, rejection := l.append(record, w); rejection != nil {
 		l.confirm(func() {
 			r := reply{Err: errorOf(rejection)}
 			if loss := l.saved.LossOf(send.Sender); loss != nil {
@@ -127,7 +142,6 @@ func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool
 			link.reply(operation, r)
 		})
 	}
-	return true
 }
 
 // sendSaved answers a send whose record a majority has synced.
@@ -141,15 +155,14 @@ func (link *downlink) sendSaved(w waiter) {
 	}
 }
 
-// takeStep puts a runner's step in the log, and reports whether the line can go on.
-func (link *downlink) takeStep(epoch uint64, record []byte) bool {
+// appendStep puts the record of a runner's step in the log, and reports whether the line can go on.
+func (link *downlink) appendStep(step, record []byte, w waiter) bool {
 	l := link.leader
-	if host, ok := ledger.StepHost(record); !ok || host != link.host || epoch == 0 {
+	if host, ok := ledger.StepHost(step); !ok || host != link.host {
 		return false
 	}
-	link.fed = false
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
-	if _, rejection := l.append(record, waiter{link: link, epoch: epoch}); rejection != nil && rejection.Kind != ledger.Superseded {
+	if _, rejection := l.append(record, w); rejection != nil && rejection.Kind != ledger.Superseded {
 		l.member.env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)
 		return false
 	}

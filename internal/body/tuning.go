@@ -17,6 +17,8 @@ type Tuning struct {
 	WindowBytes int
 	// UnsavedBytes bounds what is proposed but not yet saved.
 	UnsavedBytes int
+	// PieceBytes is the size of one piece of a large value.
+	PieceBytes int
 }
 
 func (t Tuning) withDefaults() Tuning {
@@ -27,5 +29,6 @@ func (t Tuning) withDefaults() Tuning {
 		CacheBytes:      cmp.Or(t.CacheBytes, 16<<20),
 		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
+		PieceBytes:      cmp.Or(t.PieceBytes, 64<<10),
 	}
 }

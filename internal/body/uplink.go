@@ -28,10 +28,13 @@ type uplink struct {
 	start []byte
 	// arrived counts the bytes of values that the leader has not been told have come.
 	arrived int
+	// parcel gathers what is coming down in pieces.
+	parcel ledger.Parcel
 }
 
 func (u *uplink) flush() {
 	if u.line != nil {
+		u.line.carry(upPiece)
 		u.line.flush()
 	}
 }
@@ -137,7 +140,11 @@ func (m *Member) receiveFromLeader(p *peer, in *wire.Reader) {
 	next, intact := line.accept(number)
 	for next && intact && in.More() && m.uplink.line == line {
 		m.uplink.welcomed = true
-		intact = m.takeItem(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
+		kind, number, payload := in.Uint(), in.Uint(), in.Bytes()
+		if kind == downChunk || kind == downFeed {
+			m.countArrived(len(payload))
+		}
+		intact = m.takeItem(kind, number, payload) && in.Err() == nil
 	}
 	if !intact && m.uplink.line == line {
 		m.hangUp()
@@ -155,9 +162,6 @@ func (m *Member) countArrived(bytes int) {
 
 // takeItem handles one item from the leader, and reports whether it made sense.
 func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
-	if kind == downChunk || kind == downFeed {
-		m.countArrived(len(payload))
-	}
 	in := wire.NewReader(payload)
 	switch kind {
 	case downView:
@@ -188,6 +192,14 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		if chunk := ledger.ReadChunk(&in); in.Err() == nil {
 			m.gateway.deliver(number, chunk)
 		}
+	case downWanted:
+		return m.gateway.takeUp(number)
+	case downPieceTaken:
+		return m.uplink.line.pieceTaken()
+	case downPiece:
+		return m.takePiece(payload)
+	case downParcel:
+		return m.takeParcel(in.Uint(), number)
 	case downEnded:
 		reason, ok := decode[Error](payload)
 		m.gateway.end(number, &reason)

@@ -67,6 +67,8 @@ func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 		}
 	case downStepsSaved:
 		w.runner.Saved(in.Uint(), in.Uint())
+	case downParcelSaved:
+		w.runner.Shipped(in.Uint())
 	case downFetched:
 		c := in.Small()
 		var keys, stored [][]byte
@@ -103,7 +105,7 @@ func (m *Member) startRunner() bool {
 	}
 	started, err := runner.New(runner.Config{
 		Link: runnerLink{m}, Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Host: m.self,
-		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes,
+		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.largeBytes(),
 	}, w.start)
 	if err != nil {
 		m.env.Log("ending the epoch", "reason", err.Error())

@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// Books hold everything that a verdict on a record depends on, and nothing bulky.
+// Books hold everything that a verdict on a record depends on, and nothing bulky but unfinished parcels.
 type Books struct {
 	View  *View  `json:"view"`
 	Graph *Graph `json:"-"`
@@ -34,6 +34,10 @@ type Books struct {
 	Nonces []uint64 `json:"nonces,omitempty"`
 	Losses []Loss   `json:"losses,omitempty"`
 	Doubts []Doubt  `json:"doubts,omitempty"`
+
+	Parcels []Parcel `json:"parcels,omitempty"`
+	// quoted counts the bytes that pieces have only named, since the last checkpoint began.
+	quoted int
 
 	shelf shelf
 	step  Step // reused between records
@@ -68,6 +72,8 @@ type Flow struct {
 // shelf takes the bulk that accepted records carry.
 type shelf interface {
 	addChunk(stream int, chunk Chunk)
+	// value returns one that is waiting in a stream.
+	value(stream int, seq uint64) []byte
 	// put stores a value, or deletes it if it is empty.
 	put(folder folder, key, value []byte)
 	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
@@ -82,6 +88,8 @@ const (
 	kindSend = iota + 1
 	kindStep
 	kindCommand
+	kindPiece
+	kindUnwrap
 )
 
 // Rejection is the verdict on a record that changed nothing.
@@ -131,6 +139,10 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 			return Result{}, errMalformed
 		}
 		return Result{}, b.applyStep(term, &b.step)
+	case kindPiece:
+		return Result{}, b.applyPiece(term, record)
+	case kindUnwrap:
+		return Result{}, b.applyUnwrap(term, MemberID(r.Uint()))
 	case kindCommand:
 		var command Command
 		text := r.Bytes()
@@ -224,6 +236,10 @@ func (b *Books) clone(shelf shelf) Books {
 	c.shelf, c.step = shelf, Step{}
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
+	c.Parcels = slices.Clone(b.Parcels)
+	for i := range c.Parcels {
+		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)
+	}
 	c.Senders = make(map[uint64]*Sender, len(b.Senders))
 	for id, sender := range b.Senders {
 		c.Senders[id] = sender.clone()

@@ -45,6 +45,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 	if err == nil && !l.View.Program.IsZero() {
 		l.Graph, err = DecodeGraph(l.Source())
 	}
+	l.loadParcels()
 	switch {
 	case l.err != nil:
 		return nil, l.err
@@ -84,6 +85,7 @@ type streamChange struct {
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
+	l.stowParcels()
 	l.flushing, l.fresh = l.fresh, overlay{}
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, dropped: l.dropped}
 	l.dropped = nil

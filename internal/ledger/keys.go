@@ -17,6 +17,7 @@ const (
 	timerKeys   = 't' // by account, then name
 	chunkKeys   = 'c' // by flow, then last sequence number
 	doubtKeys   = 'd' // by flow, then sequence number
+	parcelKeys  = 'u' // by unfinished parcel, then offset
 )
 
 // folder is the keys of one kind that belong to one account or flow.

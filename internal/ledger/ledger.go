@@ -23,6 +23,7 @@ type Ledger struct {
 	holding touched // the streams with values in memory
 	untidy  int
 	dropped []folder
+	stowed  map[uint64]int // by parcel: how much of it the checkpoints hold
 }
 
 // Apply applies one committed entry, and calls each with the verdict on each of its records.

@@ -70,7 +70,7 @@ func (r *Replica) afterCheckpoint(f func()) { r.waiters = append(r.waiters, f) }
 
 // unwritten is about how much has been applied since the last checkpoint.
 func (r *Replica) unwritten() int {
-	return int(r.log.bytesAfter(r.checkpoint.Index) - r.log.bytesAfter(r.ledger.Index))
+	return int(r.log.bytesAfter(r.checkpoint.Index) - r.log.bytesAfter(r.ledger.Index)) + r.ledger.Unlogged()
 }
 
 // Congested reports whether the state store is too far behind for more entries to be applied.

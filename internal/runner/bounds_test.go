@@ -30,6 +30,7 @@ type farHost struct {
 
 func (*farHost) Open(uint64, int, uint64, int)           {}
 func (*farHost) Credit(uint64, int)                      {}
+func (*farHost) Ship([]ledger.Span)                      {}
 func (*farHost) Close(uint64)                            {}
 func (*farHost) Read(int, string, uint64) ([]byte, bool) { return nil, false }
 
@@ -74,7 +75,7 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	h := &farHost{t: t}
 	h.Runner, err = New(Config{
 		Link: h, Graph: graph, Instances: program.Load(compiled, registry), Plan: &plan, Host: host,
-		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20,
+		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20, LargeBytes: 1 << 30,
 	}, AppendStart(nil, saved, host, false))
 	if err != nil {
 		t.Fatal(err)

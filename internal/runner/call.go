@@ -88,9 +88,9 @@ func catch(err *error) {
 }
 
 // close keeps the call's changes or, if it failed, reports v instead. It returns false if the
-// call must be made again once its keys have been fetched.
+// call must be made again once its keys have been fetched, or there is room for its bulk.
 func (c *call) close(err error, t *component.Type, v component.Value) bool {
-	if c.missed {
+	if c.missed || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
 		c.undo()
 		return false
 	}
@@ -135,19 +135,22 @@ func (c *call) undo() {
 }
 
 func (c *call) fail(cause string, t *component.Type, v component.Value) {
-	r := c.runner
-	failure := ledger.Failure{Component: r.graph.Components[c.unit.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
+	r, u := c.runner, c.unit
+	failure := ledger.Failure{Component: r.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
 	if t != nil && v.Size() <= reportedBytes {
 		failure.Value = t.AppendJSON(nil, v)
 	}
-	before := len(r.failures)
-	if r.failures = failure.Append(r.failures); t != nil && (failure.Value == nil || len(r.failures)-before > failureBytes) {
+	before := len(u.failures)
+	if u.failures = failure.Append(u.failures); t != nil && (failure.Value == nil || len(u.failures)-before > failureBytes) {
 		failure.Cause += fmt.Sprintf(" (the value, of about %d bytes, is too large to repeat)", v.Size())
 		failure.Value = nil
-		r.failures = failure.Append(r.failures[:before])
+		u.failures = failure.Append(u.failures[:before])
 	}
-	r.failed++
-	r.produced += len(r.failures) - before
+	u.failed++
+	r.produced += len(u.failures) - before
+	if len(u.failures)-before > r.LargeBytes {
+		r.bulky = append(r.bulky, u)
+	}
 }
 
 // measure returns a value's size: estimated, which can be out by four times either way, until the

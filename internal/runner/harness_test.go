@@ -75,11 +75,14 @@ type world struct {
 
 	sender uint64
 	sites  []*site
+	// quoted counts the bytes that steps have named instead of repeating.
+	quoted int
 }
 
 type proposal struct {
 	record []byte
-	by     *site
+	// saved, unless nil, is called once the record is.
+	saved func()
 }
 
 const term = 2
@@ -103,12 +106,12 @@ func (w *world) must(err error) {
 	}
 }
 
-func (w *world) propose(record []byte, by *site) ledger.Result {
+func (w *world) propose(record []byte, saved func()) ledger.Result {
 	result, rejection := w.tip.Apply(record)
 	if w.Helper(); rejection != nil {
 		w.Fatal(rejection)
 	}
-	w.log = append(w.log, proposal{record, by})
+	w.log = append(w.log, proposal{record, saved})
 	return result
 }
 
@@ -132,11 +135,9 @@ func (w *world) apply(l *ledger.Ledger, index uint64) {
 
 func (w *world) save(index uint64) {
 	for w.saved.Index < index {
-		by := w.log[w.saved.Index-1].by
-		if w.apply(w.saved, w.saved.Index+1); by != nil {
-			by.savedSteps++
-			steps, index := by.savedSteps, w.saved.Index
-			by.down = append(by.down, func() { by.Saved(steps, index) })
+		saved := w.log[w.saved.Index-1].saved
+		if w.apply(w.saved, w.saved.Index+1); saved != nil {
+			saved()
 		}
 	}
 	w.tip.Tidy()
@@ -233,7 +234,7 @@ func (w *world) runUntil(end int64) {
 		for _, s := range w.sites {
 			s.pump()
 			due, timed := s.NextTimer()
-			busy = busy || timed && due <= end || s.Ready(w.now) || len(s.up)+len(s.down) > 0
+			busy = busy || timed && due <= end || s.Ready(w.now) || len(s.up)+len(s.down)+len(s.aside) > 0
 			pass(&s.down, len(s.down))
 			s.Round(w.now)
 			pass(&s.up, len(s.up))
@@ -257,9 +258,11 @@ func (w *world) outbox(name string) (values [][]byte) {
 // site is one host: a Runner, and the Link that it has.
 type site struct {
 	*Runner
-	world      *world
-	stores     bool
-	up, down   []func()
+	world    *world
+	stores   bool
+	up, down []func()
+	// aside holds the pieces that have yet to join up.
+	aside      []func()
 	supplies   map[uint64]*supply
 	savedSteps uint64
 }
@@ -280,6 +283,9 @@ func pass(queue *[]func(), count int) {
 
 func (s *site) pump() {
 	w := s.world
+	if len(s.aside) > 0 && w.random.IntN(2) == 0 {
+		s.up, s.aside = append(s.up, s.aside[0]), s.aside[1:]
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.supplies)) {
 		for f := s.supplies[id]; f.credit > 0 && f.next <= w.tip.Flows[f.stream].Head; {
 			chunks := w.tip.Read(f.stream, f.next, f.credit, nil)
@@ -306,8 +312,33 @@ func (s *site) Close(feed uint64) { s.up = append(s.up, func() { delete(s.suppli
 
 func (s *site) Step(step *ledger.Step) int {
 	record := step.Append(nil)
-	s.up = append(s.up, func() { s.world.propose(record, s) })
+	s.up = append(s.up, func() {
+		s.world.propose(record, func() {
+			s.savedSteps++
+			steps, index := s.savedSteps, s.world.saved.Index
+			s.down = append(s.down, func() { s.Saved(steps, index) })
+		})
+	})
 	return len(record)
+}
+
+// Ship sends each span as a piece, in its own time.
+func (s *site) Ship(spans []ledger.Span) {
+	w, piece := s.world, ledger.Piece{Member: ledger.MemberID(s.Host.Boot)}
+	for _, span := range spans {
+		piece.Size += len(span.Data)
+	}
+	for _, piece.Span = range spans {
+		record := append(piece.AppendHeader(nil), piece.Literal()...)
+		s.aside = append(s.aside, func() { w.propose(record, nil) })
+		piece.Offset, w.quoted = piece.Offset+len(piece.Data), w.quoted+len(piece.Data)-len(piece.Literal())
+	}
+	s.aside = append(s.aside, func() {
+		w.propose(ledger.Unwrap(piece.Member), func() {
+			index := w.saved.Index
+			s.down = append(s.down, func() { s.Shipped(index) })
+		})
+	})
 }
 
 func (s *site) Read(c int, key string, floor uint64) ([]byte, bool) {

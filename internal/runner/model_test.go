@@ -27,6 +27,7 @@ func TestAnyRunMatchesSequentialEvaluation(t *testing.T) {
 			pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
 			m := &model{nodes: randomGraph(random), world: newWorld(t, seed, Config{
 				CacheBytes: pick(1, 2<<10, 1<<20), WindowBytes: pick(64, 1<<10, 1<<20), UnsavedBytes: pick(1, 2<<10, 1<<20),
+				LargeBytes: pick(1, 12, 1<<20),
 			})}
 			for i := range pick(10, 40, 100) {
 				m.inputs = append(m.inputs, valueOn("in", i))

@@ -14,7 +14,7 @@ import (
 
 // startWith runs a program on one host. Its kind "custom" stores and emits {n = float}.
 func startWith(t *testing.T, source string, process component.ProcessFunc) *world {
-	w := newWorld(t, 1, Config{CacheBytes: 1, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20})
+	w := newWorld(t, 1, Config{CacheBytes: 1, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})
 	registry := kinds.Builtin()
 	w.must(registry.Add(component.Kind{Name: "custom", Build: func(b component.Builder) component.Processor {
 		record := component.RecordOf(component.Field{Name: "n", Type: component.FloatType})

@@ -20,6 +20,9 @@ type Link interface {
 	Close(feed uint64)
 	// Step submits a step, which is valid only during the call, and returns its encoded size.
 	Step(step *ledger.Step) int
+	// Ship submits the record of a large step, after all so far but perhaps after later ones too.
+	// It is not counted by Runner.Saved, but answered by Runner.Shipped.
+	Ship(record []ledger.Span)
 	// Read returns a key from this member's own replica, if that has reached the log index floor.
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)
 	// Fetch asks the leader for keys, which come back through Runner.Fetched.
@@ -38,13 +41,15 @@ type Config struct {
 	Host      ledger.Host
 
 	CacheBytes, WindowBytes, UnsavedBytes int
+	// What a call makes is shipped if it is more than LargeBytes.
+	LargeBytes int
 }
 
 const (
 	// roundBytes of fed values are shared between the components that are ready in one round.
 	roundBytes = 256 << 10
 	// A round ends once it has stepBytes to write, which with callBytes keeps a step within one
-	// message, or once it has produced memoryBytes in all.
+	// parcel, or once it has produced memoryBytes in all.
 	stepBytes   = 2 << 20
 	memoryBytes = 32 << 20
 	// It also ends once its timed turns have taken roundTime, so that many slow components
@@ -77,6 +82,7 @@ type Runner struct {
 	readFloor uint64
 
 	draft
+	shipper
 	steps, savedSteps uint64
 	savedIndex        uint64
 	unsaved           []int // the size of each step in flight
@@ -111,6 +117,7 @@ func (r *Runner) Round(now int64) {
 	r.submit()
 	r.settleWindows()
 	r.evict()
+	r.resumeDeferred()
 	r.slow = r.Link.Now()-began > 2*turnTime
 }
 
@@ -135,7 +142,7 @@ func (r *Runner) hasRoom() bool {
 }
 
 func (r *Runner) wake(u *unit) {
-	if !u.fetching {
+	if u.mayRun() {
 		r.ready[u.index/64] |= 1 << (u.index % 64)
 	}
 }

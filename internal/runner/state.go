@@ -103,8 +103,12 @@ func (u *unit) decodeState(stored []byte) component.Value {
 	return v
 }
 
+// fetch asks for the keys that a call has missed, unless the call was undone for its bulk.
 func (u *unit) fetch() {
 	r := u.runner
+	if u.stops > 0 {
+		return
+	}
 	u.fetching, u.fetchedIn = true, r.rounds
 	r.Link.Fetch(u.index, r.cache.missing.keys)
 	r.cache.missing = missing{}
@@ -129,7 +133,7 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 // pinned reports whether a cell is unsaved, or may be needed by a call that waits for one more key.
 func (c *cell) pinned() bool {
 	u := c.unit
-	return c.step > u.runner.savedSteps || u.fetching && c.seen == u.fetchedIn
+	return c.step > u.runner.savedSteps || u.stops > 0 || u.fetching && c.seen == u.fetchedIn
 }
 
 // evict drops saved cells that were not used since the last sweep passed them.

@@ -15,8 +15,6 @@ type draft struct {
 	touched []*unit
 	// produced is about how many bytes the round has made, and passed how many of them need no writing.
 	produced, passed int
-	failed           int
-	failures         []byte
 
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
@@ -29,6 +27,8 @@ type changes struct {
 	takenFrom   []*inlet
 	dirtyCells  []*cell
 	dirtyTimers []*timer
+	failed      int
+	failures    []byte
 }
 
 func (u *unit) changeCell(c *cell) {
@@ -46,33 +46,52 @@ func (u *unit) changeTimer(t *timer) {
 	u.touch()
 }
 
-// submit sends the round's work as one step.
+// submit sends the round's work as one step, or as two if some of it is bulk.
 func (r *Runner) submit() {
 	if len(r.touched) == 0 {
 		return
 	}
-	r.steps++
-	step := &r.step
-	step.Epoch, step.Host, step.Failed, step.Failures = r.Plan.Epoch, r.Host, r.failed, r.failures
 	slices.SortFunc(r.touched, func(a, b *unit) int { return a.index - b.index })
-	for _, u := range r.touched {
+	var bulk []ledger.Span
+	if len(r.bulky) > 0 {
+		bulk = r.setBulkAside()
+	}
+	if len(r.touched) > 0 {
+		r.steps++
+		size := r.Link.Step(r.compose(r.touched))
+		r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
+	}
+	if bulk != nil {
+		r.Link.Ship(bulk)
+	}
+
+	r.step.Reset()
+	r.touched, r.produced, r.passed, r.buffer = r.touched[:0], 0, 0, r.buffer[:0]
+	if max(cap(r.buffer), cap(r.value)) > keptBufferBytes {
+		r.buffer, r.value = nil, nil
+	}
+}
+
+// compose makes a step of these units' changes. It is valid until the next.
+func (r *Runner) compose(units []*unit) *ledger.Step {
+	step := &r.step
+	step.Reset()
+	step.Epoch, step.Host = r.Plan.Epoch, r.Host
+	for _, u := range units {
 		part := ledger.Part{Component: u.index, Version: u.version}
 		r.addTakes(u)
 		r.addEmissions(u)
 		part.Bytes = r.addCells(u)
 		r.addTimers(u, &part)
 		step.Parts = append(step.Parts, part)
+		if u.failed > 0 {
+			step.Failed, step.Failures = step.Failed+u.failed, append(step.Failures, u.failures...)
+			u.failed, u.failures = 0, nil
+		}
 		u.version++
 		u.inStep = false
 	}
-	size := r.Link.Step(step)
-	r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
-
-	step.Reset()
-	r.touched, r.produced, r.passed, r.failed, r.failures, r.buffer = r.touched[:0], 0, 0, 0, nil, r.buffer[:0]
-	if max(cap(r.buffer), cap(r.value)) > keptBufferBytes {
-		r.buffer, r.value = nil, nil
-	}
+	return step
 }
 
 func (r *Runner) addTakes(u *unit) {
@@ -110,6 +129,9 @@ func (w *window) unconsumed() int {
 	}
 	var waiting uint64
 	for _, in := range w.readers {
+		if in.unit.stops > 0 {
+			return w.fresh // whatever it consumed is in a later step
+		}
 		waiting = max(waiting, in.available())
 	}
 	return int(min(waiting, uint64(w.fresh)))

@@ -70,7 +70,7 @@ func (r *Runner) fireTimers() {
 		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
 			return
 		}
-		if u := t.unit; u.fetching || u.held || !u.begun && !u.begin() {
+		if u := t.unit; !u.mayRun() || u.held || !u.begun && !u.begin() {
 			u.park(t)
 		} else if t.set && t.due <= r.call.now { // Begin may have moved it
 			u.fire(t)
@@ -102,7 +102,7 @@ func (u *unit) fire(t *timer) {
 	u.fetch()
 }
 
-// park takes a due timer out of the heap until the unit's fetch is answered, or it is let go.
+// park takes a due timer out of the heap until the unit may run again, or it is let go.
 func (u *unit) park(t *timer) {
 	heap.Remove(&u.runner.timers, t.slot-1)
 	u.parked = append(u.parked, t)

@@ -53,7 +53,7 @@ func TestKindsDoNotNoticeACorrectedTime(t *testing.T) {
 		for _, by := range []time.Duration{0, 24 * time.Hour, -24 * time.Hour} {
 			source := fmt.Sprintf(`input "in" { type = int }; %s "it" {; from = in; %s; }; output "out" { from = it }`, c.kind, c.block)
 			compiled, err := program.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), kinds.Builtin(), nil)
-			w := newWorld(t, 1, Config{CacheBytes: 1 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20})
+			w := newWorld(t, 1, Config{CacheBytes: 1 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})
 			w.must(err)
 			w.now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 			w.deploy(compiled, program.Load(compiled, kinds.Builtin()), 1)

@@ -45,6 +45,8 @@ type unit struct {
 	timerBytes int      // of their names
 	parked     []*timer // due, but waiting for a fetch or held
 	held       bool
+	// stops counts the shipments that the unit waits for.
+	stops int
 
 	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
 	// so turns are timed only while there is reason to.
@@ -64,6 +66,8 @@ func newUnit(r *Runner, c int) *unit {
 	return u
 }
 
+func (u *unit) mayRun() bool { return !u.fetching && u.stops == 0 }
+
 // turn handles waiting values: at most the quota, and share bytes from each fed inlet.
 func (u *unit) turn(share int) {
 	r := u.runner
@@ -76,11 +80,11 @@ func (u *unit) turn(share int) {
 		began = r.Link.Now()
 	}
 	done := 0
-	for turns := len(u.waiting); turns > 0 && done < u.quota && !u.fetching; turns-- {
+	for turns := len(u.waiting); turns > 0 && done < u.quota && u.mayRun(); turns-- {
 		in := u.waiting[0]
 		taken := u.drain(in, u.quota-done, share)
 		// A value that waits for keys stays first, or the other inlets' keys could evict them for ever.
-		if done += taken; taken > 0 || !u.fetching {
+		if done += taken; taken > 0 || u.mayRun() {
 			u.rotate(in.available() > 0)
 		}
 	}
@@ -164,7 +168,7 @@ func (u *unit) drain(in *inlet, quota, share int) (done int) {
 func (u *unit) probe(in *inlet, later []item) {
 	began := u.runner.Link.Now()
 	for _, item := range later[:min(len(later), lookAhead, u.quota)] {
-		if u.runner.Link.Now()-began >= turnTime {
+		if u.stops > 0 || u.runner.Link.Now()-began >= turnTime {
 			break
 		}
 		c := u.runner.call.open(u)

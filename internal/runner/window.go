@@ -27,6 +27,7 @@ type window struct {
 	bytes int
 	// unreadable gives the cause for fed values that did not decode.
 	unreadable map[uint64]error
+	large      []largeValue
 
 	readers []*inlet
 	// strays counts the local readers of a shared window's stream that have their own.
@@ -87,6 +88,7 @@ func (w *window) dropThrough(seq uint64) {
 	}
 	w.base = seq
 	maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
+	w.large = slices.DeleteFunc(w.large, func(v largeValue) bool { return v.seq <= seq })
 	if 2*n >= len(w.items) {
 		w.items = slices.Delete(w.items, 0, n)
 	} else {
@@ -179,8 +181,12 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 	}
 	for in := wire.NewReader(chunk.Values); in.More(); {
 		before := len(in.Rest())
-		v, err := w.valueType.Decode(in.Bytes())
+		data := in.Bytes()
+		v, err := w.valueType.Decode(data)
 		w.push(v, before-len(in.Rest())-1)
+		if len(data) > r.LargeBytes {
+			w.large = append(w.large, largeValue{w.last(), data})
+		}
 		if err != nil {
 			if w.unreadable == nil {
 				w.unreadable = map[uint64]error{}

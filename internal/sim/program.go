@@ -39,6 +39,10 @@ func (w *world) drawProgram() {
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
 	w.must(err)
+	// In half of the runs, some values and the larger batches travel in pieces.
+	if piece := [...]int{0, 0, 256, 1024}[w.workload.Seed%4]; piece > 0 && form != workload.LargeState {
+		w.tuning.PieceBytes, w.workload = piece, w.workload.Enlarged(32, 8*piece)
+	}
 	w.kinds = kinds.Builtin()
 	w.must(w.kinds.Add(w.deviceKinds()...))
 	w.first = w.compile(0)

@@ -57,6 +57,15 @@ type Program struct {
 	padBytes   int
 	largeEvery uint64 // one value in this many has a pad of largeBytes
 	largeBytes int
+	// largeInputs, unless nil, holds the positions of the only inputs that get large values.
+	largeInputs []int
+}
+
+// Enlarged returns the same program, with a pad of so many bytes, at most 2 MiB, in one value out
+// of every few. If any inputs are given, by position in Components, only they get such values.
+func (p Program) Enlarged(every uint64, bytes int, inputs ...int) *Program {
+	p.largeEvery, p.largeBytes, p.largeInputs = every, bytes, inputs
+	return &p
 }
 
 // Index returns the position of the component with this name.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 )
@@ -28,7 +29,7 @@ func (p *Program) Value(input int, sender, n int64) Value {
 	key := p.keys.pick(random)
 	random = scramble(random)
 	size, text := p.padBytes, shortText()
-	if p.largeEvery != 0 && random%p.largeEvery == 0 {
+	if p.largeEvery != 0 && random%p.largeEvery == 0 && (p.largeInputs == nil || slices.Contains(p.largeInputs, input)) {
 		size = p.largeBytes
 	}
 	if size > len(text)/2 {

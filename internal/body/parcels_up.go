@@ -1,0 +1,126 @@
+package body
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// Large sends and steps go up a line as parcels. The leader appends each piece to the log as it
+// comes, and answers it once it is saved, so a parcel moves at the pace of the holders.
+
+// offer asks whether the leader would take a large send, before any of it travels. The sender's
+// later sends wait, because saving one of those first would lose this one.
+func (g *gateway) offer(op *operation) {
+	if g.behind == nil {
+		g.behind = map[uint64][]*operation{}
+	}
+	op.offered, g.behind[op.sender] = true, nil
+	g.member.uplink.line.put(upOffer, op.id, append(wire.AppendBool(nil, op.kind == upResend), op.payload...))
+}
+
+// takeUp ships a send that the leader has asked for.
+func (g *gateway) takeUp(id uint64) bool {
+	op, line := g.sent[id], g.member.uplink.line
+	if op == nil || !op.offered {
+		return false
+	}
+	line.ship([]ledger.Span{{Data: op.payload}, {Data: op.bulk}}, func() bool { return true }, func(bool) {
+		line.put(upSendParcel, id, nil)
+		g.release(op)
+	})
+	return true
+}
+
+// release lets go of the sends that waited behind a large one.
+func (g *gateway) release(op *operation) {
+	if op.offered {
+		op.offered, g.queued = false, append(g.behind[op.sender], g.queued...)
+		delete(g.behind, op.sender)
+	}
+}
+
+func (l runnerLink) Ship(spans []ledger.Span) {
+	m, w, line := l.Member, l.work, l.uplink.line
+	line.ship(spans, func() bool { return m.work.runner == w.runner }, func(carried bool) {
+		if carried {
+			line.put(upStepParcel, w.plan.Epoch, nil)
+		}
+	})
+}
+
+func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
+	l, again, header := link.leader, in.Bool(), in.Rest()
+	send, ok := ledger.ReadSend(header)
+	if sender := l.tip.Senders[send.Sender]; !ok || sender == nil || send.Last() <= sender.Cursor {
+		return link.takeSend(operation, header, again) // the answer does not depend on the values
+	}
+	if reason := l.refuse(send, again); reason != "" {
+		link.reply(operation, reply{Err: &Error{Code: Busy, Reason: reason}})
+	} else {
+		link.put(downWanted, operation, nil)
+	}
+	return true
+}
+
+func (link *downlink) takePiece(record []byte) bool {
+	l := link.leader
+	if piece, ok := ledger.ReadPiece(record); !ok || piece.Member != link.host.Member {
+		return false
+	}
+	answer := func() {
+		if !link.closed {
+			link.put(downPieceTaken, 0, nil)
+		}
+	}
+	// A rejected piece is routine: it is of a step whose epoch has ended.
+	_, rejection := l.append(record, waiter{then: func(ledger.Result) { answer() }})
+	if link.gathering = rejection == nil; link.gathering {
+		l.awaited = true
+	} else {
+		l.confirm(answer)
+	}
+	return true
+}
+
+// gathered returns the record that the line's pieces add up to, or nil.
+func (link *downlink) gathered() []byte {
+	parcel := link.leader.tip.Parcel(link.host.Member)
+	link.gathering = false
+	return parcel.Whole()
+}
+
+func (link *downlink) takeSendParcel(operation uint64) bool {
+	record := link.gathered()
+	send, ok := ledger.ReadSend(record)
+	if ok {
+		// The values are in the log by now, so they are no further load, and get a repeat's room.
+		send.Values = nil
+		link.admit(send, ledger.Unwrap(link.host.Member), true, waiter{operation: operation, unwrapped: len(record)})
+	}
+	return ok
+}
+
+func (link *downlink) takeStepParcel(epoch uint64) bool {
+	l, record := link.leader, link.gathered()
+	if epoch != l.running {
+		return true
+	}
+	l.awaited = true
+	return link.appendStep(record, ledger.Unwrap(link.host.Member), waiter{unwrapped: len(record), then: func(ledger.Result) {
+		if !link.closed {
+			link.putUints(downParcelSaved, epoch, l.saved.Index)
+		}
+	}})
+}
+
+// pollParcels discards those that will never be unwrapped.
+func (l *leader) pollParcels() {
+	for i := len(l.tip.Parcels) - 1; i >= 0; i-- {
+		member := l.tip.Parcels[i].Member
+		if !slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.host.Member == member && link.gathering }) {
+			l.append(ledger.Piece{Member: member}.AppendHeader(nil), waiter{})
+		}
+	}
+}
