@@ -1,7 +1,9 @@
 package body
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
@@ -9,8 +11,11 @@ import (
 const (
 	// Anything over largePieces pieces is a parcel. A client's full batch of small values is not.
 	largePieces = 5
-	// A line has windowPieces unanswered at once. That is what other items wait behind.
-	windowPieces = 8
+	// A line has between fewestPieces and mostPieces unanswered. It takes more for as long as
+	// answers come within twice the quickest and queueTime, which is then how long other items wait.
+	fewestPieces = 4
+	mostPieces   = 64
+	queueTime    = 100 * time.Millisecond
 )
 
 func (t Tuning) largeBytes() int { return largePieces * t.PieceBytes }
@@ -27,8 +32,11 @@ type parcel struct {
 // carrier sends a line's parcels in pieces, one parcel after another. It keeps few pieces on their
 // way, so that neither the line, the network nor the log has a queue for a plan to wait in.
 type carrier struct {
-	parcels    []*parcel
-	unanswered int
+	parcels []*parcel
+	// sentAt has the time of each unanswered piece, of which there may be fewestPieces and extra.
+	sentAt   []time.Duration
+	extra    int
+	quickest time.Duration
 }
 
 func (c *carrier) ship(spans []ledger.Span, wanted func() bool, done func(carried bool)) {
@@ -45,7 +53,7 @@ func (l *line) carry(kind uint64) {
 		p := l.parcels[0]
 		wanted := p.wanted()
 		if wanted && p.offset < p.size {
-			if l.unanswered >= windowPieces {
+			if len(l.sentAt) >= fewestPieces+l.extra {
 				return
 			}
 			l.putPiece(kind, p.cut(l.member.config.Tuning.PieceBytes))
@@ -78,14 +86,20 @@ func (l *line) putPiece(kind uint64, piece ledger.Piece) {
 	l.scratch = piece.AppendHeader(l.scratch[:0])
 	l.begin(kind, 0, len(l.scratch)+len(piece.Literal()))
 	l.out = append(append(l.out, l.scratch...), piece.Literal()...)
-	l.unanswered++
+	l.sentAt = append(l.sentAt, l.member.env.Now())
 }
 
 // pieceTaken takes the answer to a piece, and reports whether one was due.
 func (l *line) pieceTaken() bool {
-	if l.unanswered == 0 {
+	if len(l.sentAt) == 0 {
 		return false
 	}
-	l.unanswered--
+	took, full := l.member.env.Now()-l.sentAt[0], 2*len(l.sentAt) >= fewestPieces+l.extra
+	l.sentAt, l.quickest = l.sentAt[1:], min(cmp.Or(l.quickest, took), took)
+	if took > 2*l.quickest+queueTime {
+		l.extra = max(l.extra-1, 0)
+	} else if full {
+		l.extra = min(l.extra+1, mostPieces-fewestPieces)
+	}
 	return true
 }
