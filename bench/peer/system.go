@@ -144,8 +144,10 @@ func (s *System) Choose(ctx context.Context, leader bool) (string, error) {
 func (s *System) Lose(name string, how lab.Loss) error { return s.server(name).lose(how) }
 
 // Restore implements lab.System.
-func (s *System) Restore(ctx context.Context, name string) error {
-	err := s.server(name).revive(ctx, s.options, s.servers)
+func (s *System) Restore(ctx context.Context, names ...string) (err error) {
+	for i := 0; err == nil && i < len(names); i++ {
+		err = s.server(names[i]).revive(ctx, s.options, s.servers)
+	}
 	for i := 0; err == nil && i < len(s.streams); i++ {
 		err = persist(ctx, func(ctx context.Context) error {
 			_, err := s.streams[i].leader(ctx)

@@ -48,6 +48,7 @@ func benchCommand() *cobra.Command {
 	flags.StringSliceVar(&o.kinds, "kinds", []string{"kill", "pause", "term"}, "of loss")
 	flags.DurationVar(&o.Away, "away", time.Second, "how long a lost host stays away at least")
 	flags.DurationVar(&o.Rest, "rest", 6*time.Second, "how long all hosts are up before each loss")
+	flags.DurationVar(&o.Second, "second", 0, "lose a second host this long after each; needs --hosts 7 or more")
 	flags.BoolVar(&o.peak, "peak", false, "search for the highest rate, then offer twice that")
 	flags.DurationVar(&o.PeakStep, "peak-step", 3*time.Second, "how long each rate is measured")
 	flags.StringVar(&o.plot, "plot", "", "write an SVG of latency through a loss to this file")
@@ -68,6 +69,8 @@ func (o *benchOptions) check() error {
 	switch {
 	case o.plot != "" && o.Losses*len(o.Kinds) == 0:
 		return errors.New("--plot draws a loss, so it needs --losses")
+	case o.Second < 0 || o.Second > 0 && o.hosts < 7:
+		return errors.New("--second must be positive, and needs five holders, so --hosts 7 or more")
 	case o.profiles != "" && o.Duration == 0:
 		return errors.New("--profiles covers the steady run, so it needs a --duration")
 	}

@@ -32,6 +32,8 @@ type Bench struct {
 	Losses     int
 	Kinds      []Loss
 	Away, Rest time.Duration
+	// Second is how long after each loss another follows: a worker after the leader, or the reverse.
+	Second time.Duration
 	// PeakStep is how long each rate is measured in the search for the highest.
 	PeakStep time.Duration
 

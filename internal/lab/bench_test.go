@@ -31,10 +31,13 @@ func (s *toy) Deploy(_ context.Context, program *workload.Program, checker *hist
 	return s, nil
 }
 
-func (s *toy) Servers() []Server                            { return []Server{{Name: "main"}, {Name: "spare"}} }
-func (s *toy) Choose(context.Context, bool) (string, error) { return "main", nil }
-func (s *toy) Restore(context.Context, string) error        { return nil }
-func (s *toy) Replans(context.Context) (uint64, error)      { return 0, nil }
+func (s *toy) Servers() []Server                        { return []Server{{Name: "main"}, {Name: "spare"}} }
+func (s *toy) Restore(context.Context, ...string) error { return nil }
+func (s *toy) Replans(context.Context) (uint64, error)  { return 0, nil }
+
+func (s *toy) Choose(_ context.Context, leader bool) (string, error) {
+	return map[bool]string{true: "main", false: "worker"}[leader], nil
+}
 
 func (s *toy) Lose(string, Loss) error {
 	s.mutex.Lock()
@@ -69,11 +72,11 @@ func (s *toy) Sender(_ context.Context, _ string, told func(int64, history.Outco
 	}, nil
 }
 
-func runToy(t *testing.T, system *toy, losses int) *Report {
+func runToy(t *testing.T, system *toy, losses int, second time.Duration) *Report {
 	t.Helper()
 	bench := Bench{
 		Seed: 1, Shape: workload.Reference, Size: 8, Bodies: 1, Rate: 2000, Tick: time.Millisecond,
-		Duration: 300 * time.Millisecond, Losses: losses, Kinds: []Loss{Kill}, Log: log.New(io.Discard, "", 0),
+		Duration: 300 * time.Millisecond, Losses: losses, Second: second, Kinds: []Loss{Kill}, Log: log.New(io.Discard, "", 0),
 	}
 	report, err := bench.Run(t.Context(), system)
 	if err != nil {
@@ -83,7 +86,7 @@ func runToy(t *testing.T, system *toy, losses int) *Report {
 }
 
 func TestBenchMeasuresAKnownOutage(t *testing.T) {
-	report := runToy(t, &toy{outage: 200 * time.Millisecond}, 1)
+	report := runToy(t, &toy{outage: 200 * time.Millisecond}, 1, 0)
 	if report.Violations > 0 || report.Steady.Inputs == 0 || report.Steady.Missing > 0 {
 		t.Fatalf("got\n%v", report)
 	}
@@ -98,8 +101,15 @@ func TestBenchMeasuresAKnownOutage(t *testing.T) {
 	}
 }
 
+func TestASecondLossCountsFromTheFirst(t *testing.T) {
+	trial := runToy(t, &toy{outage: 200 * time.Millisecond}, 1, 150*time.Millisecond).Losses[0].Trials[0]
+	if trial.Server != "main and worker" || trial.Recovery < 350 || trial.Recovery == Never {
+		t.Errorf("got %+v", trial)
+	}
+}
+
 func TestBenchNoticesADroppedValue(t *testing.T) {
-	if report := runToy(t, &toy{drop: 3}, 0); report.Violations == 0 || report.First[0].Rule != history.Missing {
+	if report := runToy(t, &toy{drop: 3}, 0, 0); report.Violations == 0 || report.First[0].Rule != history.Missing {
 		t.Errorf("got\n%v", report)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/history"
@@ -81,36 +82,56 @@ func (r *benchRun) losses(ctx context.Context) error {
 	return nil
 }
 
+// victims picks the servers of one trial, in the order of their loss.
+func (r *benchRun) victims(ctx context.Context, leader bool) ([]string, error) {
+	first, err := r.system.Choose(ctx, leader)
+	if err != nil || r.Second == 0 {
+		return []string{first}, err
+	}
+	second, err := r.system.Choose(ctx, !leader)
+	if err == nil && second == first { // choosing it moved the lead
+		return r.victims(ctx, leader)
+	}
+	return []string{first, second}, err
+}
+
 func (r *benchRun) lose(ctx context.Context, kind Loss, leader bool) (Trial, error) {
 	// Choosing may restart servers, so it comes before the rest, and again in case work moved during it.
-	_, err := r.system.Choose(ctx, leader)
+	_, err := r.victims(ctx, leader)
 	if err := errors.Join(err, Sleep(ctx, r.Rest)); err != nil {
 		return Trial{}, err
 	}
-	name, err := r.system.Choose(ctx, leader)
+	names, err := r.victims(ctx, leader)
 	if err != nil {
 		return Trial{}, err
 	}
 	var live []string
 	for _, server := range r.system.Servers() {
-		if server.Name != name {
+		if !slices.Contains(names, server.Name) {
 			live = append(live, server.Name)
 		}
 	}
-	t := Trial{Server: name, Leader: leader, away: r.load.Window(true)}
+	t := Trial{Server: strings.Join(names, " and "), Leader: leader, away: r.load.Window(true)}
 	if err := Sleep(ctx, calm); err != nil {
 		return t, err
 	}
 	t.lostAt = Now()
-	if err := r.system.Lose(name, kind); err != nil {
+	last := t.lostAt
+	err = r.system.Lose(names[0], kind)
+	for _, name := range names[1:] {
+		err = errors.Join(err, Sleep(ctx, r.Second))
+		last = Now()
+		err = errors.Join(err, r.system.Lose(name, kind))
+	}
+	if err != nil {
 		return t, err
 	}
-	t.Recovery = r.recovery(ctx, t.lostAt, live)
-	if err := Sleep(ctx, max(calm, t.lostAt+r.Away-Now())); err != nil {
+	t.Recovery = InMillis(last-t.lostAt) + r.recovery(ctx, last, live)
+	if err := Sleep(ctx, max(calm, last+r.Away-Now())); err != nil {
 		return t, err
 	}
 	t.back = r.load.Window(false)
-	if err := r.system.Restore(ctx, name); err != nil {
+	if err := r.system.Restore(ctx, names...); err != nil {
 		return t, err
 	}
 	err = Sleep(ctx, calm)

@@ -23,8 +23,8 @@ type System interface {
 	Choose(ctx context.Context, leader bool) (name string, err error)
 	// Lose takes a server away. It returns at once.
 	Lose(name string, how Loss) error
-	// Restore brings a lost server back, and returns once the system is whole again.
-	Restore(ctx context.Context, name string) error
+	// Restore brings lost servers back, and returns once the system is whole again.
+	Restore(ctx context.Context, names ...string) error
 	// Replans counts the times so far that work was placed anew or a leader was elected.
 	Replans(ctx context.Context) (uint64, error)
 }

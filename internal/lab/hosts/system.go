@@ -116,9 +116,11 @@ func (s *System) Lose(name string, how lab.Loss) error {
 }
 
 // Restore implements lab.System.
-func (s *System) Restore(ctx context.Context, name string) error {
-	if err := s.host(name).Revive(ctx); err != nil {
-		return err
+func (s *System) Restore(ctx context.Context, names ...string) error {
+	for _, name := range names {
+		if err := s.host(name).Revive(ctx); err != nil {
+			return err
+		}
 	}
 	for _, body := range s.Bodies() {
 		if _, err := body.Settle(ctx); err != nil {

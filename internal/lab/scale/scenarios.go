@@ -15,7 +15,7 @@ import (
 
 const kiB, miB = 1 << 10, 1 << 20
 
-// Each program has an input "in" and an output "out".
+// Each program that is not empty has an input "in" and an output "out".
 var scenarios = map[string]struct {
 	program string
 	play    func(*run)
@@ -27,6 +27,7 @@ var scenarios = map[string]struct {
 	"far-state":      {table(far), farState},
 	"timers":         {timersProgram, timers},
 	"crowd":          {crowdProgram(), crowd},
+	"effect":         {"", effect},
 	"members":        {pipe("display"), members},
 	"slow-holder":    {pipe("display"), slowHolder},
 	"slow-component": {slowProgram, slowComponent},
