@@ -90,3 +90,14 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAStarvedHostStillGivesUp(t *testing.T) {
+	const stall = 90 * time.Millisecond
+	s, _, _ := stillSession(t)
+	for at := s.began; at <= s.began+mostTolerance+beatEvery; at += beatEvery {
+		s.check(at, stall)
+	}
+	if s.cause == nil {
+		t.Fatal("many short stalls added up to an excuse")
+	}
+}

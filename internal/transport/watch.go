@@ -95,14 +95,15 @@ func (s *session) look(r round) time.Duration {
 // check ends the session if it has been silent too long, and says when to check again.
 //
 // Time for which this host was paused does not count as silence. It was not listening, and its
-// peer may have been paused with it.
+// peer may have been paused with it. Only the longest pause is excused, or a starved host would
+// never give up on anyone.
 func (s *session) check(at, paused time.Duration) time.Duration {
 	heard := s.socket.lastHeard()
 	tolerance := s.tolerance(time.Duration(s.doubted.Load()) > heard)
 	if heard != s.silentSince {
 		s.silentSince, s.excused = heard, 0
 	}
-	s.excused += min(paused, max(0, at-heard))
+	s.excused = max(s.excused, min(paused, at-heard))
 	if deadline := heard + s.excused + tolerance; at < deadline {
 		return deadline
 	}
