@@ -30,7 +30,9 @@ type admission struct {
 	// The Body is measured again once appliedBytes could have used up its headroom.
 	appliedBytes, headroom int64
 	admissionDue           time.Duration
-	overflow               overflow
+	// paused gives the reason for each component, by name, whose timers wait.
+	paused   map[string]string
+	overflow overflow
 	// unsavedBy holds the bytes that each sender has in unsaved records.
 	unsavedBy map[uint64]int
 }

@@ -198,6 +198,8 @@ type Status struct {
 	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
 	Majority bool
 	Reason   string
+	// Paused gives the reason for each clock or loop, by name, that waits for the Body to have room.
+	Paused map[string]string
 	// Leader is 0 if none is in reach.
 	Leader ledger.MemberID
 	// Up lists this member and those that it hears from.

@@ -97,6 +97,9 @@ func (l *leader) openDownlink(p *peer, id uint64) {
 	}
 	link.tellTime()
 	link.put(downHealth, 0, []byte(l.health))
+	if len(l.paused) > 0 {
+		link.putJSON(downPaused, 0, l.paused)
+	}
 }
 
 // drop ends a peer's line. If the plan counts on it, the epoch ends too.

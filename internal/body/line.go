@@ -51,6 +51,7 @@ const (
 	downFetched               // epoch; component, keys and values
 	downStartPiece            // epoch; the beginning of a long downStart
 	downHold                  // epoch; the components whose timers must wait
+	downPaused                // why each paused component waits, by name
 
 	downWanted      // operation that was offered
 	downPieceTaken  // answers upPiece

@@ -2,6 +2,7 @@ package body
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -65,14 +66,20 @@ func (l *leader) selfFed(limit, stored int64) map[int]string {
 	return reasons
 }
 
-// hold tells the runners whose timers must wait.
+// hold tells the runners whose timers must wait, and every member why.
 func (l *leader) hold(reasons map[int]string) {
 	var held []uint64
-	for c := range reasons {
-		held = append(held, uint64(c))
+	paused := map[string]string{}
+	for c, reason := range reasons {
+		held, paused[l.saved.Graph.Components[c].Name] = append(held, uint64(c)), reason
 	}
 	slices.Sort(held)
+	changed := !maps.Equal(paused, l.paused)
+	l.paused = paused
 	for _, link := range l.downlinks {
+		if changed {
+			link.putJSON(downPaused, 0, paused)
+		}
 		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
 			link.held = held
 			link.putUints(downHold, link.epoch, held...)

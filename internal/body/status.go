@@ -32,7 +32,7 @@ func (m *Member) Status() Status {
 	if s.Reason = m.uplink.health; s.Leader == 0 {
 		s.Reason = m.whyNoLeader()
 	}
-	s.Majority = s.Reason == ""
+	s.Majority, s.Paused = s.Reason == "", m.uplink.paused
 	if r := m.replica; r != nil {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied

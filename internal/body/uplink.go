@@ -15,9 +15,10 @@ import (
 type uplink struct {
 	line  *line
 	lines uint64
-	// welcomed is set once the leader has answered, and health is what it last said.
+	// welcomed is set once the leader has answered, and health and paused are what it last said.
 	welcomed bool
 	health   string
+	paused   map[string]string
 	// stale is set when the hello may have changed since said was sent.
 	stale   bool
 	said    []byte
@@ -181,6 +182,10 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case downStart:
 		m.takeStart(number, append(m.uplink.start, payload...))
 		m.uplink.start = nil
+	case downPaused:
+		paused, ok := decode[map[string]string](payload)
+		m.uplink.paused = paused
+		return ok
 	case downHealth:
 		m.uplink.health = string(payload)
 	case downReply:

@@ -108,11 +108,17 @@ func showStatus(p *page, s *protocol.Status) {
 		}
 		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
 	}
-	if len(s.Refused) > 0 {
-		p.line("\nREFUSED\tREASON")
+	p.reasons("REFUSED", s.Refused)
+	p.reasons("PAUSED", s.Paused)
+}
+
+// reasons adds a table of components and why they are as its title says, if there are any.
+func (p *page) reasons(title string, reasons map[string]string) {
+	if len(reasons) > 0 {
+		p.line("\n%s\tREASON", title)
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.Refused)) {
-		p.line("%s\t%s", name, s.Refused[name])
+	for _, name := range slices.Sorted(maps.Keys(reasons)) {
+		p.line("%s\t%s", name, reasons[name])
 	}
 }
 

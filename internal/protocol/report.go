@@ -26,6 +26,8 @@ type Status struct {
 	// Placement gives the host of each placed component, and Refused the reason for the others.
 	Placement map[string]string `json:"placement"`
 	Refused   map[string]string `json:"refused"`
+	// Paused gives the reason for each clock or loop that waits for the Body to have room.
+	Paused map[string]string `json:"paused,omitempty"`
 	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
 	Survives int    `json:"survives"`
 	Advice   string `json:"advice,omitempty"`
