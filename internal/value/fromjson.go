@@ -7,14 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
-
-	"github.com/go-faster/jx"
 )
 
 // ParseJSON reads one JSON value of type t. It is as strict as FromJSON.
@@ -30,10 +27,10 @@ func (t *Type) ParseJSON(text []byte) (Value, error) {
 // errors, except that an optional field may be left out. On error it returns dst as it was.
 func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 	s := scanners.Get().(*scanner)
-	s.in.ResetBytes(text)
+	s.in.text, s.in.at = text, 0
 	s.out, s.spans, s.items = dst, s.spans[:0], 0
 	err := s.value(t)
-	if err == nil && s.in.Skip() != io.EOF { //nolint:errorlint // only a bare EOF means that nothing follows
+	if err == nil && !s.in.ended() {
 		err = errors.New("invalid JSON: text follows the value")
 	}
 	if err == nil {
@@ -43,7 +40,7 @@ func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 	} else if wanted := t.Required().Kind(); (wanted == KindString || wanted == KindEnum) && !bytes.ContainsRune(text, '"') && len(text) > 0 && !json.Valid(text) {
 		err = fmt.Errorf(`%w (text needs double quotes; in a shell, write '"text"')`, err)
 	}
-	s.in.ResetBytes(nil)
+	s.in = tokens{}
 	if s.out = nil; cap(s.spans) <= MaxTypeParts {
 		scanners.Put(s)
 	}
@@ -54,7 +51,7 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // scanner turns JSON into the binary form without building a Value.
 type scanner struct {
-	in  jx.Decoder
+	in  tokens
 	out []byte
 	// spans is a stack of where, in out, the fields of the objects being read have landed.
 	spans []span
@@ -71,31 +68,45 @@ func (s *scanner) count(items int) error {
 
 type span struct{ start, end int }
 
-// tokens gives the JSON token with which a value of each kind starts.
-var tokens = [...]jx.Type{
-	KindNull: jx.Null, KindBool: jx.Bool, KindInt: jx.Number, KindFloat: jx.Number,
-	KindString: jx.String, KindBytes: jx.String, KindTime: jx.String, KindDuration: jx.String,
-	KindEnum: jx.String, KindList: jx.Array, KindMap: jx.Object, KindRecord: jx.Object,
+// opens reports whether a JSON value that starts with c can be of a kind.
+func opens(c byte, kind Kind) bool {
+	switch kind {
+	case KindInt, KindFloat:
+		return c == '-' || c-'0' <= 9
+	case KindBool:
+		return c == 't' || c == 'f'
+	case KindList:
+		return c == '['
+	case KindMap, KindRecord:
+		return c == '{'
+	}
+	return c == '"' && kind != KindNull
 }
 
 func (s *scanner) value(t *Type) error {
-	token := s.in.Next()
-	if token == jx.Null && t.Nullable() {
-		s.out = append(s.out, 0)
-		return syntax(s.in.Null())
+	first := s.in.peek()
+	if first == 'n' && t.Nullable() {
+		return s.word(0)
 	}
 	if t.kind == KindOptional {
 		s.out, t = append(s.out, 1), t.elem
 	}
-	if token != tokens[t.kind] {
+	if !opens(first, t.kind) {
 		return s.mismatch(t)
 	}
 	switch t.kind {
 	case KindBool:
-		flag, err := s.in.Bool()
-		s.out = appendFlag(s.out, flag)
-		return syntax(err)
-	case KindInt, KindFloat:
+		if first == 't' {
+			return s.word(1)
+		}
+		return s.word(0)
+	case KindInt:
+		if n, ok := s.in.shortInt(); ok {
+			s.out = binary.AppendVarint(s.out, n)
+			return nil
+		}
+		return s.number(t)
+	case KindFloat:
 		return s.number(t)
 	case KindList:
 		return s.list(t)
@@ -107,18 +118,25 @@ func (s *scanner) value(t *Type) error {
 	return s.text(t)
 }
 
+// word reads null, true or false, whose binary form is given.
+func (s *scanner) word(form byte) error {
+	_, err := s.in.raw()
+	s.out = append(s.out, form)
+	return err
+}
+
 func (s *scanner) mismatch(t *Type) error {
-	found, err := s.in.Raw()
+	found, err := s.in.raw()
 	if err != nil {
-		return syntax(err)
+		return err
 	}
-	return fmt.Errorf("expected %s, found %s", brief(t.String()), brief(string(bytes.TrimSpace(found))))
+	return fmt.Errorf("expected %s, found %s", brief(t.String()), brief(string(found)))
 }
 
 func (s *scanner) number(t *Type) error {
-	raw, err := s.in.Raw()
+	raw, err := s.in.raw()
 	if err != nil {
-		return syntax(err)
+		return err
 	}
 	digits := view(raw)
 	if t.kind == KindFloat {
@@ -143,9 +161,9 @@ func (s *scanner) number(t *Type) error {
 }
 
 func (s *scanner) text(t *Type) error {
-	raw, err := s.in.StrBytes()
+	raw, err := s.in.quoted()
 	if err != nil {
-		return syntax(err)
+		return err
 	}
 	if t.kind == KindBytes {
 		start := s.reserveCount()
@@ -163,12 +181,13 @@ func (s *scanner) text(t *Type) error {
 }
 
 func (s *scanner) list(t *Type) error {
-	items, err := s.in.ArrIter()
-	if err != nil {
-		return syntax(err)
-	}
-	start, count := s.reserveCount(), 0
-	for ; items.Next(); count++ {
+	s.in.skip('[')
+	start := s.reserveCount()
+	for count := 0; ; count++ {
+		if more, err := s.in.more(count, ']'); !more {
+			s.setCount(start, count)
+			return err
+		}
 		if err := s.count(1); err != nil {
 			return err
 		}
@@ -176,24 +195,25 @@ func (s *scanner) list(t *Type) error {
 			return AtIndex(count, err)
 		}
 	}
-	s.setCount(start, count)
-	return syntax(items.Err())
 }
 
 func (s *scanner) record(t *Type) error {
 	if err := s.count(len(t.fields)); err != nil {
 		return err
 	}
-	fields, err := s.in.ObjIter()
-	if err != nil {
-		return syntax(err)
-	}
+	s.in.skip('{')
 	start, base := len(s.out), len(s.spans)
 	s.spans = append(s.spans, make([]span, len(t.fields))...)
-	for fields.Next() {
-		i, known := t.FieldIndex(view(fields.Key()))
+	for count := 0; ; count++ {
+		name, more, err := s.in.key(count)
+		if err != nil {
+			return err
+		} else if !more {
+			return s.complete(t, start, base)
+		}
+		i, known := t.FieldIndex(view(name))
 		if !known {
-			return fmt.Errorf("unknown field %.40q (the fields are: %s)", fields.Key(), brief(strings.Join(t.FieldNames(), ", ")))
+			return fmt.Errorf("unknown field %.40q (the fields are: %s)", name, brief(strings.Join(t.FieldNames(), ", ")))
 		}
 		if s.spans[base+i].end != 0 {
 			return AtField(t.fields[i].Name, errors.New("given twice"))
@@ -204,9 +224,10 @@ func (s *scanner) record(t *Type) error {
 		}
 		s.spans[base+i] = span{from, len(s.out)}
 	}
-	if err := fields.Err(); err != nil {
-		return syntax(err)
-	}
+}
+
+// complete ends a record, whose fields are in out from start on, and in spans from base on.
+func (s *scanner) complete(t *Type, start, base int) error {
 	for i, field := range t.fields {
 		if s.spans[base+i].end != 0 {
 			continue
@@ -224,16 +245,19 @@ func (s *scanner) record(t *Type) error {
 }
 
 func (s *scanner) entries(t *Type) error {
-	entries, err := s.in.ObjIter()
-	if err != nil {
-		return syntax(err)
-	}
+	s.in.skip('{')
 	start, base := s.reserveCount(), len(s.spans)
-	for entries.Next() {
+	for {
+		key, more, err := s.in.key(len(s.spans) - base)
+		if err != nil {
+			return err
+		} else if !more {
+			break
+		}
 		if err := s.count(2); err != nil {
 			return err
 		}
-		from, key := len(s.out), entries.Key()
+		from := len(s.out)
 		if !utf8.Valid(key) {
 			return errNotUTF8
 		}
@@ -242,9 +266,6 @@ func (s *scanner) entries(t *Type) error {
 			return AtField(string(key), err)
 		}
 		s.spans = append(s.spans, span{from, len(s.out)})
-	}
-	if err := entries.Err(); err != nil {
-		return syntax(err)
 	}
 	spans := s.spans[base:]
 	slices.SortFunc(spans, func(a, b span) int { return bytes.Compare(s.key(a), s.key(b)) })
@@ -286,18 +307,4 @@ func (s *scanner) reserveCount() int {
 func (s *scanner) setCount(position, count int) {
 	var scratch [binary.MaxVarintLen64]byte
 	s.out = slices.Replace(s.out, position, position+1, binary.AppendUvarint(scratch[:0], uint64(count))...)
-}
-
-func syntax(err error) error {
-	if err == nil {
-		return nil
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("invalid JSON: it ends too soon")
-	}
-	// The layers around the cause name only the decoder's own steps.
-	for errors.Unwrap(err) != nil {
-		err = errors.Unwrap(err)
-	}
-	return fmt.Errorf("invalid JSON: %w", err)
 }

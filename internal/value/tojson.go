@@ -1,10 +1,10 @@
 package value
 
 import (
+	"bytes"
 	"encoding/base64"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -44,7 +44,7 @@ func (p *printer) value(t *Type) {
 	case KindFloat:
 		p.float(p.in.float())
 	case KindString:
-		p.text(view(p.in.text()))
+		p.text(p.in.text())
 	case KindBytes:
 		p.out = append(base64.StdEncoding.AppendEncode(append(p.out, '"'), p.in.text()), '"')
 	case KindBool:
@@ -54,7 +54,7 @@ func (p *printer) value(t *Type) {
 	case KindDuration:
 		p.out = append(append(append(p.out, '"'), time.Duration(p.in.varint()).String()...), '"')
 	case KindEnum:
-		p.text(p.in.member(t))
+		p.text(String(p.in.member(t)).Bytes())
 	case KindNull:
 		p.in.below(1)
 		p.out = append(p.out, "null"...)
@@ -66,8 +66,10 @@ func (p *printer) value(t *Type) {
 		}
 	case KindList:
 		p.items(t, '[', ']')
-	default:
+	case KindMap:
 		p.items(t, '{', '}')
+	default:
+		p.record(t)
 	}
 }
 
@@ -79,24 +81,41 @@ func (p *printer) items(t *Type, opening, closing byte) {
 		} else if i > 0 {
 			p.out = append(p.out, ',')
 		}
-		if t.kind == KindRecord {
-			p.text(t.fields[i].Name)
-			p.out = append(p.out, ':')
-		}
 		p.value(t.itemType(i))
 	}
 	p.out = append(p.out, closing)
 }
 
-func (p *printer) text(text string) {
-	if !utf8.ValidString(text) {
-		text = strings.ToValidUTF8(text, "\uFFFD")
+func (p *printer) record(t *Type) {
+	p.out = append(p.out, '{')
+	for i, label := range t.fieldLabels()[:p.in.itemCount(t)] {
+		p.out = append(p.out, label...)
+		p.value(t.fields[i].Type)
 	}
-	for i := range len(text) {
-		if c := text[i]; c < ' ' || c == '"' || c == '\\' {
-			p.escape(text)
-			return
-		}
+	p.out = append(p.out, '}')
+}
+
+func (t *Type) fieldLabels() []string {
+	if labels := t.labels.Load(); labels != nil {
+		return *labels
+	}
+	labels := make([]string, len(t.fields))
+	for i, field := range t.fields {
+		label := printer{out: []byte(","[:min(i, 1)])}
+		label.text([]byte(field.Name))
+		labels[i] = string(label.out) + ":"
+	}
+	t.labels.Store(&labels)
+	return labels
+}
+
+func (p *printer) text(text []byte) {
+	if !utf8.Valid(text) {
+		text = bytes.ToValidUTF8(text, []byte("\uFFFD"))
+	}
+	if plainPrefix(text) < len(text) {
+		p.escape(view(text))
+		return
 	}
 	p.out = append(append(append(p.out, '"'), text...), '"')
 }

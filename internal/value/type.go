@@ -25,6 +25,8 @@ type Type struct {
 	members []string
 	// text is worked out on first use, because every batch of values names its type.
 	text atomic.Pointer[string]
+	// labels are what comes before each field in JSON. They too are made on first use.
+	labels atomic.Pointer[[]string]
 }
 
 // Field is one named part of a record.
@@ -131,14 +133,19 @@ func (t *Type) Members() []string { return t.members }
 // FieldIndex returns the position of a record's field.
 func (t *Type) FieldIndex(name string) (int, bool) {
 	low, high := 0, len(t.fields)
-	for low < high {
-		if middle := (low + high) / 2; t.fields[middle].Name < name {
-			low = middle + 1
+	for high-low > 8 { // among a few, lengths alone rule out most
+		if middle := (low + high) / 2; t.fields[middle].Name <= name {
+			low = middle
 		} else {
 			high = middle
 		}
 	}
-	return low, low < len(t.fields) && t.fields[low].Name == name
+	for i := low; i < high; i++ {
+		if t.fields[i].Name == name {
+			return i, true
+		}
+	}
+	return 0, false
 }
 
 // FieldNames returns the names of a record's fields, in order.
