@@ -24,6 +24,8 @@ import (
 // trickle in flight, or one larger batch, so that a later batch seldom overtakes a turned-away one.
 type pipeline struct {
 	queue []*batch
+	// lastBytes is the size of the newest batch, and so a guess at that of the next.
+	lastBytes int
 	// sent counts the batches at the head of the queue that transmit has dealt with.
 	sent int
 	// flying counts the batches that await a receipt, and flyingBytes their weight.
@@ -109,10 +111,11 @@ func (s *Sender) enqueue(n uint64, typ *value.Type, encoded []byte) {
 	b := s.tail()
 	if b == nil || b.sealed || b.typ != typ || len(b.values)+len(encoded) > batchBytes {
 		b = s.push(&batch{first: n, typ: typ, deadline: time.Now().Add(s.options.Timeout)})
+		b.values = make([]byte, 0, min(s.lastBytes+s.lastBytes/4, batchBytes))
 	}
 	before := len(b.values)
 	b.values = wire.AppendBytes(b.values, encoded)
-	b.count++
+	b.count, s.lastBytes = b.count+1, len(b.values)
 	b.weight += len(b.values) - before
 	s.weight += len(b.values) - before
 	s.client.schedule(s)

@@ -185,6 +185,11 @@ func (r *Receiver) take() (Delivery, bool) {
 func (r *Receiver) refill() bool {
 	clear(r.ready)
 	r.ready, r.taken = r.ready[:0], 0
+	return r.unpack(func(d Delivery) { r.ready = append(r.ready, d) })
+}
+
+// unpack passes the values of the next chunk to give, and reports whether there were any.
+func (r *Receiver) unpack(give func(Delivery)) bool {
 	chunk, ok := r.dequeue()
 	if !ok {
 		return false
@@ -200,13 +205,13 @@ func (r *Receiver) refill() bool {
 				r.client.mu.Lock()
 				defer r.client.mu.Unlock()
 				r.end(fmt.Errorf("value %d of %s: %w", seq, r.connection, err))
-				return len(r.ready) > 0
+				return seq > chunk.First
 			}
 			text = texts[start:len(texts):len(texts)]
 		}
 		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
 		delivery.Missed = seq - r.expected
-		r.ready = append(r.ready, delivery)
+		give(delivery)
 		seq++
 		r.expected = seq
 	}
@@ -243,10 +248,7 @@ func (r *Receiver) announce() {
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
-	for r.refill() {
-		for _, delivery := range r.ready {
-			r.handle(delivery)
-		}
+	for r.unpack(r.handle) {
 		r.Ack(r.expected - 1)
 	}
 }

@@ -73,9 +73,10 @@ type Sender struct {
 	input   string
 	options SenderOptions
 
-	// sending orders calls of Send, and guards scratch.
-	sending sync.Mutex
-	scratch []byte
+	// sending orders calls of Send, and guards scratch and encodeAs, which is typ as of the last.
+	sending  sync.Mutex
+	scratch  []byte
+	encodeAs *value.Type
 	// announcing orders callbacks, and guards decided.
 	announcing sync.Mutex
 	decided    []*batch
@@ -112,6 +113,7 @@ func (c *Client) senderAfter(ctx context.Context, input string, options SenderOp
 	if err != nil {
 		return nil, err
 	}
+	s.encodeAs = s.typ
 	s.beginReplay(*reply.Sender)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -151,20 +153,18 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 	c := s.client
 	s.sending.Lock()
 	defer s.sending.Unlock()
+	typ := s.encodeAs
+	encoded, misfit := s.encode(typ, text)
+
 	c.mu.Lock()
 	for s.weight >= s.options.Window && !s.options.RefuseWhenFull {
 		s.room.Wait()
 	}
-	typ := s.typ
-	c.mu.Unlock()
-
-	var encoded []byte
-	if flaw == nil {
-		encoded, flaw = s.encode(typ, text)
+	if typ != s.typ { // a deploy has changed it
+		typ, s.encodeAs = s.typ, s.typ
+		encoded, misfit = s.encode(typ, text)
 	}
-
-	c.mu.Lock()
-	c.rouse()
+	flaw = cmp.Or(flaw, misfit)
 	s.last++
 	n := s.last
 	if n <= s.earlier.Cursor {
