@@ -21,6 +21,9 @@ type output struct {
 	name   string
 	oracle *workload.Oracle
 	lanes  map[laneKey]*lane
+	// latest is the lane of the last value, which came by latestRoute.
+	latest      *lane
+	latestRoute int64
 
 	seq, epoch uint64
 	host       string
@@ -48,7 +51,7 @@ func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent ti
 		c.changedWriter(o, d)
 	}
 	got := &d.Value
-	l := o.lanes[laneKey{o.oracle.Route(got.Route), got.Sender}]
+	l := o.laneOf(got)
 	switch {
 	case l == nil || got.N < 1 || got.N > l.sender.sent() || !l.route.Passes(got.N):
 		c.violate(Phantom, "%s delivered %s at %d, which nobody sent that way", name, describe(got), d.Seq)
@@ -64,6 +67,13 @@ func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent ti
 		return l.sender.times[got.N-l.sender.base-1], true
 	}
 	return 0, false
+}
+
+func (o *output) laneOf(v *workload.Value) *lane {
+	if o.latest == nil || o.latestRoute != v.Route || o.latest.sender.ID != v.Sender {
+		o.latest, o.latestRoute = o.lanes[laneKey{o.oracle.Route(v.Route), v.Sender}], v.Route
+	}
+	return o.latest
 }
 
 func (c *Checker) changedWriter(o *output, d Delivery) {

@@ -94,7 +94,7 @@ type generator struct {
 
 func (g *generator) add(kind Kind, need string, from ...int) int {
 	at := len(g.Components)
-	c := Component{Name: fmt.Sprintf("%s_%d", kind, at), Kind: kind, From: from, salt: g.random.Int64N(1000) + 1}
+	c := Component{Name: fmt.Sprintf("%s_%d", kind, at), Kind: kind, From: from, rule: rule{salt: g.random.Int64N(1000) + 1}}
 	if need != "" {
 		c.Needs = []string{need}
 	}

@@ -13,7 +13,7 @@ type Oracle struct {
 type Route struct {
 	// Stages runs from the input to the output. Routes share the stages after they join.
 	Stages  []*Stage
-	filters []*Component
+	filters []rule
 }
 
 // Stage is one component, as seen from one output along one way.
@@ -25,14 +25,17 @@ type Stage struct {
 	Whole bool
 	Count uint64
 
-	component *Component
-	state     map[string]*foldState
+	// rule and kind are copies, so that a replay need not look up the component.
+	rule
+	kind  Kind
+	folds map[shortKey]foldState
+	pads  map[shortKey]string
 }
 
-type foldState struct {
-	count, hash int64
-	pad         string
-}
+// shortKey holds any generated key. Without pointers, a fleet's state costs the collector nothing.
+type shortKey [8]byte
+
+type foldState struct{ count, hash int64 }
 
 // Oracle returns a fresh calculation of the output at this position.
 func (p *Program) Oracle(output int) *Oracle {
@@ -43,12 +46,15 @@ func (p *Program) Oracle(output int) *Oracle {
 
 func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
 	c := &p.Components[at]
-	stage := &Stage{Component: at, Whole: whole, component: c}
+	stage := &Stage{Component: at, Whole: whole, rule: c.rule, kind: c.Kind}
 	if c.Kind == Fold {
 		if !whole {
 			panic(fmt.Sprintf("workload: a filter hides the order in which values passed %s", c.Name))
 		}
-		stage.state = map[string]*foldState{}
+		stage.folds = map[shortKey]foldState{}
+		if c.keepPad {
+			stage.pads = map[shortKey]string{}
+		}
 	}
 	stages := append([]*Stage{stage}, after...)
 	for _, from := range c.From {
@@ -62,11 +68,11 @@ func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
 func (o *Oracle) add(r *Route) {
 	id := int64(r.Input())
 	for _, s := range r.Stages {
-		if s.component.mark != 0 {
-			id = mix(id, s.component.mark)
+		if s.mark != 0 {
+			id = mix(id, s.mark)
 		}
-		if s.component.every != 0 {
-			r.filters = append(r.filters, s.component)
+		if s.every != 0 {
+			r.filters = append(r.filters, s.rule)
 		}
 	}
 	if o.byID[id] != nil {
@@ -96,23 +102,29 @@ func (r *Route) Passes(n int64) bool {
 // for values that pass the route's filters, in the order in which the output delivered them.
 func (s *Stage) Apply(v *Value) {
 	s.Count++
-	switch c := s.component; c.Kind {
+	switch s.kind {
 	case Map:
-		v.Hash = mix(v.Hash, c.salt)
-		if c.mark != 0 {
-			v.Route = mix(v.Route, c.mark)
+		v.Hash = mix(v.Hash, s.salt)
+		if s.mark != 0 {
+			v.Route = mix(v.Route, s.mark)
 		}
 	case Fold:
-		state := s.state[v.Key]
-		if state == nil {
-			state = &foldState{hash: c.salt}
-			s.state[v.Key] = state
-		}
-		state.count++
-		state.hash = mix(state.hash, v.Hash)
-		v.Hash = mix(state.hash, state.count)
-		if c.keepPad {
-			v.Pad, state.pad = state.pad, v.Pad
-		}
+		s.fold(v)
+	}
+}
+
+func (s *Stage) fold(v *Value) {
+	var key shortKey
+	if copy(key[:], v.Key) < len(v.Key) {
+		panic("workload: no generated key is as long as " + v.Key)
+	}
+	state, found := s.folds[key]
+	if !found {
+		state.hash = s.salt
+	}
+	state = foldState{state.count + 1, mix(state.hash, v.Hash)}
+	s.folds[key], v.Hash = state, mix(state.hash, state.count)
+	if s.keepPad {
+		v.Pad, s.pads[key] = s.pads[key], v.Pad
 	}
 }

@@ -36,7 +36,11 @@ type Component struct {
 	Needs []string
 	// From holds positions in Program.Components, all before this one.
 	From []int
+	rule
+}
 
+// rule is what a component does to values.
+type rule struct {
 	salt    int64 // what a map or fold mixes into the hash
 	mark    int64 // what a map mixes into the route, if not zero
 	every   int64 // a filter drops one number in this many, or none if zero
