@@ -8,14 +8,15 @@ package model
 // Fault is what the double starts from.
 type Fault int
 
-// The faults. The original stops for good first, except with Clone.
+// The faults. The original stops for good first, except with the clones.
 const (
 	NoFault         Fault = iota
 	EmptyDisk             // nothing but the host's key
 	FileCopy              // files copied back, which changes their identity
 	ImageSameKernel       // a filesystem snapshot put back without a reboot
 	ImageRebooted         // a disk image put back across a reboot: no local evidence
-	Clone                 // a disk image started elsewhere while the original runs
+	Clone                 // a disk image started beside the original, on hardware that looks the same
+	CloneElsewhere        // the same on hardware that differs
 )
 
 // Rule is a set of safety rules.
@@ -27,6 +28,8 @@ const (
 	OneCreation Rule = 1 << iota
 	// FileIdentity retires a seat whose files are not the originals.
 	FileIdentity
+	// MachineIdentity retires a seat whose files are on other hardware.
+	MachineIdentity
 	// SyncMarker retires a seat whose files hold fewer syncs than this machine saw completed.
 	SyncMarker
 	// RollCall keeps a starting replica out of Raft until enough members have greeted it.
@@ -47,9 +50,15 @@ const (
 	Floor
 	// SaveBoot makes a member save the mark of a new boot before it greets that boot.
 	SaveBoot
+	// Inquiry makes a greeter ask the peer that it hears, who judges and remembers the boot too.
+	Inquiry
+	// PassFloor makes the greeter pass on where that peer's log ends.
+	PassFloor
+	// Recollect makes a restarted peer refuse what the other peer's mark refutes.
+	Recollect
 
 	// AllRules is every rule.
-	AllRules = SaveBoot<<1 - 1
+	AllRules = Recollect<<1 - 1
 )
 
 // Quorum says whose greetings end a roll call.
@@ -64,6 +73,9 @@ const (
 	// Informed is Majority, except that a peer who knows more than the two others is never the
 	// absent one. No host could follow it: it cuts the admitted gap out of the search.
 	Informed
+	// Unsplit is Majority while the two peers hear each other, as with any fault short of a
+	// complete split. Only here do inquiries count.
+	Unsplit
 )
 
 // Config is one world to search.
@@ -77,6 +89,8 @@ type Config struct {
 	SyncFirst bool
 	// CalmCuts lets a peer lose power only once it has had time to save what it remembers.
 	CalmCuts bool
+	// Stalls makes a peer answer an inquiry from memory, as it does when its disk takes no writes.
+	Stalls bool
 }
 
 func (c *Config) has(rule Rule) bool { return c.Rules&rule != 0 }
@@ -91,6 +105,8 @@ const (
 )
 
 func seat(machine int) uint8 { return uint8(machine%double) + 1 }
+
+func otherPeer(peer int) int { return peerB + peerC - peer }
 
 func isPeer(machine int) bool { return machine == peerB || machine == peerC }
 
@@ -160,7 +176,8 @@ type machine struct {
 	raft    raft
 	boot    uint8
 	witness mark
-	greeted uint8 // a bit for each peer
+	hearsay mark  // the other peer's witness when this one started
+	greeted uint8 // a bit for each peer that has answered, itself or through the other
 	floor   uint8
 	backed  bool  // as candidate: a peer has granted its vote
 	acked   uint8 // as leader: the most entries that a peer has confirmed

@@ -33,11 +33,14 @@ func TestSafeWorlds(t *testing.T) {
 		"image, everyone greets":             {Fault: ImageRebooted, Quorum: Everyone},
 		"image, whoever knows better greets": {Fault: ImageRebooted, Quorum: Informed, PowerCuts: 1},
 		"clone, everyone greets":             {Fault: Clone, Quorum: Everyone},
+		"clone on other hardware":            {Fault: CloneElsewhere},
+		"image, no complete split":           {Fault: ImageRebooted, Quorum: Unsplit},
+		"clone, no complete split":           {Fault: Clone, Quorum: Unsplit, Stalls: true},
 	} {
 		config.Rules = AllRules
 		expect(t, name, true, config)
 		if *deep {
-			expect(t, name+", two entries", true, Config{Fault: config.Fault, Quorum: config.Quorum, Rules: AllRules, Entries: 2})
+			expect(t, name+", two entries", true, Config{Fault: config.Fault, Quorum: config.Quorum, Stalls: config.Stalls, Rules: AllRules, Entries: 2})
 			config.PowerCuts++
 			expect(t, name+", another cut", true, config)
 		}
@@ -62,13 +65,17 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		"Refuse":            {Refuse, Config{Fault: Clone, Quorum: Everyone}},
 		"Floor":             {Floor, Config{Fault: ImageRebooted, Quorum: Everyone}},
 		"SaveBoot":          {SaveBoot, Config{Fault: Clone, Quorum: Everyone, PowerCuts: 1, SyncFirst: true}},
+		"MachineIdentity":   {MachineIdentity, Config{Fault: CloneElsewhere, SyncFirst: true}},
+		"Inquiry":           {Inquiry, Config{Fault: ImageRebooted, Quorum: Unsplit}},
+		"PassFloor":         {PassFloor, Config{Fault: ImageRebooted, Quorum: Unsplit}},
+		"Recollect":         {Recollect, Config{Fault: Clone, Quorum: Unsplit, Stalls: true, PowerCuts: 1, SyncFirst: true}},
 	} {
 		without.Rules = AllRules &^ without.rule
 		expect(t, name, false, without.Config)
 	}
 }
 
-// With no local evidence, a roll call of a bare majority is unsafe, as it must be.
+// What is left takes both hardware that looks the same and a peer that nobody at the roll call hears.
 func TestTheAdmittedGap(t *testing.T) {
 	expect(t, "image", false, Config{Fault: ImageRebooted, Rules: AllRules})
 	expect(t, "clone", false, Config{Fault: Clone, Rules: AllRules, Quorum: Informed})

@@ -34,15 +34,19 @@ func (w *world) covers(m int, witness mark) bool {
 	}
 }
 
+func (w *world) refutes(peer, m int) bool {
+	return !w.covers(m, w.machines[peer].witness) || !w.covers(m, w.machines[peer].hearsay)
+}
+
 // hear notes the sender's mark, and reports whether its message is let in.
 func (w *world) hear(from, to int) bool {
 	if isPeer(from) {
 		return true
 	}
-	if !w.covers(from, w.machines[to].witness) {
+	if w.refutes(to, from) {
 		return !w.has(Refuse)
 	}
-	w.machines[to].witness = w.announced(from)
+	w.machines[to].witness, w.machines[to].hearsay = w.announced(from), mark{}
 	return true
 }
 
@@ -55,19 +59,27 @@ func (w *world) saveWitness(peer int) {
 }
 
 // greet is a peer's answer to m's roll call.
-func (w *world) greet(peer, m int) bool {
+func (w *world) greet(peer, m int) bool { return w.answer(peer, m, w.has(SaveBoot), w.has(Floor)) }
+
+// inquire is a peer's answer through the other, which has greeted m.
+func (w *world) inquire(peer, m int) bool {
+	return w.Quorum == Unsplit && w.has(Inquiry) && w.machines[m].greeted == 1<<otherPeer(peer) &&
+		w.answer(peer, m, w.has(SaveBoot) && !w.Stalls, w.has(Floor) && w.has(PassFloor))
+}
+
+func (w *world) answer(peer, m int, saves, givesFloor bool) bool {
 	self, greeter := &w.machines[m], &w.machines[peer]
 	if self.phase != calling || self.greeted>>peer&1 != 0 {
 		return false
 	}
-	if w.has(Witness) && !w.covers(m, greeter.witness) {
+	if w.has(Witness) && w.refutes(peer, m) {
 		return w.retire(m)
 	}
 	w.hear(m, peer)
-	if w.has(SaveBoot) {
+	if saves {
 		w.saveWitness(peer)
 	}
-	if w.has(Floor) {
+	if givesFloor {
 		self.floor = max(self.floor, greeter.raft.log.rank())
 	}
 	self.greeted |= 1 << peer
@@ -96,7 +108,7 @@ func (w *world) heardEnough(m int) bool {
 	}
 	knowsMore := !w.covers(m, w.machines[absent].witness) ||
 		w.machines[absent].raft.log.rank() > max(self.floor, self.raft.log.rank())
-	return w.Quorum == Majority || w.Quorum == Informed && !knowsMore
+	return w.Quorum == Majority || w.Quorum == Informed && !knowsMore || w.Quorum == Unsplit && !w.has(Inquiry)
 }
 
 func (w *world) retire(m int) bool {
@@ -105,7 +117,7 @@ func (w *world) retire(m int) bool {
 	return true
 }
 
-// start boots m from its disk. A peer's own roll call is left out, which only allows more.
+// start boots m from its disk. Of a peer's own roll call only Recollect is kept, which allows more.
 func (w *world) start(m int) {
 	d := w.machines[m].disk
 	self := machine{disk: d, phase: follower, raft: d.raft, witness: d.witness}
@@ -115,6 +127,8 @@ func (w *world) start(m int) {
 			w.boots++
 			self.boot, self.disk.chain[w.boots] = w.boots, 1
 		}
+	} else if w.Quorum == Unsplit && w.has(Recollect) {
+		self.hearsay = w.machines[otherPeer(m)].witness
 	}
 	w.machines[m] = self
 }
@@ -148,11 +162,11 @@ func (w *world) startDouble() bool {
 	}
 	w.doubled = true
 	behind := w.machines[double].disk.chain != w.machines[original].disk.chain
-	if w.Fault != Clone {
+	if w.Fault != Clone && w.Fault != CloneElsewhere {
 		w.machines[original] = machine{}
 	}
 	if w.Fault == EmptyDisk && w.has(OneCreation) || w.Fault == FileCopy && w.has(FileIdentity) ||
-		w.Fault == ImageSameKernel && w.has(SyncMarker) && behind {
+		w.Fault == ImageSameKernel && w.has(SyncMarker) && behind || w.Fault == CloneElsewhere && w.has(MachineIdentity) {
 		return w.retire(double)
 	}
 	w.start(double)

@@ -41,6 +41,7 @@ func actions() []action {
 			add(func(w *world) bool { return w.request(m, to, false) }, "%s asks %s, and gets no answer", name, other)
 			if !isPeer(to) {
 				add(func(w *world) bool { return w.greet(m, to) }, "%s greets %s", name, other)
+				add(func(w *world) bool { return w.inquire(m, to) }, "%s answers an inquiry about %s", name, other)
 			}
 		}
 	}
