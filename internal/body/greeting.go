@@ -44,6 +44,8 @@ type greeting struct {
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
 	Witnesses []replica.Witness `json:"witnesses,omitempty"`
+	// Logs are those of the members that the sender has asked about the receiver.
+	Logs []logEnd `json:"logs,omitempty"`
 
 	// Height and Head are those of the sender's own data, and View the height that it knows of.
 	Height uint64     `json:"height"`
@@ -123,7 +125,7 @@ func (m *Member) greet(p *peer, now presence) {
 	m.greetings++
 	g := greeting{
 		presence: now, Number: m.greetings, Heard: p.boot, Wall: m.env.Wall().UnixNano(), Witnesses: slices.Concat(p.inquest.against, m.witnesses.Seen),
-		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges,
+		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.diverges, Logs: p.inquest.logs,
 	}
 	p.toldKept = m.keeps(p)
 	if g.Kept = p.toldKept; now.TimeTerm != 0 {

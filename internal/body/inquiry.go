@@ -29,12 +29,21 @@ type finding struct {
 	// Against is a mark that the boot's chain does not cover. Without it, the sender hears no other
 	// boot of that member and has saved this one's mark, so it will refuse those from now on.
 	Against *replica.Witness `json:"against,omitempty"`
+	// Last is where the sender's log ends, since the boot may have lost a write that no mark shows.
+	Last replica.Position `json:"last,omitzero"`
+}
+
+// logEnd is where the log in one seat ends.
+type logEnd struct {
+	Seat uint64           `json:"seat"`
+	Last replica.Position `json:"last"`
 }
 
 // inquest is what a member has learnt about a starting peer.
 type inquest struct {
 	clearedBy []ident.Key
 	against   []replica.Witness
+	logs      []logEnd
 	askAt     time.Duration
 }
 
@@ -77,7 +86,11 @@ func (m *Member) answerInquiry(from *peer, q inquiry) {
 	}
 	// A stalled disk must not hold up the others, so then memory has to do; see recollect.
 	if m.replica == nil || m.stalled() || m.replica.Synced() >= m.bootsKeptAt {
-		m.sendJSON(from, kindFinding, finding{Key: q.Key, Boot: mark.Boot})
+		cleared := finding{Key: q.Key, Boot: mark.Boot}
+		if m.replica != nil {
+			cleared.Last = m.replica.Last()
+		}
+		m.sendJSON(from, kindFinding, cleared)
 	}
 }
 
@@ -88,5 +101,8 @@ func (m *Member) takeFinding(from *peer, f finding) {
 		p.inquest.against, p.mustGreet = []replica.Witness{*f.Against}, true
 	case !slices.Contains(p.inquest.clearedBy, from.key):
 		p.inquest.clearedBy = append(p.inquest.clearedBy, from.key)
+		if from.seat != 0 {
+			p.inquest.logs = append(p.inquest.logs, logEnd{from.seat, f.Last})
+		}
 	}
 }

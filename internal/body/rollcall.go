@@ -203,21 +203,36 @@ func (m *Member) inSeat(seat uint64) *peer {
 
 // guardElections closes the gap that marks leave. A disk can lose its last write without any
 // peer having saved the count that went with it, but a peer that holds that write has a longer
-// log. So a replica that has just started supports no candidate behind any holder it hears.
+// log. So a replica that has just started supports no candidate behind any holder it knows of.
 func (m *Member) guardElections(view *ledger.View) {
 	if !m.rollCall.guarded {
 		return
 	}
-	var floor replica.Position
-	for _, p := range m.peers {
-		if p.seat != 0 && view.Holders.Votes(p.seat) && floor.Before(p.greeting.Last) {
-			floor = p.greeting.Last
-		}
-	}
-	leader := m.leadingPeer()
+	floor, leader := m.longestLog(view.Holders), m.leadingPeer()
 	caughtUp := m.leader != nil || leader != nil && m.saved() != nil && m.saved().Term == leader.greeting.Leading
 	if caughtUp || !view.Settings.StrictRollCall && m.due(m.rollCall.floorUntil) {
+		if m.replica.Last().Before(floor) {
+			m.election = election{} // it has been backing off from campaigns that the floor stopped
+		}
 		m.rollCall.guarded, floor = false, replica.Position{}
 	}
 	m.replica.SetFloor(floor)
+}
+
+// longestLog returns the furthest end of a log among the holders that this member hears, or hears of.
+func (m *Member) longestLog(holders ledger.Holders) (last replica.Position) {
+	consider := func(log logEnd) {
+		if log.Seat != 0 && holders.Votes(log.Seat) && last.Before(log.Last) {
+			last = log.Last
+		}
+	}
+	for _, p := range m.peers {
+		consider(logEnd{p.seat, p.greeting.Last})
+		for _, log := range p.greeting.Logs {
+			if m.inSeat(log.Seat) == nil {
+				consider(log)
+			}
+		}
+	}
+	return last
 }

@@ -62,6 +62,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a clone and its original each make a majority", "clone-past-a-cut", []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}},
 		{"a clone and its original each make a majority", "clone-across-a-split", []uint64{1, 4, 6, 7}},
 		{"a member clears a clone from memory and forgets it", "forgetful-witness", []uint64{2, 3, 5, 6, 7}},
+		{"an inquiry passes on marks but no floor", "image-past-a-cut", []uint64{24, 27, 33, 52}},
 		{"a stalled disk holds up an inquiry", "chaos", []uint64{268, 957, 1064, 45892}},
 		{"the roll call waits for a holder that has left", "churn", []uint64{286, 771, 1185, 1381, 3145}},
 		{"a holder in its roll call never hears of a swap", "churn", []uint64{5}},

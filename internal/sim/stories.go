@@ -96,6 +96,7 @@ var stories = append([]story{
 	{"clone-past-a-cut", 3, 3, (*world).clonePastACut},
 	{"clone-across-a-split", 0, 3, (*world).cloneAcrossASplit},
 	{"forgetful-witness", 3, 3, (*world).forgetfulWitness},
+	{"image-past-a-cut", 3, 3, (*world).imagePastACut},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
 }, timeStories...)

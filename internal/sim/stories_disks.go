@@ -89,7 +89,7 @@ func (w *world) clonePastACut() {
 	w.refusesClones = true
 	m, f := w.leader(), w.follower()
 	w.takeBackups()
-	mend := w.bring("one link cut", w.impairBothWays([]*machine{m}, []*machine{f}, cutting), m, f)
+	mend := w.cutLink(m, f)
 	w.wait(w.between(0, time.Second))
 	w.takeBackups()
 	w.endure(4*time.Second, w.clone(m, perfectImage))
@@ -115,21 +115,45 @@ func (w *world) cloneAcrossASplit() {
 func (w *world) forgetfulWitness() {
 	holders := shuffled(&w.timeline, w.holders())
 	m, witness, third := holders[0], holders[1], holders[2]
-	cut := func(a, b *machine) heal {
-		return w.bring("one link cut", w.impairBothWays([]*machine{a}, []*machine{b}, cutting), a, b)
-	}
-	mendThird, mendWitness := cut(m, third), cut(m, witness)
+	mendThird, mendWitness := w.cutLink(m, third), w.cutLink(m, witness)
 	mendDisk := pick(&w.timeline, w.stallDisk, w.fillDisk)(witness)
 	w.wait(3 * time.Second)
 	w.takeBackups()
 	destroy := w.clone(m, perfectImage)
-	mendClone := cut(w.machines[len(w.machines)-1], witness)
+	mendClone := w.cutLink(w.machines[len(w.machines)-1], witness)
 	w.wait(history.RecoveryLimit)
 
 	on := w.powerCut(witness)
 	all(mendDisk, mendWitness, on)()
 	w.outlast(all(destroy, mendThird, mendClone))
 	w.settle()
+}
+
+// imagePastACut takes a leader's disk back by the one sync that no mark records. The follower that
+// has those values is slow to campaign, and only the other follower can reach it.
+func (w *world) imagePastACut() {
+	m, behind := w.leader(), w.follower()
+	knowing := without(w.holders(), m, behind)[0]
+	mendBehind := w.cutLink(m, behind)
+	w.wait(3 * time.Second)
+
+	sync := w.stallDisk(m)
+	w.takeBackups()
+	for _, s := range w.senders {
+		s.produce()
+	}
+	w.wait(4*w.latency + 30*ms)
+	mendKnowing, mendDisk := w.cutLink(m, knowing), w.stallDisk(knowing)
+	sync()
+	w.awaitPromise()
+	all(w.reimage(m), mendBehind)()
+	w.wait(2 * time.Second)
+	mendDisk()
+	w.outlast(mendKnowing)
+}
+
+func (w *world) cutLink(a, b *machine) heal {
+	return w.bring("one link cut", w.impairBothWays([]*machine{a}, []*machine{b}, cutting), a, b)
 }
 
 func (w *world) beStrict() {
