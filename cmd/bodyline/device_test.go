@@ -2,18 +2,16 @@ package main
 
 import (
 	"encoding/json"
-	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 // device is one host of a household that a test puts together by hand, as an owner would.
@@ -26,22 +24,13 @@ type device struct {
 	conditions map[string]any
 }
 
-var portsTaken atomic.Int32
-
-// ownAddress is below the range from which the kernel hands out ports, so no other test can take it
-// while its host is down. A host that has lost its address and knows no live member is not found.
-func ownAddress() string {
-	for {
-		addr := fmt.Sprint("127.0.0.1:", 12000+os.Getpid()%20*1000+int(portsTaken.Add(1))%1000)
-		if listener, err := net.Listen("tcp", addr); err == nil && listener.Close() == nil {
-			return addr
-		}
-	}
-}
-
 // newDevice runs all of a device's commands through a wrapper, such as env or nsenter.
 func newDevice(t *testing.T, name string, wrapper ...string) *device {
-	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: ownAddress()}
+	// A host that has lost its address and knows no live member is not found.
+	addr, reservation, err := lab.ReserveAddr()
+	must(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: addr}
 	launchers.Store(d.dir, append(wrapper, os.Args[0]))
 	return d
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -30,6 +31,21 @@ func TestAFolderHasOneHostAndKeepsItsKeyAndPort(t *testing.T) {
 	_, port, _ := net.SplitHostPort(first.Local())
 	if second.Key() != first.Key() || !slices.Equal(second.Addrs(), []string{"pi.home:" + port}) {
 		t.Fatalf("reopened as %s at %v", second.Key().Short(), second.Addrs())
+	}
+}
+
+func TestAHostThatLosesItsPortSaysSo(t *testing.T) {
+	options := testOptions(t, "host")
+	first := open(t, options)
+	must(t, first.Close())
+	squatter, err := net.Listen("tcp", first.Local())
+	must(t, err)
+	defer squatter.Close()
+	var log strings.Builder
+	options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	must(t, open(t, options).Close())
+	if !strings.Contains(log.String(), "port was taken") {
+		t.Errorf("it said %q", log.String())
 	}
 }
 

@@ -133,6 +133,10 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 	if listener, err = settings.bind(); err != nil {
 		return nil, nil, err
 	}
+	if was := h.identity.settings; was.Bound.IsValid() && was.Listen == settings.Listen && was.Listen != None && was.Bound.Port() != settings.Bound.Port() {
+		h.logger.Warn("this host's port was taken; members that it cannot dial or reach by mDNS will not find it",
+			"was", was.Bound.Port(), "now", settings.Bound.Port())
+	}
 	if err := h.identity.remember(settings); err != nil {
 		listener.Close()
 		return nil, nil, err

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 // Build compiles the bodyline command of the module in the working directory into dir.
@@ -54,11 +55,11 @@ func (c *Cluster) NewHost(name string, offers ...string) (*Host, error) {
 	if name == "" {
 		name = fmt.Sprintf("host%d", len(c.hosts)+1)
 	}
-	addr, err := freeAddr()
+	addr, reservation, err := lab.ReserveAddr()
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Name: name, Dir: filepath.Join(c.Dir, name), Addr: addr, Offers: offers, binary: c.Binary, usual: c.Conditions}
+	h := &Host{Name: name, Dir: filepath.Join(c.Dir, name), Addr: addr, Offers: offers, binary: c.Binary, usual: c.Conditions, reservation: reservation}
 	h.usual.MarkerDir = h.Dir + ".memory"
 	h.conditions = h.usual
 	c.hosts = append(c.hosts, h)
@@ -105,5 +106,6 @@ func (c *Cluster) Close() {
 	}
 	for _, h := range c.Hosts() {
 		h.Kill()
+		_ = h.reservation.Close()
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -55,6 +55,8 @@ type Host struct {
 
 	binary string
 	usual  Conditions
+	// reservation keeps Addr for this host.
+	reservation io.Closer
 
 	mutex      sync.Mutex
 	conditions Conditions
@@ -73,18 +75,6 @@ type process struct {
 
 // How long a host may take to start serving, or to stop when asked, on a busy machine.
 const startLimit, stopLimit = 30 * time.Second, 30 * time.Second
-
-// freeAddr picks a port below those that the system hands out, so it stays free while its host is down.
-func freeAddr() (string, error) {
-	var err error
-	for range 100 {
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))); err == nil {
-			return listener.Addr().String(), listener.Close()
-		}
-	}
-	return "", err
-}
 
 // Command runs a bodyline command on the host's folder.
 func (h *Host) Command(ctx context.Context, args ...string) error {
