@@ -51,7 +51,9 @@ func retune(p pacing) {
 // gcPercent allows garbage in proportion to what collecting costs. That grows with the part of the
 // heap that has pointers, which large values do not, and with the rate of allocation.
 func gcPercent(live, scanned uint64, rate float64) int {
-	live = max(live, 1)
+	if live == 0 { // nothing is known before the first collection
+		return 100
+	}
 	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(rate*leastGCPeriod.Seconds()))
 	percent := 100 * garbage / live
 	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))

@@ -9,7 +9,7 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 		rate          float64
 		want          int
 	}{
-		{"before the first collection", 0, 0, 0, 100},
+		{"before the first collection", 0, 1 << 20, 0, 100},
 		{"a small host", 8 << 20, 2 << 20, 10e6, 100},
 		{"a small host at its peak", 32 << 20, 4 << 20, 800e6, 400},
 		{"many Bodies", 400 << 20, 400 << 20, 800e6, 200},
