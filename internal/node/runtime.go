@@ -15,12 +15,15 @@ const (
 	cheapGarbage = 64 << 20
 	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
 	leastGCPeriod = 300 * time.Millisecond
+	// Collections less than burstGap apart are a burst, and it is over after calm without one.
+	burstGap = time.Second
+	calm     = 5 * time.Second
 )
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.
 func OwnProcess() {
 	if os.Getenv("GOGC") == "" {
-		retune(pacing{})
+		retune(pacing{ebb: newEbb(debug.FreeOSMemory)})
 	}
 }
 
@@ -31,6 +34,27 @@ type pacing struct {
 	rate  float64
 	at    time.Time
 	total uint64
+	ebb   *ebb
+}
+
+// ebb gives memory back after a burst, such as the loading of a program. A host that then goes
+// quiet would otherwise hold the burst's garbage for minutes.
+type ebb struct {
+	timer *time.Timer
+	last  time.Time
+}
+
+func newEbb(release func()) *ebb {
+	e := &ebb{timer: time.AfterFunc(calm, release)}
+	e.timer.Stop()
+	return e
+}
+
+func (e *ebb) collected() {
+	if pending := e.timer.Stop(); pending || time.Since(e.last) < burstGap {
+		e.timer.Reset(calm)
+	}
+	e.last = time.Now()
 }
 
 // retune sets the pace of collection, now and after each one.
@@ -45,6 +69,7 @@ func retune(p pacing) {
 		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
+	p.ebb.collected()
 	runtime.AddCleanup(new(*int), retune, p)
 }
 

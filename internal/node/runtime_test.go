@@ -1,6 +1,11 @@
 package node
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 	for _, c := range []struct {
@@ -19,4 +24,23 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
 		}
 	}
+}
+
+func TestMemoryIsGivenBackOnceAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var releases atomic.Int64
+		e := newEbb(func() { releases.Add(1) })
+		for _, c := range []struct {
+			gap  time.Duration
+			want int64
+		}{{time.Minute, 0}, {burstGap / 2, 0}, {calm / 2, 0}, {time.Minute, 1}} {
+			for range 10 {
+				time.Sleep(c.gap)
+				e.collected()
+			}
+			if got := releases.Load(); got != c.want {
+				t.Fatalf("%d releases after collections %v apart", got, c.gap)
+			}
+		}
+	})
 }
