@@ -44,6 +44,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before each part is measured")
 	flags.DurationVar(&o.Duration, "duration", 15*time.Second, "of the steady run; 0 skips it")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the hosts without load for this long")
+	flags.BoolVar(&o.NoClients, "no-clients", false, "connect no client to the idle Bodies")
 	flags.IntVar(&o.Losses, "losses", 2, "of each kind, half of them of the leader")
 	flags.StringSliceVar(&o.kinds, "kinds", []string{"kill", "pause", "term"}, "of loss")
 	flags.DurationVar(&o.Away, "away", time.Second, "how long a lost host stays away at least")
@@ -69,6 +70,8 @@ func (o *benchOptions) check() error {
 	switch {
 	case o.plot != "" && o.Losses*len(o.Kinds) == 0:
 		return errors.New("--plot draws a loss, so it needs --losses")
+	case o.NoClients && (o.Idle == 0 || o.Duration > 0 || o.Losses > 0 || o.peak):
+		return errors.New("--no-clients measures only --idle, so it needs --duration 0 and --losses 0")
 	case o.Second < 0 || o.Second > 0 && o.hosts < 7:
 		return errors.New("--second must be positive, and needs five holders, so --hosts 7 or more")
 	case o.profiles != "" && o.Duration == 0:

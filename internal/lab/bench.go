@@ -25,8 +25,10 @@ type Bench struct {
 
 	// Duration is the length of the steady run, which follows Warmup.
 	Warmup, Duration time.Duration
-	// Idle is how long to measure the servers with no load.
-	Idle time.Duration
+	// Idle is how long to measure the servers with no load. With NoClients, no input or output is
+	// ever opened, so nothing else can be measured.
+	Idle      time.Duration
+	NoClients bool
 	// Losses is the number of each of Kinds. Each lasts at least Away, and follows Rest with
 	// every server up, so that failure detectors have learnt their links again.
 	Losses     int
@@ -110,7 +112,7 @@ func (r *benchRun) deploy(ctx context.Context) error {
 		}
 		checker := history.New(program)
 		session, err := r.system.Deploy(ctx, program, checker)
-		if err == nil {
+		if err == nil && !r.NoClients {
 			err = r.load.Add(ctx, program, checker, session)
 		}
 		if err != nil {
