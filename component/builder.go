@@ -9,6 +9,9 @@ import (
 // Expr is a compiled expression. Eval takes the time and then its variables, in order.
 type Expr = expr.Expr
 
+// Evaluator is the working memory in which a call computes its expressions.
+type Evaluator = expr.Evaluator
+
 // Var names a variable that an expression may use. Every expression may also use now.
 type Var = expr.Var
 

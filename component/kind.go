@@ -26,6 +26,7 @@ type Kind struct {
 	// outside, and not keep the Builder.
 	Build func(b Builder) Processor
 	// Standard marks a kind that every host has. Any other implies the need "kind:NAME".
+	// A standard kind is trusted: its values are not checked, and are void once its call ends.
 	Standard bool
 	// Feedback marks a kind that lets time pass between reading a value and emitting it
 	// unchanged. A loop of connections must pass through one, which must state its type.

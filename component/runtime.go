@@ -18,6 +18,8 @@ type Context interface {
 	// Stamp turns a time into a form that can be kept in state, and When turns it back.
 	Stamp(at time.Time) Stamp
 	When(stamp Stamp) time.Time
+	// Evaluator computes expressions at Now, more cheaply than Expr.Eval. It is for this call only.
+	Evaluator() *Evaluator
 	// Emit sends v on one of the component's ports.
 	Emit(port int, v Value)
 	// Hand puts v in the outbox of an output or effect.
@@ -129,7 +131,8 @@ type Instance struct {
 	From, Ports []*Type
 	// Inbox, Outbox and State are nil where the component has none.
 	Inbox, Outbox, State *Type
-	// Unchecked is set if nothing has shown that the values it emits and stores have their types.
+	// Unchecked is set if nothing has shown that the values it emits and stores have their types,
+	// or that it keeps none of those it sees.
 	Unchecked bool
 	// Err says why this host cannot run the component. The other fields are then unset.
 	Err error

@@ -19,7 +19,7 @@ func optionalExpr(b component.Builder, attribute string, want *component.Type, v
 
 // emit evaluates e and sends the result on the main port.
 func emit(ctx component.Context, e *component.Expr, args ...component.Value) error {
-	result, err := e.Eval(ctx.Now(), args...)
+	result, err := ctx.Evaluator().Eval(e, args...)
 	if err == nil {
 		ctx.Emit(0, result)
 	}
@@ -31,7 +31,7 @@ func holds(ctx component.Context, condition *component.Expr, args ...component.V
 	if condition == nil {
 		return true, nil
 	}
-	result, err := condition.Eval(ctx.Now(), args...)
+	result, err := ctx.Evaluator().Eval(condition, args...)
 	return err == nil && result.Bool(), err
 }
 

@@ -1,10 +1,6 @@
 package kinds
 
-import (
-	"time"
-
-	"github.com/hearthnet/bodyline/component"
-)
+import "github.com/hearthnet/bodyline/component"
 
 // maxWidenings bounds the search for a state type. Each round widens some part for good.
 const maxWidenings = 8
@@ -48,14 +44,14 @@ func inferState(b component.Builder, in component.Var, steps []string) *componen
 }
 
 // advance folds v into the state under key.
-func (a accumulator) advance(ctx component.Context, now time.Time, key string, v component.Value) (state, previous component.Value, err error) {
+func (a accumulator) advance(ctx component.Context, key string, v component.Value) (state, previous component.Value, err error) {
 	previous, found := ctx.Load(key)
 	if !found {
-		if previous, err = a.start.Eval(now, v); err != nil {
+		if previous, err = ctx.Evaluator().Eval(a.start, v); err != nil {
 			return state, previous, err
 		}
 	}
-	if state, err = a.next.Eval(now, v, previous); err == nil {
+	if state, err = ctx.Evaluator().Eval(a.next, v, previous); err == nil {
 		ctx.Store(key, state)
 	}
 	return state, previous, err
@@ -78,7 +74,7 @@ func buildFold(b component.Builder) component.Processor {
 }
 
 func (f *fold) take(ctx component.Context, key string, v component.Value) error {
-	state, previous, err := f.advance(ctx, ctx.Now(), key, v)
+	state, previous, err := f.advance(ctx, key, v)
 	if err != nil {
 		return err
 	}
@@ -122,7 +118,7 @@ func buildScript(b component.Builder) component.Processor {
 }
 
 func (s *script) take(ctx component.Context, key string, v component.Value) error {
-	state, previous, err := s.advance(ctx, ctx.Now(), key, v)
+	state, previous, err := s.advance(ctx, key, v)
 	if err != nil {
 		return err
 	}
@@ -134,7 +130,7 @@ func (s *script) expire(ctx component.Context, key string) error {
 	if !found || s.timeout == nil {
 		return nil // an edit has removed the deadline
 	}
-	state, err := s.timeout.Eval(ctx.Now(), previous)
+	state, err := ctx.Evaluator().Eval(s.timeout, previous)
 	if err != nil {
 		return err
 	}
@@ -151,7 +147,7 @@ func (s *script) expire(ctx component.Context, key string) error {
 
 // announce emits what follows from a change of state, and moves the key's timer.
 func (s *script) announce(ctx component.Context, key string, v, state, previous component.Value) error {
-	sent, err := s.send.Eval(ctx.Now(), v, state, previous)
+	sent, err := ctx.Evaluator().Eval(s.send, v, state, previous)
 	if err != nil {
 		return err
 	}
@@ -161,7 +157,7 @@ func (s *script) announce(ctx component.Context, key string, v, state, previous 
 	if s.deadline == nil {
 		return nil
 	}
-	deadline, err := s.deadline.Eval(ctx.Now(), state)
+	deadline, err := ctx.Evaluator().Eval(s.deadline, state)
 	if deadline.IsNull() {
 		ctx.CancelTimer(key)
 	} else {

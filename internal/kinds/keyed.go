@@ -20,7 +20,7 @@ func byKey(b component.Builder, of *component.Type, take keyedFunc) keyed {
 }
 
 func (k keyed) Process(ctx component.Context, _ int, v component.Value) error {
-	key, err := k.key.Eval(ctx.Now(), v)
+	key, err := ctx.Evaluator().Eval(k.key, v)
 	if err != nil {
 		return err
 	}

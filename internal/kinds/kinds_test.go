@@ -102,9 +102,15 @@ type memory struct {
 	skew    int64
 	emitted int
 	last    component.Value
+
+	evaluator component.Evaluator
 }
 
 func (m *memory) Now() time.Time { return m.now }
+func (m *memory) Evaluator() *component.Evaluator {
+	m.evaluator.Now = m.now.UnixNano()
+	return &m.evaluator
+}
 func (m *memory) Stamp(at time.Time) component.Stamp {
 	return component.Stamp{Nanos: at.UnixNano(), Epoch: m.skew}
 }

@@ -15,7 +15,7 @@ func buildChanged(b component.Builder) component.Processor {
 	b.Port("", of)
 	b.State(by.Type())
 	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
-		current, err := by.Eval(ctx.Now(), v)
+		current, err := ctx.Evaluator().Eval(by, v)
 		if err != nil {
 			return err
 		}

@@ -40,14 +40,17 @@ type call struct {
 	timers  []timerUndo
 	reports []string
 	bytes   int
+	// found is the last cell that the call looked up. Most calls load one key and then store it.
+	found *cell
 	// missed is set once the call has read a key that is not here; its results are then worthless.
 	missed bool
+
+	evaluator component.Evaluator
 }
 
 type cellUndo struct {
-	cell    *cell
-	value   component.Value
-	present bool
+	cell *cell
+	content
 }
 
 type timerUndo struct {
@@ -57,13 +60,16 @@ type timerUndo struct {
 }
 
 func (c *call) open(u *unit) *call {
-	c.unit, c.bytes, c.missed = u, 0, false
+	c.unit, c.found, c.bytes, c.missed = u, nil, 0, false
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
 	return c
 }
 
 func (c *call) process(input int, v component.Value) (err error) {
 	defer catch(&err)
+	if c.unit.arena == nil {
+		v = v.Keep()
+	}
 	return c.unit.instance.Processor.Process(c, input, v)
 }
 
@@ -121,8 +127,7 @@ func (c *call) undo() {
 		w.pop()
 	}
 	for i := len(c.cells) - 1; i >= 0; i-- {
-		undo := c.cells[i]
-		undo.cell.value, undo.cell.present = undo.value, undo.present
+		c.cells[i].cell.content = c.cells[i].content
 	}
 	for i := len(c.timers) - 1; i >= 0; i-- {
 		undo := c.timers[i]
@@ -183,6 +188,11 @@ func (c *call) spend(bytes int) {
 
 func (c *call) Now() time.Time { return time.Unix(0, c.now) }
 
+func (c *call) Evaluator() *component.Evaluator {
+	c.evaluator.Now, c.evaluator.Arena = c.now, c.unit.arena
+	return &c.evaluator
+}
+
 func (c *call) Stamp(at time.Time) component.Stamp {
 	return component.Stamp{Nanos: unixNano(at), Epoch: int64(c.runner.Plan.Epoch)}
 }
@@ -218,7 +228,7 @@ func (c *call) push(w *window, v component.Value) {
 
 func (c *call) Load(key string) (component.Value, bool) {
 	if cell := c.find(key); cell != nil {
-		return cell.value, cell.present
+		return cell.load(), cell.present
 	}
 	return component.Value{}, false
 }
@@ -235,14 +245,17 @@ func (c *call) Delete(key string) {
 
 func (c *call) write(key string, v component.Value, present bool) {
 	if cell := c.find(key); cell != nil {
-		c.cells = append(c.cells, cellUndo{cell, cell.value, cell.present})
-		cell.value, cell.present = v, present
+		c.cells = append(c.cells, cellUndo{cell, cell.content})
+		cell.content = content{value: v, present: present}
 	}
 }
 
 func (c *call) find(key string) *cell {
+	if c.found != nil && c.found.key == key {
+		return c.found
+	}
 	if cell := c.unit.cells[key]; cell != nil {
-		cell.used, cell.seen = true, c.runner.rounds
+		cell.used, cell.seen, c.found = true, c.runner.rounds, cell
 		return cell
 	}
 	if c.unit.instance.State == nil {

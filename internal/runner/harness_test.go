@@ -59,7 +59,7 @@ func (m memory) Write(changes []disk.Change) error {
 
 // world is a leader with a real ledger and tip, a replica that lags, and runners on slow lines.
 type world struct {
-	*testing.T
+	testing.TB
 	random *rand.Rand
 	config Config
 	now    int64
@@ -87,8 +87,8 @@ type proposal struct {
 
 const term = 2
 
-func newWorld(t *testing.T, seed uint64, config Config) *world {
-	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 1)), config: config, disk: memory{pairs: map[string][]byte{}}}
+func newWorld(t testing.TB, seed uint64, config Config) *world {
+	w := &world{TB: t, random: rand.New(rand.NewPCG(seed, 1)), config: config, disk: memory{pairs: map[string][]byte{}}}
 	found := ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}
 	var err error
 	w.saved, err = ledger.New(w.disk, 0, found, 0)

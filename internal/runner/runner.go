@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/value"
 )
 
 // Link is a Runner's way to the leader and to saved state.
@@ -78,6 +79,8 @@ type Runner struct {
 	timers timerHeap
 	cache  cache
 	call   call
+	// arena holds the records of one round, from its first fed value to its end.
+	arena value.Arena
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
@@ -116,6 +119,8 @@ func (r *Runner) Round(now int64) {
 	}
 	r.submit()
 	r.settleWindows()
+	r.arena.Reset()
+	r.call.evaluator.Forget()
 	r.evict()
 	r.resumeDeferred()
 	r.slow = r.Link.Now()-began > 2*turnTime

@@ -1,37 +1,11 @@
 package runner
 
-import (
-	"bytes"
-	"fmt"
-	"strings"
-
-	"github.com/hearthnet/bodyline/component"
-)
-
 const (
-	// cellOverhead is about what a cached key costs beyond its stored bytes.
-	cellOverhead = 192
 	// A sweep gives up once it has met this many cells that must stay.
 	maxPinnedLooks = 256
 	// fetchBytes bounds the keys that are asked for in one trip.
 	fetchBytes = 1 << 20
 )
-
-// cell is one cached key of a component's state. It may record that the key is absent.
-type cell struct {
-	unit    *unit
-	key     string
-	value   component.Value
-	present bool
-	// stored is the key's share of the component's bytes as of the last step.
-	stored int
-	// The cell stays in memory until the step that last wrote it is saved.
-	step uint64
-	// seen is the last round in which a call used the cell.
-	seen  uint64
-	dirty bool
-	used  bool
-}
 
 // cache holds every cell, in the order in which they are considered for eviction.
 type cache struct {
@@ -71,9 +45,10 @@ func (u *unit) recall(key string) *cell {
 
 // remember caches a key's stored form, which is empty if the key is absent.
 func (u *unit) remember(key string, stored []byte) *cell {
-	c := &cell{unit: u, key: strings.Clone(key), used: true, seen: u.runner.rounds}
+	c := newCell(u, key)
 	if len(stored) > 0 && u.instance.State != nil {
-		c.value, c.present, c.stored = u.decodeState(stored), true, len(key)+len(stored)
+		c.hold(stored)
+		c.stored = int32(len(key) + len(stored))
 	}
 	if u.cells == nil {
 		u.cells = map[string]*cell{}
@@ -82,25 +57,6 @@ func (u *unit) remember(key string, stored []byte) *cell {
 	u.runner.cache.cells = append(u.runner.cache.cells, c)
 	u.runner.cache.bytes += c.weight()
 	return c
-}
-
-func (c *cell) weight() int { return cellOverhead + max(c.stored, len(c.key)) }
-
-// appendState gives a value's stored form, whose first byte keeps it from being empty.
-func (u *unit) appendState(dst []byte, v component.Value) []byte {
-	return u.instance.State.Append(append(dst, 1), v)
-}
-
-func (u *unit) decodeState(stored []byte) component.Value {
-	if u.aliases {
-		stored = bytes.Clone(stored)
-	}
-	v, err := u.instance.State.Decode(stored[1:])
-	if err != nil {
-		// Going on as if the key were absent would give wrong answers.
-		panic(fmt.Sprintf("the saved state of %s does not have its type: %v", u.runner.graph.Components[u.index].Name, err))
-	}
-	return v
 }
 
 // fetch asks for the keys that a call has missed, unless the call was undone for its bulk.

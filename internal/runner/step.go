@@ -142,16 +142,14 @@ func (r *Runner) addCells(u *unit) (growth int64) {
 		key := r.keep(c.key)
 		start, stored := len(r.buffer), 0
 		if c.present {
-			r.buffer = u.appendState(r.buffer, c.value)
+			r.buffer = c.appendStored(r.buffer)
 			stored = len(key) + len(r.buffer) - start
-			if u.aliases {
-				c.value = u.decodeState(r.buffer[start:]) // let go of the messages that it came from
-			}
+			c.settle(r.buffer[start:])
 		}
 		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})
-		growth += int64(stored - c.stored)
+		growth += int64(stored) - int64(c.stored)
 		r.cache.bytes -= c.weight()
-		c.stored, c.step, c.dirty = stored, r.steps, false
+		c.stored, c.step, c.dirty = int32(stored), r.steps, false
 		r.cache.bytes += c.weight()
 	}
 	u.dirtyCells = u.dirtyCells[:0]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/value"
 )
 
 const (
@@ -25,8 +26,10 @@ type unit struct {
 	runner   *Runner
 	index    int
 	instance *component.Instance
-	inlets   []inlet
-	outlets  []*window
+	// arena is nil for a component that might keep a value past its call.
+	arena   *value.Arena
+	inlets  []inlet
+	outlets []*window
 	// waiting holds the inlets that may have values, in the order in which they get a turn.
 	waiting []*inlet
 
@@ -58,6 +61,9 @@ type unit struct {
 
 func newUnit(r *Runner, c int) *unit {
 	u := &unit{runner: r, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
+	if !u.instance.Unchecked {
+		u.arena = &r.arena
+	}
 	if state := u.instance.State; state != nil {
 		for _, word := range [...]string{"string", "bytes", "map", "enum"} {
 			u.aliases = u.aliases || strings.Contains(state.String(), word)
@@ -144,8 +150,8 @@ func (u *unit) drain(in *inlet, quota, share int) (done int) {
 		item := &items[done]
 		c := r.call.open(u)
 		var err error
-		if cause := w.unreadable[in.cursor+1]; cause != nil {
-			err = fmt.Errorf("the value cannot be read: %w", cause)
+		if w.unreadable != nil && w.unreadable[in.cursor+1] != nil {
+			err = fmt.Errorf("the value cannot be read: %w", w.unreadable[in.cursor+1])
 			c.close(err, nil, item.value)
 		} else if err = c.process(in.input, item.value); !c.close(err, w.valueType, item.value) {
 			u.probe(in, items[done+1:])

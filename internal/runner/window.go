@@ -25,6 +25,8 @@ type window struct {
 	base  uint64
 	items []item
 	bytes int
+	// The values up to kept owe nothing to the arena.
+	kept uint64
 	// unreadable gives the cause for fed values that did not decode.
 	unreadable map[uint64]error
 	large      []largeValue
@@ -32,6 +34,8 @@ type window struct {
 	readers []*inlet
 	// strays counts the local readers of a shared window's stream that have their own.
 	strays int
+	// shared is set in such a reader's own window.
+	shared *window
 
 	// local windows are filled here. The last fresh items belong to the step being drafted.
 	local, watched bool
@@ -87,7 +91,9 @@ func (w *window) dropThrough(seq uint64) {
 		w.freed += item.size + 1
 	}
 	w.base = seq
-	maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
+	if w.unreadable != nil {
+		maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
+	}
 	w.large = slices.DeleteFunc(w.large, func(v largeValue) bool { return v.seq <= seq })
 	if 2*n >= len(w.items) {
 		w.items = slices.Delete(w.items, 0, n)
@@ -95,6 +101,14 @@ func (w *window) dropThrough(seq uint64) {
 		clear(w.items[:n])
 		w.items = w.items[n:]
 	}
+}
+
+// keep takes the values that outlast their round out of the arena.
+func (w *window) keep() {
+	for i := max(w.kept, w.base) - w.base; i < uint64(len(w.items)); i++ {
+		w.items[i].value = w.items[i].value.Keep()
+	}
+	w.kept = w.last()
 }
 
 // connect gives a unit's outlets their types, and its inlets their shared windows.
@@ -163,7 +177,7 @@ func (r *Runner) separate(w *window, seq uint64) {
 		if in.cursor >= seq {
 			return false
 		}
-		in.window = &window{stream: w.stream, valueType: w.valueType, base: in.cursor, readers: []*inlet{in}}
+		in.window = &window{stream: w.stream, valueType: w.valueType, base: in.cursor, readers: []*inlet{in}, shared: w}
 		w.strays++
 		r.openFeed(in.window)
 		return true
@@ -182,7 +196,7 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 	for in := wire.NewReader(chunk.Values); in.More(); {
 		before := len(in.Rest())
 		data := in.Bytes()
-		v, err := w.valueType.Decode(data)
+		v, err := w.valueType.DecodeIn(&r.arena, data)
 		w.push(v, before-len(in.Rest())-1)
 		if len(data) > r.LargeBytes {
 			w.large = append(w.large, largeValue{w.last(), data})
@@ -221,10 +235,11 @@ func (r *Runner) stir(w *window) {
 func (r *Runner) settleWindows() {
 	for i := 0; i < len(r.stirred); i++ {
 		w := r.stirred[i]
-		if shared := r.shared[w.stream]; w != shared && r.rejoin(w, shared) {
+		if w.shared != nil && r.rejoin(w, w.shared) {
 			continue
 		}
 		r.trim(w)
+		w.keep()
 		if w.feed != 0 && w.freed >= r.credit/4 {
 			r.Link.Credit(w.feed, w.freed)
 			w.freed = 0

@@ -66,6 +66,8 @@ func decode(of *component.Type, data []byte) component.Value {
 
 func (c *call) Now() time.Time { return c.now }
 
+func (c *call) Evaluator() *component.Evaluator { return &component.Evaluator{Now: c.now.UnixNano()} }
+
 // A case's clock is never corrected, so its stamps need no epoch.
 func (c *call) Stamp(at time.Time) component.Stamp {
 	return component.Stamp{Nanos: int64(at.Sub(time.Unix(0, 0)))}
