@@ -19,8 +19,8 @@ The hard part is that an honest reboot must still work with one holder away, wit
 | Hear from n−q+1 others after each start | Safe without evidence, but with three holders that is both others, so one lost host and one reboot stop the Body. Kept as the owner's strict mode. |
 | Rejoin only through a leader's commit | Needs a majority without the restarted host, so a power cut of the house never ends. |
 
-What remains is evidence that the disk cannot carry back with it: the identity of its files, a count of syncs in
-the machine's memory, and marks (boot and count) that the other members remember.
+What remains is evidence that the disk cannot carry back with it: the identity of its files and of its machine, a count of
+syncs in the machine's memory, and marks (boot and count) that the other members remember.
 
 ## The model
 
@@ -44,8 +44,11 @@ States searched, with two terms and no bad state (`go test ./internal/model -dee
 | Image and reboot, everyone greets | 49,834 | 426,104 | | 251,648 |
 | Image and reboot, whoever knows better greets | | 564,975 | 2,535,646 | 301,951 |
 | Clone of an image, everyone greets | 186,125 | 2,066,178 | | 1,155,773 |
+| Clone on other hardware, any split | 33,605 | 370,514 | | 169,491 |
+| Image and reboot, the peers hear each other | 49,834 | 587,672 | | 251,648 |
+| Clone, the peers hear each other, the one asked cannot write | 186,125 | 3,202,711 | | 1,155,773 |
 
-Each of twelve rules is needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
+Each of sixteen rules is needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
 
 ## The wrong guess: marks are enough
 
@@ -66,23 +69,9 @@ syncs in series on every value. Two rules close all three at no cost to values:
   votes for a log behind that. The log is evidence that is never late.
 - **SaveBoot.** A member saves a new boot's mark before it greets that boot.
 
-## What is left
-
-With all the rules, a disk image put back across a reboot does harm only if the roll call ends without a member that
-knows better: one that holds a later mark, or a log ahead of everyone present. Cut that case out of the search and it
-finds nothing. It cannot be closed, because those present see exactly what an honest reboot would show.
-
-A clone of an image is wider. If the original keeps running and the roll call ends without some member, the original
-and the clone can each form a majority with one peer, though nobody knew better at the time. Strict mode closes both.
-
-The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in two places. It
-drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. And it starts the write of a new boot's
-mark at once but does not wait for it, which leaves a clone a window of one sync. Five holders, swaps and the real code
-are the simulator's job.
-
 ## Evidence at second hand
 
-The model treats a roll call as a set of members that answer. It missed that a member can be up, know better, and not
+The first model treated a roll call as a set of members that answer. It missed that a member can be up, know better, and not
 answer: one that still hears the original refuses the clone's connection, and the clone counts it as away. With one link
 cut between the leader and a follower, and the leader's image started, 51 of 300 simulated runs forked or repeated an effect.
 
@@ -94,4 +83,52 @@ cut between the leader and a follower, and the leader's image started, 51 of 300
 
 The member that is asked stays silent while it hears another boot, and otherwise saves the new boot's mark, so that it will
 refuse the original later. The first version waited for that save unconditionally, and one stalled disk then held up every
-restart (seeds 268, 957 and 1064); a stalled member now answers from memory. The model does not include inquiries.
+restart (seeds 268, 957 and 1064); a stalled member now answers from memory.
+
+That left a member which cannot write, because its disk is stalled or full, free to clear a clone, restart, and accept the original.
+The story `forgetful-witness` forked or lost values in 155 of 300 runs.
+
+| Option | Verdict |
+|---|---|
+| Never answer from memory | The first version. An honest reboot and one stalled disk stop the Body. |
+| The asker asks again after the restart | Not built. By then the original may have been heard. |
+| A starting member replaces its marks with its peers' | Not built. It would lose its own evidence against the clone. |
+| A starting member keeps its peers' marks beside its own, until one chain covers them all | **Chosen** (`recollect`). 1,000 of 1,000 runs pass. It also serves a member that was simply off. |
+
+**A second wrong guess:** that an inquiry is as good as a greeting. Once the model had inquiries it refuted that in 17 steps. They
+passed on marks but no floor, so the first gap above was open again for a holder heard only at second hand. The story `image-past-a-cut`
+then lost saved values in 9 of 300 runs of the real code, and in none of 1,000 with the floor passed on. Our first fix had the asker
+send one merged floor, judged by its own list of holders, and 11 of 200 runs of `heir-restarts` missed the five seconds.
+The starting member now gets each log's end and judges for itself, and campaigns at once when its floor lapses.
+
+## The identity of the machine
+
+An image keeps every inode. Started beside its original across a complete split, it forked the Body or broke another promise in 246 of 300
+runs of `clone-across-a-split`. But it runs on other hardware, which it cannot take along. With that evidence 1,000 of 1,000 pass.
+
+The danger is a false alarm, since one on every holder stops the Body until the owner vouches. These choices come from how the
+interfaces are known to behave; they were tested on made-up `/sys` trees, not on such machines, and the macOS call has only been compiled.
+
+| Option | Verdict |
+|---|---|
+| `/etc/machine-id`, the host name, the filesystem's UUID | They are in the image. |
+| One hash of all signs | It changes when a service stops running as root, or a driver loads late. |
+| Addresses by interface name | Names swap. Each kind of sign is a set, and differs only if nothing is in common. |
+| Any address that the kernel calls permanent | Small boards and WSL make one up at each boot, and USB adapters move. Only PCI, virtio and Xen count. |
+| The disk's WWID | The kernel's choice of one changes between versions. Its serial number is used. |
+| Let a matching firmware UUID overrule the rest | Cheap PCs of one make often share it, and those are the ones that get cloned. |
+| Trust a sign only once it has outlasted a reboot | A machine that is set up and then cloned would have none. |
+
+## What is left
+
+With all the rules, an image does harm only on hardware that looks the same, and only if a member is out of reach of both the starting
+host and those that answer it. The model is safe once either is taken away, and `TestTheAdmittedGap` prints the shortest way when both hold.
+
+- *Put back*, it also takes that the absent member knows better: it holds a later mark, or a log ahead of everyone present.
+- *Beside its original*, as in a second container on one machine, the two can each form a majority across the split, though nobody
+  knew better at the time.
+
+Neither can be closed, because those present see exactly what an honest reboot would show. Strict mode closes both by not surviving that reboot.
+
+The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in one place: it
+drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. Five holders, swaps and the real code are the simulator's job.
