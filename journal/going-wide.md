@@ -119,5 +119,8 @@ A loop that copies its values, or circles for ever beside an unread output, grew
 | Pause at a higher mark | Values can swell many times on their way in, and take an honest loop past any mark. |
 | **Pause a loop while it is larger than when the Body became overfull** | Chosen. |
 
-Growth in the loop's delays is excused in the proportion that values came in from outside, which the cursors give exactly.
+Growth in the loop's delays is excused in the proportion that values came from outside or from a backlog, which the cursors give exactly.
+At first only timers were held. On real processes, a loop that doubled its integers then went on from 13 to 19 MiB against a limit of 8,
+because its delay still took in its backlog, and a number is far larger in a delay. A paused component now takes no values either.
+
 What remains: while that excuse holds, values that grow on each round without multiplying are bounded only by the limit on a value.

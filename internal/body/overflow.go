@@ -12,7 +12,7 @@ import (
 const loopShare = 64
 
 // overflow is what the leader keeps while the Body is well past its limit. Clocks and feedback loops
-// feed themselves, so there is no send to refuse, and their timers are held instead.
+// feed themselves, so there is no send to refuse, and they are paused instead.
 type overflow struct {
 	graph *ledger.Graph
 	loops []watchedLoop
@@ -24,18 +24,18 @@ type watchedLoop struct {
 	mark ledger.LoopMeasure
 }
 
-// grown returns the bytes that the loop has added by itself since its mark. Values that came in
-// from outside were in the Body already, though they take more room in a delay.
+// grown returns the bytes that the loop has added by itself since its mark. Values that came from
+// outside or from a backlog were in the Body already, though they take more room in a delay.
 func (w *watchedLoop) grown(now ledger.LoopMeasure) int64 {
 	grown := now.Bytes - w.mark.Bytes
-	entered, more := now.Entered-w.mark.Entered, now.Circling-w.mark.Circling
-	if delayed := now.DelayedBytes - w.mark.DelayedBytes; delayed > 0 && more > 0 {
-		grown -= int64(float64(delayed) * min(1, float64(entered)/float64(more)))
+	supplied, more := now.Supplied-w.mark.Supplied, now.Delayed-w.mark.Delayed
+	if bytes := now.DelayedBytes - w.mark.DelayedBytes; min(bytes, supplied, more) > 0 {
+		grown -= int64(float64(bytes) * min(1, float64(supplied)/float64(more)))
 	}
 	return grown
 }
 
-// selfFed gives the reason for each component whose timers must wait. They stop later than inputs
+// selfFed gives the reason for each component that must wait. They stop later than inputs
 // do, because a tick may be what empties a state. A loop stops only while it stays larger than it
 // was, so one that is working its values off can bring the Body back under its limit.
 func (l *leader) selfFed(limit, stored int64) map[int]string {
@@ -66,7 +66,7 @@ func (l *leader) selfFed(limit, stored int64) map[int]string {
 	return reasons
 }
 
-// hold tells the runners whose timers must wait, and every member why.
+// hold tells the runners which components must wait, and every member why.
 func (l *leader) hold(reasons map[int]string) {
 	var held []uint64
 	paused := map[string]string{}

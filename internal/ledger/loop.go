@@ -72,8 +72,9 @@ func (g *Graph) loopThrough(first int, found []bool) (loop Loop) {
 type LoopMeasure struct {
 	// Bytes is held by the loop and all that it feeds, and DelayedBytes of that is in its delays.
 	Bytes, DelayedBytes int64
-	// Entered counts the values that have come into the loop, and Circling those that wait in it.
-	Entered, Circling int64
+	// Delayed counts the values in its delays. Supplied counts those that have come into the loop,
+	// less those that wait on its connections. Unless the loop makes more, Delayed rises no faster.
+	Delayed, Supplied int64
 }
 
 // MeasureLoop measures a loop of the ledger's program.
@@ -82,17 +83,17 @@ func (l *Ledger) MeasureLoop(loop Loop) (m LoopMeasure) {
 		m.Bytes += l.Holding(c)
 	}
 	for _, edge := range loop.entries {
-		m.Entered += int64(l.Cursors[edge])
+		m.Supplied += int64(l.Cursors[edge])
 	}
 	for _, edge := range loop.inner {
-		m.Circling += int64(l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge])
+		m.Supplied -= int64(l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge])
 	}
 	for _, c := range loop.Delays {
 		node := l.Graph.Nodes[c]
 		for _, taken := range l.Cursors[node.In : node.In+node.Ins] {
-			m.Circling += int64(taken)
+			m.Delayed += int64(taken)
 		}
-		m.Circling -= int64(l.Flows[node.Out].Head)
+		m.Delayed -= int64(l.Flows[node.Out].Head)
 		m.DelayedBytes += l.Accounts[c].Bytes
 	}
 	return m

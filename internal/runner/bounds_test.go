@@ -207,6 +207,18 @@ func TestAValueWithTooManyItemsGoesToTheErrors(t *testing.T) {
 	}
 }
 
+func TestAHeldComponentTakesNoValuesUntilItIsLetGo(t *testing.T) {
+	h := startFar(t, "map \"it\" {\n from = in\n to = value\n}", 1<<20)
+	h.Hold([]int{1})
+	h.feed(3)
+	h.finish(func() {})
+	held := h.units[1].inlets[0].cursor
+	h.Hold(nil)
+	if h.finish(func() {}); held != 0 || h.units[1].inlets[0].cursor != 3 {
+		t.Errorf("of 3 values it took %d while held, and %d in all", held, h.units[1].inlets[0].cursor)
+	}
+}
+
 // A long window closes by reading every one of its keys.
 func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
 	const keys = 20_000

@@ -70,7 +70,7 @@ func (r *Runner) fireTimers() {
 		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
 			return
 		}
-		if u := t.unit; !u.mayRun() || u.held || !u.begun && !u.begin() {
+		if u := t.unit; !u.mayRun() || !u.begun && !u.begin() {
 			u.park(t)
 		} else if t.set && t.due <= r.call.now { // Begin may have moved it
 			u.fire(t)
@@ -115,12 +115,14 @@ func (u *unit) unpark() {
 	u.parked = nil
 }
 
-// Hold keeps the timers of these components, which are in order, from firing until the next Hold.
+// Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
 func (r *Runner) Hold(components []int) {
 	for c, u := range r.units {
 		if u != nil {
 			_, u.held = slices.BinarySearch(components, c)
-			u.unpark()
+			if u.unpark(); len(u.waiting) > 0 || !u.begun && u.instance.Err == nil {
+				r.wake(u)
+			}
 		}
 	}
 }

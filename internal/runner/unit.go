@@ -72,7 +72,7 @@ func newUnit(r *Runner, c int) *unit {
 	return u
 }
 
-func (u *unit) mayRun() bool { return !u.fetching && u.stops == 0 }
+func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 }
 
 // turn handles waiting values: at most the quota, and share bytes from each fed inlet.
 func (u *unit) turn(share int) {
