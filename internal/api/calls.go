@@ -116,7 +116,7 @@ func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
 		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
-	_, err := submit(ctx, b, ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
+	_, err := submit(ctx, b, ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}, Unhurried: ack.Unhurried})
 	return err
 }
 

@@ -37,6 +37,7 @@ type leader struct {
 	clockDue time.Duration
 
 	proposer
+	lingerer
 	feeds
 	admission
 	replanner
@@ -73,6 +74,7 @@ func (l *leader) poll() {
 		}
 	}
 	l.pollHealth()
+	l.pollLingering()
 	l.pollAdmission()
 	l.pollPlan()
 	l.pollSeats()
@@ -108,7 +110,7 @@ func (l *leader) flush() {
 	if l.broken || l.awaited {
 		l.member.wakeAt(l.member.now)
 	} else if len(l.entry) > 0 {
-		l.member.wakeAt(l.entryBegan + holdTime)
+		l.member.wakeAt(l.ripeAt())
 	}
 }
 

@@ -11,14 +11,15 @@ import (
 const (
 	// entryBytes is the size past which the leader starts another log entry.
 	entryBytes = 512 << 10
-	// holdTime is the longest that an entry waits for steps that would share its commit.
-	holdTime = 5 * time.Millisecond
+	// holdTime is the longest that an entry waits for steps that would share its commit, and
+	// rideTime the longest that it waits for values that may or may not come.
+	holdTime = 50 * time.Millisecond
+	rideTime = 5 * time.Millisecond
 )
 
 // proposer gathers records into log entries, and follows each until it is saved.
 type proposer struct {
 	entry      []byte
-	entryHint  int
 	flowedAt   time.Duration
 	entryBegan time.Duration
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
@@ -44,6 +45,7 @@ type waiter struct {
 // append adds a record to the log if the tip accepts it. The record must not change afterwards.
 func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
 	m := l.member
+	l.endLingering()
 	if len(l.entry) >= entryBytes {
 		l.propose()
 	}
@@ -56,7 +58,7 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		return result, rejection
 	}
 	if len(l.entry) == 0 {
-		l.entry = ledger.BeginEntry(make([]byte, 0, max(l.entryHint, len(record)+32)), began, l.keepFrom)
+		l.entry = ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
 		l.entryBegan = m.now
 	}
 	l.entry = wire.AppendBytes(l.entry, record)
@@ -76,10 +78,10 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 
 // command appends a command, and calls then, if it is not nil, once that is saved.
 func (l *leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
-	before := l.tip.View
-	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
-	rides := command.Ack != nil && l.member.now-l.flowedAt < holdTime
+	before, rides := l.tip.View, command.Ack != nil && (command.Unhurried || l.member.now-l.flowedAt < rideTime)
+	command.Unhurried = false
+	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
 	l.awaited = l.awaited || rejection == nil && !rides
 	if l.tip.View != before {
 		l.reconsider(before)
@@ -106,23 +108,36 @@ func (l *leader) proposeIfRipe() {
 		return
 	}
 	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
-	if l.flowing && !working || l.awaited || l.tip.Handed || l.member.now >= l.entryBegan+holdTime {
+	if l.flowing && !working || l.awaited || l.tip.Handed || l.member.now >= l.ripeAt() {
 		l.propose()
 	}
 }
 
+func (l *leader) ripeAt() time.Duration {
+	if l.flowing {
+		return l.entryBegan + holdTime
+	}
+	return l.entryBegan + rideTime
+}
+
 // propose hands the entry that has been gathered to Raft.
 func (l *leader) propose() {
-	if entry := l.takeEntry(); entry != nil && !l.broken && !l.member.replica.Propose(entry) {
+	entry := l.takeEntry()
+	if entry == nil || l.broken {
+		return
+	}
+	packed := ledger.PackEntry(wire.Borrow(), entry)
+	if !l.member.replica.Propose(packed) {
 		l.fail("Raft dropped a proposal")
 	}
+	wire.GiveBack(entry)
+	wire.GiveBack(packed)
 }
 
 func (l *leader) takeEntry() []byte {
 	entry := l.entry
 	if entry != nil {
-		l.awaited, l.flowing, l.tip.Handed = false, false, false
-		l.entry, l.entryHint = nil, min(len(entry)+len(entry)/4, entryBytes)
+		l.entry, l.awaited, l.flowing, l.tip.Handed = nil, false, false, false
 	}
 	return entry
 }

@@ -103,11 +103,18 @@ func errorOf(rejection *ledger.Rejection) *Error {
 }
 
 func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
-	l := link.leader
-	if command.LeaderOnly() || command.Watch != nil {
+	switch {
+	case command.LeaderOnly() || command.Watch != nil:
 		link.reply(operation, reply{Err: &Error{Code: Rejected, Reason: "only the leader makes such a record"}})
-		return
+	case command.Unhurried:
+		link.leader.linger(link, operation, command)
+	default:
+		link.submit(operation, command)
 	}
+}
+
+func (link *downlink) submit(operation uint64, command ledger.Command) {
+	l := link.leader
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.recheck = l.recheck || command.OpenReader != nil
 		link.reply(operation, reply{Result: result})

@@ -5,7 +5,7 @@ import "cmp"
 // Tuning holds sizes that only tests change, so that short runs reach the paths that large
 // data does. A zero field means its default.
 type Tuning struct {
-	// CheckpointBytes of log are applied between checkpoints.
+	// CheckpointBytes of log, at least, are applied between checkpoints.
 	CheckpointBytes int
 	// KeptLogBytes is the least log that is kept for an absent holder.
 	KeptLogBytes int

@@ -42,8 +42,9 @@ type ReceiverOptions struct {
 }
 
 const (
-	// ackInterval spaces acknowledgements, each of which is a record in the log.
-	ackInterval = 150 * time.Millisecond
+	// Each acknowledgement is a record in the log, so they come ackInterval apart, or ackBytes.
+	ackInterval = time.Second
+	ackBytes    = 32 << 10
 	creditBytes = 32 << 10
 )
 
@@ -77,6 +78,7 @@ type Receiver struct {
 
 	acked, ackSaved uint64
 	ackAt           time.Time
+	takenSinceAck   int
 	acking          bool
 }
 
@@ -232,6 +234,7 @@ func (r *Receiver) dequeue() (arrival, bool) {
 	} else {
 		r.queue = r.queue[1:]
 	}
+	r.takenSinceAck += chunk.size
 	if chunk.id == r.id {
 		r.credit += chunk.size
 		c.rouse()
@@ -356,9 +359,11 @@ func (r *Receiver) tend(now time.Time) bool {
 	if r.id == 0 || r.credit >= creditBytes/4 {
 		c.schedule(r)
 	}
-	if r.acked > r.ackSaved && !r.acking && now.Sub(r.ackAt) >= ackInterval && c.link.usable() {
+	due := now.Sub(r.ackAt) >= ackInterval || r.takenSinceAck >= ackBytes
+	if due && r.acked > r.ackSaved && !r.acking && c.link.usable() {
 		ack := r.ack()
-		r.acking, r.ackAt = true, now
+		ack.Ack.Unhurried = true
+		r.acking, r.ackAt, r.takenSinceAck = true, now, 0
 		c.link.call(ack, func(reply protocol.Reply) {
 			r.acking = false
 			if reply.Err == nil {

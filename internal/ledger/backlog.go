@@ -74,6 +74,8 @@ func (l *Ledger) unneeded(stream int) uint64 { return max(l.floor(stream), l.sto
 func (l *Ledger) addChunk(stream int, chunk Chunk) {
 	if l.Flows[stream].Watched {
 		chunk.Values = bytes.Clone(chunk.Values) // so as not to hold on to the whole entry
+	} else {
+		l.loan.note(stream, chunk)
 	}
 	l.stocks[stream].recent.add(chunk)
 	l.stocks[stream].Added += int64(len(chunk.Values))

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/json"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/ident"
@@ -36,8 +35,8 @@ type Books struct {
 	Doubts []Doubt  `json:"doubts,omitempty"`
 
 	Parcels []Parcel `json:"parcels,omitempty"`
-	// quoted counts the bytes that pieces have only named, since the last checkpoint began.
-	quoted int
+	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint began.
+	implied int
 
 	shelf shelf
 	step  Step // reused between records
@@ -115,18 +114,6 @@ func reject(kind RejectionKind, format string, args ...any) *Rejection {
 }
 
 var errMalformed = reject(Invalid, "malformed record")
-
-// BeginEntry starts a log entry, to which records are added with wire.AppendBytes.
-// Replicas keep their logs from keepFrom on, for a holder that is behind.
-func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
-	return wire.AppendUints(dst, uint64(time), keepFrom)
-}
-
-func readEntry(data []byte) (time int64, keepFrom uint64, records iter.Seq[[]byte]) {
-	r := wire.NewReader(data)
-	time, keepFrom = int64(r.Uint()), r.Uint()
-	return time, keepFrom, wire.Each(r.Rest())
-}
 
 // apply judges one record of an entry with this Raft term, and advances by it if it is accepted.
 func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {

@@ -16,6 +16,9 @@ type Command struct {
 	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
 	Nonce uint64 `json:"nonce,omitempty"`
 
+	// Unhurried lets the command wait for a commit that is needed anyway. It is not logged.
+	Unhurried bool `json:"unhurried,omitempty"`
+
 	// Continuity records that only the leader makes.
 	Found  *Found    `json:"found,omitempty"`
 	Plan   *Plan     `json:"plan,omitempty"`

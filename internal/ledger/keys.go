@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/disk"
@@ -39,9 +40,6 @@ type keys struct {
 	err error
 }
 
-// overlay holds changed values by folder and key. An empty value is a deletion.
-type overlay map[folder]map[string]*[]byte
-
 func (k *keys) path(f folder, key []byte) []byte {
 	path := append(make([]byte, 0, 10+len(key)), k.area, f.kind)
 	return append(binary.BigEndian.AppendUint64(path, f.id), key...)
@@ -49,25 +47,13 @@ func (k *keys) path(f folder, key []byte) []byte {
 
 func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
 
-func (k *keys) put(f folder, key, value []byte) {
-	changed := k.fresh[f]
-	if changed == nil {
-		changed = map[string]*[]byte{}
-		k.fresh[f] = changed
-	}
-	cell := changed[string(key)]
-	if cell == nil {
-		cell = new([]byte)
-		changed[string(key)] = cell
-	}
-	*cell = append((*cell)[:0], value...)
-}
+func (k *keys) put(f folder, key, value []byte) { k.fresh.put(f, key, value) }
 
 // get returns a copy of a value, or nil.
 func (k *keys) get(f folder, key []byte) []byte {
 	for _, layer := range [...]overlay{k.fresh, k.flushing} {
-		if cell := layer[f][string(key)]; cell != nil {
-			return append([]byte(nil), *cell...)
+		if value, changed := layer[f].get(key); changed {
+			return append([]byte(nil), value...)
 		}
 	}
 	value, err := k.state.Get(k.path(f, key))
@@ -87,20 +73,16 @@ func (k *keys) all(f folder) []Pair {
 			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
 		}
 	}
-	fresh, flushing, start := k.fresh[f], k.flushing[f], k.path(f, nil)
+	changed, start := maps.Collect(k.flushing[f].all()), k.path(f, nil)
+	maps.Insert(changed, k.fresh[f].all())
 	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
-		if key = key[len(start):]; fresh[string(key)] == nil && flushing[string(key)] == nil {
-			add(key, value)
+		if _, newer := changed[string(key[len(start):])]; !newer {
+			add(key[len(start):], value)
 		}
 		return true
 	}))
-	for key, cell := range flushing {
-		if fresh[key] == nil {
-			add([]byte(key), *cell)
-		}
-	}
-	for key, cell := range fresh {
-		add([]byte(key), *cell)
+	for key, value := range changed {
+		add([]byte(key), value)
 	}
 	slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) })
 	return pairs
@@ -110,10 +92,10 @@ func (k *keys) all(f folder) []Pair {
 func (k *keys) changes(layer overlay) []disk.Change {
 	var changes []disk.Change
 	for f, changed := range layer {
-		for key, cell := range changed {
+		for key, value := range changed.all() {
 			change := disk.Change{Key: k.path(f, []byte(key))}
-			if len(*cell) > 0 {
-				change.Value = *cell
+			if len(value) > 0 {
+				change.Value = value
 			}
 			changes = append(changes, change)
 		}

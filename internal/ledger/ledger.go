@@ -21,6 +21,7 @@ type Ledger struct {
 	stocks  []stock // by stream
 	touched touched
 	holding touched // the streams with values in memory
+	loan    loan
 	untidy  int
 	dropped []folder
 	stowed  map[uint64]int // by parcel: how much of it the checkpoints hold
@@ -31,6 +32,15 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 	l.Index, l.Term = index, term
 	if len(data) == 0 {
 		return
+	}
+	unpacked, err := unpack(data)
+	if l.fail(err); err != nil {
+		return
+	}
+	if unpacked != nil {
+		l.implied += len(unpacked) - len(data)
+		data, l.loan.buffer = unpacked, unpacked
+		defer l.endLoan()
 	}
 	time, keepFrom, records := readEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
@@ -130,8 +140,20 @@ func (l *Ledger) StoredBytes() (total int64) {
 	return total
 }
 
+// Held is about how many bytes of changed keys and waiting values are in memory.
+func (l *Ledger) Held() (total int) {
+	for _, edits := range l.fresh {
+		total += len(edits.list)
+	}
+	for _, stream := range l.holding.list {
+		total += l.stocks[stream].recent.bytes
+	}
+	return total
+}
+
 func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
 	l.put(folder{kind: programKeys}, nil, program)
+	l.copyLent()
 	l.stocks = carryOver(l.stocks, kept)
 	l.dropped = append(l.dropped, dropped...)
 	l.touched, l.holding = touched{}, touched{}

@@ -129,7 +129,7 @@ func (b *Books) applyPiece(term uint64, record []byte) *Rejection {
 	if b.discardParcel(piece.Member); parcel.Size > 0 {
 		b.Parcels = append(b.Parcels, parcel)
 	}
-	b.quoted += quoted
+	b.implied += quoted
 	return nil
 }
 
@@ -180,10 +180,10 @@ func firstValue(found []Chunk, seq uint64) []byte {
 }
 
 // Unlogged corrects the size of the log since the last checkpoint began, as a measure of how much
-// another is needed. Quoted values count in full. Unfinished parcels do not count yet, so that
+// another is needed. Quoted and packed values count in full. Unfinished parcels do not count yet, so that
 // checkpoints tend to fall between parcels and need not store them.
 func (l *Ledger) Unlogged() int {
-	bytes := l.quoted
+	bytes := l.implied
 	for _, parcel := range l.Parcels {
 		bytes -= len(parcel.Data) - l.stowed[parcel.ID]
 	}
@@ -204,7 +204,7 @@ func (l *Ledger) stowParcels() {
 			l.dropped = append(l.dropped, folder{parcelKeys, id})
 		}
 	}
-	l.stowed, l.quoted = stowed, 0
+	l.stowed, l.implied = stowed, 0
 }
 
 // loadParcels reads what stowParcels stored.

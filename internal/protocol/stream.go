@@ -89,6 +89,8 @@ type Ack struct {
 	Output string `json:"output"`
 	Reader uint64 `json:"reader,string"`
 	Seq    uint64 `json:"seq"`
+	// Unhurried says that nobody waits for the answer, so it can share a later commit.
+	Unhurried bool `json:"unhurried,omitempty"`
 }
 
 // Tap names a connection by its two ends. From may name a port, as in "route.cold".

@@ -9,6 +9,8 @@ const (
 	checkpointDelay = time.Minute
 	// checkpointEntries bounds the replay after a restart when entries are small.
 	checkpointEntries = 20_000
+	// lightStretch times as much log may pass between checkpoints that have little to write.
+	lightStretch = 4
 	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
 	maxCheckpointsBehind = 16
 )
@@ -70,7 +72,7 @@ func (r *Replica) afterCheckpoint(f func()) { r.waiters = append(r.waiters, f) }
 
 // unwritten is about how much has been applied since the last checkpoint.
 func (r *Replica) unwritten() int {
-	return int(r.log.bytesAfter(r.checkpoint.Index) - r.log.bytesAfter(r.ledger.Index)) + r.ledger.Unlogged()
+	return int(r.log.bytesAfter(r.checkpoint.Index)-r.log.bytesAfter(r.ledger.Index)) + r.ledger.Unlogged()
 }
 
 // Congested reports whether the state store is too far behind for more entries to be applied.
@@ -79,6 +81,13 @@ func (r *Replica) Congested() bool {
 }
 
 func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.CheckpointBytes, 1<<20) }
+
+// outgrown reports whether enough has been applied to be worth a checkpoint. While little of it
+// stays in memory, only the replay after a restart grows, and waiting saves rewriting the same keys.
+func (r *Replica) outgrown() bool {
+	applied := r.unwritten()
+	return applied >= lightStretch*r.CheckpointBytes || applied >= r.CheckpointBytes && r.ledger.Held() >= r.CheckpointBytes/lightStretch
+}
 
 func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.ledger == nil || r.checkpointing || r.installing {
@@ -91,7 +100,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.checkpointDue == 0 {
 		r.checkpointDue = now + checkpointDelay
 	}
-	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && r.unwritten() < r.CheckpointBytes {
+	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && !r.outgrown() {
 		return r.checkpointDue
 	}
 	checkpoint, waiters := r.ledger.BeginCheckpoint(), r.waiters

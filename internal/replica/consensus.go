@@ -18,8 +18,9 @@ import (
 const (
 	// probeInterval paces heartbeats, which are sent only while a reachable follower is behind.
 	probeInterval = 100 * time.Millisecond
-	// commitDelay is how long news of a commit waits for an entry to travel with.
-	commitDelay = 20 * time.Millisecond
+	// commitDelay is how long news of a commit waits for an entry to travel with. Nobody waits
+	// for a follower to apply values, and telling it would wake it and the leader once more.
+	commitDelay = 2 * time.Second
 )
 
 // consensus drives the Raft state machine.
@@ -90,7 +91,7 @@ func (r *Replica) Resign() {
 	}
 }
 
-// Propose appends an entry, and reports whether it is now in the log of this leader's term.
+// Propose appends a copy of an entry, and reports whether it is now in the log of this leader's term.
 func (r *Replica) Propose(entry []byte) (ok bool) {
 	defer r.guard()
 	return r.leading != 0 && r.node.Propose(entry) == nil

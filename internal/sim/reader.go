@@ -130,7 +130,7 @@ func (f *follower) acknowledge() {
 	}
 	ack := &ledger.Ack{Component: f.request.Component, Reader: f.request.Reader, Seq: seq}
 	via.do(func() {
-		via.member.Submit(ledger.Command{Ack: ack}, func(_ ledger.Result, err *body.Error) {
+		via.member.Submit(ledger.Command{Ack: ack, Unhurried: seq%2 == 0}, func(_ ledger.Result, err *body.Error) {
 			if err == nil {
 				f.acked = max(f.acked, seq)
 			} else if err.Code == body.Rejected {

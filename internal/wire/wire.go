@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"unsafe"
 )
 
 // ErrMalformed reports bytes that do not hold what the reader expected.
@@ -64,6 +65,9 @@ func Holds(packed []byte, count, limit int) bool {
 	}
 	return count == 0 && !r.bad
 }
+
+// View returns b as a string without a copy. b must not change while the string is in use.
+func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // Reader takes fields off a byte slice. After one malformed field all reads give zero, so a
 // caller checks Err once at the end.

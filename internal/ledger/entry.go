@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+const (
+	// Only entries between these sizes are compressed. Smaller ones have no repeats, and larger
+	// ones are a single value, which the replicas would then have to copy.
+	leastPackedBytes = 256
+	mostPackedBytes  = 1 << 20
+	// An entry is padded to 1/mostShrinking of its size, so that a bound on bytes of log still
+	// bounds the memory that applying them takes.
+	mostShrinking = 8
+)
+
+// BeginEntry starts a log entry, to which records are added with wire.AppendBytes.
+// Replicas keep their logs from keepFrom on, for a holder that is behind.
+func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
+	return wire.AppendUints(wire.AppendBool(dst, false), uint64(time), keepFrom)
+}
+
+// PackEntry appends a finished entry to dst, compressed if that is worthwhile. An entry holds each
+// value once for every host on its path, mostly unchanged, and every replica would be sent those
+// repeats and write them.
+func PackEntry(dst, entry []byte) []byte {
+	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes {
+		return append(dst, entry...)
+	}
+	block := s2.Encode(slices.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)
+	defer wire.GiveBack(block)
+	if len(block) > len(entry)-len(entry)/8 {
+		return append(dst, entry...)
+	}
+	dst = wire.AppendBytes(wire.AppendBool(dst, true), block)
+	return append(dst, make([]byte, max(0, len(entry)/mostShrinking-len(block)))...)
+}
+
+// unpack returns what a packed entry holds, in a borrowed buffer, or nil if data is not packed.
+func unpack(data []byte) ([]byte, error) {
+	r := wire.NewReader(data)
+	if !r.Bool() {
+		return nil, nil
+	}
+	block := r.Bytes()
+	size, err := s2.DecodedLen(block)
+	if err != nil || size > mostPackedBytes {
+		return nil, fmt.Errorf("%w: a compressed entry has no likely size", disk.ErrDamaged)
+	}
+	entry, err := s2.Decode(slices.Grow(wire.Borrow(), size), block)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
+	return entry, nil
+}
+
+func readEntry(entry []byte) (time int64, keepFrom uint64, records iter.Seq[[]byte]) {
+	r := wire.NewReader(entry[1:])
+	time, keepFrom = int64(r.Uint()), r.Uint()
+	return time, keepFrom, wire.Each(r.Rest())
+}
+
+// loan is the borrowed buffer of the entry that is being applied, and the chunks that may lie in it.
+type loan struct {
+	buffer []byte
+	chunks []lent
+}
+
+type lent struct {
+	stream int
+	first  uint64
+}
+
+func (l *loan) note(stream int, chunk Chunk) {
+	if len(chunk.Values) <= len(l.buffer) {
+		l.chunks = append(l.chunks, lent{stream, chunk.First})
+	}
+}
+
+// endLoan gives the buffer back. Most chunks were consumed within their entry, and need no copy.
+func (l *Ledger) endLoan() {
+	for _, chunk := range l.loan.chunks {
+		if !l.Flows[chunk.stream].Watched {
+			l.stocks[chunk.stream].recent.dropThrough(l.consumed(chunk.stream), 0)
+		}
+	}
+	l.copyLent()
+	wire.GiveBack(l.loan.buffer)
+	l.loan.buffer = nil
+}
+
+func (l *Ledger) copyLent() {
+	for _, chunk := range l.loan.chunks {
+		if kept := l.stocks[chunk.stream].recent.from(chunk.first); len(kept) > 0 && kept[0].First == chunk.first {
+			kept[0].Values = bytes.Clone(kept[0].Values)
+		}
+	}
+	l.loan.chunks = l.loan.chunks[:0]
+}
