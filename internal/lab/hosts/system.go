@@ -88,7 +88,7 @@ func (s *System) Servers() (servers []lab.Server) {
 
 // Choose implements lab.System. If no host fits, it restarts hosts, unmeasured, until one does.
 func (s *System) Choose(ctx context.Context, leader bool) (string, error) {
-	for range 12 {
+	for attempt := range 30 {
 		status, err := s.Bodies()[0].Settle(ctx)
 		if err != nil {
 			return "", err
@@ -98,7 +98,12 @@ func (s *System) Choose(ctx context.Context, leader bool) (string, error) {
 		if len(fitting) > 0 {
 			return fitting[s.random.IntN(len(fitting))], nil
 		}
-		if err := errors.Join(s.Lose(status.Leader, lab.Term), s.Restore(ctx, status.Leader)); err != nil {
+		// Moving the lead is usually enough. Among many hosts, the work may have to move too.
+		moved := status.Leader
+		if attempt >= 3 && len(working) > 0 && attempt%3 != 0 {
+			moved = working[s.random.IntN(len(working))]
+		}
+		if err := errors.Join(s.Lose(moved, lab.Term), s.Restore(ctx, moved)); err != nil {
 			return "", err
 		}
 	}
