@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -30,6 +31,8 @@ type log struct {
 	// cache holds the last entries.
 	cache []*pb.Entry
 	err   error
+	// finished counts the writes that the disk has done, and the loop has yet to hear of.
+	finished atomic.Int32
 }
 
 // Position is a place in a log.

@@ -28,13 +28,17 @@ func (r *Replica) write(batch disk.Batch, then func()) *write {
 	batch.Meta = r.meta.append(make([]byte, 0, 160), r.Witnesses)
 	r.Witnesses.changed, r.witnessDue = false, 0
 	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, then: then})
-	r.Storage.Log.Append(batch, func(err error) { r.Owner.Post(func() { r.written(err) }) })
+	r.Storage.Log.Append(batch, func(err error) {
+		r.log.finished.Add(1)
+		r.Owner.Post(func() { r.written(err) })
+	})
 	return &r.writes[len(r.writes)-1]
 }
 
 func (r *Replica) written(err error) {
 	w := r.writes[0]
 	r.writes = slices.Delete(r.writes, 0, 1)
+	r.log.finished.Add(-1)
 	if r.fail(err); r.err != nil {
 		return
 	}
@@ -47,12 +51,13 @@ func (r *Replica) written(err error) {
 	r.respond(w.responses)
 }
 
-// Stalled reports for how long the oldest write has been waiting for the disk.
+// Stalled reports for how long the oldest write has been waiting for the disk. One that only
+// waits for a busy loop to hear of it does not count.
 func (r *Replica) Stalled(now time.Duration) time.Duration {
-	if len(r.writes) == 0 {
-		return 0
+	if waiting := r.writes[r.log.finished.Load():]; len(waiting) > 0 {
+		return now - waiting[0].began
 	}
-	return now - r.writes[0].began
+	return 0
 }
 
 // store carries out Raft's request to write.
