@@ -88,7 +88,9 @@ func (l *leader) review() (seats []seat) {
 		member := view.MemberBySeat(id)
 		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), m.ready(id)
 		dialOnly := member != nil && len(member.Addrs) == 0
-		if wanted {
+		if wanted && !ready {
+			l.keepFrom = min(l.keepFrom, max(match, m.replica.WorthReplaying()))
+		} else if wanted {
 			l.keepFrom = min(l.keepFrom, match)
 		}
 		if !ready {

@@ -234,3 +234,9 @@ func (r *Replica) installCopy() (then func()) {
 		r.enqueue(func() error { return state.Write([]disk.Change{clearArea(old)}) }, nil)
 	}
 }
+
+// WorthReplaying is the index from which a seat that has been away catches up more cheaply from
+// the log than from a copy. A seat that is in touch is allowed far more, lest it copy for ever.
+func (r *Replica) WorthReplaying() uint64 {
+	return r.log.within(max(r.ledger.StoredBytes(), int64(r.PageBytes)))
+}
