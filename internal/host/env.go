@@ -64,6 +64,7 @@ func (e *env) Restart(err error) {
 type receiver Life
 
 func (r *receiver) Up(c *transport.Channel) {
+	r.account.metAt.Store(int64(now()))
 	(*env)(r).Post(func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer())
@@ -71,6 +72,7 @@ func (r *receiver) Up(c *transport.Channel) {
 }
 
 func (r *receiver) Down(c *transport.Channel) {
+	r.account.lostAt.Store(int64(now()))
 	(*env)(r).Post(func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer())

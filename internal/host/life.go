@@ -50,8 +50,7 @@ type Life struct {
 	due      time.Duration
 	position int
 	activity activity
-	// laboured is set if its last turn was long.
-	laboured bool
+	account  account
 }
 
 // event is a function to call or, if that is nil, a message to receive.
@@ -179,6 +178,7 @@ func (l *Life) turn(events []event) {
 		} else {
 			l.receive(e.channel, e.message)
 		}
+		l.worker.steps.Add(2)
 	}
 	if l.ending() || l.member == nil {
 		return
@@ -188,6 +188,7 @@ func (l *Life) turn(events []event) {
 		l.catchUp()
 		due = 0
 	}
+	l.account.mending = l.member.Mending()
 	l.worker.alarms.set(l, due)
 }
 

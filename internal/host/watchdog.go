@@ -2,29 +2,43 @@ package host
 
 import "time"
 
-// A worker is stuck once it has been found in the same turn at stuckAfter checks in a row.
+// A worker is stuck once stuckAfter checks in a row have found it at the same point of a turn.
 // Counting checks, not time, keeps a host that was paused from condemning its own loops.
 const (
 	checkEvery = 500 * time.Millisecond
 	stuckAfter = 3
+	// A check that is this late shows that the whole process is short of CPU. The worker may only
+	// be waiting for some, so from then on that turn gets starvedChecks more.
+	starvation    = 40 * time.Millisecond
+	starvedChecks = 5
 )
+
+// sighting is where the watchdog last found a worker.
+type sighting struct {
+	steps   uint64
+	repeats int
+	starved bool
+}
+
+// stuck notes a check that came late by the given time, and gives its verdict.
+func (s *sighting) stuck(steps uint64, late time.Duration) bool {
+	if steps%2 == 1 && steps == s.steps {
+		s.repeats++
+	} else {
+		*s = sighting{steps: steps}
+	}
+	s.starved = s.starved || late >= starvation && s.repeats <= stuckAfter
+	return s.repeats >= stuckAfter && (!s.starved || s.repeats >= stuckAfter+starvedChecks)
+}
 
 // watchWorkers takes the Bodies of a stuck worker off the roster. Heartbeats come from another
 // goroutine, and would otherwise vouch for members that do nothing.
 func (h *Host) watchWorkers() {
-	type sighting struct {
-		steps   uint64
-		repeats int
-	}
 	last := make([]sighting, len(h.workers))
-	for !within(h.ctx.Done(), checkEvery) {
+	for slept := time.Now(); !within(h.ctx.Done(), checkEvery); slept = time.Now() {
+		late := time.Since(slept) - checkEvery
 		for i, w := range h.workers {
-			if steps := w.steps.Load(); steps%2 == 1 && steps == last[i].steps {
-				last[i].repeats++
-			} else {
-				last[i] = sighting{steps: steps}
-			}
-			if stuck := last[i].repeats >= stuckAfter; w.stuck.Swap(stuck) != stuck {
+			if stuck := last[i].stuck(w.steps.Load(), late); w.stuck.Swap(stuck) != stuck {
 				h.relist(w, stuck)
 			}
 		}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -14,8 +15,8 @@ import (
 const (
 	eventsPerTurn = 512
 	bytesPerTurn  = 1 << 20
-	// Of the Lives whose last turn took longer than longTurn, one runs in each round.
-	longTurn = 5 * time.Millisecond
+	// A round gives no more turns after roundTime, so that what has come meanwhile can go first.
+	roundTime = 10 * time.Millisecond
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -25,7 +26,7 @@ const never = time.Duration(math.MaxInt64)
 type worker struct {
 	// bodies counts those assigned here. Host.mu guards it.
 	bodies int
-	// steps is odd during a turn. The watchdog sets stuck while it stays so.
+	// steps is odd during a turn, and grows with each event. The watchdog sets stuck while it does not.
 	steps atomic.Uint64
 	stuck atomic.Bool
 
@@ -41,6 +42,7 @@ type worker struct {
 	alarms alarms
 	sends  transport.Round
 	pacer  pacer
+	budget budget
 	events []event
 }
 
@@ -105,30 +107,53 @@ func (w *worker) run() {
 	}
 }
 
-// round gives out turns, and returns the Lives that it passed over, in the memory of lives.
+// round gives out turns, first to those who have had least, and returns the Lives that it had
+// no time for.
 func (w *worker) round(lives []*Life, began time.Duration) (passed []*Life) {
-	passed, indulged := lives[:0], false
 	for _, l := range lives {
-		if l.laboured && indulged {
-			passed = append(passed, l)
-			continue
+		l.account.rate(began)
+	}
+	slices.SortFunc(lives, func(a, b *Life) int { return cmp.Compare(a.account.rank, b.account.rank) })
+	at := began
+	for i, l := range lives {
+		if at-began > roundTime {
+			return lives[i:]
 		}
-		start := time.Now()
+		bytes := bytesPerTurn
+		if w.budget.binds(&l.account, at) {
+			if at < l.account.restUntil && w.putOff(l, l.account.restUntil) {
+				continue
+			}
+			bytes /= 4
+		}
 		w.steps.Add(1)
 		w.pacer.count(&l.activity, began)
-		w.turn(l)
+		w.turn(l, bytes)
 		w.steps.Add(1)
-		l.laboured = time.Since(start) > longTurn
-		indulged = indulged || l.laboured
+		ended := now()
+		w.budget.charge(&l.account, at, ended)
+		at = ended
 	}
-	return passed
+	return nil
 }
 
-// putBack makes Lives that are still scheduled the first of the next round.
+// putOff has a Life wait for its turn until the given time, unless it is ending.
+func (w *worker) putOff(l *Life, until time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l.ending() {
+		return false
+	}
+	l.scheduled = false
+	w.alarms.set(l, until)
+	return true
+}
+
+// putBack has Lives that are still scheduled take part in the next round.
 func (w *worker) putBack(lives []*Life) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ready = slices.Insert(w.ready, 0, lives...)
+	w.ready = append(w.ready, lives...)
 }
 
 // await returns the Lives of the next round and the time, or nil if the worker is to quit.
@@ -154,8 +179,8 @@ func (w *worker) await(spare []*Life) ([]*Life, time.Duration) {
 	return nil, 0
 }
 
-func (w *worker) turn(l *Life) {
-	if w.take(l) {
+func (w *worker) turn(l *Life, bytes int) {
+	if w.take(l, bytes) {
 		l.turn(w.events)
 		clear(w.events)
 	}
@@ -166,7 +191,7 @@ func (w *worker) turn(l *Life) {
 }
 
 // take moves a turn's worth of events out of the inbox. It reports false if l gets no turn.
-func (w *worker) take(l *Life) bool {
+func (w *worker) take(l *Life, bytes int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.scheduled = false
@@ -174,8 +199,8 @@ func (w *worker) take(l *Life) bool {
 		return false
 	}
 	n := 0
-	for bytes := 0; n < min(len(l.inbox), eventsPerTurn) && bytes < bytesPerTurn; n++ {
-		bytes += len(l.inbox[n].message)
+	for ; n < min(len(l.inbox), eventsPerTurn) && bytes > 0; n++ {
+		bytes -= len(l.inbox[n].message)
 	}
 	w.events = append(w.events[:0], l.inbox[:n]...)
 	clear(l.inbox[:n])

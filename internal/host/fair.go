@@ -1,0 +1,82 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A worker forgets half of the time that it has given a Life in each halfLife.
+	halfLife = 200 * time.Millisecond
+	// A Body counts as recovering for recoveryTime after losing a peer, and as catching up for
+	// catchUpTime after meeting one. Nothing is lost by erring, since one that asks little gets it.
+	recoveryTime = 2 * time.Second
+	catchUpTime  = 10 * time.Second
+	// When a worker has too little time, each class may have precedence times as much as the next.
+	precedence = 8
+
+	// Beside Bodies at work, one that catches up rests after a turn of over longTurn, restPerTurn
+	// times as long. Turns take longer on a machine that other processes starve, so that helps theirs too.
+	longTurn    = 5 * time.Millisecond
+	restPerTurn = 3
+	longestRest = 300 * time.Millisecond
+)
+
+// class is a Life's claim on its worker.
+type class int
+
+const (
+	recovering class = iota
+	working
+	catchingUp
+)
+
+// account is what a Life has had of its worker's time, and what it is entitled to.
+type account struct {
+	// lostAt and metAt are when a peer last went and came. The transport sets them.
+	lostAt, metAt atomic.Int64
+	mending       bool
+
+	// used is right as of era, which counts half-lives.
+	used, era time.Duration
+	restUntil time.Duration
+
+	// These hold for one round, in which the least rank goes first.
+	class class
+	rank  time.Duration
+}
+
+// rate prepares for a round that begins at the given time.
+func (a *account) rate(at time.Duration) {
+	era := at / halfLife
+	a.used, a.era = a.used>>max(era-a.era, 0), era
+	switch lostAt, metAt := time.Duration(a.lostAt.Load()), time.Duration(a.metAt.Load()); {
+	case a.mending || lostAt > metAt && at-lostAt < recoveryTime:
+		a.class, a.rank = recovering, a.used/precedence
+	case at-metAt < catchUpTime:
+		a.class, a.rank = catchingUp, a.used*precedence
+	default:
+		a.class, a.rank = working, a.used
+	}
+}
+
+// budget holds catching up back while a worker has undisturbed Bodies to serve.
+type budget struct {
+	// worked is the last Life to have had a turn as one of those.
+	worked   *account
+	workedAt time.Duration
+}
+
+func (b *budget) binds(a *account, at time.Duration) bool {
+	return a.class == catchingUp && b.worked != a && at-b.workedAt < halfLife
+}
+
+// charge notes a turn.
+func (b *budget) charge(a *account, began, ended time.Duration) {
+	took := ended - began
+	if a.used += took; a.class == working {
+		b.worked, b.workedAt = a, ended
+	} else if took > longTurn && b.binds(a, began) {
+		a.restUntil = ended + min(restPerTurn*took, longestRest)
+	}
+}
