@@ -12,10 +12,13 @@ import (
 )
 
 // take checks one of the client's frames, and gathers the work that it asks of the loop.
-func (s *session) take(frame protocol.Frame) error {
+// It calls done once the frame's values need no more memory.
+func (s *session) take(frame protocol.Frame, done func()) error {
+	if frame.Kind == protocol.KindSend {
+		return s.takeBatch(frame.ID, frame.Payload, done)
+	}
+	defer done()
 	switch id := frame.ID; frame.Kind {
-	case protocol.KindSend:
-		return s.takeBatch(id, frame.Payload)
 	case protocol.KindCall:
 		var call protocol.Call
 		if err := json.Unmarshal(frame.Payload, &call); err != nil {
@@ -44,14 +47,16 @@ func (s *session) take(frame protocol.Frame) error {
 	return nil
 }
 
-func (s *session) takeBatch(id uint64, payload []byte) error {
+func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
 	batch, typeText, err := protocol.ReadBatch(payload)
 	if err != nil {
+		release()
 		return err
 	}
 	weight := len(payload) + batchWeight
 	s.owe(weight)
 	done := func(receipt body.Receipt) {
+		release()
 		s.emit(weight, func(out *protocol.Buffer) { out.Receipt(id, receipt) })
 	}
 	if err := s.check(&batch, typeText); err != nil {

@@ -42,7 +42,7 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	defer func() { _ = controller.SetReadDeadline(time.Now().Add(lastWords)) }()
 	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(lastWords)) })()
 
-	s := &lineStream{request: r, ctx: ctx, client: client.Over(func() net.Conn { return pipe(r.Grant) })}
+	s := &lineStream{request: r, ctx: ctx, client: client.Over(func() net.Conn { return pipe(r) })}
 	defer s.client.Close()
 	err := run(s)
 	if err != nil && ctx.Err() != nil {
@@ -58,12 +58,12 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	return nil, err
 }
 
-func pipe(grant Grant) net.Conn {
+func pipe(r *Request) net.Conn {
 	near, far := net.Pipe()
 	go func() {
 		defer far.Close()
-		if life, err := alive(context.Background(), grant.Body); err == nil {
-			serveSession(context.Background(), grant, life, far, false)
+		if life, err := alive(context.Background(), r.Body); err == nil {
+			serveSession(context.Background(), r, life, far, false)
 		}
 	}()
 	return near
@@ -91,7 +91,9 @@ func send(r *Request) (any, error) {
 	}
 	return streamLines(r, func(s *lineStream) error {
 		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriter(s)}
-		return s.client.SendLines(s.ctx, r.PathValue("input"), options, r.Request.Body, out)
+		cut := func() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
+		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: cut}, r.intake}
+		return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, out)
 	})
 }
 

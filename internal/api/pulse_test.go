@@ -46,7 +46,7 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 		}
 
 		near, far := io.Pipe()
-		go func() { _, _ = s.readFrame(bufio.NewReader(near)) }()
+		go func() { _, _, _ = s.readFrame(bufio.NewReader(near)) }()
 		_, _ = far.Write([]byte{0, 0, 1, 0})
 		if n := during(time.Second, beats); n != 10 {
 			t.Errorf("%d beats in a second of an upload", n)

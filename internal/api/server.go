@@ -32,6 +32,7 @@ type Server struct {
 	stop     context.CancelFunc
 	passes   passes
 	surveyor surveyor
+	intake   intake
 }
 
 // Handler answers a request that has been let in. It returns the JSON response, or nil if it has
@@ -45,6 +46,8 @@ type Request struct {
 	// Body hides the HTTP request's content, which Decode reads.
 	Body  *host.Body
 	Grant Grant
+
+	intake intake
 }
 
 // done is the response of a command that has nothing to report.
@@ -53,7 +56,7 @@ var done = struct{}{}
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop}
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intake: newIntake()}
 	s.http = &http.Server{
 		Handler:           s.Mux,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -115,7 +118,7 @@ func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, par
 		}
 		var result any
 		if err == nil {
-			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant})
+			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intake})
 		}
 		respond(w, result, err)
 	})

@@ -45,6 +45,8 @@ type session struct {
 	roaming bool
 
 	// The reading goroutine owns these.
+	in       guardedReader
+	intake   intake
 	gathered []func(*body.Member)
 	senders  map[uint64]*value.Type
 
@@ -94,16 +96,17 @@ func upgrade(r *Request) (any, error) {
 		return nil, nil // A client speaks only after the hello.
 	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
-		serveSession(r.Context(), r.Grant, life, conn, true)
+		serveSession(r.Context(), r, life, conn, true)
 	}
 	return nil, nil
 }
 
 // serveSession returns when the connection, the credential or the member's life ends.
-func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Conn, roaming bool) {
-	ctx, cancel := grant.While(ctx)
+func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Conn, roaming bool) {
+	ctx, cancel := r.Grant.While(ctx)
 	s := &session{
-		roaming: roaming, grant: grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
+		roaming: roaming, grant: r.Grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
+		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
@@ -113,7 +116,7 @@ func serveSession(ctx context.Context, grant Grant, life *host.Life, conn net.Co
 	life.Do(s.review)
 	var running sync.WaitGroup
 	running.Go(func() { s.write(conn); cancel() })
-	running.Go(func() { s.read(conn); cancel() })
+	running.Go(func() { s.read(); cancel() })
 	select {
 	case <-ctx.Done():
 	case <-life.Done():
@@ -202,45 +205,63 @@ func (s *session) hello(status body.Status) protocol.Hello {
 }
 
 // read hands the loop everything that arrived together as one piece of work.
-func (s *session) read(conn net.Conn) {
-	frames := bufio.NewReaderSize(conn, 32<<10)
+func (s *session) read() {
+	frames := bufio.NewReaderSize(&s.in, 32<<10)
+	defer s.handOver() // or a large frame's turn might never end
 	for {
-		frame, err := s.readFrame(frames)
-		if err != nil || s.take(frame) != nil {
+		frame, done, err := s.readFrame(frames)
+		if err != nil || s.take(frame, done) != nil {
 			return
 		}
 		if len(s.gathered) < maxGathered && protocol.FrameWaiting(frames) {
 			continue
 		}
-		if work := s.gathered; len(work) > 0 {
-			s.gathered = nil
-			s.owe(len(work) * batchWeight)
-			s.life.Do(func(m *body.Member) {
-				for _, f := range work {
-					f(m)
-				}
-				if time.Since(s.reviewed) >= reviewEvery {
-					s.review(m)
-				}
-				s.owe(-len(work) * batchWeight)
-			})
-		}
+		s.handOver()
 		if !s.awaitRoom() {
 			return
 		}
 	}
 }
 
+func (s *session) handOver() {
+	if work := s.gathered; len(work) > 0 {
+		s.gathered = nil
+		s.owe(len(work) * batchWeight)
+		s.life.Do(func(m *body.Member) {
+			for _, f := range work {
+				f(m)
+			}
+			if time.Since(s.reviewed) >= reviewEvery {
+				s.review(m)
+			}
+			s.owe(-len(work) * batchWeight)
+		})
+	}
+}
+
 // readFrame owes for a frame from its first byte on, since the client of a long upload is waiting.
-func (s *session) readFrame(frames *bufio.Reader) (protocol.Frame, error) {
-	if _, err := frames.Peek(1); err != nil {
-		return protocol.Frame{}, err
+// A large one waits for its turn, which lasts until done is called.
+func (s *session) readFrame(frames *bufio.Reader) (frame protocol.Frame, done func(), err error) {
+	size, err := protocol.FrameSize(frames)
+	if err != nil {
+		return frame, nil, err
 	}
 	if !protocol.FrameWaiting(frames) {
 		s.owe(1)
 		defer s.owe(-1)
 	}
-	return protocol.ReadFrame(frames)
+	done = func() {}
+	if size > protocol.LargeBytes {
+		if done, err = s.intake.awaitFrame(s.ctx, size, s.life.Done()); err != nil {
+			return frame, nil, err
+		}
+	}
+	s.in.hasTurn = size > protocol.LargeBytes
+	frame, err = protocol.ReadFrame(frames)
+	if s.in.hasTurn = false; err != nil {
+		done()
+	}
+	return frame, done, err
 }
 
 func (s *session) owe(weight int) {

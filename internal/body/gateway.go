@@ -20,6 +20,8 @@ const (
 
 	// maxOperationBytes keeps an operation within one message or one parcel.
 	maxOperationBytes = 32 << 20
+	// Sends are refused while the gateway holds heldRooms times the leader's room for unsaved records.
+	heldRooms = 4
 )
 
 // gateway is the one layer that retries: it repeats unanswered operations, in order, on each new line.
@@ -28,8 +30,8 @@ type gateway struct {
 	lastID uint64
 	queued []*operation
 	sent   map[uint64]*operation
-	// sentBytes is the size of the sent operations.
-	sentBytes int
+	// sentBytes is the size of the sent operations, and heldBytes that of all. Neither counts bulk.
+	sentBytes, heldBytes int
 	// behind holds the sends of each sender that wait for a large one to be through.
 	behind map[uint64][]*operation
 
@@ -97,8 +99,12 @@ func (g *gateway) enqueue(op *operation, done func(reply)) {
 	case len(op.payload)+len(op.bulk) > maxOperationBytes:
 		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
 		m.env.Post(func() { done(reply{Err: &Error{Code: Rejected, Reason: reason}}) })
+	case op.isSend() && g.heldBytes >= heldRooms*m.config.Tuning.UnsavedBytes:
+		m.env.Post(func() {
+			done(reply{Err: &Error{Code: Busy, Reason: "overloaded: too much waits on this host for the leader"}})
+		})
 	default:
-		g.lastID++
+		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+len(op.payload)
 		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
 	}
 }
@@ -174,12 +180,13 @@ func (g *gateway) answer(id uint64, r reply) bool {
 		delete(g.sent, id)
 		g.sentBytes -= len(op.payload)
 		g.release(op)
-		op.finish(r)
+		g.finish(op, r)
 	}
 	return op != nil
 }
 
-func (op *operation) finish(r reply) {
+func (g *gateway) finish(op *operation, r reply) {
+	g.heldBytes -= len(op.payload)
 	if r.Err != nil {
 		r.Err.Unsure = op.unsure
 	}
@@ -212,7 +219,7 @@ func (g *gateway) giveUp(reason string) {
 	queued, ids := g.queued, slices.Sorted(maps.Keys(g.subscriptions))
 	g.queued, g.stirred = nil, nil
 	for _, op := range queued {
-		op.finish(reply{Err: &Error{Code: Unavailable, Reason: reason}})
+		g.finish(op, reply{Err: &Error{Code: Unavailable, Reason: reason}})
 	}
 	for _, id := range ids {
 		g.end(id, &Error{Code: Unavailable, Reason: reason})

@@ -25,6 +25,12 @@ type Printer[T any] interface {
 	Flush() error
 }
 
+// Rationed is text whose large lines must each wait for a turn, which lasts until done is called
+// or ctx ends.
+type Rationed interface {
+	AwaitTurn(ctx context.Context) (done func(), err error)
+}
+
 // SendLines sends each line of text as a JSON value, and prints the outcomes in order with the
 // line's number for N. Blank lines are no values: adding some does not disturb a named sender.
 // It returns when text has ended and every line has its outcome. If ctx ends first, the lines
@@ -34,7 +40,7 @@ func (c *Client) SendLines(ctx context.Context, input string, options SenderOpti
 	defer cancel(nil)
 	f := &feed{
 		client: c, input: input, options: options,
-		numbers: make(chan uint64, linesAhead), outcomes: make(chan Outcome, linesAhead+1),
+		labels: make(chan label, linesAhead), outcomes: make(chan Outcome, linesAhead+1),
 	}
 	f.options.OnOutcome = func(o Outcome) { f.outcomes <- o }
 	if err := f.open(ctx); err != nil && !transient(err) {
@@ -70,7 +76,7 @@ type feed struct {
 	tried   time.Time
 	count   uint64
 
-	numbers  chan uint64
+	labels   chan label
 	outcomes chan Outcome
 }
 
@@ -105,7 +111,7 @@ func (f *feed) run(ctx context.Context, groups <-chan lineGroup) error {
 
 func (f *feed) send(ctx context.Context, line line) {
 	select {
-	case f.numbers <- line.number:
+	case f.labels <- line.label:
 	case <-ctx.Done():
 		return
 	}
@@ -127,7 +133,9 @@ func (f *feed) send(ctx context.Context, line line) {
 // print drains the outcomes even after out has failed, so that nobody waits for it.
 func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 	for outcome := range f.outcomes {
-		outcome.N = <-f.numbers
+		label := <-f.labels
+		outcome.N = label.number
+		label.endTurn()
 		if err != nil {
 			continue
 		}
@@ -142,9 +150,21 @@ func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 }
 
 type line struct {
+	label
+	text []byte
+	flaw error
+}
+
+// label is what is kept of a line until its outcome. done is nil unless it has a turn.
+type label struct {
 	number uint64
-	text   []byte
-	flaw   error
+	done   func()
+}
+
+func (l label) endTurn() {
+	if l.done != nil {
+		l.done()
+	}
 }
 
 // lineGroup is the lines that could be read without waiting, and what then ended the text.
@@ -158,10 +178,11 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 	groups := make(chan lineGroup)
 	go func() {
 		r := bufio.NewReaderSize(text, 64<<10)
+		rationed, _ := text.(Rationed)
 		var group lineGroup
 		for number := uint64(1); group.err == nil; number++ {
-			next := line{number: number}
-			next.text, next.flaw, group.err = readLine(r)
+			next := line{label: label{number: number}}
+			group.err = next.read(ctx, r, rationed)
 			if number == 1 && (bytes.HasPrefix(next.text, []byte("\xff\xfe")) || bytes.HasPrefix(next.text, []byte("\xfe\xff"))) {
 				next.text, group.err = nil, errors.New("the input is UTF-16; save it as UTF-8")
 			}
@@ -169,6 +190,8 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 			whole := group.err == nil || errors.Is(group.err, io.EOF)
 			if whole && (len(next.text) > 0 || next.flaw != nil) {
 				group.lines = append(group.lines, next)
+			} else {
+				next.endTurn()
 			}
 			if rest, _ := r.Peek(r.Buffered()); group.err == nil && bytes.IndexByte(rest, '\n') >= 0 {
 				continue
@@ -184,17 +207,22 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 	return groups
 }
 
-// readLine passes over a line that is too long to be a value, and returns that as its flaw.
-func readLine(r *bufio.Reader) (text []byte, flaw, err error) {
+// read passes over a line that is too long to be a value, and notes that as its flaw.
+func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) error {
 	for {
 		piece, err := r.ReadSlice('\n')
-		if flaw != nil || len(text)+len(piece) > maxTextBytes {
-			text, flaw = nil, errTooLarge
+		if l.flaw != nil || len(l.text)+len(piece) > maxTextBytes {
+			l.text, l.flaw = nil, errTooLarge
 		} else {
-			text = append(text, piece...)
+			l.text = append(l.text, piece...)
 		}
 		if !errors.Is(err, bufio.ErrBufferFull) {
-			return text, flaw, err
+			return err
+		}
+		if rationed != nil && l.done == nil && len(l.text) > protocol.LargeBytes {
+			if l.done, err = rationed.AwaitTurn(ctx); err != nil {
+				return err
+			}
 		}
 	}
 }

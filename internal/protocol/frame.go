@@ -43,6 +43,10 @@ const (
 // maxFrame leaves room for the largest value beside a batch of small ones.
 const maxFrame = 4 * shape.MaxValueBytes
 
+// LargeBytes is the size past which a frame, or a line of JSON, waits for its turn to be read by a
+// host. A full batch of small values is smaller.
+const LargeBytes = 320 << 10
+
 // Frame is one message: four bytes of length, the kind, the id as a varint, and the payload.
 type Frame struct {
 	Kind    Kind
@@ -50,15 +54,24 @@ type Frame struct {
 	Payload []byte
 }
 
-// ReadFrame reads the next frame. Its payload is the caller's to keep.
-func ReadFrame(r *bufio.Reader) (Frame, error) {
+// FrameSize waits for the start of the next frame, and returns its size.
+func FrameSize(r *bufio.Reader) (int, error) {
 	header, err := r.Peek(4)
 	if err != nil {
-		return Frame{}, err
+		return 0, err
 	}
 	size := binary.BigEndian.Uint32(header)
 	if size < 2 || size > maxFrame {
-		return Frame{}, fmt.Errorf("a frame of %d bytes: %w", size, wire.ErrMalformed)
+		return 0, fmt.Errorf("a frame of %d bytes: %w", size, wire.ErrMalformed)
+	}
+	return int(size), nil
+}
+
+// ReadFrame reads the next frame. Its payload is the caller's to keep.
+func ReadFrame(r *bufio.Reader) (Frame, error) {
+	size, err := FrameSize(r)
+	if err != nil {
+		return Frame{}, err
 	}
 	data := make([]byte, 4+size)
 	if _, err := io.ReadFull(r, data); err != nil {

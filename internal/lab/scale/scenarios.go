@@ -21,6 +21,8 @@ var scenarios = map[string]struct {
 	play    func(*run)
 }{
 	"values":         {pipe("display"), largeValues},
+	"bulk-losses":    {bulkProgram(), bulkLosses},
+	"medium-losses":  {bulkProgram(), mediumLosses},
 	"backlog":        {pipe("absent"), backlog},
 	"limit":          {pipe("absent"), limit},
 	"state":          {table("storage"), state},
