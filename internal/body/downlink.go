@@ -33,6 +33,7 @@ type downlink struct {
 	parked     []*feed
 	// shipping is set while a feed has a parcel going down, and gathering while one is coming up.
 	shipping, gathering bool
+	savedPieces         []savedPiece
 }
 
 func (l *leader) downlink(p *peer) *downlink {

@@ -2,13 +2,23 @@ package body
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // Large sends and steps go up a line as parcels. The leader appends each piece to the log as it
-// comes, and answers it once it is saved, so a parcel moves at the pace of the holders.
+// comes, and answers it once the replicas have it, so a parcel moves at their pace.
+
+// lagTime is how long the answer to a saved piece waits for the slower replicas. At the pace of the
+// majority they would fall ever further behind, and the next loss may make one of them needed.
+const lagTime = time.Second
+
+type savedPiece struct {
+	index uint64
+	at    time.Duration
+}
 
 // offer asks whether the leader would take a large send, before any of it travels. The sender's
 // later sends wait, because saving one of those first would lose this one.
@@ -70,9 +80,8 @@ func (link *downlink) takePiece(record []byte) bool {
 		return false
 	}
 	answer := func() {
-		if !link.closed {
-			link.put(downPieceTaken, 0, nil)
-		}
+		link.savedPieces = append(link.savedPieces, savedPiece{l.saved.Index, l.member.now})
+		l.member.wakeAt(l.member.now)
 	}
 	// A rejected piece is routine: it is of a step whose epoch has ended.
 	_, rejection := l.append(record, waiter{then: func(ledger.Result) { answer() }})
@@ -115,8 +124,26 @@ func (link *downlink) takeStepParcel(epoch uint64) bool {
 	}})
 }
 
-// pollParcels discards those that will never be unwrapped.
+func (link *downlink) answerPieces() {
+	m, shared := link.member, link.leader.saved.Index
+	m.replica.Progress(func(seat, match uint64, flowing bool) {
+		if flowing && m.ready(seat) {
+			shared = min(shared, match)
+		}
+	})
+	for len(link.savedPieces) > 0 && (link.savedPieces[0].index <= shared || m.due(link.savedPieces[0].at+lagTime)) {
+		link.savedPieces = link.savedPieces[1:]
+		link.put(downPieceTaken, 0, nil)
+	}
+}
+
+// pollParcels answers pieces, and discards the parcels that will never be unwrapped.
 func (l *leader) pollParcels() {
+	for _, link := range l.downlinks {
+		if len(link.savedPieces) > 0 {
+			link.answerPieces()
+		}
+	}
 	for i := len(l.tip.Parcels) - 1; i >= 0; i-- {
 		member := l.tip.Parcels[i].Member
 		if !slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.host.Member == member && link.gathering }) {
