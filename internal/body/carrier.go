@@ -14,7 +14,7 @@ const (
 	// A line has between fewestPieces and mostPieces unanswered. It takes more for as long as
 	// answers come within twice the quickest and queueTime, which is then how long other items wait.
 	fewestPieces = 4
-	mostPieces   = 64
+	mostPieces   = 16
 	queueTime    = 100 * time.Millisecond
 )
 

@@ -34,6 +34,9 @@ func (r *Replica) transmit(message *pb.Message) {
 	for _, entry := range message.Entries {
 		size += 16 + len(entry.Data)
 	}
+	if size > repeatBytes && r.repeatsProbe(message) {
+		message.Entries, size = nil, repeatBytes
+	}
 	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kind), message), false)
 }
 

@@ -63,6 +63,8 @@ type Replica struct {
 	checkpointer
 	consensus
 	copier
+	// appended has, by seat, the index and the leader's term of the last large append.
+	appended map[uint64]Position
 
 	err error
 }

@@ -13,7 +13,7 @@ const chokeTime = 4 * time.Second
 // link is one direction between two machines.
 type link struct {
 	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
-	cut, flicker, smallOnly, slow int
+	cut, flicker, smallOnly, slow, thin int
 	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
 	choked int
 	// overheard holds some of the messages that have passed, for replaying.
@@ -41,6 +41,8 @@ type end struct {
 type lane struct {
 	packets []packet
 	moving  bool
+	// busyUntil is when a thin link will have carried the packets so far.
+	busyUntil time.Duration
 }
 
 func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
@@ -165,6 +167,9 @@ func (w *world) transmit(to *end, message []byte, bulk bool) {
 		if to.link.choked > 0 {
 			delay += chokeTime
 		}
+	}
+	if to.link.thin > 0 {
+		delay += w.crossing(l, len(message))
 	}
 	l.packets = append(l.packets, packet{w.now + delay, message})
 	w.move(to, l)

@@ -32,6 +32,17 @@ func (w *world) drawHabits() {
 }
 
 func (w *world) drawProgram() {
+	if w.result.Story == bulkStory {
+		w.drawBulkProgram()
+	} else {
+		w.drawWorkload()
+	}
+	w.kinds = kinds.Builtin()
+	w.must(w.kinds.Add(w.deviceKinds()...))
+	w.first = w.compile(0)
+}
+
+func (w *world) drawWorkload() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
 	if w.oneIn(50) {
 		form = workload.LargeState
@@ -43,9 +54,6 @@ func (w *world) drawProgram() {
 	if piece := [...]int{0, 0, 256, 1024}[w.workload.Seed%4]; piece > 0 && form != workload.LargeState {
 		w.tuning.PieceBytes, w.workload = piece, w.workload.Enlarged(32, 8*piece)
 	}
-	w.kinds = kinds.Builtin()
-	w.must(w.kinds.Add(w.deviceKinds()...))
-	w.first = w.compile(0)
 }
 
 func (w *world) compile(revision int) *shape.Program {

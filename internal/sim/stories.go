@@ -67,6 +67,7 @@ var stories = append([]story{
 	{"full-body", 0, 0, (*world).fullBody},
 	{"shrink-and-grow", 5, 5, (*world).shrinkAndGrow},
 	{"moved-folders", 3, 3, (*world).movedFolders},
+	{bulkStory, 0, 3, (*world).largeValues},
 	{"old-line", 3, 3, (*world).oldLine},
 	{"intruders", 4, 3, (*world).intruders},
 
