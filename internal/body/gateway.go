@@ -21,7 +21,7 @@ const (
 	// maxOperationBytes keeps an operation within one message or one parcel.
 	maxOperationBytes = 32 << 20
 	// Sends are refused while the gateway holds heldRooms times the leader's room for unsaved records.
-	heldRooms = 4
+	heldRooms = 8
 )
 
 // gateway is the one layer that retries: it repeats unanswered operations, in order, on each new line.
