@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/runner"
 	"github.com/hearthnet/bodyline/internal/shape"
 )
 
@@ -26,6 +27,7 @@ type Env interface {
 	Doubt(peer ident.Key)
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
+	runner.Spreader
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
 	Post(f func())
 	// Changed says that Member.View or Member.Program has changed.

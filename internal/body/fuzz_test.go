@@ -16,6 +16,8 @@ func (recorder) Now() time.Duration                    { return time.Hour }
 func (recorder) Wall() time.Time                       { return time.Unix(1_800_000_000, 0) }
 func (recorder) Random() uint64                        { return 1 << 20 }
 func (r recorder) Send(to ident.Key, _ []byte, _ bool) { r.sentTo[to]++ }
+func (recorder) Ways(int, time.Duration) int           { return 1 }
+func (recorder) Spread(int, func(int))                 {}
 func (recorder) Doubt(ident.Key)                       {}
 func (recorder) Go(_, _ func())                        {}
 func (recorder) Post(func())                           {}

@@ -104,7 +104,8 @@ func (m *Member) startRunner() bool {
 		return false
 	}
 	started, err := runner.New(runner.Config{
-		Link: runnerLink{m}, Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Host: m.self,
+		Link: runnerLink{m}, Spreader: m.env,
+		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Host: m.self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.largeBytes(),
 	}, w.start)
 	if err != nil {

@@ -32,7 +32,7 @@ func (a *alone) Step(step *ledger.Step) int {
 }
 
 // run gives the Runner a chunk for each of some streams, and runs it until they are through.
-func (a *alone) run(b *testing.B, wave []streamChunk) {
+func (a *alone) run(b testing.TB, wave []streamChunk) {
 	r := a.runner
 	for _, c := range wave {
 		feed := a.feeds[c.stream]
@@ -58,6 +58,11 @@ func BenchmarkInput(b *testing.B) {
 		for _, load := range []struct{ bodies, wave int }{{1, 1000}, {60, 100}} {
 			b.Run(fmt.Sprintf("%s/bodies=%d", shape, load.bodies), func(b *testing.B) {
 				bodies, waves := manyAlone(b, shape, load.bodies, load.wave)
+				for _, a := range bodies {
+					for _, wave := range waves {
+						a.run(b, wave)
+					}
+				}
 				runtime.GC()
 				b.ReportAllocs()
 				b.ResetTimer()
@@ -69,7 +74,7 @@ func BenchmarkInput(b *testing.B) {
 	}
 }
 
-func manyAlone(b *testing.B, shape workload.Shape, count, size int) (bodies []*alone, waves [][]streamChunk) {
+func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*alone, waves [][]streamChunk) {
 	w := newWorld(b, 1, Config{CacheBytes: 8 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})
 	generated, err := workload.Generate(shape, 1, 0)
 	w.must(err)
@@ -86,9 +91,6 @@ func manyAlone(b *testing.B, shape workload.Shape, count, size int) (bodies []*a
 		config.Link, config.Instances = a, program.Load(compiled, kinds.Builtin())
 		a.runner, err = New(config, AppendStart(nil, w.saved, config.Host, false))
 		w.must(err)
-		for _, wave := range waves {
-			a.run(b, wave)
-		}
 		bodies = append(bodies, a)
 	}
 	return bodies, waves

@@ -49,7 +49,7 @@ func (r *Runner) admitBulk(u *unit) bool {
 
 func (u *unit) stop() {
 	u.stops++
-	u.runner.ready[u.index/64] &^= 1 << (u.index % 64)
+	u.runner.lull(u)
 }
 
 func (u *unit) goOn() {

@@ -42,7 +42,7 @@ type call struct {
 	bytes   int
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
 	found *cell
-	// missed is set once the call has read a key that is not here; its results are then worthless.
+	// missed is set once the call has read a key that is not here, or was barred; its results are then worthless.
 	missed bool
 
 	evaluator component.Evaluator
@@ -67,7 +67,7 @@ func (c *call) open(u *unit) *call {
 
 func (c *call) process(input int, v component.Value) (err error) {
 	defer catch(&err)
-	if c.unit.arena == nil {
+	if c.unit.instance.Unchecked {
 		v = v.Keep()
 	}
 	return c.unit.instance.Processor.Process(c, input, v)
@@ -96,6 +96,10 @@ func catch(err *error) {
 // close keeps the call's changes or, if it failed, reports v instead. It returns false if the
 // call must be made again once its keys have been fetched, or there is room for its bulk.
 func (c *call) close(err error, t *component.Type, v component.Value) bool {
+	d := c.unit.desk
+	if d.side && (err != nil || len(c.reports) > 0 || c.bytes > c.runner.LargeBytes) {
+		c.missed = true
+	}
 	if c.missed || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
 		c.undo()
 		return false
@@ -105,9 +109,9 @@ func (c *call) close(err error, t *component.Type, v component.Value) bool {
 		c.fail(fmt.Sprint(err), t, v) // unlike err.Error, this survives an error that panics
 		return true
 	}
-	c.runner.produced += c.bytes
+	d.produced += c.bytes
 	for _, w := range c.emitted {
-		c.runner.announce(w)
+		d.announce(w)
 	}
 	for _, undo := range c.cells {
 		c.unit.changeCell(undo.cell)
@@ -171,8 +175,9 @@ func (c *call) measure(t *component.Type, v component.Value) int {
 		}
 	}
 	if c.bytes+size > estimatedBytes && size <= hopelessBytes {
-		c.runner.value = t.Append(c.runner.value[:0], v)
-		size = len(c.runner.value)
+		d := c.unit.desk
+		d.value = t.Append(d.value[:0], v)
+		size = len(d.value)
 	}
 	if size > shape.MaxValueBytes {
 		refuse("a value of %d bytes is over the limit of %d MiB", size, shape.MaxValueBytes>>20)
@@ -189,7 +194,7 @@ func (c *call) spend(bytes int) {
 func (c *call) Now() time.Time { return time.Unix(0, c.now) }
 
 func (c *call) Evaluator() *component.Evaluator {
-	c.evaluator.Now, c.evaluator.Arena = c.now, c.unit.arena
+	c.evaluator.Now, c.evaluator.Arena = c.now, c.unit.arena()
 	return &c.evaluator
 }
 
@@ -261,10 +266,18 @@ func (c *call) find(key string) *cell {
 	if c.unit.instance.State == nil {
 		panic(refusal{errors.New("the component declares no state")})
 	}
-	checkKey(key)
+	if checkKey(key); c.barred() {
+		return nil
+	}
 	cell := c.unit.recall(key)
 	c.missed = c.missed || cell == nil
 	return cell
+}
+
+// barred comes before anything that all components share. At a side desk, it gives up the call.
+func (c *call) barred() bool {
+	c.missed = c.missed || c.unit.desk.side
+	return c.unit.desk.side
 }
 
 func checkKey(key string) {
@@ -274,7 +287,9 @@ func checkKey(key string) {
 }
 
 func (c *call) SetTimer(name string, at time.Time) {
-	checkKey(name)
+	if checkKey(name); c.barred() {
+		return
+	}
 	switch u := c.unit; {
 	case u.timers[name] != nil:
 	case len(u.timers) >= maxTimers:
@@ -288,7 +303,7 @@ func (c *call) SetTimer(name string, at time.Time) {
 }
 
 func (c *call) CancelTimer(name string) {
-	if t := c.unit.timers[name]; t != nil {
+	if t := c.unit.timers[name]; t != nil && !c.barred() {
 		c.setTimer(t, 0, false)
 	}
 }

@@ -58,7 +58,7 @@ func (c *cell) weight() int { return cellOverhead + max(int(c.stored), len(c.key
 
 func (c *cell) load() component.Value {
 	if c.packed {
-		return c.decode(c.unit.arena, c.value.Bytes())
+		return c.decode(c.unit.arena(), c.value.Bytes())
 	}
 	return c.value
 }

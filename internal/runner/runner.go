@@ -10,7 +10,6 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/value"
 )
 
 // Link is a Runner's way to the leader and to saved state.
@@ -34,7 +33,9 @@ type Link interface {
 
 // Config is what a Runner needs.
 type Config struct {
-	Link      Link
+	Link Link
+	// Spreader may be nil.
+	Spreader  Spreader
 	Graph     *ledger.Graph
 	Instances []component.Instance
 	Plan      *ledger.Plan
@@ -68,22 +69,22 @@ type Runner struct {
 	resume int // where the last round ran out of room
 	slow   bool
 	rounds uint64
-	spent  time.Duration // in this round's timed turns
+	// The last round made lastCalls, and began at lastBegan.
+	lastCalls int
+	lastBegan time.Duration
 
 	shared   map[int]*window // by stream
 	feeds    map[uint64]*window
 	lastFeed uint64
 	credit   int // for each feed
-	stirred  []*window
 
 	timers timerHeap
 	cache  cache
-	call   call
-	// arena holds the records of one round, from its first fed value to its end.
-	arena value.Arena
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
+	desk
+	spread
 	draft
 	shipper
 	steps, savedSteps uint64
@@ -109,18 +110,24 @@ func (r *Runner) Round(now int64) {
 		return
 	}
 	began := r.Link.Now()
-	r.rounds, r.spent, r.call.now = r.rounds+1, 0, max(r.call.now, now)
+	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
 	r.fireTimers()
 
 	share := roundBytes / max(1, r.countReady())
+	if r.Spreader != nil {
+		if ways := r.Spreader.Ways(r.lastCalls, began-r.lastBegan); ways > 1 && r.hasRoom() {
+			r.spreadReady(ways, share)
+		}
+	}
 	r.runReady(r.resume, len(r.units), share)
 	if r.hasRoom() {
 		r.runReady(0, r.resume, share)
 	}
 	r.submit()
 	r.settleWindows()
-	r.arena.Reset()
-	r.call.evaluator.Forget()
+	r.lastCalls, r.lastBegan = r.calls, began
+	r.tidy()
+	r.tidySides()
 	r.evict()
 	r.resumeDeferred()
 	r.slow = r.Link.Now()-began > 2*turnTime
@@ -134,7 +141,7 @@ func (r *Runner) runReady(from, to, share int) {
 			r.resume = c
 			return
 		}
-		r.ready[c/64] &^= 1 << (c % 64)
+		r.lull(r.units[c])
 		r.units[c].turn(share)
 	}
 	if from == 0 {
@@ -142,15 +149,13 @@ func (r *Runner) runReady(from, to, share int) {
 	}
 }
 
-func (r *Runner) hasRoom() bool {
-	return r.produced-r.passed < stepBytes && r.produced < memoryBytes && r.spent < roundTime
-}
-
 func (r *Runner) wake(u *unit) {
-	if u.mayRun() {
+	if u.mayRun() && !u.desk.side {
 		r.ready[u.index/64] |= 1 << (u.index % 64)
 	}
 }
+
+func (r *Runner) lull(u *unit) { r.ready[u.index/64] &^= 1 << (u.index % 64) }
 
 func (r *Runner) nextReady(from int) int {
 	for word := from / 64; word < len(r.ready); word, from = word+1, 0 {

@@ -77,7 +77,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		u.inlets[i] = inlet{unit: u, edge: node.In + i, cursor: in.Uint()}
 	}
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
-		w := &window{stream: stream, base: in.Uint(), watched: in.Bool(), local: true}
+		w := &window{stream: stream, base: in.Uint(), watched: in.Bool(), local: true, writer: u}
 		u.outlets = append(u.outlets, w)
 		r.shared[stream] = w
 	}

@@ -7,18 +7,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// keptBufferBytes is the most scratch space that is kept between steps.
+// keptBufferBytes is the most scratch space that is kept between steps, unless they are using it.
 const keptBufferBytes = 1 << 20
 
 // draft is the step that the current round is making.
 type draft struct {
-	touched []*unit
-	// produced is about how many bytes the round has made, and passed how many of them need no writing.
-	produced, passed int
-
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
-	buffer, value []byte
+	buffer []byte
 }
 
 // changes is one unit's share of the draft.
@@ -51,7 +47,7 @@ func (r *Runner) submit() {
 	if len(r.touched) == 0 {
 		return
 	}
-	slices.SortFunc(r.touched, func(a, b *unit) int { return a.index - b.index })
+	slices.SortFunc(r.touched, inGraphOrder)
 	var bulk []ledger.Span
 	if len(r.bulky) > 0 {
 		bulk = r.setBulkAside()
@@ -66,10 +62,10 @@ func (r *Runner) submit() {
 	}
 
 	r.step.Reset()
-	r.touched, r.produced, r.passed, r.buffer = r.touched[:0], 0, 0, r.buffer[:0]
-	if max(cap(r.buffer), cap(r.value)) > keptBufferBytes {
-		r.buffer, r.value = nil, nil
+	if cap(r.buffer) > max(keptBufferBytes, min(4*len(r.buffer), 2*stepBytes)) {
+		r.buffer = nil
 	}
+	r.touched, r.buffer = r.touched[:0], r.buffer[:0]
 }
 
 // compose makes a step of these units' changes. It is valid until the next.

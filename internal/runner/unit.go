@@ -24,12 +24,11 @@ const (
 // unit is one component as it runs here.
 type unit struct {
 	runner   *Runner
+	desk     *desk
 	index    int
 	instance *component.Instance
-	// arena is nil for a component that might keep a value past its call.
-	arena   *value.Arena
-	inlets  []inlet
-	outlets []*window
+	inlets   []inlet
+	outlets  []*window
 	// waiting holds the inlets that may have values, in the order in which they get a turn.
 	waiting []*inlet
 
@@ -60,16 +59,23 @@ type unit struct {
 }
 
 func newUnit(r *Runner, c int) *unit {
-	u := &unit{runner: r, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
-	if !u.instance.Unchecked {
-		u.arena = &r.arena
-	}
+	u := &unit{runner: r, desk: &r.desk, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
 	if state := u.instance.State; state != nil {
 		for _, word := range [...]string{"string", "bytes", "map", "enum"} {
 			u.aliases = u.aliases || strings.Contains(state.String(), word)
 		}
 	}
 	return u
+}
+
+func inGraphOrder(a, b *unit) int { return a.index - b.index }
+
+// arena is nil for a component that might keep a value past its call.
+func (u *unit) arena() *value.Arena {
+	if u.instance.Unchecked {
+		return nil
+	}
+	return &u.desk.arena
 }
 
 func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 }
@@ -97,7 +103,7 @@ func (u *unit) turn(share int) {
 	u.timed = done >= u.quota
 	if timed && done > 0 {
 		took := r.Link.Now() - began
-		r.spent += took
+		u.desk.spent += took
 		each := max(1, took/time.Duration(done))
 		length := turnTime
 		if each > slowValueTime {
@@ -139,35 +145,41 @@ func (u *unit) begin() bool {
 
 // drain processes values of one inlet and returns how many.
 func (u *unit) drain(in *inlet, quota, share int) (done int) {
-	r, w := u.runner, in.window
+	d, w := u.desk, in.window
 	items := w.after(in.cursor)
 	// Values from this round that only this inlet reads will not be written.
 	private := len(items)
 	if w.local && !w.written() && len(w.readers) == 1 {
 		private -= w.fresh
 	}
-	for ; done < min(len(items), quota) && (w.local || share > 0) && r.hasRoom(); done++ {
+	for ; done < min(len(items), quota) && (w.local || share > 0) && d.hasRoom(); done++ {
 		item := &items[done]
-		c := r.call.open(u)
-		var err error
-		if w.unreadable != nil && w.unreadable[in.cursor+1] != nil {
-			err = fmt.Errorf("the value cannot be read: %w", w.unreadable[in.cursor+1])
-			c.close(err, nil, item.value)
-		} else if err = c.process(in.input, item.value); !c.close(err, w.valueType, item.value) {
-			u.probe(in, items[done+1:])
+		if !u.handle(in, item.value) {
+			if d.abandoned = d.side; !d.side {
+				u.probe(in, items[done+1:])
+			}
 			break
 		}
 		share -= item.size + 1
 		if done >= private {
-			r.passed += item.size + 1
+			d.passed += item.size + 1
 		}
 		in.cursor++
 	}
 	if done > 0 {
 		u.took(in, done)
-		r.stir(w)
+		d.stir(w)
 	}
 	return done
+}
+
+// handle makes the call for an inlet's next value, and returns false if it must be made again.
+func (u *unit) handle(in *inlet, v component.Value) bool {
+	c, w := u.desk.call.open(u), in.window
+	if w.unreadable != nil && w.unreadable[in.cursor+1] != nil {
+		return c.close(fmt.Errorf("the value cannot be read: %w", w.unreadable[in.cursor+1]), nil, v)
+	}
+	return c.close(c.process(in.input, v), w.valueType, v)
 }
 
 // probe runs later values only to learn which keys they need, then fetches them all.
@@ -188,7 +200,7 @@ func (u *unit) probe(in *inlet, later []item) {
 func (u *unit) touch() {
 	if !u.inStep {
 		u.inStep = true
-		u.runner.touched = append(u.runner.touched, u)
+		u.desk.touched = append(u.desk.touched, u)
 	}
 }
 
@@ -197,5 +209,6 @@ func (u *unit) took(in *inlet, count int) {
 		u.takenFrom = append(u.takenFrom, in)
 	}
 	in.taken += count
+	u.desk.calls += count
 	u.touch()
 }

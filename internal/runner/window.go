@@ -31,6 +31,7 @@ type window struct {
 	unreadable map[uint64]error
 	large      []largeValue
 
+	writer  *unit // if it is local
 	readers []*inlet
 	// strays counts the local readers of a shared window's stream that have their own.
 	strays int
@@ -213,21 +214,21 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 }
 
 // announce wakes the readers of a window that has new values.
-func (r *Runner) announce(w *window) {
+func (d *desk) announce(w *window) {
 	for _, in := range w.readers {
 		if !in.queued {
 			in.queued = true
 			in.unit.waiting = append(in.unit.waiting, in)
-			r.wake(in.unit)
+			in.unit.runner.wake(in.unit)
 		}
 	}
-	r.stir(w)
+	d.stir(w)
 }
 
-func (r *Runner) stir(w *window) {
+func (d *desk) stir(w *window) {
 	if !w.stirred {
 		w.stirred = true
-		r.stirred = append(r.stirred, w)
+		d.stirred = append(d.stirred, w)
 	}
 }
 

@@ -330,3 +330,12 @@ func (d devices) Go(work func(context.Context), then func()) func() {
 	})
 	return func() {}
 }
+
+// Ways spreads most rounds, however small, though they all run on the one goroutine.
+func (p *process) Ways(calls int, _ time.Duration) int { return 1 + calls%3 }
+
+func (p *process) Spread(ways int, work func(way int)) {
+	for way := range ways {
+		work(way)
+	}
+}
