@@ -63,8 +63,9 @@ type Delivery struct {
 }
 
 // Parse turns a delivery into the checker's form, or reports to checker that it is garbled.
+// The result shares memory with the delivery, and the checker keeps none of it.
 func (d Delivery) Parse(checker *history.Checker) (history.Delivery, bool) {
-	value, err := workload.ParseValue(d.Value)
+	value, err := workload.ViewValue(d.Value)
 	if err != nil {
 		checker.Report(history.WrongResult, "number %d is %v", d.Seq, err)
 	}

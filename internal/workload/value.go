@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"unsafe"
 )
 
 // Value is what travels on every connection of a generated program.
@@ -55,71 +57,68 @@ func (v *Value) AppendJSON(dst []byte) []byte {
 
 // ParseValue reads a Value from compact JSON, with its fields in any order. It exists because
 // encoding/json would cost more than the system that is being measured.
-func ParseValue(data []byte) (Value, error) {
+func ParseValue(data []byte) (Value, error) { return ViewValue(bytes.Clone(data)) }
+
+// ViewValue is ParseValue without a copy: the Value is good only while data stays as it is.
+func ViewValue(data []byte) (Value, error) {
 	var v Value
-	rest, ok := bytes.CutPrefix(data, []byte(`{`))
+	rest, ok := strings.CutPrefix(unsafe.String(unsafe.SliceData(data), len(data)), `{`)
 	for seen := 0; ok; {
 		var field int
-		if field, rest, ok = v.parseField(rest); !ok || len(rest) == 0 || seen&field != 0 {
+		if field, rest, ok = v.parseField(rest); !ok || seen&field != 0 {
 			break
 		}
-		if seen |= field; seen == 1<<6-1 && string(rest) == "}" {
+		if seen |= field; seen == 1<<6-1 && rest == "}" {
 			return v, nil
 		}
-		rest, ok = bytes.CutPrefix(rest, []byte(`,`))
+		rest, ok = strings.CutPrefix(rest, `,`)
 	}
 	return Value{}, fmt.Errorf("not a workload value: %.200q", data)
 }
 
 // parseField reads one name and its value, and returns a bit that stands for the name.
-func (v *Value) parseField(data []byte) (field int, rest []byte, ok bool) {
-	name, rest, ok := cutString(data)
-	if !ok || len(rest) == 0 || rest[0] != ':' {
-		return 0, nil, false
-	}
-	var text []byte
-	switch rest = rest[1:]; string(name) {
-	case "sender":
-		v.Sender, rest, ok = cutNumber(rest)
-		return 1, rest, ok
-	case "n":
-		v.N, rest, ok = cutNumber(rest)
-		return 2, rest, ok
-	case "route":
-		v.Route, rest, ok = cutNumber(rest)
-		return 4, rest, ok
-	case "hash":
+func (v *Value) parseField(text string) (field int, rest string, ok bool) {
+	if rest, ok = strings.CutPrefix(text, `"hash":`); ok {
 		v.Hash, rest, ok = cutNumber(rest)
+		return 1, rest, ok
+	}
+	if rest, ok = strings.CutPrefix(text, `"key":"`); ok {
+		v.Key, rest, ok = cutText(rest)
+		return 2, rest, ok
+	}
+	if rest, ok = strings.CutPrefix(text, `"n":`); ok {
+		v.N, rest, ok = cutNumber(rest)
+		return 4, rest, ok
+	}
+	if rest, ok = strings.CutPrefix(text, `"pad":"`); ok {
+		v.Pad, rest, ok = cutText(rest)
 		return 8, rest, ok
-	case "key":
-		text, rest, ok = cutString(rest)
-		v.Key = string(text)
+	}
+	if rest, ok = strings.CutPrefix(text, `"route":`); ok {
+		v.Route, rest, ok = cutNumber(rest)
 		return 16, rest, ok
-	case "pad":
-		text, rest, ok = cutString(rest)
-		v.Pad = string(text)
-		return 32, rest, ok
 	}
-	return 0, nil, false
+	if rest, ok = strings.CutPrefix(text, `"sender":`); ok {
+		v.Sender, rest, ok = cutNumber(rest)
+	}
+	return 32, rest, ok
 }
 
-func cutString(data []byte) (text, rest []byte, ok bool) {
-	if len(data) == 0 || data[0] != '"' {
-		return nil, nil, false
-	}
-	end := bytes.IndexByte(data[1:], '"')
+// cutText reads the rest of a string that has been opened.
+func cutText(text string) (inside, rest string, ok bool) {
+	end := strings.IndexByte(text, '"')
 	if end < 0 {
-		return nil, nil, false
+		return "", "", false
 	}
-	return data[1 : end+1], data[end+2:], true
+	return text[:end], text[end+1:], true
 }
 
-func cutNumber(data []byte) (n int64, rest []byte, ok bool) {
+func cutNumber(text string) (n int64, rest string, ok bool) {
 	i := 0
-	for ; i < len(data) && i < 18 && data[i]-'0' <= 9; i++ {
-		n = n*10 + int64(data[i]-'0')
+	for ; i < len(text) && i < 18 && text[i]-'0' <= 9; i++ {
+		n = n*10 + int64(text[i]-'0')
 	}
-	return n, data[i:], i > 0
+	return n, text[i:], i > 0
 }
 
 // popularity draws a rank from a uniformly random number.
