@@ -3,12 +3,34 @@ package value
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
+	"weak"
 )
+
+// parsed holds a weak.Pointer to the Type for each text that is in use. Thousands of senders and
+// components name the same few types, and one copy stays in the cache.
+var parsed sync.Map
 
 // ParseType reads the text that Type.String writes.
 func ParseType(text string) (*Type, error) {
+	if known, ok := parsed.Load(text); ok {
+		if t := known.(weak.Pointer[Type]).Value(); t != nil {
+			return t, nil
+		}
+	}
+	t, err := parseType(text)
+	if err == nil && t.parts > 0 {
+		key, pointer := strings.Clone(text), weak.Make(t)
+		parsed.Store(key, pointer)
+		runtime.AddCleanup(t, func(key string) { parsed.CompareAndDelete(key, pointer) }, key)
+	}
+	return t, err
+}
+
+func parseType(text string) (*Type, error) {
 	p := typeParser{rest: text}
 	t := p.parse(0)
 	if strings.TrimSpace(p.rest) != "" {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -236,4 +237,18 @@ func TestAValueHasALimitOfItems(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATypeIsSharedOnlyWhileInUse(t *testing.T) {
+	const text = "{ shared = list(int) }"
+	if first := mustType(t, text); first != mustType(t, text) {
+		t.Error("one text gave two types")
+	}
+	for range 1000 {
+		if _, known := parsed.Load(text); !known {
+			return
+		}
+		runtime.GC()
+	}
+	t.Error("a type that nobody uses is still known")
 }
