@@ -3,7 +3,6 @@ package lab
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -50,20 +49,20 @@ type Window struct {
 	before     *Window
 
 	expected atomic.Int64
-	latency  histogram
-	lateness histogram // of the generator itself
-	trace    []atomic.Int64
+	// These are in microseconds. lateness is of the generator itself.
+	latency, lateness Histogram
+	trace             []atomic.Int64
 }
 
 func (w *Window) sent(deliveries int, late time.Duration) {
 	w.expected.Add(int64(deliveries))
-	w.lateness.add(late)
+	w.lateness.Add(late.Microseconds())
 }
 
 func (w *Window) delivered(due, latency time.Duration) {
-	w.latency.add(latency)
+	w.latency.Add(latency.Microseconds())
 	if bin := int((due - w.start) / traceBin); bin < len(w.trace) {
-		raise(&w.trace[bin], int64(latency))
+		Raise(&w.trace[bin], int64(latency))
 	}
 }
 
@@ -83,54 +82,16 @@ type Latency struct {
 
 // Latency reports on what has arrived so far.
 func (w *Window) Latency() Latency {
-	inputs, expected := w.lateness.total(), w.expected.Load()
+	inputs, expected := w.lateness.Total(), w.expected.Load()
 	return Latency{
 		Inputs: inputs, Missing: w.missing(),
-		P50: w.latency.quantile(0.5, expected), P99: w.latency.quantile(0.99, expected),
-		P999: w.latency.quantile(0.999, expected), Max: InMillis(time.Duration(w.latency.max.Load())),
-		GeneratorP99: w.lateness.quantile(0.99, inputs),
+		P50: w.latency.Millis(0.5, expected), P99: w.latency.Millis(0.99, expected),
+		P999: w.latency.Millis(0.999, expected), Max: Millis(w.latency.Max()) / 1e3,
+		GeneratorP99: w.lateness.Millis(0.99, inputs),
 	}
 }
 
-func (w *Window) missing() int64 { return max(0, w.expected.Load()-w.latency.total()) }
+func (w *Window) missing() int64 { return max(0, w.expected.Load()-w.latency.Total()) }
 
-// histogram counts microseconds in buckets that are at most 1/64 of their value wide.
-type histogram struct {
-	counts [32 << precision]atomic.Int64
-	max    atomic.Int64
-}
-
-const precision = 6
-
-func (h *histogram) add(d time.Duration) {
-	micros := uint64(max(0, d.Microseconds()))
-	shift := max(0, bits.Len64(micros)-precision-1)
-	h.counts[min(shift<<precision+int(micros>>shift), len(h.counts)-1)].Add(1)
-	raise(&h.max, int64(d))
-}
-
-func (h *histogram) total() (total int64) {
-	for i := range h.counts {
-		total += h.counts[i].Load()
-	}
-	return total
-}
-
-// quantile rounds up. Of the samples, of which there should be outOf, the absent ones are infinite.
-func (h *histogram) quantile(q float64, outOf int64) Millis {
-	rank := int64(math.Ceil(q * float64(outOf)))
-	for i := range h.counts {
-		if rank -= h.counts[i].Load(); rank <= 0 {
-			shift := max(0, i>>precision-1)
-			upper := time.Duration(i-shift<<precision+1) << shift * time.Microsecond
-			return InMillis(min(upper, time.Duration(h.max.Load())))
-		}
-	}
-	return Never
-}
-
-func raise(highest *atomic.Int64, to int64) {
-	for old := highest.Load(); to > old && !highest.CompareAndSwap(old, to); {
-		old = highest.Load()
-	}
-}
+// Millis returns a quantile of samples that are in microseconds.
+func (h *Histogram) Millis(q float64, outOf int64) Millis { return Millis(h.Quantile(q, outOf) / 1e3) }

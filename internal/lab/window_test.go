@@ -8,12 +8,12 @@ import (
 )
 
 func TestQuantilesAreCloseAndNeverFlatter(t *testing.T) {
-	var h histogram
+	var h Histogram
 	for i := range 100_000 {
-		h.add(time.Duration(i+1) * 37 * time.Microsecond)
+		h.Add(int64(i+1) * 37)
 	}
 	for _, q := range []float64{0.001, 0.5, 0.99, 0.999, 1} {
-		if got, want := h.quantile(q, 100_000), Millis(q*3700); got < want || got > want*1.02 {
+		if got, want := h.Millis(q, 100_000), Millis(q*3700); got < want || got > want*1.02 {
 			t.Errorf("quantile %v is %v, want %v", q, got, want)
 		}
 	}

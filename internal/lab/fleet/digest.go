@@ -10,9 +10,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 // figure names something that is counted or sampled. Times are sampled in microseconds.
@@ -59,7 +61,7 @@ type Digest struct {
 	// Tracks holds the latency over time of each class of Body.
 	Tracks  map[string]*track
 	Counts  map[figure]int64
-	Spreads map[figure]*spread
+	Spreads map[figure]*lab.Histogram
 	Summary history.Summary
 
 	mutex sync.Mutex
@@ -112,7 +114,7 @@ func machineCPU() (busy time.Duration) {
 func newDigest(l *layout, machine Machine) *Digest {
 	d := &Digest{
 		Config: l.Config, Run: fmt.Sprintf("%+v from %d", l.Config, machine.Start.Unix()), Positions: []int{machine.Position},
-		Cores: runtime.NumCPU(), Tracks: map[string]*track{}, Counts: map[figure]int64{}, Spreads: map[figure]*spread{},
+		Cores: runtime.NumCPU(), Tracks: map[string]*track{}, Counts: map[figure]int64{}, Spreads: map[figure]*lab.Histogram{},
 	}
 	for _, p := range l.phases {
 		d.Phases = append(d.Phases, phaseCost{Name: p.name, From: p.from, To: p.to})
@@ -137,16 +139,16 @@ func (d *Digest) count(f figure, n int64) {
 	d.Counts[f] += n
 }
 
-func (d *Digest) spread(f figure) *spread {
+func (d *Digest) spread(f figure) *lab.Histogram {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.Spreads[f] == nil {
-		d.Spreads[f] = new(spread)
+		d.Spreads[f] = new(lab.Histogram)
 	}
 	return d.Spreads[f]
 }
 
-func (d *Digest) sample(f figure, value int64)         { d.spread(f).add(value) }
+func (d *Digest) sample(f figure, value int64)         { d.spread(f).Add(value) }
 func (d *Digest) sampleTime(f figure, t time.Duration) { d.sample(f, t.Microseconds()) }
 
 func (d *Digest) add(summary history.Summary) {
@@ -209,7 +211,7 @@ func (d *Digest) merge(other *Digest) {
 		d.count(f, n)
 	}
 	for f := range other.Spreads {
-		d.spread(f).merge(other.spread(f))
+		d.spread(f).Merge(other.spread(f))
 	}
 	for class, t := range other.Tracks {
 		for i := range *t {
@@ -224,7 +226,7 @@ type track []bin
 type bin struct {
 	From             time.Duration
 	Inputs, Expected counter
-	Latency          spread
+	Latency          lab.Histogram
 }
 
 func newTrack(phases []phaseCost) *track {
@@ -281,5 +283,17 @@ func (t track) between(from, to time.Duration) *bin {
 func (b *bin) merge(other *bin) {
 	b.Inputs.Add(other.Inputs.Load())
 	b.Expected.Add(other.Expected.Load())
-	b.Latency.merge(&other.Latency)
+	b.Latency.Merge(&other.Latency)
+}
+
+// counter is a number that goroutines share, and that is kept in a digest.
+type counter struct{ atomic.Int64 }
+
+func (c *counter) MarshalJSON() ([]byte, error) { return json.Marshal(c.Load()) }
+
+func (c *counter) UnmarshalJSON(text []byte) error {
+	var n int64
+	err := json.Unmarshal(text, &n)
+	c.Store(n)
+	return err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 func fullSize(scenario Scenario) *layout {
@@ -80,23 +82,23 @@ func TestSmallNeighbourhoodsStillMakeBodies(t *testing.T) {
 }
 
 func TestSpread(t *testing.T) {
-	var odd, even spread
+	var odd, even lab.Histogram
 	for n := range int64(100_000) {
-		[]*spread{&even, &odd}[n%2].add(n + 1)
+		[]*lab.Histogram{&even, &odd}[n%2].Add(n + 1)
 	}
 	text, err := odd.MarshalJSON()
-	read := new(spread)
+	read := new(lab.Histogram)
 	if err != nil || read.UnmarshalJSON(text) != nil {
 		t.Fatal("a spread does not survive JSON")
 	}
-	read.merge(&even)
-	if p99 := read.quantile(0.99, 100_000); p99 < 99_000 || p99 > 100_000 {
+	read.Merge(&even)
+	if p99 := read.Quantile(0.99, 100_000); p99 < 99_000 || p99 > 100_000 {
 		t.Errorf("p99 is %v", p99)
 	}
-	if small := read.quantile(0.0002, 100_000); small != 20 {
+	if small := read.Quantile(0.0002, 100_000); small != 20 {
 		t.Errorf("the 20th is %v", small)
 	}
-	if p99 := read.quantile(0.99, 102_000); !math.IsInf(p99, 1) {
+	if p99 := read.Quantile(0.99, 102_000); !math.IsInf(p99, 1) {
 		t.Errorf("p99 is %v with 2%% missing", p99)
 	}
 }

@@ -53,9 +53,9 @@ func (h *household) delivered(output string, raw bodyline.Delivery) {
 		return
 	}
 	if due, ok := h.checker.Delivered(output, d, now); ok {
-		h.track.at(due).Latency.add((now - due).Microseconds())
+		h.track.at(due).Latency.Add((now - due).Microseconds())
 		if due >= h.run.phases[calmPhase].to {
-			raise(&h.slowest, int64(now-due))
+			lab.Raise(&h.slowest, int64(now-due))
 		}
 	}
 }

@@ -57,8 +57,8 @@ func (d *Digest) plotLatency(p *panel) {
 	for _, class := range slices.Sorted(maps.Keys(d.Tracks)) {
 		var points [][2]float64
 		for i := range *d.Tracks[class] {
-			if b := &(*d.Tracks[class])[i]; b.From >= from && b.Latency.total() > 0 {
-				points = append(points, [2]float64{x(b.From), logScale(b.Latency.quantile(0.99, b.Latency.total()))})
+			if b := &(*d.Tracks[class])[i]; b.From >= from && b.Latency.Total() > 0 {
+				points = append(points, [2]float64{x(b.From), logScale(b.Latency.Quantile(0.99, b.Latency.Total()))})
 			}
 		}
 		p.draw(class, points)
@@ -77,9 +77,9 @@ func (d *Digest) plotRecovery(p *panel) {
 	for _, row := range shown[:4] {
 		s := d.spread(row.figure)
 		var points [][2]float64
-		for step := 1; step <= 200 && s.total() > 0; step++ {
+		for step := 1; step <= 200 && s.Total() > 0; step++ {
 			share := float64(step) / 200
-			points = append(points, [2]float64{logScale(s.quantile(share, s.total())), share})
+			points = append(points, [2]float64{logScale(s.Quantile(share, s.Total())), share})
 		}
 		p.draw(row.title, points)
 	}

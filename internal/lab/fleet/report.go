@@ -63,8 +63,8 @@ type Latency struct {
 func (b *bin) latency() Latency {
 	expected := b.Expected.Load()
 	return Latency{
-		P50: lab.Millis(b.Latency.quantile(0.5, expected) / 1e3), P99: lab.Millis(b.Latency.quantile(0.99, expected) / 1e3),
-		Max: lab.Millis(b.Latency.max.Load()) / 1e3, Missing: max(0, expected-b.Latency.total()),
+		P50: b.Latency.Millis(0.5, expected), P99: b.Latency.Millis(0.99, expected),
+		Max: lab.Millis(b.Latency.Max()) / 1e3, Missing: max(0, expected-b.Latency.Total()),
 	}
 }
 
@@ -101,15 +101,15 @@ func figureKey(f figure, unit string) string {
 func (d *Digest) Report() *Report {
 	r := &Report{
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
-		WorstRecovery: float64(d.spread(recoveryTime).max.Load()) / units["s"],
+		WorstRecovery: float64(d.spread(recoveryTime).Max()) / units["s"],
 		LostMajority:  d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
 		Figures: map[string]Distribution{}, Refusals: map[string]int64{},
 		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
 	for _, row := range shown {
 		s := d.spread(row.figure)
-		if total := s.total(); total > 0 {
-			at := func(q float64) float64 { return s.quantile(q, total) / units[row.unit] }
+		if total := s.Total(); total > 0 {
+			at := func(q float64) float64 { return s.Quantile(q, total) / units[row.unit] }
 			r.Figures[figureKey(row.figure, row.unit)] = Distribution{total, at(0.5), at(0.9), at(0.99), at(1)}
 		}
 	}

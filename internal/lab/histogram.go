@@ -1,0 +1,96 @@
+package lab
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"math/bits"
+	"sync/atomic"
+)
+
+// Histogram counts numbers for any goroutine, and machines can exchange and merge it. Its buckets
+// are at most 1/64 of their value wide, and numbers up to 128 are exact.
+type Histogram struct {
+	counts [36 << precision]atomic.Int64
+	max    atomic.Int64
+}
+
+const precision = 6
+
+// Add counts one sample.
+func (h *Histogram) Add(value int64) {
+	value = max(value, 0)
+	shift := max(0, bits.Len64(uint64(value))-precision-1)
+	h.counts[min(shift<<precision+int(value>>shift), len(h.counts)-1)].Add(1)
+	Raise(&h.max, value)
+}
+
+// Merge counts the samples of another.
+func (h *Histogram) Merge(other *Histogram) {
+	for i := range h.counts {
+		h.counts[i].Add(other.counts[i].Load())
+	}
+	Raise(&h.max, other.max.Load())
+}
+
+// Max is the largest sample.
+func (h *Histogram) Max() int64 { return h.max.Load() }
+
+// Total is the number of samples.
+func (h *Histogram) Total() (total int64) {
+	for i := range h.counts {
+		total += h.counts[i].Load()
+	}
+	return total
+}
+
+// Quantile rounds up. Of the samples, of which there should be outOf, the absent ones are infinite.
+func (h *Histogram) Quantile(q float64, outOf int64) float64 {
+	rank := int64(math.Ceil(q * float64(outOf)))
+	for i := range h.counts {
+		if rank -= h.counts[i].Load(); rank <= 0 {
+			shift := max(0, i>>precision-1)
+			return float64(min(int64(i-shift<<precision+1)<<shift-1, h.max.Load()))
+		}
+	}
+	return math.Inf(1)
+}
+
+type sparse struct {
+	Max    int64         `json:",omitempty"`
+	Counts map[int]int64 `json:",omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (h *Histogram) MarshalJSON() ([]byte, error) {
+	form := sparse{h.max.Load(), map[int]int64{}}
+	for i := range h.counts {
+		if n := h.counts[i].Load(); n > 0 {
+			form.Counts[i] = n
+		}
+	}
+	return json.Marshal(form)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (h *Histogram) UnmarshalJSON(text []byte) error {
+	var form sparse
+	if err := json.Unmarshal(text, &form); err != nil {
+		return err
+	}
+	h.max.Store(form.Max)
+	for i, n := range form.Counts {
+		if i < 0 || i >= len(h.counts) {
+			return errors.New("a histogram has no such bucket")
+		}
+		h.counts[i].Store(n)
+	}
+	return nil
+}
+
+// Raise keeps the highest number that it is given.
+func Raise(highest *atomic.Int64, to int64) {
+	for old := highest.Load(); to > old && !highest.CompareAndSwap(old, to); {
+		old = highest.Load()
+	}
+}
