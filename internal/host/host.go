@@ -79,8 +79,8 @@ type Host struct {
 	tasks  sync.WaitGroup
 	abort  func() error
 
-	// joining is held for the whole of adding or forgetting a Body.
-	joining sync.Mutex
+	// joining has a lock for each first byte of a Body's id.
+	joining [256]sync.Mutex
 
 	mu      sync.Mutex
 	bodies  map[ident.Body]*Body

@@ -226,3 +226,13 @@ func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
 		}
 	}
 }
+
+func TestJoiningOneBodyDoesNotWaitForAnother(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 2)
+	founder := form(t, hosts[:1])[0]
+	other := founder.ID()
+	other[0]++
+	defer hosts[1].holdMembership(other)()
+	await(t, join(t, founder, hosts[1], storageOnly), "it has joined", hears(2))
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/admission"
 	"github.com/hearthnet/bodyline/internal/ident"
@@ -24,6 +25,7 @@ type identity struct {
 	key         ident.Key
 	certificate tls.Certificate
 	settings    settings
+	making      sync.Mutex
 }
 
 // membership is what a host remembers of one Body. Each has a file of its own, so that a change
@@ -146,4 +148,13 @@ func (id *identity) pathOf(body ident.Body) string {
 	return filepath.Join(id.dir, bodiesFolder, body.String()+".json")
 }
 
-func (id *identity) save(m membership) error { return writeJSON(id.pathOf(m.View.Body), m) }
+func (id *identity) save(m membership) error {
+	// Several may be saved at once, and none is safe until the folder is.
+	id.making.Lock()
+	err := makeFolder(filepath.Join(id.dir, bodiesFolder))
+	id.making.Unlock()
+	if err != nil {
+		return err
+	}
+	return writeJSON(id.pathOf(m.View.Body), m)
+}

@@ -22,8 +22,6 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	if !slices.Contains(offers, ledger.Storage) {
 		return nil, fmt.Errorf("the first member of a Body must offer %s", ledger.Storage)
 	}
-	h.joining.Lock()
-	defer h.joining.Unlock()
 	store, err := h.storage.working(h.ctx)
 	if err != nil {
 		return nil, err
@@ -46,8 +44,7 @@ func (h *Host) Add(view *ledger.View, admitted admission.Chain) (*Body, error) {
 	if self == nil {
 		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
 	}
-	h.joining.Lock()
-	defer h.joining.Unlock()
+	defer h.holdMembership(view.Body)()
 	if h.ctx.Err() != nil {
 		return nil, ErrStopped
 	}
@@ -64,6 +61,14 @@ func (h *Host) Add(view *ledger.View, admitted admission.Chain) (*Body, error) {
 		return nil, err
 	}
 	return h.adopt(m), nil
+}
+
+// holdMembership keeps others from adding or forgetting a Body until release. It holds up few other
+// Bodies, so a host that is asked into a hundred at once waits for all their syncs together.
+func (h *Host) holdMembership(id ident.Body) (release func()) {
+	lock := &h.joining[id[0]]
+	lock.Lock()
+	return lock.Unlock
 }
 
 // adopt gives a membership its handle and the worker with the fewest Bodies.
@@ -102,8 +107,7 @@ func (h *Host) Salvage(id ident.Body) (body.Image, error) {
 // Forget stops a Body's member and deletes what this host holds of that Body.
 // It does not tell the other members, to whom the host is simply lost.
 func (h *Host) Forget(id ident.Body) error {
-	h.joining.Lock()
-	defer h.joining.Unlock()
+	defer h.holdMembership(id)()
 	b := h.Body(id)
 	if b == nil {
 		return errNotJoined(id)
