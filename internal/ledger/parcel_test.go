@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func (r *rig) piece(p Piece) *Rejection {
+	p.Member = r.host.Member
+	_, rejection := r.record(append(p.AppendHeader(nil), p.Literal()...))
+	return rejection
+}
+
+// ship adds a record in pieces of four bytes, and calls between after each.
+func (r *rig) ship(record []byte, between func()) {
+	r.Helper()
+	offset := 0
+	for data := range slices.Chunk(record, 4) {
+		if rejection := r.piece(Piece{Size: len(record), Offset: offset, Span: Span{Data: data}}); rejection != nil {
+			r.Fatal(rejection)
+		}
+		offset += len(data)
+		between()
+	}
+}
+
+func (r *rig) unwrap() *Rejection {
+	_, rejection := r.record(Unwrap(r.host.Member))
+	return rejection
+}
+
+func TestAParcelOutlastsRestartsAndCountsWhereItIsUnwrapped(t *testing.T) {
+	r := newRig(t)
+	large, small, inbox := r.open("", 1), r.open("", 2), r.Graph.Nodes[in].Inbox
+	r.ship(sendRecord(large, 1, "a value in many pieces"), r.restart)
+	r.send(small, 1, "passes")
+	if rejection := r.unwrap(); rejection != nil {
+		t.Fatal(rejection)
+	}
+	r.restart()
+	want(t, r.values(inbox), "passes", "a value in many pieces")
+	for key := range r.disk {
+		if key[1] == parcelKeys {
+			t.Errorf("the piece %q is still stored", key)
+		}
+	}
+	if r.unwrap() == nil {
+		t.Error("the parcel was unwrapped twice")
+	}
+}
+
+func TestAPlanAmongThePiecesFencesTheirStep(t *testing.T) {
+	r := newRig(t)
+	r.send(r.open("", 1), 1, "a")
+	r.ship(r.through("a").Append(nil), func() {})
+	r.replan()
+	if rejection := r.unwrap(); rejection == nil || rejection.Kind != Superseded {
+		t.Errorf("the old epoch's step gave %v", rejection)
+	}
+	if r.piece(Piece{}); len(r.Parcels) != 0 {
+		t.Error("the parcel was not discarded")
+	}
+}
+
+func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
+	r := newRig(t)
+	r.send(r.open("", 1), 1, "first", "second")
+	r.step(r.through("first"))
+	r.restart() // so that the value is read from the disk
+	epoch, inbox, outbox := r.View.Plan.Epoch, r.Graph.Nodes[in].Inbox, r.Graph.Nodes[lamp].Outbox
+	for _, q := range []Quote{{epoch, inbox, 1}, {epoch, inbox, 3}, {epoch - 1, inbox, 2}, {epoch, outbox, 1}, {epoch, 99, 1}} {
+		if r.piece(Piece{Size: 100, Span: Span{Quote: q}}) == nil {
+			t.Errorf("%+v was accepted", q)
+		}
+	}
+	record := r.through("second").Append(nil)
+	before, after, _ := bytes.Cut(record, []byte("second"))
+	r.piece(Piece{Size: len(record), Span: Span{Data: before}})
+	r.piece(Piece{Size: len(record), Offset: len(before), Span: Span{Quote: Quote{epoch, inbox, 2}}})
+	r.piece(Piece{Size: len(record), Offset: len(record) - len(after), Span: Span{Data: after}})
+	if rejection := r.unwrap(); rejection != nil {
+		t.Fatal(rejection)
+	}
+	want(t, r.values(outbox), "first", "second")
+}
+
+func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
+	r := newRig(t)
+	two := Span{Data: []byte{kindUnwrap, byte(r.host.Member)}}
+	r.piece(Piece{Size: 4, Span: two})
+	for _, p := range []Piece{{Size: 4, Offset: 1, Span: two}, {Size: 5, Offset: 2, Span: two}, {Size: 1, Span: two}, {Size: maxParcelBytes + 1}} {
+		if r.piece(p) == nil || len(r.Parcel(r.host.Member).Data) != 2 {
+			t.Errorf("%+v was accepted", p)
+		}
+	}
+	if r.unwrap() == nil {
+		t.Error("half a parcel was unwrapped")
+	}
+	if r.piece(Piece{Size: 2, Span: two}); r.unwrap() == nil {
+		t.Error("a parcel unwrapped itself")
+	}
+}
