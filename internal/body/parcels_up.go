@@ -13,6 +13,7 @@ import (
 
 // lagTime is how long the answer to a saved piece waits for the slower replicas. At the pace of the
 // majority they would fall ever further behind, and the next loss may make one of them needed.
+// It waits as long for a busy state store, which would otherwise come to hold up every record.
 const lagTime = time.Second
 
 type savedPiece struct {
@@ -66,9 +67,7 @@ func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
 	if sender := l.tip.Senders[send.Sender]; !ok || sender == nil || send.Last() <= sender.Cursor {
 		return link.takeSend(operation, header, again) // the answer does not depend on the values
 	}
-	if reason := l.refuse(send, again); reason != "" {
-		link.reply(operation, reply{Err: &Error{Code: Busy, Reason: reason}})
-	} else {
+	if link.admits(operation, send, again) {
 		link.put(downWanted, operation, nil)
 	}
 	return true
@@ -104,9 +103,8 @@ func (link *downlink) takeSendParcel(operation uint64) bool {
 	record := link.gathered()
 	send, ok := ledger.ReadSend(record)
 	if ok {
-		// The values are in the log by now, so they are no further load, and get a repeat's room.
-		send.Values = nil
-		link.admit(send, ledger.Unwrap(link.host.Member), true, waiter{operation: operation, unwrapped: len(record)})
+		// It was admitted when it was offered. Its own pieces could pass for an overload by now.
+		link.appendSend(send, ledger.Unwrap(link.host.Member), waiter{operation: operation, unwrapped: len(record)})
 	}
 	return ok
 }
@@ -131,6 +129,9 @@ func (link *downlink) answerPieces() {
 			shared = min(shared, match)
 		}
 	})
+	if m.replica.Busy() {
+		shared = 0
+	}
 	for len(link.savedPieces) > 0 && (link.savedPieces[0].index <= shared || m.due(link.savedPieces[0].at+lagTime)) {
 		link.savedPieces = link.savedPieces[1:]
 		link.put(downPieceTaken, 0, nil)

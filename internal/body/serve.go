@@ -126,19 +126,24 @@ func (link *downlink) submit(operation uint64, command ledger.Command) {
 
 func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
 	send, ok := ledger.ReadSend(record)
-	if ok {
-		link.admit(send, record, again, waiter{operation: operation})
+	if ok && link.admits(operation, send, again) {
+		link.appendSend(send, record, waiter{operation: operation})
 	}
 	return ok
 }
 
-// admit puts the record of a send in the log, to be answered by sendSaved, or says why not.
-func (link *downlink) admit(send ledger.Send, record []byte, again bool, w waiter) {
-	l, operation := link.leader, w.operation
-	if reason := l.refuse(send, again); reason != "" {
+// admits reports whether a send can be taken now, and otherwise answers it with why not.
+func (link *downlink) admits(operation uint64, send ledger.Send, again bool) bool {
+	reason := link.leader.refuse(send, again)
+	if reason != "" {
 		link.reply(operation, reply{Err: &Error{Code: Busy, Reason: reason}})
-		return
 	}
+	return reason == ""
+}
+
+// appendSend puts the record of a send in the log, to be answered by sendSaved.
+func (link *downlink) appendSend(send ledger.Send, record []byte, w waiter) {
+	l, operation := link.leader, w.operation
 	w.link, w.sender, w.first, w.last = link, send.Sender, send.First, send.Last()
 	if _, rejection := l.append(record, w); rejection != nil {
 		l.confirm(func() {

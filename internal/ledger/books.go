@@ -35,7 +35,7 @@ type Books struct {
 	Doubts []Doubt  `json:"doubts,omitempty"`
 
 	Parcels []Parcel `json:"parcels,omitempty"`
-	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint began.
+	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
 	implied int
 
 	shelf shelf

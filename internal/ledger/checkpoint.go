@@ -73,6 +73,7 @@ type Checkpoint struct {
 	books   []byte
 	streams []streamChange
 	dropped []folder
+	implied int
 }
 
 type streamChange struct {
@@ -87,7 +88,7 @@ type streamChange struct {
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.stowParcels()
 	l.flushing, l.fresh = l.fresh, overlay{}
-	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, dropped: l.dropped}
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, dropped: l.dropped, implied: l.implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))
 	for stream := range l.stocks {
@@ -174,7 +175,7 @@ func (c *Checkpoint) storeChunk(s *streamChange, chunk Chunk) disk.Change {
 
 // EndCheckpoint follows a successful Write.
 func (l *Ledger) EndCheckpoint(c *Checkpoint) {
-	l.flushing = nil
+	l.flushing, l.implied = nil, l.implied-c.implied
 	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {
 		written[change.folder.id] = change

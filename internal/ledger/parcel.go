@@ -179,7 +179,7 @@ func firstValue(found []Chunk, seq uint64) []byte {
 	return r.Bytes()
 }
 
-// Unlogged corrects the size of the log since the last checkpoint began, as a measure of how much
+// Unlogged corrects the size of the log since the last checkpoint, as a measure of how much
 // another is needed. Quoted and packed values count in full. Unfinished parcels do not count yet, so that
 // checkpoints tend to fall between parcels and need not store them.
 func (l *Ledger) Unlogged() int {
@@ -204,7 +204,7 @@ func (l *Ledger) stowParcels() {
 			l.dropped = append(l.dropped, folder{parcelKeys, id})
 		}
 	}
-	l.stowed, l.implied = stowed, 0
+	l.stowed = stowed
 }
 
 // loadParcels reads what stowParcels stored.

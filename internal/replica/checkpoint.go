@@ -80,6 +80,9 @@ func (r *Replica) Congested() bool {
 	return r.ledger != nil && r.checkpointing && r.unwritten() > r.mostUnwritten()
 }
 
+// Busy reports whether the state store is a good part of the way to being Congested.
+func (r *Replica) Busy() bool { return r.checkpointing && r.unwritten() > r.mostUnwritten()/2 }
+
 func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.CheckpointBytes, 1<<20) }
 
 // outgrown reports whether enough has been applied to be worth a checkpoint. While little of it

@@ -3,8 +3,11 @@ package scale
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -16,9 +19,19 @@ import (
 type series func(i int) []byte
 
 // text is a JSON string of size bytes, quotes aside, that differs for each i all along.
+// A long one is random, as a picture would be, so that compression does not spare the network.
 func text(i, size int) []byte {
+	if size > 4*kiB {
+		return noise(i, size)
+	}
 	word := strconv.Itoa(i) + "-"
 	return []byte(`"` + strings.Repeat(word, size/len(word)+1)[:size] + `"`)
+}
+
+func noise(i, size int) []byte {
+	random, seed := make([]byte, size*3/4+3), sha256.Sum256(number(i))
+	_, _ = rand.NewChaCha8(seed).Read(random) // never fails
+	return append(base64.URLEncoding.AppendEncode([]byte(`"`), random)[:1+size], '"')
 }
 
 func texts(size int) series { return func(i int) []byte { return text(i, size) } }
