@@ -41,7 +41,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(message(kindView, wire.MustJSON(newer)))
 	f.Add(message(kindGreeting, wire.MustJSON(greeting{Number: 2})))
 	f.Add(item(downView, wire.MustJSON(newer)))
-	f.Add(item(downChunk, ledger.Chunk{First: 1, Count: 1, Values: []byte{0}}.Append(nil)))
+	f.Add(item(downChunk, append(ledger.Chunk{First: 1, Count: 1, Values: []byte{0}}.AppendHeader(nil), 0)))
 	f.Add(item(downReply, wire.MustJSON(reply{Err: &Error{Code: Busy}})))
 	f.Add(item(downStart, []byte{1, 2, 3}))
 

@@ -121,9 +121,8 @@ func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chun
 		return s.recent.read(seq, maxBytes, into)
 	}
 	before := len(into)
-	l.scanChunks(stream, kept, func(_ int64, chunk Chunk) bool {
+	l.scanChunks(stream, kept, func(chunk Chunk) bool {
 		chunk = chunk.From(kept)
-		chunk.Values = bytes.Clone(chunk.Values)
 		into = append(into, chunk)
 		maxBytes -= len(chunk.Values)
 		return maxBytes > 0
@@ -144,17 +143,32 @@ func (l *Ledger) OnDisk(stream int, seq uint64) bool {
 	return stream < len(l.stocks) && seq <= l.stocks[stream].Stored
 }
 
-func (l *Ledger) scanChunks(stream int, seq uint64, visit func(offset int64, chunk Chunk) bool) {
+func (l *Ledger) scanStream(stream int, seq uint64, visit func(stored []byte) bool) {
 	f := folder{chunkKeys, l.Flows[stream].ID}
-	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool {
+	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool { return visit(stored) }))
+}
+
+// scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
+func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
+	var chunk Chunk
+	missing := 0
+	l.scanStream(stream, seq, func(stored []byte) bool {
 		r := wire.NewReader(stored)
-		offset, chunk := r.Int(), ReadChunk(&r)
-		if r.Err() != nil {
-			l.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
+		if missing == 0 {
+			r.Int()
+			chunk, missing = readChunkFields(&r), r.Small()
+			chunk.Values = make([]byte, 0, min(missing, maxParcelBytes))
+		}
+		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
+			missing = -1
 			return false
 		}
-		return visit(offset, chunk)
-	}))
+		chunk.Values = append(chunk.Values, r.Rest()...)
+		return missing > 0 || visit(chunk)
+	})
+	if missing != 0 {
+		l.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
+	}
 }
 
 // Backlog is about how many bytes of a stream are waiting.
@@ -169,8 +183,9 @@ func (l *Ledger) Backlog(stream int) int64 {
 	}
 	if s.measuredAt != floor+1 {
 		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
-		l.scanChunks(stream, floor+1, func(offset int64, _ Chunk) bool {
-			s.measured = offset
+		l.scanStream(stream, floor+1, func(stored []byte) bool {
+			r := wire.NewReader(stored)
+			s.measured = r.Int()
 			return false
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/disk"
@@ -17,6 +18,8 @@ const (
 	// Neighbouring chunks are stored as one, up to this size and this spread in time.
 	storedChunkBytes = 64 << 10
 	storedChunkSpan  = int64(time.Second)
+	// storedPartBytes is the most under one key. The store copies a value several times over.
+	storedPartBytes = 512 << 10
 	// maxPointDeletes is where one range deletion, which slows later reads, becomes the cheaper.
 	maxPointDeletes = 64
 )
@@ -148,7 +151,7 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 	for rest := s.add; len(rest) > 0; {
 		joined, began := rest[0], rest[0].Time
 		if len(joined.Values) >= storedChunkBytes {
-			changes, rest = append(changes, c.storeChunk(&s, joined)), rest[1:]
+			changes, rest = c.storeChunk(changes, &s, joined), rest[1:]
 			continue
 		}
 		values = append(values[:0], joined.Values...)
@@ -161,16 +164,22 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 			joined.Count, joined.Time, values = joined.Count+next.Count, next.Time, append(values, next.Values...)
 		}
 		joined.Values = values
-		changes = append(changes, c.storeChunk(&s, joined))
+		changes = c.storeChunk(changes, &s, joined)
 	}
 	return changes
 }
 
-// storeChunk returns the write of a stream's next chunk.
-func (c *Checkpoint) storeChunk(s *streamChange, chunk Chunk) disk.Change {
-	value := chunk.Append(wire.AppendInt(make([]byte, 0, len(chunk.Values)+64), s.offset))
+// storeChunk adds the writes of a stream's next chunk. A large one goes on under longer keys.
+func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Chunk) []disk.Change {
+	key, first := c.keys.path(s.folder, numberKey(chunk.Last())), min(len(chunk.Values), storedPartBytes)
+	head := chunk.AppendHeader(wire.AppendInt(make([]byte, 0, first+64), s.offset))
+	changes = append(changes, disk.Change{Key: key, Value: append(head, chunk.Values[:first]...)})
+	for part := range slices.Chunk(chunk.Values[first:], storedPartBytes) {
+		changes = append(changes, disk.Change{Key: slices.Concat(key, numberKey(uint64(first))), Value: part})
+		first += len(part)
+	}
 	s.offset += int64(len(chunk.Values))
-	return disk.Change{Key: c.keys.path(s.folder, numberKey(chunk.Last())), Value: value}
+	return changes
 }
 
 // EndCheckpoint follows a successful Write.

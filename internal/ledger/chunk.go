@@ -31,17 +31,21 @@ func (c Chunk) From(seq uint64) Chunk {
 	return c
 }
 
-// Append encodes the chunk.
-func (c Chunk) Append(dst []byte) []byte { return append(c.AppendHeader(dst), c.Values...) }
-
 // AppendHeader encodes all that comes before the chunk's Values.
 func (c Chunk) AppendHeader(dst []byte) []byte {
 	return wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
 }
 
-// ReadChunk decodes what Append wrote.
+// ReadChunk decodes a header and the Values after it.
 func ReadChunk(r *wire.Reader) Chunk {
-	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint()), Values: r.Bytes()}
+	chunk := readChunkFields(r)
+	chunk.Values = r.Bytes()
+	return chunk
+}
+
+// readChunkFields decodes all that comes before the length of the Values.
+func readChunkFields(r *wire.Reader) Chunk {
+	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint())}
 }
 
 // chunks holds some of a stream's values in memory, in order.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -99,5 +100,29 @@ func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	}
 	if r.piece(Piece{Size: 2, Span: two}); r.unwrap() == nil {
 		t.Error("a parcel unwrapped itself")
+	}
+}
+
+func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
+	r := newRig(t)
+	large, inbox := strings.Repeat("0123456", storedPartBytes/2), r.Graph.Nodes[in].Inbox
+	sender := r.open("", 1)
+	for i, value := range []string{large, "small", large + "!"} {
+		r.send(sender, uint64(i+1), value)
+	}
+	r.restart()
+	if got := r.values(inbox); !slices.Equal(got, []string{large, "small", large + "!"}) {
+		t.Fatalf("%d values came back, not those that were sent", len(got))
+	}
+	r.step(r.through("a", "b"))
+	r.restart()
+	stored := 0
+	for _, value := range r.disk {
+		if stored += len(value); len(value) > storedPartBytes+100 {
+			t.Errorf("one key has %d bytes", len(value))
+		}
+	}
+	if backlog := int(r.Backlog(inbox)); stored > len(large)+10_000 || backlog < len(large) || backlog > len(large)+100 {
+		t.Errorf("with one large value left, %d bytes are stored and the backlog is %d", stored, backlog)
 	}
 }
