@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	minSilence = 110 * time.Millisecond
+	minSilence = 200 * time.Millisecond
 	maxSilence = 2 * time.Second
 	// A host that has lately taken slowGap to answer is allowed another beat.
 	slowGap = protocol.BeatInterval / 2

@@ -8,7 +8,7 @@ import (
 // The detector's tuning; journal/failure-detection.md has the measurements behind it.
 const (
 	// margin is the stall that any link is allowed, beyond what its peer has pledged.
-	margin        = 80 * time.Millisecond
+	margin        = 175 * time.Millisecond
 	mostTolerance = 2 * time.Second
 	// harmless is lateness that any busy machine shows, and that says nothing.
 	harmless = 10 * time.Millisecond
