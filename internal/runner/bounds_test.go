@@ -219,6 +219,27 @@ func TestAHeldComponentTakesNoValuesUntilItIsLetGo(t *testing.T) {
 	}
 }
 
+func TestAHeldComponentDoesNotKeepOthersWaitingForRoom(t *testing.T) {
+	long := `{
+		from = in
+		to   = "` + strings.Repeat("x", 100) + `"
+	}
+	`
+	h := startFar(t, `map "first" `+long+`map "second" `+long, 1<<20)
+	h.LargeBytes, h.shippedBytes = 50, 2*h.UnsavedBytes
+	h.shipments = []shipment{{bytes: h.shippedBytes}}
+	h.feed(1)
+	if h.finish(func() {}); len(h.deferred) != 2 {
+		t.Fatalf("%d components wait for room", len(h.deferred))
+	}
+	held, other := h.deferred[0], h.deferred[1]
+	h.Hold([]int{held.index})
+	h.Shipped(1)
+	if h.finish(func() {}); other.inlets[0].cursor != 1 {
+		t.Error("there is room, and the other still waits")
+	}
+}
+
 // A long window closes by reading every one of its keys.
 func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
 	const keys = 20_000

@@ -137,9 +137,12 @@ func (r *Runner) Shipped(index uint64) {
 
 // resumeDeferred lets one unit try again, if there is room. The next follows after a round.
 func (r *Runner) resumeDeferred() {
-	if len(r.deferred) > 0 && r.mayShip() {
-		r.deferred[0].goOn()
+	for len(r.deferred) > 0 && r.mayShip() {
+		u := r.deferred[0]
 		r.deferred = r.deferred[1:]
+		if u.goOn(); u.mayRun() {
+			return
+		}
 	}
 }
 
