@@ -107,8 +107,14 @@ func (l *leader) proposeIfRipe() {
 	if len(l.entry) == 0 {
 		return
 	}
+	overdue := l.member.now >= l.ripeAt()
+	if overdue && l.flowing {
+		for _, link := range l.downlinks {
+			link.fed = false // it may owe no step, as for a paused component
+		}
+	}
 	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
-	if l.flowing && !working || l.awaited || l.tip.Handed || l.member.now >= l.ripeAt() {
+	if l.flowing && !working || l.awaited || l.tip.Handed || overdue {
 		l.propose()
 	}
 }
