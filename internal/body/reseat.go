@@ -28,8 +28,8 @@ type reseater struct {
 	// A standby is caught up if it holds what was saved at the review before.
 	reviewedIndex uint64
 	reviewedAt    time.Duration
-	// filling is set while a holder that is new has yet to get the state.
-	filling bool
+	// filling has the holders that are new, and have yet to get the state.
+	filling []uint64
 }
 
 // fitness orders seats by how much they are wanted as holders. A seat with no data yet beats one
@@ -71,7 +71,7 @@ func (l *leader) pollSeats() {
 		}
 	} else if len(view.Parting) > 0 {
 		l.confirmSwap()
-	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) && !l.filling {
+	} else if !l.seatNewcomer(view) && !l.swapHolders(view, seats) && !l.dropLearner(view) && len(l.filling) == 0 {
 		l.removeRetired(view)
 	}
 	if l.seatsDue != never {
@@ -83,7 +83,7 @@ func (l *leader) pollSeats() {
 func (l *leader) review() (seats []seat) {
 	m, view := l.member, l.tip.View
 	absent := map[uint64]time.Duration{}
-	l.keepFrom, l.filling = l.saved.Index, false
+	l.keepFrom, l.filling = l.saved.Index, nil
 	m.replica.Progress(func(id, match uint64, flowing bool) {
 		member := view.MemberBySeat(id)
 		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), m.ready(id)
@@ -98,7 +98,7 @@ func (l *leader) review() (seats []seat) {
 		}
 		newcomer := wanted && l.newcomer(member)
 		if newcomer && votes && match == 0 {
-			l.filling, l.seatsDue = true, min(l.seatsDue, m.now+seatsInterval)
+			l.filling, l.seatsDue = append(l.filling, id), min(l.seatsDue, m.now+seatsInterval)
 		}
 		switch quiet := m.now - absent[id]; {
 		case !votes && (!wanted || !ready && !newcomer || l.leaving(member)):
@@ -170,7 +170,7 @@ func (l *leader) seatNewcomer(view *ledger.View) bool {
 func (l *leader) swapHolders(view *ledger.View, seats []seat) bool {
 	voters := chooseVoters(seats, len(view.Holders.Voters), view.Storers(), l.member.replica.Seat())
 	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
-	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.member.ready) {
+	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.canSave) {
 		return false
 	}
 	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {
@@ -180,6 +180,11 @@ func (l *leader) swapHolders(view *ledger.View, seats []seat) bool {
 	}
 	l.reseat(&ledger.Reseat{Holders: next})
 	return true
+}
+
+// canSave reports whether a seat could take the next entry, and not only vote.
+func (l *leader) canSave(seat uint64) bool {
+	return l.member.ready(seat) && !slices.Contains(l.filling, seat)
 }
 
 // chooseVoters picks five, three or one of the seats, in order of id.

@@ -46,7 +46,8 @@ func (l *leader) hasSuccessor(load int) (found bool) {
 }
 
 // wedged reports whether this leader's links keep coming back but carry nothing, as when they
-// pass only small packets. A link that is merely slow stays up, and is waited for.
+// pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
+// that a loss has made necessary, since the next leader would have to begin it again.
 func (l *leader) wedged() bool {
 	m := l.member
 	if l.tip != nil && len(l.waiters) == 0 || !m.due(l.progressAt+wedgeTime) {
@@ -54,7 +55,8 @@ func (l *leader) wedged() bool {
 	}
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
 		member := l.saved.View.MemberByKey(p.key)
-		return p.lostAt > l.progressAt && p.losses > 0 && member != nil && l.saved.View.Holders.Votes(member.Seat)
+		broke := p.lostAt > l.progressAt && p.losses > 0 && (p.up || !m.replica.SendingCopy())
+		return broke && member != nil && l.saved.View.Holders.Votes(member.Seat)
 	})
 }
 

@@ -147,6 +147,9 @@ func (r *Replica) copiesFrom() uint64 {
 	return from
 }
 
+// SendingCopy reports whether a copy is on its way from this replica.
+func (r *Replica) SendingCopy() bool { return len(r.outgoing) > 0 }
+
 // Copying returns the bytes received so far of a copy, and about how many it has.
 func (r *Replica) Copying() (bytes, total int64) {
 	if r.incoming == nil {
