@@ -20,6 +20,8 @@ type checkpointer struct {
 	checkpoint    Position
 	checkpointing bool
 	checkpointDue time.Duration
+	// staggered is set while the checkpoints come at moments of this replica's own.
+	staggered bool
 	// waiters run after the next checkpoint that begins.
 	waiters []func()
 
@@ -64,7 +66,7 @@ func (r *Replica) work() {
 
 func (r *Replica) abandonCheckpoints() {
 	r.era++
-	r.checkpointing, r.checkpointDue, r.jobs = false, 0, nil
+	r.checkpointing, r.checkpointDue, r.jobs, r.staggered = false, 0, nil, false
 }
 
 // afterCheckpoint calls f once the state store holds everything applied so far.
@@ -88,8 +90,18 @@ func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.Chec
 // outgrown reports whether enough has been applied to be worth a checkpoint. While little of it
 // stays in memory, only the replay after a restart grows, and waiting saves rewriting the same keys.
 func (r *Replica) outgrown() bool {
-	applied := r.unwritten()
-	return applied >= lightStretch*r.CheckpointBytes || applied >= r.CheckpointBytes && r.ledger.Held() >= r.CheckpointBytes/lightStretch
+	applied, enough := r.unwritten(), int(r.stagger(int64(r.CheckpointBytes)))
+	return applied >= lightStretch*enough || applied >= enough && r.ledger.Held() >= enough/lightStretch
+}
+
+// stagger shortens the way to the first checkpoint by a random part. Bodies that start or return
+// together would otherwise all write theirs at once, ever after, and stall the hosts that they share.
+func (r *Replica) stagger(limit int64) int64 {
+	const least, whole = 8, 64
+	if r.staggered {
+		return limit
+	}
+	return limit * (least + int64(r.Boot>>1%(whole-least+1))) / whole
 }
 
 func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
@@ -101,7 +113,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return never
 	}
 	if r.checkpointDue == 0 {
-		r.checkpointDue = now + checkpointDelay
+		r.checkpointDue = now + time.Duration(r.stagger(int64(checkpointDelay)))
 	}
 	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && !r.outgrown() {
 		return r.checkpointDue
@@ -110,7 +122,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.ledger.Err() != nil {
 		return never
 	}
-	r.checkpointing, r.checkpointDue, r.waiters = true, 0, nil
+	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
 	state := r.Storage.State
 	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
 		r.checkpointing, r.checkpoint = false, Position{checkpoint.Index, checkpoint.Term}
