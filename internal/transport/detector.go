@@ -43,7 +43,8 @@ type Beat struct {
 //
 // It reads no clock and is not safe for concurrent use. The zero value is ready for Start.
 type Detector struct {
-	arrived, pledge time.Duration
+	// arrived, quiet and pledge are those of the last write.
+	arrived, quiet, pledge time.Duration
 	// unproven is what remains of the probation.
 	unproven time.Duration
 	// debt is the weighted lateness.
@@ -64,7 +65,7 @@ func (d *Detector) Resume(now time.Duration) {
 	if d.gaveUp && now-d.arrived < absence {
 		d.charge(now, now-d.arrived)
 	}
-	d.arrived, d.pledge, d.gaveUp = now, beatEvery, false
+	d.arrived, d.quiet, d.pledge, d.gaveUp = now, 0, beatEvery, false
 }
 
 // Arrive records a write, and the longest silence that was seen since the one before.
@@ -78,7 +79,7 @@ func (d *Detector) Arrive(now, silence time.Duration, beat Beat) {
 			d.unproven = min(d.unproven+setback, probation)
 		}
 	}
-	d.arrived, d.pledge = now, beat.Pledge
+	d.arrived, d.quiet, d.pledge = now, beat.Quiet, beat.Pledge
 }
 
 // GiveUp records that the session ended in silence.

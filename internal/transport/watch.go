@@ -37,8 +37,11 @@ func (r round) reaches(period time.Duration) bool {
 }
 
 // next returns when the next period begins.
-func (r round) next(period time.Duration) time.Duration {
-	return r.at + r.calendar.Truncate(period).Add(period).Sub(r.calendar)
+func (r round) next(period time.Duration) time.Duration { return r.after(r.at, period) }
+
+// after returns when the first period after a given time begins.
+func (r round) after(at, period time.Duration) time.Duration {
+	return r.at + r.calendar.Add(at-r.at).Truncate(period).Add(period).Sub(r.calendar)
 }
 
 // watch sends the heartbeats of all sessions together, and ends those that have fallen silent.
@@ -67,29 +70,39 @@ func (t *Transport) watch() {
 		}
 		wake = r.next(beatEvery)
 		for _, s := range sessions {
-			wake = min(wake, r.next(s.beat(r)), r.next(s.look(r)), s.check(r.at, r.paused))
+			wake = min(wake, r.next(s.beat(r)), s.look(r), s.check(r.at, r.paused))
 		}
 		clear(sessions)
 		timer.Reset(wake - now())
 	}
 }
 
-// look vouches that this host is listening, so that silence is the link's. It returns how often to look.
+// look vouches that this host is listening, so that silence is the link's. It says when to look again.
 //
 // Being awake is proof enough while the link seems punctual. Once it seems late, the fault may lie
 // with a reader that waits for a processor, so the socket must be seen to be empty.
 func (s *session) look(r round) time.Duration {
 	s.mu.Lock()
-	suspect := s.detector.owed() > suspicious
+	suspect, quiet := s.detector.owed() > suspicious, min(s.detector.quiet, s.detector.pledge)
 	s.mu.Unlock()
-	period, vouched := beatEvery, beatEvery
-	if suspect {
-		period, vouched = briskBeat, harmless
+	if !suspect {
+		s.vouch(r, beatEvery)
+		return r.next(beatEvery)
 	}
-	if r.paused == 0 && (!suspect || !s.socket.Unread()) {
-		s.socket.listening.Store(int64(r.at + vouched))
+	if !s.socket.Unread() {
+		s.vouch(r, harmless)
 	}
-	return period
+	if quiet < beatEvery-briskBeat {
+		return r.next(briskBeat)
+	}
+	// The link carries only heartbeats, so nothing can be late until the next is due.
+	return r.after(max(r.at, s.socket.lastHeard()+quiet-harmless), briskBeat)
+}
+
+func (s *session) vouch(r round, lasting time.Duration) {
+	if r.paused == 0 {
+		s.socket.listening.Store(int64(r.at + lasting))
+	}
 }
 
 // check ends the session if it has been silent too long, and says when to check again.

@@ -109,3 +109,18 @@ func TestASessionKeepsEveryPledge(t *testing.T) {
 		t.Errorf("writes by pledge: %v", pledges)
 	}
 }
+
+func TestALateLinkIsWatchedCloselyOnlyWhileAWriteMayBeDue(t *testing.T) {
+	for _, c := range []struct{ quiet, since, want time.Duration }{
+		{quiet: 5, since: 20, want: 40},
+		{quiet: 100, since: 20, want: 100},
+		{quiet: 100, since: 100, want: 120},
+	} {
+		s, _, _ := stillSession(t)
+		s.detector.Arrive(s.began, time.Second, Beat{Quiet: c.quiet * millisecond, Pledge: beatEvery})
+		since := c.since * millisecond
+		if next := s.look(round{at: s.began + since, calendar: time.Time{}.Add(since)}) - s.began; next != c.want*millisecond {
+			t.Errorf("%+v: the next look is at %v", c, next)
+		}
+	}
+}
