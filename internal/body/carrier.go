@@ -13,7 +13,7 @@ const (
 	largePieces = 5
 	// A line has between fewestPieces and mostPieces unanswered. It takes more for as long as
 	// answers come within twice the quickest and queueTime, which is then how long other items wait.
-	fewestPieces = 4
+	fewestPieces = 2
 	mostPieces   = 16
 	queueTime    = 100 * time.Millisecond
 )

@@ -30,7 +30,7 @@ type gateway struct {
 	lastID uint64
 	queued []*operation
 	sent   map[uint64]*operation
-	// sentBytes is the size of the sent operations, and heldBytes that of all. Neither counts bulk.
+	// sentBytes is the size of the sent operations without their bulk, and heldBytes the weight of all.
 	sentBytes, heldBytes int
 	// behind holds the sends of each sender that wait for a large one to be through.
 	behind map[uint64][]*operation
@@ -70,7 +70,8 @@ func (m *Member) Send(batch Batch, done func(Receipt)) {
 	if batch.Retry {
 		op.kind = upResend
 	}
-	if len(send.Values) > m.config.Tuning.largeBytes() {
+	// Many senders of values of a few pieces each would fill the line as well as one of a larger.
+	if len(send.Values) > min(send.Count, largePieces)*m.config.Tuning.PieceBytes {
 		op.bulk, send.Values = send.Values, nil
 	}
 	op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
@@ -104,9 +105,14 @@ func (g *gateway) enqueue(op *operation, done func(reply)) {
 			done(reply{Err: &Error{Code: Busy, Reason: "overloaded: too much waits on this host for the leader"}})
 		})
 	default:
-		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+len(op.payload)
+		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+g.weight(op)
 		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
 	}
+}
+
+// weight leaves out most of a very large value, which has waited for its turn to come in.
+func (g *gateway) weight(op *operation) int {
+	return len(op.payload) + min(len(op.bulk), g.member.config.Tuning.largeBytes())
 }
 
 func (g *gateway) hasWork() bool {
@@ -186,7 +192,7 @@ func (g *gateway) answer(id uint64, r reply) bool {
 }
 
 func (g *gateway) finish(op *operation, r reply) {
-	g.heldBytes -= len(op.payload)
+	g.heldBytes -= g.weight(op)
 	if r.Err != nil {
 		r.Err.Unsure = op.unsure
 	}

@@ -51,7 +51,7 @@ func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
 		}
 	}
 	piece := [2]uint64{upPiece, 0}
-	m.Send(Batch{Sender: 1, First: 1, Count: 1, Values: make([]byte, 6*m.config.Tuning.PieceBytes)}, func(Receipt) {})
+	m.Send(Batch{Sender: 1, First: 1, Count: 1, Values: make([]byte, 3*m.config.Tuning.PieceBytes)}, func(Receipt) {})
 	m.Send(Batch{Sender: 1, First: 2, Count: 1, Values: []byte{0}}, func(Receipt) {})
 	m.Send(Batch{Sender: 2, First: 1, Count: 1, Values: []byte{0}}, func(Receipt) {})
 	expect("at first", [2]uint64{upOffer, 1}, [2]uint64{upSend, 3})
@@ -63,7 +63,7 @@ func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
 	for range fewestPieces {
 		m.uplink.line.pieceTaken()
 	}
-	expect("with the answers", piece, piece, piece, [2]uint64{upSendParcel, 1})
+	expect("with the answers", piece, piece, [2]uint64{upSendParcel, 1})
 	expect("after that", [2]uint64{upSend, 2})
 }
 
@@ -72,7 +72,7 @@ func TestALinesWindowFollowsItsDelays(t *testing.T) {
 	line := m.uplink.line
 	line.ship([]ledger.Span{{Data: make([]byte, 400*m.config.Tuning.PieceBytes)}}, func() bool { return true }, func(bool) {})
 	window := func(delay time.Duration) (pieces int) {
-		for range 6 {
+		for range 10 {
 			pieces = len(sentUp(m))
 			env.now += delay
 			for line.pieceTaken() {
@@ -90,7 +90,7 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	const size = 256 << 10
 	values, refused := make([]byte, size), 0
 	send := func() {
-		m.Send(Batch{Sender: 1, Values: values}, func(r Receipt) {
+		m.Send(Batch{Sender: 1, Count: 1000, Values: values}, func(r Receipt) {
 			if r.Err != nil && r.Err.Code == Busy {
 				refused++
 			}

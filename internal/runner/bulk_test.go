@@ -101,3 +101,22 @@ output "right" { from = in }`)
 		t.Errorf("only %d bytes were named", w.quoted)
 	}
 }
+
+func TestAKeyStaysCachedWhileItsShipmentIsUnsaved(t *testing.T) {
+	w := startBulk(t, fmt.Sprintf(`input "in" { type = int }
+fold "keep" {
+  from  = in
+  start = ""
+  next  = %q
+  emit  = 0
+}`, strings.Repeat("x", 500)))
+	s := w.sites[0]
+	s.CacheBytes = 1
+	for range 3 {
+		w.send([]byte{0})
+		w.withholdBulk()
+	}
+	if len(s.shipments) != 1 || len(s.units[1].cells) != 1 {
+		t.Errorf("with %d shipments unsaved, %d keys are cached", len(s.shipments), len(s.units[1].cells))
+	}
+}

@@ -169,7 +169,7 @@ func (w *world) transmit(to *end, message []byte, bulk bool) {
 		}
 	}
 	if to.link.thin > 0 {
-		delay += w.crossing(l, len(message))
+		delay += w.crossing(l, to.link.thin*len(message))
 	}
 	l.packets = append(l.packets, packet{w.now + delay, message})
 	w.move(to, l)

@@ -6,13 +6,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/workload"
 )
 
-// The story of large values is to scale: they are 1/64 of the largest, and each takes a thin link
+// The story of large values is to scale: they are 1/64 of the largest, and each takes the slowest links
 // longer to carry than recovery may take.
 const (
 	bulkStory = "large-values"
 	bulkBytes = 256 << 10
-	// thinRate is in bytes a second.
-	thinRate = 40 << 10
+	// thinRate is in bytes a second. A link that is thinned twice has half of it.
+	thinRate = 80 << 10
 )
 
 // drawBulkProgram makes two paths on the same hosts, of which the first has the large values.
@@ -21,6 +21,7 @@ func (w *world) drawBulkProgram() {
 	w.must(err)
 	w.workload = paths.Enlarged(16, bulkBytes, paths.Inputs[0])
 	w.tuning.PieceBytes, w.tuning.WindowBytes, w.tuning.UnsavedBytes = 1<<10, 16<<10, 128<<10
+	w.tuning.KeptLogBytes = bulkBytes
 }
 
 // largeValues loses hosts while large values fill the links. The other path must recover in time,
@@ -29,7 +30,9 @@ func (w *world) largeValues() {
 	resume := w.excuseBulk()
 	for range 3 {
 		w.awaitLevelLogs()
-		widen := w.bring("thin links", w.impair(w.machines, w.machines, thinning))
+		// If only one holder's links are the slowest, the others could leave it behind.
+		slowest := pick(&w.timeline, w.machines, []*machine{w.follower()})
+		widen := w.bring("thin links", all(w.impair(w.machines, w.machines, thinning), w.impair(w.machines, slowest, thinning)))
 		w.wait(w.between(time.Second, 5*time.Second))
 		victim := pick(&w.timeline, w.victim(), w.hostOf(workload.Fold))
 		h := pick(&w.timeline, (*world).kill, (*world).handOver, (*world).emptyDisk,
