@@ -59,6 +59,8 @@ func (s *Sender) replayed(encoded []byte, flaw error) {
 		s.enqueueDecided(n, verdict{fate: Refused, reason: flaw.Error()})
 	} else if s.held++; marked || s.digest == nil || s.ended != nil || s.held == maxHeld {
 		s.release(n)
+	} else {
+		s.client.rouse() // for releaseIfStill
 	}
 }
 

@@ -219,6 +219,18 @@ func TestANamedSenderAnswersFromTheLog(t *testing.T) {
 	})
 }
 
+func TestAnIdleClientStillAnswersForARepeatedValue(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		digest := &ledger.Digest{TypeTag: ledger.TypeTag("int")}
+		sender := h.sender(SenderOptions{Name: "meter"}, ledger.Sender{ID: 7, Cursor: 5, Digest: digest})
+		h.idle()
+		sender.Send(1)
+		time.Sleep(3 * tick)
+		sender.expect("1 saved")
+	})
+}
+
 func TestTheWindowBoundsWhatIsUndecided(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
