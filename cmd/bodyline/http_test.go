@@ -129,3 +129,16 @@ func TestStreamsOverPlainHTTP(t *testing.T) {
 	c.expect("POST /v1/ack", fmt.Sprintf(`{"output":"screen","reader":%q,"seq":15}`, response.Header.Get("Bodyline-Reader")), 200, "")
 	receiveSums(t, dir, 16, 5000)
 }
+
+// A host reads two large lines at a time. Each must give up its turn, whatever becomes of it.
+func TestLargeLinesTakeTurns(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	c, space := issue(t, dir, "use"), strings.Repeat(" ", 1<<20)
+	lines := strings.Repeat(space+"\n"+space+"x\n"+space+"1\n", 3)
+	for range 2 {
+		if got := c.expect("POST /v1/send/numbers", lines, 200, `{"n":9,"outcome":"saved"`); strings.Count(got, "\n") != 6 {
+			t.Errorf("three lines should be refused and three saved:\n%.2000s", got)
+		}
+	}
+}
