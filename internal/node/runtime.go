@@ -17,7 +17,7 @@ const (
 	leastGCPeriod = 300 * time.Millisecond
 	// Collections less than burstGap apart are a burst, and it is over after calm without one.
 	burstGap = time.Second
-	calm     = 5 * time.Second
+	calm     = 3 * time.Second
 )
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.
