@@ -148,7 +148,7 @@ func (l *leader) pollParcels() {
 	for i := len(l.tip.Parcels) - 1; i >= 0; i-- {
 		member := l.tip.Parcels[i].Member
 		if !slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.host.Member == member && link.gathering }) {
-			l.append(ledger.Piece{Member: member}.AppendHeader(nil), waiter{})
+			_, _ = l.append(ledger.Piece{Member: member}.AppendHeader(nil), waiter{}) // never rejected
 		}
 	}
 }

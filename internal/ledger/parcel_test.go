@@ -7,6 +7,12 @@ import (
 	"testing"
 )
 
+func (r *rig) accept(rejection *Rejection) {
+	if r.Helper(); rejection != nil {
+		r.Fatal(rejection)
+	}
+}
+
 func (r *rig) piece(p Piece) *Rejection {
 	p.Member = r.host.Member
 	_, rejection := r.record(append(p.AppendHeader(nil), p.Literal()...))
@@ -18,9 +24,7 @@ func (r *rig) ship(record []byte, between func()) {
 	r.Helper()
 	offset := 0
 	for data := range slices.Chunk(record, 4) {
-		if rejection := r.piece(Piece{Size: len(record), Offset: offset, Span: Span{Data: data}}); rejection != nil {
-			r.Fatal(rejection)
-		}
+		r.accept(r.piece(Piece{Size: len(record), Offset: offset, Span: Span{Data: data}}))
 		offset += len(data)
 		between()
 	}
@@ -35,10 +39,8 @@ func TestAParcelOutlastsRestartsAndCountsWhereItIsUnwrapped(t *testing.T) {
 	r := newRig(t)
 	large, small, inbox := r.open("", 1), r.open("", 2), r.Graph.Nodes[in].Inbox
 	r.ship(sendRecord(large, 1, "a value in many pieces"), r.restart)
-	r.send(small, 1, "passes")
-	if rejection := r.unwrap(); rejection != nil {
-		t.Fatal(rejection)
-	}
+	r.accept(r.send(small, 1, "passes"))
+	r.accept(r.unwrap())
 	r.restart()
 	want(t, r.values(inbox), "passes", "a value in many pieces")
 	for key := range r.disk {
@@ -53,21 +55,21 @@ func TestAParcelOutlastsRestartsAndCountsWhereItIsUnwrapped(t *testing.T) {
 
 func TestAPlanAmongThePiecesFencesTheirStep(t *testing.T) {
 	r := newRig(t)
-	r.send(r.open("", 1), 1, "a")
+	r.accept(r.send(r.open("", 1), 1, "a"))
 	r.ship(r.through("a").Append(nil), func() {})
 	r.replan()
 	if rejection := r.unwrap(); rejection == nil || rejection.Kind != Superseded {
 		t.Errorf("the old epoch's step gave %v", rejection)
 	}
-	if r.piece(Piece{}); len(r.Parcels) != 0 {
+	if r.accept(r.piece(Piece{})); len(r.Parcels) != 0 {
 		t.Error("the parcel was not discarded")
 	}
 }
 
 func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 	r := newRig(t)
-	r.send(r.open("", 1), 1, "first", "second")
-	r.step(r.through("first"))
+	r.accept(r.send(r.open("", 1), 1, "first", "second"))
+	r.accept(r.step(r.through("first")))
 	r.restart() // so that the value is read from the disk
 	epoch, inbox, outbox := r.View.Plan.Epoch, r.Graph.Nodes[in].Inbox, r.Graph.Nodes[lamp].Outbox
 	for _, q := range []Quote{{epoch, inbox, 1}, {epoch, inbox, 3}, {epoch - 1, inbox, 2}, {epoch, outbox, 1}, {epoch, 99, 1}} {
@@ -77,19 +79,17 @@ func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 	}
 	record := r.through("second").Append(nil)
 	before, after, _ := bytes.Cut(record, []byte("second"))
-	r.piece(Piece{Size: len(record), Span: Span{Data: before}})
-	r.piece(Piece{Size: len(record), Offset: len(before), Span: Span{Quote: Quote{epoch, inbox, 2}}})
-	r.piece(Piece{Size: len(record), Offset: len(record) - len(after), Span: Span{Data: after}})
-	if rejection := r.unwrap(); rejection != nil {
-		t.Fatal(rejection)
-	}
+	r.accept(r.piece(Piece{Size: len(record), Span: Span{Data: before}}))
+	r.accept(r.piece(Piece{Size: len(record), Offset: len(before), Span: Span{Quote: Quote{epoch, inbox, 2}}}))
+	r.accept(r.piece(Piece{Size: len(record), Offset: len(record) - len(after), Span: Span{Data: after}}))
+	r.accept(r.unwrap())
 	want(t, r.values(outbox), "first", "second")
 }
 
 func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	r := newRig(t)
 	two := Span{Data: []byte{kindUnwrap, byte(r.host.Member)}}
-	r.piece(Piece{Size: 4, Span: two})
+	r.accept(r.piece(Piece{Size: 4, Span: two}))
 	for _, p := range []Piece{{Size: 4, Offset: 1, Span: two}, {Size: 5, Offset: 2, Span: two}, {Size: 1, Span: two}, {Size: maxParcelBytes + 1}} {
 		if r.piece(p) == nil || len(r.Parcel(r.host.Member).Data) != 2 {
 			t.Errorf("%+v was accepted", p)
@@ -98,7 +98,7 @@ func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	if r.unwrap() == nil {
 		t.Error("half a parcel was unwrapped")
 	}
-	if r.piece(Piece{Size: 2, Span: two}); r.unwrap() == nil {
+	if r.accept(r.piece(Piece{Size: 2, Span: two})); r.unwrap() == nil {
 		t.Error("a parcel unwrapped itself")
 	}
 }
@@ -108,13 +108,13 @@ func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
 	large, inbox := strings.Repeat("0123456", storedPartBytes/2), r.Graph.Nodes[in].Inbox
 	sender := r.open("", 1)
 	for i, value := range []string{large, "small", large + "!"} {
-		r.send(sender, uint64(i+1), value)
+		r.accept(r.send(sender, uint64(i+1), value))
 	}
 	r.restart()
 	if got := r.values(inbox); !slices.Equal(got, []string{large, "small", large + "!"}) {
 		t.Fatalf("%d values came back, not those that were sent", len(got))
 	}
-	r.step(r.through("a", "b"))
+	r.accept(r.step(r.through("a", "b")))
 	r.restart()
 	stored := 0
 	for _, value := range r.disk {
