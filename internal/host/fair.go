@@ -20,6 +20,10 @@ const (
 	longTurn    = 5 * time.Millisecond
 	restPerTurn = 3
 	longestRest = 300 * time.Millisecond
+	// A Life is a hog if its last turn took over hogTurn.
+	hogTurn = 10 * time.Millisecond
+	// The budget lapses when no undisturbed Body has had a turn for companyTime.
+	companyTime = time.Second
 )
 
 // class is a Life's claim on its worker.
@@ -40,6 +44,7 @@ type account struct {
 	// used is right as of era, which counts half-lives.
 	used, era time.Duration
 	restUntil time.Duration
+	hog       bool
 
 	// These hold for one round, in which the least rank goes first.
 	class class
@@ -65,18 +70,31 @@ type budget struct {
 	// worked is the last Life to have had a turn as one of those.
 	worked   *account
 	workedAt time.Duration
+	// restUntil keeps hogs from following each other, so that a value gets several hops between two.
+	restUntil time.Duration
 }
 
 func (b *budget) binds(a *account, at time.Duration) bool {
-	return a.class == catchingUp && b.worked != a && at-b.workedAt < halfLife
+	return a.class == catchingUp && b.worked != a && at-b.workedAt < companyTime
+}
+
+// due is when a Life that the budget binds may next have a turn.
+func (b *budget) due(a *account) time.Duration {
+	if a.hog {
+		return max(a.restUntil, b.restUntil)
+	}
+	return a.restUntil
 }
 
 // charge notes a turn.
 func (b *budget) charge(a *account, began, ended time.Duration) {
 	took := ended - began
-	if a.used += took; a.class == working {
+	a.used, a.hog = a.used+took, took > hogTurn
+	if a.class == working {
 		b.worked, b.workedAt = a, ended
 	} else if took > longTurn && b.binds(a, began) {
-		a.restUntil = ended + min(restPerTurn*took, longestRest)
+		if a.restUntil = ended + min(restPerTurn*took, longestRest); a.hog {
+			b.restUntil = ended + min(took, longestRest)
+		}
 	}
 }

@@ -77,6 +77,9 @@ func TestCatchingUpRestsOnlyBesideBodiesAtWork(t *testing.T) {
 	if b.charge(returned, at+2*turn, at+3*turn); returned.restUntil != at+6*turn || other.restUntil != 0 {
 		t.Errorf("they rest until %v and %v", returned.restUntil-at, other.restUntil)
 	}
+	if hog, light := b.due(&account{hog: true}), b.due(&account{}); hog != at+4*turn || light != 0 {
+		t.Errorf("another hog waits until %v, and a light Body until %v", hog-at, light)
+	}
 	if returned.class = recovering; b.binds(returned, at+3*turn) {
 		t.Error("a Body that has lost its leader goes on resting")
 	}

@@ -121,7 +121,7 @@ func (w *worker) round(lives []*Life, began time.Duration) (passed []*Life) {
 		}
 		bytes := bytesPerTurn
 		if w.budget.binds(&l.account, at) {
-			if at < l.account.restUntil && w.putOff(l, l.account.restUntil) {
+			if due := w.budget.due(&l.account); at < due && w.putOff(l, due) {
 				continue
 			}
 			bytes /= 4
