@@ -3,8 +3,10 @@ package client
 import (
 	"io"
 	"testing"
+	"testing/synctest"
 
 	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
@@ -22,4 +24,19 @@ func TestOneDenialAmongSilentMembersIsNotFinal(t *testing.T) {
 			t.Errorf("%v gives %s, not %s", c.failures, got.Code, c.want)
 		}
 	}
+}
+
+func TestARemovedHostDoesNotMakeItsClientForgetTheMembers(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		close(h.hush)
+		h.say(func(out *protocol.Buffer) { out.JSON(protocol.KindHello, 0, protocol.Hello{Reason: "removed"}) })
+		synctest.Wait()
+		s.client.mu.Lock()
+		defer s.client.mu.Unlock()
+		if targets := s.client.targets(); len(targets) != 1+len(members) {
+			t.Errorf("it would dial only %+v", targets)
+		}
+	})
 }

@@ -219,7 +219,8 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		if err := json.Unmarshal(frame.Payload, &hello); err != nil {
 			return nil, err
 		}
-		l.hello, l.client.members = hello, hello.Members
+		l.hello = hello
+		l.client.learn(hello.Members)
 		l.stand(hello.Majority)
 		l.client.trouble.raise()
 	case protocol.KindReply:
@@ -274,6 +275,14 @@ func (l *link) setSilent(silent bool) {
 	c.trouble.raise()
 }
 
+// learn takes a host's word on the members. One that was just removed knows of none, and that is
+// when the client needs them most. It needs c.mu.
+func (c *Client) learn(members []protocol.Contact) {
+	if len(members) > 0 {
+		c.members = members
+	}
+}
+
 // adopt makes l the link. It needs c.mu.
 func (c *Client) adopt(l *link) {
 	if c.ctx.Err() != nil {
@@ -281,7 +290,8 @@ func (c *Client) adopt(l *link) {
 		return
 	}
 	c.drop(c.link, errors.New("moved to another member"))
-	c.link, c.members, c.body = l, l.hello.Members, l.hello.Body.String()
+	c.link, c.body = l, l.hello.Body.String()
+	c.learn(l.hello.Members)
 	c.running.Go(l.read)
 	c.running.Go(l.write)
 	c.refuse(nil)
