@@ -88,6 +88,7 @@ var stories = append([]story{
 	{"copy-outlasts-loss", 3, 3, (*world).copyOutlastsLoss},
 	{"retire-beside-heirs", 5, 5, (*world).retireBesideHeirs},
 	{"elections-before-swap", 5, 4, (*world).electionsBeforeSwap},
+	{"long-absence", 3, 3, (*world).longAbsence},
 	{"short-log", 0, 3, (*world).shortLog},
 	{"idle-leader-lost", 0, 3, (*world).idleLeaderLost},
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
@@ -151,6 +152,32 @@ func (w *world) electionsBeforeSwap() {
 	mend()
 	w.await("the swap", 5*time.Second, func() bool { return !slices.Contains(w.holders(), away) })
 	on()
+}
+
+// longAbsence keeps a holder away under load. Once what it has missed far outweighs the state,
+// the others must not keep all that for it to replay.
+func (w *world) longAbsence() {
+	w.tuning.CheckpointBytes, w.tuning.KeptLogBytes, w.tuning.PageBytes = 2<<10, 0, 512
+	w.powerCut(w.members()...)()
+	w.settle()
+	on := w.kill(w.follower())
+	for began := w.now; w.now < began+20*time.Second; w.wait(100 * ms) {
+		w.flurry()
+	}
+	d, kept := w.leader().drive, int64(0)
+	for _, e := range d.entries[d.position(d.trimmed+1):] {
+		kept += int64(len(e.Data))
+	}
+	// What the leader wants kept reaches the log a second late.
+	if stored := w.ask(body.Question{Traffic: true}).StoredBytes; kept > 2*stored+16<<10 && d.position(d.trimmed+1) < len(d.entries)/2 {
+		w.fail("the leader keeps %d bytes of log for a state of %d", kept, stored)
+	}
+	// New values queue behind the backlog of whatever only that host could run.
+	w.draining = true
+	on()
+	w.await("the backlog to drain", settleLimit, func() bool { return w.checker.Outstanding() == 0 })
+	w.draining = false
+	w.review()
 }
 
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
