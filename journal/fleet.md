@@ -32,13 +32,23 @@ It is now repeated only after a refusal.
 | Compiling | A fifth of the CPU of forming is HCL, mostly its lexer. A starting host parsed all its programs at once | One fewer at a time than it has cores | Not measured alone |
 | Memory | 624 KiB of heap for a member; a tenth was one record type, copied for every `map` | Such types are shared | Lost in the noise |
 | Memory again | A heap profile held 1.6 decoded programs for each member | A process decodes each once | 608 KiB to 496 |
-| Catch-up | On the mass return at full rate, untouched Bodies' p99 went from 0.35 s to 4.3 s | One long turn in a round, and 1 MiB of messages in a turn | Two pairs of small runs: 197 to 131 ms, and 295 to 258 ms (shared). **No gain on 106 machines**, so turns were not the main cause; catching up has no budget across Bodies |
+| Catch-up | On the mass return at full rate, untouched Bodies' p99 went from 0.35 s to 4.3 s | One long turn in a round, and 1 MiB of messages in a turn | Two pairs of small runs: 197 to 131 ms, and 295 to 258 ms (shared). **No gain on 106 machines**, and since replaced; see [catching up](catch-up.md) |
 | Denial | In churn, 110 values were refused for an unknown token, and a denial ends a client's receivers | A member that has just joined denies all tokens, so one denial among silent members is no longer final | The cause is inferred from the code, and was not reproduced |
 
 What remains is that **an input that comes alone costs about 5 ms of CPU** across its Body, and 30 to 40 KB of disk
 writes, against 30 µs at full rate. It is dozens of messages, each waking a process, and several syncs. The fleet's
 33,000 quiet inputs a second cost about as much as 5 million at full rate. Pacing cannot help, since a host's 60 Bodies
 spread over 24 peers. The next step is to let acknowledgements wait for the next commit.
+
+## What the large runs broke
+
+| Seen | Cause | Where |
+|---|---|---|
+| Bodies lost two of three holders | A replacement that was not done before the next host went had to wait for that host | [Catching up](catch-up.md#restoring-redundancy) |
+| Two Bodies were not whole | Unknown. The lab kept its last error, and that was a dial which met the closing deadline. It now keeps the one before | |
+| Recoveries of 5 to 7 s | A starved host added every lateness of its own to the silence that it would bear, so 2 s became over 3 in a small run | [Failure detection](failure-detection.md) |
+| Plans by untouched Bodies | Not reproduced. A host that was 2 s behind took its own disk for stalled, which would do it, and no longer does | |
+| Seconds of delay on the return | Long turns of draining Bodies; and checkpoints that all fell due together | [Catching up](catch-up.md#the-mass-return) |
 
 ## The fleet on two cores
 
