@@ -89,17 +89,12 @@ With one value in 500 of 2 MiB, at 5,000 a second, 2 to 9% of inputs were refuse
 and not charging them to their sender, cut that to under 1%, but the median latency rose from 0.16 s to 1.5 and 3.9 s. The
 Body really was overloaded, and refusing says so.
 
-## Not built: large values in pieces
+## Large values
 
-A large value is one record. On loopback, small values wait 220 ms behind a stream of 16 MiB ones, and 529 ms at worst when
-the leader is killed among them. On a shared link of 400 Mbit/s they wait 3.2 s behind one, and 8.3 s behind a stream. No link was taken
-for lost there.
-
-That link carried 4 MiB/s of values, a twelfth of its rate, which is the number of crossings: to the leader, to the input's
-host and back, to the output's host and back, to the reader, and three records to each of two followers. Pieces would
-let small values pass but remove no crossing. A step that says "these are the values that I consumed", in place of
-repeating them, would remove six. It needs checkpoints and admission to count bytes that are not in the log, and is the
-first thing to build if large values matter.
+A large value was one record. On a shared link of 400 Mbit/s, small values waited 3.2 s behind one of 16 MiB, and 8.3 s behind a
+stream. That link carried 4 MiB/s of values, a twelfth of its rate, which was the number of crossings: to the leader, to the input's
+host and back, to the output's host and back, to the reader, and three records to each of two followers.
+[They now travel in pieces](large-values.md), and cross six times.
 
 ## A wrong guess
 
