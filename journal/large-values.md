@@ -9,7 +9,7 @@ shaped loopback link. At 400 Mbit/s, small values waited 7.0 s when the leader w
 16 MiB in one host's memory.
 
 Times here are single runs on four cores of a shared machine. On a shaped link the link sets them, and repeats still
-differed by up to a factor of two. Today's figures are in [docs/scaling.md](../docs/scaling.md).
+differed by up to a factor of two.
 
 ## The options
 
