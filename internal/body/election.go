@@ -29,8 +29,8 @@ type election struct {
 	running bool
 	due     time.Duration
 	backoff time.Duration
-	// tried is set once this member has campaigned.
-	tried bool
+	// tried is set once this member has campaigned, and revived once a long backoff was cut short.
+	tried, revived bool
 }
 
 // leadingPeer returns the peer that claims to lead the highest term, if any.
@@ -169,6 +169,9 @@ func (m *Member) voted(granted bool) {
 		m.postpone()
 	case !m.election.tried && m.willing():
 		m.election.due = min(m.election.due, m.now)
+	case !m.election.revived && m.election.backoff >= maxBackoff/4:
+		// The candidate may have ignored this member's campaigns until now; see guardElections.
+		m.election.due, m.election.revived = min(m.election.due, m.now), true
 	}
 }
 
