@@ -67,7 +67,8 @@ lines on a slow one; they are 16 and 2.
 
 The simulator's first load, pieces of 8 to 64 bytes, made ordinary traffic into parcels, more than a slow disk could carry.
 It now has pieces of 256 or 1,024 bytes, and one large value in 32. A path that is offered more than it can carry falls
-behind with any design.
+behind with any design. Even so, 2 of seeds 100001 to 104000 miss the limit for recovery: after a long outage or a flood, on
+links of 5 ms, a path takes over 5 s to work through its own backlog of large values, at most 16 pieces a commit. That is not fixed.
 
 ## What pieces did not fix
 
