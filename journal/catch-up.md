@@ -2,7 +2,7 @@
 
 The large fleet runs lost data in churn, and stalled untouched Bodies for seconds when hosts returned. Both were reproduced on
 5 or 10 cores of a shared machine, kept 80 to 100% busy. Every figure here is from one such run, with other work on the
-remaining cores, and is rough: the same build gave a p99 of 0.9 s in one run and 2.2 s in a similar one.
+remaining cores, and is rough: the same design gave a p99 of 0.9 s in one run and 2.2 s in a similar one.
 
 ## Restoring redundancy
 
@@ -35,13 +35,16 @@ is worth more than an empty seat.
 A later run, with a storm on the same disk and before joins were concurrent, still had a replacement of 30 s. No schedule of
 work helps a Body that has no majority.
 
+With everything, six minutes of 450 Bodies on 10 cores, half busy, passed. Its 760 replacements took 1.1 s at the median and 4.9 s
+at worst. No run here left a Body stuck.
+
 ## The mass return
 
     bodylab fleet --bodies 84 --full 84 --hit 66 --processes 7 --tick 100ms --threads 4     # on 10 cores
 
 Counting each Body's time on its worker showed two causes. Compiling was not among them.
 
-**Draining.** Backlogs, replays and copies cost only a quarter more than ordinary work, but they land on the few hosts that
+**Draining.** Backlogs, replays and copies add only about a fifth to the CPU for an input, but they land on the few hosts that
 store and lead. There a turn took 100 to 200 ms, in rotation with the undisturbed Bodies, whose values need several turns each.
 
 | Design | Run | p99 of untouched Bodies on the return |
@@ -78,7 +81,7 @@ its first at a random part of the way (`d480bc9`). The p99 fell to 0.28 s, again
 
 - With four Bodies in five hit and no CPU to spare, the return still misses its target of twice the calm. A turn cannot be
   interrupted, and some take 200 ms.
-- For the same reason a flood still raises its neighbours' p99: 156 ms against 21 ms for the others, where it was 213 against 38.
+- For the same reason a flood still raises its neighbours' p99: 156 ms against 21 ms for the others, where an older build gave 213 against 38.
   Moving such a Body to a worker of its own was not tried.
 - At 80 quiet Bodies a core, one churn run had 5 of 1,252 recoveries take 5.2 to 5.9 s. The one that was traced waited on a
   new leader that was busy all the time. The planner does not know how busy a host is, nor whether it has loaded the program.
