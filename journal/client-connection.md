@@ -21,6 +21,11 @@ gateway. The JSON-lines routes run this same client inside the host, over a pipe
 
 - **The host beats; the client does not ping.** That is half the messages, and a ping would wait behind a 16 MiB upload
   and make a healthy host look silent. The beat passes through the Body's loop, so a stuck loop is silent too.
+- **It beats only as often as the client needs.** Ten a second to everyone were most of an [idle host's CPU](idle.md). Now
+  a host is silent for at most 100 ms while it owes an answer, counted from a request's first byte, or after a value.
+  Otherwise each beat pledges twice the last interval, up to 2 s. A sender after a long quiet therefore notices a silent host
+  as soon as a busy one does, in 200 ms. A client that only receives needs 300 ms while values flow, and up to 2.2 s when none
+  do, or 4 s on a link that has shown long gaps. That bound, inside the promised 5 s, is why the pledge stops at 2 s.
 - **Only time spent waiting in a read counts as silence**, and its last 30 ms are a second read. If that one takes twice
   as long as it should, the client was itself starved, and listens again.
 - **The old connection stays until a better one has said hello.** If no other member answers and the host speaks again,

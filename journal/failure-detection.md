@@ -17,9 +17,9 @@ heartbeat every 100 ms, and a busy one a write every 5 ms.
 
 | Link | Fixed 275 ms | Fixed 500 ms | Fixed 2 s | Worst lateness | Summed lateness |
 |---|---|---|---|---|---|
-| Wire, idle or busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 275 ms | 0; 275 ms |
+| Wire, idle or busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 275 ms | 0; 275 ms, or 195 if busy |
 | Wire with hiccups, idle | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 279 ms | 0; 281 ms |
-| Wire with hiccups, busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 325 ms | 0; 367 ms |
+| Wire with hiccups, busy | 0; 275 ms | 0; 500 ms | 0; 2 s | 0; 325 ms | 0; 287 ms |
 | Wi-Fi with stalls, idle | 33,382 | 14,346 | 0; 2 s | 3,858; 871 ms | 0; 2 s |
 | Wi-Fi with stalls, busy | 31,868 | 10,051 | 0; 2 s | 463; 1,009 ms | 0; 2 s |
 | Wi-Fi, independent delays, idle | 119,091 | 28,210 | 0; 2 s | 1,123; 1,276 ms | 0; 2 s |
@@ -29,23 +29,23 @@ heartbeat every 100 ms, and a busy one a write every 5 ms.
 typically, 20 ms at p90 and 250 ms at p99. What lies beyond p99 is an assumption: stalls of up to 600 ms in one, and delays of
 up to 1 s in the other. No real radio was measured.
 
-Both adaptive detectors measure *lateness*. Each write starts with two bytes that say how long its sender had been quiet, and
+Both adaptive detectors measure *lateness*. Each write starts by saying how long its sender had been quiet, and
 the receiver subtracts that from the gap it saw. This needs no common clock, and it works the same under load, when no
 heartbeats are sent.
 
 - **Worst lateness** allows 275 ms plus four times the worst lateness seen, fading over 15 s. It learns of long stalls only by
   meeting one, and has half forgotten by the next.
-- **Summed lateness** allows 275 ms plus four times the *sum* of lateness beyond 10 ms, fading over 15 s, and at most 2 s. A bad
+- **Summed lateness** allows 275 ms (195 on a busy link, as explained below) plus four times the *sum* of lateness beyond 10 ms, fading over 15 s, and at most 2 s. A bad
   link gives itself away by small delays, about one a second, long before a large one. A single hiccup counts for little.
 
-Summed lateness is what `internal/transport/detector.go` does. It pays 92 ms on a busy wire with hiccups, against a fixed 275 ms.
+Summed lateness is what `internal/transport/detector.go` does. It pays 92 ms for the hiccups on a busy wire.
 
 On real loopback sockets with the lab's `bad-wifi`, two meshes of five transports, one idle and one writing every 5 ms, ran for
 ten minutes without a loss. That was one run, of the transport alone.
 
 ## What went wrong first
 
-A new connection has no evidence, so it starts at 2 s. At first that caution fell to nothing over five seconds, whatever
+A new link has no evidence, so it starts at 2 s. At first that caution fell to nothing over five seconds, whatever
 happened in them. Idle links then had false losses, and more weight only thinned them:
 
 | Variant | False losses in 1,000 idle runs: stalls | independent |
@@ -80,3 +80,52 @@ a worst of 2,050.
 Lowering the weights would have brought back false losses on Wi-Fi. Instead a member that loses a peer tells the others, and
 each applies the least tolerance *to the silence that it is hearing at that moment*. A host on bad Wi-Fi is bad on all its
 links, so nobody gives up early; and a link that is carrying bytes is not touched, so one broken link cannot spread.
+
+## Whose silence is it?
+
+That was not enough. A host paused for the second time in a minute took 419 to 784 ms to recover from, and in busy fleets
+most links sat at 2 s. The sum was charging the link for four things that are not the link's.
+
+| Cause | What is done now |
+|---|---|
+| The peer was away. Giving up added 1 s, and each new session was on probation again. | A link keeps its standing while the process and address are the same. A give-up counts only if the peer is back within 750 ms, and so was there all along. |
+| The reader was paused or starved, and read punctual bytes late. | Silence counts only up to when the watcher was last awake. Once a link seems late, only up to when it last saw the socket *empty*, looking every 20 ms. |
+| The sender was starved. | It measures its own stalls, and each write *pledges* the next: a heartbeat's period plus three times the worst recent stall. That is a maximum, since a hundred small stalls are no worse than one. |
+| A large write was still arriving. | Silence is measured between bytes, not between writes. |
+
+Kernel receive times were considered for the second row, and not built. `TCP_INFO` gives only the newest arrival, which on a
+busy link is always just now, and it is Linux's alone. Also, a starved host used to excuse the *sum* of its own pauses, which
+stretched 2 s to over 3. It now excuses the longest.
+
+Pledges make a lower floor nearly free. A session that writes 100 times a second pledges 20 ms, which its data keeps for it,
+so the same margin of 175 ms gives 195 in place of 275. The client's limit [fell to match](client-connection.md).
+
+Each row is one run of 20 pauses on 4 cores of an AMD EPYC VM, beside other experiments. The first two shared a VM.
+
+| Design | Median (worst) |
+|---|---|
+| Before, at `9387e5e` | 555 ms (857) |
+| As above | 227 ms (363), and 226 (490) on another VM |
+| A margin of 80 ms, and 110 for the client (`49b66d9`) | 128 ms (156) |
+
+**Why not 80 ms.** It is about half of etcd with tight timers, and it caused no needless replan in three minutes past the peak,
+or in three on 2 cores with bursts of up to 39 spinning processes. But there p99.9 was 332 ms against 215. And an idle link
+learns of a lost packet only from the next, 100 ms later, so one loss on a clean wire would be a replan. Loopback loses
+nothing, so these runs cannot show that. A margin that short on busy links alone may be safe; it needs trying on real ones.
+
+| Check of the kept design, one run each | Result |
+|---|---|
+| Ten minutes of bad Wi-Fi, at 5,000 inputs a second and at 3 (shared machine) | No needless replan |
+| Ten minutes at 300,000 a second on 4 cores, 58% refused (shared machine) | None |
+| Three minutes with the spinning processes | None |
+| 12 pauses on bad Wi-Fi | 2.2 s (2.5) |
+| 16 pauses among 8 hosts, with a second 200 ms after each | 508 ms (646) |
+| 4 pauses and 4 kills with large state, after 70 s at 4,000 a second | 289 ms (395), and 55 ms (147) |
+| An HTTP effect, its host paused 10 times and killed 10 times | 1.21 s (1.24), and 1.02 s (1.04); 1 s of each is its lease |
+| Slowest recovery in storms of 150 Bodies on 5 cores, two seeds | 0.56 and 0.58 s, against 1.00 and 1.02 before |
+
+The storms' two builds differed in other ways too, and their cores were under half busy. Cuts between separate busy machines
+were not measured again.
+
+**What it costs.** While a link seems late its host wakes more often: 50 times a second if there is traffic, and about 20 if
+not, against 10. At first it was always 50, for a minute after any busy spell, which showed in [idle CPU](idle.md).

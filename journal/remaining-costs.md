@@ -1,7 +1,7 @@
 # What is left, and what was tried against it
 
-These targets are missed: p99 on loopback, CPU on two cores and with 60 Bodies, the peak, memory, idle CPU, and
-the median recovery from repeated pauses. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
+These targets are missed: p99 on loopback, CPU on two cores and with 60 Bodies, the peak, and memory without
+storage. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
 design that was built against it. Those that lost were trial edits of main, and are not in the history.
 
 All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
@@ -117,10 +117,4 @@ Telling the kernel to drop the file's pages after start-up would lower the figur
 
 Short runs misled here. They show 46 MiB for the leader, but ten minutes on a busy machine took it to 57.
 
-## Found too late to work on
-
-The final runs showed two more misses. No design has been tried against either.
-
-- **Idle CPU** with 500 Bodies is 0.26 cores, against a target of 0.05. It was not profiled. The suspect is the 5,000
-  heartbeats a second that 500 connected clients get, each of which passes through its Body's loop.
-- **Repeated pauses** of one host take 419 to 784 ms to recover from, because the detector remembers the last for a while.
+Later savings of memory, and idle CPU, are in [What a quiet host costs](idle.md).
