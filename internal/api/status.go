@@ -101,14 +101,18 @@ func refusals(plan *ledger.Plan) map[int]string {
 // margin counts the holders that can yet be lost, and says how to get one if there is none.
 func margin(s body.Status) (survives int, advice string) {
 	view := s.View
-	var away []string
+	var away, unfit []string
 	spare := func(seats []uint64) int {
 		up := 0
 		for _, seat := range seats {
-			if member := view.MemberBySeat(seat); member != nil && slices.Contains(s.Up, member.ID) {
-				up++
-			} else if member != nil && !slices.Contains(away, member.Name) {
+			switch member := view.MemberBySeat(seat); {
+			case member == nil:
+			case !slices.Contains(s.Up, member.ID):
 				away = append(away, member.Name)
+			case slices.Contains(s.Unfit, member.ID):
+				unfit = append(unfit, member.Name)
+			default:
+				up++
 			}
 		}
 		return up - (len(seats)/2 + 1)
@@ -117,7 +121,8 @@ func margin(s body.Status) (survives int, advice string) {
 	if outgoing := view.Needed().Outgoing; len(outgoing) > 0 {
 		survives = min(survives, spare(outgoing))
 	}
-	slices.Sort(away) // Seats are in no order that a person would know.
+	// Seats are in no order that a person would know.
+	away, unfit = slices.Compact(slices.Sorted(slices.Values(away))), slices.Compact(slices.Sorted(slices.Values(unfit)))
 	// Holders that only dial out make no majority among themselves.
 	dialable := 0
 	for _, m := range view.Members {
@@ -134,6 +139,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return min(survives, dialable-1), ""
 	case survives > 0:
 		return survives, ""
+	case len(unfit) > 0 && (len(away) == 0 || s.Majority):
+		return 0, fmt.Sprintf("wait until the state is whole and working on %s; `bodyline status` there says more", strings.Join(unfit, " and "))
 	case survives < 0 && len(away) > 0:
 		return 0, fmt.Sprintf("bring back %s; if they are gone for good, `bodyline recover` founds a new Body from a survivor", strings.Join(away, " or "))
 	case len(away) > 0:
@@ -157,7 +164,7 @@ func settled(s body.Status) bool {
 		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
-		if up != planned || m.Retiring || up && m.Stores() && m.Seat == 0 {
+		if up != planned || m.Retiring || up && m.Stores() && m.Seat == 0 || view.Holders.Votes(m.Seat) && slices.Contains(s.Unfit, m.ID) {
 			return false
 		}
 		if up && m.Stores() {

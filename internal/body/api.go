@@ -206,6 +206,9 @@ type Status struct {
 	Leader ledger.MemberID
 	// Up lists this member and those that it hears from.
 	Up []ledger.MemberID
+	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
+	// untrusted, stalled, or still without the state.
+	Unfit []ledger.MemberID
 	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it.
 	Disk      string
 	Vouchable bool

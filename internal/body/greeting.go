@@ -14,6 +14,8 @@ type presence struct {
 	Seat    uint64 `json:"seat,omitempty"`
 	Started bool   `json:"started,omitempty"`
 	Ready   bool   `json:"ready,omitempty"`
+	// Filling says that it has no state yet, or is getting a copy.
+	Filling bool   `json:"filling,omitempty"`
 	Willing bool   `json:"willing,omitempty"`
 	Term    uint64 `json:"term,omitempty"`
 	// Leading is the term that the member leads, and Open says that it takes lines.
@@ -95,7 +97,7 @@ func (m *Member) presence() presence {
 	now := presence{Absent: !m.active(), Forked: m.forked, WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
 	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
-		now.Ready, now.Willing = now.Started && !m.stalled(), m.willing()
+		now.Ready, now.Filling, now.Willing = now.Started && !m.stalled(), r.Filling(), m.willing()
 	}
 	if m.leader != nil {
 		now.Leading, now.Open = m.leader.term, m.leader.tip != nil

@@ -24,6 +24,9 @@ func (m *Member) Status() Status {
 		p := m.peer(member.Key)
 		if member.ID == m.self.Member || p != nil && p.present() {
 			s.Up = append(s.Up, member.ID)
+			if member.Seat != 0 && !m.fit(p, member.Seat) {
+				s.Unfit = append(s.Unfit, member.ID)
+			}
 		}
 		if line := m.uplink.line; line != nil && line.peer.key == member.Key && m.uplink.welcomed {
 			s.Leader = member.ID
@@ -40,6 +43,14 @@ func (m *Member) Status() Status {
 	// Without a majority there is nobody to hand anything to.
 	s.Idle = !view.Plan.Employs(m.self) && m.leader == nil && s.Leader != 0 || !m.active() || !m.seated(view.Holders) || len(s.Up) == 1
 	return s
+}
+
+// fit reports whether a peer, or this member if that is nil, holds the Body's data in a seat.
+func (m *Member) fit(p *peer, seat uint64) bool {
+	if p == nil {
+		return m.announced.Seat == seat && m.announced.Ready && !m.announced.Filling
+	}
+	return p.seat == seat && p.greeting.Ready && !p.greeting.Filling
 }
 
 func (m *Member) diskTrouble() string {

@@ -150,6 +150,9 @@ func (r *Replica) copiesFrom() uint64 {
 // SendingCopy reports whether a copy is on its way from this replica.
 func (r *Replica) SendingCopy() bool { return len(r.outgoing) > 0 }
 
+// Filling reports whether the replica lacks the state, or is too far behind to do without a copy.
+func (r *Replica) Filling() bool { return r.ledger == nil || r.incoming != nil }
+
 // Copying returns the bytes received so far of a copy, and about how many it has.
 func (r *Replica) Copying() (bytes, total int64) {
 	if r.incoming == nil {

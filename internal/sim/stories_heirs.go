@@ -50,6 +50,9 @@ func (w *world) copyOutlastsLoss() {
 	w.awaitHolding(heir)
 	w.await("the copy to begin", chokeTime, heir.process.awaitsBulk)
 	w.wait(300 * ms)
+	if s := w.leader().process.member.Status(); !slices.Contains(s.Unfit, heir.process.member.Self().Member) {
+		w.fail("the leader counts on %s, which has no state", heir.name)
+	}
 	on := w.kill(without(w.holders(), heir, w.leader())[0])
 	w.wait(2500 * ms)
 	unchoke()
