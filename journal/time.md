@@ -41,6 +41,23 @@ the unmoved deadline in its state. An output's `keep` dropped saved values early
 A `script`'s state is the program's own data, so it has no stamps. Instead, setting a timer for the time that it was already set
 for changes nothing. A second deadline that waits in the state is still a date.
 
+## A reading that was held up
+
+Members took each of the leader's readings as it came. An old one leaves a clock behind, which was thought safe because
+running timers then fire late. But a timer that is set on that clock is early by any better one, after the next reading or
+on another host. A congested link showed it, and the `late-time` story, which holds messages for 0.8 s, failed for 19 of 200 seeds.
+
+| Option | Why not |
+|---|---|
+| Keep the latest reading | The leader also sets its clock back, to slew. And the first reading may be the old one. |
+| Set timers by the latest that it can be, and fire them by the earliest | Never early, but a component would have two times, or each saved timer a margin. Not built. |
+| Run nothing until a round trip is quick | A host on a link that is always slow would never run anything. |
+| **Check readings by a round trip, and wait a while for a quick one** | Chosen. |
+
+A reading that would set a clock back is only a reason to ask. A slow answer moves the clock no further than it proves it
+wrong, so a member that had the time does not wait when the leader changes. One that has none asks until an answer comes within
+0.4 s, or for 3 s. The story then passed for 1,500 seeds. On a link that stays slower, a timer can still be early by the quickest trip.
+
 ## What changed in the tests
 
 Two tests on real processes made an hour pass by putting most calendars forward, which is the misfire that this removes. They now

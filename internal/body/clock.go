@@ -27,6 +27,8 @@ type clock struct {
 	offset time.Duration
 	// term is that of the leader which started this steady time, or 0 while there is none.
 	term uint64
+	// checked says that it is near enough to the leader's to run components by.
+	checked bool
 	// unset says that this member started it without a calendar.
 	unset    bool
 	slewing  bool
@@ -51,11 +53,6 @@ func (m *Member) timeAt(now time.Duration) int64 {
 		return int64(m.clock.wallOffset + now)
 	}
 	return m.clock.steady(now) + m.View().Clock.Skew
-}
-
-// setTime follows the leader. The news is a little old, so timers are never early by it.
-func (m *Member) setTime(steady int64, term uint64) {
-	m.clock.offset, m.clock.term = wallOffset(steady, m.env.Now()), term
 }
 
 func (m *Member) watchWall() {
@@ -94,6 +91,7 @@ func (l *leader) startClock() {
 		target, found := l.calendar(true)
 		c.offset, c.term, c.unset = wallOffset(target-kept.Skew, m.now), l.term, !found
 	}
+	c.checked = true
 	l.keepToLog()
 }
 

@@ -9,7 +9,7 @@
 //   - While it leads (leader.go, resign.go), it serves every member's line, its own included
 //     (downlink.go, serve.go). Records go into the log (admission.go, overflow.go, propose.go), and values come
 //     out of it (feed.go, followers.go). It decides plans (replan.go, plan.go) and holders (reseat.go).
-//   - It keeps up with the Body's view (view.go), program (program.go) and time (clock.go).
+//   - It keeps up with the Body's view (view.go), program (program.go) and time (clock.go, timing.go).
 //
 // Nothing on a line is ever sent twice. If a line breaks, the epoch ends, runners start again
 // from the log, and the gateway repeats what was unanswered on the next line.

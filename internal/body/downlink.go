@@ -96,7 +96,7 @@ func (l *leader) openDownlink(p *peer, id uint64) {
 	if p != m.me {
 		link.putJSON(downView, 0, l.told)
 	}
-	link.tellTime()
+	link.tellTime(downTimeAnswer)
 	link.put(downHealth, 0, []byte(l.health))
 	if len(l.paused) > 0 {
 		link.putJSON(downPaused, 0, l.paused)
@@ -118,9 +118,9 @@ func (l *leader) drop(p *peer, cause string) {
 	}
 }
 
-func (link *downlink) tellTime() {
+func (link *downlink) tellTime(kind uint64) {
 	m := link.member
-	link.put(downTime, m.clock.term, wire.AppendInt(nil, m.clock.steady(m.env.Now())))
+	link.put(kind, m.clock.term, wire.AppendInt(nil, m.clock.steady(m.env.Now())))
 }
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.

@@ -70,7 +70,7 @@ func (l *leader) poll() {
 			m.wakeAt(l.clockDue)
 		}
 		for _, link := range l.downlinks {
-			link.tellTime()
+			link.tellTime(downTime)
 		}
 	}
 	l.pollHealth()

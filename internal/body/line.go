@@ -32,13 +32,15 @@ const (
 	upSendParcel // operation, whose record the pieces add up to
 	upStepParcel // epoch, likewise
 	upPieceTaken // answers downPiece
+
+	upTime // asks for the time
 )
 
 // What the leader sends down.
 const (
 	downView       = iota + 1 // a View
 	downProgram               // a program
-	downTime                  // whether anchored; the Body's time
+	downTime                  // the term that started the steady time; its reading
 	downHealth                // why the leader cannot save, or nothing
 	downReply                 // operation; a reply
 	downSaved                 // operation; the epoch in which all its values were saved
@@ -58,6 +60,8 @@ const (
 	downParcelSaved // epoch; the log index of an upStepParcel
 	downPiece       // a piece record
 	downParcel      // the number of the item whose payload the pieces add up to; its kind
+
+	downTimeAnswer // a downTime that answers upTime, or the opening of the line
 )
 
 // messageBytes is the size past which a line starts another message.

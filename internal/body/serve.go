@@ -38,6 +38,8 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		l.credit(link.follows[number], in.Small())
 	case upUnfollow:
 		l.closeFeed(link.follows[number])
+	case upTime:
+		link.tellTime(downTimeAnswer)
 	case upArrived:
 		link.arrived(int(number))
 	case upStep:

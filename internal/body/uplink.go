@@ -31,6 +31,7 @@ type uplink struct {
 	arrived int
 	// parcel gathers what is coming down in pieces.
 	parcel ledger.Parcel
+	timing timing
 }
 
 func (u *uplink) flush() {
@@ -74,6 +75,7 @@ func (m *Member) pollUplink() {
 	if u.line == nil {
 		u.lines++
 		u.line, u.stale = &line{member: m, peer: leader, kind: kindToLeader, term: term, id: u.lines}, true
+		u.timing = timing{openedAt: m.now, askedAt: m.now}
 	}
 	if stalled := m.replica != nil && m.stalled(); u.stale || stalled != u.stalled {
 		u.stale, u.stalled = false, stalled
@@ -175,7 +177,11 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.uplink.asked = ident.Hash{}
 	case downTime:
 		if m.leader == nil {
-			m.setTime(in.Int(), number)
+			m.hearTime(in.Int())
+		}
+	case downTimeAnswer:
+		if m.leader == nil {
+			m.takeTime(in.Int(), number)
 		}
 	case downStartPiece:
 		m.uplink.start = append(m.uplink.start, payload...)

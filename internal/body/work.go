@@ -11,7 +11,7 @@ import (
 // work is this member's part in one epoch. It lasts no longer than the line that started it.
 type work struct {
 	plan *ledger.Plan
-	// start waits for the program to be built, and watches and held, if not nil, with it.
+	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
 	watches []watch
 	held    []int
@@ -100,7 +100,7 @@ func (m *Member) runRound() {
 
 func (m *Member) startRunner() bool {
 	w, program, tuning := &m.work, m.Program(), m.config.Tuning
-	if program == nil || program.Hash != w.plan.Program {
+	if program == nil || program.Hash != w.plan.Program || !m.clock.checked {
 		return false
 	}
 	started, err := runner.New(runner.Config{

@@ -10,12 +10,17 @@ const smallPacket = 200
 
 const chokeTime = 4 * time.Second
 
+// queueTime is more than a timer may be early by.
+const queueTime = timeSlack + 300*ms
+
 // link is one direction between two machines.
 type link struct {
 	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
 	cut, flicker, smallOnly, slow, thin int
 	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
 	choked int
+	// queued holds back all the Body's messages for queueTime, but not the host's heartbeats.
+	queued int
 	// overheard holds some of the messages that have passed, for replaying.
 	overheard [][]byte
 }
@@ -167,6 +172,9 @@ func (w *world) transmit(to *end, message []byte, bulk bool) {
 		if to.link.choked > 0 {
 			delay += chokeTime
 		}
+	}
+	if to.link.queued > 0 {
+		delay += queueTime
 	}
 	if to.link.thin > 0 {
 		delay += w.crossing(l, to.link.thin*len(message))

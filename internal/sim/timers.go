@@ -85,6 +85,7 @@ var timeStories = []story{
 	{"clocks-jump", 0, 0, (*world).clocksJump},
 	{"wrong-guess", 0, 0, (*world).wrongGuess},
 	{"time-is-kept", 0, 0, (*world).timeIsKept},
+	{"late-time", 0, 3, (*world).lateTime},
 }
 
 // clocksJump sets many calendars to one wrong date, so that the Body believes them. No timer may notice.
@@ -129,3 +130,35 @@ func (w *world) timeIsKept() {
 		w.settle()
 	}
 }
+
+// lateTime holds up the message that tells members the time, on old lines or on new ones. The timers
+// that they set next must not fire early when a prompt message follows, or on another host.
+func (w *world) lateTime() {
+	// A leader tells the time whenever its calendar jumps.
+	retell := func() {
+		clock := &w.leader().clock
+		clock.set(w.now, clock.wall(w.now).Add(time.Hour), false)
+	}
+	for range 3 {
+		leader := w.leader()
+		flow := w.bring("queued links", w.impair([]*machine{leader}, w.machines, queueing))
+		if w.oneIn(2) {
+			retell()
+		} else {
+			w.kill(w.follower())()
+		}
+		w.wait(w.between(300*ms, 3*queueTime))
+		flow()
+		w.wait(w.between(queueTime, 2*queueTime))
+		w.flurry()
+		if w.oneIn(2) {
+			retell()
+		} else {
+			w.endure(0, w.handOver(w.victim()))
+		}
+		w.wait(alarmDelay)
+		w.settle()
+	}
+}
+
+func queueing(l *link) *int { return &l.queued }
