@@ -108,6 +108,7 @@ func (h *home) signal(name string, signal syscall.Signal) {
 	delete(h.pids, name)
 }
 
+// pause returns once the host has stopped. On a busy machine it can run on well after the signal is sent.
 func (h *home) pause(name string) (wake func()) {
 	pid := h.pids[name]
 	h.signal(name, syscall.SIGSTOP)
@@ -115,6 +116,11 @@ func (h *home) pause(name string) (wake func()) {
 		if pid != 0 {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
 		}
+	})
+	h.eventually(name+" has stopped", func() bool {
+		state, err := exec.Command("ps", "-o", "state=", "-p", fmt.Sprint(pid)).Output()
+		must(h.t, err)
+		return bytes.HasPrefix(bytes.TrimSpace(state), []byte("T"))
 	})
 	return func() {
 		must(h.t, syscall.Kill(pid, syscall.SIGCONT))
