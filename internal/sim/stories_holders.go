@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/workload"
 )
 
 // beginSwap takes a holder away, and returns once its swap is half done.
@@ -172,12 +173,37 @@ func (w *world) longAbsence() {
 	if stored := w.ask(body.Question{Traffic: true}).StoredBytes; kept > 2*stored+16<<10 && d.position(d.trimmed+1) < len(d.entries)/2 {
 		w.fail("the leader keeps %d bytes of log for a state of %d", kept, stored)
 	}
-	// New values queue behind the backlog of whatever only that host could run.
-	w.draining = true
+	// New values queue behind the backlog of whatever only that host could run. All else must flow on.
+	stranded := w.strandedOutputs()
+	for _, name := range stranded {
+		w.checker.Stalled(name, true)
+	}
 	on()
+	w.recover()
+	w.draining = true
+	w.review()
 	w.await("the backlog to drain", settleLimit, func() bool { return w.checker.Outstanding() == 0 })
+	for _, name := range stranded {
+		w.checker.Stalled(name, false)
+	}
 	w.draining = false
 	w.review()
+}
+
+// strandedOutputs names the outputs that are fed by a component which no running host can take.
+func (w *world) strandedOutputs() (names []string) {
+	program := w.leader().process.member.Program()
+	refused := func(s *workload.Stage) bool {
+		at, _ := program.Index(w.workload.Components[s.Component].Name)
+		_, placed := w.newest.Plan.HostOf(at)
+		return !placed
+	}
+	for _, output := range w.workload.Outputs {
+		if slices.ContainsFunc(w.workload.Oracle(output).Routes, func(r *workload.Route) bool { return slices.ContainsFunc(r.Stages, refused) }) {
+			names = append(names, w.workload.Components[output].Name)
+		}
+	}
+	return names
 }
 
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
