@@ -158,10 +158,10 @@ func (r *run) play(parent context.Context) error {
 	if err := each(r.processes, func(p *process) error { return p.takeCensus(ctx) }); err != nil {
 		return fmt.Errorf("taking the census: %w", err)
 	}
-	var households sync.WaitGroup
+	var loads, watches sync.WaitGroup
 	for _, h := range r.households {
-		households.Go(func() { h.load(ctx) })
-		households.Go(func() { h.watch(ctx) })
+		loads.Go(func() { h.load(ctx) })
+		watches.Go(func() { h.watch(ctx) })
 	}
 	var machine errgroup.Group
 	for _, p := range r.processes {
@@ -171,6 +171,7 @@ func (r *run) play(parent context.Context) error {
 	if err := machine.Wait(); err != nil && parent.Err() == nil {
 		r.digest.violate(history.Stuck, "%v", err)
 	}
+	loads.Wait() // the last burst can come a tick after the end
 	// A Body that is in trouble must not take the others' time.
 	lab.Await(ctx, r.Closing/4, func() bool { return count(r.households, (*household).owed) == 0 })
 	var closing sync.WaitGroup
@@ -184,7 +185,7 @@ func (r *run) play(parent context.Context) error {
 		return nil
 	})
 	closing.Wait()
-	households.Wait()
+	watches.Wait()
 	r.Log.Printf("checked, %v after the load", (r.now() - r.end()).Round(time.Millisecond))
 	for _, p := range r.processes {
 		p.audit()
