@@ -30,4 +30,5 @@ One bit tells these ids from a source's, so a host no longer needs an up-to-date
 | **Checksums at 1, 2, 4, 8… and at the cursor** | Chosen. A million values take 21 numbers. |
 
 The client holds outcomes until the next checksum, but only while values keep coming. So another file is caught at its first
-line, and an edit is caught unless the input ends or pauses before the next checksum. That gap is the price of not hanging.
+line. If the values pause, outcomes are given before they are checked; that is the price of not hanging. The run still fails at the
+next checksum, or at its end if it never reaches one.

@@ -75,7 +75,7 @@ func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
 		{"100\n", "u"},
 		{"1\n{\n2\n3\n40\n5\n6\n7\n", "srssuuur"},
 		{"1\n{\n{\n", "sru"},
-		{"1\n9\n2\n3\n4\n", "slsss"},
+		{"1\n9\n2\n3\n4\n", "slssu"},
 		{"1\n{\n2\n3\n4\n5\n6\n7\n", "srssssss"},
 	} {
 		if fates := send(run.lines); fates != run.fates {

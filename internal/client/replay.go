@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
@@ -77,4 +78,15 @@ func (s *Sender) releaseIfStill() {
 		s.release(s.last)
 	}
 	s.tended = s.last
+}
+
+// endReplay fails a run that ends before the earlier ones did, with values that no sum has covered.
+func (s *Sender) endReplay() error {
+	if _, marked := s.earlier.SumAt(s.last); s.digest == nil || marked || s.last == 0 || s.last > s.earlier.Cursor {
+		return nil
+	}
+	reason := fmt.Sprintf("%q has sent %d values before, and the last of these %d cannot be compared with them; new values need a new name",
+		s.options.Name, s.earlier.Cursor, s.last)
+	s.digest, s.differs = nil, &verdict{fate: Unknown, reason: reason}
+	return errors.New(reason)
 }

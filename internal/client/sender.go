@@ -257,8 +257,11 @@ func (s *Sender) Flush(ctx context.Context) error {
 
 // Close waits for the outcomes until ctx ends, gives those that remain, and releases the sender.
 func (s *Sender) Close(ctx context.Context) error {
-	err := s.Flush(ctx)
 	c := s.client
+	c.mu.Lock()
+	unchecked := s.endReplay()
+	c.mu.Unlock()
+	err := cmp.Or(s.Flush(ctx), unchecked)
 	c.mu.Lock()
 	id, release := s.id, s.ended == nil && s.options.Name == "" && s.id != 0 && c.link.healthy()
 	s.end(verdict{fate: Refused, reason: "the sender was closed"})
