@@ -1,22 +1,22 @@
 package body
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/flight"
 	"github.com/hearthnet/bodyline/internal/ledger"
 )
 
 const (
 	// Anything over largePieces pieces is a parcel. A client's full batch of small values is not.
 	largePieces = 5
-	// A line has between fewestPieces and mostPieces unanswered. It takes more for as long as
-	// answers come within twice the quickest and queueTime, which is then how long other items wait.
-	fewestPieces = 2
-	mostPieces   = 16
-	queueTime    = 100 * time.Millisecond
+	// A link that was full may soon be so again. For waryTime, none of the member's lines goes wide.
+	waryTime = 5 * time.Second
 )
+
+// pieceLimits bound a line's unanswered pieces. Other items wait for about their Queue.
+var pieceLimits = flight.Limits{Brisk: 16, Widest: 256, Queue: 100 * time.Millisecond}
 
 func (t Tuning) largeBytes() int { return largePieces * t.PieceBytes }
 
@@ -33,10 +33,7 @@ type parcel struct {
 // way, so that neither the line, the network nor the log has a queue for a plan to wait in.
 type carrier struct {
 	parcels []*parcel
-	// sentAt has the time of each unanswered piece, of which there may be fewestPieces and extra.
-	sentAt   []time.Duration
-	extra    int
-	quickest time.Duration
+	pieces  flight.Window
 }
 
 func (c *carrier) ship(spans []ledger.Span, wanted func() bool, done func(carried bool)) {
@@ -53,7 +50,7 @@ func (l *line) carry(kind uint64) {
 		p := l.parcels[0]
 		wanted := p.wanted()
 		if wanted && p.offset < p.size {
-			if len(l.sentAt) >= fewestPieces+l.extra {
+			if l.pieces.Full() {
 				return
 			}
 			l.putPiece(kind, p.cut(l.member.config.Tuning.PieceBytes))
@@ -66,6 +63,7 @@ func (l *line) carry(kind uint64) {
 		p.done(wanted)
 		l.member.wakeAt(l.member.now)
 	}
+	l.pieces.Rest(pieceLimits)
 }
 
 // cut takes the next piece off a parcel. A quoted value is one piece, however large.
@@ -86,20 +84,18 @@ func (l *line) putPiece(kind uint64, piece ledger.Piece) {
 	l.scratch = piece.AppendHeader(l.scratch[:0])
 	l.begin(kind, 0, len(l.scratch)+len(piece.Literal()))
 	l.out = append(append(l.out, l.scratch...), piece.Literal()...)
-	l.sentAt = append(l.sentAt, l.member.env.Now())
+	l.pieces.Sent(l.member.env.Now(), 1)
 }
 
 // pieceTaken takes the answer to a piece, and reports whether one was due.
 func (l *line) pieceTaken() bool {
-	if len(l.sentAt) == 0 {
-		return false
+	m, now, limits := l.member, l.member.env.Now(), pieceLimits
+	if now < m.crampedUntil {
+		limits.Widest = limits.Brisk
 	}
-	took, full := l.member.env.Now()-l.sentAt[0], 2*len(l.sentAt) >= fewestPieces+l.extra
-	l.sentAt, l.quickest = l.sentAt[1:], min(cmp.Or(l.quickest, took), took)
-	if took > 2*l.quickest+queueTime {
-		l.extra = max(l.extra-1, 0)
-	} else if full {
-		l.extra = min(l.extra+1, mostPieces-fewestPieces)
+	due, cramped := l.pieces.Answered(now, limits)
+	if cramped {
+		m.crampedUntil = now + waryTime
 	}
-	return true
+	return due
 }

@@ -34,6 +34,7 @@ type downlink struct {
 	// shipping is set while a feed has a parcel going down, and gathering while one is coming up.
 	shipping, gathering bool
 	savedPieces         []savedPiece
+	wanted              []wantedSend
 }
 
 func (l *leader) downlink(p *peer) *downlink {

@@ -51,7 +51,9 @@ type Member struct {
 	election    election
 	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
 	shakyUntil time.Duration
-	leader     *leader
+	// crampedUntil is when the lines stop being wary of a link that one of them found full.
+	crampedUntil time.Duration
+	leader       *leader
 
 	uplink  uplink
 	gateway gateway

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/flight"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
@@ -58,13 +59,25 @@ func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
 	m.gateway.lineLost(true)
 	expect("on a new line", [2]uint64{upOffer, 1}, [2]uint64{upResend, 3})
 	m.gateway.takeUp(1)
-	expect("once the leader wants it", slices.Repeat([][2]uint64{piece}, fewestPieces)...)
+	expect("once the leader wants it", slices.Repeat([][2]uint64{piece}, flight.Narrowest)...)
 	expect("with no answer")
-	for range fewestPieces {
+	for range flight.Narrowest {
 		m.uplink.line.pieceTaken()
 	}
 	expect("with the answers", piece, piece, [2]uint64{upSendParcel, 1})
 	expect("after that", [2]uint64{upSend, 2})
+}
+
+func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
+	m, _ := connectedMember()
+	m.Send(Batch{Sender: 1, First: 1, Count: 1, Values: make([]byte, 40*m.config.Tuning.PieceBytes)}, func(Receipt) {})
+	sentUp(m)
+	m.gateway.takeUp(1)
+	sentUp(m)
+	m.gateway.answer(1, reply{})
+	if got := sentUp(m); !slices.Equal(got, [][2]uint64{{upPiece, 0}}) || len(m.uplink.line.parcels) > 0 {
+		t.Errorf("the line got %v, not just the piece that discards the parcel", got)
+	}
 }
 
 func TestALinesWindowFollowsItsDelays(t *testing.T) {
@@ -80,7 +93,7 @@ func TestALinesWindowFollowsItsDelays(t *testing.T) {
 		}
 		return pieces
 	}
-	if quick, slow := window(time.Millisecond), window(time.Second); quick != mostPieces || slow != fewestPieces {
+	if quick, slow := window(time.Millisecond), window(time.Second); quick != pieceLimits.Brisk || slow != flight.Narrowest {
 		t.Errorf("%d pieces travel at once on a quick line, and %d once it is slow", quick, slow)
 	}
 }

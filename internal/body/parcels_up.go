@@ -21,6 +21,12 @@ type savedPiece struct {
 	at    time.Duration
 }
 
+// wantedSend is an offer whose values the leader has asked for.
+type wantedSend struct {
+	operation uint64
+	header    ledger.Send
+}
+
 // offer asks whether the leader would take a large send, before any of it travels. The sender's
 // later sends wait, because saving one of those first would lose this one.
 func (g *gateway) offer(op *operation) {
@@ -31,14 +37,16 @@ func (g *gateway) offer(op *operation) {
 	g.member.uplink.line.put(upOffer, op.id, append(wire.AppendBool(nil, op.kind == upResend), op.payload...))
 }
 
-// takeUp ships a send that the leader has asked for.
+// takeUp ships a send that the leader has asked for, unless that answers it first.
 func (g *gateway) takeUp(id uint64) bool {
 	op, line := g.sent[id], g.member.uplink.line
 	if op == nil || !op.offered {
 		return false
 	}
-	line.ship([]ledger.Span{{Data: op.payload}, {Data: op.bulk}}, func() bool { return true }, func(bool) {
-		line.put(upSendParcel, id, nil)
+	line.ship([]ledger.Span{{Data: op.payload}, {Data: op.bulk}}, func() bool { return op.offered }, func(carried bool) {
+		if carried {
+			line.put(upSendParcel, id, nil)
+		}
 		g.release(op)
 	})
 	return true
@@ -64,13 +72,32 @@ func (l runnerLink) Ship(spans []ledger.Span) {
 func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
 	l, again, header := link.leader, in.Bool(), in.Rest()
 	send, ok := ledger.ReadSend(header)
-	if sender := l.tip.Senders[send.Sender]; !ok || sender == nil || send.Last() <= sender.Cursor {
-		return link.takeSend(operation, header, again) // the answer does not depend on the values
+	if !ok || l.addsNothing(send) {
+		return link.takeSend(operation, header, again)
 	}
 	if link.admits(operation, send, again) {
+		link.wanted = append(link.wanted, wantedSend{operation, send})
 		link.put(downWanted, operation, nil)
 	}
 	return true
+}
+
+// addsNothing reports whether the answer to a send does not depend on its values.
+func (l *leader) addsNothing(send ledger.Send) bool {
+	sender := l.tip.Senders[send.Sender]
+	return sender == nil || send.Last() <= sender.Cursor
+}
+
+// answerRepeats answers the wanted sends that have meanwhile come by another line, which stops
+// their pieces. A client that tires of waiting tries another host, and so adds to the wait.
+func (link *downlink) answerRepeats() {
+	link.wanted = slices.DeleteFunc(link.wanted, func(w wantedSend) bool {
+		repeat := link.leader.addsNothing(w.header)
+		if repeat {
+			link.appendSend(w.header, w.header.Append(nil), waiter{operation: w.operation})
+		}
+		return repeat
+	})
 }
 
 func (link *downlink) takePiece(record []byte) bool {
@@ -101,6 +128,11 @@ func (link *downlink) gathered() []byte {
 
 func (link *downlink) takeSendParcel(operation uint64) bool {
 	record := link.gathered()
+	i := slices.IndexFunc(link.wanted, func(w wantedSend) bool { return w.operation == operation })
+	if i < 0 {
+		return true // it has been answered as a repeat
+	}
+	link.wanted = slices.Delete(link.wanted, i, i+1)
 	send, ok := ledger.ReadSend(record)
 	if ok {
 		// It was admitted when it was offered. Its own pieces could pass for an overload by now.
@@ -138,10 +170,10 @@ func (link *downlink) answerPieces() {
 	}
 }
 
-// pollParcels answers pieces, and discards the parcels that will never be unwrapped.
+// pollParcels answers repeats and pieces, and discards the parcels that will never be unwrapped.
 func (l *leader) pollParcels() {
 	for _, link := range l.downlinks {
-		if len(link.savedPieces) > 0 {
+		if link.answerRepeats(); len(link.savedPieces) > 0 {
 			link.answerPieces()
 		}
 	}

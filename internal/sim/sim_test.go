@@ -75,6 +75,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"only the first hosts to meet a second history stop", "two-histories", []uint64{363, 379}},
 		{"a message to an earlier boot takes the place of a new one", "old-line", []uint64{276, 296}},
 		{"a message to an earlier boot takes the place of a new one", "chaos", []uint64{30619}},
+		{"a backlog of large values drains too slowly", "wrong-guess", []uint64{100366, 104827, 109619, 204974}},
+		{"a backlog of large values drains too slowly", "chaos", []uint64{100695, 109936, 111549}},
 		{"a clone misses a member in its roll call", "strict-clone", []uint64{39667}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
