@@ -3,17 +3,22 @@ package replica
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/disk"
+	"github.com/hearthnet/bodyline/internal/flight"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// copyWindow pages are in flight for one copy, which is the budget that catching up gets.
-const copyWindow = 4
+// A copy's window counts in units, of which the largest page has pageUnits.
+const pageUnits = 16
+
+// copyLimits allow only a short queue, because it may be in the network, where heartbeats share it.
+var copyLimits = flight.Limits{Brisk: 4 * pageUnits, Widest: 4 * pageUnits, Queue: 30 * time.Millisecond}
 
 // copier moves a whole checkpoint to a replica that the log can no longer catch up. Pages are
 // written to the receiver's spare area, and one write of its log's metadata then switches areas.
@@ -33,6 +38,7 @@ type outgoing struct {
 	// The next page starts at resume. reading is set while it is read, and done after the last.
 	resume        []byte
 	sent, acked   uint64
+	window        flight.Window
 	reading, done bool
 	closed        bool
 }
@@ -63,13 +69,16 @@ func (r *Replica) beginCopy(seat uint64) {
 }
 
 func (r *Replica) readPage(out *outgoing) {
-	if out.reading || out.done || out.sent >= out.acked+copyWindow {
+	if out.reading || out.done || out.window.Full() {
 		return
 	}
 	out.reading = true
 	var pairs, resume []byte
 	var err error
-	r.Owner.Go(func() { pairs, resume, err = out.image.page(out.resume, r.PageBytes) }, func() {
+	// Each page costs its receiver a write, so pages are as large as lets two be on their way.
+	unit := max(r.PageBytes/pageUnits, 1)
+	size := unit * min(out.window.Size()/2, pageUnits)
+	r.Owner.Go(func() { pairs, resume, err = out.image.page(out.resume, size) }, func() {
 		out.reading = false
 		if out.closed {
 			out.image.Close()
@@ -82,6 +91,7 @@ func (r *Replica) readPage(out *outgoing) {
 		message := wire.AppendUints(r.Owner.Message(len(pairs)+48), kindPage, r.leading, out.id, out.sent, uint64(r.ledger.StoredBytes()))
 		r.Owner.SendTo(out.seat, append(wire.AppendBool(message, out.done), pairs...), true)
 		out.sent++
+		out.window.Sent(r.Owner.Now(), max(len(pairs)/unit, 1))
 		r.readPage(out)
 	})
 }
@@ -99,7 +109,9 @@ func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
 		r.closeCopy(from)
 		r.node.ReportSnapshot(from, raft.SnapshotFinish)
 	default:
-		out.acked = max(out.acked, page+1)
+		for ; out.acked < min(page+1, out.sent); out.acked++ {
+			out.window.Answered(r.Owner.Now(), copyLimits)
+		}
 		r.readPage(out)
 	}
 }
