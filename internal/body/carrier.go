@@ -11,8 +11,10 @@ import (
 const (
 	// Anything over largePieces pieces is a parcel. A client's full batch of small values is not.
 	largePieces = 5
-	// A link that was full may soon be so again. For waryTime, none of the member's lines goes wide.
-	waryTime = 5 * time.Second
+	// A link on which a piece took crampedTime may soon be as slow again, so for waryTime none of
+	// the member's lines goes wide.
+	crampedTime = 350 * time.Millisecond
+	waryTime    = 10 * time.Second
 )
 
 // pieceLimits bound a line's unanswered pieces. Other items wait for about their Queue.
@@ -93,8 +95,8 @@ func (l *line) pieceTaken() bool {
 	if now < m.crampedUntil {
 		limits.Widest = limits.Brisk
 	}
-	due, cramped := l.pieces.Answered(now, limits)
-	if cramped {
+	took, due := l.pieces.Answered(now, limits)
+	if took > crampedTime {
 		m.crampedUntil = now + waryTime
 	}
 	return due

@@ -56,17 +56,15 @@ func (w *Window) Sent(now time.Duration, units int) {
 	w.unanswered, w.flying = append(w.unanswered, message{now, units}), w.flying+units
 }
 
-// Answered takes the answer to the oldest message, and reports whether one was due. The path is
-// cramped if the answer was late although the window is narrow.
-func (w *Window) Answered(now time.Duration, limits Limits) (due, cramped bool) {
+// Answered takes the answer to the oldest message, and returns how long it took, if one was due.
+func (w *Window) Answered(now time.Duration, limits Limits) (took time.Duration, due bool) {
 	if len(w.unanswered) == 0 {
-		return false, false
+		return 0, false
 	}
 	oldest := w.unanswered[0]
 	took, units := now-oldest.sentAt, float64(oldest.units)
 	w.quickest = min(cmp.Or(w.quickest, took), took)
-	allowed := 2*w.quickest + limits.Queue
-	switch {
+	switch allowed := 2*w.quickest + limits.Queue; {
 	case took > 2*allowed:
 		w.extra = max(w.extra-units, 0)
 	case took > allowed:
@@ -75,7 +73,7 @@ func (w *Window) Answered(now time.Duration, limits Limits) (due, cramped bool) 
 		w.widen(units, now-w.heard, limits)
 	}
 	w.unanswered, w.flying, w.heard = w.unanswered[1:], w.flying-oldest.units, now
-	return true, took > allowed && w.Size() <= limits.Brisk/2
+	return took, true
 }
 
 func (w *Window) widen(units float64, passed time.Duration, limits Limits) {
