@@ -67,8 +67,40 @@ lines on a slow one; they are 16 and 2.
 
 The simulator's first load, pieces of 8 to 64 bytes, made ordinary traffic into parcels, more than a slow disk could carry.
 It now has pieces of 256 or 1,024 bytes, and one large value in 32. A path that is offered more than it can carry falls
-behind with any design. Even so, 2 of seeds 100001 to 104000 miss the limit for recovery: after a long outage or a flood, on
-links of 5 ms, a path takes over 5 s to work through its own backlog of large values, at most 16 pieces a commit. That is not fixed.
+behind with any design.
+
+## A backlog on a long path
+
+About 1 seed in 2,300 still missed the limit for recovery: after a long outage or a flood, on links of 5 ms, a path took over
+5 s to work through its own backlog. Counting each line's items showed that offers and waits between parcels cost little. The
+lines were busy throughout, at 16 pieces for each commit of about 55 ms.
+
+But whatever is on its way when a link slows must cross before a plan can, which is what the `large-values` story tests. So each
+design was run against both: `wrong-guess` with links of 5 ms and pieces forced on, which makes the miss common, and that story.
+
+| Window | `wrong-guess`, forced | `large-values` |
+|---|---|---|
+| At most 16 | 44 of 300 | 0 of 100 |
+| At most 64 | 2 of 300 | 3 of 100 |
+| At most 128, past 16 only while answers take under 150 ms | 1 of 400 | 8 of 150 |
+| At most 32, and repeats stop | 20 of 400 | 0 of 150 |
+| 128 shared between the busy lines up | 8 of 400 | 3 of 150 |
+| Past 16, one more each 25 ms | 9 of 400 | 0 of 150 |
+| Past 16, its own size again each 250 ms, up to 256 | 3 of 800 | 3 of 600 |
+| The same, but not for 10 s after a piece took 350 ms | 3 of 800 | 1 of 800 |
+
+The last is what is built (`internal/flight`); the others were trials and were not committed. Growth by time, not by round trips,
+is what tells the two cases apart: a backlog that matters lasts for seconds. A window falls back to 16 when its line has nothing
+to send, and an answer that is only a little late narrows it by an eighth of a piece, because one jittery commit used to close it.
+Neither column is zero. Removing the trade-off would take pieces that travel outside the log, so that a plan could overtake them.
+
+A client that tired of waiting offered the same batch through another host, and both copies travelled to the end. The leader now
+answers the second once it has the first. That seemed a likely cause, but alone it changed nothing measurable (54 of 400).
+
+**Copies of the state** had four pages of 1 MiB on their way, which is 400 ms on a link of 80 Mbit/s. Where that queue was in the
+network, heartbeats waited in it and live peers were taken for lost. A copy now uses the same window, allows 30 ms of queue, and
+cuts its pages to half the window. On a modelled link of 80 Mbit/s its longest queue is 110 ms, with the link 99% used; allowing
+50 ms gave 162 ms.
 
 ## What pieces did not fix
 
