@@ -13,7 +13,7 @@ const (
 	largePieces = 5
 	// A link on which a piece took crampedTime may soon be as slow again, so for waryTime none of
 	// the member's lines goes wide.
-	crampedTime = 350 * time.Millisecond
+	crampedTime = 250 * time.Millisecond
 	waryTime    = 10 * time.Second
 )
 
