@@ -88,11 +88,15 @@ design was run against both: `wrong-guess` with links of 5 ms and pieces forced 
 | Past 16, one more each 25 ms | 9 of 400 | 0 of 150 |
 | Past 16, its own size again each 250 ms, up to 256 | 3 of 800 | 3 of 600 |
 | The same, but not for 10 s after a piece took 350 ms | 3 of 800 | 1 of 800 |
+| The same, after 250 ms | 6 of 800 | 0 of 800 |
 
 The last is what is built (`internal/flight`); the others were trials and were not committed. Growth by time, not by round trips,
 is what tells the two cases apart: a backlog that matters lasts for seconds. A window falls back to 16 when its line has nothing
-to send, and an answer that is only a little late narrows it by an eighth of a piece, because one jittery commit used to close it.
-Neither column is zero. Removing the trade-off would take pieces that travel outside the log, so that a plan could overtake them.
+to send, and one round of answers that are a little late narrows it by only an eighth, because a jittery commit used to close it.
+Forgiving every such round let queues grow: in `bulk-losses` at 100 Mbit/s small values waited up to 1.9 s around a kill, against
+1.0 s both before and now (single runs, shared machine).
+
+The first column is not zero; the story's promise came first. Removing the trade-off would take pieces that travel outside the log, so that a plan could overtake them.
 
 A client that tired of waiting offered the same batch through another host, and both copies travelled to the end. The leader now
 answers the second once it has the first. That seemed a likely cause, but alone it changed nothing measurable (54 of 400).

@@ -15,7 +15,7 @@ const (
 	growthTime = 250 * time.Millisecond
 	// Nor does it grow past a unit for each unitTime of the quickest answer: a short path needs no more.
 	unitTime = 50 * time.Microsecond
-	// An answer that is a little late may be jitter, and narrows the window by 1/jitterShare of its units.
+	// One round of answers that are a little late may be jitter, and narrows the window by only 1/jitterShare.
 	jitterShare = 8
 )
 
@@ -35,6 +35,8 @@ type Window struct {
 	extra float64
 	// heard is the time of the last answer, or of the first message after a pause.
 	heard, quickest time.Duration
+	// lateSince is when answers began to be late, or 0 if the last was not.
+	lateSince time.Duration
 }
 
 type message struct {
@@ -64,12 +66,12 @@ func (w *Window) Answered(now time.Duration, limits Limits) (took time.Duration,
 	oldest := w.unanswered[0]
 	took, units := now-oldest.sentAt, float64(oldest.units)
 	w.quickest = min(cmp.Or(w.quickest, took), took)
-	switch allowed := 2*w.quickest + limits.Queue; {
-	case took > 2*allowed:
+	if allowed := 2*w.quickest + limits.Queue; took > allowed {
+		if w.lateSince = cmp.Or(w.lateSince, now); took <= 2*allowed && oldest.sentAt < w.lateSince {
+			units /= jitterShare
+		}
 		w.extra = max(w.extra-units, 0)
-	case took > allowed:
-		w.extra = max(w.extra-units/jitterShare, 0)
-	case 2*w.flying >= w.Size():
+	} else if w.lateSince = 0; 2*w.flying >= w.Size() {
 		w.widen(units, now-w.heard, limits)
 	}
 	w.unanswered, w.flying, w.heard = w.unanswered[1:], w.flying-oldest.units, now
