@@ -83,6 +83,12 @@ func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
 		}
 	}
 	receiveSums(t, dir, 1, 7)
+
+	retyped := write(t, "retyped.hcl", `input "numbers" { type = float }`)
+	succeed(t, "deploy", retyped, "--dir", dir, "--yes")
+	if fates := send("1\n{\n2\n3\n4\n5\n6\n70\n8\n"); fates != "uruuuuuus" {
+		t.Errorf("after a change of type the lines were %s", fates)
+	}
 }
 
 func TestSendAndReceive(t *testing.T) {

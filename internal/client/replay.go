@@ -24,7 +24,7 @@ type replay struct {
 	held uint64
 	// tended is the newest value's number at the last tick.
 	tended uint64
-	// differs is set once the values are known not to be the same.
+	// differs is set if the values are not the same, or not known to be.
 	differs *verdict
 }
 
@@ -32,6 +32,9 @@ func (s *Sender) beginReplay(earlier ledger.Sender) {
 	s.earlier = earlier
 	if d := earlier.Digest; d != nil && d.TypeTag == ledger.TypeTag(s.typ.String()) && earlier.Forgotten == 0 && s.last == 0 {
 		s.digest = new(ledger.Digest)
+	} else {
+		s.differs = &verdict{fate: Unknown, reason: fmt.Sprintf(
+			"%q has sent a value with this number before, but the two cannot be compared, as when the input's type has changed", s.options.Name)}
 	}
 }
 
@@ -39,7 +42,7 @@ func (r *replay) logged() verdict {
 	if r.differs != nil {
 		return *r.differs
 	}
-	return verdict{lost: r.earlier.Skipped, forgotten: r.earlier.Forgotten}
+	return verdict{lost: r.earlier.Skipped}
 }
 
 // replayed takes the newest value, which an earlier run has dealt with.

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 type watchedSender struct {
@@ -203,16 +204,30 @@ func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
 	})
 }
 
+func TestANamedSenderThatTheLogHasPartlyForgottenIsNotVouchedFor(t *testing.T) {
+	play(t, func(s *stage) {
+		record := ledger.Sender{ID: 7, Cursor: 2, Forgotten: 1, Digest: &ledger.Digest{TypeTag: ledger.TypeTag("int")}}
+		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, record)
+		sender.Send(1)
+		sender.Send(2)
+		sender.expect("1 unknown", "2 unknown")
+	})
+}
+
 func TestANamedSenderAnswersFromTheLog(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		record := ledger.Sender{ID: 7, Cursor: 5, Forgotten: 1, Skipped: []ledger.Range{{First: 3, Last: 4}}}
+		digest := &ledger.Digest{TypeTag: ledger.TypeTag("int")}
+		for _, saved := range []int64{1, 2, 5} {
+			digest.Add(wire.AppendInt(nil, saved))
+		}
+		record := ledger.Sender{ID: 7, Cursor: 5, Digest: digest, Skipped: []ledger.Range{{First: 3, Last: 4}}}
 		sender := h.sender(SenderOptions{Name: "meter"}, record)
 		for _, v := range []any{1, 2, 3, "four", 5, 6} {
 			sender.Send(v)
 		}
 		six := h.expectBatch(7, 6, 1, false)
-		sender.expect("1 unknown", "2 saved", "3 lost", "4 refused", "5 saved")
+		sender.expect("1 saved", "2 saved", "3 lost", "4 refused", "5 saved")
 		h.refuse(six, body.Closed, false)
 		sender.Send(7)
 		sender.expect("6 unknown", "7 unknown")
