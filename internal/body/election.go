@@ -29,8 +29,8 @@ type election struct {
 	running bool
 	due     time.Duration
 	backoff time.Duration
-	// tried is set once this member has campaigned, and revived once a long backoff was cut short.
-	tried, revived bool
+	// tried is set once this member has campaigned.
+	tried bool
 }
 
 // leadingPeer returns the peer that claims to lead the highest term, if any.
@@ -99,7 +99,7 @@ func (m *Member) pollElection() {
 		m.resign()
 	}
 	if m.led() {
-		m.election = election{}
+		m.election, m.rollCall.lapsed = election{}, false
 		return
 	}
 	// An outgoing holder stands even if it has heard that it is out: its log may be the only one
@@ -169,9 +169,6 @@ func (m *Member) voted(granted bool) {
 		m.postpone()
 	case !m.election.tried && m.willing():
 		m.election.due = min(m.election.due, m.now)
-	case !m.election.revived && m.election.backoff >= maxBackoff/4:
-		// The candidate may have ignored this member's campaigns until now; see guardElections.
-		m.election.due, m.election.revived = min(m.election.due, m.now), true
 	}
 }
 

@@ -18,6 +18,8 @@ type presence struct {
 	Filling bool   `json:"filling,omitempty"`
 	Willing bool   `json:"willing,omitempty"`
 	Term    uint64 `json:"term,omitempty"`
+	// Lapsed says that the member has stopped waiting for a longer log; see guardElections.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// Leading is the term that the member leads, and Open says that it takes lines.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
@@ -77,6 +79,9 @@ func (m *Member) hear(p *peer, boot uint64, g greeting) {
 	if heard && !p.greeted {
 		p.greeted, p.greetedAt = true, m.now
 	}
+	if g.Lapsed && !before.Lapsed {
+		m.election = election{}
+	}
 	answer = m.examine(p) || answer
 	m.recollect(p)
 	if answer {
@@ -98,6 +103,7 @@ func (m *Member) presence() presence {
 	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
 		now.Ready, now.Filling, now.Willing = now.Started && !m.stalled(), r.Filling(), m.willing()
+		now.Lapsed = m.rollCall.lapsed
 	}
 	if m.leader != nil {
 		now.Leading, now.Open = m.leader.term, m.leader.tip != nil

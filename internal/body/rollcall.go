@@ -22,6 +22,9 @@ type rollCall struct {
 	floorUntil    time.Duration
 	// guarded is set from the roll call until the replica has caught up with a leader.
 	guarded bool
+	// lapsed is set from when the guard ran out of time instead, until there is a leader. The holders
+	// have been backing off from campaigns that the floor stopped, and must now start afresh.
+	lapsed bool
 }
 
 // examine checks a peer's greeting against this member's history and disk, and the other way
@@ -211,9 +214,7 @@ func (m *Member) guardElections(view *ledger.View) {
 	floor, leader := m.longestLog(view.Holders), m.leadingPeer()
 	caughtUp := m.leader != nil || leader != nil && m.saved() != nil && m.saved().Term == leader.greeting.Leading
 	if caughtUp || !view.Settings.StrictRollCall && m.due(m.rollCall.floorUntil) {
-		if m.replica.Last().Before(floor) {
-			m.election = election{} // it has been backing off from campaigns that the floor stopped
-		}
+		m.election, m.rollCall.lapsed = election{}, !caughtUp
 		m.rollCall.guarded, floor = false, replica.Position{}
 	}
 	m.replica.SetFloor(floor)
