@@ -1,8 +1,21 @@
 # What is left, and what was tried against it
 
-These targets are missed: p99 on loopback, CPU on two cores and with 60 Bodies, the peak, and memory without
-storage. [docs/performance.md](../docs/performance.md) has the figures. This is where the cost goes, and each
-design that was built against it. Those that lost were trial edits of main, and are not in the history.
+[docs/performance.md](../docs/performance.md) has today's figures. These targets are missed:
+
+| Target | Profile | Designs tried |
+|---|---|---|
+| p99 on loopback | [Below](#p99-on-loopback) | An exact gap between waves, more waves, a thrifty leader, rounds run in place |
+| CPU on two cores | [Below](#cpu-on-two-cores) | Raw system calls, a longer gap, rounds run in place, a thrifty leader, one thread |
+| CPU with 60 Bodies | [Below](#60-bodies), [values](values.md), [the log](log-path.md) | Shared buffers and paced collection; records in an arena; compressed entries and appended state |
+| The peak | [Below](#the-peak), [values](values.md#spreading-a-round) | Sharing the program between hosts; spreading a round over cores, in three ways |
+| Memory: 25 MiB without storage, and the leader's 50 over an hour | [Below](#memory), [a quiet host](idle.md#memory) | Less linked code, earlier and more frequent collection, giving memory back after a burst |
+| Idle CPU | [A quiet host](idle.md#cpu) | Rarer beats to idle clients, on a common grid; a detector that looks only when a beat is due |
+| The raised target for a pause | [Failure detection](failure-detection.md#whose-silence-is-it): it is nearly all the wait | Fixed and adaptive timeouts, pledges, and a margin of 80 ms, which meets it and was not kept |
+| The worst pause at a hand-over or return, above all with 1 GiB of state | **None yet** | **None yet** |
+| The raised targets for a kill, and for the worst pause on bad Wi-Fi | None for a kill. On Wi-Fi it is the detector's limit of 2 s. | For Wi-Fi, [shorter timeouts](failure-detection.md#the-options), which all gave false losses |
+
+The rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
+of main, and are not in the history.
 
 All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
 a quarter, so each table compares only runs that shared one. A cell lists every run. CPU is µs for each input, of the
@@ -32,7 +45,7 @@ was no quicker in a program of its own: 454 µs against 433. The exact gap's gai
 
 ## CPU on two cores
 
-The target is 110 µs, and we take 122 to 187, depending on the VM. A profile of both cores (`perf record -C`), as shares of their busy time:
+The target is 110 µs, and we took 122 to 187, depending on the VM. A profile of both cores (`perf record -C`), as shares of their busy time:
 
 | | Kernel | Go |
 |---|---|---|
@@ -77,7 +90,8 @@ client, with its generator and checker, takes 10 µs on its own.
 | Acknowledgements every 2 s | 41 | 97 | 310 | no |
 
 A wave brings about six values to each path, so every component's code and state is cold each time. Closing a gap of two
-would take records that are not allocated at all, which is another representation of values.
+would take records that are not allocated at all. [Those](values.md) and [a cheaper log](log-path.md) came later, and closed
+about half of it.
 
 ## The peak
 
@@ -94,10 +108,14 @@ host's CPU: 16 points in expressions, 12 in the rest of the runner, and 16 in th
 
 Sharing comes near 500,000, though not near twice NATS. But at 5,000 a second it cost 11% more of the hosts' CPU on two
 cores (129 to 149 µs against 119 to 130), and p99 was no better (5.3 and 5.1 ms against 5.1 and 4.5). A household lives at
-that end. Running one host's components in parallel was not built.
+that end. Running one host's components in parallel [came later](values.md#spreading-a-round), and only under load.
 
-The final runs found a peak of only 250,000 to 325,000. That is not a regression: commit `b070391` reached 237,000 on the
-same VM, in one run.
+The runs at the end of this round found a peak of only 250,000 to 325,000. That was not a regression: commit `b070391` reached
+237,000 on the same VM, in one run.
+
+**A wrong comparison.** The baseline's peak was long given as under 200,000, measured with its own `bodylab`. Under today's client and
+checker its hosts reach about the same peak as today's do, though they save less beyond it. So some of the gain that we credited to the
+hosts may have been the client's. The two `bodylab`s were not compared on one VM.
 
 ## Memory
 
