@@ -132,3 +132,13 @@ Neither can be closed, because those present see exactly what an honest reboot w
 
 The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in one place: it
 drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. Five holders, swaps and the real code are the simulator's job.
+
+## When the floor lifts
+
+A holder that has just started supports no candidate behind the longest log that it has heard of, for 3 s. With the roll call's
+second, that leaves one for everything else in promise 4. Meanwhile the others' campaigns fail, and their backoff grows to 2 s.
+
+The first cure let a holder cut its backoff short, once, on hearing from a candidate that was behind. Two seeds in 100,000 still failed:
+in one the restarted holder had no state and never campaigned, and in the other the two that answered split the vote and then
+waited the full backoff. The holder now says that its floor has lapsed, and all begin the election afresh. Those seeds had a leader
+after 4.0 and 3.8 s. Shortening the floor would also have done, but it is what holds back an image with a short log.

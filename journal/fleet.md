@@ -38,7 +38,7 @@ It is now repeated only after a refusal.
 What remains is that **an input that comes alone costs about 5 ms of CPU** across its Body, and 30 to 40 KB of disk
 writes, against 30 µs at full rate. It is dozens of messages, each waking a process, and several syncs. The fleet's
 33,000 quiet inputs a second cost about as much as 5 million at full rate. Pacing cannot help, since a host's 60 Bodies
-spread over 24 peers. The next step is to let acknowledgements wait for the next commit.
+spread over 24 peers. Letting acknowledgements wait for the next commit [saved only a ninth](log-path.md#a-wrong-guess).
 
 ## What the large runs broke
 

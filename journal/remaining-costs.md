@@ -11,10 +11,12 @@
 | Memory: 25 MiB without storage, and the leader's 50 over an hour | [Below](#memory), [a quiet host](idle.md#memory) | Less linked code, earlier and more frequent collection, giving memory back after a burst |
 | Idle CPU | [A quiet host](idle.md#cpu) | Rarer beats to idle clients, on a common grid; a detector that looks only when a beat is due |
 | The raised target for a pause | [Failure detection](failure-detection.md#whose-silence-is-it): it is nearly all the wait | Fixed and adaptive timeouts, pledges, and a margin of 80 ms, which meets it and was not kept |
-| The worst pause at a hand-over or return, above all with 1 GiB of state | **None yet** | **None yet** |
-| The raised targets for a kill, and for the worst pause on bad Wi-Fi | None for a kill. On Wi-Fi it is the detector's limit of 2 s. | For Wi-Fi, [shorter timeouts](failure-detection.md#the-options), which all gave false losses |
+| The worst pause at a hand-over or return | [Below](#hand-overs-and-returns) | A shorter hold on entries, a shorter stagger in elections, a client that searches again sooner |
+| The raised targets for a kill, and for the worst pause on bad Wi-Fi | For a kill, [mostly the wait for an input](#hand-overs-and-returns). On Wi-Fi it is the detector's limit of 2 s. | For Wi-Fi, [shorter timeouts](failure-detection.md#the-options), which all gave false losses |
 
-The rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
+The stall of up to 2.6 s when a host returns to 1 GiB of state is no target, and has not been profiled.
+
+But for its last section, the rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
 of main, and are not in the history.
 
 All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
@@ -136,3 +138,24 @@ Telling the kernel to drop the file's pages after start-up would lower the figur
 Short runs misled here. They show 46 MiB for the leader, but ten minutes on a busy machine took it to 57.
 
 Later savings of memory, and idle CPU, are in [What a quiet host costs](idle.md).
+
+## Hand-overs and returns
+
+The medians are near 10 ms, but three of 96 took 52 or 53 ms against a target of 50. Entries are held for up to 50 ms, so that was the first suspect.
+
+In the hosts' logs, a new leader followed the old one within 2 ms, and its plan 3 to 11 ms later. Yet the pause at a leader's hand-over was
+either about 12 ms or about 31. Each design ran 12 hand-overs with each of two or three seeds, at commit `6a71c60`, on a machine with little else to do. The first three ran side by side.
+
+| Design | Leaders' hand-overs of 28 to 38 ms | Worst hand-over of each run, ms | Worst return, ms |
+|---|---|---|---|
+| As it is | 5 of 18 | 34, 120, 32 | 8, 123, 29 |
+| Entries are held for 5 ms | 11 of 18 | 31, 120, 32 | 8, 122, 29 |
+| Holders campaign 10 ms apart, not 30 | 4 of 12 | 120, 38 | 121, 29 |
+| A client searches for a host again after 4 ms, not 20 | 0 of 12 | 47, 46 | 37, 26 |
+
+So the extra 20 ms appears to be the client's, which rests that long between two searches. No design moved the worst cases. The
+120 ms fell on the same trial of three separate Bodies at once, so it was the machine that stalled, most likely its one disk. None was kept. The last is worth taking up, once a host
+that hangs up right after its hello has some other way to slow a client down.
+
+In the first of those runs, "recovery" measured 64 ms at the median while the slowest delivery took 10. Recovery waits for every output to deliver
+a new value, and the quietest of 25 paths gets about 50 inputs a second. A kill's 58 ms is at that floor, so its raised target of 50 says more about the load than about the Body.
