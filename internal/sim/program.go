@@ -32,7 +32,7 @@ func (w *world) drawHabits() {
 }
 
 func (w *world) drawProgram() {
-	if w.result.Story == bulkStory {
+	if w.result.Story == bulkStory || w.result.Story == unevenStory {
 		w.drawBulkProgram()
 	} else {
 		w.drawWorkload()

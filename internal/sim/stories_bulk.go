@@ -10,7 +10,9 @@ import (
 // longer to carry than recovery may take.
 const (
 	bulkStory = "large-values"
-	bulkBytes = 256 << 10
+	// In unevenStory only one holder's links may be the slowest, so the others could leave it behind.
+	unevenStory = "large-values-uneven"
+	bulkBytes   = 256 << 10
 	// thinRate is in bytes a second. A link that is thinned twice has half of it.
 	thinRate = 80 << 10
 )
@@ -21,7 +23,9 @@ func (w *world) drawBulkProgram() {
 	w.must(err)
 	w.workload = paths.Enlarged(16, bulkBytes, paths.Inputs[0])
 	w.tuning.PieceBytes, w.tuning.WindowBytes, w.tuning.UnsavedBytes = 1<<10, 16<<10, 128<<10
-	w.tuning.KeptLogBytes = bulkBytes
+	if w.result.Story == unevenStory {
+		w.tuning.KeptLogBytes = bulkBytes
+	}
 }
 
 // largeValues loses hosts while large values fill the links. The other path must recover in time,
@@ -30,8 +34,10 @@ func (w *world) largeValues() {
 	resume := w.excuseBulk()
 	for range 3 {
 		w.awaitLevelLogs()
-		// If only one holder's links are the slowest, the others could leave it behind.
-		slowest := pick(&w.timeline, w.machines, []*machine{w.follower()})
+		slowest := w.machines
+		if w.result.Story == unevenStory {
+			slowest = pick(&w.timeline, w.machines, []*machine{w.follower()})
+		}
 		widen := w.bring("thin links", all(w.impair(w.machines, w.machines, thinning), w.impair(w.machines, slowest, thinning)))
 		w.wait(w.between(time.Second, 5*time.Second))
 		victim := pick(&w.timeline, w.victim(), w.hostOf(workload.Fold))
