@@ -3,7 +3,6 @@ package body
 import (
 	"bytes"
 	"encoding/json"
-	"sync"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
@@ -102,15 +101,11 @@ type line struct {
 	term, id uint64
 
 	sent, received uint64
-	// out is nil between messages, and otherwise began as the buffer in draft.
+	// out is nil between messages, and otherwise borrowed.
 	out, scratch []byte
-	draft        *[]byte
 
 	carrier
 }
-
-// drafts holds buffers to gather messages in. One that is sent is a copy of just the right size.
-var drafts = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *line) put(kind, number uint64, payload []byte) {
 	l.begin(kind, number, len(payload))
@@ -124,8 +119,7 @@ func (l *line) begin(kind, number uint64, size int) {
 	}
 	if l.out == nil {
 		l.sent++
-		l.draft = drafts.Get().(*[]byte)
-		l.out = wire.AppendUints(l.member.beginMessage((*l.draft)[:0], l.kind), l.term, l.id, l.sent)
+		l.out = wire.AppendUints(l.member.beginMessage(wire.Borrow(), l.kind), l.term, l.id, l.sent)
 	}
 	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
 }
@@ -151,11 +145,12 @@ func (l *line) flush() {
 	if message == nil {
 		return
 	}
-	if cap(message) <= 2*messageBytes {
-		*l.draft, message = message, bytes.Clone(message)
+	// The receiver keeps the message, so it gets a copy of just the right size unless that is dear.
+	if len(message) <= 2*messageBytes {
+		message = bytes.Clone(l.out)
+		wire.GiveBack(l.out)
 	}
-	drafts.Put(l.draft)
-	l.out, l.draft = nil, nil
+	l.out = nil
 	l.member.send(l.peer, message, false)
 }
 

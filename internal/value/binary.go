@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // The binary form, by type:
@@ -154,7 +156,7 @@ func (r *reader) value(t *Type) Value {
 	case KindFloat:
 		return Float(r.float())
 	case KindString:
-		return String(view(r.text()))
+		return String(wire.View(r.text()))
 	case KindBytes:
 		return Bytes(r.text())
 	case KindBool:

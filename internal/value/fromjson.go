@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // ParseJSON reads one JSON value of type t. It is as strict as FromJSON.
@@ -138,7 +140,7 @@ func (s *scanner) number(t *Type) error {
 	if err != nil {
 		return err
 	}
-	digits := view(raw)
+	digits := wire.View(raw)
 	if t.kind == KindFloat {
 		f, err := strconv.ParseFloat(digits, 64)
 		if err != nil {
@@ -173,7 +175,7 @@ func (s *scanner) text(t *Type) error {
 		s.setCount(start, len(s.out)-start-1)
 		return nil
 	}
-	v, err := t.ParseText(view(raw))
+	v, err := t.ParseText(wire.View(raw))
 	if err == nil {
 		s.out = t.Append(s.out, v)
 	}
@@ -211,7 +213,7 @@ func (s *scanner) record(t *Type) error {
 		} else if !more {
 			return s.complete(t, start, base)
 		}
-		i, known := t.FieldIndex(view(name))
+		i, known := t.FieldIndex(wire.View(name))
 		if !known {
 			return fmt.Errorf("unknown field %.40q (the fields are: %s)", name, brief(strings.Join(t.FieldNames(), ", ")))
 		}
@@ -261,7 +263,7 @@ func (s *scanner) entries(t *Type) error {
 		if !utf8.Valid(key) {
 			return errNotUTF8
 		}
-		s.out = appendText(s.out, view(key))
+		s.out = appendText(s.out, wire.View(key))
 		if err := s.value(t.elem); err != nil {
 			return AtField(string(key), err)
 		}

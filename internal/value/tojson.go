@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
+
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // AppendJSON appends v, which must have type t, as one line of JSON.
@@ -114,7 +116,7 @@ func (p *printer) text(text []byte) {
 		text = bytes.ToValidUTF8(text, []byte("\uFFFD"))
 	}
 	if plainPrefix(text) < len(text) {
-		p.escape(view(text))
+		p.escape(wire.View(text))
 		return
 	}
 	p.out = append(append(append(p.out, '"'), text...), '"')

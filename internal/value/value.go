@@ -262,6 +262,3 @@ func (v Value) Clone() Value {
 	}
 	return v
 }
-
-// view returns b as a string without a copy. b must not change while the string is in use.
-func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
