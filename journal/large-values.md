@@ -99,6 +99,9 @@ Forgiving every such round let queues grow: in `bulk-losses` at 100 Mbit/s small
 Keeping a wide window for 750 ms after its last use halved the forced failures (11 to 6 of 1,200), but broke `large-values` for 2 seeds in 400, and was not kept.
 Unforced, about one seed in 100,000 still fails, such as 123764.
 
+The second column is of a form of the story that had been given faster links and more kept log after it failed; it is now `large-values-uneven`.
+With its first links and log again, `large-values` fails for 1 seed in 1,100.
+
 The first column is not zero; the story's promise came first. Removing the trade-off would take pieces that travel outside the log, so that a plan could overtake them.
 
 A client that tired of waiting offered the same batch through another host, and both copies travelled to the end. The leader now
