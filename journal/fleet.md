@@ -50,6 +50,16 @@ spread over 24 peers. Letting acknowledgements wait for the next commit [saved o
 | Plans by untouched Bodies | Not reproduced. A host that was 2 s behind took its own disk for stalled, which would do it, and no longer does | |
 | Seconds of delay on the return | Long turns of draining Bodies; and checkpoints that all fell due together | [Catching up](catch-up.md#the-mass-return) |
 
+## Dealing processes to machines
+
+Processes were first dealt out in turn. That was fair with 18 to a machine, but the full-size run has four. Measured one by one at full rate, a process
+with storage cost 1.1 to 2.6 times the average, and one without 0.03 to 0.2. So a machine with three of the first kind would have had
+half as much again as one with two, on machines that were expected to be 85% busy on average.
+
+Each process now has an estimated cost, from its offers and its Bodies. The dearest are dealt first, each to the least busy machine, and
+clients fill what is left. By that estimate, 250 machines are within 2% of each other. The first version put all three members of one Body on
+the same machine, which an existing test caught; neighbours now go to different machines.
+
 ## The fleet on two cores
 
 The 300-Body storm needs about 8 cores at 1 to 10 inputs a second. On 2 it fell seconds behind, and 15 recoveries took

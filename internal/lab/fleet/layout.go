@@ -52,10 +52,12 @@ type layout struct {
 
 // site is the place of one host process.
 type site struct {
-	number, machine int
-	offers          []string
-	homes           []*home
-	outages         []outage
+	number, neighbourhood int
+	// slot is its place among the processes of its machine.
+	machine, slot int
+	offers        []string
+	homes         []*home
+	outages       []outage
 	// across holds the sites that a split cuts this one off from.
 	across []*site
 }
@@ -75,7 +77,6 @@ func newLayout(config Config) *layout {
 	l := &layout{Config: config}
 	random := l.random("layout", 0)
 	l.placeSites(random)
-	driven := make([]float64, l.Machines)
 	for number := range l.Bodies {
 		h := &home{number: number, rate: l.Rate, shape: workload.Reference}
 		if number >= l.Full {
@@ -83,12 +84,12 @@ func newLayout(config Config) *layout {
 			h.shape = []workload.Shape{workload.Reference, workload.Mixed}[random.IntN(2)]
 		}
 		h.members = drawMembers(random, l.neighbourhoods[number%len(l.neighbourhoods)])
-		h.chooseFounder(driven)
 		for _, s := range h.members {
 			s.homes = append(s.homes, h)
 		}
 		l.homes = append(l.homes, h)
 	}
+	l.deal()
 	l.schedule(l.random("faults", 0))
 	return l
 }
@@ -98,16 +99,15 @@ func (l *layout) random(purpose string, number int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(derive(l.Seed, purpose, number)))
 }
 
-// placeSites deals the processes out to the machines, so that neighbourhoods span them.
+// placeSites gives each process a neighbourhood and what it offers.
 func (l *layout) placeSites(random *rand.Rand) {
 	l.neighbourhoods = make([][]*site, max(1, l.Processes/Neighbourhood))
 	for number := range l.Processes {
-		s := &site{number: number, machine: number % l.Machines}
-		// Three in five store, on every machine and in every neighbourhood.
-		if (number/l.Machines+s.machine)%5 < 3 {
+		at := number * len(l.neighbourhoods) / l.Processes
+		s := &site{number: number, neighbourhood: at}
+		if number%5 < 3 {
 			s.offers = []string{"storage"}
 		}
-		at := number * len(l.neighbourhoods) / l.Processes
 		l.sites, l.neighbourhoods[at] = append(l.sites, s), append(l.neighbourhoods[at], s)
 	}
 	for _, sites := range l.neighbourhoods {
@@ -135,17 +135,6 @@ func drawMembers(random *rand.Rand, sites []*site) []*site {
 			size++ // in this neighbourhood, so few cannot offer everything
 		}
 	}
-}
-
-// chooseFounder spreads the work of loading and checking, which driven holds by machine.
-func (h *home) chooseFounder(driven []float64) {
-	for i, s := range h.members {
-		if first := h.members[0]; s.stores() && (!first.stores() || driven[s.machine] < driven[first.machine]) {
-			h.members[0], h.members[i] = s, first
-		}
-	}
-	const likeOneMore = 300 // inputs a second, since they travel in batches
-	driven[h.members[0].machine] += 1 + h.rate/likeOneMore
 }
 
 // name is what the Body calls its member on a site, after so many replacements of that site's host.

@@ -62,6 +62,21 @@ func TestStormIsAsStated(t *testing.T) {
 	}
 }
 
+func TestMachinesAreEquallyBusy(t *testing.T) {
+	l := newLayout(Config{Seed: 1, Scenario: Calm, Bodies: 12_000, Processes: 1000, Machines: 250, Full: 12_000, Rate: 5000})
+	busy, places := make([]float64, l.Machines), map[[2]int]bool{}
+	for _, s := range l.sites {
+		busy[s.machine] += s.cost()
+		places[[2]int{s.machine, s.slot}] = true
+	}
+	for _, h := range l.homes {
+		busy[h.members[0].machine] += clientCost * h.size()
+	}
+	if most, least := slices.Max(busy), slices.Min(busy); most > 1.02*least || len(places) != l.Processes {
+		t.Errorf("the busiest machine has %.2f times the work of the idlest, and %d processes have a port", most/least, len(places))
+	}
+}
+
 func TestEveryProcessHasItsTurn(t *testing.T) {
 	for scenario, least := range map[Scenario]int{Restart: 1000, Churn: 980} {
 		if n := count(fullSize(scenario).sites, func(s *site) bool { return len(s.outages) == 1 }); n < least {

@@ -100,7 +100,7 @@ func (b *boot) heap(ctx context.Context) (int64, error) {
 // profile returns where to write a kind of profile, or nothing if none is wanted of this process.
 func (p *process) profile(kind string) string {
 	const profiled = 5 // which covers hosts with storage and without
-	if p.run.Profiles == "" || p.number/p.run.Machines >= profiled {
+	if p.run.Profiles == "" || p.slot >= profiled {
 		return ""
 	}
 	return filepath.Join(p.run.Profiles, fmt.Sprintf("h%d.%s.pprof", p.number, kind))

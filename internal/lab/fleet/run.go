@@ -113,7 +113,7 @@ func (r *run) dirOf(s *site) string { return filepath.Join(r.Dir, fmt.Sprint("h"
 
 func (r *run) addr(s *site) string {
 	first := r.Addrs[s.machine]
-	return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(s.number/r.Machines)).String()
+	return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(s.slot)).String()
 }
 
 // each does something for every item, a few at a time.
