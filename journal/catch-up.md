@@ -32,6 +32,11 @@ back-offs nor the 10 s wait mattered, since the owner's removal ends that wait.
 The heir displaces only a seat that was retired or removed. A holder that is merely silent may return with all its data, which
 is worth more than an empty seat.
 
+At first the swap did not even wait for the heir to write its seat, and the figures above are from then. The simulator found
+the fault in that: an heir whose disk is stalled is shown as a holder, loses the seat when it is killed, and the next loss stops
+a Body that claimed to survive one. The swap now waits for the heir's greeting to show the seat, which costs one sync and one
+round trip, and still not for the copy. The story `stalled-heir` failed 90 of 101 seeds before, and none of 401 after.
+
 A later run, with a storm on the same disk and before joins were concurrent, still had a replacement of 30 s. No schedule of
 work helps a Body that has no majority.
 

@@ -33,7 +33,8 @@ type reseater struct {
 }
 
 // fitness orders seats by how much they are wanted as holders. A seat with no data yet beats one
-// that is gone for good: it can vote, so the Body outlives another loss during the copy.
+// that is gone for good: it can vote, so the Body outlives another loss during the copy. It must
+// be ready, and so on its disk, or a restart would lose it.
 type fitness int
 
 const (
@@ -43,7 +44,7 @@ const (
 	silent                  // a holder that has been quiet for a while
 	gone                    // a holder that has been quiet for minutes
 	unwanted                // a holder that is ready, but whose member stops storing
-	behind                  // a learner that is in touch, and still catching up
+	behind                  // a learner that is ready, and still catching up
 	useless                 // a holder that is neither wanted nor ready, as in a retired seat
 )
 
@@ -96,13 +97,12 @@ func (l *leader) review() (seats []seat) {
 		if !ready {
 			absent[id] = l.absentSince(id, member)
 		}
-		newcomer := wanted && l.newcomer(member)
-		if newcomer && votes && match == 0 {
+		if wanted && ready && votes && match == 0 && l.newcomer(member) {
 			l.filling, l.seatsDue = append(l.filling, id), min(l.seatsDue, m.now+seatsInterval)
 		}
 		switch quiet := m.now - absent[id]; {
-		case !votes && (!wanted || !ready && !newcomer || l.leaving(member)):
-		case !votes && ready && flowing && match >= l.reviewedIndex && match > 0:
+		case !votes && (!wanted || !ready || l.leaving(member)):
+		case !votes && flowing && match >= l.reviewedIndex && match > 0:
 			seats = append(seats, seat{id, standby, dialOnly})
 		case !votes:
 			seats, l.seatsDue = append(seats, seat{id, behind, dialOnly}), min(l.seatsDue, m.now+seatsInterval)
@@ -138,11 +138,10 @@ func (l *leader) absentSince(seat uint64, member *ledger.Member) time.Duration {
 	return l.member.now
 }
 
-// newcomer reports whether the boot that was given a member's seat is in touch, and can vote
-// as soon as it has heard of that.
+// newcomer reports whether the boot that was given a member's seat is in touch.
 func (l *leader) newcomer(member *ledger.Member) bool {
 	p := l.member.peer(member.Key)
-	return p != nil && p.present() && p.boot == member.SeatBoot && (p.greeting.Ready || !p.greeting.Started)
+	return p != nil && p.present() && p.boot == member.SeatBoot
 }
 
 func (l *leader) leaving(member *ledger.Member) bool {

@@ -86,6 +86,7 @@ var stories = append([]story{
 	{"broken-copy", 3, 3, (*world).brokenCopy},
 	{"loss-during-copy", 3, 3, (*world).lossDuringCopy},
 	{"troubled-heir", 3, 3, (*world).troubledHeir},
+	{"stalled-heir", 3, 3, (*world).stalledHeir},
 	{"copy-outlasts-loss", 3, 3, (*world).copyOutlastsLoss},
 	{"retire-beside-heirs", 5, 5, (*world).retireBesideHeirs},
 	{"elections-before-swap", 5, 4, (*world).electionsBeforeSwap},
