@@ -154,8 +154,9 @@ either about 12 ms or about 31. Each design ran 12 hand-overs with each of two o
 | A client searches for a host again after 4 ms, not 20 | 0 of 12 | 47, 46 | 37, 26 |
 
 So the extra 20 ms appears to be the client's, which rests that long between two searches. No design moved the worst cases. The
-120 ms fell on the same trial of three separate Bodies at once, so it was the machine that stalled, most likely its one disk. None was kept. The last is worth taking up, once a host
-that hangs up right after its hello has some other way to slow a client down.
+120 ms fell on the same trial of three separate Bodies at once, so it was the machine that stalled, most likely its one disk. None was kept as it stood.
+The client now makes up to four searches without a pause, and only then one every 20 ms, which still slows it against a host that
+hangs up right after its hello.
 
 In the first of those runs, "recovery" measured 64 ms at the median while the slowest delivery took 10. Recovery waits for every output to deliver
 a new value, and the quietest of 25 paths gets about 50 inputs a second. A kill's 58 ms is at that floor, so its raised target of 50 says more about the load than about the Body.

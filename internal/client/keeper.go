@@ -22,6 +22,8 @@ const (
 
 	minPause = 20 * time.Millisecond
 	maxPause = 500 * time.Millisecond
+	// searchBurst searches may come without a pause, because a hand-over takes several.
+	searchBurst = 4
 	// maxSpacing bounds the time between searches while the host answers but has no majority.
 	maxSpacing = 2 * time.Second
 )
@@ -29,6 +31,7 @@ const (
 // keep sees to it that there is a link, and to the best host that can be found.
 func (c *Client) keep() {
 	var troubled, searched time.Time
+	var searches throttle
 	pause := minPause
 	for c.ctx.Err() == nil {
 		c.mu.Lock()
@@ -55,7 +58,7 @@ func (c *Client) keep() {
 			c.rest(time.After(wait))
 			continue
 		}
-		time.Sleep(minPause - time.Since(searched)) // in case a host hangs up as soon as it says hello
+		searches.wait() // in case a host hangs up as soon as it says hello
 		first := searched.IsZero()
 		searched = time.Now()
 		found, err := c.search(first)
@@ -67,6 +70,17 @@ func (c *Client) keep() {
 			pause = min(2*pause, maxPause)
 		}
 	}
+}
+
+// throttle keeps searches minPause apart, once a burst is used up.
+type throttle struct{ next time.Time }
+
+func (t *throttle) wait() {
+	if rested := time.Now().Add(-(searchBurst - 1) * minPause); t.next.Before(rested) {
+		t.next = rested
+	}
+	time.Sleep(time.Until(t.next))
+	t.next = t.next.Add(minPause)
 }
 
 func (c *Client) rest(until <-chan time.Time) {
