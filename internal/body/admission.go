@@ -93,7 +93,7 @@ func (l *leader) refuse(send ledger.Send, again bool) string {
 func (l *leader) lags(c int) bool {
 	node := l.tip.Graph.Nodes[c]
 	return node.Inbox != ledger.None &&
-		(l.tip.Flows[node.Inbox].Head-l.tip.Cursors[node.In+node.Ins-1] >= lagValues || l.saved.Backlog(node.Inbox) >= lagBytes)
+		(l.tip.Flows[node.Inbox].Head-l.tip.Cursors[node.In+node.Ins-1] >= lagValues || l.saved.RoughBacklog(node.Inbox) >= lagBytes)
 }
 
 func (l *leader) pollAdmission() {

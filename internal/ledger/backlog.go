@@ -30,7 +30,7 @@ type stock struct {
 	recent chunks
 	// expired is the last value known to have outlived the outbox's keep time.
 	expired uint64
-	// The first stored value past measuredAt is at offset measured.
+	// The stored chunk that holds value measuredAt starts at offset measured.
 	measuredAt uint64
 	measured   int64
 }
@@ -190,6 +190,16 @@ func (l *Ledger) Backlog(stream int) int64 {
 		})
 	}
 	return s.Added - s.measured
+}
+
+// RoughBacklog is Backlog without the disk. It takes the values that still wait to be of the
+// same mean size as those since the last measure.
+func (l *Ledger) RoughBacklog(stream int) int64 {
+	s, floor, head := &l.stocks[stream], l.unneeded(stream), l.Flows[stream].Head
+	if floor >= s.Stored {
+		return l.Backlog(stream)
+	}
+	return (s.Added - s.measured) / int64(head+1-max(s.measuredAt, 1)) * int64(head-floor)
 }
 
 func (l *Ledger) keepDoubt(stream int, seq uint64) {

@@ -193,10 +193,14 @@ func (l *Ledger) EndCheckpoint(c *Checkpoint) {
 	for stream := range l.stocks {
 		if change, ok := written[l.Flows[stream].ID]; ok {
 			s := &l.stocks[stream]
-			s.Cleared, s.measuredAt = max(s.Cleared, change.floor), 0
-			if len(change.add) > 0 {
-				s.Stored = change.add[len(change.add)-1].Last()
+			s.Cleared = max(s.Cleared, change.floor)
+			if len(change.add) == 0 {
+				continue
 			}
+			if change.floor == s.Stored { // nothing older waits
+				s.measuredAt, s.measured = change.add[0].First, change.offset
+			}
+			s.Stored = change.add[len(change.add)-1].Last()
 		}
 	}
 	l.Tidy()
