@@ -29,6 +29,21 @@ One bit tells these ids from a source's, so a host no longer needs an up-to-date
 | Hold every outcome until the cursor is reached | A caller that waits for each outcome before it sends the next would hang. |
 | **Checksums at 1, 2, 4, 8… and at the cursor** | Chosen. A million values take 21 numbers. |
 
-The client holds outcomes until the next checksum, but only while values keep coming. So another file is caught at its first
-line. If the values pause, outcomes are given before they are checked; that is the price of not hanging. The run still fails at the
-next checksum, or at its end if it never reaches one.
+The client holds outcomes until the next checksum, so another file is caught at its first line.
+
+## Outcomes that cannot wait
+
+At first, held values were called `saved` when the input paused, when 16,384 were held, at a `Flush`, and before a bad line. The run
+failed later, but a script that acts on each line had been told a falsehood. Now only a matching checksum says `saved`.
+
+| Option | Why not |
+|---|---|
+| Say `unknown` in those four cases | An honest rerun of a long file, or through a slow pipe, would fail. |
+| A checksum every 16,384 values | Grows without bound, and does nothing for a pause. |
+| Wait without limit | A caller that waits for each outcome would hang. |
+| **Count the held values, and say `unknown` after a pause of the whole timeout** | Chosen. A caller in lockstep waits that long once. |
+
+Line numbers are kept as evenly spaced stretches, and a held line gives up its turn for large values, so memory does not grow with the file.
+The price is that a caller in lockstep learns `saved` only at the checksums. The last of those is the value that it is likely to be unsure of.
+
+The checksum was a CRC-32 of the values' bytes end to end. It is now 64 bits of a SHA-256 chain, which also tells where each value ends.

@@ -16,9 +16,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/value"
 )
 
-// linesAhead bounds the lines that have been read but whose outcomes have not been printed.
-const linesAhead = 1 << 15
-
 // Printer takes outcomes or deliveries, and may hold them until Flush.
 type Printer[T any] interface {
 	Print(T) error
@@ -40,7 +37,7 @@ func (c *Client) SendLines(ctx context.Context, input string, options SenderOpti
 	defer cancel(nil)
 	f := &feed{
 		client: c, input: input, options: options,
-		labels: make(chan label, linesAhead), outcomes: make(chan Outcome, linesAhead+1),
+		labels: numbering{shrunk: newSignal()}, outcomes: make(chan Outcome, linesAhead+1),
 	}
 	f.options.OnOutcome = func(o Outcome) { f.outcomes <- o }
 	if err := f.open(ctx); err != nil && !transient(err) {
@@ -71,12 +68,14 @@ type feed struct {
 	input   string
 	options SenderOptions
 	sender  *Sender
-	// Without a sender, failure says why, and count how many values have gone without.
+	// Without a sender, failure says why.
 	failure error
 	tried   time.Time
-	count   uint64
+	// count is the number of the last value.
+	count uint64
 
-	labels   chan label
+	labels numbering
+	// outcomes fills up only at the end of a replay's long wait, when nothing is in flight.
 	outcomes chan Outcome
 }
 
@@ -110,9 +109,12 @@ func (f *feed) run(ctx context.Context, groups <-chan lineGroup) error {
 }
 
 func (f *feed) send(ctx context.Context, line line) {
-	select {
-	case f.labels <- line.label:
-	case <-ctx.Done():
+	replayed := f.sender != nil && f.count < f.sender.earlier.Cursor
+	if replayed { // Its outcome may need later lines, which need the turn.
+		defer line.endTurn()
+		line.done = nil
+	}
+	if !f.labels.add(ctx, line.label, replayed) {
 		return
 	}
 	if f.sender == nil && time.Since(f.tried) > time.Second {
@@ -121,7 +123,6 @@ func (f *feed) send(ctx context.Context, line line) {
 	switch {
 	case f.sender != nil:
 		f.sender.send(line.text, line.flaw)
-		return
 	case f.options.Name != "":
 		f.outcomes <- Outcome{Outcome: Unknown, Reason: "an earlier run may have saved it: " + f.failure.Error()}
 	default:
@@ -133,7 +134,7 @@ func (f *feed) send(ctx context.Context, line line) {
 // print drains the outcomes even after out has failed, so that nobody waits for it.
 func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 	for outcome := range f.outcomes {
-		label := <-f.labels
+		label := f.labels.take()
 		outcome.N = label.number
 		label.endTurn()
 		if err != nil {

@@ -121,12 +121,15 @@ func (s *Sender) enqueue(n uint64, typ *value.Type, encoded []byte) {
 	s.client.schedule(s)
 }
 
-func (s *Sender) enqueueDecided(n uint64, v verdict) {
+func (s *Sender) enqueueDecided(first, count uint64, v verdict) {
+	if count == 0 {
+		return
+	}
 	b := s.tail()
 	if b == nil || !b.done || b.typ != nil || b.verdict.fate != v.fate || b.verdict.reason != v.reason {
-		b = s.push(&batch{first: n, sealed: true, done: true, verdict: v})
+		b = s.push(&batch{first: first, sealed: true, done: true, verdict: v})
 	}
-	b.count++
+	b.count += int(count)
 	if b == s.queue[0] {
 		s.client.chores.raise()
 	}
@@ -295,6 +298,7 @@ func (s *Sender) end(v verdict) {
 		return
 	}
 	s.ended = &v
+	s.releaseUnchecked()
 	for _, b := range s.queue {
 		if v.fate == Unknown && !b.done {
 			s.suspect(b)
@@ -316,7 +320,7 @@ func (s *Sender) tend(now time.Time) bool {
 	if refusal == ErrClosed {
 		s.end(verdict{fate: Refused, reason: refusal.Reason})
 	}
-	s.releaseIfStill()
+	s.releaseIfStill(now)
 	for _, b := range s.queue {
 		b.sealed = true
 		switch {

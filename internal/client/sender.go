@@ -41,6 +41,7 @@ type Outcome struct {
 type SenderOptions struct {
 	// Name makes the sender outlive this process. Opened again and given the same values from
 	// the first on, it duplicates nothing and settles what was unknown. Other values are turned down.
+	// The earlier values are compared in stretches, so give them all before waiting for an outcome.
 	Name string
 	// Timeout bounds the wait for each value's outcome. The default is DefaultTimeout.
 	Timeout time.Duration
@@ -172,7 +173,7 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 	} else if v := s.prejudge(flaw); v == nil {
 		s.enqueue(n, typ, encoded)
 	} else {
-		s.enqueueDecided(n, *v)
+		s.enqueueDecided(n, 1, *v)
 	}
 	_, tended := c.streams[s]
 	c.mu.Unlock()
@@ -236,7 +237,8 @@ func (s *Sender) announce() {
 	c.mu.Unlock()
 }
 
-// Flush waits until every value sent so far has had its outcome.
+// Flush waits until every value sent so far has had its outcome. For a named sender's earlier
+// values that cannot be compared without later ones, that is Unknown.
 func (s *Sender) Flush(ctx context.Context) error {
 	c := s.client
 	defer context.AfterFunc(ctx, func() {
@@ -246,7 +248,7 @@ func (s *Sender) Flush(ctx context.Context) error {
 	})()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.release(s.last)
+	s.releaseUnchecked()
 	for last := s.last; s.announced < last; s.room.Wait() {
 		if err := ctx.Err(); err != nil {
 			return err

@@ -14,7 +14,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 type watchedSender struct {
@@ -204,45 +203,15 @@ func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
 	})
 }
 
-func TestANamedSenderThatTheLogHasPartlyForgottenIsNotVouchedFor(t *testing.T) {
-	play(t, func(s *stage) {
-		record := ledger.Sender{ID: 7, Cursor: 2, Forgotten: 1, Digest: &ledger.Digest{TypeTag: ledger.TypeTag("int")}}
-		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, record)
-		sender.Send(1)
-		sender.Send(2)
-		sender.expect("1 unknown", "2 unknown")
-	})
-}
-
-func TestANamedSenderAnswersFromTheLog(t *testing.T) {
+func TestAReceiptThatHasForgottenAValueLeavesItUnknown(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		digest := &ledger.Digest{TypeTag: ledger.TypeTag("int")}
-		for _, saved := range []int64{1, 2, 5} {
-			digest.Add(wire.AppendInt(nil, saved))
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		for n := range uint64(2) {
+			sender.Send(n)
+			h.receipt(h.expectBatch(7, n+1, 1, false), body.Receipt{Forgotten: 1})
 		}
-		record := ledger.Sender{ID: 7, Cursor: 5, Digest: digest, Skipped: []ledger.Range{{First: 3, Last: 4}}}
-		sender := h.sender(SenderOptions{Name: "meter"}, record)
-		for _, v := range []any{1, 2, 3, "four", 5, 6} {
-			sender.Send(v)
-		}
-		six := h.expectBatch(7, 6, 1, false)
-		sender.expect("1 saved", "2 saved", "3 lost", "4 refused", "5 saved")
-		h.refuse(six, body.Closed, false)
-		sender.Send(7)
-		sender.expect("6 unknown", "7 unknown")
-	})
-}
-
-func TestAnIdleClientStillAnswersForARepeatedValue(t *testing.T) {
-	play(t, func(s *stage) {
-		h := s.host("a", true)
-		digest := &ledger.Digest{TypeTag: ledger.TypeTag("int")}
-		sender := h.sender(SenderOptions{Name: "meter"}, ledger.Sender{ID: 7, Cursor: 5, Digest: digest})
-		h.idle()
-		sender.Send(1)
-		time.Sleep(3 * tick)
-		sender.expect("1 saved")
+		sender.expect("1 unknown", "2 saved")
 	})
 }
 

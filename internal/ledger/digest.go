@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"hash/crc32"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 )
@@ -12,12 +13,18 @@ type Digest struct {
 	// TypeTag is that of the values.
 	TypeTag uint32 `json:"type"`
 	// Sum covers the saved values up to the sender's cursor, and Marks[i] those up to number 1<<i.
-	Sum   uint32   `json:"sum"`
-	Marks []uint32 `json:"marks,omitempty"`
+	Sum   uint64   `json:"sum"`
+	Marks []uint64 `json:"marks,omitempty"`
 }
 
 // Add takes in the next saved value, in binary form.
-func (d *Digest) Add(value []byte) { d.Sum = crc32.Update(d.Sum, crc32.IEEETable, value) }
+func (d *Digest) Add(value []byte) {
+	var scratch [sha256.Size]byte
+	hash := sha256.New()
+	hash.Write(binary.LittleEndian.AppendUint64(scratch[:0], d.Sum))
+	hash.Write(value)
+	d.Sum = binary.LittleEndian.Uint64(hash.Sum(scratch[:0]))
+}
 
 // reach notes that every value up to cursor has been added or skipped.
 func (d *Digest) reach(cursor uint64) {
@@ -34,7 +41,7 @@ func (d *Digest) clone() *Digest {
 }
 
 // SumAt returns what the Digest's Sum was after value n, if that is kept.
-func (s *Sender) SumAt(n uint64) (sum uint32, kept bool) {
+func (s *Sender) SumAt(n uint64) (sum uint64, kept bool) {
 	switch mark := bits.TrailingZeros64(n); {
 	case s.Digest == nil:
 	case n == s.Cursor:
