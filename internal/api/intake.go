@@ -19,8 +19,8 @@ const (
 	largeLines = 2
 	// A client that has its turn loses its connection if it then sends nothing for stallTime.
 	stallTime = 10 * time.Second
-	// A line's turn lapses after lineTime, since a client that reads no outcomes would never end it.
-	lineTime = time.Minute
+	// A turn lapses after turnTime, since a client that trickles, or reads no outcomes, might never end it.
+	turnTime = time.Minute
 )
 
 // intake bounds the memory that a host gives to large values on their way in. Clients take turns
@@ -31,21 +31,25 @@ func newIntake() intake {
 	return intake{semaphore.NewWeighted(frameRoom), semaphore.NewWeighted(largeLines)}
 }
 
-// awaitFrame waits for room for a frame. The room is given back by done, or once over is closed.
-func (in intake) awaitFrame(ctx context.Context, size int, over <-chan struct{}) (done func(), err error) {
-	weight := int64(min(size, frameRoom))
-	if err := in.frames.Acquire(ctx, weight); err != nil {
+// awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.
+func (in intake) awaitFrame(ctx context.Context, size int, memberOver <-chan struct{}) (done func(), err error) {
+	return takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
+}
+
+// takeTurn waits for room, and keeps it until done is called, over is closed or the turn lapses.
+func takeTurn(ctx context.Context, room *semaphore.Weighted, weight int64, over <-chan struct{}) (done func(), err error) {
+	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	answered := make(chan struct{})
+	turn, done := context.WithTimeout(context.Background(), turnTime)
 	go func() {
 		select {
-		case <-answered:
+		case <-turn.Done():
 		case <-over:
 		}
-		in.frames.Release(weight)
+		room.Release(weight)
 	}()
-	return func() { close(answered) }, nil
+	return done, nil
 }
 
 // guardedReader calls cut if a Read stalls while others may be waiting for its turn to end.
@@ -69,13 +73,9 @@ type lineSource struct {
 }
 
 func (s *lineSource) AwaitTurn(ctx context.Context) (done func(), err error) {
-	if err := s.intake.lines.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	s.hasTurn = true
-	ctx, done = context.WithTimeout(ctx, lineTime)
-	context.AfterFunc(ctx, func() { s.intake.lines.Release(1) })
-	return done, nil
+	done, err = takeTurn(ctx, s.intake.lines, 1, ctx.Done())
+	s.hasTurn = err == nil
+	return done, err
 }
 
 func (s *lineSource) Read(p []byte) (int, error) {

@@ -18,7 +18,7 @@ import (
 
 // uploader is a client that sends a frame of size bytes, or only its start, and a session that
 // reads it. The frame's done goes to read.
-func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func()) {
+func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func()) io.Writer {
 	s, _ := beating(t)
 	near, far := io.Pipe()
 	s.ctx, s.life, s.intake = t.Context(), &host.Life{}, in
@@ -35,6 +35,7 @@ func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func())
 		}
 	}()
 	synctest.Wait()
+	return far
 }
 
 func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
@@ -68,6 +69,29 @@ func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 	})
 }
 
+func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, read := newIntake(), make(chan func(), 1)
+		for range 2 {
+			far := uploader(t, in, shape.MaxValueBytes, false, read)
+			go func() {
+				for err := error(nil); err == nil; _, err = far.Write([]byte{0}) {
+					select {
+					case <-time.After(stallTime / 2):
+					case <-t.Context().Done():
+					}
+				}
+			}()
+		}
+		uploader(t, in, shape.MaxValueBytes, true, read)
+		time.Sleep(turnTime)
+		if synctest.Wait(); len(read) == 0 {
+			t.Fatal("the third client is still waiting")
+		}
+		(<-read)()
+	})
+}
+
 func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in := newIntake()
@@ -80,7 +104,7 @@ func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if first, later := turns.Load(), during(lineTime, &turns); first != largeLines || later != largeLines {
+		if first, later := turns.Load(), during(turnTime, &turns); first != largeLines || later != largeLines {
 			t.Errorf("%d lines had a turn at once, and %d later", first, later)
 		}
 	})
