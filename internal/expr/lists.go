@@ -37,7 +37,8 @@ var listFunctions = map[string]function{
 		return node{of: c.args[0].of, run: func(f *frame) val {
 			items := list(f).Items()
 			from := bound(start(f).Int(), len(items))
-			return f.scan(value.List(items[from:max(from, bound(end(f).Int(), len(items)))]...))
+			part := items[from:max(from, bound(end(f).Int(), len(items)))]
+			return f.scan(value.List(slices.Clone(part)...)) // or state would keep the whole list in memory
 		}}
 	},
 	"reverse": func(c call) node {

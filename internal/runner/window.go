@@ -104,10 +104,15 @@ func (w *window) dropThrough(seq uint64) {
 	}
 }
 
-// keep takes the values that outlast their round out of the arena.
+// keep takes the values that outlast their round out of the arena. One that was made here is copied
+// whole, since its texts may be small parts of a large value that the window's bytes do not count.
 func (w *window) keep() {
 	for i := max(w.kept, w.base) - w.base; i < uint64(len(w.items)); i++ {
-		w.items[i].value = w.items[i].value.Keep()
+		if v := &w.items[i].value; w.local {
+			*v = v.Clone()
+		} else {
+			*v = v.Keep()
+		}
 	}
 	w.kept = w.last()
 }
