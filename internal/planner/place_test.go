@@ -162,6 +162,10 @@ func TestReasons(t *testing.T) {
 		"no single live member offers all of display, storage": {{Offers: both[:1]}, {Offers: both[1:]}},
 		"no live member can run it (tv: no such file)": {
 			{Name: "tv", Offers: both, Unable: map[string]string{"show": "no such file"}}},
+		"no live member can run it (tv, pi: no such file; nas: no secret)": {
+			{Name: "tv", Offers: both, Unable: map[string]string{"show": "no such file"}},
+			{Name: "nas", Offers: both, Unable: map[string]string{"show": "no secret"}},
+			{Name: "pi", Offers: both, Unable: map[string]string{"show": "no such file"}}},
 		"every live member that can run it is at capacity (tv holds 1)": {{Name: "tv", Offers: both, Capacity: 1}},
 	} {
 		components := []shape.Component{{Name: "first", Needs: both}, {Name: "show", Needs: both}}

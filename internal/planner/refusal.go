@@ -21,22 +21,40 @@ func (p *placer) refusal(c int) string {
 			return reason
 		}
 	}
-	var unable, leaving []string
+	var unable []Candidate
+	var leaving []string
 	for _, candidate := range p.Candidates {
 		switch {
 		case slices.ContainsFunc(component.Needs, candidate.lacks):
 		case candidate.Leaving:
 			leaving = append(leaving, candidate.Name+" is leaving")
 		default:
-			unable = append(unable, candidate.Name+": "+candidate.Unable[component.Name])
+			unable = append(unable, candidate)
 		}
 	}
 	switch {
 	case len(unable) > 0 || len(component.Needs) == 0:
-		return "no live member can run it" + details(append(unable, leaving...))
+		return "no live member can run it" + details(append(obstacles(component.Name, unable), leaving...))
 	default:
 		return "no single live member offers all of " + strings.Join(component.Needs, ", ") + details(leaving)
 	}
+}
+
+// obstacles says why candidates cannot run a component. It gives each reason once, since a device
+// that is away is usually away for all of them.
+func obstacles(component string, unable []Candidate) (reasons []string) {
+	names := map[string][]string{}
+	for _, candidate := range unable {
+		reason := candidate.Unable[component]
+		if names[reason] == nil {
+			reasons = append(reasons, reason)
+		}
+		names[reason] = append(names[reason], candidate.Name)
+	}
+	for i, reason := range reasons {
+		reasons[i] = strings.Join(names[reason], ", ") + ": " + reason
+	}
+	return reasons
 }
 
 // unmet says why nobody offers need, or is empty if somebody does.
