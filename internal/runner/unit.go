@@ -2,7 +2,6 @@ package runner
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -60,11 +59,7 @@ type unit struct {
 
 func newUnit(r *Runner, c int) *unit {
 	u := &unit{runner: r, desk: &r.desk, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
-	if state := u.instance.State; state != nil {
-		for _, word := range [...]string{"string", "bytes", "map", "enum"} {
-			u.aliases = u.aliases || strings.Contains(state.String(), word)
-		}
-	}
+	u.aliases = u.instance.State != nil && u.instance.State.HasText()
 	return u
 }
 

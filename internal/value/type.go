@@ -124,6 +124,18 @@ func (t *Type) Required() *Type {
 // Nullable reports whether null is a value of the type.
 func (t *Type) Nullable() bool { return t.kind == KindOptional || t.kind == KindNull }
 
+// HasText reports whether a value of the type can hold text or bytes anywhere, a map's keys included.
+// Only those parts can share memory with the bytes that a value was decoded from.
+func (t *Type) HasText() bool {
+	switch t.kind {
+	case KindString, KindBytes, KindEnum, KindMap:
+		return true
+	case KindList, KindOptional:
+		return t.elem.HasText()
+	}
+	return slices.ContainsFunc(t.fields, func(field Field) bool { return field.Type.HasText() })
+}
+
 // Fields returns a record's fields, ordered by name.
 func (t *Type) Fields() []Field { return t.fields }
 

@@ -158,6 +158,17 @@ func TestCheckNamesThePlace(t *testing.T) {
 	}
 }
 
+func TestHasText(t *testing.T) {
+	for text, want := range map[string]bool{
+		"int": false, "{bytes = int, mapped = list(optional(time))}": false,
+		"bytes": true, "map(int)": true, `enum("x")`: true, "{a = int, b = list(optional({c = string}))}": true,
+	} {
+		if mustType(t, text).HasText() != want {
+			t.Errorf("HasText of %s is not %v", text, want)
+		}
+	}
+}
+
 const everything = `{a = list(map(optional(float))), b = bytes, c = optional(time), d = enum("x"), e = {}, f = string, g = optional(int)}`
 
 func FuzzFromJSON(f *testing.F) {
