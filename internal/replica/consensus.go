@@ -92,6 +92,7 @@ func (r *Replica) Resign() {
 }
 
 // Propose appends a copy of an entry, and reports whether it is now in the log of this leader's term.
+// The copy is Raft's, which its documentation does not promise; a test holds it to that.
 func (r *Replica) Propose(entry []byte) (ok bool) {
 	defer r.guard()
 	return r.leading != 0 && r.node.Propose(entry) == nil
