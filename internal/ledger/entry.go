@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -66,42 +65,4 @@ func readEntry(entry []byte) (time int64, keepFrom uint64, records iter.Seq[[]by
 	r := wire.NewReader(entry[1:])
 	time, keepFrom = int64(r.Uint()), r.Uint()
 	return time, keepFrom, wire.Each(r.Rest())
-}
-
-// loan is the borrowed buffer of the entry that is being applied, and the chunks that may lie in it.
-type loan struct {
-	buffer []byte
-	chunks []lent
-}
-
-type lent struct {
-	stream int
-	first  uint64
-}
-
-func (l *loan) note(stream int, chunk Chunk) {
-	if len(chunk.Values) <= len(l.buffer) {
-		l.chunks = append(l.chunks, lent{stream, chunk.First})
-	}
-}
-
-// endLoan gives the buffer back. Most chunks were consumed within their entry, and need no copy.
-func (l *Ledger) endLoan() {
-	for _, chunk := range l.loan.chunks {
-		if !l.Flows[chunk.stream].Watched {
-			l.stocks[chunk.stream].recent.dropThrough(l.consumed(chunk.stream), 0)
-		}
-	}
-	l.copyLent()
-	wire.GiveBack(l.loan.buffer)
-	l.loan.buffer = nil
-}
-
-func (l *Ledger) copyLent() {
-	for _, chunk := range l.loan.chunks {
-		if kept := l.stocks[chunk.stream].recent.from(chunk.first); len(kept) > 0 && kept[0].First == chunk.first {
-			kept[0].Values = bytes.Clone(kept[0].Values)
-		}
-	}
-	l.loan.chunks = l.loan.chunks[:0]
 }
