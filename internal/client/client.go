@@ -10,16 +10,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
@@ -125,71 +121,6 @@ func newClient(options Options) *Client {
 	}
 }
 
-func (c *Client) useToken() error {
-	if c.options.Addr == "" || c.options.Token == "" {
-		return errors.New("an address and a token go together: give both")
-	}
-	bearer, err := protocol.ParseBearer(c.options.Token)
-	if err != nil {
-		return err
-	}
-	c.options.Token = bearer.Token()
-	c.home = target{addr: strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/"), key: bearer.Issuer}
-	if _, _, err := net.SplitHostPort(c.home.addr); err != nil {
-		return fmt.Errorf("the host's address must be host:port: %w", err)
-	}
-	if c.options.Key != "" {
-		if err := c.home.key.UnmarshalText([]byte(c.options.Key)); err != nil {
-			return fmt.Errorf("the host's key: %w", err)
-		}
-	}
-	return nil
-}
-
-func (c *Client) useFolder() error {
-	identity, err := Inspect(c.options.Dir)
-	if err != nil {
-		return err
-	}
-	c.certificate, c.home = &identity.Certificate, target{addr: identity.Local, key: identity.Key}
-	view, err := Pick(identity.Views, c.options.Body)
-	if err != nil {
-		c.noBody = err
-		return nil
-	}
-	c.body, c.members = view.Body.String(), protocol.Contacts(view)
-	return nil
-}
-
-// Inspect reads a host's identity, and says what to do if there is none.
-func Inspect(dir string) (*host.Identity, error) {
-	identity, err := host.Inspect(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a host's folder; name one with --dir, or make one with `bodyline init` or `bodyline join`", dir)
-	}
-	return identity, err
-}
-
-// Pick returns the one view whose Body's identity starts with prefix.
-func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
-	var found *ledger.View
-	var names []string
-	for _, view := range views {
-		if strings.HasPrefix(view.Body.String(), prefix) {
-			found, names = view, append(names, view.Body.Short())
-		}
-	}
-	switch {
-	case len(names) == 1:
-		return found, nil
-	case len(names) > 1:
-		return nil, protocol.Errorf(body.Rejected, "this host belongs to %d Bodies, so say which with --body: %s", len(names), strings.Join(names[:min(len(names), 8)], ", "))
-	case prefix != "":
-		return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body whose identity starts with %q", prefix)
-	}
-	return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body; found one with `bodyline init`, or use `bodyline join`")
-}
-
 // Close drops the connection. Undecided values end as unknown or refused, and acknowledgements
 // not yet saved are forgotten, so close senders and receivers first.
 func (c *Client) Close() error {
@@ -279,57 +210,6 @@ func (c *Client) refuse(refusal *protocol.Error) {
 	} else if c.link != nil {
 		c.link.wake.raise()
 	}
-}
-
-// tick paces timeouts and retries.
-const tick = 100 * time.Millisecond
-
-func (c *Client) keepHouse() {
-	timer := time.NewTimer(tick)
-	defer timer.Stop()
-	for {
-		select {
-		case <-c.roused:
-			timer.Reset(tick)
-		case <-timer.C:
-			if c.housekeep(true) {
-				timer.Reset(tick)
-			}
-		case <-c.chores:
-			c.housekeep(false)
-		case <-c.ctx.Done():
-			return
-		}
-	}
-}
-
-// rouse sees to it that another tick comes. It needs c.mu.
-func (c *Client) rouse() {
-	if c.dozing {
-		c.dozing = false
-		c.roused.raise()
-	}
-}
-
-// housekeep tends every stream, and reports whether any needs another tick.
-func (c *Client) housekeep(ticked bool) (again bool) {
-	now := time.Now()
-	c.mu.Lock()
-	streams := make([]stream, 0, len(c.streams))
-	for s := range c.streams {
-		again = s.tend(now) || again
-		streams = append(streams, s)
-	}
-	if again {
-		c.rouse()
-	} else if ticked {
-		c.dozing = true
-	}
-	c.mu.Unlock()
-	for _, s := range streams {
-		s.announce()
-	}
-	return again
 }
 
 // signal wakes one goroutine. Raising it never blocks, and several raises may count as one.

@@ -1,32 +1,15 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/value"
 )
-
-// Printer takes outcomes or deliveries, and may hold them until Flush.
-type Printer[T any] interface {
-	Print(T) error
-	Flush() error
-}
-
-// Rationed is text whose large lines must each wait for a turn, which lasts until done is called
-// or ctx ends.
-type Rationed interface {
-	AwaitTurn(ctx context.Context) (done func(), err error)
-}
 
 // SendLines sends each line of text as a JSON value, and prints the outcomes in order with the
 // line's number for N. Blank lines are no values: adding some does not disturb a named sender.
@@ -147,149 +130,5 @@ func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 			failed(err)
 		}
 	}
-	return err
-}
-
-type line struct {
-	label
-	text []byte
-	flaw error
-}
-
-// label is what is kept of a line until its outcome. done is nil unless it has a turn.
-type label struct {
-	number uint64
-	done   func()
-}
-
-func (l label) endTurn() {
-	if l.done != nil {
-		l.done()
-	}
-}
-
-// lineGroup is the lines that could be read without waiting, and what then ended the text.
-type lineGroup struct {
-	lines []line
-	err   error
-}
-
-// readLines reads on a goroutine of its own, because a terminal's read cannot be interrupted.
-func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
-	groups := make(chan lineGroup)
-	go func() {
-		r := bufio.NewReaderSize(text, 64<<10)
-		rationed, _ := text.(Rationed)
-		var group lineGroup
-		for number := uint64(1); group.err == nil; number++ {
-			next := line{label: label{number: number}}
-			group.err = next.read(ctx, r, rationed)
-			if number == 1 && (bytes.HasPrefix(next.text, []byte("\xff\xfe")) || bytes.HasPrefix(next.text, []byte("\xfe\xff"))) {
-				next.text, group.err = nil, errors.New("the input is UTF-16; save it as UTF-8")
-			}
-			next.text = bytes.TrimSpace(bytes.TrimPrefix(next.text, []byte("\ufeff")))
-			whole := group.err == nil || errors.Is(group.err, io.EOF)
-			if whole && (len(next.text) > 0 || next.flaw != nil) {
-				group.lines = append(group.lines, next)
-			} else {
-				next.endTurn()
-			}
-			if rest, _ := r.Peek(r.Buffered()); group.err == nil && bytes.IndexByte(rest, '\n') >= 0 {
-				continue
-			}
-			select {
-			case groups <- group:
-				group.lines = nil
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return groups
-}
-
-// read passes over a line that is too long to be a value, and notes that as its flaw.
-func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) error {
-	for {
-		piece, err := r.ReadSlice('\n')
-		if l.flaw != nil || len(l.text)+len(piece) > maxTextBytes {
-			l.text, l.flaw = nil, errTooLarge
-		} else {
-			l.text = append(l.text, piece...)
-		}
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			return err
-		}
-		if rationed != nil && l.done == nil && len(l.text) > protocol.LargeBytes {
-			if l.done, err = rationed.AwaitTurn(ctx); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// Drain prints count deliveries, or all of them if count is 0. If ack is set it acknowledges
-// each once it has been flushed. The caller closes the Receiver.
-func (r *Receiver) Drain(ctx context.Context, count uint64, ack bool, out Printer[Delivery]) error {
-	for n := uint64(1); count == 0 || n <= count; n++ {
-		delivery, err := r.Next(ctx)
-		if err != nil {
-			return err
-		}
-		if err := out.Print(delivery); err != nil {
-			return err
-		}
-		if n != count && r.Buffered() {
-			continue
-		}
-		if err := out.Flush(); err != nil {
-			return err
-		}
-		if ack {
-			r.Ack(delivery.Seq)
-		}
-		if err := ctx.Err(); err != nil && n != count {
-			return err
-		}
-	}
-	return nil
-}
-
-// AppendJSON appends o as encoding/json would write it, only faster.
-func (o Outcome) AppendJSON(dst []byte) []byte {
-	dst = strconv.AppendUint(append(dst, `{"n":`...), o.N, 10)
-	dst = appendText(append(dst, `,"outcome":`...), string(o.Outcome))
-	if o.Epoch != 0 {
-		dst = strconv.AppendUint(append(dst, `,"epoch":`...), o.Epoch, 10)
-	}
-	if o.Reason != "" {
-		dst = appendText(append(dst, `,"reason":`...), o.Reason)
-	}
-	return append(dst, '}')
-}
-
-// AppendJSON appends d as encoding/json would write it, only faster.
-func (d Delivery) AppendJSON(dst []byte) []byte {
-	dst = strconv.AppendUint(append(dst, `{"seq":`...), d.Seq, 10)
-	dst = strconv.AppendUint(append(dst, `,"epoch":`...), d.Epoch, 10)
-	dst = appendText(append(dst, `,"host":`...), d.Host)
-	dst = appendText(append(dst, `,"body":`...), d.Body)
-	dst = appendText(append(dst, `,"connection":`...), d.Connection)
-	if d.Missed != 0 {
-		dst = strconv.AppendUint(append(dst, `,"missed":`...), d.Missed, 10)
-	}
-	return append(append(append(dst, `,"value":`...), d.Value...), '}')
-}
-
-func appendText(dst []byte, text string) []byte {
-	return value.StringType.AppendJSON(dst, value.String(strings.ToValidUTF8(text, "\ufffd")))
-}
-
-// JSONLines is a Printer of one JSON object a line.
-type JSONLines[T interface{ AppendJSON([]byte) []byte }] struct{ *bufio.Writer }
-
-// Print implements Printer.
-func (p JSONLines[T]) Print(item T) error {
-	_, err := p.Write(append(item.AppendJSON(p.AvailableBuffer()), '\n'))
 	return err
 }

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/value"
+)
+
+// Printer takes outcomes or deliveries, and may hold them until Flush.
+type Printer[T any] interface {
+	Print(T) error
+	Flush() error
+}
+
+// Drain prints count deliveries, or all of them if count is 0. If ack is set it acknowledges
+// each once it has been flushed. The caller closes the Receiver.
+func (r *Receiver) Drain(ctx context.Context, count uint64, ack bool, out Printer[Delivery]) error {
+	for n := uint64(1); count == 0 || n <= count; n++ {
+		delivery, err := r.Next(ctx)
+		if err != nil {
+			return err
+		}
+		if err := out.Print(delivery); err != nil {
+			return err
+		}
+		if n != count && r.Buffered() {
+			continue
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		if ack {
+			r.Ack(delivery.Seq)
+		}
+		if err := ctx.Err(); err != nil && n != count {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendJSON appends o as encoding/json would write it, only faster.
+func (o Outcome) AppendJSON(dst []byte) []byte {
+	dst = strconv.AppendUint(append(dst, `{"n":`...), o.N, 10)
+	dst = appendText(append(dst, `,"outcome":`...), string(o.Outcome))
+	if o.Epoch != 0 {
+		dst = strconv.AppendUint(append(dst, `,"epoch":`...), o.Epoch, 10)
+	}
+	if o.Reason != "" {
+		dst = appendText(append(dst, `,"reason":`...), o.Reason)
+	}
+	return append(dst, '}')
+}
+
+// AppendJSON appends d as encoding/json would write it, only faster.
+func (d Delivery) AppendJSON(dst []byte) []byte {
+	dst = strconv.AppendUint(append(dst, `{"seq":`...), d.Seq, 10)
+	dst = strconv.AppendUint(append(dst, `,"epoch":`...), d.Epoch, 10)
+	dst = appendText(append(dst, `,"host":`...), d.Host)
+	dst = appendText(append(dst, `,"body":`...), d.Body)
+	dst = appendText(append(dst, `,"connection":`...), d.Connection)
+	if d.Missed != 0 {
+		dst = strconv.AppendUint(append(dst, `,"missed":`...), d.Missed, 10)
+	}
+	return append(append(append(dst, `,"value":`...), d.Value...), '}')
+}
+
+func appendText(dst []byte, text string) []byte {
+	return value.StringType.AppendJSON(dst, value.String(strings.ToValidUTF8(text, "\ufffd")))
+}
+
+// JSONLines is a Printer of one JSON object a line.
+type JSONLines[T interface{ AppendJSON([]byte) []byte }] struct{ *bufio.Writer }
+
+// Print implements Printer.
+func (p JSONLines[T]) Print(item T) error {
+	_, err := p.Write(append(item.AppendJSON(p.AvailableBuffer()), '\n'))
+	return err
+}
