@@ -12,14 +12,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must
 
 func embed(t *testing.T) *bodyline.Host {
 	host, err := bodyline.StartHost(bodyline.HostOptions{Dir: t.TempDir(), Listen: "127.0.0.1:0"})

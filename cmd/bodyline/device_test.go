@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +38,7 @@ func newDevice(t *testing.T, name string, wrapper ...string) *device {
 func labDevice(t *testing.T, name string, offset time.Duration) *device {
 	path := filepath.Join(t.TempDir(), "conditions.json")
 	d := newDevice(t, name, "env", "BODYLINE_CONDITIONS="+path)
-	must(t, os.Symlink(d.dir+".json", path))
+	must(t, os.Symlink(lab.ConditionsFile(d.dir), path))
 	d.conditions = map[string]any{}
 	d.impose("clock_offset", offset.String())
 	return d
@@ -47,10 +46,7 @@ func labDevice(t *testing.T, name string, offset time.Duration) *device {
 
 func (d *device) impose(condition string, value any) {
 	d.conditions[condition] = value
-	text, err := json.Marshal(d.conditions)
-	must(d.t, err)
-	must(d.t, os.WriteFile(d.dir+".new", text, 0o600))
-	must(d.t, os.Rename(d.dir+".new", d.dir+".json"))
+	must(d.t, lab.WriteConditions(d.dir, d.conditions))
 	if d.host != nil && !d.host.hasEnded() {
 		must(d.t, d.host.cmd.Process.Signal(syscall.SIGUSR1))
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 // The tests run this binary as the bodyline command, so every host is a process of its own.
@@ -82,12 +83,7 @@ func succeed(t *testing.T, args ...string) string {
 	return expect(t, 0, "", "", args...)
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must
 
 func decode[T any](t *testing.T, text string) (items []T) {
 	t.Helper()

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 // scrape parses a host's metrics as Prometheus would.
@@ -30,14 +31,7 @@ func scrape(t *testing.T, dir string) map[string]float64 {
 	return values
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never saw %s", what)
-		}
-	}
-}
+var eventually = testkit.Poller(100*time.Millisecond, patience)
 
 func awaitHealth(t *testing.T, dir string, status int, saying string) {
 	t.Helper()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 var home = ident.Body{1}
@@ -54,12 +55,7 @@ func lineage(t testing.TB, successors int) []host {
 	return hosts
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must
 
 func TestVerify(t *testing.T) {
 	founder, stranger := newHost(t, 1), newHost(t, 99)

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/kinds"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 // patience bounds every wait, and is far more than any needs on an idle machine.
@@ -124,18 +125,6 @@ func hears(count int) func(body.Status) bool {
 	return func(s body.Status) bool { return s.Majority && len(s.Up) == count }
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = testkit.Poller(5*time.Millisecond, patience)
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/testkit"
 	"github.com/hearthnet/bodyline/internal/transport"
 	"github.com/hearthnet/bodyline/internal/transport/impair"
 )
@@ -139,18 +140,6 @@ func send(c *transport.Channel, text string) {
 	round.Flush()
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must
 
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
+var eventually = testkit.Poller(5*time.Millisecond, patience)

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 const patience = 30 * time.Second
@@ -242,9 +243,4 @@ func equal[T comparable](t testing.TB, got []T, want ...T) {
 	}
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/kinds"
 	"github.com/hearthnet/bodyline/internal/program"
 	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/testkit"
 )
 
 const patience = 20 * time.Second
@@ -212,12 +213,7 @@ func mentions(t *testing.T, err error, want string) {
 	}
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = testkit.Must
 
 func (r *rig) lines(name string) []string {
 	data, err := os.ReadFile(filepath.Join(r.folder, name))

@@ -56,7 +56,7 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.run.Command[0], slices.Concat(p.run.Command[1:], []string{p.dir, p.run.addr(p.site)})...)
-	cmd.Env = append(os.Environ(), host.ConditionsVariable+"="+p.dir+".json", fmt.Sprint("GOMAXPROCS=", p.run.Threads))
+	cmd.Env = append(os.Environ(), host.ConditionsVariable+"="+lab.ConditionsFile(p.dir), fmt.Sprint("GOMAXPROCS=", p.run.Threads))
 	if path := p.profile("heap"); path != "" {
 		cmd.Env = append(cmd.Env, heapProfileVariable+"="+path)
 	}
@@ -160,11 +160,7 @@ func (p *process) impose(change func(*host.Conditions)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change(&p.conditions)
-	text, err := json.Marshal(p.conditions)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(p.dir+".tmp", text, 0o600), os.Rename(p.dir+".tmp", p.dir+".json"))
+	return lab.WriteConditions(p.dir, p.conditions)
 }
 
 // usage sums all boots so far, but gives the memory of the present one.

@@ -108,7 +108,7 @@ func (h *Host) Start(ctx context.Context, args ...string) error {
 		return err
 	}
 	cmd := exec.Command(h.binary, append([]string{"run", "--json", "--dir", h.Dir}, args...)...)
-	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+h.Dir+".json")
+	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = announce, log, lab.Child()
 	if err := errors.Join(cmd.Start(), announce.Close()); err != nil {
 		return errors.Join(err, ready.Close())
@@ -229,11 +229,7 @@ func (h *Host) Change(edit func(*Conditions)) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	edit(&h.conditions)
-	text, err := json.Marshal(h.conditions)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.WriteFile(h.Dir+".tmp", text, 0o600), os.Rename(h.Dir+".tmp", h.Dir+".json")); err != nil {
+	if err := lab.WriteConditions(h.Dir, h.conditions); err != nil {
 		return err
 	}
 	if p := h.process; p != nil && p.serving {
