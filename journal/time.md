@@ -50,13 +50,34 @@ on another host. A congested link showed it, and the `late-time` story, which ho
 | Option | Why not |
 |---|---|
 | Keep the latest reading | The leader also sets its clock back, to slew. And the first reading may be the old one. |
-| Set timers by the latest that it can be, and fire them by the earliest | Never early, but a component would have two times, or each saved timer a margin. Not built. |
+| Set timers by the latest that it can be, and fire them by the earliest | Never early, but a component would have two times, or each saved timer a margin. Built later, without either; see below. |
 | Run nothing until a round trip is quick | A host on a link that is always slow would never run anything. |
 | **Check readings by a round trip, and wait a while for a quick one** | Chosen. |
 
 A reading that would set a clock back is only a reason to ask. A slow answer moves the clock no further than it proves it
 wrong, so a member that had the time does not wait when the leader changes. One that has none asks until an answer comes within
-0.4 s, or for 3 s. The story then passed for 1,500 seeds. On a link that stays slower, a timer can still be early by the quickest trip.
+0.4 s, or for 3 s. The story then passed for 1,500 seeds. A timer could still be early by the quickest trip.
+
+## Never early
+
+The simulator allowed half a second. With no allowance, 20 of the first 90 seeds of `late-time` failed, and 5 of 200 of `chaos`.
+A round trip gives two bounds on the leader's time, and there were three ways to use them.
+
+| Option | Why not |
+|---|---|
+| Set every timer by the latest, and fire it by the earliest | All are late by a round trip, so an `interval` shorter than that skips ticks. |
+| Run on the earliest, and save a margin with each timer | Stamps would need one too, and a better reading would still hurry the running timers. |
+| **Run on the latest, and add the margin only to what an earlier epoch left** | Chosen. Nothing more is saved, and a timer that stays in its epoch is exact. |
+
+A better reading only lowers the latest bound, so it can delay a timer and never hurry one. The margin delays the firing, and
+is not in the `due` that a component sees, so an `interval` keeps its phase.
+
+The argument needs the steady time never to jump ahead. Two things made it do so.
+
+- A new leader starts from its earliest bound, a little behind the last leader. The next could start from a bound older than that.
+  Greetings now say which leader a bound is from.
+- An error of under a minute was slewed into the steady time. Forward, that hurried timers by 5%. Backward, it voided the bounds of any member that had
+  not heard. Now an error forward is always a step. One backward is eased out by a formula in the plan, which all compute alike; a step would let a `schedule` run twice.
 
 ## What changed in the tests
 

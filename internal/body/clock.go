@@ -10,10 +10,9 @@ import (
 const (
 	// Calendar clocks within clockTolerance of each other agree.
 	clockTolerance = 2 * time.Second
-	// An error of up to maxSlew is worked off by slewStep every slewInterval.
-	maxSlew      = time.Minute
-	slewStep     = 50 * time.Millisecond
-	slewInterval = time.Second
+	// A time that is ahead by up to maxEase runs slow for a while. It does not step back, which could
+	// bring a date round twice.
+	maxEase = time.Minute
 	// loneJumpDelay is how long the only calendar clock must insist before it is believed.
 	loneJumpDelay = 10 * time.Minute
 )
@@ -22,17 +21,20 @@ const (
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // clock keeps the Body's steady time as an offset from this host's steady clock, so that no jump of
-// a calendar moves it. The leader tells it to the others. With the ledger's skew, it is the Body's time.
+// a calendar moves it. The leader tells it to the others, and the ledger's Clock makes it the Body's time.
+//
+// No timer is early, because of three rules. A timer is set by the latest that the time can be. One
+// from an earlier epoch is fired by the earliest. And a new leader carries on from the earliest.
 type clock struct {
-	offset time.Duration
-	// term is that of the leader which started this steady time, or 0 while there is none.
-	term uint64
+	// The leader's offset is between these two. On the leader they are equal.
+	earliest, latest time.Duration
+	// term is that of the leader which started this steady time, or 0 while there is none, and
+	// teller that of the leader which the bounds are from.
+	term, teller uint64
 	// checked says that it is near enough to the leader's to run components by.
 	checked bool
 	// unset says that this member started it without a calendar.
-	unset    bool
-	slewing  bool
-	slewedAt time.Duration
+	unset bool
 
 	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
 	wallOffset time.Duration
@@ -42,17 +44,22 @@ type clock struct {
 
 func wallOffset(wall int64, now time.Duration) time.Duration { return time.Duration(wall) - now }
 
-func (c *clock) steady(now time.Duration) int64 { return int64(c.offset + now) }
+func (c *clock) steady(now time.Duration) int64 { return int64(c.earliest + now) }
 
-// Time is the Body's time.
+func (c *clock) margin() time.Duration { return c.latest - c.earliest }
+
+// Time is the earliest that the Body's time can be.
 func (m *Member) Time() time.Time { return time.Unix(0, m.timeAt(m.env.Now())) }
+
+// runnerTime is the latest that the Body's time can be in this round.
+func (m *Member) runnerTime() int64 { return m.timeAt(m.now + m.clock.margin()) }
 
 // timeAt returns the Body's time, in Unix nanoseconds, at a reading of the steady clock.
 func (m *Member) timeAt(now time.Duration) int64 {
 	if m.clock.term == 0 {
 		return int64(m.clock.wallOffset + now)
 	}
-	return m.clock.steady(now) + m.View().Clock.Skew
+	return m.View().Clock.At(m.clock.steady(now))
 }
 
 func (m *Member) watchWall() {
@@ -65,39 +72,53 @@ func (m *Member) watchWall() {
 }
 
 // time is the Body's time at the tip of the log.
-func (l *leader) time() int64 { return l.member.clock.steady(l.member.now) + l.tip.View.Clock.Skew }
+func (l *leader) time() int64 { return l.tip.View.Clock.At(l.member.clock.steady(l.member.now)) }
 
 // expire drops what an output no longer keeps. The time and the ages must have taken the same steps.
 func (l *leader) expire(stream int) {
-	l.saved.Expire(stream, l.member.clock.steady(l.member.now)+l.saved.View.Clock.Skew)
+	l.saved.Expire(stream, l.saved.View.Clock.At(l.member.clock.steady(l.member.now)))
 }
 
 // startClock carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
 func (l *leader) startClock() {
 	m, c, kept := l.member, &l.member.clock, l.tip.View.Clock
-	if c.term == 0 || c.term != kept.Term {
-		c.term = 0
-		for _, p := range m.peers {
-			if p.present() && p.greeting.TimeTerm == kept.Term && (c.term == 0 || p.timeOffset > c.offset) {
-				c.offset, c.term = p.timeOffset, kept.Term
-			}
-		}
-	}
-	if c.term == 0 {
+	offset, found := l.keptOffset()
+	if c.term = kept.Term; !found {
 		if founding := l.tip.View.Plan.Epoch == 0; !founding {
 			m.env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
 		}
 		target, found := l.calendar(true)
-		c.offset, c.term, c.unset = wallOffset(target-kept.Skew, m.now), l.term, !found
+		if !found {
+			target -= kept.Ahead
+		}
+		offset, c.term, c.unset = wallOffset(target-kept.Skew, m.now), l.term, !found
 	}
-	c.checked = true
-	l.keepToLog()
+	// A step back would reorder steps. While the time is being eased, each round makes up most of the rest.
+	for c.earliest = offset; l.time() < l.tip.Time; {
+		c.earliest += time.Duration(l.tip.Time - l.time())
+	}
+	c.latest, c.teller, c.checked = c.earliest, l.term, true
 }
 
-// keepToLog undoes a step back, as from a follower's delayed view of the time, which would reorder steps.
-func (l *leader) keepToLog() {
-	l.member.clock.offset += time.Duration(max(0, l.tip.Time-l.time()))
+// keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
+// before, so a bound from before the last plan's leader is none, and is only the last resort.
+func (l *leader) keptOffset() (best time.Duration, found bool) {
+	m, view := l.member, l.tip.View
+	var bestTeller uint64
+	consider := func(term, teller uint64, offset time.Duration) {
+		teller = min(teller, view.Plan.Term)
+		if term != 0 && term == view.Clock.Term && (!found || teller > bestTeller || teller == bestTeller && offset > best) {
+			best, bestTeller, found = offset, teller, true
+		}
+	}
+	consider(m.clock.term, m.clock.teller, m.clock.earliest)
+	for _, p := range m.peers {
+		if p.present() {
+			consider(p.greeting.TimeTerm, p.greeting.Teller, p.timeOffset)
+		}
+	}
+	return best, found
 }
 
 // calendar returns the time by the calendars in reach, if most of them agree. With nothing better
@@ -124,35 +145,29 @@ func (l *leader) calendar(guess bool) (reading int64, found bool) {
 	return l.tip.Time, false
 }
 
-// retiming returns what the next plan must say of the time, and how far off the calendars find it.
-func (l *leader) retiming() (r ledger.Retiming, off time.Duration) {
+// retiming returns what the next plan must say of the time.
+func (l *leader) retiming() (r ledger.Retiming) {
 	c, kept := &l.member.clock, l.tip.View.Clock
 	r.Fresh = c.term != kept.Term
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := l.calendar(unset)
-	if found {
-		off = time.Duration(target - l.time())
+	steady := c.steady(l.member.now)
+	switch off := time.Duration(target - steady - kept.Skew); {
+	case !found:
+		r.Unset = unset
+	case off > clockTolerance || off < -maxEase || unset && off > 0:
+		r.By = int64(off)
+	case off < -clockTolerance:
+		r.Ease, r.From = int64(-off), steady
 	}
-	if r.Unset = unset && !found; off.Abs() > maxSlew || unset && off > 0 {
-		r.By, off = int64(off), 0
-	}
-	return r, off
+	return r
 }
 
-// reviewClock works off a small error, and asks for a plan to correct a large one. It reports
-// whether the members must be told the time.
-func (l *leader) reviewClock() (slewing bool) {
-	c, now := &l.member.clock, l.member.now
-	r, off := l.retiming()
-	if r.By != 0 {
+// reviewClock asks for a plan if the calendars find the time wrong.
+func (l *leader) reviewClock() {
+	if r := l.retiming(); r.By != 0 || r.Ease != 0 {
 		l.replan("the time was corrected", 0)
 	}
-	c.slewing = off.Abs() > clockTolerance || c.slewing && off.Abs() > slewStep
-	if c.slewing && now >= c.slewedAt+slewInterval {
-		c.offset, c.slewedAt = c.offset+min(max(off, -slewStep), slewStep), now
-		l.keepToLog()
-	}
-	return c.slewing
 }
 
 // agreed returns the reading that most of the sorted clocks, and at least two, are close to.

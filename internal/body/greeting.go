@@ -41,9 +41,11 @@ type greeting struct {
 	Heard uint64 `json:"heard,omitempty"`
 	// Kept says that the sender and the members that it hears have saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
-	// Wall is the sender's calendar clock, and Time the Body's steady time if the sender keeps it.
-	Wall int64 `json:"wall"`
-	Time int64 `json:"time,omitempty"`
+	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can
+	// be, if the sender keeps it, as told by the leader of the term Teller.
+	Wall   int64  `json:"wall"`
+	Time   int64  `json:"time,omitempty"`
+	Teller uint64 `json:"teller,omitempty"`
 
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
@@ -137,7 +139,7 @@ func (m *Member) greet(p *peer, now presence) {
 	}
 	p.toldKept = m.keeps(p)
 	if g.Kept = p.toldKept; now.TimeTerm != 0 {
-		g.Time = m.clock.steady(m.env.Now())
+		g.Time, g.Teller = m.clock.steady(m.env.Now()), m.clock.teller
 	}
 	if now.Seat != 0 {
 		g.Chain, g.Last = m.replica.Chain(), m.replica.Last()

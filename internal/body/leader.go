@@ -65,12 +65,10 @@ func (l *leader) poll() {
 	}
 	m := l.member
 	if m.due(l.clockDue) {
-		if l.clockDue = m.now + clockInterval; l.reviewClock() {
-			l.clockDue = m.now + slewInterval
-			m.wakeAt(l.clockDue)
-		}
+		l.clockDue = m.now + clockInterval
+		l.reviewClock()
 		for _, link := range l.downlinks {
-			link.tellTime(downTime)
+			link.put(downTime, 0, nil)
 		}
 	}
 	l.pollHealth()
@@ -143,7 +141,7 @@ func (l *leader) noticed(p *peer) {
 		l.drop(p, "stopped")
 	}
 	l.seatsDue = 0
-	if m := l.member; l.tip != nil && l.reviewClock() {
-		l.clockDue = m.now
+	if l.tip != nil {
+		l.reviewClock()
 	}
 }

@@ -17,7 +17,7 @@ func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 	plan := &ledger.Plan{
 		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.self.Member, Program: view.Program,
 	}
-	if r, _ := l.retiming(); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
+	if r := l.retiming(); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r
 	}
 	links := slices.DeleteFunc(slices.Clone(l.downlinks), func(link *downlink) bool {

@@ -7,44 +7,44 @@ const (
 	quickTrip = 400 * time.Millisecond
 	// timingPatience is how long a new line waits for one, before it makes do with the best so far.
 	timingPatience = 3 * time.Second
-	// timeJitter is how far a reading may set the clock back without being checked.
-	timeJitter = 10 * time.Millisecond
 )
 
-// timing is how a member follows the leader's steady time. A reading that was held up leaves its
-// clock behind, so that the timers that it sets are early by any better one. Only a round trip shows
-// how old a reading can be. The message that opens a line is the first question.
+// timing is how a member follows the leader's steady time. The leader read it at some moment of a
+// round trip, which gives the clock its two bounds. The message that opens a line is the first question.
 type timing struct {
 	openedAt, askedAt time.Duration
-	answered          bool
+	// answered is set from the line's first answer on, and asking while a further question is out.
+	answered, asking bool
 }
 
 func (m *Member) askTime() {
-	u := &m.uplink
-	u.timing.askedAt, u.timing.answered = m.env.Now(), false
-	u.line.put(upTime, 0, nil)
-}
-
-// hearTime takes a reading that nobody asked for. If it is early, it may only have been held up.
-func (m *Member) hearTime(steady int64) {
-	if offset := wallOffset(steady, m.env.Now()); offset >= m.clock.offset-timeJitter {
-		m.clock.offset = offset
-	} else if m.uplink.timing.answered {
-		m.askTime()
+	if u := &m.uplink; u.timing.answered && !u.timing.asking {
+		u.timing.askedAt, u.timing.asking = m.env.Now(), true
+		u.line.put(upTime, 0, nil)
 	}
 }
 
-// takeTime takes the answer to a question. A slow one moves the clock only as far as it proves it wrong.
+// takeTime takes the answer to a question. To raise the latest bound would hurry the running timers,
+// so that happens only before a line's work starts, or if the answer proves it wrong.
 func (m *Member) takeTime(steady int64, term uint64) {
 	c, t, now := &m.clock, &m.uplink.timing, m.env.Now()
-	least, trip := wallOffset(steady, now), now-t.askedAt
-	if trip <= quickTrip || term != c.term || least > c.offset+quickTrip {
-		c.offset, c.term, c.checked = least, term, trip <= quickTrip
+	earliest, latest := wallOffset(steady, now), wallOffset(steady, t.askedAt)
+	quick := latest-earliest <= quickTrip
+	if term != c.term || quick && !t.answered || earliest > c.latest+quickTrip {
+		c.latest, c.term, c.checked = latest, term, false
 	}
-	c.offset, t.answered = min(max(c.offset, least), least+trip), true
-	if c.checked = c.checked || now >= t.openedAt+timingPatience; c.checked {
+	c.latest = min(max(c.latest, earliest), latest)
+	// Another leader's time may be behind the last one's, so its first answer voids the earliest bound.
+	if quick || !t.answered || c.earliest < earliest || c.earliest > c.latest {
+		c.earliest = earliest
+	}
+	c.teller, t.answered, t.asking = m.uplink.line.term, true, false
+
+	settled := c.margin() <= quickTrip || now >= t.openedAt+timingPatience
+	if c.checked = c.checked || settled; c.checked {
 		m.wakeAt(m.now)
-	} else {
+	}
+	if !settled {
 		m.askTime()
 	}
 }

@@ -176,9 +176,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		}
 		m.uplink.asked = ident.Hash{}
 	case downTime:
-		if m.leader == nil {
-			m.hearTime(in.Int())
-		}
+		m.askTime()
 	case downTimeAnswer:
 		if m.leader == nil {
 			m.takeTime(in.Int(), number)

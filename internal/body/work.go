@@ -95,7 +95,7 @@ func (m *Member) runRound() {
 		w.runner.Hold(w.held)
 	}
 	w.watches, w.held = nil, nil
-	w.runner.Round(m.timeAt(m.now))
+	w.runner.Round(m.runnerTime())
 }
 
 func (m *Member) startRunner() bool {
@@ -105,7 +105,7 @@ func (m *Member) startRunner() bool {
 	}
 	started, err := runner.New(runner.Config{
 		Link: runnerLink{m}, Spreader: m.env,
-		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Host: m.self,
+		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: m.View().Clock, Margin: m.clock.margin(), Host: m.self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.largeBytes(),
 	}, w.start)
 	if err != nil {
@@ -122,7 +122,7 @@ func (m *Member) wakeForRunner() {
 	if r == nil {
 		return
 	}
-	now := m.timeAt(m.now)
+	now := m.runnerTime()
 	if due, set := r.NextTimer(); r.Ready(now) {
 		m.wakeAt(m.now)
 	} else if set {

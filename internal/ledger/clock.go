@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// keptCorrections is far more steps than the Body's time takes in the life of one timer.
-const keptCorrections = 16
+const (
+	// keptCorrections is far more steps than the Body's time takes in the life of one timer.
+	keptCorrections = 64
+	// easePace is how many seconds it takes to ease the time back by one.
+	easePace = 20
+)
 
 // Clock relates the Body's time to the steady time that its members keep and pass on. A step is
 // part of a plan, so that every host takes it between epochs, together with its timers.
@@ -19,7 +23,15 @@ type Clock struct {
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
 	Skew        int64        `json:"skew,omitempty"`
 	Corrections []Correction `json:"corrections,omitempty"`
+	// Ahead is added too, but dwindles to nothing by the steady time Until.
+	Ahead int64 `json:"ahead,omitempty"`
+	Until int64 `json:"until,omitempty"`
 }
+
+// At returns the Body's time at a steady time. It never runs faster than that, or backwards.
+func (c *Clock) At(steady int64) int64 { return steady + c.Skew + c.aheadAt(steady) }
+
+func (c *Clock) aheadAt(steady int64) int64 { return min(max(0, (c.Until-steady)/easePace), c.Ahead) }
 
 // Correction moves the times that were noted in the epochs from First until Before.
 type Correction struct {
@@ -31,15 +43,22 @@ type Correction struct {
 // Retiming is what a plan does to the Clock.
 type Retiming struct {
 	// Fresh says that nobody in reach had kept the steady time, so the plan's leader started another.
-	Fresh bool  `json:"fresh,omitempty"`
-	Unset bool  `json:"unset,omitempty"`
-	By    int64 `json:"by,omitempty"`
+	Fresh bool `json:"fresh,omitempty"`
+	Unset bool `json:"unset,omitempty"`
+	// By is a step. Ease is lost gradually instead, from the steady time From.
+	By   int64 `json:"by,omitempty"`
+	Ease int64 `json:"ease,omitempty"`
+	From int64 `json:"from,omitempty"`
 }
 
 func (c Clock) after(plan *Plan) Clock {
 	r := plan.Retiming
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since = plan.Term, plan.Epoch
+	}
+	if r.Ease != 0 {
+		c.Skew, c.Ahead = c.Skew-r.Ease, c.aheadAt(r.From)+r.Ease
+		c.Until = r.From + c.Ahead*easePace
 	}
 	if r.By == 0 {
 		return c

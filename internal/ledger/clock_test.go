@@ -28,6 +28,24 @@ func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
 	}
 }
 
+func TestAnEasedTimeNeitherStepsBackNorHurries(t *testing.T) {
+	var clock Clock
+	last := clock.At(0)
+	for steady := int64(1); steady <= 2000; steady++ {
+		if steady == 100 || steady == 300 {
+			clock = clock.after(&Plan{Retiming: &Retiming{Ease: 30, From: steady}})
+		}
+		now := clock.At(steady)
+		if now < last || now > last+1 {
+			t.Fatalf("at %d the time went from %d to %d", steady, last, now)
+		}
+		last = now
+	}
+	if last != 2000-60 {
+		t.Errorf("the time ended at %d", last)
+	}
+}
+
 func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 	for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
 		r, p := newRig(t), program()

@@ -33,7 +33,12 @@ func (c *call) Stamp(at time.Time) component.Stamp {
 }
 
 func (c *call) When(stamp component.Stamp) time.Time {
-	return time.Unix(0, c.runner.Clock.Corrected(stamp.Nanos, uint64(stamp.Epoch)))
+	r, epoch := c.runner, uint64(stamp.Epoch)
+	at := r.Clock.Corrected(stamp.Nanos, epoch)
+	if epoch != r.Plan.Epoch {
+		at = r.withMargin(at)
+	}
+	return time.Unix(0, at)
 }
 
 // unixNano saturates where Time.UnixNano would wrap a far future into the past.

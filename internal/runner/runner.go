@@ -41,6 +41,8 @@ type Config struct {
 	Plan      *ledger.Plan
 	Clock     ledger.Clock
 	Host      ledger.Host
+	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
+	Margin time.Duration
 
 	CacheBytes, WindowBytes, UnsavedBytes int
 	// What a call makes is shipped if it is more than LargeBytes.
@@ -184,7 +186,7 @@ func (r *Runner) NextTimer() (due int64, set bool) {
 	if len(r.timers) == 0 || r.unsavedBytes >= r.UnsavedBytes {
 		return 0, false
 	}
-	return r.timers[0].due, true
+	return r.timers[0].firesAt, true
 }
 
 // Saved says that this Runner's first steps are saved, by the given log index.

@@ -85,7 +85,8 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		name, stored := string(in.Bytes()), wire.NewReader(in.Bytes())
 		t := u.timer(name)
 		t.stored, t.asked = true, stored.Int()
-		r.timers.set(t, u.corrected(t.asked, stored.Uint()), u.instance.Err == nil)
+		t.inherited = u.corrected(t.asked, stored.Uint())
+		r.timers.set(t, t.inherited, u.instance.Err == nil)
 	}
 	u.whole = in.Bool()
 	for range in.Count() {

@@ -25,6 +25,8 @@ type timer struct {
 	set  bool
 	// asked is when the component set it for, which is due unless the time was corrected since.
 	asked int64
+	// inherited is the due that an earlier epoch left. Another clock set that, so firesAt adds the margin to it.
+	inherited, firesAt int64
 	// stored is whether the timer was set as of the last step.
 	stored bool
 	dirty  bool
@@ -56,6 +58,9 @@ func (u *unit) corrected(due int64, epoch uint64) int64 {
 	return moved
 }
 
+// withMargin returns when a time that an earlier epoch noted has surely come.
+func (r *Runner) withMargin(at int64) int64 { return unixNano(time.Unix(0, at).Add(r.Margin)) }
+
 func (u *unit) tidyTimer(t *timer) {
 	if !t.set && !t.stored && !t.dirty && u.timers[t.name] == t {
 		delete(u.timers, t.name)
@@ -67,12 +72,12 @@ func (r *Runner) fireTimers() {
 	began := r.Link.Now()
 	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.hasRoom(); n++ {
 		t := r.timers[0]
-		if t.due > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
+		if t.firesAt > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
 			return
 		}
 		if u := t.unit; !u.mayRun() || !u.begun && !u.begin() {
 			u.park(t)
-		} else if t.set && t.due <= r.call.now { // Begin may have moved it
+		} else if t.set && t.firesAt <= r.call.now { // Begin may have moved it
 			u.fire(t)
 		}
 	}
@@ -127,11 +132,13 @@ func (r *Runner) Hold(components []int) {
 	}
 }
 
-// timerHeap orders the timers that are set by when they are due.
+// timerHeap orders the timers that are set by when they fire.
 type timerHeap []*timer
 
 func (h *timerHeap) set(t *timer, due int64, set bool) {
-	t.due, t.set = due, set
+	if t.due, t.firesAt, t.set = due, due, set; due == t.inherited {
+		t.firesAt = t.unit.runner.withMargin(due)
+	}
 	switch {
 	case set && t.slot == 0:
 		heap.Push(h, t)
@@ -146,8 +153,8 @@ func (h timerHeap) Len() int { return len(h) }
 
 func (h timerHeap) Less(i, j int) bool {
 	a, b := h[i], h[j]
-	if a.due != b.due {
-		return a.due < b.due
+	if a.firesAt != b.firesAt {
+		return a.firesAt < b.firesAt
 	}
 	return cmp.Or(cmp.Compare(a.unit.index, b.unit.index), strings.Compare(a.name, b.name)) < 0
 }

@@ -39,6 +39,33 @@ func TestACorrectedTimeMovesDurationsButNotDates(t *testing.T) {
 	}
 }
 
+// The second epoch's clock may be a second ahead of the first's.
+func TestAWaitThatMovesToAnotherClockIsNotCutShort(t *testing.T) {
+	source := `input "in" { type = int }; delay "it" {; from = in; for = "10s"; }; output "out" { from = it }`
+	compiled, err := program.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), kinds.Builtin(), nil)
+	w := newWorld(t, 1, Config{CacheBytes: 1 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})
+	w.must(err)
+	w.deploy(compiled, program.Load(compiled, kinds.Builtin()), 1)
+	send := func(at time.Duration) {
+		w.now = int64(at)
+		w.send(component.IntType.Append(nil, component.Int(1)))
+		w.runUntil(w.now)
+	}
+	send(time.Second)
+	send(3 * time.Second)
+	w.config.Margin = time.Second
+	w.correct(1, 0)
+	send(6 * time.Second) // this one stays on one clock, and needs no margin
+	for before, at := range []time.Duration{12 * time.Second, 14 * time.Second, 16 * time.Second} {
+		for i, now := range []int64{int64(at - time.Millisecond), int64(at + time.Millisecond)} {
+			w.now = now
+			if w.runUntil(now); len(w.outbox("out")) != before+i {
+				t.Fatalf("%d values are out at %v", len(w.outbox("out")), time.Duration(now))
+			}
+		}
+	}
+}
+
 // Each kind gets 1, 2, 3 and 4, a minute apart, and the time is corrected between 2 and 3.
 func TestKindsDoNotNoticeACorrectedTime(t *testing.T) {
 	for _, c := range []struct{ kind, block, want string }{

@@ -70,6 +70,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"the roll call waits for a holder that has left", "churn", []uint64{286, 771, 1185, 1381, 3145}},
 		{"a holder in its roll call never hears of a swap", "churn", []uint64{5}},
 		{"a holder in its roll call never hears of a swap", "roll-call-in-swap", []uint64{197, 199}},
+		{"a timer is early by a message's delay", "late-time", []uint64{88}},
+		{"working off a small error hurries timers", "clocks-nudged", []uint64{1, 2, 3}},
 		{"a step of the time holds timers back", "clocks-jump", []uint64{384, 387}},
 		{"a step of the time holds timers back", "wrong-guess", []uint64{387, 399}},
 		{"only the first hosts to meet a second history stop", "two-histories", []uint64{363, 379}},

@@ -12,7 +12,7 @@ import (
 const (
 	// alarmDelay is how long after each reading its timer is due.
 	alarmDelay = 2 * time.Second
-	// Members learn the Body's time over the network, so they may differ by a message's delay.
+	// timeSlack is how late a timer may be in calm, and how early if it spans a guess of the time.
 	timeSlack = 500 * ms
 )
 
@@ -61,15 +61,24 @@ func (a alarm) Wake(ctx component.Context, name string, _ time.Time) error {
 	var n int64
 	var setAt, off time.Duration
 	_, err := fmt.Sscanf(name, alarmName, &n, &setAt, &off)
-	// A timer that spans a guess depends on the calendars at both ends.
-	unknowable := setAt <= a.blindAt || setAt <= a.guessedAt && off.Abs() > timeSlack/2
 	waited := a.now - setAt
-	if waited < alarmDelay-timeSlack-a.stoodStill() && !unknowable {
+	if alarmDelay-waited > a.excused(setAt, off) {
 		a.fail("a timer of %v fired after %v", alarmDelay, waited)
 	}
 	a.mostLate = max(a.mostLate, waited-alarmDelay)
 	ctx.Emit(0, value.Int(n))
 	return err
+}
+
+// excused returns how early a timer may be. One that spans a guess depends on the calendars at both ends.
+func (a alarm) excused(setAt, off time.Duration) time.Duration {
+	switch {
+	case setAt <= a.blindAt || setAt <= a.guessedAt && off.Abs() > timeSlack/2:
+		return alarmDelay
+	case setAt <= a.guessedAt:
+		return timeSlack + a.stoodStill()
+	}
+	return a.stoodStill()
 }
 
 // stoodStill is for how long steady clocks have been frozen, which no host can measure.
@@ -86,6 +95,7 @@ var timeStories = []story{
 	{"wrong-guess", 0, 0, (*world).wrongGuess},
 	{"time-is-kept", 0, 0, (*world).timeIsKept},
 	{"late-time", 0, 3, (*world).lateTime},
+	{"clocks-nudged", 0, 3, (*world).clocksNudged},
 }
 
 // clocksJump sets many calendars to one wrong date, so that the Body believes them. No timer may notice.
@@ -99,6 +109,29 @@ func (w *world) clocksJump() {
 	}
 	if w.wait(alarmDelay + time.Second); w.mostLate > timeSlack {
 		w.fail("a timer of %v fired %v late", alarmDelay, w.mostLate)
+	}
+}
+
+// clocksNudged moves every calendar by a few seconds. The Body's time must follow, without stepping
+// back or hurrying a timer.
+func (w *world) clocksNudged() {
+	for range 2 {
+		by := pick(&w.timeline, time.Duration(1), -1) * w.between(2600*ms, 3*time.Second)
+		before := w.leader().process.member.Time()
+		for _, m := range w.members() {
+			m.clock.set(w.now, m.clock.wall(w.now).Add(by), false)
+		}
+		w.flurry()
+		if w.wait(time.Second); w.leader().process.member.Time().Before(before) {
+			w.fail("the time stepped back for an error of %v", by)
+		}
+		w.endure(0, w.handOver(w.victim()))
+		w.wait(max(alarmDelay, -20*by))
+		w.settle()
+		leader := w.leader()
+		if off := leader.process.member.Time().Sub(leader.clock.wall(w.now)); off.Abs() > timeSlack {
+			w.fail("the time is still off by %v", off)
+		}
 	}
 }
 
