@@ -25,3 +25,8 @@ by TLS, so a false answer costs one failed dial. With mDNS off, the test that ch
 Two of them cannot connect. With the usual order of candidates, such a member led in the test, and the other was cut off from the Body.
 It now declines the lead while a holder has an address, by the same flag that a leaving host uses. The same test
 showed that each listed the other as down for ever; status now goes by the plan for those.
+
+One that sleeps while all that it knew are replaced is stranded: it has nobody to dial, and nobody can dial it. A command that
+records an address for it would need a majority, which may depend on this very member. Giving it a newcomer's address would
+need a knock in the other direction. But newcomers already ask for it by mDNS, so it has only to listen for a while. That failed
+when tried, because a host knocked only at members with a recorded address. It now also knocks at one that mDNS has found.

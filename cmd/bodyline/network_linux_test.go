@@ -163,6 +163,35 @@ func TestMembersMeetAgainThroughOneThatStayed(t *testing.T) {
 	}
 }
 
+// The Body has no majority without the phone, so nothing can be done for it from the Body's side.
+func TestAStrandedMemberThatOnlyDialsOutIsFoundOnceItListens(t *testing.T) {
+	t.Parallel()
+	home := newLAN(t)
+	server, laptop, phone := home.plug("server", "192.0.2.1"), home.plug("laptop", "192.0.2.2"), home.plug("phone", "192.0.2.3")
+	phone.listen = "none"
+	server.found("storage")
+	laptop.join(server.device, "storage")
+	phone.join(server.device, "storage,sensor,display")
+	server.do("deploy", sums)
+	phone.awaitUp("server", "laptop")
+	sendNumbers(t, phone.dir, 1, 3)
+	phone.kill()
+
+	pi := home.plug("pi", "192.0.2.4")
+	pi.join(server.device, "storage")
+	pi.do("remove", "laptop")
+	pi.await("the laptop gone", func(s bodyline.Status) bool { return len(s.Members) == 3 })
+	laptop.kill()
+	server.kill()
+
+	phone.run("--listen", ":7447")
+	phone.awaitAt(map[string]string{"phone": "192.0.2.3", "pi": "192.0.2.4"})
+	phone.kill()
+	phone.run("--listen", "none").awaitUp("pi")
+	sendNumbers(t, phone.dir, 4, 6)
+	receiveSums(t, phone.dir, 1, 6)
+}
+
 func TestHostsOnOneMachineUseNoMulticast(t *testing.T) {
 	t.Parallel()
 	m := newLAN(t).plug("server", "192.0.2.1")

@@ -83,7 +83,7 @@ func (p *peer) shutOut() (endpoints []*Endpoint) {
 
 func (p *peer) shutsOut(e *Endpoint) bool {
 	switch {
-	case len(p.wanted[e]) == 0 || e.hidden:
+	case len(p.wanted[e])+len(p.suggested) == 0 || e.hidden:
 		return false
 	case p.session != nil:
 		return !p.session.peerLists(e.body)
