@@ -119,13 +119,30 @@ interfaces are known to behave; they were tested on made-up `/sys` trees, not on
 | Let a matching firmware UUID overrule the rest | Cheap PCs of one make often share it, and those are the ones that get cloned. |
 | Trust a sign only once it has outlasted a reboot | A machine that is set up and then cloned would have none. |
 
+## A second container
+
+The design admits an image after a *reboot*. Ours was wider. A second container has an empty `/dev/shm`, and so has a snapshot that is
+mounted under another path, so both passed for a reboot on a machine that had never stopped.
+
+| Option | Verdict |
+|---|---|
+| The folder's inode and birth time | The anchor has those already. An image keeps them. |
+| The same boot id, but no marker | Every restart of a container would look like that, and would have to wait for every holder. |
+| The device number alone | It changes between boots. |
+| The container's id or namespaces | They change at an honest restart too. |
+| **Another volume within one boot** | Chosen. An image cannot be mounted beside its original under the same number. |
+
+A marker left by a run that has ended overrules it, so a disk that is unplugged and comes back under another name raises no doubt.
+This was checked with an ext4 image on loop devices: the image regained a majority before, and now does not; a restart with an empty `/dev/shm` still does.
+The btrfs and ZFS ids follow how those filesystems are known to behave, and were not run.
+
 ## What is left
 
 With all the rules, an image does harm only on hardware that looks the same, and only if a member is out of reach of both the starting
 host and those that answer it. The model is safe once either is taken away, and `TestTheAdmittedGap` prints the shortest way when both hold.
 
 - *Put back*, it also takes that the absent member knows better: it holds a later mark, or a log ahead of everyone present.
-- *Beside its original*, as in a second container on one machine, the two can each form a majority across the split, though nobody
+- *Beside its original*, as on a cloned virtual machine, the two can each form a majority across the split, though nobody
   knew better at the time.
 
 Neither can be closed, because those present see exactly what an honest reboot would show. Strict mode closes both by not surviving that reboot.

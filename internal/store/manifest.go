@@ -26,6 +26,8 @@ type manifest struct {
 	Anchor  fileIdentity
 	// Machine is what is known of the hardware that the files belong on.
 	Machine hardware.Signs `json:",omitempty"`
+	// Mount is where they were at the last start.
+	Mount hardware.Mount `json:",omitzero"`
 	// Floor is the stamp at the last clean Close.
 	Floor stamp
 }

@@ -26,6 +26,8 @@ const (
 type marker struct {
 	memory     []byte
 	log, state *atomic.Uint64
+	// shared says that another store had it open, which can only be this one's original or image.
+	shared bool
 }
 
 // defaultMarkerDir prefers /dev/shm, which is the same for a service and a login shell.
@@ -62,8 +64,9 @@ func openMarker(dir, folder string, store uint64) (*marker, error) {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
 	sweepMarkers(dir, markerLimit)
+	shared := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil // the mapping keeps the lock
 	counts := (*[2]atomic.Uint64)(unsafe.Pointer(&memory[0]))
-	return &marker{memory: memory, log: &counts[0], state: &counts[1]}, nil
+	return &marker{memory: memory, log: &counts[0], state: &counts[1], shared: shared}, nil
 }
 
 // makePrivateDir refuses a folder that another user could have prepared.
@@ -107,6 +110,9 @@ func (m *marker) read() stamp {
 	}
 	return stamp{Log: m.log.Load(), State: m.state.Load()}
 }
+
+// handedDown reports whether the counts are of an earlier run that has ended.
+func (m *marker) handedDown() bool { return m.read() != stamp{} && !m.shared }
 
 func (m *marker) reset(to stamp) {
 	if m != nil {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hearthnet/bodyline/internal/hardware"
 )
 
 // Options configures a Store. The zero value is right for a host.
@@ -30,11 +32,16 @@ type Options struct {
 
 	// Tests shrink these, to fill files quickly.
 	segmentSize, memTableSize uint32
+	// Tests cannot mount images, so they say where a folder is.
+	mountOf func(folder string) hardware.Mount
 }
 
 func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.mountOf == nil {
+		o.mountOf = hardware.MountOf
 	}
 	if o.MarkerDir == "" {
 		o.MarkerDir = defaultMarkerDir()

@@ -1,0 +1,27 @@
+package hardware
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+const zfsMagic = 0x2fc12fc1
+
+// MountOf returns nothing for a filesystem that gets a new number whenever it is mounted, as a
+// container's overlay does.
+func MountOf(folder string) Mount {
+	var stat unix.Stat_t
+	var system unix.Statfs_t
+	boot := text("/proc/sys/kernel/random/boot_id")
+	if boot == "" || unix.Stat(folder, &stat) != nil || unix.Statfs(folder, &system) != nil {
+		return Mount{}
+	}
+	switch kind, device := uint32(system.Type), uint64(stat.Dev); { //nolint:unconvert // their types depend on the system
+	case kind == unix.BTRFS_SUPER_MAGIC || kind == zfsMagic: // each snapshot has an id of its own
+		return Mount{boot, fmt.Sprint(system.Fsid.Val)}
+	case unix.Major(device) != 0:
+		return Mount{boot, fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))}
+	}
+	return Mount{}
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hearthnet/bodyline/internal/hardware"
+)
+
+func TestAnImageBesideItsOriginalIsACopy(t *testing.T) {
+	first := hardware.Mount{Boot: "one", Volume: "8:1"}
+	beside := hardware.Mount{Boot: "one", Volume: "7:0"}
+	for name, c := range map[string]struct {
+		mount                       hardware.Mount
+		sameMarker, running, copied bool
+	}{
+		"in a second container":           {mount: beside, running: true, copied: true},
+		"with its original stopped":       {mount: beside, copied: true},
+		"sharing its original's marker":   {mount: beside, sameMarker: true, running: true, copied: true},
+		"but not a restarted container":   {mount: first},
+		"nor a disk renumbered by a boot": {mount: hardware.Mount{Boot: "two", Volume: "7:0"}},
+		"nor a disk plugged in again":     {mount: beside, sameMarker: true},
+		"nor where nothing can be read":   {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := vfs.NewCrashableMem()
+			opts := Options{FS: files, MarkerDir: t.TempDir(), mountOf: func(string) hardware.Mount { return first }}
+			original := mustOpen(t, testDir, opts)
+			original.marker.advance(stamp{Log: 1})
+			if !c.running {
+				check(t, original.Close())
+			}
+			opts.FS, opts.mountOf = files.CrashClone(vfs.CrashCloneCfg{}), func(string) hardware.Mount { return c.mount }
+			if !c.sameMarker {
+				opts.MarkerDir = t.TempDir()
+			}
+			image := mustOpen(t, testDir, opts)
+			if copied := image.manifest.Lineage.Copied != original.manifest.Lineage.Copied; copied != c.copied {
+				t.Errorf("copied is %v; the notices are %q", copied, image.notices)
+			}
+		})
+	}
+}
