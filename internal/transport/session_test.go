@@ -17,6 +17,7 @@ type stillWire struct {
 }
 
 func (w *stillWire) Unread() bool               { return w.unread }
+func (w *stillWire) Gapped() bool               { return false }
 func (w *stillWire) Read(p []byte) (int, error) { return len(p), nil }
 func (w *stillWire) Close() error               { return nil }
 

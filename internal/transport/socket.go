@@ -19,6 +19,8 @@ type Wire interface {
 	TryWrite(p []byte) (int, error)
 	// Unread reports whether a Read would return at once.
 	Unread() bool
+	// Gapped reports whether bytes have arrived that wait for an earlier packet.
+	Gapped() bool
 }
 
 // unsentBytes bounds what the kernel holds beyond the bytes in flight. Whatever waits there
@@ -39,6 +41,8 @@ func (w tcpWire) Unread() bool {
 	return ready > 0
 }
 
+func (w tcpWire) Gapped() bool { return w.holdsBytes() && !w.Unread() }
+
 // socket sits between TLS and the Wire. It notes when bytes arrive and, once corked, gathers
 // TLS records so that any number of them cost one system call, and none of them blocks.
 type socket struct {
@@ -49,6 +53,9 @@ type socket struct {
 	listening atomic.Int64
 	// silence is the longest that was heard since takeSilence. Only the reader uses it.
 	silence time.Duration
+	// heldUp is set when the link will not take a whole write.
+	heldUp   atomic.Bool
+	throttle throttle
 
 	corked bool
 	mu     sync.Mutex // TLS may write an alert from the reading goroutine
@@ -96,7 +103,13 @@ func (s *socket) flush(write func(Wire, []byte) (int, error)) (bool, error) {
 	if len(s.out) == 0 {
 		return true, nil
 	}
-	n, err := write(s.Wire, s.out)
+	n, err := s.TryWrite(s.out)
+	if n < len(s.out) && err == nil {
+		s.heldUp.Store(true)
+		tried := n
+		n, err = write(s.Wire, s.out[tried:])
+		n += tried
+	}
 	if n == len(s.out) {
 		wire.GiveBack(s.out)
 		s.out = nil

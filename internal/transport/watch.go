@@ -70,6 +70,7 @@ func (t *Transport) watch() {
 		}
 		wake = r.next(beatEvery)
 		for _, s := range sessions {
+			s.socket.pace(r)
 			wake = min(wake, r.next(s.beat(r)), s.look(r), s.check(r.at, r.paused))
 		}
 		clear(sessions)
@@ -119,6 +120,10 @@ func (s *session) check(at, paused time.Duration) time.Duration {
 	s.excused = max(s.excused, min(paused, at-heard))
 	if deadline := heard + s.excused + tolerance; at < deadline {
 		return deadline
+	}
+	// Bytes behind a lost packet show that the peer was there after it, and will send it again.
+	if deadline := heard + s.excused + mostTolerance; at < deadline && s.socket.Gapped() {
+		return min(deadline, at+beatEvery)
 	}
 	// Bytes may be waiting for a reader that has not had its turn, or may just have been read.
 	if !s.socket.Unread() && s.socket.lastHeard() == heard {
