@@ -141,6 +141,7 @@ func (r *Replica) trimLog() {
 	if r.installing {
 		return // the log is about to be replaced
 	}
+	r.expireCopies()
 	keep := max(r.ledger.KeepFrom, r.log.within(max(r.ledger.StoredBytes(), int64(r.KeptLogBytes))))
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))
 }

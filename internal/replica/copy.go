@@ -6,119 +6,159 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/flight"
-	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// A copy's window counts in units, of which the largest page has pageUnits.
-const pageUnits = 16
+const (
+	// A copy's window counts in units, of which the largest page has pageUnits.
+	pageUnits = 16
+	// resumeTime is how long, at least, the image of a copy is kept after its connection broke.
+	resumeTime = 10 * time.Second
+)
 
 // copyLimits allow only a short queue, because it may be in the network, where heartbeats share it.
 var copyLimits = flight.Limits{Brisk: 4 * pageUnits, Widest: 4 * pageUnits, Queue: 30 * time.Millisecond}
 
 // copier moves a whole checkpoint to a replica that the log can no longer catch up. Pages are
 // written to the receiver's spare area, and one write of its log's metadata then switches areas.
+//
+// Page 0 is only an offer. Its answer has digests of what the spare area holds already, and spans
+// that match are not sent. So a copy that broke off carries on, whoever sends the rest.
 type copier struct {
 	outgoing []*outgoing
 	lastCopy uint64
 	incoming *incoming
+	// offered has the term and id of the newest offer. None is taken twice, since its pages rely on its answer.
+	offered Position
 	// installing is set from Raft's acceptance of a copy until the switch is on disk.
 	installing bool
 }
 
 type outgoing struct {
-	id, seat uint64
+	seat uint64
 	// image is nil until the checkpoint that it shows is written.
 	image *Image
 	index uint64
-	// The next page starts at resume. reading is set while it is read, and done after the last.
-	resume        []byte
-	sent, acked   uint64
-	window        flight.Window
-	reading, done bool
-	closed        bool
+	// reading is set while the image is in use off the loop.
+	reading, closed bool
+	// attempt is nil once the connection has broken, which it did at brokeAt.
+	attempt *attempt
+	brokeAt time.Duration
 }
 
-type incoming struct {
-	from, term, id uint64
-	next           uint64
-	bytes, total   int64
-	ledger         *ledger.Ledger
+// attempt is the part of a copy that ends with its connection.
+type attempt struct {
+	id uint64
+	// rest is what has yet to be sent or compared. It is empty until the offer is answered.
+	rest []span
+	// skipped counts the bytes that have matched since the last page.
+	skipped     int
+	sent, acked uint64
+	window      flight.Window
+}
+
+func (r *Replica) copyTo(seat uint64) *outgoing {
+	if i := slices.IndexFunc(r.outgoing, func(out *outgoing) bool { return out.seat == seat }); i >= 0 {
+		return r.outgoing[i]
+	}
+	return nil
 }
 
 func (r *Replica) beginCopy(seat uint64) {
-	r.closeCopy(seat)
 	if !r.Owner.Reaches(seat) {
+		r.breakCopy(seat)
 		r.node.ReportSnapshot(seat, raft.SnapshotFailure)
 		return
 	}
 	r.lastCopy++
-	out := &outgoing{id: r.lastCopy, seat: seat, index: r.checkpoint.Index}
+	next := &attempt{id: r.lastCopy}
+	if out := r.copyTo(seat); out != nil && out.attempt == nil {
+		out.attempt = next // of the same image, all that has arrived is sure to match
+		r.offer(out)
+		return
+	}
+	r.closeCopy(seat)
+	out := &outgoing{seat: seat, index: r.checkpoint.Index, attempt: next}
 	r.outgoing = append(r.outgoing, out)
 	// A fresh checkpoint is sure to list the receiver among the holders, as Raft demands.
 	r.afterCheckpoint(func() {
 		if !out.closed {
 			out.image, out.index = r.image(), r.checkpoint.Index
-			r.readPage(out)
+			r.offer(out)
 		}
 	})
 }
 
-func (r *Replica) readPage(out *outgoing) {
-	if out.reading || out.done || out.window.Full() {
+func (r *Replica) offer(out *outgoing) {
+	r.Owner.SendTo(out.seat, wire.AppendUints(r.beginPage(out.attempt, 0), uint64(r.ledger.StoredBytes())), false)
+}
+
+func (r *Replica) beginPage(a *attempt, size int) []byte {
+	a.sent++
+	return wire.AppendUints(r.Owner.Message(size+128), kindPage, r.leading, a.id, a.sent-1)
+}
+
+// sendPages reads and sends pages, one after another, while the window has room.
+func (r *Replica) sendPages(out *outgoing) {
+	a := out.attempt
+	if out.reading || a == nil || len(a.rest) == 0 || a.window.Full() {
 		return
 	}
-	out.reading = true
-	var pairs, resume []byte
-	var err error
 	// Each page costs its receiver a write, so pages are as large as lets two be on their way.
 	unit := max(r.PageBytes/pageUnits, 1)
-	size := unit * min(out.window.Size()/2, pageUnits)
-	r.Owner.Go(func() { pairs, resume, err = out.image.page(out.resume, size) }, func() {
-		out.reading = false
-		if out.closed {
+	size := unit * min(a.window.Size()/2, pageUnits)
+	var p page
+	var rest []span
+	var err error
+	out.reading = true
+	r.Owner.Go(func() { p, rest, err = out.image.next(a.rest, size, r.PageBytes) }, func() {
+		if out.reading = false; out.closed {
 			out.image.Close()
 			return
 		}
 		if r.fail(err); err != nil {
 			return
 		}
-		out.resume, out.done = resume, resume == nil
-		message := wire.AppendUints(r.Owner.Message(len(pairs)+48), kindPage, r.leading, out.id, out.sent, uint64(r.ledger.StoredBytes()))
-		r.Owner.SendTo(out.seat, append(wire.AppendBool(message, out.done), pairs...), true)
-		out.sent++
-		out.window.Sent(r.Owner.Now(), max(len(pairs)/unit, 1))
-		r.readPage(out)
+		a.rest, a.skipped = rest, a.skipped+p.skipped
+		if out.attempt == a && !p.idle() {
+			p.skipped, a.skipped = a.skipped, 0
+			r.Owner.SendTo(out.seat, p.append(r.beginPage(a, len(p.pairs))), true)
+			a.window.Sent(r.Owner.Now(), max(len(p.pairs)/unit, 1))
+		}
+		r.sendPages(out)
 	})
 }
 
 func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
-	term, id, page, ok := in.Uint(), in.Uint(), in.Uint(), in.Bool()
-	i := slices.IndexFunc(r.outgoing, func(out *outgoing) bool { return out.seat == from && out.id == id })
-	if i < 0 || term != r.leading || r.outgoing[i].image == nil {
+	term, id, number, ok := in.Uint(), in.Uint(), in.Uint(), in.Bool()
+	out := r.copyTo(from)
+	if out == nil || out.attempt == nil || out.attempt.id != id || term != r.leading || number >= out.attempt.sent {
 		return
 	}
-	switch out := r.outgoing[i]; {
+	switch a := out.attempt; {
 	case !ok:
-		r.abortCopy(from)
-	case out.done && page+1 == out.sent:
+		r.closeCopy(from)
+		r.node.ReportSnapshot(from, raft.SnapshotFailure)
+	case number < a.acked:
+	case number == 0:
+		a.acked, a.rest = 1, readHeld(in)
+		r.sendPages(out)
+	case len(a.rest) == 0 && number+1 == a.sent:
 		r.closeCopy(from)
 		r.node.ReportSnapshot(from, raft.SnapshotFinish)
 	default:
-		for ; out.acked < min(page+1, out.sent); out.acked++ {
-			out.window.Answered(r.Owner.Now(), copyLimits)
+		for ; a.acked <= number; a.acked++ {
+			a.window.Answered(r.Owner.Now(), copyLimits)
 		}
-		r.readPage(out)
+		r.sendPages(out)
 	}
 }
 
-// abortCopy gives up any copy to or from a seat.
+// abortCopy ends any copy to or from a seat, because messages may have been lost.
 func (r *Replica) abortCopy(seat uint64) {
-	if r.closeCopy(seat) {
+	if r.breakCopy(seat) {
 		r.node.ReportSnapshot(seat, raft.SnapshotFailure)
 	}
 	if r.incoming != nil && r.incoming.from == seat && !r.installing {
@@ -126,17 +166,36 @@ func (r *Replica) abortCopy(seat uint64) {
 	}
 }
 
-func (r *Replica) closeCopy(seat uint64) bool {
-	i := slices.IndexFunc(r.outgoing, func(out *outgoing) bool { return out.seat == seat })
-	if i < 0 {
+// breakCopy ends the attempt at a copy to a seat, if there is one, but keeps its image.
+func (r *Replica) breakCopy(seat uint64) bool {
+	out := r.copyTo(seat)
+	if out == nil || out.attempt == nil {
 		return false
 	}
-	out := r.outgoing[i]
-	r.outgoing = slices.Delete(r.outgoing, i, i+1)
+	if out.attempt, out.brokeAt = nil, r.Owner.Now(); out.image == nil {
+		r.closeCopy(seat)
+	}
+	return true
+}
+
+// expireCopies closes the broken copies that nobody came back for, since they hold on to the log.
+func (r *Replica) expireCopies() {
+	for _, out := range slices.Clone(r.outgoing) {
+		if out.attempt == nil && r.Owner.Now()-out.brokeAt > resumeTime {
+			r.closeCopy(out.seat)
+		}
+	}
+}
+
+func (r *Replica) closeCopy(seat uint64) {
+	out := r.copyTo(seat)
+	if out == nil {
+		return
+	}
+	r.outgoing = slices.DeleteFunc(r.outgoing, func(other *outgoing) bool { return other == out })
 	if out.closed = true; out.image != nil && !out.reading {
 		out.image.Close()
 	}
-	return true
 }
 
 func (r *Replica) closeOutgoing() {
@@ -147,7 +206,7 @@ func (r *Replica) closeOutgoing() {
 
 func (r *Replica) closeCopies() {
 	r.closeOutgoing()
-	r.incoming, r.installing = nil, false
+	r.incoming, r.offered, r.installing = nil, Position{}, false
 }
 
 // copiesFrom is the lowest index after which a copy under way will need the log.
@@ -160,97 +219,8 @@ func (r *Replica) copiesFrom() uint64 {
 }
 
 // SendingCopy reports whether a copy is on its way from this replica.
-func (r *Replica) SendingCopy() bool { return len(r.outgoing) > 0 }
-
-// Filling reports whether the replica lacks the state, or is too far behind to do without a copy.
-func (r *Replica) Filling() bool { return r.ledger == nil || r.incoming != nil }
-
-// Copying returns the bytes received so far of a copy, and about how many it has.
-func (r *Replica) Copying() (bytes, total int64) {
-	if r.incoming == nil {
-		return 0, 0
-	}
-	return r.incoming.bytes, max(r.incoming.total, r.incoming.bytes)
-}
-
-func (r *Replica) receivePage(from uint64, in *wire.Reader) {
-	term, id, page, total, last := in.Uint(), in.Uint(), in.Uint(), int64(in.Uint()), in.Bool()
-	ack := func(ok bool) {
-		r.Owner.SendTo(from, wire.AppendBool(wire.AppendUints(r.Owner.Message(32), kindPageAck, term, id, page), ok), false)
-	}
-	area, pairs := spareArea(r.meta.area), in.Rest()
-	current := r.incoming
-	var changes []disk.Change
-	if page == 0 && !r.installing && term >= r.meta.term && (current == nil || term > current.term || id > current.id) {
-		current = &incoming{from: from, term: term, id: id, total: total}
-		r.incoming, changes = current, []disk.Change{clearArea(area)}
-	}
-	if current == nil || current.term != term || current.id != id || page > current.next {
-		ack(false)
-		return
-	}
-	if page < current.next {
-		return
-	}
-	current.next++
-	current.bytes += int64(len(pairs))
-	state := r.Storage.State
-	var copied *ledger.Ledger
-	r.enqueue(func() (err error) {
-		if err = state.Write(appendPage(changes, area, pairs)); err == nil && last {
-			copied, err = ledger.Open(state, area)
-		}
-		return err
-	}, func() {
-		switch {
-		case r.incoming != current:
-			ack(false)
-		case last:
-			r.offerCopy(current, copied, ack)
-		default:
-			ack(true)
-		}
-	})
-}
-
-// offerCopy shows a complete copy to Raft, which takes it unless the log has caught up meanwhile.
-func (r *Replica) offerCopy(in *incoming, copied *ledger.Ledger, ack func(ok bool)) {
-	in.ledger = copied
-	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.seat), Term: &in.term, Snapshot: snapshotOf(copied)})
-	r.Advance()
-	if !r.installing {
-		r.incoming = nil
-		ack(true)
-		return
-	}
-	// The leader hears of the end only after the switch, so that it does not start another copy.
-	last := &r.writes[len(r.writes)-1]
-	switched := last.then
-	last.then = func() {
-		if switched != nil {
-			switched()
-		}
-		ack(true)
-	}
-}
-
-// installCopy points the metadata at the copy, and returns what to do once that is on disk.
-func (r *Replica) installCopy() (then func()) {
-	copied, old := r.incoming.ledger, r.meta.area
-	r.installing, r.meta.area, r.meta.hasState = true, spareArea(old), true
-	// Entries that were still waiting are in the copy, and must not change Raft's holders again.
-	applies := r.applies
-	r.applies = nil
-	return func() {
-		r.abandonCheckpoints()
-		r.ledger, r.checkpoint, r.incoming, r.installing = copied, Position{copied.Index, copied.Term}, nil, false
-		for _, request := range applies {
-			r.respond(request.Responses)
-		}
-		r.log.reset(r.checkpoint)
-		state := r.Storage.State
-		r.enqueue(func() error { return state.Write([]disk.Change{clearArea(old)}) }, nil)
-	}
+func (r *Replica) SendingCopy() bool {
+	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return out.attempt != nil })
 }
 
 // WorthReplaying is the index from which a seat that has been away catches up more cheaply from

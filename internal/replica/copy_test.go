@@ -48,12 +48,12 @@ func TestACopyFillsItsLinkWithoutALongQueue(t *testing.T) {
 	}
 	for _, rate := range []int{10e6, 500e6} {
 		link := &copyLink{rate: rate}
-		out := &outgoing{seat: 2, image: &Image{snapshot: endlessState{}}}
+		out := &outgoing{seat: 2, image: &Image{snapshot: endlessState{}}, attempt: &attempt{rest: []span{{}}, sent: 1, acked: 1}}
 		r := &Replica{Config: Config{Owner: link, PageBytes: 1 << 20}, ledger: state, copier: copier{outgoing: []*outgoing{out}}}
-		r.readPage(out)
+		r.sendPages(out)
 		for page := 0; link.carried < size; page++ {
 			link.now = link.arrivals[page] + trip
-			ack := wire.NewReader(wire.AppendBool(wire.AppendUints(nil, 0, 0, uint64(page)), true))
+			ack := wire.NewReader(wire.AppendBool(wire.AppendUints(nil, 0, 0, uint64(page+1)), true))
 			r.receivePageAck(out.seat, &ack)
 		}
 		used := float64(link.carried) / link.arrivals[len(link.arrivals)-1].Seconds() / float64(rate)

@@ -10,7 +10,7 @@ import (
 // The state store has two areas, 0 and 1, so that a copy never overwrites the only state.
 func spareArea(area byte) byte { return area ^ 1 }
 
-func clearArea(area byte) disk.Change { return disk.Change{Key: []byte{area}, End: []byte{area + 1}} }
+func clearArea(area byte) disk.Change { return span{}.deletion(area) }
 
 // Image is one checkpoint, fixed while it is read. It may be used off the loop.
 type Image struct {
@@ -24,20 +24,21 @@ func (r *Replica) image() *Image { return &Image{r.Storage.State.Snapshot(), r.m
 func (r *Replica) Backup(done func(*Image)) { r.afterCheckpoint(func() { done(r.image()) }) }
 
 // Each visits the keys and values in order. The slices are valid only during the call.
-func (i *Image) Each(visit func(key, value []byte) bool) error { return i.scan(nil, visit) }
+func (i *Image) Each(visit func(key, value []byte) bool) error { return i.scan(span{}, visit) }
 
 // Close releases the image.
 func (i *Image) Close() { i.snapshot.Close() }
 
-func (i *Image) scan(from []byte, visit func(key, value []byte) bool) error {
-	return i.snapshot.Scan(append([]byte{i.area}, from...), []byte{i.area + 1}, func(key, value []byte) bool {
+func (i *Image) scan(keys span, visit func(key, value []byte) bool) error {
+	lo, hi := keys.bounds(i.area)
+	return i.snapshot.Scan(lo, hi, func(key, value []byte) bool {
 		return visit(key[1:], value)
 	})
 }
 
-// page packs about size bytes of keys and values, and returns the next key, or nil at the end.
-func (i *Image) page(from []byte, size int) (pairs, next []byte, err error) {
-	err = i.scan(from, func(key, value []byte) bool {
+// page packs about size bytes of keys and values, and returns the next key, or nil at the end of the span.
+func (i *Image) page(keys span, size int) (pairs, next []byte, err error) {
+	err = i.scan(keys, func(key, value []byte) bool {
 		if len(pairs) >= size {
 			next = bytes.Clone(key)
 			return false

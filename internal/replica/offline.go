@@ -103,7 +103,7 @@ func copyArea(state disk.State, from, to byte) error {
 	defer source.Close()
 	changes := []disk.Change{clearArea(to)}
 	for resume := []byte{}; resume != nil; changes = nil {
-		pairs, next, err := source.page(resume, offlineBatchBytes)
+		pairs, next, err := source.page(span{from: resume}, offlineBatchBytes)
 		if err == nil {
 			err = state.Write(appendPage(changes, to, pairs))
 		}
