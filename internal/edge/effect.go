@@ -265,7 +265,8 @@ func (f *effect) act() {
 	}
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
-		epoch: f.edges.view.Plan.Epoch, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
+		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited,
+		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.expires))
 	f.round, f.waiting = r, f.waiting[count:]

@@ -172,6 +172,18 @@ func TestACorrectedTimeDoesNotAgeAnAction(t *testing.T) {
 	equal(t, "actions", l.acted, upTo(2))
 }
 
+func TestAnActionThatTheAncestorMayHaveDoneIsNotRepeated(t *testing.T) {
+	w, l := newLamp(t, false)
+	w.view.Inherited = 100
+	w.hand(1)
+	w.place()
+	w.run(time.Second)
+	if len(l.acted) > 0 || len(w.acks) != 1 {
+		t.Fatalf("it did %v, and acknowledged %+v", l.acted, w.acks)
+	}
+	equal(t, "values in doubt", w.acks[0].Unsure, []uint64{1})
+}
+
 func TestUncertainActionIsRepeatedOnlyIfRepeatable(t *testing.T) {
 	for _, repeatable := range []bool{false, true} {
 		w, l := newLamp(t, repeatable)

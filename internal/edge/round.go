@@ -31,7 +31,8 @@ type round struct {
 	halt    atomic.Bool
 	// renewed is when the newest claim expires. An action that has begun may go on until then.
 	renewed atomic.Int64
-	epoch   uint64
+	// inherited is the last epoch of the Body that this one was recovered from, or 0.
+	epoch, inherited uint64
 	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
 	began     time.Duration
 	bodyTime  time.Time
@@ -81,6 +82,9 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	v, err := r.instance.Outbox.Decode(t.value)
 	if err != nil {
 		return r.failed(t, ledger.NotDone, err), true
+	}
+	if r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
+		return r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")), true
 	}
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,

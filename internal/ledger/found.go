@@ -41,7 +41,8 @@ func (l *Ledger) Refound(found Found, now int64) error {
 const inheritedDoubtBytes = 64 << 20
 
 // doubtQueuedActions keeps the new Body from repeating what the old one may have gone on to do.
-// It leaves room for later doubts, since effects stop when there is none.
+// It leaves room for later doubts, since effects stop when there is none. The effect's host puts
+// the rest in doubt as their turn comes.
 func (l *Ledger) doubtQueuedActions() {
 	room := inheritedDoubtBytes
 	for c := range l.Graph.Components {
