@@ -119,6 +119,15 @@ func TestExecPassesValuesAsText(t *testing.T) {
 	mentions(t, r.act("a\x00b"), "NUL")
 }
 
+func TestAValueCannotBecomeAnOption(t *testing.T) {
+	r := newRig(t, `exec "it" { ; from = in ; command = ["echo"] ; args = ["-n", value] ; options = ["-n"] ; }`)
+	mentions(t, r.act("-e"), "for an option")
+	must(t, r.act("-2.5"))
+	r = newRig(t, `exec "it" { ; from = in ; command = ["echo", "--"] ; args = [value] ; }`)
+	must(t, r.act("-e"))
+	equal(t, r.emitted, `"-- -e"`)
+}
+
 func TestExecOutcomes(t *testing.T) {
 	r := newRig(t, `exec "it" { ; from = in ; command = ["sh", "-c", "echo $KEY refused >&2; exit 3"] ; secret_env = { KEY = "key" } ; }`)
 	mentions(t, r.expect("", "failed"), `exit status 3: "[secret] refused"`)

@@ -133,6 +133,7 @@ func buildExec(b component.Builder) component.Processor {
 	if (b.Has("args") || b.Has("stdin")) && awaitsScript(c.argv) {
 		b.Fail("command", `a value would become the shell's script; write the script here and let it use the value, as in ["sh", "-c", "echo \"$1\"", "script"]`)
 	}
+	options := component.Optional[[]string](b, "options", nil)
 	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
 	return (&effect[invocation]{actor: c, answers: answers, prepare: func(now time.Time, v component.Value) (order invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
@@ -141,18 +142,39 @@ func buildExec(b component.Builder) component.Processor {
 		if slices.ContainsFunc(order.Args, hasNUL) {
 			return order, errors.New("an argument cannot contain a NUL character")
 		}
+		if option, found := strayOption(c.argv, options, order.Args); found {
+			return order, fmt.Errorf(`%s could take %.40q for an option; end its command with "--", or list it in options`, c.argv[0], option)
+		}
 		order.Request = answers.remember(v)
 		order.Stdin, err = stdin(now, v)
 		return order, err
 	}}).declare(b)
 }
 
-var shells = []string{"sh", "ash", "bash", "dash", "ksh", "zsh", "fish"}
+var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
+
+// strayOption finds an argument by which whoever sent the value could steer the program. A shell
+// passes its arguments to its script.
+func strayOption(argv, allowed, args []string) (option string, found bool) {
+	if slices.Contains(argv, "--") || slices.ContainsFunc(argv, isShell) {
+		return "", false
+	}
+	for _, arg := range args {
+		if strings.HasPrefix(arg, "-") && !slices.Contains(allowed, arg) && !negativeNumber.MatchString(arg) {
+			return arg, true
+		}
+	}
+	return "", false
+}
+
+func isShell(word string) bool {
+	return slices.Contains([]string{"sh", "ash", "bash", "dash", "ksh", "zsh", "fish"}, filepath.Base(word))
+}
 
 // awaitsScript reports whether argv starts a shell and gives it only options, so that whatever
 // comes next, as an argument or on its input, would be its script.
 func awaitsScript(argv []string) bool {
-	shell := slices.IndexFunc(argv, func(word string) bool { return slices.Contains(shells, filepath.Base(word)) })
+	shell := slices.IndexFunc(argv, isShell)
 	if shell < 0 {
 		return false
 	}
