@@ -134,7 +134,13 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 		}
 		if count > 0 || !cmd.Flags().Changed("count") {
 			out := deliveries{client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, a.json, numbered}
-			err = receiver.Drain(ctx, count, true, out)
+			if receiver.Reader() != 0 && count == 0 && isPipe(os.Stdout) {
+				pipe := &piped{deliveries: out, ctx: ctx, pipe: os.Stdout, ack: receiver.Ack}
+				out.Reset(pipe)
+				err = receiver.Drain(ctx, count, false, pipe)
+			} else {
+				err = receiver.Drain(ctx, count, true, out)
+			}
 		}
 		if errors.Is(err, context.Canceled) && count == 0 {
 			err = nil // Ctrl-C is how an endless stream is meant to end.
