@@ -8,7 +8,7 @@ import (
 // The throttle's tuning; journal/full-links.md has the measurements behind it.
 const (
 	// Any link may lose one byte in lossShare, and lossSlack more at once, without being full.
-	lossShare = 50
+	lossShare = 30
 	lossSlack = 16 << 10
 	// A full link gets this share of the rate that overfilled it, but never less than slowest.
 	backOff = 0.75

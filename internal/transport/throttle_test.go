@@ -37,7 +37,7 @@ func share(capacity, noise float64) (used, lost float64) {
 
 func TestThrottledSessionsShareALinkWithLittleLoss(t *testing.T) {
 	for _, capacity := range []float64{3e6, 10e6, 100e6} {
-		for _, noise := range []float64{0, 0.01} {
+		for _, noise := range []float64{0, 0.01, 0.02} {
 			if used, lost := share(capacity, noise); used < 0.8 || lost > noise+0.025 {
 				t.Errorf("%g bytes a second, %g lost anyway: %.2f of the link was used, and %.3f lost", capacity, noise, used, lost)
 			}
