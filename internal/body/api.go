@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/runner"
 	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // Env is everything that a Member knows of the world. Whoever provides it calls the Member from
@@ -20,8 +21,10 @@ type Env interface {
 	Wall() time.Time
 	Random() uint64
 	// Send passes a message to a peer without blocking; nobody modifies it afterwards. Between
-	// PeerUp and PeerDown, messages arrive in order, and bulk ones in an order of their own.
-	Send(to ident.Key, message []byte, bulk bool)
+	// PeerUp and PeerDown, the messages of each lane arrive in order.
+	Send(to ident.Key, message []byte, lane wire.Lane)
+	// Unsent returns the bytes in a lane that the link to a peer has yet to take.
+	Unsent(to ident.Key, lane wire.Lane) int
 	// Doubt says that another member has given up on a peer. If that peer is silent here too,
 	// its session should end without the patience that a poor link is otherwise given.
 	Doubt(peer ident.Key)

@@ -1,103 +1,205 @@
 package body
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/flight"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
+
+// The pieces of large things travel beside a line, in a lane of their own. However many are on
+// their way, the line's items and Raft's messages overtake them, so they may go as fast as the link does.
 
 const (
 	// Anything over largePieces pieces is a parcel. A client's full batch of small values is not.
 	largePieces = 5
-	// A link on which a piece took crampedTime may soon be as slow again, so for waryTime none of
-	// the member's lines goes wide.
-	crampedTime = 250 * time.Millisecond
-	waryTime    = 10 * time.Second
+	// flightBytes of pieces at most are unanswered on a line.
+	flightBytes = 8 << 20
+	// pieceQueue is about how long a queue they may build in the network.
+	pieceQueue = 100 * time.Millisecond
+	// messagePieces at most share a message, and its answer.
+	messagePieces = 16
 )
-
-// pieceLimits bound a line's unanswered pieces. Other items wait for about their Queue.
-var pieceLimits = flight.Limits{Brisk: 16, Widest: 256, Queue: 100 * time.Millisecond}
 
 func (t Tuning) largeBytes() int { return largePieces * t.PieceBytes }
 
-// parcel is something large on its way along a line.
+func (t Tuning) pieceLimits() flight.Limits {
+	return flight.Limits{Widest: flightBytes / t.PieceBytes, Queue: pieceQueue}
+}
+
+// parcel is something large, as the pieces that its owner has yet to finish with.
 type parcel struct {
-	spans        []ledger.Span
-	size, offset int
-	// wanted is asked before each piece. Once all are on the line, done puts the item that uses them.
+	id     uint64
+	crates []*crate
+	// wanted is asked before each piece is sent.
 	wanted func() bool
-	done   func(carried bool)
 }
 
-// carrier sends a line's parcels in pieces, one parcel after another. It keeps few pieces on their
-// way, so that neither the line, the network nor the log has a queue for a plan to wait in.
-type carrier struct {
-	parcels []*parcel
-	pieces  flight.Window
+// crate is a piece, and the number of lines that are still carrying it.
+type crate struct {
+	ledger.Piece
+	parcel   *parcel
+	carriers int
 }
 
-func (c *carrier) ship(spans []ledger.Span, wanted func() bool, done func(carried bool)) {
-	p := &parcel{spans: spans, wanted: wanted, done: done}
+// cut makes a parcel of spans. A quoted value is one piece, however large.
+func (m *Member) cut(from ledger.MemberID, id uint64, spans []ledger.Span, wanted func() bool) *parcel {
+	p, piece := &parcel{id: id, wanted: wanted}, ledger.Piece{Member: from, Parcel: id, Size: ledger.Length(spans)}
 	for _, span := range spans {
-		p.size += len(span.Data)
-	}
-	c.parcels = append(c.parcels, p)
-}
-
-// carry puts as many pieces on the line as it has room for, as items of this kind.
-func (l *line) carry(kind uint64) {
-	for len(l.parcels) > 0 {
-		p := l.parcels[0]
-		wanted := p.wanted()
-		if wanted && p.offset < p.size {
-			if l.pieces.Full() {
-				return
+		for rest := span.Data; len(rest) > 0; rest = rest[len(piece.Data):] {
+			if piece.Data, piece.Quote = rest, span.Quote; span.Literal() != nil {
+				piece.Data = rest[:min(len(rest), m.config.Tuning.PieceBytes)]
 			}
-			l.putPiece(kind, p.cut(l.member.config.Tuning.PieceBytes))
-			continue
+			p.add(piece)
+			piece.Offset += len(piece.Data)
 		}
-		if !wanted && p.offset > 0 {
-			l.putPiece(kind, ledger.Piece{})
+	}
+	return p
+}
+
+func (p *parcel) add(piece ledger.Piece) *crate {
+	p.crates = append(p.crates, &crate{Piece: piece, parcel: p})
+	return p.crates[len(p.crates)-1]
+}
+
+// takeCarried removes and returns the first pieces that no line is carrying any more, up to a count and about a size.
+func (p *parcel) takeCarried(count, bytes int) (pieces []ledger.Piece) {
+	for len(p.crates) > 0 && p.crates[0].carriers == 0 && len(pieces) < count && bytes > 0 {
+		pieces, bytes = append(pieces, p.crates[0].Piece), bytes-ledger.PieceOverhead-len(p.crates[0].Literal())
+		p.crates[0], p.crates = nil, p.crates[1:]
+	}
+	return pieces
+}
+
+// carried reports whether the lines have finished with every piece, and forgets those that they have.
+func (p *parcel) carried() bool {
+	p.takeCarried(len(p.crates), math.MaxInt)
+	return len(p.crates) == 0
+}
+
+// carrier sends a line's pieces. Those of one member keep their order, and members take turns.
+type carrier struct {
+	turns []*convoy
+	// unanswered holds the pieces of each message that is on its way.
+	unanswered [][]*crate
+	window     flight.Window
+	// The lane numbers its messages apart from the line's.
+	lane numbering
+	// lastParcel is the id of the last that began at this end.
+	lastParcel uint64
+}
+
+// newParcel returns an id that is higher than the line's earlier ones, and unlike those of other lines.
+func (l *line) newParcel() uint64 {
+	if l.lastParcel == 0 {
+		l.lastParcel = l.member.draw()
+	}
+	l.lastParcel++
+	return l.lastParcel
+}
+
+type convoy struct {
+	from   ledger.MemberID
+	crates []*crate
+}
+
+// load queues pieces for the other end.
+func (c *carrier) load(crates ...*crate) {
+	for _, crate := range crates {
+		i := slices.IndexFunc(c.turns, func(v *convoy) bool { return v.from == crate.Member })
+		if i < 0 {
+			i, c.turns = len(c.turns), append(c.turns, &convoy{from: crate.Member})
 		}
-		l.parcels = slices.Delete(l.parcels, 0, 1)
-		p.done(wanted)
-		l.member.wakeAt(l.member.now)
+		crate.carriers++
+		c.turns[i].crates = append(c.turns[i].crates, crate)
 	}
-	l.pieces.Rest(pieceLimits)
 }
 
-// cut takes the next piece off a parcel. A quoted value is one piece, however large.
-func (p *parcel) cut(most int) ledger.Piece {
-	span := &p.spans[0]
-	piece := ledger.Piece{Size: p.size, Offset: p.offset, Span: *span}
-	if len(span.Literal()) > most {
-		piece.Data, span.Data = span.Data[:most], span.Data[most:]
-	} else {
-		p.spans = p.spans[1:]
+// next returns the piece whose turn it is.
+func (c *carrier) next() *crate {
+	v := c.turns[0]
+	crate := v.crates[0]
+	v.crates[0], v.crates = nil, v.crates[1:]
+	if c.turns = slices.Delete(c.turns, 0, 1); len(v.crates) > 0 {
+		c.turns = append(c.turns, v)
 	}
-	p.offset += len(piece.Data)
-	return piece
+	return crate
 }
 
-func (l *line) putPiece(kind uint64, piece ledger.Piece) {
-	piece.Member = l.member.self.Member
-	l.scratch = piece.AppendHeader(l.scratch[:0])
-	l.begin(kind, 0, len(l.scratch)+len(piece.Literal()))
-	l.out = append(append(l.out, l.scratch...), piece.Literal()...)
-	l.pieces.Sent(l.member.env.Now(), 1)
+// carry sends as many pieces as the window has room for, in messages of this kind.
+func (l *line) carry(kind uint64) {
+	m := l.member
+	for len(l.turns) > 0 && l.hasRoom() {
+		crates, size := l.nextMessage()
+		if len(crates) == 0 {
+			return
+		}
+		l.lane.sent++
+		message := wire.AppendUints(m.message(kind, 32+size), l.term, l.id, l.lane.sent)
+		for _, crate := range crates {
+			message = crate.AppendField(message)
+		}
+		m.send(l.peer, message, wire.Pieces)
+		l.unanswered = append(l.unanswered, crates)
+		l.window.Sent(m.env.Now(), len(crates))
+	}
 }
 
-// pieceTaken takes the answer to a piece, and reports whether one was due.
-func (l *line) pieceTaken() bool {
-	m, now, limits := l.member, l.member.env.Now(), pieceLimits
-	if now < m.crampedUntil {
-		limits.Widest = limits.Brisk
+// hasRoom keeps pieces here while the link is not taking them. If it has slowed suddenly, the window
+// is far too wide until the next answer, and what has been handed over cannot be held back.
+func (l *line) hasRoom() bool {
+	m := l.member
+	return len(l.unanswered) == 0 || !l.window.Full() && m.env.Unsent(l.peer.key, wire.Pieces) <= m.config.Tuning.largeBytes()
+}
+
+// nextMessage picks the pieces of a message, and drops those that are no longer wanted.
+func (l *line) nextMessage() (crates []*crate, size int) {
+	for len(l.turns) > 0 && len(crates) < min(l.window.Share(), messagePieces) && size < messageBytes {
+		if crate := l.next(); crate.parcel.wanted() {
+			crates, size = append(crates, crate), size+ledger.PieceOverhead+len(crate.Literal())
+		} else {
+			crate.carriers--
+			l.member.wakeAt(l.member.now)
+		}
 	}
-	took, due := l.pieces.Answered(now, limits)
-	if took > crampedTime {
-		m.crampedUntil = now + waryTime
+	return crates, size
+}
+
+// piecesTaken takes the answer to a message of pieces, and reports whether one was due.
+func (l *line) piecesTaken() bool {
+	if len(l.unanswered) == 0 {
+		return false
 	}
-	return due
+	l.window.Answered(l.member.env.Now(), l.member.config.Tuning.pieceLimits())
+	for _, crate := range l.unanswered[0] {
+		crate.carriers--
+	}
+	l.unanswered[0], l.unanswered = nil, l.unanswered[1:]
+	return true
+}
+
+// abandon lets go of every piece, because the line has ended.
+func (l *line) abandon() {
+	for l.piecesTaken() {
+	}
+	for len(l.turns) > 0 {
+		l.next().carriers--
+	}
+}
+
+// unload passes on the pieces of a message and answers it, unless it is a repeat. It reports whether
+// the line can go on.
+func (l *line) unload(number uint64, in *wire.Reader, answer uint64, take func(ledger.Piece) bool) bool {
+	next, intact := l.lane.accept(number)
+	for next && intact && in.More() {
+		piece, ok := ledger.ReadPiece(in.Bytes())
+		intact = ok && take(piece)
+	}
+	if next && intact {
+		l.put(answer, 0, nil)
+	}
+	return intact
 }

@@ -31,10 +31,16 @@ type downlink struct {
 	// the feeds that wait for that to fall.
 	travelling int
 	parked     []*feed
-	// shipping is set while a feed has a parcel going down, and gathering while one is coming up.
-	shipping, gathering bool
-	savedPieces         []savedPiece
-	wanted              []wantedSend
+
+	// The parcels that are coming up and going down are in order.
+	inbound       []*inbound
+	outbound      []*outbound
+	outboundBytes int
+	// early holds the pieces that have overtaken their offer, and so are of parcels past lastOffered.
+	early       []ledger.Piece
+	lastOffered uint64
+	// stocked is the member's seat, once that is sent the pieces that are bound for the log.
+	stocked uint64
 }
 
 func (l *leader) downlink(p *peer) *downlink {
@@ -77,9 +83,14 @@ func (m *Member) receiveFromMember(p *peer, in *wire.Reader) {
 		intact = link.take(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
 	}
 	if !intact {
-		l.drop(p, "lost its line")
-		m.sendHangUp(p, kindFromLeader, term, id)
+		link.hangUp()
 	}
+}
+
+// hangUp ends a line that has broken, or has stopped making sense.
+func (link *downlink) hangUp() {
+	link.leader.drop(link.peer, "lost its line")
+	link.member.sendHangUp(link.peer, kindFromLeader, link.term, link.id)
 }
 
 func (l *leader) openDownlink(p *peer, id uint64) {
@@ -114,6 +125,8 @@ func (l *leader) drop(p *peer, cause string) {
 	l.downlinks = slices.DeleteFunc(l.downlinks, func(other *downlink) bool { return other == link })
 	link.closed = true
 	l.closeFeeds(link)
+	link.abandon()
+	l.member.replica.NotSupplying(link.stocked)
 	if link.planned {
 		l.replanForLoss(link.name() + " " + cause)
 	}
@@ -131,6 +144,6 @@ func (link *downlink) flush() {
 		link.putUints(downStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index)
 		link.untold = 0
 	}
-	link.carry(downPiece)
 	link.line.flush()
+	link.carry(kindPiecesFromLeader)
 }

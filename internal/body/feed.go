@@ -25,6 +25,8 @@ type feed struct {
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow Follow
+	// shipping is the last of its parcels that are on their way.
+	shipping *outbound
 
 	begun, queued, parked, closed bool
 }
@@ -135,7 +137,7 @@ func (l *leader) pump(f *feed) {
 	}
 	light := l.member.config.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
-		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.shipping && f.link.large(l.saved.Backlog(f.stream))) {
+		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.laden() && f.link.large(l.saved.Backlog(f.stream))) {
 			f.park()
 			return
 		}
@@ -162,13 +164,20 @@ func (l *leader) pump(f *feed) {
 }
 
 func (f *feed) send(chunk ledger.Chunk) {
+	if f.pass(chunk); f.shipping != nil {
+		f.shipping.behind = append(f.shipping.behind, chunk)
+	} else {
+		f.put(chunk)
+	}
+}
+
+func (f *feed) put(chunk ledger.Chunk) {
 	if link := f.link; f.ahead {
 		link.fed = true
 		link.travelling += link.putChunk(downFeed, link.epoch, chunk, f.id)
 	} else {
 		link.travelling += link.putChunk(downChunk, f.id, chunk)
 	}
-	f.pass(chunk)
 }
 
 func (f *feed) pass(chunk ledger.Chunk) {

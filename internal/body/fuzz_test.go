@@ -12,18 +12,19 @@ import (
 // recorder is an Env in which time stands still and nothing runs in the background.
 type recorder struct{ sentTo map[ident.Key]int }
 
-func (recorder) Now() time.Duration                    { return time.Hour }
-func (recorder) Wall() time.Time                       { return time.Unix(1_800_000_000, 0) }
-func (recorder) Random() uint64                        { return 1 << 20 }
-func (r recorder) Send(to ident.Key, _ []byte, _ bool) { r.sentTo[to]++ }
-func (recorder) Ways(int, time.Duration) int           { return 1 }
-func (recorder) Spread(int, func(int))                 {}
-func (recorder) Doubt(ident.Key)                       {}
-func (recorder) Go(_, _ func())                        {}
-func (recorder) Post(func())                           {}
-func (recorder) Changed()                              {}
-func (recorder) Restart(error)                         {}
-func (recorder) Log(string, ...any)                    {}
+func (recorder) Now() time.Duration                         { return time.Hour }
+func (recorder) Wall() time.Time                            { return time.Unix(1_800_000_000, 0) }
+func (recorder) Random() uint64                             { return 1 << 20 }
+func (r recorder) Send(to ident.Key, _ []byte, _ wire.Lane) { r.sentTo[to]++ }
+func (recorder) Ways(int, time.Duration) int                { return 1 }
+func (recorder) Spread(int, func(int))                      {}
+func (recorder) Unsent(ident.Key, wire.Lane) int            { return 0 }
+func (recorder) Doubt(ident.Key)                            {}
+func (recorder) Go(_, _ func())                             {}
+func (recorder) Post(func())                                {}
+func (recorder) Changed()                                   {}
+func (recorder) Restart(error)                              {}
+func (recorder) Log(string, ...any)                         {}
 
 // A member survives any bytes from its leader, and a stranger's get no answer and change nothing.
 func FuzzReceive(f *testing.F) {

@@ -32,8 +32,8 @@ type gateway struct {
 	sent   map[uint64]*operation
 	// sentBytes is the size of the sent operations without their bulk, and heldBytes the weight of all.
 	sentBytes, heldBytes int
-	// behind holds the sends of each sender that wait for a large one to be through.
-	behind map[uint64][]*operation
+	// large holds the senders that have large sends unanswered.
+	large map[uint64]*largeSends
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -46,10 +46,10 @@ type gateway struct {
 type operation struct {
 	id, kind uint64
 	payload  []byte
-	// A large send's values are in bulk, not payload. It is offered until they are on the line.
-	sender  uint64
-	bulk    []byte
-	offered bool
+	// A large send's values are in bulk, not payload.
+	sender uint64
+	bulk   []byte
+	parcel uint64
 	// unsure is set once an attempt has gone unanswered.
 	unsure bool
 	done   func(reply)
@@ -145,8 +145,7 @@ func (g *gateway) poll() {
 }
 
 func (g *gateway) launch(op *operation) {
-	if waiting, held := g.behind[op.sender]; held && op.isSend() {
-		g.behind[op.sender] = append(waiting, op)
+	if g.mustWait(op) {
 		return
 	}
 	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)

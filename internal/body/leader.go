@@ -37,6 +37,7 @@ type leader struct {
 	clockDue time.Duration
 
 	proposer
+	pieceLogger
 	lingerer
 	feeds
 	admission

@@ -26,11 +26,9 @@ const (
 	upFetch               // epoch; component, keys
 	upArrived             // bytes of values that have come down
 
-	upOffer      // operation; whether it is a repeat, a send record without its values
-	upPiece      // a piece record
-	upSendParcel // operation, whose record the pieces add up to
-	upStepParcel // epoch, likewise
-	upPieceTaken // answers downPiece
+	upOffer       // operation; its parcel and size, whether it is a repeat, a send record without its values
+	upOfferStep   // epoch; the parcel and size of a step record
+	upPiecesTaken // answers a message of pieces
 
 	upTime // asks for the time
 )
@@ -54,11 +52,11 @@ const (
 	downHold                  // epoch; the components whose timers must wait
 	downPaused                // why each paused component waits, by name
 
-	downWanted      // operation that was offered
-	downPieceTaken  // answers upPiece
-	downParcelSaved // epoch; the log index of an upStepParcel
-	downPiece       // a piece record
-	downParcel      // the number of the item whose payload the pieces add up to; its kind
+	downWanted       // operation that was offered
+	downPiecesTaken  // answers a message of pieces
+	downParcelLanded // epoch, whose next step that was offered is in the log
+	downParcelSaved  // epoch; the log index by which such a step is saved
+	downParcel       // the number of the item whose payload a parcel is; its kind, the parcel's id
 
 	downTimeAnswer // a downTime that answers upTime, or the opening of the line
 )
@@ -100,12 +98,15 @@ type line struct {
 	kind     uint64
 	term, id uint64
 
-	sent, received uint64
+	numbering
 	// out is nil between messages, and otherwise borrowed.
 	out, scratch []byte
 
 	carrier
 }
+
+// numbering counts the messages of one lane.
+type numbering struct{ sent, received uint64 }
 
 func (l *line) put(kind, number uint64, payload []byte) {
 	l.begin(kind, number, len(payload))
@@ -151,21 +152,21 @@ func (l *line) flush() {
 		wire.GiveBack(l.out)
 	}
 	l.out = nil
-	l.member.send(l.peer, message, false)
+	l.member.send(l.peer, message, wire.Ordinary)
 }
 
 // accept reports whether a message is the next one, and whether the line can go on.
-func (l *line) accept(number uint64) (next, intact bool) {
-	if number == l.received+1 {
-		l.received++
+func (n *numbering) accept(number uint64) (next, intact bool) {
+	if number == n.received+1 {
+		n.received++
 		return true, true
 	}
-	return false, number != 0 && number <= l.received
+	return false, number != 0 && number <= n.received
 }
 
 // sendHangUp tells the other end that a line does not exist here.
 func (m *Member) sendHangUp(p *peer, kind, term, id uint64) {
-	m.send(p, wire.AppendUints(m.message(kind, 24), term, id, 0), false)
+	m.send(p, wire.AppendUints(m.message(kind, 24), term, id, 0), wire.Ordinary)
 }
 
 // decode reads a JSON payload.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // owner is the Member as its replica sees it.
@@ -31,8 +32,12 @@ func (o owner) Reaches(seat uint64) bool {
 func (o owner) Message(size int) []byte { return o.message(kindReplica, size) }
 
 func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
+	lane := wire.Ordinary
+	if bulk {
+		lane = wire.Pages
+	}
 	if p := o.inSeat(seat); p != nil {
-		o.send(p, message, bulk)
+		o.send(p, message, lane)
 	}
 }
 

@@ -1,63 +1,115 @@
 package body
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/ledger"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// Large values and state come down a line as parcels. A parcel is the payload of an ordinary item,
-// which takes effect when its last piece has come.
+// Large values and state come down as parcels. A parcel is the payload of an ordinary item, which
+// goes on the line once all the pieces have arrived. Its pieces name no member, as they are not for the log.
+
+// outbound is a parcel on its way down, and the item that will use it.
+type outbound struct {
+	*parcel
+	kind, number uint64
+	size         int
+	// A feed's parcel has the small chunks that follow it.
+	feed   *feed
+	behind []ledger.Chunk
+}
 
 // large reports whether so many bytes must go in pieces. The leader's own line has no link to fill.
 func (link *downlink) large(bytes int64) bool {
 	return bytes > int64(link.member.config.Tuning.largeBytes()) && link.peer != link.member.me
 }
 
-// ship sends a feed's next chunk as a parcel, and the feed stands still until that is through.
-// Feeds take turns, and one that waits for its turn holds no chunk in memory.
+// laden reports whether the line has enough parcels to keep it busy.
+func (link *downlink) laden() bool {
+	return link.outboundBytes >= lineWindows*link.member.config.Tuning.WindowBytes
+}
+
+func (link *downlink) ship(kind, number uint64, payload []ledger.Span, wanted func() bool) *outbound {
+	p := &outbound{parcel: link.member.cut(0, link.newParcel(), payload, wanted), kind: kind, number: number, size: ledger.Length(payload)}
+	link.outbound, link.outboundBytes = append(link.outbound, p), link.outboundBytes+p.size
+	link.load(p.crates...)
+	return p
+}
+
+// ship sends a feed's next chunk as a parcel. Feeds take turns, and one that waits for its turn
+// holds no chunk in memory.
 func (f *feed) ship(chunk ledger.Chunk) {
-	if f.link.shipping {
+	link := f.link
+	if link.laden() {
 		f.park()
 		return
 	}
-	link, kind, number, header := f.link, uint64(downChunk), f.id, []byte(nil)
+	kind, number, header := uint64(downChunk), f.id, []byte(nil)
 	if f.ahead {
 		kind, number, header = downFeed, link.epoch, wire.AppendUints(nil, f.id)
 	}
-	f.parked, link.shipping = true, true
-	link.ship([]ledger.Span{{Data: chunk.AppendHeader(header)}, {Data: chunk.Values}}, func() bool { return !f.closed }, func(carried bool) {
-		if carried {
-			link.putUints(downParcel, number, kind)
-			f.pass(chunk)
-		}
-		link.shipping = false
-		f.park()
-		link.arrived(0)
-	})
+	byID, _ := f.tables()
+	f.shipping = link.ship(kind, number, []ledger.Span{{Data: chunk.AppendHeader(header)}, {Data: chunk.Values}}, func() bool { return byID[f.id] == f })
+	f.shipping.feed = f
+	f.pass(chunk)
 }
 
 // putFetched answers a runner's question about its state.
 func (link *downlink) putFetched(found []byte) {
-	epoch := link.epoch
-	if !link.large(int64(len(found))) {
+	if epoch := link.epoch; link.large(int64(len(found))) {
+		link.ship(downFetched, epoch, []ledger.Span{{Data: found}}, func() bool { return link.leader.running == epoch })
+	} else {
 		link.put(downFetched, epoch, found)
-		return
 	}
-	link.ship([]ledger.Span{{Data: found}}, func() bool { return link.leader.running == epoch }, func(carried bool) {
-		if carried {
-			link.putUints(downParcel, epoch, downFetched)
+}
+
+// pollOutbound puts the items whose pieces have arrived on the line.
+func (link *downlink) pollOutbound() {
+	for len(link.outbound) > 0 && link.outbound[0].carried() {
+		p := link.outbound[0]
+		link.outbound, link.outboundBytes = slices.Delete(link.outbound, 0, 1), link.outboundBytes-p.size
+		if !p.wanted() {
+			p.kind, p.behind = 0, nil
 		}
-	})
+		link.putUints(downParcel, p.number, p.kind, p.id)
+		for _, chunk := range p.behind {
+			p.feed.put(chunk)
+		}
+		if p.feed != nil && p.feed.shipping == p {
+			p.feed.shipping = nil
+		}
+		link.arrived(0)
+	}
 }
 
-func (m *Member) takePiece(record []byte) bool {
-	piece, ok := ledger.ReadPiece(record)
-	m.uplink.line.put(upPieceTaken, 0, nil)
-	return ok && m.uplink.parcel.Add(piece)
+// receivePiecesFromLeader takes a message that has come beside this member's own line.
+func (m *Member) receivePiecesFromLeader(p *peer, in *wire.Reader) {
+	term, id, number := in.Uint(), in.Uint(), in.Uint()
+	line := m.uplink.line
+	if line != nil && line.peer == p && line.term == term && line.id == id && !line.unload(number, in, upPiecesTaken, m.takePiece) {
+		m.hangUp()
+	}
 }
 
-func (m *Member) takeParcel(kind, number uint64) bool {
-	payload := m.uplink.parcel.Whole()
-	m.uplink.parcel = ledger.Parcel{}
-	return payload != nil && m.takeItem(kind, number, payload)
+func (m *Member) takePiece(piece ledger.Piece) bool {
+	if piece.Member != 0 {
+		m.stock(piece)
+		return true
+	}
+	u := &m.uplink
+	if piece.Offset == 0 {
+		u.parcels = append(u.parcels, ledger.Parcel{ID: piece.Parcel})
+	}
+	return len(u.parcels) > 0 && u.parcels[len(u.parcels)-1].Add(piece)
+}
+
+// takeParcel handles the item that a parcel is the payload of. With no kind, it is only dropped.
+func (m *Member) takeParcel(number, kind, id uint64) bool {
+	u, payload := &m.uplink, []byte(nil)
+	if len(u.parcels) > 0 && u.parcels[0].ID == id {
+		payload = u.parcels[0].Whole()
+		u.parcels = slices.Delete(u.parcels, 0, 1)
+	}
+	return kind == 0 || payload != nil && m.takeItem(kind, number, payload)
 }

@@ -21,6 +21,8 @@ const (
 	kindDoubt
 	kindInquiry
 	kindFinding
+	kindPiecesToLeader
+	kindPiecesFromLeader
 )
 
 // unsteadyFor is how long a loss counts against a member.
@@ -100,7 +102,7 @@ func (m *Member) PeerDown(key ident.Key) {
 func (m *Member) shareDoubt(lost *peer) {
 	for _, p := range m.peers {
 		if lost.greeted && p.greeted && p != lost {
-			m.send(p, append(m.message(kindDoubt, len(lost.key)), lost.key[:]...), false)
+			m.send(p, append(m.message(kindDoubt, len(lost.key)), lost.key[:]...), wire.Ordinary)
 		}
 	}
 }
@@ -143,19 +145,19 @@ func (m *Member) beginMessage(dst []byte, kind uint64) []byte {
 	return wire.AppendUints(dst, kind, m.self.Boot, count)
 }
 
-func (m *Member) send(p *peer, message []byte, bulk bool) {
+func (m *Member) send(p *peer, message []byte, lane wire.Lane) {
 	switch {
 	case m.stopped || m.replica != nil && m.replica.Err() != nil:
 	case p == m.me:
 		m.loopback = append(m.loopback, message)
 	case p.up:
-		m.env.Send(p.key, message, bulk)
+		m.env.Send(p.key, message, lane)
 	}
 }
 
 func (m *Member) sendJSON(p *peer, kind uint64, v any) {
 	text := wire.MustJSON(v)
-	m.send(p, append(m.message(kind, len(text)), text...), false)
+	m.send(p, append(m.message(kind, len(text)), text...), wire.Ordinary)
 }
 
 // Receive takes a message from another host, and keeps the slice.
@@ -197,6 +199,10 @@ func (m *Member) receive(p *peer, message []byte) {
 		m.receiveFromMember(p, &in)
 	case kindFromLeader:
 		m.receiveFromLeader(p, &in)
+	case kindPiecesToLeader:
+		m.receivePiecesFromMember(p, &in)
+	case kindPiecesFromLeader:
+		m.receivePiecesFromLeader(p, &in)
 	case kindInquiry:
 		if q, ok := decode[inquiry](in.Rest()); ok {
 			m.answerInquiry(p, q)

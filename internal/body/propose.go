@@ -36,6 +36,8 @@ type waiter struct {
 	link *downlink
 	// size is that of the record, and unwrapped that of any parcel that it stands for.
 	size, unwrapped int
+	// A piece takes none of the room for unsaved records, because pieces have room of their own.
+	piece bool
 	// A send has an operation, a sender and a range, and a step has an epoch.
 	operation, sender, first, last uint64
 	epoch                          uint64
@@ -69,7 +71,9 @@ func (l *leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.flowing, l.flowedAt = true, m.now
 	}
 	w.size = len(record)
-	l.waiters, l.unsavedBytes = append(l.waiters, w), l.unsavedBytes+w.size
+	if l.waiters = append(l.waiters, w); !w.piece {
+		l.unsavedBytes += w.size
+	}
 	if w.sender != 0 {
 		l.charge(w.sender, w.size)
 	}
@@ -157,7 +161,9 @@ func (l *leader) applied(result ledger.Result, rejection *ledger.Rejection) {
 	}
 	w := l.waiters[0]
 	l.waiters[0], l.waiters = waiter{}, l.waiters[1:]
-	l.unsavedBytes, l.progressAt = l.unsavedBytes-w.size, l.member.now
+	if l.progressAt = l.member.now; !w.piece {
+		l.unsavedBytes -= w.size
+	}
 	l.appliedBytes += int64(w.size + w.unwrapped)
 	if l.saved.View != l.told {
 		l.tellView()

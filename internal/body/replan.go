@@ -106,16 +106,21 @@ func countsOn(view *ledger.View, id ledger.MemberID) bool {
 	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
 }
 
+// awaitsLines reports whether a member that is in touch is probably about to open its line.
+func (l *leader) awaitsLines() bool {
+	return slices.ContainsFunc(l.member.peers, func(p *peer) bool {
+		return p.present() && l.downlink(p) == nil && !l.member.due(max(p.greetedAt, l.openedAt)+lineWait)
+	})
+}
+
 // pollPlan appends a plan once one is due, and the members in touch have had time to open lines.
 func (l *leader) pollPlan() {
 	m := l.member
 	if l.planDue == never || !m.due(l.planDue) || l.tip.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.downlink(m.me) == nil {
 		return
 	}
-	for _, p := range m.peers {
-		if p.present() && l.downlink(p) == nil && !m.due(max(p.greetedAt, l.openedAt)+lineWait) {
-			return
-		}
+	if l.awaitsLines() {
+		return
 	}
 	plan, links := l.makePlan()
 	l.planDue, l.causes, l.placed = never, nil, l.tip.Graph

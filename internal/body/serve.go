@@ -47,14 +47,10 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		return number != 0 && link.appendStep(payload, payload, waiter{link: link, epoch: number})
 	case upOffer:
 		return link.takeOffer(number, &in)
-	case upPiece:
-		return link.takePiece(payload)
-	case upSendParcel:
-		return link.takeSendParcel(number)
-	case upStepParcel:
-		return link.takeStepParcel(number)
-	case upPieceTaken:
-		return link.pieceTaken()
+	case upOfferStep:
+		return link.takeStepOffer(number, &in)
+	case upPiecesTaken:
+		return link.piecesTaken()
 	default:
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}

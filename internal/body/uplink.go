@@ -29,21 +29,21 @@ type uplink struct {
 	start []byte
 	// arrived counts the bytes of values that the leader has not been told have come.
 	arrived int
-	// parcel gathers what is coming down in pieces.
-	parcel ledger.Parcel
-	timing timing
+	// parcels gathers what is coming down in pieces.
+	parcels []ledger.Parcel
+	timing  timing
 }
 
 func (u *uplink) flush() {
 	if u.line != nil {
-		u.line.carry(upPiece)
 		u.line.flush()
+		u.line.carry(kindPiecesToLeader)
 	}
 }
 
 func (u *uplink) flushIfLocal(me *peer) {
 	if u.line != nil && u.line.peer == me {
-		u.line.flush()
+		u.flush()
 	}
 }
 
@@ -203,12 +203,10 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		}
 	case downWanted:
 		return m.gateway.takeUp(number)
-	case downPieceTaken:
-		return m.uplink.line.pieceTaken()
-	case downPiece:
-		return m.takePiece(payload)
+	case downPiecesTaken:
+		return m.uplink.line.piecesTaken()
 	case downParcel:
-		return m.takeParcel(in.Uint(), number)
+		return m.takeParcel(number, in.Uint(), in.Uint())
 	case downEnded:
 		reason, ok := decode[Error](payload)
 		m.gateway.end(number, &reason)

@@ -67,6 +67,8 @@ func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 		}
 	case downStepsSaved:
 		w.runner.Saved(in.Uint(), in.Uint())
+	case downParcelLanded:
+		w.runner.Landed()
 	case downParcelSaved:
 		w.runner.Shipped(in.Uint())
 	case downFetched:

@@ -36,14 +36,14 @@ func (p *path) answer() {
 }
 
 func TestASlowPathIsKeptBusyWithAShortQueue(t *testing.T) {
-	p := path{limits: Limits{Brisk: 64, Widest: 64, Queue: 50 * ms}, each: 6 * ms, trip: ms}
+	p := path{limits: Limits{Widest: 64, Queue: 50 * ms}, each: 6 * ms, trip: ms}
 	if units, queue := p.run(6 * time.Second); units < 990 || queue > 150*ms {
 		t.Errorf("%d of 1000 units were carried, with a queue of up to %v", units, queue)
 	}
 }
 
 func TestAWindowNarrowsWhenItsPathSlows(t *testing.T) {
-	p := path{limits: Limits{Brisk: 16, Widest: 256, Queue: 100 * ms}, each: ms / 10, trip: 20 * ms}
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, each: ms / 10, trip: 20 * ms}
 	p.run(2 * time.Second)
 	p.each = 50 * ms
 	p.run(15 * time.Second)
@@ -52,20 +52,21 @@ func TestAWindowNarrowsWhenItsPathSlows(t *testing.T) {
 	}
 }
 
-func TestOnlyALongBusyPathGetsAWideWindow(t *testing.T) {
-	limits := Limits{Brisk: 16, Widest: 256, Queue: 100 * ms}
-	short, long := path{limits: limits, trip: ms / 2}, path{limits: limits, trip: 20 * ms}
-	short.run(2 * time.Second)
-	if long.run(150 * ms); short.Size() != limits.Brisk || long.Size() > 2*limits.Brisk {
-		t.Errorf("a short path has a window of %d, and a long one at first of %d", short.Size(), long.Size())
+func TestALongPathIsFilledWithinAFewRoundTrips(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: 20 * ms}
+	if p.run(10 * p.trip); p.Size() != p.limits.Widest {
+		t.Errorf("after ten round trips the window is %d", p.Size())
 	}
-	if long.run(2 * time.Second); long.Size() != limits.Widest {
-		t.Errorf("a long path has a window of %d", long.Size())
+}
+
+func TestAVeryLateAnswerTakesAwayTheRoomThatWasNotInUse(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: 20 * ms}
+	for p.run(time.Second); len(p.answers) > 0; {
+		p.answer()
 	}
-	for len(long.answers) > 0 {
-		long.answer()
-	}
-	if long.Rest(limits); long.Size() != limits.Brisk {
-		t.Errorf("after a rest it has one of %d", long.Size())
+	p.Sent(p.now, 4)
+	p.Sent(p.now, 4)
+	if p.Answered(p.now+time.Second, p.limits); p.Size() > 8 {
+		t.Errorf("8 units were too many, and the window is %d", p.Size())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/nonblock"
 	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // env is a Life as its Member and edges see it: a body.Env and an edge.Env.
@@ -23,10 +24,17 @@ func (e *env) After(d time.Duration, f func()) { time.AfterFunc(d, func() { e.Po
 
 // Send uses the channel that the Member has been told of. If a newer one is already up, the
 // message is lost with the old one, as the Member is about to learn.
-func (e *env) Send(to ident.Key, message []byte, bulk bool) {
+func (e *env) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if c := e.channels[to]; c != nil {
-		e.worker.sends.Send(c, message, bulk)
+		e.worker.sends.Send(c, message, lane)
 	}
+}
+
+func (e *env) Unsent(to ident.Key, lane wire.Lane) int {
+	if c := e.channels[to]; c != nil {
+		return c.Unsent(lane)
+	}
+	return 0
 }
 
 func (e *env) Doubt(peer ident.Key) {

@@ -40,7 +40,9 @@ type Quote struct {
 // Piece is the record that adds a span to a member's parcel of Size bytes. One at Offset 0 takes
 // the place of any unfinished parcel, so one with no Size just discards that.
 type Piece struct {
-	Member       MemberID
+	Member MemberID
+	// Parcel tells the piece from those of other parcels while it travels. The ledger ignores it.
+	Parcel       uint64
 	Size, Offset int
 	Span
 }
@@ -48,7 +50,25 @@ type Piece struct {
 // AppendHeader encodes all of the record that comes before its Literal.
 func (p Piece) AppendHeader(dst []byte) []byte {
 	q := p.Quote
-	return wire.AppendUints(dst, kindPiece, uint64(p.Member), uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
+	return wire.AppendUints(dst, kindPiece, uint64(p.Member), p.Parcel, uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
+}
+
+// PieceOverhead is more than AppendField adds to a piece's Literal.
+const PieceOverhead = 64
+
+// AppendField appends the whole record as wire.AppendBytes would.
+func (p Piece) AppendField(dst []byte) []byte {
+	header := p.AppendHeader(make([]byte, 0, PieceOverhead))
+	dst = wire.AppendUints(dst, uint64(len(header)+len(p.Literal())))
+	return append(append(dst, header...), p.Literal()...)
+}
+
+// Length adds up spans.
+func Length(spans []Span) (bytes int) {
+	for _, span := range spans {
+		bytes += len(span.Data)
+	}
+	return bytes
 }
 
 // Literal returns the bytes that have to travel.
@@ -63,7 +83,7 @@ func (s Span) Literal() []byte {
 func ReadPiece(record []byte) (piece Piece, ok bool) {
 	r := wire.NewReader(record)
 	kind := r.Uint()
-	piece = Piece{Member: MemberID(r.Uint()), Size: r.Small(), Offset: r.Small()}
+	piece = Piece{Member: MemberID(r.Uint()), Parcel: r.Uint(), Size: r.Small(), Offset: r.Small()}
 	piece.Quote, piece.Data = Quote{Epoch: r.Uint(), Stream: r.Small(), Seq: r.Uint()}, r.Rest()
 	return piece, kind == kindPiece && r.Err() == nil && piece.Size <= maxParcelBytes
 }
@@ -194,8 +214,8 @@ func (l *Ledger) Unlogged() int {
 func (l *Ledger) stowParcels() {
 	stowed := map[uint64]int{}
 	for _, parcel := range l.Parcels {
-		if from := l.stowed[parcel.ID]; from < len(parcel.Data) {
-			l.put(folder{parcelKeys, parcel.ID}, numberKey(uint64(from)), parcel.Data[from:])
+		for from := l.stowed[parcel.ID]; from < len(parcel.Data); from += storedPartBytes {
+			l.put(folder{parcelKeys, parcel.ID}, numberKey(uint64(from)), parcel.Data[from:min(from+storedPartBytes, len(parcel.Data))])
 		}
 		stowed[parcel.ID] = len(parcel.Data)
 	}

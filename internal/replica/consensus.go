@@ -37,6 +37,7 @@ type consensus struct {
 	// urgent is set from a continuity record's commit until the followers have been told.
 	urgent   bool
 	probeDue time.Duration
+	supplied map[uint64]supply // by seat
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -50,7 +51,7 @@ func (r *Replica) Start() {
 		ID: r.meta.seat, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,
+		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,
 	})
 	r.node = node
 	r.fail(err)
@@ -127,7 +128,7 @@ func (r *Replica) noteRole() {
 		leading = status.GetTerm()
 	}
 	if leading != r.leading {
-		r.leading, r.commits = leading, nil
+		r.leading, r.commits, r.supplied = leading, nil, map[uint64]supply{}
 		r.closeOutgoing()
 	}
 }
@@ -156,6 +157,7 @@ func (r *Replica) applyWaiting() {
 		height := r.ledger.View.Height
 		for _, entry := range request.Entries {
 			r.apply(entry)
+			r.useUp(entry)
 		}
 		r.urgent = r.urgent || r.ledger.View.Height != height
 		r.respond(request.Responses)

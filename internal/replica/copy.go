@@ -19,7 +19,7 @@ const (
 )
 
 // copyLimits allow only a short queue, because it may be in the network, where heartbeats share it.
-var copyLimits = flight.Limits{Brisk: 4 * pageUnits, Widest: 4 * pageUnits, Queue: 30 * time.Millisecond}
+var copyLimits = flight.Limits{Widest: 4 * pageUnits, Queue: 30 * time.Millisecond}
 
 // copier moves a whole checkpoint to a replica that the log can no longer catch up. Pages are
 // written to the receiver's spare area, and one write of its log's metadata then switches areas.

@@ -14,6 +14,7 @@ const (
 	kindPage
 	kindPageAck
 	kindCommitted
+	kindLacking
 )
 
 // IsPreVote reports whether a message asks to start an election.
@@ -30,6 +31,7 @@ func (r *Replica) transmit(message *pb.Message) {
 	if message.GetType() == pb.MsgPreVote {
 		kind = kindPreVote
 	}
+	r.abridge(message)
 	size := 64
 	for _, entry := range message.Entries {
 		size += 16 + len(entry.Data)
@@ -80,11 +82,13 @@ func (r *Replica) Receive(from uint64, data []byte) {
 		if in.Err() == nil && message.GetType() == pb.MsgPreVote {
 			r.tellCommitted(message)
 		}
-		if in.Err() == nil && r.accepts(message) {
+		if in.Err() == nil && r.accepts(message) && r.restore(message) {
 			r.step(message)
 		}
 	case kindCommitted:
 		r.receiveCommitted(from, &in)
+	case kindLacking:
+		r.receiveLacking(from, &in)
 	case kindPage:
 		r.receivePage(from, &in)
 	case kindPageAck:

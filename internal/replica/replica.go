@@ -40,6 +40,8 @@ type Config struct {
 	Witnesses *Witnesses
 
 	CheckpointBytes, KeptLogBytes, PageBytes int
+	// AppendBytes of entries at most share a message.
+	AppendBytes int
 }
 
 // witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.
@@ -65,6 +67,7 @@ type Replica struct {
 	copier
 	// appended has, by seat, the index and the leader's term of the last large append.
 	appended map[uint64]Position
+	stock    stock
 
 	err error
 }
@@ -247,7 +250,7 @@ func (r *Replica) guard() {
 
 // Poll does what is due, and returns when it should be called again at the latest.
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
-	next = min(r.pollConsensus(now), r.pollCheckpoint(now))
+	next = min(r.pollConsensus(now), r.pollCheckpoint(now), r.stock.poll(now))
 	switch {
 	case !r.Witnesses.changed || r.meta.seat == 0:
 		r.witnessDue = 0

@@ -234,7 +234,7 @@ func TestAHeldComponentDoesNotKeepOthersWaitingForRoom(t *testing.T) {
 	}
 	held, other := h.deferred[0], h.deferred[1]
 	h.Hold([]int{held.index})
-	h.Shipped(1)
+	h.Landed()
 	if h.finish(func() {}); other.inlets[0].cursor != 1 {
 		t.Error("there is room, and the other still waits")
 	}

@@ -9,7 +9,7 @@ import (
 
 // A step with something large in it is slow to save, and a Runner's steps are saved in order. So
 // the components that made it, and those after them here, get a step of their own, which is shipped
-// on the side. They stand still until it is saved, and nothing that the others do depends on it.
+// on the side. They stand still until it is in the log, and nothing that the others do depends on it.
 
 // quoteClue is how much of a value's beginning is searched for.
 const quoteClue = 64
@@ -23,19 +23,21 @@ type largeValue struct {
 // shipper follows the steps that go to Link.Ship.
 type shipper struct {
 	// bulky holds the units that have made something large in this round.
-	bulky        []*unit
-	shipments    []shipment
-	shippedBytes int
+	bulky []*unit
+	// shipments are on their way to the log, and landed ones wait there to be saved.
+	shipments, landed []shipment
+	shippedBytes      int
 	// deferred holds the units that wait for shippedBytes to fall before they make more.
 	deferred []*unit
 }
 
 type shipment struct {
 	stopped map[*unit]bool
+	cells   []*cell
 	bytes   int
 }
 
-// admitBulk follows a call that has made something large. If too much of that is unsaved, it stops
+// admitBulk follows a call that has made something large. If too much of that is on its way, it stops
 // the unit and returns false, and the call must be made again later.
 func (r *Runner) admitBulk(u *unit) bool {
 	if !r.mayShip() {
@@ -67,9 +69,15 @@ func (r *Runner) setBulkAside() []ledger.Span {
 		}
 		return stopped[u]
 	})
-	quotable := r.quotable(aside)
+	quotable, cells := r.quotable(aside), []*cell(nil)
+	for _, u := range aside {
+		cells = append(cells, u.dirtyCells...)
+	}
+	for _, c := range cells {
+		c.shipments++
+	}
 	record := r.compose(aside).Append(nil)
-	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, len(record)}), r.shippedBytes+len(record)
+	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, cells, len(record)}), r.shippedBytes+len(record)
 	for u := range stopped {
 		u.stop()
 	}
@@ -121,18 +129,29 @@ func quote(spans []ledger.Span, record []byte, values []ledger.Span) []ledger.Sp
 	return append(spans, ledger.Span{Data: record})
 }
 
-// Shipped says that the oldest step that went to Link.Ship is saved, by the given log index.
-func (r *Runner) Shipped(index uint64) {
+// Landed says that the oldest step that went to Link.Ship is in the leader's log, so later ones follow it.
+func (r *Runner) Landed() {
 	if len(r.shipments) == 0 {
 		return
 	}
-	saved := r.shipments[0]
-	r.shipments, r.shippedBytes = r.shipments[1:], r.shippedBytes-saved.bytes
-	r.readFloor = max(r.readFloor, index) // its keys may leave the cache from now on
-	for u := range saved.stopped {
+	s := r.shipments[0]
+	r.shipments, r.landed, r.shippedBytes = r.shipments[1:], append(r.landed, s), r.shippedBytes-s.bytes
+	for u := range s.stopped {
 		u.goOn()
 	}
 	r.resumeDeferred()
+}
+
+// Shipped says that the oldest step that has landed is saved, by the given log index.
+func (r *Runner) Shipped(index uint64) {
+	if len(r.landed) == 0 {
+		return
+	}
+	for _, c := range r.landed[0].cells {
+		c.shipments--
+	}
+	r.landed[0], r.landed = shipment{}, r.landed[1:]
+	r.readFloor = max(r.readFloor, index) // its keys may leave the cache from now on
 }
 
 // resumeDeferred lets one unit try again, if there is room. The next follows after a round.

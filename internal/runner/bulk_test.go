@@ -120,3 +120,28 @@ fold "keep" {
 		t.Errorf("with %d shipments unsaved, %d keys are cached", len(s.shipments), len(s.units[1].cells))
 	}
 }
+
+func TestAComponentGoesOnOnceItsShipmentIsInTheLogAndKeepsItsKeyUntilThatIsSaved(t *testing.T) {
+	w := startBulk(t, fmt.Sprintf(`input "in" { type = int }
+fold "keep" {
+  from  = in
+  start = ""
+  next  = %q
+  emit  = 0
+}`, strings.Repeat("x", 500)))
+	s := w.sites[0]
+	s.CacheBytes = 1
+	w.send([]byte{0})
+	w.withholdBulk()
+	pass(&s.aside, len(s.aside))
+	pass(&s.down, len(s.down))
+	keep := s.units[1]
+	s.evict()
+	if s.evict(); !keep.mayRun() || len(keep.cells) != 1 {
+		t.Errorf("before it is saved, mayRun is %v and %d keys are cached", keep.mayRun(), len(keep.cells))
+	}
+	w.settle()
+	if s.evict(); len(keep.cells) != 0 {
+		t.Error("the key stays pinned")
+	}
+}

@@ -32,8 +32,10 @@ type cell struct {
 	key  string
 	// stored is the key's share of the component's bytes as of the last step.
 	stored int32
-	dirty  bool
-	used   bool
+	// shipments counts the unsaved ones that have written it.
+	shipments uint16
+	dirty     bool
+	used      bool
 }
 
 // content is what a call can change in a cell.

@@ -338,6 +338,7 @@ func (s *site) Ship(spans []ledger.Span) {
 			index := w.saved.Index
 			s.down = append(s.down, func() { s.Shipped(index) })
 		})
+		s.down = append(s.down, s.Landed)
 	})
 }
 

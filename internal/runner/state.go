@@ -89,7 +89,7 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 // pinned reports whether a cell is unsaved, or may be needed by a call that waits for one more key.
 func (c *cell) pinned() bool {
 	u := c.unit
-	return c.step > u.runner.savedSteps || u.stops > 0 || u.fetching && c.seen == u.fetchedIn
+	return c.step > u.runner.savedSteps || c.shipments > 0 || u.stops > 0 || u.fetching && c.seen == u.fetchedIn
 }
 
 // evict drops saved cells that were not used since the last sweep passed them.

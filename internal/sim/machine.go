@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // machine is a computer with a host's folder on it. It outlasts its processes.
@@ -223,13 +224,21 @@ func (p *process) Wall() time.Time { return p.clock.wall(p.now) }
 func (p *process) Random() uint64 { return p.random.Uint64() }
 
 // Send implements body.Env.
-func (p *process) Send(to ident.Key, message []byte, bulk bool) {
+func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if to == stranger {
 		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
 	}
 	if e := p.endTo(to); e != nil {
-		p.transmit(e.peer, message, bulk)
+		p.transmit(e.peer, message, lane)
 	}
+}
+
+// Unsent implements body.Env. Only pieces wait for room in a socket.
+func (p *process) Unsent(to ident.Key, lane wire.Lane) int {
+	if e := p.endTo(to); e != nil && lane == wire.Pieces {
+		return e.peer.unsentBytes()
+	}
+	return 0
 }
 
 // Go implements body.Env. Work that has used a stalled drive does not finish until that mends.

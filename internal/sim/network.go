@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // smallPacket is the largest message that passes a link which drops full-size packets.
@@ -38,8 +40,9 @@ type end struct {
 	// heard is when the last sign of life arrived, and tolerance the silence that ends the session.
 	heard, tolerance time.Duration
 	// doubted is when the member last passed on another's doubt of the peer.
-	doubted       time.Duration
-	control, bulk lane
+	doubted               time.Duration
+	control, bulk, pieces lane
+	socket
 }
 
 // lane holds what is on its way to an end. A nil message says that the peer has closed.
@@ -51,6 +54,10 @@ type lane struct {
 }
 
 func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
+
+func (l *lane) largeFirst() bool {
+	return len(l.packets) > 0 && len(l.packets[0].message) > smallPacket
+}
 
 type packet struct {
 	due     time.Duration
@@ -98,7 +105,9 @@ func (w *world) tendNetwork() {
 func (w *world) watch(e *end) {
 	w.move(e, &e.control)
 	w.move(e, &e.bulk)
-	stuck := e.control.stuck() || e.bulk.stuck() // heartbeats share their socket
+	w.move(e, &e.pieces)
+	w.fillSocket(e)
+	stuck := e.control.stuck() || e.bulk.stuck() || e.pieces.stuck() // heartbeats share their socket
 	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
 		e.heard = w.now
 	}
@@ -157,27 +166,35 @@ func (w *world) close(e *end) {
 func (w *world) hangUp(e *end, notify bool) {
 	e.open = false
 	e.process.ends = slices.DeleteFunc(e.process.ends, func(other *end) bool { return other == e })
-	for _, l := range []*lane{&e.peer.control, &e.peer.bulk} {
+	for _, l := range []*lane{&e.peer.control, &e.peer.bulk, &e.peer.pieces} {
 		l.packets = l.packets[:w.random.IntN(len(l.packets)+1)]
 	}
-	if notify {
-		w.transmit(e.peer, nil, false)
+	if e.peer.socket = (socket{}); notify {
+		w.transmit(e.peer, nil, wire.Ordinary)
 	}
 }
 
-func (w *world) transmit(to *end, message []byte, bulk bool) {
-	l, delay := &to.control, w.delay(to.link)
-	if bulk {
-		l, delay = &to.bulk, delay+w.about(ms)
+func (w *world) transmit(to *end, message []byte, in wire.Lane) {
+	switch in {
+	case wire.Pieces:
+		to.unsent = append(to.unsent, message)
+		w.fillSocket(to)
+	case wire.Pages:
+		wait := w.about(ms) + w.crossing(to, &to.bulk, len(message))
 		if to.link.choked > 0 {
-			delay += chokeTime
+			wait += chokeTime
 		}
+		w.launch(to, &to.bulk, message, wait)
+	default:
+		w.launch(to, &to.control, message, w.crossing(to, &to.control, len(message)))
 	}
+}
+
+// launch sends a message that takes wait on top of the link's delay.
+func (w *world) launch(to *end, l *lane, message []byte, wait time.Duration) {
+	delay := w.delay(to.link) + wait
 	if to.link.queued > 0 {
 		delay += queueTime
-	}
-	if to.link.thin > 0 {
-		delay += w.crossing(l, to.link.thin*len(message))
 	}
 	l.packets = append(l.packets, packet{w.now + delay, message})
 	w.move(to, l)
@@ -203,8 +220,8 @@ func (w *world) move(to *end, l *lane) {
 }
 
 func (e *end) admits(message []byte) bool {
-	// Both lanes share a socket, so a large message that cannot pass holds up the other too.
-	large := len(message) > smallPacket || len(e.bulk.packets) > 0 && len(e.bulk.packets[0].message) > smallPacket
+	// The lanes share a socket, so a large message that cannot pass holds up the others too.
+	large := len(message) > smallPacket || e.bulk.largeFirst() || e.pieces.largeFirst()
 	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
 }
 

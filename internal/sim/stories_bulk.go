@@ -13,8 +13,6 @@ const (
 	// In unevenStory only one holder's links may be the slowest, so the others could leave it behind.
 	unevenStory = "large-values-uneven"
 	bulkBytes   = 256 << 10
-	// thinRate is in bytes a second. A link that is thinned twice has half of it.
-	thinRate = 80 << 10
 )
 
 // drawBulkProgram makes two paths on the same hosts, of which the first has the large values.
@@ -87,9 +85,3 @@ func (w *world) awaitLevelLogs() {
 }
 
 func thinning(l *link) *int { return &l.thin }
-
-// crossing returns how long a message waits for the lane of a thin link, and then takes to cross it.
-func (w *world) crossing(l *lane, bytes int) time.Duration {
-	l.busyUntil = max(l.busyUntil, w.now) + time.Duration(bytes)*time.Second/thinRate
-	return l.busyUntil - w.now
-}

@@ -29,7 +29,8 @@ const (
 	frameOpen                     // slot, then the Body's id
 	frameClose                    // slot
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
-	frameBulkPiece                // the same, in the other order of messages
+	frameBulkPiece                // the same, in wire.Pages
+	frameParcelPiece              // the same, in wire.Pieces
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
 )
 
@@ -108,7 +109,7 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		if f.port = number(); err == nil {
 			_, err = io.ReadFull(r, f.key[:])
 		}
-	case framePiece, frameBulkPiece:
+	case framePiece, frameBulkPiece, frameParcelPiece:
 		f.to, f.from, f.follow, f.size = number(), number(), number(), number()
 		if f.size > pieceBytes || f.follow > MaxMessageBytes-f.size {
 			return fmt.Errorf("%w: a piece of %d bytes with %d to follow", wire.ErrMalformed, f.size, f.follow)

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/testkit"
 	"github.com/hearthnet/bodyline/internal/transport"
 	"github.com/hearthnet/bodyline/internal/transport/impair"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // patience bounds every wait, and is far more than any needs on an idle machine.
@@ -136,7 +137,7 @@ func (m *member) expectNothing(quiet time.Duration) {
 
 func send(c *transport.Channel, text string) {
 	var round transport.Round
-	round.Send(c, []byte(text), false)
+	round.Send(c, []byte(text), wire.Ordinary)
 	round.Flush()
 }
 

@@ -28,7 +28,7 @@ type outbox struct {
 	rhythm
 }
 
-// lane is one order of messages: a channel's ordinary ones, or its bulk ones.
+// lane holds what a channel has yet to write in one wire.Lane.
 type lane struct {
 	channel *Channel
 	kind    byte
@@ -42,13 +42,19 @@ type Round struct{ sessions []*session }
 
 // Send queues a message, which nobody modifies afterwards, until the next Flush at the latest.
 // It never blocks. If the channel is down, or goes down, the message may be lost.
-func (r *Round) Send(c *Channel, message []byte, bulk bool) {
-	lane := &c.lanes[0]
-	if bulk {
-		lane = &c.lanes[1]
-	}
-	c.session.enqueue(lane, message)
+func (r *Round) Send(c *Channel, message []byte, lane wire.Lane) {
+	c.session.enqueue(&c.lanes[lane], message)
 	r.add(c.session)
+}
+
+// Unsent returns the bytes that wait in a lane for the socket to take them.
+func (c *Channel) Unsent(lane wire.Lane) (bytes int) {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	for _, message := range c.lanes[lane].queue {
+		bytes += len(message)
+	}
+	return bytes
 }
 
 func (r *Round) add(s *session) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // session is one connection to a peer. This file has its roster: which Bodies each side has
@@ -60,11 +61,11 @@ type Channel struct {
 
 	// Guarded by session.mu.
 	down                   bool
-	lanes                  [2]lane
+	lanes                  [wire.Lanes]lane
 	queuedBytes, heldBytes int
 
 	// partial has the messages being put together. Only the session's reader uses it.
-	partial [2][]byte
+	partial [wire.Lanes][]byte
 }
 
 // Peer returns the key of the host at the other end.
@@ -156,7 +157,9 @@ func (s *session) connect(body ident.Body) {
 		return
 	}
 	c := &Channel{session: s, endpoint: l.endpoint, slot: l.slot, theirSlot: theirSlot}
-	c.lanes = [2]lane{{channel: c, kind: framePiece}, {channel: c, kind: frameBulkPiece}}
+	for i := range c.lanes {
+		c.lanes[i] = lane{channel: c, kind: framePiece + byte(i)}
+	}
 	s.channels[l.slot] = c
 	l.endpoint.handler.Up(c)
 }
@@ -169,7 +172,9 @@ func (s *session) disconnect(body ident.Body) {
 	c := s.channels[l.slot]
 	delete(s.channels, l.slot)
 	c.down = true
-	c.lanes[0].queue, c.lanes[1].queue = nil, nil
+	for i := range c.lanes {
+		c.lanes[i].queue = nil
+	}
 	s.queuedBytes -= c.queuedBytes
 	s.heldBytes -= c.heldBytes
 	l.endpoint.handler.Down(c)

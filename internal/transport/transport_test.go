@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/ident"
 	"github.com/hearthnet/bodyline/internal/transport"
 	"github.com/hearthnet/bodyline/internal/transport/impair"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 func TestMessagesKeepTheirOrderInEachLane(t *testing.T) {
@@ -21,14 +22,14 @@ func TestMessagesKeepTheirOrderInEachLane(t *testing.T) {
 	random := rand.New(source)
 	sizes := []int{1, 2, 100, 16<<10 - 1, 16 << 10, 16<<10 + 1, 32 << 10, 200_000}
 	var round transport.Round
-	var want [2][][]byte
+	var want [wire.Lanes][][]byte
 	const count = 600
 	for range count {
 		message := make([]byte, sizes[random.IntN(len(sizes))])
 		_, _ = source.Read(message)
-		message[0] %= 2
+		message[0] %= byte(wire.Lanes)
 		want[message[0]] = append(want[message[0]], message)
-		round.Send(toB, message, message[0] == 1)
+		round.Send(toB, message, wire.Lane(message[0]))
 		if random.IntN(10) == 0 {
 			round.Flush()
 		}
@@ -51,9 +52,9 @@ func TestSmallMessagesOvertakeALargeOne(t *testing.T) {
 	_, inKitchen, toKitchen, _ := pair(t, kitchen, a, b)
 	_, inGarden, toGarden, _ := pair(t, garden, a, b)
 	var round transport.Round
-	round.Send(toKitchen, make([]byte, 40<<20), true)
-	round.Send(toKitchen, []byte("same Body"), false)
-	round.Send(toGarden, make([]byte, 100_000), true)
+	round.Send(toKitchen, make([]byte, 40<<20), wire.Pages)
+	round.Send(toKitchen, []byte("same Body"), wire.Ordinary)
+	round.Send(toGarden, make([]byte, 100_000), wire.Pages)
 	round.Flush()
 	inKitchen.expectText("same Body")
 	if got := len(inKitchen.expect("message").message); got != 40<<20 {
@@ -102,8 +103,8 @@ func TestARestartedBodyGetsANewChannelAndNoOldMessage(t *testing.T) {
 	_, neighbour, toNeighbour, _ := pair(t, garden, a, b)
 
 	var round transport.Round
-	round.Send(old, []byte("for the old run"), false)
-	round.Send(old, make([]byte, 1<<20), true)
+	round.Send(old, []byte("for the old run"), wire.Ordinary)
+	round.Send(old, make([]byte, 1<<20), wire.Pages)
 	onB.Close()
 	again := b.run(t, kitchen, true, a)
 	round.Flush()
@@ -218,10 +219,10 @@ func TestAFloodEndsOnlyItsOwnChannel(t *testing.T) {
 	flooder, flooded, toFlooded, _ := pair(t, kitchen, a, b)
 	_, neighbour, toNeighbour, _ := pair(t, garden, a, b)
 	var round transport.Round
-	round.Send(toNeighbour, bytes.Repeat([]byte("n"), 50_000), true)
+	round.Send(toNeighbour, bytes.Repeat([]byte("n"), 50_000), wire.Pages)
 	large := make([]byte, 32<<20)
 	for range 12 {
-		round.Send(toFlooded, large, true)
+		round.Send(toFlooded, large, wire.Pages)
 	}
 	round.Flush()
 	for _, m := range []*member{flooder, flooded} {
@@ -282,7 +283,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 			var round transport.Round
 			message := make([]byte, 300)
 			hop := func(c *transport.Channel, to *member) {
-				round.Send(c, message, false)
+				round.Send(c, message, wire.Ordinary)
 				round.Flush()
 				(<-to.events).channel.Done(len(message))
 			}
@@ -301,7 +302,7 @@ func BenchmarkBulk(b *testing.B) {
 	message := make([]byte, 16<<20)
 	b.SetBytes(int64(len(message)))
 	for b.Loop() {
-		round.Send(toY, message, true)
+		round.Send(toY, message, wire.Pages)
 		round.Flush()
 		onY.expect("message")
 	}

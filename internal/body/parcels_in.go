@@ -1,0 +1,142 @@
+package body
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
+)
+
+// The leader takes the parcels that a member offers in order, and asks for a send when it has room for it.
+// It passes each piece on to the replicas as it comes.
+
+// inbound is a large send or step, from its offer until it is in the log.
+type inbound struct {
+	// The parcel holds the pieces that are not in the log yet.
+	parcel
+	size int
+	// A send has an operation and a header, and a step has an epoch.
+	operation uint64
+	header    ledger.Send
+	epoch     uint64
+	// coming is set once its pieces may be sent, begun once one is in the log, and over once none is needed.
+	coming, begun, over bool
+}
+
+func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
+	id, size, again, header := in.Uint(), in.Small(), in.Bool(), in.Rest()
+	link.lastOffered = id
+	send, ok := ledger.ReadSend(header)
+	if !ok || link.leader.addsNothing(send) {
+		return link.takeSend(operation, header, again)
+	}
+	// It is admitted now, so that a refusal costs no bulk.
+	if link.admits(operation, send, again) {
+		link.expect(&inbound{parcel: parcel{id: id}, size: size, operation: operation, header: send})
+	}
+	return true
+}
+
+func (link *downlink) takeStepOffer(epoch uint64, in *wire.Reader) (ok bool) {
+	id, size, early := in.Uint(), in.Small(), link.early
+	link.lastOffered, link.early, link.fed = id, nil, false
+	link.expect(&inbound{parcel: parcel{id: id}, size: size, epoch: epoch, coming: true})
+	for _, piece := range early {
+		if !link.takePiece(piece) {
+			return false
+		}
+	}
+	return epoch != 0 && in.Err() == nil
+}
+
+func (link *downlink) expect(p *inbound) {
+	p.wanted = func() bool { return !p.over && !link.closed }
+	link.inbound = append(link.inbound, p)
+}
+
+// addsNothing reports whether the answer to a send does not depend on its values.
+func (l *leader) addsNothing(send ledger.Send) bool {
+	sender := l.tip.Senders[send.Sender]
+	return sender == nil || send.Last() <= sender.Cursor
+}
+
+// dropNeedless gives up the steps of past epochs, and answers the sends that have meanwhile come
+// by another line. A client that tires of waiting tries another host, and so adds to the wait.
+func (link *downlink) dropNeedless() {
+	l := link.leader
+	link.inbound = slices.DeleteFunc(link.inbound, func(p *inbound) bool {
+		if p.operation == 0 {
+			p.over = p.epoch != l.running
+		} else if p.over = l.addsNothing(p.header); p.over {
+			link.appendSend(p.header, p.header.Append(nil), waiter{operation: p.operation})
+		}
+		return p.over
+	})
+}
+
+// askForParcels keeps the line busy, without filling the leader's memory or the replicas'.
+func (link *downlink) askForParcels() {
+	ahead := 0
+	for _, p := range link.inbound {
+		if !p.coming && ahead < flightBytes {
+			p.coming = true
+			link.put(downWanted, p.operation, nil)
+		}
+		ahead += p.size
+	}
+}
+
+// receivePiecesFromMember takes a message that has come beside a line which ends here.
+func (m *Member) receivePiecesFromMember(p *peer, in *wire.Reader) {
+	term, id, number := in.Uint(), in.Uint(), in.Uint()
+	if m.leader == nil {
+		return
+	}
+	link := m.leader.downlink(p)
+	if link != nil && link.term == term && link.id == id && !link.unload(number, in, downPiecesTaken, link.takePiece) {
+		link.hangUp()
+	}
+}
+
+func (link *downlink) takePiece(piece ledger.Piece) bool {
+	if piece.Parcel > link.lastOffered {
+		link.early = append(link.early, piece)
+		return true
+	}
+	i := slices.IndexFunc(link.inbound, func(p *inbound) bool { return p.id == piece.Parcel })
+	if i < 0 {
+		return true // it has become needless
+	}
+	if piece.Member != link.host.Member || piece.Size != link.inbound[i].size {
+		return false
+	}
+	crate := link.inbound[i].add(piece)
+	for _, other := range link.leader.downlinks {
+		other.relay(link, crate)
+	}
+	return true
+}
+
+// relay sends a replica pieces that came up another line.
+func (link *downlink) relay(source *downlink, crates ...*crate) {
+	if link.stocked != 0 && link != source {
+		link.load(crates...)
+	}
+}
+
+// enlist begins to relay pieces to a member that keeps the log. One that is still catching up gets
+// them too, so that what it lacks does not grow.
+func (link *downlink) enlist() {
+	if link.hello.Seat == link.stocked || link.peer == link.member.me {
+		return
+	}
+	if link.stocked = link.hello.Seat; link.stocked == 0 {
+		return
+	}
+	link.member.replica.Supplying(link.stocked)
+	for _, source := range link.leader.downlinks {
+		for _, p := range source.inbound {
+			link.relay(source, p.crates...)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package wire
+
+// Lane is one order of messages between two members. A message never waits for the whole of what
+// is queued in another lane.
+type Lane uint8
+
+// The lanes.
+const (
+	// Ordinary carries everything that a plan or a small value may have to wait for.
+	Ordinary Lane = iota
+	// Pages carries copies of the state.
+	Pages
+	// Pieces carries large values.
+	Pieces
+	// Lanes is how many there are.
+	Lanes
+)
