@@ -50,10 +50,22 @@ func (w *world) drawWorkload() {
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
 	w.must(err)
-	// In half of the runs, some values and the larger batches travel in pieces.
-	if piece := [...]int{0, 0, 256, 1024}[w.workload.Seed%4]; piece > 0 && form != workload.LargeState {
-		w.tuning.PieceBytes, w.workload = piece, w.workload.Enlarged(32, 8*piece)
+	if load := drawBulkLoad(w.workload.Seed); load.piece > 0 && form != workload.LargeState {
+		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
 	}
+}
+
+// bulkLoad has pieces of a size, and a value of eight pieces among every so many, if that is not 0.
+type bulkLoad struct {
+	piece int
+	every uint64
+}
+
+// drawBulkLoad gives half of the runs a light load, and a quarter a heavy one. With the smallest
+// pieces, ordinary values travel as parcels.
+func drawBulkLoad(seed uint64) bulkLoad {
+	heavy := [...]bulkLoad{{256, 8}, {1024, 8}, {256, 8}, {1024, 8}, {8, 0}, {16, 0}, {32, 0}, {64, 0}}
+	return [...]bulkLoad{{}, heavy[seed/4%uint64(len(heavy))], {256, 32}, {1024, 32}}[seed%4]
 }
 
 func (w *world) compile(revision int) *shape.Program {
