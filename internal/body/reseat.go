@@ -253,6 +253,7 @@ func (l *leader) removeRetired(view *ledger.View) {
 
 // reseat proposes a change of holders, in an entry of its own.
 func (l *leader) reseat(reseat *ledger.Reseat) {
+	l.endLingering()
 	l.propose()
 	l.reseating = true
 	l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) {
