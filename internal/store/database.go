@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// cacheSize is what is left for blocks once Pebble has charged its memtables to the cache.
-	cacheSize = 1 << 20
+	// cacheSize fills only as blocks are read. Pebble charges its memtables to the cache, and each
+	// large write until it is flushed, so it must be well above those or a busy store has none.
+	cacheSize = 16 << 20
 	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
 	maxSublevels = 16
 )
@@ -95,7 +96,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,
-		CacheSize:             cacheSize + 2*int64(opts.memTableSize),
+		CacheSize:             cacheSize,
 		MemTableSize:          uint64(opts.memTableSize),
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          2000,
