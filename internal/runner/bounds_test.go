@@ -264,3 +264,29 @@ func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
 		t.Errorf("%d values took %d calls", done, calls)
 	}
 }
+
+// dawdler takes its host's time over each value.
+type dawdler struct{ host *farHost }
+
+func (d dawdler) Process(component.Context, int, component.Value) error {
+	d.host.now += 100 * time.Microsecond
+	return nil
+}
+
+func TestASlowComponentsTurnMatchesItsHostsOtherWork(t *testing.T) {
+	for away, turn := range map[time.Duration]time.Duration{0: slowTurnTime, time.Millisecond: time.Millisecond, time.Second: turnTime} {
+		h := startFar(t, "map \"slow\" {\n from = in\n to = value\n}", 1<<20)
+		h.Instances[1].Processor = dawdler{h}
+		h.feed(1000)
+		var took time.Duration
+		for range 5 {
+			h.now += away
+			began := h.now
+			h.Round(0)
+			took = h.now - began
+		}
+		if took != turn {
+			t.Errorf("with %v between rounds, a turn took %v, not %v", away, took, turn)
+		}
+	}
+}

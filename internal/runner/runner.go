@@ -71,9 +71,9 @@ type Runner struct {
 	resume int // where the last round ran out of room
 	slow   bool
 	rounds uint64
-	// The last round made lastCalls, and began at lastBegan.
-	lastCalls int
-	lastBegan time.Duration
+	// The last round made lastCalls, from lastBegan to lastEnded, and this one began away after it.
+	lastCalls                  int
+	lastBegan, lastEnded, away time.Duration
 
 	shared   map[int]*window // by stream
 	feeds    map[uint64]*window
@@ -113,6 +113,7 @@ func (r *Runner) Round(now int64) {
 	}
 	began := r.Link.Now()
 	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
+	r.away = began - r.lastEnded
 	r.fireTimers()
 
 	share := roundBytes / max(1, r.countReady())
@@ -132,7 +133,8 @@ func (r *Runner) Round(now int64) {
 	r.tidySides()
 	r.evict()
 	r.resumeDeferred()
-	r.slow = r.Link.Now()-began > 2*turnTime
+	r.lastEnded = r.Link.Now()
+	r.slow = r.lastEnded-began > 2*turnTime
 }
 
 // runReady gives a turn to each ready component in a range. The order is that of the graph, so

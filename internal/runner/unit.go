@@ -11,7 +11,8 @@ import (
 const (
 	// turnTime is about how long one component may keep the others waiting.
 	turnTime = 2 * time.Millisecond
-	// A component whose values take over slowValueTime gains little from long turns, and gets short ones.
+	// A component whose values take over slowValueTime gains little from long turns, and gets short ones,
+	// unless its host spends longer between rounds. It would then fall behind those that feed it.
 	slowValueTime = 50 * time.Microsecond
 	slowTurnTime  = 500 * time.Microsecond
 	firstQuota    = 8
@@ -102,7 +103,7 @@ func (u *unit) turn(share int) {
 		each := max(1, took/time.Duration(done))
 		length := turnTime
 		if each > slowValueTime {
-			length = slowTurnTime
+			length = min(max(r.away, slowTurnTime), turnTime)
 		}
 		u.quota = int(min(max(length/each, 1), maxQuota))
 		u.timed = u.timed || u.quota < maxQuota/16
