@@ -20,11 +20,16 @@ type rhythm struct {
 	wroteAt           time.Duration
 	// writes counts those since the period was last chosen.
 	writes int
+	// throttled is of this session, and congested of the host.
+	throttled, congested bool
 }
 
 // wrote notes a write, and returns the beat that starts it.
 func (r *rhythm) wrote(at time.Duration) Beat {
-	beat := Beat{Quiet: at - r.wroteAt, Pledge: r.period + r.allowance}
+	beat := Beat{Quiet: at - r.wroteAt, Pledge: r.period + r.allowance, Throttled: r.throttled}
+	if r.congested {
+		beat.Pledge = mostTolerance
+	}
 	r.wroteAt = at
 	r.writes++
 	return beat
@@ -34,7 +39,7 @@ func (r *rhythm) wrote(at time.Duration) Beat {
 // the peer holds this host to the old one until it hears.
 func (r *rhythm) due(round round) bool {
 	before := r.period
-	r.allowance = round.allowance
+	r.allowance, r.congested = round.allowance, round.congested
 	if round.reaches(beatEvery) {
 		switch {
 		case round.crowded:
@@ -53,7 +58,7 @@ func (r *rhythm) due(round round) bool {
 // beat writes a heartbeat, unless data is doing that job. It returns the period of the next.
 func (s *session) beat(round round) time.Duration {
 	s.mu.Lock()
-	if s.due(round) {
+	if s.throttled = s.socket.throttle.holds(); s.due(round) {
 		s.opened()
 	}
 	period := s.period

@@ -31,6 +31,8 @@ type Beat struct {
 	Quiet time.Duration
 	// Pledge is how soon it expects to write again, allowing for its own stalls.
 	Pledge time.Duration
+	// Throttled says that the sender has lately overfilled the link to this receiver.
+	Throttled bool
 }
 
 // Detector decides how long a link may be silent before its peer counts as lost.
@@ -50,6 +52,8 @@ type Detector struct {
 	// debt is the weighted lateness.
 	debt   fading
 	gaveUp bool
+	// throttled is what the last write said.
+	throttled bool
 }
 
 // Start begins a session with a process, or at an address, that is new.
@@ -65,7 +69,7 @@ func (d *Detector) Resume(now time.Duration) {
 	if d.gaveUp && now-d.arrived < absence {
 		d.charge(now, now-d.arrived)
 	}
-	d.arrived, d.quiet, d.pledge, d.gaveUp = now, 0, beatEvery, false
+	d.arrived, d.quiet, d.pledge, d.gaveUp, d.throttled = now, 0, beatEvery, false, false
 }
 
 // Arrive records a write, and the longest silence that was seen since the one before.
@@ -79,7 +83,7 @@ func (d *Detector) Arrive(now, silence time.Duration, beat Beat) {
 			d.unproven = min(d.unproven+setback, probation)
 		}
 	}
-	d.arrived, d.quiet, d.pledge = now, beat.Quiet, beat.Pledge
+	d.arrived, d.quiet, d.pledge, d.throttled = now, beat.Quiet, beat.Pledge, beat.Throttled
 }
 
 // GiveUp records that the session ended in silence.

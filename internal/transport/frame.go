@@ -25,7 +25,7 @@ const pieceBytes = 16 << 10
 // a host gives to one run of one Body. A piece names the slots of both ends, so none is ever
 // delivered across a restart of either.
 const (
-	frameBeat         byte = iota // a Beat, as milliseconds in two bytes each, so that it can be filled in last
+	frameBeat         byte = iota // a Beat, as milliseconds in two bytes each and a flag, so that it can be filled in last
 	frameOpen                     // slot, then the Body's id
 	frameClose                    // slot
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
@@ -50,18 +50,18 @@ func appendBeat(dst []byte, beat Beat) []byte {
 	for _, d := range [...]time.Duration{beat.Quiet, beat.Pledge} {
 		dst = binary.BigEndian.AppendUint16(dst, uint16(min(d.Milliseconds(), math.MaxUint16)))
 	}
-	return dst
+	return wire.AppendBool(dst, beat.Throttled)
 }
 
 func readBeat(r *bufio.Reader) (Beat, error) {
-	fields, err := r.Peek(4)
+	fields, err := r.Peek(5)
 	if err != nil {
 		return Beat{}, err
 	}
 	millis := func(at int) time.Duration {
 		return time.Duration(binary.BigEndian.Uint16(fields[at:])) * time.Millisecond
 	}
-	beat := Beat{Quiet: millis(0), Pledge: millis(2)}
+	beat := Beat{Quiet: millis(0), Pledge: millis(2), Throttled: fields[4] != 0}
 	_, err = r.Discard(len(fields))
 	return beat, err
 }

@@ -214,7 +214,10 @@ func (s *session) end(cause error) {
 func (s *session) tolerance(doubted bool) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if doubted {
+	switch {
+	case s.congested:
+		return mostTolerance
+	case doubted:
 		return s.detector.LeastTolerance()
 	}
 	return s.detector.Tolerance()

@@ -38,6 +38,8 @@ type throttle struct {
 	cutAt time.Duration
 }
 
+func (t *throttle) holds() bool { return t.cutTo > 0 }
+
 // limit is how many bytes a second the session may send, or 0 for any number.
 func (t *throttle) limit(at time.Duration) float64 {
 	since := at - t.cutAt
@@ -74,10 +76,17 @@ func (s *socket) pace(r round) {
 	if s.heldUp.Swap(false) {
 		t.note(r.at, s.tcp.count())
 	}
-	if t.cutTo > 0 {
+	if t.holds() {
 		limit := t.limit(r.at)
 		if s.tcp.limitRate(limit); limit == 0 {
 			t.cutTo = 0
 		}
 	}
+}
+
+// overfills reports whether either end of the session is throttled.
+func (s *session) overfills() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.throttled || s.detector.throttled
 }

@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -63,6 +66,30 @@ func TestAThrottleNeedsHeavyRecentLossAndThenEnds(t *testing.T) {
 		throttle.note(at, c.count)
 		if now, later := throttle.limit(at), throttle.limit(at+restraint); int(now) != int(c.want) || later != 0 {
 			t.Errorf("%s: the limit is %.0f, and later %.0f", name, now, later)
+		}
+	}
+}
+
+func TestBothEndsOfAFullLinkArePatientWithEveryoneWhileItLasts(t *testing.T) {
+	calm := func() *session {
+		s, _, _ := stillSession(t)
+		s.detector, _ = proven(beatEvery)
+		s.writing = true // so that a beat stays here, for write to pass on
+		return s
+	}
+	write := func(from, to *session, host ...*session) {
+		from.beat(round{congested: slices.ContainsFunc(host, (*session).overfills)})
+		_ = to.receive(bufio.NewReader(bytes.NewReader(from.take())))
+	}
+	sender, receiver, toBystander, bystander := calm(), calm(), calm(), calm()
+	for _, limit := range []float64{slowest, 0} {
+		sender.socket.throttle.cutTo = limit
+		write(sender, receiver, sender)
+		write(receiver, sender, receiver, toBystander)
+		write(toBystander, bystander, receiver, toBystander)
+		asked, granted := bystander.tolerance(true), toBystander.tolerance(true)
+		if full := limit > 0; sender.overfills() != full || asked == mostTolerance != full || granted == mostTolerance != full {
+			t.Errorf("with a limit of %v, the receiver is given %v by a third host, and gives it %v", limit, asked, granted)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,9 @@ type round struct {
 	paused    time.Duration
 	allowance time.Duration
 	crowded   bool
+	// congested is set while some session has been overfilling its link, in either direction. All
+	// of the host's sessions may share that link, so it asks and grants the most tolerance on each.
+	congested bool
 }
 
 // reaches reports whether this is the first round of a period.
@@ -68,6 +72,7 @@ func (t *Transport) watch() {
 		if r.reaches(beatEvery) {
 			t.sweep(r.at)
 		}
+		r.congested = slices.ContainsFunc(sessions, (*session).overfills)
 		wake = r.next(beatEvery)
 		for _, s := range sessions {
 			s.socket.pace(r)
