@@ -217,8 +217,10 @@ func (m *Member) advance() {
 	m.followRole()
 	if saved := m.saved(); saved != nil {
 		m.adopt(saved.View)
-		if graph := saved.Graph; graph.Hash == m.View().Program && m.lacks(graph.Hash) {
-			m.build(graph.Hash, func() (*ledger.Graph, error) { return graph, nil })
+		if hash := saved.Graph.Hash; hash == m.View().Program && m.lacks(hash) {
+			if encoded := saved.Source(); m.healthy() {
+				m.build(hash, encoded)
+			}
 		}
 	}
 }

@@ -16,16 +16,12 @@ func (m *Member) lacks(hash ident.Hash) bool {
 	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
 }
 
-// build builds a program off the loop.
-func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
+// build builds an encoded program off the loop.
+func (m *Member) build(hash ident.Hash, encoded []byte) {
 	m.loading = hash
 	var program Program
 	var err error
-	m.env.Go(func() {
-		if program.Graph, err = graph(); err == nil {
-			program.Instances = m.config.Load(program.Program)
-		}
-	}, func() {
+	m.env.Go(func() { program, err = m.config.load(encoded) }, func() {
 		if m.stopped || m.loading != hash {
 			return
 		}
@@ -38,4 +34,16 @@ func (m *Member) build(hash ident.Hash, graph func() (*ledger.Graph, error)) {
 		m.uplink.stale = true
 		m.env.Changed()
 	})
+}
+
+func (c *Config) load(encoded []byte) (Program, error) {
+	graph, err := ledger.DecodeGraph(encoded)
+	if err != nil {
+		return Program{}, err
+	}
+	whole, err := graph.Whole(encoded)
+	if err != nil {
+		return Program{}, err
+	}
+	return Program{Graph: graph, Instances: c.Load(whole)}, nil
 }

@@ -172,7 +172,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.wakeAt(m.now)
 	case downProgram:
 		if hash := ident.Sum(payload); hash == m.View().Program && m.lacks(hash) {
-			m.build(hash, func() (*ledger.Graph, error) { return ledger.DecodeGraph(payload) })
+			m.build(hash, payload)
 		}
 		m.uplink.asked = ident.Hash{}
 	case downTime:

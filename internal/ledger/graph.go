@@ -22,6 +22,7 @@ const ErrorStream = 0
 
 // Graph numbers a program's streams and connections. It is immutable.
 type Graph struct {
+	// Program has neither Source nor Files, which only building needs. See Whole.
 	*shape.Program
 	Hash    ident.Hash
 	Nodes   []Node
@@ -84,6 +85,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	if len(g.Components) > shape.MaxComponents {
 		return nil, fmt.Errorf("a program has at most %d components", shape.MaxComponents)
 	}
+	g.Source, g.Files = "", nil
 	g.Components = slices.Clone(g.Components) // without the room that decoding left to grow in
 	g.Nodes = make([]Node, len(g.Components))
 	g.byName = make(map[string]int, len(g.Components))
@@ -98,7 +100,22 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 			return nil, err
 		}
 	}
+	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // likewise
 	return g, nil
+}
+
+// Whole returns the program with its source and files, from the data that g was decoded from.
+func (g *Graph) Whole(data []byte) (*shape.Program, error) {
+	var text struct {
+		Source string
+		Files  map[string][]byte
+	}
+	if err := json.Unmarshal(data, &text); err != nil {
+		return nil, fmt.Errorf("unreadable program: %w", err)
+	}
+	whole := *g.Program
+	whole.Source, whole.Files = text.Source, text.Files
+	return &whole, nil
 }
 
 func (g *Graph) addStreams(c int, types map[string]string) error {
