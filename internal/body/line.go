@@ -37,7 +37,7 @@ const (
 const (
 	downView       = iota + 1 // a View
 	downProgram               // a program
-	downTime                  // the term that started the steady time; its reading
+	downTime                  // has the member ask for the time again
 	downHealth                // why the leader cannot save, or nothing
 	downReply                 // operation; a reply
 	downSaved                 // operation; the epoch in which all its values were saved
@@ -58,7 +58,7 @@ const (
 	downParcelSaved  // epoch; the log index by which such a step is saved
 	downParcel       // the number of the item whose payload a parcel is; its kind, the parcel's id
 
-	downTimeAnswer // a downTime that answers upTime, or the opening of the line
+	downTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading
 )
 
 // messageBytes is the size past which a line starts another message.

@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// The leader takes the parcels that a member offers in order, and asks for a send when it has room for it.
+// The leader asks for the large sends that a member offers as it has room for them, and steps come unasked.
 // It passes each piece on to the replicas as it comes.
 
 // inbound is a large send or step, from its offer until it is in the log.
@@ -19,9 +19,18 @@ type inbound struct {
 	operation uint64
 	header    ledger.Send
 	epoch     uint64
-	// coming is set once its pieces may be sent, begun once one is in the log, and over once none is needed.
-	coming, begun, over bool
+	stage     stage
 }
+
+type stage int
+
+const (
+	offered stage = iota
+	asked
+	arriving
+	logging
+	over
+)
 
 func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
 	id, size, again, header := in.Uint(), in.Small(), in.Bool(), in.Rest()
@@ -40,7 +49,7 @@ func (link *downlink) takeOffer(operation uint64, in *wire.Reader) bool {
 func (link *downlink) takeStepOffer(epoch uint64, in *wire.Reader) (ok bool) {
 	id, size, early := in.Uint(), in.Small(), link.early
 	link.lastOffered, link.early, link.fed = id, nil, false
-	link.expect(&inbound{parcel: parcel{id: id}, size: size, epoch: epoch, coming: true})
+	link.expect(&inbound{parcel: parcel{id: id}, size: size, epoch: epoch, stage: asked})
 	for _, piece := range early {
 		if !link.takePiece(piece) {
 			return false
@@ -50,7 +59,7 @@ func (link *downlink) takeStepOffer(epoch uint64, in *wire.Reader) (ok bool) {
 }
 
 func (link *downlink) expect(p *inbound) {
-	p.wanted = func() bool { return !p.over && !link.closed }
+	p.wanted = func() bool { return p.stage != over && !link.closed }
 	link.inbound = append(link.inbound, p)
 }
 
@@ -65,12 +74,13 @@ func (l *leader) addsNothing(send ledger.Send) bool {
 func (link *downlink) dropNeedless() {
 	l := link.leader
 	link.inbound = slices.DeleteFunc(link.inbound, func(p *inbound) bool {
-		if p.operation == 0 {
-			p.over = p.epoch != l.running
-		} else if p.over = l.addsNothing(p.header); p.over {
+		if p.operation == 0 && p.epoch != l.running {
+			p.stage = over
+		} else if p.operation != 0 && l.addsNothing(p.header) {
+			p.stage = over
 			link.appendSend(p.header, p.header.Append(nil), waiter{operation: p.operation})
 		}
-		return p.over
+		return p.stage == over
 	})
 }
 
@@ -78,8 +88,8 @@ func (link *downlink) dropNeedless() {
 func (link *downlink) askForParcels() {
 	ahead := 0
 	for _, p := range link.inbound {
-		if !p.coming && ahead < flightBytes {
-			p.coming = true
+		if p.stage == offered && ahead < flightBytes {
+			p.stage = asked
 			link.put(downWanted, p.operation, nil)
 		}
 		ahead += p.size
@@ -99,7 +109,7 @@ func (m *Member) receivePiecesFromMember(p *peer, in *wire.Reader) {
 }
 
 func (link *downlink) takePiece(piece ledger.Piece) bool {
-	if piece.Parcel > link.lastOffered {
+	if piece.Parcel > link.lastOffered || len(link.early) > 0 {
 		link.early = append(link.early, piece)
 		return true
 	}
@@ -107,10 +117,16 @@ func (link *downlink) takePiece(piece ledger.Piece) bool {
 	if i < 0 {
 		return true // it has become needless
 	}
-	if piece.Member != link.host.Member || piece.Size != link.inbound[i].size {
+	p := link.inbound[i]
+	if piece.Member != link.host.Member || piece.Size != p.size {
 		return false
 	}
-	crate := link.inbound[i].add(piece)
+	// Parcels enter the log in the order in which they arrive, which is that of the replicas' stocks.
+	if p.stage < arriving {
+		first := slices.IndexFunc(link.inbound, func(p *inbound) bool { return p.stage < arriving })
+		link.inbound, p.stage = slices.Insert(slices.Delete(link.inbound, i, i+1), first, p), arriving
+	}
+	crate := p.add(piece)
 	for _, other := range link.leader.downlinks {
 		other.relay(link, crate)
 	}

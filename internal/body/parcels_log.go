@@ -77,9 +77,9 @@ func (link *downlink) logPieces(p *inbound) bool {
 			return false
 		}
 	}
-	p.begun = true
+	p.stage = logging
 	if parcel := l.tip.Parcel(link.host.Member); parcel.Whole() != nil {
-		p.over, link.inbound = true, slices.Delete(link.inbound, 0, 1)
+		p.stage, link.inbound = over, slices.Delete(link.inbound, 0, 1)
 		if l.member.wakeAt(l.member.now); !link.unwrap(p, parcel.Whole()) {
 			link.hangUp()
 		}
@@ -144,7 +144,7 @@ func (l *leader) discardUnfinished() {
 	for i := len(l.tip.Parcels) - 1; i >= 0; i-- {
 		member := l.tip.Parcels[i].Member
 		underWay := func(link *downlink) bool {
-			return link.host.Member == member && len(link.inbound) > 0 && link.inbound[0].begun
+			return link.host.Member == member && len(link.inbound) > 0 && link.inbound[0].stage == logging
 		}
 		if !slices.ContainsFunc(l.downlinks, underWay) {
 			_, _ = l.append(ledger.Piece{Member: member}.AppendHeader(nil), waiter{}) // never rejected

@@ -165,6 +165,26 @@ func TestAPieceWaitsForEveryLineThatCarriesItUnlessThatEnds(t *testing.T) {
 	}
 }
 
+func TestParcelsEnterTheLogInTheOrderOfTheirPiecesWheneverTheirOffersCome(t *testing.T) {
+	const send, step, laterSend = 11, 13, 12
+	m, down := loopedMember()
+	link := &downlink{line: down, leader: &leader{member: m}, lastOffered: laterSend}
+	for _, id := range []uint64{send, laterSend} {
+		link.expect(&inbound{parcel: parcel{id: id}, size: 1, operation: id})
+	}
+	for _, id := range []uint64{step, send} {
+		link.takePiece(ledger.Piece{Parcel: id, Size: 1})
+	}
+	link.take(upOfferStep, 1, wire.AppendUints(nil, step, 1))
+	var order [][2]uint64
+	for _, p := range link.inbound {
+		order = append(order, [2]uint64{p.id, uint64(len(p.crates))})
+	}
+	if !slices.Equal(order, [][2]uint64{{step, 1}, {send, 1}, {laterSend, 0}}) {
+		t.Errorf("the parcels, with their counts of pieces, are %v", order)
+	}
+}
+
 func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	m, _ := connectedMember()
 	const size = 256 << 10
