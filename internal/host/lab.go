@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"sync"
@@ -126,11 +127,19 @@ func (l *lab) profileInto(path string) {
 	}
 	if l.profile == nil && path != "" {
 		if l.profile, err = os.Create(path); err == nil {
+			SampleHeap()
 			err = pprof.StartCPUProfile(l.profile)
 		}
 	}
 	if err != nil {
 		l.host.logger.Error("cannot take a CPU profile", "error", err)
+	}
+}
+
+// SampleHeap starts to note allocations for a heap profile, which a host otherwise does not.
+func SampleHeap() {
+	if runtime.MemProfileRate == 0 {
+		runtime.MemProfileRate = 512 << 10
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 )
 
@@ -22,6 +23,10 @@ const (
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.
 func OwnProcess() {
+	// Samples for a heap profile are kept for ever, in a table that slowly becomes resident.
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
+		runtime.MemProfileRate = 0
+	}
 	if os.Getenv("GOGC") == "" {
 		retune(pacing{ebb: newEbb(debug.FreeOSMemory)})
 	}

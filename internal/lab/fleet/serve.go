@@ -30,6 +30,9 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 		return err
 	}
 	node.OwnProcess()
+	if os.Getenv(heapProfileVariable) != "" {
+		host.SampleHeap()
+	}
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR2)
 	n, err := node.Start(host.Options{Dir: dir, Listen: listen, Registry: registry, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
