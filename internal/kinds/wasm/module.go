@@ -54,8 +54,11 @@ func load(code []byte, mib uint32) (*module, error) {
 }
 
 func (m *module) compile(ctx context.Context, code []byte) (err error) {
+	if code, err = boundTables(code); err != nil {
+		return err
+	}
 	if m.compiled, err = m.runtime.CompileModule(ctx, code); err != nil {
-		return fmt.Errorf("not a WebAssembly module that can run here: %w", err)
+		return fmt.Errorf("%w: %w", errNotAModule, err)
 	}
 	// Compilers expect WASI. This one has no files, network or environment, and a made-up clock.
 	wasi, err := wasi_snapshot_preview1.NewBuilder(m.runtime).Compile(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/component/kindtest"
 	"github.com/hearthnet/bodyline/internal/kinds"
 	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 func TestLimits(t *testing.T) { kindtest.Run(t, "testdata/unruly.hcl") }
@@ -16,7 +17,14 @@ func TestLimits(t *testing.T) { kindtest.Run(t, "testdata/unruly.hcl") }
 func TestABadModuleIsAMistake(t *testing.T) {
 	src, _ := os.ReadFile("testdata/unruly.hcl")
 	good, _ := os.ReadFile("testdata/unruly.wasm")
+	withTables := func(count int, table string) []byte {
+		const declared = "\x04\x07\x02\x70\x00\x05\x70\x00\x07"
+		section := append([]byte{byte(count)}, strings.Repeat(table, count)...)
+		return bytes.Replace(good, []byte(declared), wire.AppendBytes([]byte{4}, section), 1)
+	}
 	for want, code := range map[string][]byte{
+		"tables have 2080768 entries":   withTables(2, "\x70\x00\x80\xc0\x3f"),
+		"has 17 tables":                 withTables(17, "\x70\x00\x01"),
 		"not a WebAssembly module":      good[:len(good)/2],
 		"imports bodyline.exit":         bytes.Replace(good, []byte("emit"), []byte("exit"), 1),
 		"export a function named proce": bytes.Replace(good, []byte("process"), []byte("proceed"), 1),

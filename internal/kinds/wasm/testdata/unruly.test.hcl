@@ -9,3 +9,9 @@ case "a failed call emits nothing, and the next one works" {
   expect "guest" { values = [0, 6] }
   expect "errors" { values = ["unreachable", "outside the module's memory", "emit: expected int, found true", "stack overflow"] }
 }
+
+case "tables grow only so far" {
+  send "n" { values = [7, 7, 8, 0] }
+  expect "guest" { values = [7, 0] }
+  expect "errors" { values = ["unreachable", "unreachable"] }
+}
