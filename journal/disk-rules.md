@@ -134,6 +134,9 @@ mounted under another path, so both passed for a reboot on a machine that had ne
 
 A marker left by a run that has ended overrules it, so a disk that is unplugged and comes back under another name raises no doubt.
 This was checked with an ext4 image on loop devices: the image regained a majority before, and now does not; a restart with an empty `/dev/shm` still does.
+That left out a container whose disk is detached while it restarts, as network volumes are: it has a new number and no marker, and needed a `vouch`.
+So the kernel's `diskseq` is noted too, and a volume that has since been detached raises no doubt. The price is that an image passes
+if it is from before its original's disk was last attached, where it had to be from before the last boot.
 The btrfs and ZFS ids follow how those filesystems are known to behave, and were not run.
 
 ## What is left

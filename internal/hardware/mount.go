@@ -4,9 +4,16 @@ package hardware
 // but an image can be beside its original only on another volume.
 type Mount struct {
 	Boot, Volume string
+	// Attachment, if known, tells a block device from earlier and later ones with the same number.
+	Attachment string `json:",omitempty"`
 }
 
-// Displaced reports whether the folder is now on another volume, with no reboot to renumber them.
-func (was Mount) Displaced(now Mount) bool {
-	return was.Boot != "" && was.Boot == now.Boot && was.Volume != now.Volume
+// Displaced reports whether the folder is now on another volume, with no reboot to renumber them,
+// while the one that it was on may still be attached. sys is /sys.
+func (was Mount) Displaced(now Mount, sys string) bool {
+	detached := was.Attachment != "" && now.Attachment != "" && attachment(sys, was.Volume) != was.Attachment
+	return was.Boot != "" && was.Boot == now.Boot && was.Volume != now.Volume && !detached
 }
+
+// attachment is the number that Linux, since 5.15, gives a disk each time that it is attached.
+func attachment(sys, device string) string { return diskText(sys, device, "diskseq") }

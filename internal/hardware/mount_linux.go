@@ -10,7 +10,7 @@ const zfsMagic = 0x2fc12fc1
 
 // MountOf returns nothing for a filesystem that gets a new number whenever it is mounted, as a
 // container's overlay does.
-func MountOf(folder string) Mount {
+func MountOf(sys, folder string) Mount {
 	var stat unix.Stat_t
 	var system unix.Statfs_t
 	boot := text("/proc/sys/kernel/random/boot_id")
@@ -19,9 +19,10 @@ func MountOf(folder string) Mount {
 	}
 	switch kind, device := uint32(system.Type), uint64(stat.Dev); { //nolint:unconvert // their types depend on the system
 	case kind == unix.BTRFS_SUPER_MAGIC || kind == zfsMagic: // each snapshot has an id of its own
-		return Mount{boot, fmt.Sprint(system.Fsid.Val)}
+		return Mount{Boot: boot, Volume: fmt.Sprint(system.Fsid.Val)}
 	case unix.Major(device) != 0:
-		return Mount{boot, fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))}
+		name := deviceName(device)
+		return Mount{Boot: boot, Volume: name, Attachment: attachment(sys, name)}
 	}
 	return Mount{}
 }

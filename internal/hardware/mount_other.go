@@ -3,4 +3,4 @@
 package hardware
 
 // MountOf knows only Linux.
-func MountOf(string) Mount { return Mount{} }
+func MountOf(_, _ string) Mount { return Mount{} }

@@ -53,18 +53,27 @@ func diskSerial(dir, folder string) string {
 	if unix.Stat(folder, &stat) != nil {
 		return ""
 	}
-	number := uint64(stat.Dev) //nolint:unconvert // its type depends on the system
-	disk, err := filepath.EvalSymlinks(filepath.Join(dir, fmt.Sprintf("dev/block/%d:%d", unix.Major(number), unix.Minor(number))))
+	device := deviceName(uint64(stat.Dev)) //nolint:unconvert // its type depends on the system
+	if serial := diskText(dir, device, "device/serial"); serial != "" {
+		return serial
+	}
+	return diskText(dir, device, "device/vpd_pg80")
+}
+
+func deviceName(number uint64) string {
+	return fmt.Sprintf("%d:%d", unix.Major(number), unix.Minor(number))
+}
+
+// diskText reads a file about the whole disk that a block device is, or is part of.
+func diskText(dir, device, name string) string {
+	disk, err := filepath.EvalSymlinks(filepath.Join(dir, "dev/block", device))
 	if err != nil {
 		return ""
 	}
 	if text(disk, "partition") != "" {
 		disk = filepath.Dir(disk)
 	}
-	if serial := text(disk, "device/serial"); serial != "" {
-		return serial
-	}
-	return text(disk, "device/vpd_pg80")
+	return text(disk, name)
 }
 
 // addresses returns the permanent addresses of the built-in network adapters. A radio keeps its

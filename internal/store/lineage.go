@@ -57,7 +57,8 @@ func (s *Store) settleLineage() error {
 		s.manifest.Lineage.Copied = rand.Uint64()
 		s.notices = append(s.notices, fmt.Sprintf("The stored files were moved or cloned from other hardware: the %s has changed", part))
 	}
-	if s.manifest.Mount = s.opts.mountOf(s.dir); found.Mount.Displaced(s.manifest.Mount) && !s.marker.handedDown() {
+	s.manifest.Mount = s.opts.mountOf(s.opts.MachineDir, s.dir)
+	if found.Mount.Displaced(s.manifest.Mount, s.opts.MachineDir) && !s.marker.handedDown() {
 		s.manifest.Lineage.Copied = rand.Uint64()
 		s.notices = append(s.notices, "The stored files may be an image: they are on another volume than earlier in this boot of the machine")
 	}

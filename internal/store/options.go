@@ -33,7 +33,7 @@ type Options struct {
 	// Tests shrink these, to fill files quickly.
 	segmentSize, memTableSize uint32
 	// Tests cannot mount images, so they say where a folder is.
-	mountOf func(folder string) hardware.Mount
+	mountOf func(sys, folder string) hardware.Mount
 }
 
 func (o Options) withDefaults() Options {
