@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -17,7 +19,7 @@ const (
 	pipeStep = 16 << 10
 )
 
-var errPipeClosed = errors.New("the pipe was closed with values in it, which the next recv will get")
+var errPipeClosed = errors.New("the pipe was closed; the next recv will get the values that were not read from it")
 
 // piped prints to a pipe, and acknowledges a value only once it has been read from there. What a
 // reader leaves in a pipe is gone.
@@ -38,6 +40,13 @@ type printed struct {
 	end int64
 }
 
+func newPiped(ctx context.Context, out deliveries, pipe *os.File, ack func(seq uint64)) *piped {
+	signal.Ignore(syscall.SIGPIPE) // It would end the process before its acknowledgements are saved.
+	p := &piped{deliveries: out, ctx: ctx, pipe: pipe, ack: ack}
+	out.Reset(p)
+	return p
+}
+
 func isPipe(file *os.File) bool {
 	info, err := file.Stat()
 	return err == nil && info.Mode()&os.ModeNamedPipe != 0
@@ -46,8 +55,13 @@ func isPipe(file *os.File) bool {
 // Write is what the deliveries' buffer empties into.
 func (p *piped) Write(data []byte) (int, error) {
 	n, err := p.pipe.Write(data)
-	p.written += int64(n)
-	return n, err
+	if p.written += int64(n); !errors.Is(err, syscall.EPIPE) {
+		return n, err
+	}
+	if unread, _, err := lookInto(p.pipe, 0); err == nil {
+		p.acknowledgeUpTo(p.written - unread)
+	}
+	return n, errPipeClosed
 }
 
 func (p *piped) Print(d client.Delivery) error {

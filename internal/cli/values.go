@@ -135,9 +135,7 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 		if count > 0 || !cmd.Flags().Changed("count") {
 			out := deliveries{client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, a.json, numbered}
 			if receiver.Reader() != 0 && count == 0 && isPipe(os.Stdout) {
-				pipe := &piped{deliveries: out, ctx: ctx, pipe: os.Stdout, ack: receiver.Ack}
-				out.Reset(pipe)
-				err = receiver.Drain(ctx, count, false, pipe)
+				err = receiver.Drain(ctx, count, false, newPiped(ctx, out, os.Stdout, receiver.Ack))
 			} else {
 				err = receiver.Drain(ctx, count, true, out)
 			}
