@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 )
 
@@ -109,7 +110,8 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return never
 	}
 	behind := r.ledger.Index - r.checkpoint.Index
-	if behind == 0 && len(r.waiters) == 0 {
+	// Only a checkpoint closes a broken copy, whose image keeps the store from freeing any Body's space.
+	if behind == 0 && len(r.waiters) == 0 && !slices.ContainsFunc(r.outgoing, (*outgoing).broken) {
 		return never
 	}
 	if r.checkpointDue == 0 {

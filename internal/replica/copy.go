@@ -59,6 +59,8 @@ type attempt struct {
 	window      flight.Window
 }
 
+func (out *outgoing) broken() bool { return out.attempt == nil }
+
 func (r *Replica) copyTo(seat uint64) *outgoing {
 	if i := slices.IndexFunc(r.outgoing, func(out *outgoing) bool { return out.seat == seat }); i >= 0 {
 		return r.outgoing[i]
@@ -74,7 +76,7 @@ func (r *Replica) beginCopy(seat uint64) {
 	}
 	r.lastCopy++
 	next := &attempt{id: r.lastCopy}
-	if out := r.copyTo(seat); out != nil && out.attempt == nil {
+	if out := r.copyTo(seat); out != nil && out.broken() {
 		out.attempt = next // of the same image, all that has arrived is sure to match
 		r.offer(out)
 		return
@@ -134,7 +136,7 @@ func (r *Replica) sendPages(out *outgoing) {
 func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
 	term, id, number, ok := in.Uint(), in.Uint(), in.Uint(), in.Bool()
 	out := r.copyTo(from)
-	if out == nil || out.attempt == nil || out.attempt.id != id || term != r.leading || number >= out.attempt.sent {
+	if out == nil || out.broken() || out.attempt.id != id || term != r.leading || number >= out.attempt.sent {
 		return
 	}
 	switch a := out.attempt; {
@@ -169,7 +171,7 @@ func (r *Replica) abortCopy(seat uint64) {
 // breakCopy ends the attempt at a copy to a seat, if there is one, but keeps its image.
 func (r *Replica) breakCopy(seat uint64) bool {
 	out := r.copyTo(seat)
-	if out == nil || out.attempt == nil {
+	if out == nil || out.broken() {
 		return false
 	}
 	if out.attempt, out.brokeAt = nil, r.Owner.Now(); out.image == nil {
@@ -181,7 +183,7 @@ func (r *Replica) breakCopy(seat uint64) bool {
 // expireCopies closes the broken copies that nobody came back for, since they hold on to the log.
 func (r *Replica) expireCopies() {
 	for _, out := range slices.Clone(r.outgoing) {
-		if out.attempt == nil && r.Owner.Now()-out.brokeAt > resumeTime {
+		if out.broken() && r.Owner.Now()-out.brokeAt > resumeTime {
 			r.closeCopy(out.seat)
 		}
 	}
@@ -220,7 +222,7 @@ func (r *Replica) copiesFrom() uint64 {
 
 // SendingCopy reports whether a copy is on its way from this replica.
 func (r *Replica) SendingCopy() bool {
-	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return out.attempt != nil })
+	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return !out.broken() })
 }
 
 // WorthReplaying is the index from which a seat that has been away catches up more cheaply from

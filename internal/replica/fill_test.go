@@ -193,6 +193,23 @@ func TestABrokenCopyLetsGoInTheEnd(t *testing.T) {
 	}
 }
 
+func TestABrokenCopyLetsGoThoughTheBodyIsQuiet(t *testing.T) {
+	c := newCopyRig(t, 1)
+	c.copy(tableBytes / 2)
+	c.sender.checkpoint = Position{c.sender.ledger.Index, c.sender.ledger.Term}
+	c.sender.log.reset(c.sender.checkpoint)
+	c.sender.CheckpointBytes = tableBytes
+	for next := c.now; next != never && c.now < time.Hour; next = c.sender.pollCheckpoint(c.now) {
+		c.now = next
+		for c.sender.pollCheckpoint(c.now); len(c.events) > 0; c.events = c.events[1:] {
+			c.events[0]()
+		}
+	}
+	if len(c.sender.outgoing) > 0 || c.now > 2*checkpointDelay {
+		t.Fatalf("after %v, %d images are open", c.now, len(c.sender.outgoing))
+	}
+}
+
 func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
 	for seed := range uint64(20) {
 		c := newCopyRig(t, seed)
