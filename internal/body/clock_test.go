@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
@@ -20,5 +21,27 @@ func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
 		if got, found := l.keptOffset(); got != c.want || !found {
 			t.Errorf("after %+v the offset is %d", c, got)
 		}
+	}
+}
+
+// toldBy has another member, which leads a term, tell m the time on a new line.
+func toldBy(m *Member, term uint64, steady int64) {
+	m.uplink = uplink{line: &line{member: m, peer: &peer{}, term: term}}
+	m.takeItem(downTimeAnswer, 2, wire.AppendInt(nil, steady))
+}
+
+func TestALeaderThatWasDeposedUnawaresTakesItsSuccessorsTime(t *testing.T) {
+	m, _ := connectedMember()
+	m.leader, m.clock = &leader{member: m, term: 8}, clock{teller: 8}
+	if toldBy(m, 10, 500); !m.clock.checked || m.clock.earliest != 500 {
+		t.Errorf("it can run nothing by %+v", m.clock)
+	}
+}
+
+func TestTheTimeOfADeposedLeaderIsNotTaken(t *testing.T) {
+	m, _ := connectedMember()
+	toldBy(m, 3, 500)
+	if toldBy(m, 2, 900); m.clock.earliest != 500 || m.clock.teller != 3 {
+		t.Errorf("the clock went back to %+v", m.clock)
 	}
 }

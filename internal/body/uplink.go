@@ -178,7 +178,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case downTime:
 		m.askTime()
 	case downTimeAnswer:
-		if m.leader == nil {
+		// A deposed leader may not know it yet. It takes its successor's time, and nobody takes its own.
+		if line := m.uplink.line; line.peer != m.me && line.term >= m.clock.teller {
 			m.takeTime(in.Int(), number)
 		}
 	case downStartPiece:
