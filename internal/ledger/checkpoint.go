@@ -75,6 +75,7 @@ type Checkpoint struct {
 	keys    keys
 	books   []byte
 	streams []streamChange
+	parcels []disk.Change
 	dropped []folder
 	implied int
 }
@@ -89,9 +90,9 @@ type streamChange struct {
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
-	l.stowParcels()
+	parcels := l.stowParcels()
 	l.flushing, l.fresh = l.fresh, overlay{}
-	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, dropped: l.dropped, implied: l.implied}
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, implied: l.implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))
 	for stream := range l.stocks {
@@ -115,7 +116,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 // Write stores the checkpoint atomically. It may run on any goroutine.
 func (c *Checkpoint) Write(state disk.State) error {
 	k := &c.keys
-	changes := k.changes(k.flushing)
+	changes := append(k.changes(k.flushing), c.parcels...)
 	for _, stream := range c.streams {
 		deletions, err := c.deletions(state, stream)
 		if err != nil {

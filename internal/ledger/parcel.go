@@ -210,12 +210,14 @@ func (l *Ledger) Unlogged() int {
 	return bytes
 }
 
-// stowParcels adds to the next checkpoint what has become of unfinished parcels since the last.
-func (l *Ledger) stowParcels() {
+// stowParcels returns the writes for what unfinished parcels have gained since the last checkpoint,
+// and drops the finished ones. A parcel's bytes never change, so the writes need no copy of them.
+func (l *Ledger) stowParcels() (parts []disk.Change) {
 	stowed := map[uint64]int{}
 	for _, parcel := range l.Parcels {
 		for from := l.stowed[parcel.ID]; from < len(parcel.Data); from += storedPartBytes {
-			l.put(folder{parcelKeys, parcel.ID}, numberKey(uint64(from)), parcel.Data[from:min(from+storedPartBytes, len(parcel.Data))])
+			key := l.path(folder{parcelKeys, parcel.ID}, numberKey(uint64(from)))
+			parts = append(parts, disk.Change{Key: key, Value: parcel.Data[from:min(from+storedPartBytes, len(parcel.Data))]})
 		}
 		stowed[parcel.ID] = len(parcel.Data)
 	}
@@ -225,6 +227,7 @@ func (l *Ledger) stowParcels() {
 		}
 	}
 	l.stowed = stowed
+	return parts
 }
 
 // loadParcels reads what stowParcels stored.

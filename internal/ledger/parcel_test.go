@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -124,5 +125,18 @@ func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
 	}
 	if backlog := int(r.Backlog(inbox)); stored > len(large)+10_000 || backlog < len(large) || backlog > len(large)+100 {
 		t.Errorf("with one large value left, %d bytes are stored and the backlog is %d", stored, backlog)
+	}
+}
+
+func TestACheckpointHoldsNoCopyOfAnUnfinishedParcel(t *testing.T) {
+	r := newRig(t)
+	const arrived = 4 << 20
+	r.accept(r.piece(Piece{Size: 2 * arrived, Span: Span{Data: make([]byte, arrived)}}))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	r.BeginCheckpoint()
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > arrived/4 {
+		t.Errorf("beginning it allocated %d bytes", allocated)
 	}
 }
