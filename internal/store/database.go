@@ -22,6 +22,8 @@ const (
 	// cacheSize fills only as blocks are read. Pebble charges its memtables to the cache, and each
 	// large write until it is flushed, so it must be well above those or a busy store has none.
 	cacheSize = 16 << 20
+	// compactedSublevels of flushes gather before their keys are compacted, once for all of them.
+	compactedSublevels = 4
 	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
 	maxSublevels = 16
 )
@@ -101,6 +103,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          2000,
 		LBaseMaxBytes:         16 << 20,
+		L0CompactionThreshold: 2 * compactedSublevels,
 		L0StopWritesThreshold: math.MaxInt32, // see awaitCompactions
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
@@ -115,6 +118,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separation }
+	options.Experimental.SpanPolicyFunc = tableEnd
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
 	compactions := &scheduler{fuse: files.fuse}
@@ -125,6 +129,15 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 	})
 	db.DB, err = pebble.Open(dir, options)
 	return db, err
+}
+
+// tableEnd keeps the stamp out of the shares' tables. Every flush has one, so each table would
+// reach from there to its own share, and be compacted with all the shares in between.
+func tableEnd(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if first[0] < statePrefix {
+		end = []byte{statePrefix}
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // findBlobs checks that every file of large values exists. Pebble checks only its tables, and
