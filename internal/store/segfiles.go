@@ -19,7 +19,7 @@ const (
 	maxSpares = 8
 	// bulkFrame is the mean frame size above which writing a segment twice
 	// costs more than syncing its length with each frame.
-	bulkFrame = 64 << 10
+	bulkFrame = 16 << 10
 )
 
 // segmentFiles makes, recycles and removes segments, away from the commits' path.
