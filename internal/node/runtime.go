@@ -16,6 +16,9 @@ const (
 	cheapGarbage = 64 << 20
 	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
 	leastGCPeriod = 300 * time.Millisecond
+	// They are spaced further if they would scan over scanRate bytes a second, up to mostGarbage.
+	scanRate    = 10 << 20
+	mostGarbage = 512 << 20
 	// Collections less than burstGap apart are a burst, and it is over after calm without one.
 	burstGap = time.Second
 	calm     = 3 * time.Second
@@ -84,7 +87,8 @@ func gcPercent(live, scanned uint64, rate float64) int {
 	if live == 0 { // nothing is known before the first collection
 		return 100
 	}
-	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(rate*leastGCPeriod.Seconds()))
+	period := max(leastGCPeriod.Seconds(), float64(scanned)/scanRate)
+	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(min(rate*period, mostGarbage)))
 	percent := 100 * garbage / live
 	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))
 }
