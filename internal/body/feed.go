@@ -100,7 +100,7 @@ func (l *leader) credit(f *feed, bytes int) {
 }
 
 func (l *leader) enqueue(f *feed) {
-	if !f.queued && !f.parked && f.credit > 0 {
+	if !f.queued && !f.parked && f.room() > 0 {
 		f.queued = true
 		l.queue = append(l.queue, f)
 	}
@@ -136,12 +136,12 @@ func (l *leader) pump(f *feed) {
 		read, head = l.tip.Read, l.tip.Flows
 	}
 	light := l.member.config.Tuning.WindowBytes / lightShare
-	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
+	for f.room() > 0 && f.next <= head[f.stream].Head && !f.parked {
 		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.laden() && f.link.large(l.saved.Backlog(f.stream))) {
 			f.park()
 			return
 		}
-		if l.chunks = read(f.stream, f.next, f.credit, l.chunks[:0]); len(l.chunks) == 0 {
+		if l.chunks = read(f.stream, f.next, f.room(), l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
 		for _, chunk := range l.chunks {
@@ -150,7 +150,7 @@ func (l *leader) pump(f *feed) {
 			}
 			if light -= len(chunk.Values); light < 0 && f.link.full() {
 				f.park()
-			} else if f.link.large(int64(len(chunk.Values))) {
+			} else if f.link.large(int64(len(chunk.Values))) || f.credit <= 0 && f.shipping != nil {
 				f.ship(chunk)
 			} else {
 				f.send(chunk)
