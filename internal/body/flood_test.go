@@ -80,3 +80,26 @@ func TestManyFeedsTakeTurnsOnTheLineAndSmallValuesPass(t *testing.T) {
 		link.arrived(link.travelling)
 	}
 }
+
+func TestAFeedWithAParcelOnItsWayGoesIntoABoundedDebt(t *testing.T) {
+	const size = 2 << 20
+	m, down := loopedMember()
+	m.env, down.peer = &stillEnv{}, &peer{}
+	saved := ledgerWithValues(t, size, 10, size, size, size, size, size, size)
+	l := &leader{member: m, saved: saved, tip: ledger.NewTip(saved, 1)}
+	l.indexed, l.unwatchDue = saved.Graph.Hash, never
+	link := &downlink{line: down, leader: l, follows: map[uint64]*feed{}}
+	f := &feed{link: link, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 1 << 20}
+	l.openFeed(f)
+	if l.pollFeeds(); len(link.outbound) != 5 || link.out != nil {
+		t.Fatalf("%d parcels are on their way, and %d bytes have overtaken them", len(link.outbound), len(link.out))
+	}
+	for range 3 {
+		link.abandon()
+		link.pollOutbound()
+		l.pollFeeds()
+	}
+	if f.credit < -flightBytes-size || f.next > saved.Flows[f.stream].Head {
+		t.Errorf("with no new credit, the feed reached value %d and owes %d bytes", f.next, -f.credit)
+	}
+}

@@ -145,3 +145,14 @@ fold "keep" {
 		t.Error("the key stays pinned")
 	}
 }
+
+func TestAFirstTurnThatMakesBulkIsNotCutShortByTheFirstQuota(t *testing.T) {
+	const values = 10 * firstQuota
+	h := startFar(t, fmt.Sprintf("map \"grow\" {\nfrom = in\nto = %q\n}", strings.Repeat("x", 100)), 1<<20)
+	h.LargeBytes, h.units[0].quota = 50, values
+	h.feed(values)
+	h.Round(0)
+	if took := h.units[1].inlets[0].cursor; took != values || len(h.shipments) != 1 {
+		t.Errorf("%d shipments hold %d of %d values", len(h.shipments), took, values)
+	}
+}

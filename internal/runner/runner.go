@@ -21,7 +21,7 @@ type Link interface {
 	// Step submits a step, which is valid only during the call, and returns its encoded size.
 	Step(step *ledger.Step) int
 	// Ship submits the record of a large step, after all so far but perhaps after later ones too.
-	// It is not counted by Runner.Saved, but answered by Runner.Shipped.
+	// It is not counted by Runner.Saved, but answered by Runner.Landed and then Runner.Shipped.
 	Ship(record []ledger.Span)
 	// Read returns a key from this member's own replica, if that has reached the log index floor.
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)

@@ -96,7 +96,8 @@ func (u *unit) turn(share int) {
 			u.rotate(in.available() > 0)
 		}
 	}
-	u.timed = done >= u.quota
+	quota := u.quota
+	u.timed = done >= quota
 	if timed && done > 0 {
 		took := r.Link.Now() - began
 		u.desk.spent += took
@@ -110,6 +111,10 @@ func (u *unit) turn(share int) {
 	}
 	if len(u.waiting) > 0 {
 		r.wake(u)
+	}
+	// After bulk the next turn may be a shipment away, so a quota that has proved far too low does not end this one.
+	if done >= quota && u.quota >= 2*quota && !u.desk.side && len(r.bulky) > 0 {
+		u.turn(share)
 	}
 }
 

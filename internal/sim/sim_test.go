@@ -79,6 +79,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a message to an earlier boot takes the place of a new one", "chaos", []uint64{30619}},
 		{"a backlog of large values drains too slowly", "wrong-guess", []uint64{100366, 104827, 109619, 204974}},
 		{"a backlog of large values drains too slowly", "chaos", []uint64{100695, 109936, 111549}},
+		{"a backlog of large values drains too slowly", "wrong-guess", []uint64{29, 66, 123764}},
+		{"a backlog of large values drains too slowly", "chaos", []uint64{496, 621, 1394, 2802, 7124, 173626, 221208, 306455, 350829}},
+		{"a plan waits behind pieces", "large-values", []uint64{644}},
+		{"a returning holder is sent pieces too late", "large-values", []uint64{29, 107, 113}},
+		{"a replica drops pieces that are still to be logged", "large-values", []uint64{1570}},
 		{"a clone misses a member in its roll call", "strict-clone", []uint64{39667}},
 	} {
 		t.Run(kept.bug, func(t *testing.T) {
