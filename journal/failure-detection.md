@@ -67,6 +67,7 @@ unluckiest before it, and the percentiles no longer hold. The stall model keeps 
 ## What it does not do
 
 - A link that is flawless except for a rare stall of more than about 175 ms can be given up on at each one. It reconnects at once.
+- It learns from delays, and a link that bulk has filled drops packets instead. [Full links](full-links.md) has what was done about that.
 - Heartbeats are per pair of hosts. A full mesh of 50 in one process on two threads spent 26 µs of CPU on each, sending and
   receiving together, which is 0.64 of a core. That was one run on a shared AMD EPYC virtual machine.
 

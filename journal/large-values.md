@@ -110,8 +110,7 @@ answers the second once it has the first. That seemed a likely cause, but alone 
 **Copies of the state** had four pages of 1 MiB on their way, which is 400 ms on a link of 80 Mbit/s. Where that queue was in the
 network, heartbeats waited in it and live peers were taken for lost. A copy now uses the same window, allows 30 ms of queue, and
 cuts its pages to half the window. On a modelled link of 80 Mbit/s its longest queue is 110 ms, with the link 99% used; allowing
-50 ms gave 162 ms. **It was not enough.** Between real machines held to 80 Mbit/s, live peers were still taken for lost six times in
-150 s, and one copy began again for that reason. Network namespaces on one machine did not show it. The cause is not established.
+50 ms gave 162 ms. **It was not enough:** live peers were still taken for lost, because heartbeats were being [dropped, not delayed](full-links.md).
 
 ## What pieces did not fix
 

@@ -47,7 +47,7 @@ func (l *leader) hasSuccessor(load int) (found bool) {
 
 // wedged reports whether this leader's links keep coming back but carry nothing, as when they
 // pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
-// that a loss has made necessary, since the next leader would have to begin it again.
+// that a loss has made necessary, since the next leader could only carry it on.
 func (l *leader) wedged() bool {
 	m := l.member
 	if l.tip != nil && len(l.waiters) == 0 || !m.due(l.progressAt+wedgeTime) {
