@@ -44,9 +44,13 @@ func (n node) computed(run code) node { return node{of: n.of, run: run, at: n.at
 
 // binary returns the code for compute of two nodes. The second is often a constant.
 func binary(a, b node, compute func(a, b value.Value) value.Value) code {
-	if b.constant {
-		left, right := a.operand(), b.run(nil)
-		return func(f *frame) value.Value { return compute(left.get(f), right) }
+	switch {
+	case b.constant && a.place != nil:
+		left, right := *a.place, b.run(nil)
+		return func(f *frame) value.Value { return compute(left.read(f), right) }
+	case b.constant:
+		left, right := a.run, b.run(nil)
+		return func(f *frame) value.Value { return compute(left(f), right) }
 	}
 	left, right := a.operand(), b.operand()
 	return func(f *frame) value.Value { return compute(left.get(f), right.get(f)) }

@@ -58,7 +58,9 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 		len(l.Flows) != len(l.Graph.Streams) || len(stored.Stocks) != len(l.Flows):
 		return nil, fmt.Errorf("%w: the checkpoint does not match its program", disk.ErrDamaged)
 	}
-	l.Index, l.Term, l.stocks = stored.Index, stored.Term, stored.Stocks
+	// The copies are without the room that decoding left to grow in.
+	l.Books, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
+	l.Index, l.Term = stored.Index, stored.Term
 	return l, nil
 }
 
