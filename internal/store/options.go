@@ -50,6 +50,6 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Faults = cmp.Or(o.Faults, new(Faults))
 	o.segmentSize = cmp.Or(o.segmentSize, 4<<20)
-	o.memTableSize = cmp.Or(o.memTableSize, 2<<20)
+	o.memTableSize = cmp.Or(o.memTableSize, 1<<20)
 	return o
 }
