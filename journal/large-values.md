@@ -27,11 +27,12 @@ A large send or step is a *parcel*. Its pieces of 64 KiB are records that mean n
 The ledger then judges the inner record at that position, with the same function as any other, so the fence and the
 senders' cursors needed no change. A plan among the pieces fences their step.
 
-- **Up a line**, each piece goes into the log as it comes, and is answered once the replicas have it. A send is offered first,
-  so a refusal costs no bulk. Only the same sender's later values wait behind it.
+- **Up a line**, each piece went into the log as it came, and was answered once the replicas had it; it now
+  [goes ahead of its entry](#pieces-beside-the-log). A send is offered first, so a refusal costs no bulk. Only the same sender's
+  later values wait behind it.
 - **Down a line**, the same carrier sends large chunks and state. Feeds take turns.
 - **In the runner**, steps are saved in order, so one large step would hold up the whole host. The components that made
-  something large, and those after them on that host, get a step of their own, and stand still until it is saved.
+  something large, and those after them on that host, get a step of their own, and stand still until it is in the log.
 - **A piece can quote** a value that its step is about to consume, which every replica must still hold. The runner finds such
   values by searching the encoded step, so no component has to declare anything. A record with one field changed is not
   found, and travels again.
@@ -51,6 +52,8 @@ an input before and 20 to 29 µs after, and wrote 622 to 637 bytes against 628 t
 
 ## How many pieces at once
 
+This section and the next are about the first design, in which pieces shared a queue with everything else. It is in commit `b1ad4c6`.
+
 A fixed window of eight is in commit `78cb09b`. The other design widens the window while answers come quickly.
 
 | Small values, median / worst | Fixed | Following delays (first version) |
@@ -66,8 +69,9 @@ and 100 ms. A widest window of 64 was too much for a link that slows suddenly, a
 lines on a slow one; they are 16 and 2.
 
 The simulator's first load, pieces of 8 to 64 bytes, made ordinary traffic into parcels, more than a slow disk could carry.
-It now has pieces of 256 or 1,024 bytes, and one large value in 32. A path that is offered more than it can carry falls
-behind with any design.
+It was lightened to pieces of 256 or 1,024 bytes and one large value in 8, and then in 32. We told ourselves that a path which is
+offered more than it can carry falls behind with any design. That was wrong: those links and disks had no limit on bytes at all,
+and only our window had. The first loads are back.
 
 ## A backlog on a long path
 
@@ -90,19 +94,17 @@ design was run against both: `wrong-guess` with links of 5 ms and pieces forced 
 | The same, but not for 10 s after a piece took 350 ms | 3 of 800 | 1 of 800 |
 | The same, after 250 ms | 6 of 800 | 0 of 800 |
 
-The last is what is built (`internal/flight`); the others were trials and were not committed. Growth by time, not by round trips,
+The last is what was built; the others were trials and were not committed. Growth by time, not by round trips,
 is what tells the two cases apart: a backlog that matters lasts for seconds. A window falls back to 16 when its line has nothing
 to send, and one round of answers that are a little late narrows it by only an eighth, because a jittery commit used to close it.
 Forgiving every such round let queues grow: in `bulk-losses` at 100 Mbit/s small values waited up to 1.9 s around a kill, against
 1.0 s both before and now (single runs, shared machine).
 
 Keeping a wide window for 750 ms after its last use halved the forced failures (11 to 6 of 1,200), but broke `large-values` for 2 seeds in 400, and was not kept.
-Unforced, about one seed in 100,000 still fails, such as 123764.
+Unforced, about one seed in 100,000 still failed, such as 123764.
 
 The second column is of a form of the story that had been given faster links and more kept log after it failed; it is now `large-values-uneven`.
-With its first links and log again, `large-values` fails for 1 seed in 1,100.
-
-The first column is not zero; the story's promise came first. Removing the trade-off would take pieces that travel outside the log, so that a plan could overtake them.
+With its first links and log again, `large-values` failed for 1 seed in 1,100.
 
 A client that tired of waiting offered the same batch through another host, and both copies travelled to the end. The leader now
 answers the second once it has the first. That seemed a likely cause, but alone it changed nothing measurable (54 of 400).
@@ -111,6 +113,57 @@ answers the second once it has the first. That seemed a likely cause, but alone 
 network, heartbeats waited in it and live peers were taken for lost. A copy now uses the same window, allows 30 ms of queue, and
 cuts its pages to half the window. On a modelled link of 80 Mbit/s its longest queue is 110 ms, with the link 99% used; allowing
 50 ms gave 162 ms. **It was not enough:** live peers were still taken for lost, because heartbeats were being [dropped, not delayed](full-links.md).
+
+## Pieces beside the log
+
+With the first loads back, the design above failed often, and one experiment said why: with no window at all, every backlog drained
+in time, and only the thin links failed. So the 5 s went on waiting for answers while links stood idle. In a queue that plans share,
+what is on its way must be small in case the link slows, and large to drain a backlog. No tuning can give both.
+
+| Option | Verdict |
+|---|---|
+| Refuse inputs while a path has a backlog | Not built. The backlog is then the client's, and a new value still waits behind it. |
+| Pause bulk from a loss until the plan | Not built. It cannot call back what is already queued, which is the delay. |
+| Keep large values in a store of their own, and log only a name | Not built. Restarts, catch-up, copies, backups and trimming would each need a second path. |
+| Send a piece ahead in another lane, and then its entry without the bytes | Built. The log on disk is as it was. |
+
+- **A lane of their own.** The transport already let one lane overtake another. A line now sends its pieces in a third, and the
+  receiver answers on arrival, not on commit. The window simply doubles until answers are late. The rules for slow growth, rest and
+  wariness are gone. Pieces are handed over only while the socket takes them, so a link that slows is left with little.
+- **The leader relays each piece** to the replicas as it comes, and logs it once they all have it. Its own sender is not sent it
+  back, which saves a crossing.
+- **Entries are abridged.** A follower puts the bytes back from its stock, and checks a CRC of the whole entry. If it lacks a piece,
+  it says so and gets the entry whole, so nothing but speed depends on the stock. A new leader assumes that the old one has supplied
+  the followers.
+
+| Failed seeds | One queue | One queue, no window | Beside the log, first version |
+|---|---|---|---|
+| Any story, one large value in 8 | 1 of 500 | 7 of 500, all on thin links | 0 of 500 |
+| Any story, pieces of 8 bytes | 37 of 500 | 7 of 500, the same | 0 of 500 |
+| `wrong-guess`, one in 8 | 4 of 100 | 0 of 100 | 0 of 100 |
+| `wrong-guess`, pieces of 8 bytes | 29 of 100 | 0 of 100 | 0 of 100 |
+
+The simulator had to learn the new lane. On a thin link it shares one rate with ordinary messages, and 16 KiB of pieces, which
+stands for 1 MiB in the kernel and the network, cannot be overtaken. That is 0.4 s on the thinnest link.
+
+The first version failed 19 of 500 seeds of `large-values`, and larger sweeps found more. Each was traced.
+
+| What happened | Change |
+|---|---|
+| A returning holder was sent pieces only once it followed the log, so what it lacked kept growing | It is sent them as soon as it has a line. |
+| A repeated append could not be restored, because its pieces were dropped when first written | They stay until the entry is applied. |
+| A step overtook a send that was offered before it, and the stock dropped its pieces as passed | Parcels are logged in the order in which they arrive. |
+| A window that followed commit times closed at every stall of a disk or link, and 21 of 3,000 `chaos` seeds with pieces of 8 bytes failed | A fixed 2 MiB may be ahead of the disks: 10 of 3,000. |
+| A component stood still for an offer, the relay and a commit | A step goes unasked, and the component goes on once it is in the leader's log: 1 of 3,000. |
+| A feed sent one large chunk for each credit, about 20 a second on links of 5 ms | It may go into debt while a parcel is on its way. |
+| Each new runner shipped 8 values and stood still, while a flapping holder ended an epoch twice a second | A turn that makes bulk uses its whole time. |
+
+**The late timer** of the first load was no fault of the clocks. At `78cb09b`, with pieces of 8 bytes, a timer fired late in 40 of 600
+`clocks-jump` seeds, and in none once steps were kept from being shipped. A timer's name made its step large, and its component
+stood still behind the other parcels on its line. With the new design 2,000 such seeds pass. A component's timers do still wait
+while it has a large step on its way.
+
+The pieces of an entry are no longer compressed between leader and follower, or on disk.
 
 ## What pieces did not fix
 
