@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -104,5 +106,28 @@ func TestTheStockKeepsOnlyWhatMayStillBeNeeded(t *testing.T) {
 	}
 	if r.stock.poll(r.stock.poll(time.Hour)); len(r.stock.literals) != 0 {
 		t.Error("it outlasts its time")
+	}
+}
+
+// A step that quotes a large value has a few bytes of its own, which are all that the stock counts.
+func TestAStockedPieceDoesNotKeepTheRecordThatItWasCutFrom(t *testing.T) {
+	r, piece := &Replica{Config: Config{Owner: &postbox{}}}, pieceOf(1, 0, 1<<20)
+	record := weak.Make(&piece.Data[0])
+	piece.Data = piece.Data[:20]
+	r.Stock(piece)
+	piece.Data = nil
+	if runtime.GC(); record.Value() != nil || len(r.stock.find(piece)) != 20 {
+		t.Errorf("%d bytes are stocked, and the record is kept: %v", len(r.stock.find(piece)), record.Value() != nil)
+	}
+}
+
+func TestOneMembersPiecesDoNotKeepAnothersInStock(t *testing.T) {
+	var s stock
+	abandoned, fresh := pieceOf(1, 0, 10), pieceOf(2, 0, 10)
+	fresh.Member++
+	s.add(abandoned, 0)
+	s.add(fresh, stockTime/2)
+	if next := s.poll(stockTime); s.find(abandoned) != nil || s.find(fresh) == nil || next != stockTime*3/2 {
+		t.Errorf("the stock holds %v until %v", s.literals, next)
 	}
 }
