@@ -16,9 +16,7 @@ import (
 const (
 	// Anything over largePieces pieces is a parcel. A client's full batch of small values is not.
 	largePieces = 5
-	// flightBytes of pieces at most are unanswered on a line.
-	flightBytes = 8 << 20
-	// pieceQueue is about how long a queue they may build in the network.
+	// pieceQueue is about how long a queue pieces may build in the network.
 	pieceQueue = 100 * time.Millisecond
 	// messagePieces at most share a message, and its answer.
 	messagePieces = 16
@@ -27,7 +25,7 @@ const (
 func (t Tuning) largeBytes() int { return largePieces * t.PieceBytes }
 
 func (t Tuning) pieceLimits() flight.Limits {
-	return flight.Limits{Widest: flightBytes / t.PieceBytes, Queue: pieceQueue}
+	return flight.Limits{Widest: t.FlightBytes / t.PieceBytes, Queue: pieceQueue}
 }
 
 // parcel is something large, as the pieces that its owner has yet to finish with.

@@ -99,7 +99,7 @@ func TestAFeedWithAParcelOnItsWayGoesIntoABoundedDebt(t *testing.T) {
 		link.pollOutbound()
 		l.pollFeeds()
 	}
-	if f.credit < -flightBytes-size || f.next > saved.Flows[f.stream].Head {
+	if f.credit < -m.config.Tuning.FlightBytes-size || f.next > saved.Flows[f.stream].Head {
 		t.Errorf("with no new credit, the feed reached value %d and owes %d bytes", f.next, -f.credit)
 	}
 }

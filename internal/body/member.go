@@ -80,7 +80,7 @@ func New(config Config, env Env) (*Member, error) {
 		m.replica, err = replica.Open(replica.Config{
 			Owner: owner{m}, Storage: *config.Storage, Boot: m.self.Boot, Witnesses: &m.witnesses,
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, PageBytes: config.Tuning.PageBytes,
-			AppendBytes: messagePieces * config.Tuning.PieceBytes,
+			AppendBytes: messagePieces * config.Tuning.PieceBytes, StockBytes: config.Tuning.stockBytes(),
 		})
 		if err != nil {
 			return nil, err

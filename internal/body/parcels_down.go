@@ -26,7 +26,9 @@ func (link *downlink) large(bytes int64) bool {
 }
 
 // laden reports whether the line has enough parcels to keep it busy.
-func (link *downlink) laden() bool { return link.outboundBytes >= flightBytes }
+func (link *downlink) laden() bool {
+	return link.outboundBytes >= link.member.config.Tuning.FlightBytes
+}
 
 func (link *downlink) ship(kind, number uint64, payload []ledger.Span, wanted func() bool) *outbound {
 	p := &outbound{parcel: link.member.cut(0, link.newParcel(), payload, wanted), kind: kind, number: number, size: ledger.Length(payload)}
@@ -55,18 +57,19 @@ func (f *feed) ship(chunk ledger.Chunk) {
 
 // room is how much a feed may send now. One large chunk can use up its credit, and a backlog would
 // then take several round trips for each. So while it has a parcel on its way it may go into debt,
-// in pieces, until the line's feeds owe flightBytes between them.
+// in pieces, until the line's feeds owe FlightBytes between them.
 func (f *feed) room() int {
 	if f.credit > 0 || f.shipping == nil {
 		return f.credit
 	}
-	spare := flightBytes
+	tuning := f.link.member.config.Tuning
+	spare := tuning.FlightBytes
 	for _, table := range [...]map[uint64]*feed{f.link.follows, f.link.runnerFeeds} {
 		for _, other := range table {
 			spare += min(other.credit, 0)
 		}
 	}
-	return min(spare, f.link.member.config.Tuning.WindowBytes)
+	return min(spare, tuning.WindowBytes)
 }
 
 // putFetched answers a runner's question about its state.

@@ -88,7 +88,7 @@ func (link *downlink) dropNeedless() {
 func (link *downlink) askForParcels() {
 	ahead := 0
 	for _, p := range link.inbound {
-		if p.stage == offered && ahead < flightBytes {
+		if p.stage == offered && ahead < link.member.config.Tuning.FlightBytes {
 			p.stage = asked
 			link.put(downWanted, p.operation, nil)
 		}

@@ -10,14 +10,16 @@ import (
 // A piece enters the log only once the replicas have its bytes, so its entry takes the links no
 // time, and a plan waits for no more than the disks have in hand.
 
-const (
-	// unwrittenBytes of pieces are in the log ahead of the disks.
-	unwrittenBytes = 2 << 20
-	// lagTime is how long saved pieces wait for the slower replicas' disks. At the pace of the majority
-	// those would fall ever further behind, and the next loss may make one of them needed.
-	// They wait as long for a busy state store, which would otherwise come to hold up every record.
-	lagTime = time.Second
-)
+// lagTime is how long saved pieces wait for the slower replicas' disks. At the pace of the majority
+// those would fall ever further behind, and the next loss may make one of them needed.
+// They wait as long for a busy state store, which would otherwise come to hold up every record.
+const lagTime = time.Second
+
+// unwrittenBytes of pieces are in the log ahead of the disks.
+func (t Tuning) unwrittenBytes() int { return t.FlightBytes / 4 }
+
+// stockBytes of one member's pieces are kept by a replica, which is more than a leader asks it for at once.
+func (t Tuning) stockBytes() int { return 8 * t.FlightBytes }
 
 // pieceLogger lets pieces into the log as fast as the disks take them.
 type pieceLogger struct {
@@ -54,7 +56,7 @@ func (l *leader) pollParcels() {
 
 // logInTurns gives each line an entry in turn, until the disks have enough or none has a piece ready.
 func (l *leader) logInTurns() {
-	for idle := 0; idle < len(l.downlinks) && l.loggedBytes < unwrittenBytes; idle++ {
+	for idle := 0; idle < len(l.downlinks) && l.loggedBytes < l.member.config.Tuning.unwrittenBytes(); idle++ {
 		l.loggingTurn = (l.loggingTurn + 1) % len(l.downlinks)
 		if link := l.downlinks[l.loggingTurn]; len(link.inbound) > 0 && link.logPieces(link.inbound[0]) {
 			idle = -1

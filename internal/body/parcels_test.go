@@ -105,7 +105,7 @@ func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
 // piecesAtOnce ships for some rounds, each answered after delay, and returns how many went in the last.
 func piecesAtOnce(m *Member, env *stillEnv, delay time.Duration) (pieces int) {
 	for range 12 {
-		m.ship(1, []ledger.Span{{Data: make([]byte, flightBytes)}}, func() bool { return true })
+		m.ship(1, []ledger.Span{{Data: make([]byte, m.config.Tuning.FlightBytes)}}, func() bool { return true })
 		pieces = len(sentUp(m))
 		env.now += delay
 		for m.uplink.line.piecesTaken() {
@@ -116,9 +116,10 @@ func piecesAtOnce(m *Member, env *stillEnv, delay time.Duration) (pieces int) {
 
 func TestALinesWindowFollowsItsDelays(t *testing.T) {
 	m, env := connectedMember()
-	quick, slow := piecesAtOnce(m, env, time.Millisecond), piecesAtOnce(m, env, time.Second)
-	if quick < m.config.Tuning.pieceLimits().Widest/2 || slow != flight.Narrowest {
-		t.Errorf("%d pieces travel at once on a quick line, and %d once it is slow", quick, slow)
+	widest := m.config.Tuning.pieceLimits().Widest
+	soon, quick, slow := piecesAtOnce(m, env, time.Millisecond), piecesAtOnce(m, env, time.Millisecond), piecesAtOnce(m, env, time.Second)
+	if soon < widest/2 || quick != widest || slow != flight.Narrowest {
+		t.Errorf("%d and then %d pieces travel at once on a quick line, and %d once it is slow", soon, quick, slow)
 	}
 }
 
@@ -204,5 +205,16 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	m.gateway.answer(2, reply{})
 	if send(); refused != 10 {
 		t.Errorf("%d sends were refused, not the 10 that came while it was full", refused)
+	}
+}
+
+func TestALeaderDiscardsAParcelThatNoLineIsBringing(t *testing.T) {
+	s := newSolo(t, `input "in" { type = int }`)
+	l := s.member.leader
+	if !l.logPiece(ledger.Piece{Member: 9, Size: 2, Span: ledger.Span{Data: []byte{0}}}) || len(l.tip.Parcels) != 1 {
+		t.Fatal("the piece did not begin a parcel")
+	}
+	if s.run(time.Second); len(l.saved.Parcels) > 0 || l.loggedBytes != 0 {
+		t.Errorf("the ledger has %d parcels, and %d bytes count as unwritten", len(l.saved.Parcels), l.loggedBytes)
 	}
 }

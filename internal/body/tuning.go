@@ -19,6 +19,8 @@ type Tuning struct {
 	UnsavedBytes int
 	// PieceBytes is the size of one piece of a large value.
 	PieceBytes int
+	// FlightBytes bounds the pieces that are unanswered on a line, and those that wait for their turn there.
+	FlightBytes int
 }
 
 func (t Tuning) withDefaults() Tuning {
@@ -30,5 +32,6 @@ func (t Tuning) withDefaults() Tuning {
 		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
 		PieceBytes:      cmp.Or(t.PieceBytes, 64<<10),
+		FlightBytes:     cmp.Or(t.FlightBytes, 8<<20),
 	}
 }

@@ -70,3 +70,14 @@ func TestAVeryLateAnswerTakesAwayTheRoomThatWasNotInUse(t *testing.T) {
 		t.Errorf("8 units were too many, and the window is %d", p.Size())
 	}
 }
+
+func TestAWindowDoesNotGrowPastWhatItsSenderUses(t *testing.T) {
+	var w Window
+	for now := ms; now < time.Second; now += ms {
+		w.Sent(now, 4)
+		w.Answered(now+ms, Limits{Widest: 256, Queue: 100 * ms})
+	}
+	if w.Size() > 3*4 {
+		t.Errorf("with 4 units at a time, the window is %d", w.Size())
+	}
+}

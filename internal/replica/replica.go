@@ -42,6 +42,8 @@ type Config struct {
 	CheckpointBytes, KeptLogBytes, PageBytes int
 	// AppendBytes of entries at most share a message.
 	AppendBytes int
+	// StockBytes of each member's pieces at most wait for their entries.
+	StockBytes int
 }
 
 // witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.

@@ -12,12 +12,8 @@ import (
 // The pieces of a large value reach a follower beside the log, where a plan can overtake them, and
 // wait in its stock for their entries. The stock outlasts a change of leader.
 
-const (
-	// stockBytes of one member's pieces are kept, which is more than a leader asks it for at once.
-	stockBytes = 64 << 20
-	// stockTime without use empties a shelf, of pieces that never entered the log.
-	stockTime = 30 * time.Second
-)
+// stockTime without use empties a shelf, of pieces that never entered the log.
+const stockTime = 30 * time.Second
 
 // stock holds the pieces that have come ahead of their entries.
 type stock struct {
@@ -40,9 +36,9 @@ type shelf struct {
 func keyOf(piece ledger.Piece) pieceKey { return pieceKey{piece.Parcel, piece.Offset} }
 
 // Stock keeps a piece until its entry comes.
-func (r *Replica) Stock(piece ledger.Piece) { r.stock.add(piece, r.Owner.Now()) }
+func (r *Replica) Stock(piece ledger.Piece) { r.stock.add(piece, r.StockBytes, r.Owner.Now()) }
 
-func (s *stock) add(piece ledger.Piece, now time.Duration) {
+func (s *stock) add(piece ledger.Piece, room int, now time.Duration) {
 	if len(piece.Literal()) == 0 || s.find(piece) != nil {
 		return
 	}
@@ -57,7 +53,7 @@ func (s *stock) add(piece ledger.Piece, now time.Duration) {
 	// Without a copy, a few bytes could keep a whole step or message in memory.
 	s.literals[keyOf(piece)], own.usedAt = bytes.Clone(piece.Data), now
 	own.keys, own.bytes = append(own.keys, keyOf(piece)), own.bytes+len(piece.Data)
-	for own.bytes > stockBytes {
+	for own.bytes > room {
 		s.dropOldest(own)
 	}
 }

@@ -24,6 +24,12 @@ func (*postbox) Reaches(uint64) bool                       { return true }
 func (*postbox) Message(int) []byte                        { return nil }
 func (p *postbox) SendTo(_ uint64, message []byte, _ bool) { p.last = message }
 
+const stockBytes = 64 << 20
+
+func stocking(link *postbox) *Replica {
+	return &Replica{Config: Config{Owner: link, StockBytes: stockBytes}}
+}
+
 func pieceOf(parcel uint64, offset, bytes int) ledger.Piece {
 	data := make([]byte, bytes)
 	data[0] = byte(offset)
@@ -73,7 +79,7 @@ func TestAnAbridgedEntryIsRestoredExactlyOrAskedForWhole(t *testing.T) {
 	entry := entryOf(Position{7, 3}, first, second)
 	for i, stocked := range [][]ledger.Piece{{first, second}, {first}, {first, wrong}} {
 		link := &postbox{}
-		follower := &Replica{Config: Config{Owner: link}}
+		follower := stocking(link)
 		for _, piece := range stocked {
 			follower.Stock(piece)
 		}
@@ -89,7 +95,7 @@ func TestAnAbridgedEntryIsRestoredExactlyOrAskedForWhole(t *testing.T) {
 }
 
 func TestTheStockKeepsOnlyWhatMayStillBeNeeded(t *testing.T) {
-	r := &Replica{Config: Config{Owner: &postbox{}}}
+	r := stocking(&postbox{})
 	abandoned, applied, next := pieceOf(1, 0, 10), pieceOf(2, 0, 10), pieceOf(2, 10, 10)
 	for _, piece := range []ledger.Piece{abandoned, applied, next} {
 		r.Stock(piece)
@@ -111,7 +117,7 @@ func TestTheStockKeepsOnlyWhatMayStillBeNeeded(t *testing.T) {
 
 // A step that quotes a large value has a few bytes of its own, which are all that the stock counts.
 func TestAStockedPieceDoesNotKeepTheRecordThatItWasCutFrom(t *testing.T) {
-	r, piece := &Replica{Config: Config{Owner: &postbox{}}}, pieceOf(1, 0, 1<<20)
+	r, piece := stocking(&postbox{}), pieceOf(1, 0, 1<<20)
 	record := weak.Make(&piece.Data[0])
 	piece.Data = piece.Data[:20]
 	r.Stock(piece)
@@ -125,8 +131,8 @@ func TestOneMembersPiecesDoNotKeepAnothersInStock(t *testing.T) {
 	var s stock
 	abandoned, fresh := pieceOf(1, 0, 10), pieceOf(2, 0, 10)
 	fresh.Member++
-	s.add(abandoned, 0)
-	s.add(fresh, stockTime/2)
+	s.add(abandoned, stockBytes, 0)
+	s.add(fresh, stockBytes, stockTime/2)
 	if next := s.poll(stockTime); s.find(abandoned) != nil || s.find(fresh) == nil || next != stockTime*3/2 {
 		t.Errorf("the stock holds %v until %v", s.literals, next)
 	}

@@ -110,6 +110,9 @@ func (d *drive) apply(b disk.Batch) {
 		kept = slices.Clip(kept)
 	}
 	d.entries = append(kept, b.Entries...)
+	for _, entry := range b.Entries {
+		d.world.matchLogs(entry)
+	}
 }
 
 // image returns a copy that later appends leave alone.

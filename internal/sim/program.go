@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"strings"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/kinds"
@@ -32,7 +34,7 @@ func (w *world) drawHabits() {
 }
 
 func (w *world) drawProgram() {
-	if w.result.Story == bulkStory || w.result.Story == unevenStory {
+	if strings.HasPrefix(w.result.Story, bulkStory) {
 		w.drawBulkProgram()
 	} else {
 		w.drawWorkload()

@@ -69,13 +69,21 @@ func (s *sender) produce() {
 		v := s.record.Next(s.now)
 		data, err := s.inbox.FromJSON(nil, v.AppendJSON(nil))
 		s.must(err)
-		if len(s.open) == 0 || s.open[len(s.open)-1].attempts > 0 {
+		if !s.fitsLastBatch(data) {
 			s.open = append(s.open, &batch{Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
 		}
 		last := s.open[len(s.open)-1]
 		last.Count, last.Values = last.Count+1, wire.AppendBytes(last.Values, data)
 	}
 	s.flush()
+}
+
+func (s *sender) fitsLastBatch(data []byte) bool {
+	if len(s.open) == 0 {
+		return false
+	}
+	last := s.open[len(s.open)-1]
+	return last.attempts == 0 && (s.batchBytes == 0 || len(last.Values)+len(data) <= s.batchBytes)
 }
 
 func (s *sender) flush() {

@@ -69,6 +69,7 @@ var stories = append([]story{
 	{"moved-folders", 3, 3, (*world).movedFolders},
 	{bulkStory, 0, 3, (*world).largeValues},
 	{unevenStory, 0, 3, (*world).largeValues},
+	{crampedStory, 0, 3, (*world).largeValues},
 	{"old-line", 3, 3, (*world).oldLine},
 	{"intruders", 4, 3, (*world).intruders},
 

@@ -12,7 +12,9 @@ const (
 	bulkStory = "large-values"
 	// In unevenStory only one holder's links may be the slowest, so the others could leave it behind.
 	unevenStory = "large-values-uneven"
-	bulkBytes   = 256 << 10
+	// In crampedStory batches and the room for pieces are to scale too, so offers, feeds and entries wait for room.
+	crampedStory = "large-values-cramped"
+	bulkBytes    = 256 << 10
 )
 
 // drawBulkProgram makes two paths on the same hosts, of which the first has the large values.
@@ -21,8 +23,11 @@ func (w *world) drawBulkProgram() {
 	w.must(err)
 	w.workload = paths.Enlarged(16, bulkBytes, paths.Inputs[0])
 	w.tuning.PieceBytes, w.tuning.WindowBytes, w.tuning.UnsavedBytes = 1<<10, 16<<10, 128<<10
-	if w.result.Story == unevenStory {
+	switch w.result.Story {
+	case unevenStory:
 		w.tuning.KeptLogBytes = bulkBytes
+	case crampedStory:
+		w.tuning.FlightBytes, w.batchBytes = bulkBytes/2, bulkBytes/64
 	}
 }
 

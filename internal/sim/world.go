@@ -69,6 +69,7 @@ type world struct {
 	machines []*machine
 	names    map[ledger.MemberID]string
 	newest   *ledger.View
+	logged   map[logPosition]uint64 // checksums of entries
 	senders  []*sender
 	readers  []*follower
 	devices  devicesRecord
@@ -97,6 +98,8 @@ type habits struct {
 	latency, batching, pace time.Duration
 	// One attempt in doubleSends goes through a second host as well.
 	doubleSends int
+	// batchBytes, unless 0, bounds a batch of more than one value, as a real client does.
+	batchBytes  int
 	withDevices bool
 	// patient gives every session the longest tolerance, so that a shared doubt saves no time.
 	patient bool
@@ -117,6 +120,7 @@ func Run(config Config) (result Result) {
 		result:   Result{Story: config.Story, Faults: map[string]int{}},
 		built:    map[string][]component.Instance{},
 		names:    map[ledger.MemberID]string{},
+		logged:   map[logPosition]uint64{},
 		devices:  devicesRecord{counts: map[uint64]int64{}, rung: map[reading]bool{}},
 	}
 	defer func() {

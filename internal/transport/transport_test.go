@@ -65,6 +65,22 @@ func TestSmallMessagesOvertakeALargeOne(t *testing.T) {
 	}
 }
 
+func TestASmallMessageOvertakesPiecesWhichCountAsUnsentUntilWritten(t *testing.T) {
+	_, onB, toB, _ := pair(t, kitchen, start(t), start(t))
+	var round transport.Round
+	round.Send(toB, make([]byte, 40<<20), wire.Pieces)
+	if pieces, pages := toB.Unsent(wire.Pieces), toB.Unsent(wire.Pages); pieces == 0 || pages != 0 {
+		t.Errorf("%d bytes of pieces are unsent, and %d of pages", pieces, pages)
+	}
+	round.Send(toB, []byte("a plan"), wire.Ordinary)
+	round.Flush()
+	onB.expectText("a plan")
+	onB.expect("message")
+	if left := toB.Unsent(wire.Pieces); left != 0 {
+		t.Errorf("all have arrived, and %d bytes are unsent", left)
+	}
+}
+
 func TestSimultaneousDialsNeverFlap(t *testing.T) {
 	t.Parallel()
 	var nodes []*node
