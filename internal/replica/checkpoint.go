@@ -12,6 +12,8 @@ const (
 	checkpointEntries = 20_000
 	// lightStretch times as much log may pass between checkpoints that have little to write.
 	lightStretch = 4
+	// A checkpoint may hold 1/storedShare of what is stored, up to that same stretch.
+	storedShare = 16
 	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
 	maxCheckpointsBehind = 16
 )
@@ -23,6 +25,8 @@ type checkpointer struct {
 	checkpointDue time.Duration
 	// staggered is set while the checkpoints come at moments of this replica's own.
 	staggered bool
+	// storedBytes is the size of the state and backlog at the last checkpoint.
+	storedBytes int64
 	// waiters run after the next checkpoint that begins.
 	waiters []func()
 
@@ -90,9 +94,11 @@ func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.Chec
 
 // outgrown reports whether enough has been applied to be worth a checkpoint. While little of it
 // stays in memory, only the replay after a restart grows, and waiting saves rewriting the same keys.
+// A large store waits too: it compacts fewer files, and takes in less backlog that is about to go.
 func (r *Replica) outgrown() bool {
 	applied, enough := r.unwritten(), int(r.stagger(int64(r.CheckpointBytes)))
-	return applied >= lightStretch*enough || applied >= enough && r.ledger.Held() >= enough/lightStretch
+	return applied >= lightStretch*enough ||
+		applied >= enough && int64(applied) >= r.storedBytes/storedShare && r.ledger.Held() >= enough/lightStretch
 }
 
 // stagger shortens the way to the first checkpoint by a random part. Bodies that start or return
@@ -144,6 +150,7 @@ func (r *Replica) trimLog() {
 		return // the log is about to be replaced
 	}
 	r.expireCopies()
-	keep := max(r.ledger.KeepFrom, r.log.within(max(r.ledger.StoredBytes(), int64(r.KeptLogBytes))))
+	r.storedBytes = r.ledger.StoredBytes()
+	keep := max(r.ledger.KeepFrom, r.log.within(max(r.storedBytes, int64(r.KeptLogBytes))))
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))
 }

@@ -28,3 +28,21 @@ func TestReplicasThatStartTogetherCheckpointApart(t *testing.T) {
 		t.Errorf("50 replicas are due at %d moments, and half the log is enough for %d", len(dues), outgrown)
 	}
 }
+
+func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
+	const least = 1 << 10
+	for stored, want := range map[int64]int{0: least, 2 * storedShare * least: 2 * least, 1 << 40: lightStretch * least} {
+		saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := &Replica{Config: Config{CheckpointBytes: least}, ledger: saved, checkpointer: checkpointer{staggered: true, storedBytes: stored}}
+		r.log.reset(Position{})
+		for saved.Index = 0; !r.outgrown(); saved.Index++ {
+			r.log.extend(1, 1)
+		}
+		if r.unwritten() != want {
+			t.Errorf("with %d bytes stored, a checkpoint is due after %d, not %d", stored, r.unwritten(), want)
+		}
+	}
+}

@@ -21,7 +21,7 @@ import (
 const (
 	// cacheSize fills only as blocks are read. Pebble charges its memtables to the cache, and each
 	// large write until it is flushed, so it must be well above those or a busy store has none.
-	cacheSize = 16 << 20
+	cacheSize = 32 << 20
 	// compactedSublevels of flushes gather before their keys are compacted, once for all of them.
 	compactedSublevels = 4
 	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
