@@ -21,6 +21,7 @@ func (w *world) bring(name string, undo func(), victims ...*machine) heal {
 	w.review()
 	return func() {
 		w.trace("HEAL", name, names)
+		w.checker.Heal() // a host that wakes runs at once, before the review that starts its time
 		undo()
 		w.review()
 	}
