@@ -51,9 +51,7 @@ type Member struct {
 	election    election
 	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
 	shakyUntil time.Duration
-	// crampedUntil is when the lines stop being wary of a link that one of them found full.
-	crampedUntil time.Duration
-	leader       *leader
+	leader     *leader
 
 	uplink  uplink
 	gateway gateway

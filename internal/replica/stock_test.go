@@ -85,7 +85,7 @@ func TestAnAbridgedEntryIsRestoredExactlyOrAskedForWhole(t *testing.T) {
 		}
 		message, _ := appended(supply{from: 1}, entry)
 		restored, got := follower.restore(message), message.Entries[0]
-		if i == 0 && !(restored && got.GetType() == pb.EntryNormal && bytes.Equal(got.Data, entry.Data)) {
+		if i == 0 && (!restored || got.GetType() != pb.EntryNormal || !bytes.Equal(got.Data, entry.Data)) {
 			t.Error("the entry did not come back as it was")
 		}
 		if i > 0 && (restored || !bytes.Equal(link.last, []byte{kindLacking, 3, 7})) {
