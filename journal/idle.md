@@ -50,5 +50,66 @@ machine), each on top of the one before. Figures are MiB resident.
 Package initialisers were the first guess. The five largest allocate 0.7 MB between them, and were left alone.
 
 A host without storage still misses its 25 MiB. About 21 are pages of the program file, half code and half read-only data,
-and 6 or 7 are its own. Going further means a program without Pebble or wazero, and so two kinds of host to install. The leader's live
-heap is 8 MiB, half of it Pebble's memtables. Collecting twice as often might save 4 more, but p99 ranks higher.
+and 6 or 7 are its own. Going further means a program without Pebble or wazero, and so two kinds of host to install. Bodyline's own code
+is 1.9 of the 12.9 MB of code, so trimming it would not do. Writing the file in blocks of 4 KiB, in case the kernel mapped
+large ones whole, left 21.2 MiB mapped as before.
+
+### The leader
+
+Its live heap was 8 MiB, half of it Pebble's two memtables, and the collector allows as much garbage again. Collecting twice as
+often might save 4 MiB, but p99 ranks higher. Each column ran side by side under the reference load, once, on two cores of a
+shared machine. Figures are MiB resident at the end, and at the peak. Later rows also have other changes of that day.
+
+| Design | Leader, 200 s | Followers, 200 s | Leader, 330 s | Followers, 330 s |
+|---|---|---|---|---|
+| As it was | 47.6; 49.7 | 44.4, 41.9 | 47.4; 50.9 | 42.9, 42.7 |
+| No samples for a heap profile, unless one is wanted (`43c6c68`) | 44.9; 47.8 | 44.3, 41.7 | | |
+| That, with memtables of 1 MiB in place of 2 (`5aa0841`) | 44.5; 45.8 | 39.6, 39.4 | 43.2; 45.5 | 39.6, 41.3 |
+
+The runtime's table of samples is 1.4 MB and becomes resident page by page. That is our guess at why the leader grew for half
+an hour, but **the hour has not been run again**. Neither change moved a host without storage from its 28 MiB.
+
+Smaller memtables should have meant more compaction, and did not. Bytes written were 801 against 802 for an input with one Body, and
+1.33 against 1.32 MB/s for each of 14 Bodies at full rate, where the state store had 4.9% of the hosts' CPU profile both times.
+`BenchmarkManyShares` wrote 88 to 90 bytes for a key either way.
+
+## An idle member
+
+    bodylab fleet --bodies 60 --processes 5 --scenario calm --full 0 --seed 1 --start $((`date +%s` + 22)) --profiles DIR
+
+That has half `mixed` programs; `--full 60 --rate 10` has only `reference` ones. Without `--start`, the census can come while
+programs still wait to be built: one host had 25 of its 60 to go. Figures are KiB of heap for a member, in the median process and the worst.
+
+| Design | Half `mixed` | `reference` |
+|---|---|---|
+| As it was | 520; 594 | 508; 547 |
+| A loaded program keeps no source or files (`13d7baf`) | 472; 543 | |
+| Smaller closures for operators, and no spare room in a ledger read from disk (`9c34c40`) | 484; 548 | |
+| Memtables of 1 MiB (`5aa0841`), three runs | 420 to 428; 511 to 540 | 424; 494 |
+
+The third row saves about 20 KiB in the profile, which is less than two runs differ by. The worst process has storage,
+and shares Pebble between only 60 members. A holder also has its encoded program in memory until its first checkpoint.
+
+Of what is left, about 120 KiB are built components, 85 the graph, 30 the runner and 30 stacks. Three ways to go below 400 were weighed, and not built:
+
+- Building only the components that are placed here would make a recovery wait for the parser.
+- Sharing equal parts of expressions would mostly reward our generated programs, which repeat one multiplication.
+- Packing `shape.Component` and `component.Instance`, which take 72 KiB, would put accessors between every reader and its fields.
+
+## Holders of large values
+
+In `bodylab scale --scenario crowd`, the three holders had 360, 400 and 525 MiB live near their peaks, and the collector allows half as much again or more.
+
+| Live | MiB |
+|---|---|
+| Parcels, whole or unfinished, and so the values that wait for a checkpoint | 128 to 224 |
+| Pebble's batch for the checkpoint, and the one before while it is flushed | 63 to 132 |
+| The same batch again, in blocks on their way to Pebble's journal | 59 to 90 |
+| Frames and messages | about 70 |
+
+Unfinished parcels were also copied for each checkpoint, into a list that grew by steps. Storing 4 MiB allocated 18 MB, and
+now copies nothing (`edf27f1`); that profile is from after the change. The highest resident size was 865 and 940 MiB in two runs
+before, and 797 and 755 after, with other changes between. On those two shared cores one run of each pair gave up after a sender had waited 30 s, so this shows little.
+
+The next step would be to write a large checkpoint as a table and have Pebble ingest it, which needs neither batch nor journal.
+That is a second way to commit, with its own order of deletions and its own faults to test, for about a third of the live heap. It was not built.
