@@ -102,7 +102,7 @@ func (l *leader) startClock() {
 }
 
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
-// before, so a bound from before the last plan's leader is none, and is only the last resort.
+// before, so a bound from before the last plan's leader is the last resort, and allows for that.
 func (l *leader) keptOffset() (best time.Duration, found bool) {
 	m, view := l.member, l.tip.View
 	var bestTeller uint64
@@ -117,6 +117,9 @@ func (l *leader) keptOffset() (best time.Duration, found bool) {
 		if p.present() {
 			consider(p.greeting.TimeTerm, p.greeting.Teller, p.timeOffset)
 		}
+	}
+	if bestTeller < view.Plan.Term {
+		best -= quickTrip
 	}
 	return best, found
 }

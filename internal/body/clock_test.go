@@ -16,7 +16,7 @@ func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
 	for _, c := range []struct {
 		term, teller uint64
 		offset, want time.Duration
-	}{{1, 7, 900, 500}, {2, 7, 300, 300}, {2, 8, 200, 300}, {2, 8, 400, 400}, {2, 5, 800, 400}} {
+	}{{1, 7, 900, 500 - quickTrip}, {2, 7, 300, 300}, {2, 8, 200, 300}, {2, 8, 400, 400}, {2, 5, 800, 400}} {
 		m.peers = append(m.peers, &peer{greeted: true, timeOffset: c.offset, greeting: greeting{presence: presence{TimeTerm: c.term}, Teller: c.teller}})
 		if got, found := l.keptOffset(); got != c.want || !found {
 			t.Errorf("after %+v the offset is %d", c, got)
