@@ -83,6 +83,8 @@ with slow values gets turns of 0.5 ms in place of 2 ms. The second change cost i
 | 0.15 ms a value | 47 ms | 31 ms | 16 ms |
 | 14 ms a value | 223 ms | 77 to 116 ms | 105 ms |
 
+Such a turn now [grows back to 2 ms](large-state.md) while the host spends that long between rounds.
+
 ## Tried and dropped
 
 With one value in 500 of 2 MiB, at 5,000 a second, 2 to 9% of inputs were refused as overload. Giving large values four times the room,

@@ -14,7 +14,7 @@
 | The worst pause at a hand-over or return | [Below](#hand-overs-and-returns) | A shorter hold on entries, a shorter stagger in elections, a client that searches again sooner |
 | The raised targets for a kill, and for the worst pause on bad Wi-Fi | For a kill, [mostly the wait for an input](#hand-overs-and-returns). On Wi-Fi it is the detector's limit of 2 s. | For Wi-Fi, [shorter timeouts](failure-detection.md#the-options), which all gave false losses |
 
-The stall of up to 2.6 s when a host returns to 1 GiB of state is no target, and has not been profiled.
+The stall of up to 2.6 s when a host returns to 1 GiB of state is no target. [It was a backlog that drained slowly](large-state.md).
 
 But for its last section, the rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
 of main, and are not in the history.
