@@ -32,6 +32,9 @@ stays under 1 GiB, and the rates are higher to make up for that. The rows are fr
 
 The last costs the leader about 35 MiB, at 250 MiB. A small Body's checkpoints are as before, and the cache fills only with what is read.
 
+With the full 1 GiB at 4,000 a second, in one run before and one after on three cores of a shared machine, the worst return was 4.0 s and then
+0.11 s after a kill, and 1.05 s and then 0.77 s after a pause. What is left of the second has not been traced.
+
 Tables of 8 MiB in place of 2 were dropped. They cut the CPU of `BenchmarkLargeState` by a fifth, but in the one run on real
 hosts, on a shared machine, the store fell behind again and again, and 3% of inputs were refused.
 
