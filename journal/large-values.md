@@ -163,7 +163,25 @@ The first version failed 19 of 500 seeds of `large-values`, and larger sweeps fo
 stood still behind the other parcels on its line. With the new design 2,000 such seeds pass. A component's timers do still wait
 while it has a large step on its way.
 
-The pieces of an entry are no longer compressed between leader and follower, or on disk.
+Real processes, in seven runs of each design on a shared machine. The second row is the mean of the phases' medians.
+
+| `bulk-losses` at 100 Mbit/s: median run (range) | One queue | Beside the log |
+|---|---|---|
+| Slowest small value | 2.3 s (1.5 to 2.7) | 2.2 s (1.5 to 3.1) |
+| Usual small value | 383 ms (250 to 488) | 473 ms (365 to 550) |
+| The last phase, until all large values arrive | 37 s (33 to 38) | 28 s (21 to 30) |
+
+Allowing 40 ms of queue in place of 100 failed 6 of 800 `chaos` seeds with pieces of 8 bytes. Allowing 30 ms only while the socket is
+full gave 444 ms (234 to 580), which is within the noise, and was not kept. One run of `values` on loopback gave 74, 73 and 55 MiB/s for
+values of 1, 4 and 16 MiB, against 78, 76 and 61 before.
+
+What it costs, and what is left:
+
+- Pieces wait for every replica in touch, so one whose link flaps holds up all large values. That still fails 3 of 5,000 `chaos` seeds
+  with pieces of 8 bytes forced on. Going on without it would send it entries whole, ahead of plans, which is what thin links cannot bear.
+- The same happens if a stock overflows, at 64 MiB for each member. With batches of 6 to 11 of the largest values, which no client
+  sends, 6 of 200 seeds missed the limit.
+- The pieces of an entry are no longer compressed between leader and follower, or on disk.
 
 ## What pieces did not fix
 
