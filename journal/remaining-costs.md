@@ -6,7 +6,7 @@
 |---|---|---|
 | p99 on loopback | [Below](#p99-on-loopback) | An exact gap between waves, more waves, a thrifty leader, rounds run in place |
 | CPU on two cores | [Below](#cpu-on-two-cores) | Raw system calls, a longer gap, rounds run in place, a thrifty leader, one thread |
-| CPU with 60 Bodies | [Below](#60-bodies), [values](values.md), [the log](log-path.md) | Shared buffers and paced collection; records in an arena; compressed entries and appended state |
+| CPU with 60 Bodies | [Below](#60-bodies), [values](values.md), [the log](log-path.md) | Shared buffers and paced collection; records in an arena; compressed entries and appended state; [the store and the collector](#the-store-and-the-collector) |
 | The peak | [Below](#the-peak), [values](values.md#spreading-a-round) | Sharing the program between hosts; spreading a round over cores, in three ways |
 | Memory: 25 MiB without storage, and the leader's 50 over an hour | [Below](#memory), [a quiet host](idle.md#memory) | Less linked code, earlier and more frequent collection, giving memory back after a burst |
 | Idle CPU | [A quiet host](idle.md#cpu) | Rarer beats to idle clients, on a common grid; a detector that looks only when a beat is due |
@@ -16,7 +16,7 @@
 
 The stall of up to 2.6 s when a host returns to 1 GiB of state is no target. [It was a backlog that drained slowly](large-state.md).
 
-But for its last section, the rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
+But for its last two sections, the rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
 of main, and are not in the history.
 
 All timings are from otherwise idle 32-vCPU AMD EPYC VMs, in runs of 2 to 4 s. Two such VMs differed by up to
@@ -160,3 +160,53 @@ hangs up right after its hello.
 
 In the first of those runs, "recovery" measured 64 ms at the median while the slowest delivery took 10. Recovery waits for every output to deliver
 a new value, and the quietest of 25 paths gets about 50 inputs a second. A kill's 58 ms is at that floor, so its raised target of 50 says more about the load than about the Body.
+
+## The store and the collector
+
+With 96 Bodies at full rate, the hosts' profile had three large items that did nothing for a value:
+
+| Item | Share | Cause | Change |
+|---|---|---|---|
+| The collector | 16% | A large heap was scanned as often as a small one | Collections are spaced to scan 10 MiB a second, up to 512 MiB of garbage or four times the live heap |
+| Filling segments with zeros | 7% | Frames were just under the 64 KiB at which filling stops | It stops at 16 KiB |
+| Pebble's flushes and compactions | 6% | Every flush holds the stamp, which sorts first, so its table reached over other Bodies' keys | The stamp gets a table of its own, and four sublevels gather where two did |
+
+Three alternating runs on an idle 32-vCPU VM, one VM for each command. *Before* is `f06e06c`.
+
+| | Before | After |
+|---|---|---|
+| Fleet: CPU for an input, µs | 22.5, 20.1, 19.4 | 19.3, 16.7, 16.2 |
+| Fleet: written for a Body, MB/s | 2.36, 2.35, 2.40 | 1.38, 1.36, 1.36 |
+| Fleet: the largest process at its peak, MiB | 255, 267, 251 | 685, 693, 685 |
+| 60 Bodies: CPU for an input, µs | 26.3, 28.3, 28.8 | 25.5, 24.7, 23.4 |
+| 60 Bodies: the largest host at its peak, MiB | 279, 281, 280 | 641, 633, 638 |
+
+    bodylab fleet --bodies 96 --full 96 --processes 8 --tick 100ms --threads 4 --scenario calm --calm 12s --seed 1
+    bodylab bench --losses 0 --duration 5s --bodies 60 --warmup 3s --seed 1
+
+The fleet's *after* was a trial edit without the limit of 512 MiB. The fleet now meets 20 µs, and 60 Bodies still miss it. The price is memory, which only a
+host with a large heap and a high rate pays. The three changes were timed together; in the fleet's larger layout below, allowing only 64 MiB of garbage
+took the collector from 3% of the hosts' profile back to 11 to 14%.
+
+For compactions, `BenchmarkManyShares` counts the bytes written for each changed key. Each design ran once.
+
+| Design | Bytes | Kept |
+|---|---|---|
+| As it was | 228 | |
+| Six sublevels | 199 | no |
+| A table for each share | 83 | no |
+| That, with four sublevels | 70 | no: a flush of many quiet Bodies would sync a file for each |
+| A table for the stamp, with four sublevels | 84 | yes |
+
+These were trial edits that lost:
+
+| Design | Without | With | Why not |
+|---|---|---|---|
+| Profile-guided optimisation, from four workloads; µs with 60 Bodies | 25.5, 24.7, 23.4 | 24.2, 24.1, 24.0 | Within the noise, for 31 s more of building on 32 cores |
+| On a crowded host, a client waits up to 4 ms for a burst to form; µs with 216 Bodies in 18 processes of 2 threads | 21.2, 17.1, 16.0 | 16.2, 16.5, 16.4 | The first run had the fresh VM. Otherwise 4% fewer packets and 30 ms off p50, but no less CPU, and a worse p99 |
+| Windows share their arrays between rounds; the runner alone with 60 Bodies, µs, on a shared machine | 4.9, 3.7, 3.7 | 6.0, 6.0, 4.2 | Slower |
+
+Copying the small parts of values that wait (`8b47151`) did not get one sample in a profile of 27 s of CPU.
+
+**Not explained.** With 216 Bodies, the first run on each of two fresh VMs fell behind, to a p99 of 12 and 13 s, with either pace of collection. Later runs
+had 0.4 to 7 s, the worst while the VM waited for its own processors. The first touch of the VM's memory is the suspect.
