@@ -43,6 +43,9 @@ type Round struct{ sessions []*session }
 // Send queues a message, which nobody modifies afterwards, until the next Flush at the latest.
 // It never blocks. If the channel is down, or goes down, the message may be lost.
 func (r *Round) Send(c *Channel, message []byte, lane wire.Lane) {
+	if lane == wire.Ordinary {
+		c.session.socket.ordinaryBytes.Add(int64(len(message)))
+	}
 	c.session.enqueue(&c.lanes[lane], message)
 	r.add(c.session)
 }

@@ -54,8 +54,10 @@ type socket struct {
 	// silence is the longest that was heard since takeSilence. Only the reader uses it.
 	silence time.Duration
 	// heldUp is set when the link will not take a whole write.
-	heldUp   atomic.Bool
-	throttle throttle
+	heldUp atomic.Bool
+	// ordinaryBytes counts the messages of wire.Ordinary lanes that were queued since the last pace.
+	ordinaryBytes atomic.Int64
+	throttle      throttle
 
 	corked bool
 	mu     sync.Mutex // TLS may write an alert from the reading goroutine

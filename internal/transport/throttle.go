@@ -18,6 +18,10 @@ const (
 	restraint = 3 * regain
 	// Two counts further apart than this say nothing about the present rate.
 	staleCount = time.Second
+	// The limit is at least headroom times the recent peak of ordinary messages, of which each
+	// round remembers this share.
+	headroom   = 2
+	peakMemory = 0.9
 )
 
 // count is the bytes that the kernel has sent, and those among them that replaced lost ones.
@@ -27,6 +31,8 @@ type count struct{ sent, lost int64 }
 //
 // A full link drops everybody's packets, heartbeats too, and TCP waits twice as long after each
 // loss of the same one. Congestion control does not prevent that: it keeps the link full on purpose.
+// Only bulk can be slowed, though. Ordinary messages come as fast as values are sent, so a limit
+// below their rate would only queue them without end, and every further loss would lower it.
 // Only the watcher uses a throttle.
 type throttle struct {
 	last      count
@@ -36,17 +42,24 @@ type throttle struct {
 	// cutTo is the limit that was set at cutAt, or 0 if there is none.
 	cutTo float64
 	cutAt time.Duration
+	// peak is in bytes of ordinary messages a second.
+	peak float64
 }
 
 func (t *throttle) holds() bool { return t.cutTo > 0 }
 
+// queued takes the bytes of ordinary messages since the last round.
+func (t *throttle) queued(bytes int64) {
+	t.peak = max(float64(bytes)/beatEvery.Seconds(), peakMemory*t.peak)
+}
+
 // limit is how many bytes a second the session may send, or 0 for any number.
 func (t *throttle) limit(at time.Duration) float64 {
 	since := at - t.cutAt
-	if since >= restraint {
+	if since >= restraint || !t.holds() {
 		return 0
 	}
-	return t.cutTo * math.Exp(math.Pow(float64(since)/float64(regain), 2))
+	return max(t.cutTo*math.Exp(math.Pow(float64(since)/float64(regain), 2)), headroom*t.peak)
 }
 
 // note takes a count from a session that has more to send than its link will take.
@@ -73,6 +86,7 @@ func (s *socket) pace(r round) {
 		return
 	}
 	t := &s.throttle
+	t.queued(s.ordinaryBytes.Swap(0))
 	if s.heldUp.Swap(false) {
 		t.note(r.at, s.tcp.count())
 	}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/ident"
+	"github.com/hearthnet/bodyline/internal/wire"
 )
 
 // share runs three eager senders on one link for two minutes. Each pushes half as much again as the
@@ -67,6 +70,30 @@ func TestAThrottleNeedsHeavyRecentLossAndThenEnds(t *testing.T) {
 		if now, later := throttle.limit(at), throttle.limit(at+restraint); int(now) != int(c.want) || later != 0 {
 			t.Errorf("%s: the limit is %.0f, and later %.0f", name, now, later)
 		}
+	}
+}
+
+func TestLossNeverSlowsASessionBelowItsOrdinaryMessages(t *testing.T) {
+	const each, rate = 400e3, 4e6
+	settle := func(lane wire.Lane) float64 {
+		s, _, _ := stillSession(t)
+		if err := s.peerOpened(1, ident.Body{1}); err != nil {
+			t.Fatal(err)
+		}
+		var total count
+		throttle := &s.socket.throttle
+		for at := beatEvery; at <= 10*time.Second; at += beatEvery {
+			for _, c := range s.channels {
+				new(Round).Send(c, make([]byte, each), lane)
+			}
+			throttle.queued(s.socket.ordinaryBytes.Swap(0))
+			total.sent, total.lost = total.sent+each, total.lost+each/10
+			throttle.note(at, total)
+		}
+		return throttle.limit(10 * time.Second)
+	}
+	if ordinary, copies := settle(wire.Ordinary), settle(wire.Pages); ordinary < 1.5*rate || copies > rate/4 {
+		t.Errorf("%g bytes a second are limited to %g, or to %g if they are a copy", rate, ordinary, copies)
 	}
 }
 
