@@ -61,7 +61,7 @@ func (l *leader) overloaded(send ledger.Send, again bool) bool {
 }
 
 // refuse returns why a send cannot be taken now, or nothing.
-func (l *leader) refuse(send ledger.Send, again bool) string {
+func (l *leader) refuse(from *downlink, send ledger.Send, again bool) string {
 	sender := l.tip.Senders[send.Sender]
 	if sender == nil || send.Last() <= sender.Cursor {
 		return "" // it adds nothing, and the log has the answer
@@ -84,6 +84,9 @@ func (l *leader) refuse(send ledger.Send, again bool) string {
 	}
 	if l.lags(c) {
 		return "overloaded: the host of " + sender.Input + " is not keeping up"
+	}
+	if link := l.bottleneck(from); link != nil {
+		return "overloaded: the host of " + link.name() + " has more work than time"
 	}
 	return ""
 }

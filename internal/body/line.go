@@ -30,7 +30,8 @@ const (
 	upOfferStep   // epoch; the parcel and size of a step record
 	upPiecesTaken // answers a message of pieces
 
-	upTime // asks for the time
+	upTime   // asks for the time
+	upStrain // its level
 )
 
 // What the leader sends down.

@@ -36,6 +36,7 @@ type Member struct {
 	condition    Condition
 	conditionSet bool
 	clock        clock
+	strain       strain
 
 	peers     []*peer
 	me        *peer // the Member's own end of its line while it leads

@@ -40,6 +40,8 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		l.closeFeed(link.follows[number])
 	case upTime:
 		link.tellTime(downTimeAnswer)
+	case upStrain:
+		link.strain = number
 	case upArrived:
 		link.arrived(int(number))
 	case upStep:
@@ -132,7 +134,7 @@ func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool
 
 // admits reports whether a send can be taken now, and otherwise answers it with why not.
 func (link *downlink) admits(operation uint64, send ledger.Send, again bool) bool {
-	reason := link.leader.refuse(send, again)
+	reason := link.leader.refuse(link, send, again)
 	if reason != "" {
 		link.reply(operation, reply{Err: &Error{Code: Busy, Reason: reason}})
 	}

@@ -23,6 +23,8 @@ type uplink struct {
 	stale   bool
 	said    []byte
 	stalled bool
+	// strain is the level that the leader was last told.
+	strain uint64
 	// asked is the program that has been asked for on this line.
 	asked ident.Hash
 	// start gathers the pieces of a start.
@@ -84,6 +86,7 @@ func (m *Member) pollUplink() {
 			u.line.put(upHello, 0, text)
 		}
 	}
+	m.tellStrain()
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
 		u.line.put(upProgram, 0, nil)

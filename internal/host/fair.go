@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -44,25 +45,41 @@ type account struct {
 	// used is right as of era, which counts half-lives.
 	used, era time.Duration
 	restUntil time.Duration
-	hog       bool
+	lastTurn  time.Duration
+	// queuedAt is when the first round began that has yet to give it a turn, or 0.
+	queuedAt time.Duration
 
 	// These hold for one round, in which the least rank goes first.
 	class class
 	rank  time.Duration
 }
 
-// rate prepares for a round that begins at the given time.
+// rate prepares for a round that begins at the given time. Waiting pays off what was used:
+// otherwise small turns fill a busy worker, and a Life waits the longer the more it has to do.
 func (a *account) rate(at time.Duration) {
 	era := at / halfLife
 	a.used, a.era = a.used>>max(era-a.era, 0), era
+	a.queuedAt = cmp.Or(a.queuedAt, at)
+	waited := at - a.queuedAt
 	switch lostAt, metAt := time.Duration(a.lostAt.Load()), time.Duration(a.metAt.Load()); {
 	case a.mending || lostAt > metAt && at-lostAt < recoveryTime:
-		a.class, a.rank = recovering, a.used/precedence
+		a.class, a.rank = recovering, a.used/precedence-waited*precedence
 	case at-metAt < catchUpTime:
-		a.class, a.rank = catchingUp, a.used*precedence
+		a.class, a.rank = catchingUp, a.used*precedence-waited
 	default:
-		a.class, a.rank = working, a.used
+		a.class, a.rank = working, a.used-waited
 	}
+}
+
+func (a *account) hog() bool { return a.lastTurn > hogTurn }
+
+// wait is how long the events of a turn have waited. The Life's own last turn does not count:
+// refusing values would not make a slow component faster.
+func (a *account) wait(events []event) time.Duration {
+	if len(events) == 0 {
+		return 0
+	}
+	return max(time.Since(origin)-events[0].posted-a.lastTurn, 0)
 }
 
 // budget holds catching up back while a worker has undisturbed Bodies to serve.
@@ -80,7 +97,7 @@ func (b *budget) binds(a *account, at time.Duration) bool {
 
 // due is when a Life that the budget binds may next have a turn.
 func (b *budget) due(a *account) time.Duration {
-	if a.hog {
+	if a.hog() {
 		return max(a.restUntil, b.restUntil)
 	}
 	return a.restUntil
@@ -89,11 +106,11 @@ func (b *budget) due(a *account) time.Duration {
 // charge notes a turn.
 func (b *budget) charge(a *account, began, ended time.Duration) {
 	took := ended - began
-	a.used, a.hog = a.used+took, took > hogTurn
+	a.used, a.lastTurn, a.queuedAt = a.used+took, took, 0
 	if a.class == working {
 		b.worked, b.workedAt = a, ended
 	} else if took > longTurn && b.binds(a, began) {
-		if a.restUntil = ended + min(restPerTurn*took, longestRest); a.hog {
+		if a.restUntil = ended + min(restPerTurn*took, longestRest); a.hog() {
 			b.restUntil = ended + min(took, longestRest)
 		}
 	}

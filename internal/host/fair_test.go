@@ -77,7 +77,7 @@ func TestCatchingUpRestsOnlyBesideBodiesAtWork(t *testing.T) {
 	if b.charge(returned, at+2*turn, at+3*turn); returned.restUntil != at+6*turn || other.restUntil != 0 {
 		t.Errorf("they rest until %v and %v", returned.restUntil-at, other.restUntil)
 	}
-	if hog, light := b.due(&account{hog: true}), b.due(&account{}); hog != at+4*turn || light != 0 {
+	if hog, light := b.due(&account{lastTurn: turn}), b.due(&account{}); hog != at+4*turn || light != 0 {
 		t.Errorf("another hog waits until %v, and a light Body until %v", hog-at, light)
 	}
 	if returned.class = recovering; b.binds(returned, at+3*turn) {
@@ -98,5 +98,33 @@ func TestARestingBodyHasItsTurnAfterwards(t *testing.T) {
 	})
 	if by := <-early; by > 0 {
 		t.Errorf("its turn came %v early", by)
+	}
+}
+
+func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
+	const turn, began = time.Millisecond, time.Hour
+	var b budget
+	heavy := account{used: 100 * turn, era: began / halfLife}
+	for at := began; at < began+110*turn; at += turn {
+		light := account{used: turn / 10, era: at / halfLife}
+		heavy.rate(at)
+		if light.rate(at); heavy.rank < light.rank {
+			b.charge(&heavy, at, at+100*turn)
+			if heavy.rate(at + 100*turn); heavy.rank < light.rank {
+				t.Error("it goes first again straight after its turn")
+			}
+			return
+		}
+	}
+	t.Error("it waited for longer than its own last turn took")
+}
+
+func TestWaitingForItsOwnTurnIsNoStrainOnABody(t *testing.T) {
+	events := []event{{posted: time.Since(origin) - time.Hour}, {posted: time.Since(origin)}}
+	if wait := new(account).wait(events); wait < time.Hour {
+		t.Errorf("behind others, its events waited %v", wait)
+	}
+	if wait := (&account{lastTurn: time.Hour}).wait(events); wait > time.Minute {
+		t.Errorf("behind itself, its events waited %v", wait)
 	}
 }

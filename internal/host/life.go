@@ -58,6 +58,8 @@ type event struct {
 	call    func()
 	channel *transport.Channel
 	message []byte
+	// posted is by Go's clock, which is cheaper to read than now.
+	posted time.Duration
 }
 
 func newLife(b *Body, m *mount) *Life {
@@ -66,7 +68,7 @@ func newLife(b *Body, m *mount) *Life {
 		done:     make(chan struct{}),
 		channels: map[ident.Key]*transport.Channel{},
 	}
-	l.inbox = []event{{call: l.begin}}
+	l.inbox = []event{{call: l.begin, posted: time.Since(origin)}}
 	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
 	return l
 }
@@ -169,6 +171,7 @@ func (l *Life) begin() {
 // turn handles some events, and then gives the Member its round.
 func (l *Life) turn(events []event) {
 	defer l.contain()
+	wait := l.account.wait(events)
 	for i := range events {
 		if l.ending() {
 			return
@@ -183,6 +186,7 @@ func (l *Life) turn(events []event) {
 	if l.ending() || l.member == nil {
 		return
 	}
+	l.member.Waited(wait)
 	due := l.member.Poll()
 	if l.changed && !l.ending() {
 		l.catchUp()

@@ -58,7 +58,10 @@ func newWorker(busy *atomic.Int64) *worker {
 	return w
 }
 
+var origin = time.Now()
+
 func (w *worker) post(l *Life, e event) {
+	e.posted = time.Since(origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !l.over {
