@@ -77,7 +77,7 @@ func TestAgreesWithModel(t *testing.T) {
 			for _, seed := range rapid.SliceOfN(rapid.Uint64(), 0, 12).Draw(t, "bursts") {
 				random := rand.New(rand.NewPCG(seed, 1))
 				for range random.IntN(30) {
-					last = last.after.nextStep(random)
+					last = last.after.nextStep(random, 0)
 					check(t, last.run(s))
 				}
 				if seed%4 == 0 {
@@ -122,7 +122,7 @@ func TestOneGroupWithManyChanges(t *testing.T) {
 			opts.Faults.SetStalled(true)
 			for range 12 {
 				share, log := &last.after[0], s.Share(0).Log
-				log.Append(share.append(random), func(error) {})
+				log.Append(share.append(random, 0), func(error) {})
 				if len(share.entries)-share.trimmed > 3 {
 					log.Trim(share.entries[share.trimmed].Index)
 					share.trimmed++

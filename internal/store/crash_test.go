@@ -127,16 +127,19 @@ func (p *progress) play(opts Options, steps []step) error {
 }
 
 func TestCrashAtEveryWrite(t *testing.T) {
-	withSmallFiles(t, func(t *testing.T, opts Options) {
-		steps, random := script(*crashSeed, 120), rand.New(rand.NewPCG(*crashSeed, 2))
+	withBothSegments(t, func(t *testing.T, opts Options, padding int) {
+		steps, random := paddedScript(*crashSeed, 120, padding), rand.New(rand.NewPCG(*crashSeed, 2))
 		var p progress
 		files, after := opts.FS, opts
 		after.MarkerDir = t.TempDir()
-		points, recycled := 0, 0
+		points, recycled, begunEmpty := 0, 0, 0
 		opts.FS = beforeEachWrite(files, func(op errorfs.Op) error {
 			points++
 			if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".seg") {
 				recycled++
+			}
+			if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, ".seg") && treeSize(files, op.Path) == 0 {
+				begunEmpty++
 			}
 			for _, kept := range crashKinds(points) {
 				finished, lineage := p.finished.Load(), p.lineage.Load()
@@ -150,9 +153,9 @@ func TestCrashAtEveryWrite(t *testing.T) {
 			return nil
 		})
 		check(t, p.play(opts, steps))
-		t.Logf("%d crash points, %d recycled segments", points, recycled)
-		if recycled == 0 {
-			t.Error("the script recycled no segment")
+		t.Logf("%d crash points, %d recycled segments, %d begun empty", points, recycled, begunEmpty)
+		if recycled == 0 || padding > 0 && begunEmpty == 0 {
+			t.Error("the script missed a kind of segment")
 		}
 	})
 }

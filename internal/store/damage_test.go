@@ -9,9 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hearthnet/bodyline/internal/disk"
 )
@@ -45,7 +49,10 @@ func filled(t *testing.T, opts Options, steps []step, clean bool) (*vfs.MemFS, d
 	opts.FS = vfs.NewCrashableMem()
 	s := mustOpen(t, testDir, opts)
 	runAll(t, s, steps)
-	s.appends.flush()
+	// The log goes on tidying itself, which would take the marker past the files.
+	for seen := (stamp{}); seen != s.stamp(); s.appends.flush() {
+		seen = s.stamp()
+	}
 	if clean {
 		check(t, s.Close())
 	}
@@ -88,22 +95,27 @@ func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, i
 // Each injury must be noticed, or change nothing. There is a witness in each case: the
 // manifest after a clean stop and a reboot, and the marker after the process was killed.
 func TestInjuriesNeverGoUnnoticed(t *testing.T) {
-	withSmallFiles(t, func(t *testing.T, opts Options) {
-		steps, random, outcomes := script(*crashSeed+5, 150), rand.New(rand.NewPCG(*crashSeed, 4)), map[string]int{}
+	withBothSegments(t, func(t *testing.T, opts Options, padding int) {
+		steps, random, outcomes := paddedScript(*crashSeed+5, 150, padding), rand.New(rand.NewPCG(*crashSeed, 4)), map[string]int{}
 		for _, clean := range []bool{true, false} {
 			opts.MarkerDir = t.TempDir()
 			files, trusted := filled(t, opts, steps, clean)
 			after := opts
 			after.MarkerDir = t.TempDir()
+			suffer := func(injure func() string) string {
+				after.FS = crashed(files, 0, nil)
+				check(t, os.RemoveAll(after.MarkerDir))
+				if !clean {
+					check(t, copyMarkers(opts.MarkerDir, after.MarkerDir))
+				}
+				return outcome(t, after, trusted, steps[150:], injure())
+			}
+			if got := suffer(func() string { return "no injury" }); got != "harmless" {
+				t.Fatalf("healthy files were %s, so any injury would seem to be noticed", got)
+			}
 			for _, path := range filesUnder(files, testCurrent) {
 				for attempt := range max(2, 13/stride) {
-					after.FS = crashed(files, 0, nil)
-					injury := injure(t, after.FS, path, attempt, random)
-					check(t, os.RemoveAll(after.MarkerDir))
-					if !clean {
-						check(t, copyMarkers(opts.MarkerDir, after.MarkerDir))
-					}
-					outcomes[outcome(t, after, trusted, steps[150:], injury)]++
+					outcomes[suffer(func() string { return injure(t, after.FS, path, attempt, random) })]++
 				}
 			}
 		}
@@ -129,17 +141,50 @@ func injure(t *testing.T, files vfs.FS, path string, attempt int, random *rand.R
 	return fmt.Sprintf("flipping a bit of %s at %d", path, at)
 }
 
+// Pebble reads its tables' statistics in the background, so it may meet damage at any moment of Open.
+func TestAStartThatHasRemovedFilesSetsNothingAside(t *testing.T) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		s, files := mustOpen(t, testDir, opts), opts.FS
+		check(t, s.Share(2).State.Write([]disk.Change{{Key: []byte("key"), Value: []byte("value")}}))
+		check(t, s.state.Flush())
+		levels, err := s.state.SSTables()
+		check(t, errors.Join(err, s.Close()))
+		// The checks read the table with the stamp, but not this one.
+		shares := slices.IndexFunc(levels[0], func(t pebble.SSTableInfo) bool { return t.Smallest.UserKey[0] == statePrefix })
+		table := s.path(currentName, stateName, fmt.Sprintf("%s.sst", levels[0][shares].FileNum))
+		check(t, writeFile(files, table, make([]byte, treeSize(files, table))))
+
+		var removing sync.WaitGroup
+		removing.Add(1)
+		firstRemoval := sync.OnceFunc(func() {
+			removing.Done()
+			time.Sleep(50 * time.Millisecond)
+		})
+		opts.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove {
+				firstRemoval()
+			} else if op.Kind == errorfs.OpFileReadAt && op.Path == table {
+				removing.Wait()
+			}
+			return nil
+		}))
+		if got := outcome(t, opts, s.Share(0).Lineage, nil, "a blank table"); got != "found on reading" {
+			t.Errorf("a blank table was %s", got)
+		}
+	})
+}
+
 // After a power cut there is no witness, and only the log itself can tell damage from a torn tail.
 func TestDamageBeforeTheTailWithoutWitness(t *testing.T) {
-	withSmallFiles(t, func(t *testing.T, opts Options) {
+	withBothSegments(t, func(t *testing.T, opts Options, padding int) {
 		opts.segmentSize, opts.memTableSize = 0, 0
 		s := mustOpen(t, testDir, opts)
 		for index := range uint64(100) {
-			check(t, appendNow(s.Share(0).Log, batchOf(index+1, 1, 1500)))
+			check(t, appendNow(s.Share(0).Log, batchOf(index+1, 1, padding+1500)))
 		}
-		for _, index := range []uint64{1, 30, 70} {
+		for _, index := range []uint64{1, 30, 70, 99} {
 			after := Options{FS: crashed(opts.FS, 0, nil), MarkerDir: t.TempDir()}
-			flipEntry(t, after.FS, batchOf(index, 1, 1500).Entries[0].Data)
+			flipEntry(t, after.FS, batchOf(index, 1, padding+1500).Entries[0].Data)
 			if got := outcome(t, after, s.Share(0).Lineage, nil, "a flipped entry"); got != "set aside" {
 				t.Errorf("a flip in entry %d was %s", index, got)
 			}

@@ -40,6 +40,21 @@ func withSmallFiles(t *testing.T, test func(t *testing.T, opts Options)) {
 	})
 }
 
+// withBothSegments runs test for segments that are filled with zeros, and then with entries
+// padded so that segments grow frame by frame.
+func withBothSegments(t *testing.T, test func(t *testing.T, opts Options, padding int)) {
+	t.Parallel()
+	t.Run("filled", func(t *testing.T) {
+		withSmallFiles(t, func(t *testing.T, opts Options) { test(t, opts, 0) })
+	})
+	t.Run("growing", func(t *testing.T) {
+		withSmallFiles(t, func(t *testing.T, opts Options) {
+			opts.segmentSize = 8 * bulkFrame
+			test(t, opts, bulkFrame)
+		})
+	})
+}
+
 func mustOpen(t testing.TB, dir string, opts Options) *Store {
 	t.Helper()
 	s, err := Open(dir, opts)
@@ -94,7 +109,7 @@ type step struct {
 }
 
 // nextStep draws a step. Share 0 is quiet, so that it pins old segments.
-func (m model) nextStep(random *rand.Rand) step {
+func (m model) nextStep(random *rand.Rand, padding int) step {
 	id := 1 + random.Uint64N(testShares-1)
 	if m[0].meta == nil || random.IntN(25) == 0 {
 		id = 0
@@ -113,13 +128,13 @@ func (m model) nextStep(random *rand.Rand) step {
 		index := share.entries[share.trimmed-1].Index
 		run = func(s *Store) error { s.Share(id).Log.Trim(index); return nil }
 	default:
-		b := share.append(random)
+		b := share.append(random, padding)
 		run = func(s *Store) error { return appendNow(s.Share(id).Log, b) }
 	}
 	return step{run, m}
 }
 
-func (m *shareModel) append(random *rand.Rand) disk.Batch {
+func (m *shareModel) append(random *rand.Rand, padding int) disk.Batch {
 	b := disk.Batch{Meta: noise(random, 1+random.IntN(300)), Reset: random.IntN(15) == 0}
 	if b.Reset {
 		m.entries, m.trimmed = nil, 0
@@ -132,7 +147,7 @@ func (m *shareModel) append(random *rand.Rand) disk.Batch {
 		next = m.entries[0].Index + uint64(keep)
 	}
 	for i := range uint64(count) {
-		size := []int{0, 1, 300, 300, 2000, 2000, 5000, 5000, 9000, 20000}[random.IntN(10)]
+		size := padding + []int{0, 1, 300, 300, 2000, 2000, 5000, 5000, 9000, 20000}[random.IntN(10)]
 		b.Entries = append(b.Entries, disk.Entry{Index: next + i, Term: random.Uint64(), Type: uint8(random.IntN(3)), Data: noise(random, size)})
 	}
 	m.meta, m.entries = b.Meta, slices.Concat(m.entries[:keep], b.Entries)
@@ -162,11 +177,14 @@ func (m *shareModel) write(random *rand.Rand) (changes []disk.Change) {
 }
 
 // script is a seeded run of steps, after one that does nothing.
-func script(seed uint64, length int) []step {
+func script(seed uint64, length int) []step { return paddedScript(seed, length, 0) }
+
+// paddedScript makes every entry larger by padding.
+func paddedScript(seed uint64, length, padding int) []step {
 	random := rand.New(rand.NewPCG(seed, 0))
 	steps := []step{{run: func(*Store) error { return nil }}}
 	for len(steps) <= length {
-		steps = append(steps, steps[len(steps)-1].after.nextStep(random))
+		steps = append(steps, steps[len(steps)-1].after.nextStep(random, padding))
 	}
 	return steps
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,18 +59,27 @@ func load(dir string, opts Options, notices ...string) (*Store, error) {
 	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
 	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
 	s.tendReserve()
-	for _, step := range []func() error{s.createIfAbsent, s.inspect, s.finishDrops} {
-		err := step()
-		if failure := s.Err(); failure != nil {
-			err = failure // whatever else went wrong followed from it
-		}
-		if err != nil {
-			_ = s.closeEngines()
-			s.marker.close()
-			return nil, err
-		}
+	err := s.attempt(s.createIfAbsent)
+	if err == nil {
+		err = s.inspect()
+	}
+	if err != nil {
+		_ = s.closeEngines()
+		s.marker.close()
+		return nil, err
 	}
 	return s, nil
+}
+
+// attempt runs steps until one fails, or the Store does.
+func (s *Store) attempt(steps ...func() error) error {
+	for _, step := range steps {
+		failed := step()
+		if err := cmp.Or(s.Err(), failed); err != nil { // whatever else went wrong followed from the Store's failure
+			return err
+		}
+	}
+	return nil
 }
 
 // createIfAbsent builds a new store under another name and then renames it,
@@ -99,13 +109,17 @@ func (s *Store) createIfAbsent() error {
 }
 
 // inspect opens and checks the current files, and removes none of them until they have passed.
+// Pebble reads tables in the background too. Damage that it meets after that is left to Failed.
 func (s *Store) inspect() error {
 	removeLeftovers := s.fs.spare()
-	err := inOrder(s.openEngines, s.settleLineage)
-	if err == nil {
-		removeLeftovers()
+	if err := s.attempt(s.openEngines, s.settleLineage, s.finishDrops); err != nil {
+		return err
 	}
-	return err
+	removeLeftovers()
+	if err := s.Err(); !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // openEngines opens the log and the state, and checks that they belong together.

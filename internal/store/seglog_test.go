@@ -76,3 +76,18 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlySmallFramesGetSegmentsFilledWithZeros(t *testing.T) {
+	for size, want := range map[int]int64{15 << 10: 4 * firstSegmentSize, 17 << 10: 0} {
+		opts := Options{FS: vfs.NewMem(), MarkerDir: t.TempDir()}
+		s := mustOpen(t, testDir, opts)
+		for index := range uint64(9) { // past the middle of the second segment
+			check(t, appendNow(s.Share(0).Log, batchOf(index+1, 1, size)))
+		}
+		check(t, s.Close())
+		third, err := opts.FS.Stat(s.path(currentName, logName, "0000000003.seg"))
+		if check(t, err); third.Size() != want {
+			t.Errorf("after frames of %d bytes, the next segment has %d, not %d", size, third.Size(), want)
+		}
+	}
+}
