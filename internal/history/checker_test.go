@@ -219,6 +219,23 @@ var stories = []struct {
 		s.Cut(0)
 		s.Claimed(history.Claim{Host: "all", Majority: true}, 6*time.Second)
 	}},
+	{"a host that has just woken claims a majority", none, func(s *story) {
+		s.Cut(0)
+		s.Woke(6*time.Second, "all")
+		s.Claimed(history.Claim{Host: "all", Majority: true}, 6*time.Second)
+	}},
+	{"a minority claims a majority as another wakes", history.Minority, func(s *story) {
+		s.Cut(0)
+		s.Woke(6*time.Second, "disk")
+		s.Claimed(history.Claim{Host: "all", Majority: true}, 6*time.Second)
+	}},
+	{"a minority saves as it wakes", history.Minority, func(s *story) {
+		s.Cut(0, "disk")
+		v := s.senders[0].Next(0)
+		s.Woke(6*time.Second, "disk")
+		s.senders[0].Told(1, 1, saved)
+		s.flow(v)
+	}},
 	{"only old values flow after a loss", history.SlowRecovery, func(s *story) {
 		old := s.send(0, saved)
 		s.Disturbed(0, []string{"all"})

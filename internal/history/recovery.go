@@ -129,6 +129,8 @@ func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
 type cut struct {
 	since time.Duration
 	hosts []string
+	// woke holds when hosts that were paused could first learn of it.
+	woke map[string]time.Duration
 }
 
 // Cut records that these hosts cannot reach a majority, or that nobody can if none are named.
@@ -136,11 +138,20 @@ type cut struct {
 func (c *Checker) Cut(now time.Duration, hosts ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cut = (&cut{now, hosts}); len(hosts) == 0 {
+	if c.cut = (&cut{now, hosts, map[string]time.Duration{}}); len(hosts) == 0 {
 		c.watch = nil
 	}
 	for _, s := range c.senders {
 		c.cut.bar(s)
+	}
+}
+
+// Woke gives a host that was paused its whole time to notice a Cut. It may still save nothing.
+func (c *Checker) Woke(now time.Duration, host string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cut != nil {
+		c.cut.woke[host] = now
 	}
 }
 
@@ -166,5 +177,5 @@ func (c *cut) bar(s *Sender) {
 
 // settled reports whether host has been without a majority for long enough to know it.
 func (c *cut) settled(host string, now time.Duration) bool {
-	return c.covers(host) && now > c.since+RecoveryLimit
+	return c.covers(host) && now > max(c.since, c.woke[host])+RecoveryLimit
 }

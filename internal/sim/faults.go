@@ -21,7 +21,6 @@ func (w *world) bring(name string, undo func(), victims ...*machine) heal {
 	w.review()
 	return func() {
 		w.trace("HEAL", name, names)
-		w.checker.Heal() // a host that wakes runs at once, before the review that starts its time
 		undo()
 		w.review()
 	}
@@ -68,6 +67,7 @@ func (w *world) pause(m *machine, frozen bool) heal {
 			m.clock.lag, m.clock.frozen = m.clock.lag+w.now-m.clock.frozen, 0
 		}
 		m.asleep--
+		w.checker.Woke(w.now, m.name) // it runs at once, before the review
 		m.resume()
 	}, m)
 }
