@@ -95,6 +95,7 @@ var timeStories = []story{
 	{"wrong-guess", 0, 0, (*world).wrongGuess},
 	{"time-is-kept", 0, 0, (*world).timeIsKept},
 	{"late-time", 0, 3, (*world).lateTime},
+	{"missed-leader", 3, 3, (*world).missedLeader},
 	{"clocks-nudged", 0, 3, (*world).clocksNudged},
 }
 
@@ -189,6 +190,22 @@ func (w *world) lateTime() {
 		} else {
 			w.endure(0, w.handOver(w.victim()))
 		}
+		w.wait(alarmDelay)
+		w.settle()
+	}
+}
+
+// missedLeader cuts off a leader, and restarts all who hear the time from its successor. The timers that
+// were set meanwhile must not fire early by the first leader's time, which is a little ahead.
+func (w *world) missedLeader() {
+	for range 2 {
+		first := w.leader()
+		others := without(w.members(), first)
+		mend := w.bring("cut", w.impairBothWays([]*machine{first}, others, cutting), first)
+		w.recover()
+		w.flurry()
+		w.wait(w.between(300*ms, 600*ms))
+		all(w.powerCut(others...), mend)()
 		w.wait(alarmDelay)
 		w.settle()
 	}
