@@ -80,6 +80,9 @@ func (s *session) check(batch *body.Batch, typeText []byte) error {
 	if batch.Count == 0 || !wire.Holds(batch.Values, batch.Count, shape.MaxValueBytes) {
 		return protocol.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
+	if batch.Count > 1 && len(batch.Values) > protocol.MaxBatchBytes {
+		return protocol.Errorf(body.Rejected, "a batch of several values has at most %d KiB", protocol.MaxBatchBytes>>10)
+	}
 	for encoded := range wire.Each(batch.Values) {
 		if err := typ.Validate(encoded); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -109,9 +110,9 @@ func (s *Sender) push(b *batch) *batch {
 
 func (s *Sender) enqueue(n uint64, typ *value.Type, encoded []byte) {
 	b := s.tail()
-	if b == nil || b.sealed || b.typ != typ || len(b.values)+len(encoded) > batchBytes {
+	if b == nil || b.sealed || b.typ != typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > protocol.MaxBatchBytes {
 		b = s.push(&batch{first: n, typ: typ, deadline: time.Now().Add(s.options.Timeout)})
-		b.values = make([]byte, 0, min(s.lastBytes+s.lastBytes/4, batchBytes))
+		b.values = make([]byte, 0, min(s.lastBytes+s.lastBytes/4, protocol.MaxBatchBytes))
 	}
 	before := len(b.values)
 	b.values = wire.AppendBytes(b.values, encoded)

@@ -59,7 +59,6 @@ const DefaultTimeout = 30 * time.Second
 
 const (
 	defaultWindow = 8 << 20
-	batchBytes    = 256 << 10
 	// batchWeight stands for a batch's bookkeeping, so that empty ones fill the window too.
 	batchWeight = 256
 	// maxTextBytes admits the largest value in base64, with room for escapes and names.
@@ -188,7 +187,7 @@ func (s *Sender) encode(typ *value.Type, text []byte) ([]byte, error) {
 		return nil, errTooLarge
 	}
 	encoded, err := typ.FromJSON(s.scratch[:0], text)
-	if len(encoded) <= batchBytes {
+	if len(encoded) <= protocol.MaxBatchBytes {
 		s.scratch = encoded
 	}
 	if len(encoded) > shape.MaxValueBytes {

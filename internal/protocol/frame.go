@@ -43,6 +43,9 @@ const (
 // maxFrame leaves room for the largest value beside a batch of small ones.
 const maxFrame = 4 * shape.MaxValueBytes
 
+// MaxBatchBytes bounds the values of a batch, unless it has only one.
+const MaxBatchBytes = 256 << 10
+
 // LargeBytes is the size past which a frame, or a line of JSON, waits for its turn to be read by a
 // host. A full batch of small values is smaller.
 const LargeBytes = 320 << 10
