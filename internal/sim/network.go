@@ -49,8 +49,6 @@ type end struct {
 type lane struct {
 	packets []packet
 	moving  bool
-	// busyUntil is when a thin link will have carried the packets so far.
-	busyUntil time.Duration
 }
 
 func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
@@ -169,29 +167,29 @@ func (w *world) hangUp(e *end, notify bool) {
 	for _, l := range []*lane{&e.peer.control, &e.peer.bulk, &e.peer.pieces} {
 		l.packets = l.packets[:w.random.IntN(len(l.packets)+1)]
 	}
-	if e.peer.socket = (socket{}); notify {
-		w.transmit(e.peer, nil, wire.Ordinary)
+	if notify {
+		w.launch(e.peer, nil, wire.Ordinary, max(0, e.peer.busyUntil-w.now))
 	}
+	e.peer.socket = socket{}
 }
 
 func (w *world) transmit(to *end, message []byte, in wire.Lane) {
-	switch in {
-	case wire.Pieces:
-		to.unsent = append(to.unsent, message)
-		w.fillSocket(to)
-	case wire.Pages:
-		wait := w.about(ms) + w.crossing(to, &to.bulk, len(message))
-		if to.link.choked > 0 {
-			wait += chokeTime
-		}
-		w.launch(to, &to.bulk, message, wait)
-	default:
-		w.launch(to, &to.control, message, w.crossing(to, &to.control, len(message)))
+	if to.link.thin == 0 && to.empty() {
+		w.launch(to, message, in, 0)
+		return
 	}
+	to.enqueue(message, in)
+	w.fillSocket(to)
 }
 
 // launch sends a message that takes wait on top of the link's delay.
-func (w *world) launch(to *end, l *lane, message []byte, wait time.Duration) {
+func (w *world) launch(to *end, message []byte, in wire.Lane, wait time.Duration) {
+	l := [wire.Lanes]*lane{wire.Ordinary: &to.control, wire.Pages: &to.bulk, wire.Pieces: &to.pieces}[in]
+	if in == wire.Pages {
+		if wait += w.about(ms); to.link.choked > 0 {
+			wait += chokeTime
+		}
+	}
 	delay := w.delay(to.link) + wait
 	if to.link.queued > 0 {
 		delay += queueTime
