@@ -79,6 +79,18 @@ The argument needs the steady time never to jump ahead. Two things made it do so
 - An error of under a minute was slewed into the steady time. Forward, that hurried timers by 5%. Backward, it voided the bounds of any member that had
   not heard. Now an error forward is always a step. One backward is eased out by a formula in the plan, which all compute alike; a step would let a `schedule` run twice.
 
+## A leader that nobody remembers
+
+If all who heard a leader restart, the next takes the time from a member that was cut off. That bound is ahead of the missed leader's
+time by a message's delay. One `chaos` seed fired a timer 14 µs early, and then `missed-leader` failed for 163 of 300 seeds.
+
+| Option | Why not |
+|---|---|
+| Go by calendars | They agree only within 2 s. |
+| Set the old bound back by 0.4 s | Cures that story. But another old bound has not seen the setback, so `missed-twice` failed for 191 of 300. |
+| Set it back by 0.4 s for each term missed | The leader between may have gone back further, from an older bound. |
+| **Count setbacks in the plans, and pass the count on with the time** | Chosen. A bound takes those that it has missed. Both stories pass for the 300 seeds. |
+
 ## What changed in the tests
 
 Two tests on real processes made an hour pass by putting most calendars forward, which is the misfire that this removes. They now

@@ -31,6 +31,8 @@ type clock struct {
 	// term is that of the leader which started this steady time, or 0 while there is none, and
 	// teller that of the leader which the bounds are from.
 	term, teller uint64
+	// setbacks is how many of the Clock's Setbacks the bounds have taken.
+	setbacks uint64
 	// checked says that it is near enough to the leader's to run components by.
 	checked bool
 	// unset says that this member started it without a calendar.
@@ -83,7 +85,7 @@ func (l *leader) expire(stream int) {
 // does it go by calendars. Either way the time is not before the log's last entry.
 func (l *leader) startClock() {
 	m, c, kept := l.member, &l.member.clock, l.tip.View.Clock
-	offset, found := l.keptOffset()
+	offset, setbacks, found := l.keptOffset()
 	if c.term = kept.Term; !found {
 		if founding := l.tip.View.Plan.Epoch == 0; !founding {
 			m.env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
@@ -98,30 +100,32 @@ func (l *leader) startClock() {
 	for c.earliest = offset; l.time() < l.tip.Time; {
 		c.earliest += time.Duration(l.tip.Time - l.time())
 	}
-	c.latest, c.teller, c.checked = c.earliest, l.term, true
+	c.latest, c.teller, c.setbacks, c.checked = c.earliest, l.term, setbacks, true
 }
 
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
-// before, so a bound from before the last plan's leader is the last resort, and allows for that.
-func (l *leader) keptOffset() (best time.Duration, found bool) {
+// before, so a bound from before the last plan's leader is the last resort, and is set back to allow
+// for that. Any bound also takes the setbacks that it has missed.
+func (l *leader) keptOffset() (best time.Duration, setbacks uint64, found bool) {
 	m, view := l.member, l.tip.View
 	var bestTeller uint64
-	consider := func(term, teller uint64, offset time.Duration) {
-		teller = min(teller, view.Plan.Term)
+	consider := func(term, teller, taken uint64, offset time.Duration) {
+		due := max(taken, view.Clock.Setbacks)
+		if teller = min(teller, view.Plan.Term); teller < view.Plan.Term {
+			due++
+		}
+		offset -= time.Duration(due-taken) * quickTrip
 		if term != 0 && term == view.Clock.Term && (!found || teller > bestTeller || teller == bestTeller && offset > best) {
-			best, bestTeller, found = offset, teller, true
+			best, bestTeller, setbacks, found = offset, teller, due, true
 		}
 	}
-	consider(m.clock.term, m.clock.teller, m.clock.earliest)
+	consider(m.clock.term, m.clock.teller, m.clock.setbacks, m.clock.earliest)
 	for _, p := range m.peers {
 		if p.present() {
-			consider(p.greeting.TimeTerm, p.greeting.Teller, p.timeOffset)
+			consider(p.greeting.TimeTerm, p.greeting.Teller, p.greeting.Setbacks, p.timeOffset)
 		}
 	}
-	if bestTeller < view.Plan.Term {
-		best -= quickTrip
-	}
-	return best, found
+	return best, max(setbacks, view.Clock.Setbacks), found
 }
 
 // calendar returns the time by the calendars in reach, if most of them agree. With nothing better
@@ -151,7 +155,7 @@ func (l *leader) calendar(guess bool) (reading int64, found bool) {
 // retiming returns what the next plan must say of the time.
 func (l *leader) retiming() (r ledger.Retiming) {
 	c, kept := &l.member.clock, l.tip.View.Clock
-	r.Fresh = c.term != kept.Term
+	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := l.calendar(unset)
 	steady := c.steady(l.member.now)

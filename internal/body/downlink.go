@@ -136,7 +136,7 @@ func (l *leader) drop(p *peer, cause string) {
 
 func (link *downlink) tellTime(kind uint64) {
 	m := link.member
-	link.put(kind, m.clock.term, wire.AppendInt(nil, m.clock.steady(m.env.Now())))
+	link.put(kind, m.clock.term, wire.AppendUints(wire.AppendInt(nil, m.clock.steady(m.env.Now())), m.clock.setbacks))
 }
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.

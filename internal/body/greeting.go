@@ -42,10 +42,11 @@ type greeting struct {
 	// Kept says that the sender and the members that it hears have saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
 	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can
-	// be, if the sender keeps it, as told by the leader of the term Teller.
-	Wall   int64  `json:"wall"`
-	Time   int64  `json:"time,omitempty"`
-	Teller uint64 `json:"teller,omitempty"`
+	// be, if the sender keeps it, as told by the leader of the term Teller after so many Setbacks.
+	Wall     int64  `json:"wall"`
+	Time     int64  `json:"time,omitempty"`
+	Teller   uint64 `json:"teller,omitempty"`
+	Setbacks uint64 `json:"setbacks,omitempty"`
 
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
@@ -139,7 +140,7 @@ func (m *Member) greet(p *peer, now presence) {
 	}
 	p.toldKept = m.keeps(p)
 	if g.Kept = p.toldKept; now.TimeTerm != 0 {
-		g.Time, g.Teller = m.clock.steady(m.env.Now()), m.clock.teller
+		g.Time, g.Teller, g.Setbacks = m.clock.steady(m.env.Now()), m.clock.teller, m.clock.setbacks
 	}
 	if now.Seat != 0 {
 		g.Chain, g.Last = m.replica.Chain(), m.replica.Last()

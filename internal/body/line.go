@@ -59,7 +59,7 @@ const (
 	downParcelSaved  // epoch; the log index by which such a step is saved
 	downParcel       // the number of the item whose payload a parcel is; its kind, the parcel's id
 
-	downTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading
+	downTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading, its setbacks
 )
 
 // messageBytes is the size past which a line starts another message.

@@ -26,7 +26,7 @@ func (m *Member) askTime() {
 
 // takeTime takes the answer to a question. To raise the latest bound would hurry the running timers,
 // so that happens only before a line's work starts, or if the answer proves it wrong.
-func (m *Member) takeTime(steady int64, term uint64) {
+func (m *Member) takeTime(steady int64, setbacks, term uint64) {
 	c, t, now := &m.clock, &m.uplink.timing, m.env.Now()
 	earliest, latest := wallOffset(steady, now), wallOffset(steady, t.askedAt)
 	quick := latest-earliest <= quickTrip
@@ -38,7 +38,7 @@ func (m *Member) takeTime(steady int64, term uint64) {
 	if quick || !t.answered || c.earliest < earliest || c.earliest > c.latest {
 		c.earliest = earliest
 	}
-	c.teller, t.answered, t.asking = m.uplink.line.term, true, false
+	c.teller, c.setbacks, t.answered, t.asking = m.uplink.line.term, setbacks, true, false
 
 	settled := c.margin() <= quickTrip || now >= t.openedAt+timingPatience
 	if c.checked = c.checked || settled; c.checked {

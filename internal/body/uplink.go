@@ -183,7 +183,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case downTimeAnswer:
 		// A deposed leader may not know it yet. It takes its successor's time, and nobody takes its own.
 		if line := m.uplink.line; line.peer != m.me && line.term >= m.clock.teller {
-			m.takeTime(in.Int(), number)
+			m.takeTime(in.Int(), in.Uint(), number)
 		}
 	case downStartPiece:
 		m.uplink.start = append(m.uplink.start, payload...)

@@ -20,6 +20,8 @@ type Clock struct {
 	Since uint64 `json:"since,omitempty"`
 	// Unset says that no calendar has had a say since then.
 	Unset bool `json:"unset,omitempty"`
+	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
+	Setbacks uint64 `json:"setbacks,omitempty"`
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
 	Skew        int64        `json:"skew,omitempty"`
 	Corrections []Correction `json:"corrections,omitempty"`
@@ -45,6 +47,8 @@ type Retiming struct {
 	// Fresh says that nobody in reach had kept the steady time, so the plan's leader started another.
 	Fresh bool `json:"fresh,omitempty"`
 	Unset bool `json:"unset,omitempty"`
+	// Setbacks is added to the Clock's.
+	Setbacks uint64 `json:"setbacks,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
 	By   int64 `json:"by,omitempty"`
 	Ease int64 `json:"ease,omitempty"`
@@ -53,6 +57,7 @@ type Retiming struct {
 
 func (c Clock) after(plan *Plan) Clock {
 	r := plan.Retiming
+	c.Setbacks += r.Setbacks
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since = plan.Term, plan.Epoch
 	}

@@ -106,7 +106,7 @@ type Plan struct {
 	Refusals  []Refusal `json:"refusals,omitempty"`
 	// Cause says why this epoch opened.
 	Cause string `json:"cause,omitempty"`
-	// Retiming is set if the Body's time starts afresh or takes a step with this epoch.
+	// Retiming is set if the Body's time starts afresh, is set back or takes a step with this epoch.
 	Retiming *Retiming `json:"retiming,omitempty"`
 }
 

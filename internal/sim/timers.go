@@ -96,6 +96,7 @@ var timeStories = []story{
 	{"time-is-kept", 0, 0, (*world).timeIsKept},
 	{"late-time", 0, 3, (*world).lateTime},
 	{"missed-leader", 3, 3, (*world).missedLeader},
+	{"missed-twice", 6, 3, (*world).missedTwice},
 	{"clocks-nudged", 0, 3, (*world).clocksNudged},
 }
 
@@ -208,6 +209,28 @@ func (w *world) missedLeader() {
 		all(w.powerCut(others...), mend)()
 		w.wait(alarmDelay)
 		w.settle()
+	}
+}
+
+// missedTwice does the same with members that stay away until each is the only one with the time.
+// The later ones have not seen the allowances that were made meanwhile.
+func (w *world) missedTwice() {
+	holders := w.holders()
+	absent := without(w.members(), holders...)
+	var mends []heal
+	for _, away := range absent {
+		mends = append(mends, w.bring("cut", w.impairBothWays([]*machine{away}, w.machines, cutting), away))
+	}
+	for i, mend := range mends {
+		w.endure(0, w.handOver(w.leader()))
+		w.wait(time.Second)
+		w.flurry()
+		w.wait(w.between(300*ms, 600*ms))
+		apart := w.bring("cut", w.impair(holders, holders, cutting), holders...) // until they have heard it
+		all(w.powerCut(slices.Concat(holders, absent[:i])...), mend)()
+		w.wait(400 * ms)
+		apart()
+		w.wait(alarmDelay + time.Second)
 	}
 }
 
