@@ -1,0 +1,39 @@
+package client
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/protocol"
+)
+
+func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
+	play(t, func(s *stage) {
+		const each = 8
+		h, shared := s.host("a", true), 0
+		go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7}, Type: "string"})
+		sender, err := s.client.Sender(s.Context(), "in", SenderOptions{})
+		if err != nil {
+			s.Fatal(err)
+		}
+		for short := range 16 { // two values miss the limit by a few bytes, either way
+			for range each {
+				sender.Send(strings.Repeat("a", protocol.MaxBatchBytes/2-short))
+			}
+			for left := each; left > 0; {
+				frame := h.expect(protocol.KindSend)
+				b, _, err := protocol.ReadBatch(frame.Payload)
+				if err != nil || len(b.Values) > protocol.MaxBatchBytes {
+					s.Fatalf("%d values came in %d bytes: %v", b.Count, len(b.Values), err)
+				}
+				left, shared = left-b.Count, shared+b.Count-1
+				h.receipt(frame.ID, body.Receipt{})
+			}
+		}
+		if shared == 0 {
+			s.Error("no two values shared a batch")
+		}
+	})
+}
