@@ -42,6 +42,12 @@ spread over 24 peers. Letting acknowledgements wait for the next commit [saved o
 
 ## What the large runs broke
 
+The first runs on many machines, at commits `bcadc35` to `8e9bbe8`, took 35 to 39 µs for an input. The storm on 12,000 Bodies kept every promise, but
+its p99 of recovery was 2.9 s. At full rate 1,100 Bodies were clean, and 2,500 had three recoveries of 5.0 to 7.2 s and 172 plans by untouched
+Bodies. Churn on 55 machines, 78% busy, had 3,309 violations: about 2,700 slow recoveries, replacements of up to 118 s, and at least 14 Bodies
+that lost two of three holders for good. The runs that passed later had the fixes below, and also more machines for each Body, so they do not
+show how much the fixes alone did.
+
 | Seen | Cause | Where |
 |---|---|---|
 | Bodies lost two of three holders | A replacement that was not done before the next host went had to wait for that host | [Catching up](catch-up.md#restoring-redundancy) |
@@ -59,6 +65,15 @@ half as much again as one with two, on machines that were expected to be 85% bus
 Each process now has an estimated cost, from its offers and its Bodies. The dearest are dealt first, each to the least busy machine, and
 clients fill what is left. By that estimate, 250 machines are within 2% of each other. The first version put all three members of one Body on
 the same machine, which an existing test caught; neighbours now go to different machines.
+
+## The full-size run
+
+Smaller runs on one machine projected 1,230 to 1,900 cores for all 12,000 Bodies at full rate. It ran once, on 1,760, and used 1,356. The average
+was right and the run still failed, because a few dozen machines fell behind and never recovered ([overload](overload.md)).
+
+The same crowding, 54 Bodies to a machine, was then run on 70 of those machines with the same build, after they had run for 25 minutes. It took
+18.7 µs of a whole machine for an input where the first had taken 22.6, and had no violation. On one VM, too, a first run had fallen 12 s behind where
+later ones did not. So the likely trigger is the cost of touching a new VM's memory, which is not proven. A throwaway load first would have been cheap.
 
 ## The fleet on two cores
 
