@@ -7,11 +7,16 @@ import "time"
 const (
 	// A member whose work usually waits over bearableWait for its host has the leader refuse a
 	// share of new values. That grows in strainLevels steps, and is all of them at hopelessWait.
-	bearableWait = 200 * time.Millisecond
-	hopelessWait = 600 * time.Millisecond
+	bearableWait = 125 * time.Millisecond
+	hopelessWait = 375 * time.Millisecond
 	strainLevels = 16
-	// The usual wait moves by at most 1/strainInertia of the time that passes, so a stall is no strain.
+	// The usual wait moves by at most 1/strainInertia of the time that passes. No turn counts for
+	// more than hopelessWait, so one stall is no strain.
 	strainInertia = 4
+	// Once a runner has not been through its work for backlogTime, a value is taken to wait for
+	// backlogTurns turns. A slow component alone is no strain, since its turns follow each other at once.
+	backlogTime  = 2 * time.Second
+	backlogTurns = 4
 	// strainReview is how often a strained member takes a turn, to see whether that is over.
 	strainReview = 100 * time.Millisecond
 	// The leader refuses for one stretch of each shedPeriod. Refusing at random would let a
@@ -20,11 +25,18 @@ const (
 )
 
 // strain follows the median, over time, of how long a member's work waits for its host.
-type strain struct{ usualWait, notedAt time.Duration }
+type strain struct {
+	usualWait, notedAt time.Duration
+	// finishedAt is when the runner was last left with nothing to do.
+	finishedAt time.Duration
+}
 
 func (s *strain) note(now, wait time.Duration) {
+	if s.notedAt-s.finishedAt > backlogTime {
+		wait *= backlogTurns
+	}
 	passed := now - s.notedAt
-	least, most := s.usualWait-passed/strainInertia, s.usualWait+min(passed, wait)/strainInertia
+	least, most := s.usualWait-passed/strainInertia, s.usualWait+min(passed, wait, hopelessWait)/strainInertia
 	s.usualWait, s.notedAt = min(max(wait, least), most, hopelessWait), now
 }
 

@@ -88,6 +88,7 @@ func (m *Member) takeWork(kind, epoch uint64, in *wire.Reader) bool {
 func (m *Member) runRound() {
 	w := &m.work
 	if w.plan == nil || w.runner == nil && !m.startRunner() {
+		m.strain.finishedAt = m.now
 		return
 	}
 	for _, watch := range w.watches {
@@ -97,7 +98,10 @@ func (m *Member) runRound() {
 		w.runner.Hold(w.held)
 	}
 	w.watches, w.held = nil, nil
-	w.runner.Round(m.runnerTime())
+	now := m.runnerTime()
+	if w.runner.Round(now); !w.runner.Ready(now) {
+		m.strain.finishedAt = m.now
+	}
 }
 
 func (m *Member) startRunner() bool {

@@ -11,7 +11,7 @@ const (
 	halfLife = 200 * time.Millisecond
 	// A Body counts as recovering for recoveryTime after losing a peer, and as catching up for
 	// catchUpTime after meeting one. Nothing is lost by erring, since one that asks little gets it.
-	recoveryTime = 2 * time.Second
+	recoveryTime = 4 * time.Second
 	catchUpTime  = 10 * time.Second
 	// When a worker has too little time, each class may have precedence times as much as the next.
 	precedence = 8
@@ -79,7 +79,11 @@ func (a *account) wait(events []event) time.Duration {
 	if len(events) == 0 {
 		return 0
 	}
-	return max(time.Since(origin)-events[0].posted-a.lastTurn, 0)
+	wait := max(time.Since(origin)-events[0].posted-a.lastTurn, 0)
+	if a.class == catchingUp { // its rests make it wait even on a host with time to spare
+		return wait / (1 + restPerTurn)
+	}
+	return wait
 }
 
 // budget holds catching up back while a worker has undisturbed Bodies to serve.

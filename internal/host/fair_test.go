@@ -119,12 +119,15 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 	t.Error("it waited for longer than its own last turn took")
 }
 
-func TestWaitingForItsOwnTurnIsNoStrainOnABody(t *testing.T) {
+func TestWaitingForItsOwnTurnOrRestIsNoStrainOnABody(t *testing.T) {
 	events := []event{{posted: time.Since(origin) - time.Hour}, {posted: time.Since(origin)}}
 	if wait := new(account).wait(events); wait < time.Hour {
 		t.Errorf("behind others, its events waited %v", wait)
 	}
 	if wait := (&account{lastTurn: time.Hour}).wait(events); wait > time.Minute {
 		t.Errorf("behind itself, its events waited %v", wait)
+	}
+	if wait := (&account{class: catchingUp}).wait(events); wait > time.Hour/restPerTurn {
+		t.Errorf("with its rests, its events waited %v", wait)
 	}
 }
