@@ -33,6 +33,8 @@ type Window struct {
 	quickest time.Duration
 	// lateSince is when answers began to be late, or 0 if the last was not.
 	lateSince time.Duration
+	// answeredAt is when the last answer came, and resumedAt when one last ended a sudden silence.
+	answeredAt, resumedAt time.Duration
 }
 
 type message struct {
@@ -62,15 +64,24 @@ func (w *Window) Answered(now time.Duration, limits Limits) {
 	oldest := w.unanswered[0]
 	took, units := now-oldest.sentAt, float64(oldest.units)
 	w.quickest = min(cmp.Or(w.quickest, took), took)
-	if allowed := 2*w.quickest + limits.Queue; took > allowed {
+	allowed, wasTimely := 2*w.quickest+limits.Queue, w.lateSince == 0
+	switch {
+	case took <= allowed:
+		if w.lateSince = 0; 2*w.flying >= w.Size() {
+			w.extra = min(w.extra+units, float64(limits.Widest-Narrowest))
+		}
+	case now-w.resumedAt <= allowed:
+		// A queue drains at the path's pace. Answers that follow a silence in a burst only waited out a stall.
+	default:
 		if w.lateSince = cmp.Or(w.lateSince, now); took <= 2*allowed && oldest.sentAt < w.lateSince {
 			units /= jitterShare
 		} else {
 			w.extra = min(w.extra, float64(w.flying)) // the rest was never tried
 		}
 		w.extra = max(w.extra-units, 0)
-	} else if w.lateSince = 0; 2*w.flying >= w.Size() {
-		w.extra = min(w.extra+units, float64(limits.Widest-Narrowest))
 	}
-	w.unanswered, w.flying = w.unanswered[1:], w.flying-oldest.units
+	if wasTimely && now-max(oldest.sentAt, w.answeredAt) > allowed {
+		w.resumedAt = now
+	}
+	w.unanswered, w.flying, w.answeredAt = w.unanswered[1:], w.flying-oldest.units, now
 }

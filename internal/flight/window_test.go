@@ -52,6 +52,20 @@ func TestAWindowNarrowsWhenItsPathSlows(t *testing.T) {
 	}
 }
 
+func TestAStallDoesNotCloseAWindow(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: 20 * ms}
+	p.run(time.Second)
+	for i := range p.answers {
+		p.answers[i] += 500 * ms
+	}
+	for len(p.answers) > 0 {
+		p.answer()
+	}
+	if p.Size() < p.limits.Widest*7/8 {
+		t.Errorf("once the path has caught up, the window is %d", p.Size())
+	}
+}
+
 func TestALongPathIsFilledWithinAFewRoundTrips(t *testing.T) {
 	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: 20 * ms}
 	if p.run(10 * p.trip); p.Size() != p.limits.Widest {
