@@ -132,27 +132,3 @@ func (link *downlink) takePiece(piece ledger.Piece) bool {
 	}
 	return true
 }
-
-// relay sends a replica pieces that came up another line.
-func (link *downlink) relay(source *downlink, crates ...*crate) {
-	if link.stocked != 0 && link != source {
-		link.load(crates...)
-	}
-}
-
-// enlist begins to relay pieces to a member that keeps the log. One that is still catching up gets
-// them too, so that what it lacks does not grow.
-func (link *downlink) enlist() {
-	if link.hello.Seat == link.stocked || link.peer == link.member.me {
-		return
-	}
-	if link.stocked = link.hello.Seat; link.stocked == 0 {
-		return
-	}
-	link.member.replica.Supplying(link.stocked)
-	for _, source := range link.leader.downlinks {
-		for _, p := range source.inbound {
-			link.relay(source, p.crates...)
-		}
-	}
-}

@@ -59,6 +59,9 @@ type peer struct {
 	preVote []byte
 	losses  int
 	lostAt  time.Duration
+	// relapsed says that lostBoot had been lost before, and was only just back.
+	lostBoot uint64
+	relapsed bool
 }
 
 func (m *Member) peer(key ident.Key) *peer {
@@ -113,7 +116,8 @@ func (m *Member) lose(p *peer) {
 		if m.now-p.lostAt > unsteadyFor {
 			p.losses = 0
 		}
-		p.losses, p.lostAt = p.losses+1, m.now
+		p.relapsed = p.losses > 0 && p.boot == p.lostBoot && m.now-p.greetedAt < steadyTime
+		p.losses, p.lostAt, p.lostBoot = p.losses+1, m.now, p.boot
 	}
 	seat := p.seat
 	p.boot, p.greeted, p.greeting, p.seat, p.preVote, p.diverges = 0, false, greeting{}, 0, nil, false
