@@ -17,6 +17,8 @@ const (
 	stagger = 30 * time.Millisecond
 	// A holder that would rather not lead gives the others this long first.
 	reluctance = 300 * time.Millisecond
+	// freshDoubt is how long a leader that was wedged would rather that any other holder led.
+	freshDoubt = 5 * time.Second
 	// Each failed campaign doubles the wait, from firstBackoff, to suit slow links and disks.
 	firstBackoff = 60 * time.Millisecond
 	maxBackoff   = time.Second
@@ -51,12 +53,28 @@ func (m *Member) led() bool {
 
 func (m *Member) stalled() bool { return m.replica.Stalled(m.now) >= stallTime }
 
-// willing reports whether this member would like to lead.
-func (m *Member) willing() bool {
-	saved := m.saved()
-	member := m.View().Member(m.self.Member)
-	return saved != nil && member != nil && member.Stores() && !m.condition.Leaving && m.now >= m.shakyUntil &&
+// will is how much a holder would like to lead.
+type will int
+
+const (
+	unwilling will = iota
+	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
+	// the one whose links are failing now must still have someone to hand over to.
+	wary
+	willing
+)
+
+func (m *Member) will() will {
+	saved, member := m.saved(), m.View().Member(m.self.Member)
+	fit := saved != nil && member != nil && member.Stores() && !m.condition.Leaving &&
 		slices.Contains(saved.View.Holders.Voters, m.replica.Seat()) && (len(member.Addrs) > 0 || !dialable(saved.View))
+	switch doubt := m.shakyUntil - m.now; {
+	case !fit || doubt > unsteadyFor-freshDoubt:
+		return unwilling
+	case doubt > 0:
+		return wary
+	}
+	return willing
 }
 
 // dialable reports whether some holder can be dialled. A holder that only dials out then leaves
@@ -131,14 +149,14 @@ func (m *Member) pollElection() {
 
 // turn is how long this member lets others campaign first.
 func (m *Member) turn(holders ledger.Holders) (wait time.Duration) {
-	willing, load := m.willing(), m.load(m.config.Key)
+	will, load := m.will(), m.load(m.config.Key)
 	for _, p := range m.peers {
 		if p.seat == 0 || !holders.Votes(p.seat) || !p.greeting.Ready {
 			continue
 		}
-		if p.greeting.Willing && !willing {
+		if p.greeting.Will > will {
 			wait += reluctance
-		} else if p.greeting.Willing == willing && cmp.Or(load-m.load(p.key), cmp.Compare(p.seat, m.replica.Seat())) < 0 {
+		} else if p.greeting.Will == will && cmp.Or(load-m.load(p.key), cmp.Compare(p.seat, m.replica.Seat())) < 0 {
 			wait += stagger
 		}
 	}
@@ -167,7 +185,7 @@ func (m *Member) voted(granted bool) {
 	case !m.election.running:
 	case granted:
 		m.postpone()
-	case !m.election.tried && m.willing():
+	case !m.election.tried && m.will() == willing:
 		m.election.due = min(m.election.due, m.now)
 	}
 }

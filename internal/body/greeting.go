@@ -16,7 +16,7 @@ type presence struct {
 	Ready   bool   `json:"ready,omitempty"`
 	// Filling says that it has no state yet, or is getting a copy.
 	Filling bool   `json:"filling,omitempty"`
-	Willing bool   `json:"willing,omitempty"`
+	Will    will   `json:"will,omitempty"`
 	Term    uint64 `json:"term,omitempty"`
 	// Lapsed says that the member has stopped waiting for a longer log; see guardElections.
 	Lapsed bool `json:"lapsed,omitempty"`
@@ -105,7 +105,7 @@ func (m *Member) presence() presence {
 	now := presence{Absent: !m.active(), Forked: m.forked, WallJumps: m.clock.jumps, TimeTerm: m.clock.term}
 	if r := m.replica; m.active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
-		now.Ready, now.Filling, now.Willing = now.Started && !m.stalled(), r.Filling(), m.willing()
+		now.Ready, now.Filling, now.Will = now.Started && !m.stalled(), r.Filling(), m.will()
 		now.Lapsed = m.rollCall.lapsed
 	}
 	if m.leader != nil {

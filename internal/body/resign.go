@@ -25,21 +25,21 @@ func (l *leader) shouldResign() bool {
 	if l.tip == nil {
 		return false
 	}
-	if !m.willing() {
-		return l.hasSuccessor(0)
+	if will := m.will(); will < willing {
+		return l.hasSuccessor(will+1, 0)
 	}
 	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
 	deployed := l.deployed && l.running != 0
 	l.deployed = l.deployed && !deployed
-	return deployed && l.hasSuccessor(2*m.load(m.config.Key)+1)
+	return deployed && l.hasSuccessor(willing, 2*m.load(m.config.Key)+1)
 }
 
-// hasSuccessor reports whether another holder, with at least this many components, could lead now.
-func (l *leader) hasSuccessor(load int) (found bool) {
+// hasSuccessor reports whether another holder, with at least this will and this many components, could lead now.
+func (l *leader) hasSuccessor(will will, load int) (found bool) {
 	m := l.member
 	m.replica.Progress(func(seat, match uint64, flowing bool) {
 		p := m.inSeat(seat)
-		found = found || p != nil && p.greeting.Willing && p.greeting.Ready && flowing && m.load(p.key) >= load &&
+		found = found || p != nil && p.greeting.Will >= will && p.greeting.Ready && flowing && m.load(p.key) >= load &&
 			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
 	})
 	return found
