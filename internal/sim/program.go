@@ -52,7 +52,11 @@ func (w *world) drawWorkload() {
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
 	w.must(err)
-	if load := drawBulkLoad(w.workload.Seed); load.piece > 0 && form != workload.LargeState {
+	load := drawBulkLoad(w.workload.Seed)
+	if strings.HasPrefix(w.result.Story, flapStory) {
+		load = bulkLoad{piece: 8}
+	}
+	if load.piece > 0 && form != workload.LargeState {
 		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
 	}
 }

@@ -90,3 +90,21 @@ func (w *world) awaitLevelLogs() {
 }
 
 func thinning(l *link) *int { return &l.thin }
+
+// In the stories whose names begin with flapStory, pieces are of 8 bytes, so nearly everything is a parcel.
+const flapStory = "flapping-"
+
+// flapUnderBacklog has a host's links flap while the paths have a flood to work through, and so many hops to make.
+func (w *world) flapUnderBacklog(victim func() *machine) {
+	for range 2 {
+		w.flood()
+		w.outlast(w.flap(victim()))
+		w.settle()
+	}
+}
+
+// otherStorer returns a holder or a standby that does not lead.
+func (w *world) otherStorer() *machine {
+	stores := func(m *machine) bool { return w.newest.MemberByKey(m.key).Stores() }
+	return pick(&w.timeline, without(filter(w.members(), stores), w.leader())...)
+}
