@@ -28,7 +28,8 @@ was a small program that forwards between TUN devices, one in each host's namesp
 
 The throttle reads the kernel's counts, and only for a session that has more to send than its link takes. When over a thirtieth
 of the bytes are lost it has the kernel pace that connection at three quarters of its rate. The limit then grows, slowly at first,
-and ends 12 s after the last cut. It covers copies, the log and large values alike, and needs no agreement between the processes that share a link.
+and ends 12 s after the last cut. It needs no agreement between the processes that share a link. At first it covered the log as well as copies and
+large values, which [made busy hosts collapse](overload.md#1-the-throttle-slowed-the-log).
 
 At first a fiftieth counted as full. Random loss of 1.5% then set it off, and copies moved 116 MB where they had moved 426.
 
