@@ -143,7 +143,7 @@ what is on its way must be small in case the link slows, and large to drain a ba
 | `wrong-guess`, one in 8 | 4 of 100 | 0 of 100 | 0 of 100 |
 | `wrong-guess`, pieces of 8 bytes | 29 of 100 | 0 of 100 | 0 of 100 |
 
-The simulator had to learn the new lane. On a thin link it shares one rate with ordinary messages, and 16 KiB of pieces, which
+The simulator had to learn the new lane. On a thin link the lanes take turns at one rate, and 16 KiB of pieces, which
 stands for 1 MiB in the kernel and the network, cannot be overtaken. That is 0.4 s on the thinnest link.
 
 The first version failed 19 of 500 seeds of `large-values`, and larger sweeps found more. Each was traced.
@@ -177,11 +177,44 @@ values of 1, 4 and 16 MiB, against 78, 76 and 61 before.
 
 What it costs, and what is left:
 
-- Pieces wait for every replica in touch, so one whose link flaps holds up all large values. That still fails 3 of 5,000 `chaos` seeds
-  with pieces of 8 bytes forced on. Going on without it would send it entries whole, ahead of plans, which is what thin links cannot bear.
-- The same happens if a stock overflows, at 64 MiB for each member. With batches of 6 to 11 of the largest values, which no client
-  sends, 6 of 200 seeds missed the limit.
+- Pieces wait for the replicas in touch, so one whose link stalls holds up all large values; see [below](#links-that-flap).
+  Going on without it sends it entries whole, ahead of plans, which is what thin links cannot bear.
+- The same happens if a stock overflows, at 64 MiB for each member. With batches of 6 to 11 of the largest values, which hosts now
+  refuse, 6 of 200 seeds missed the limit. It can still overflow while a returning holder catches up: at `c836e43`, seed 168 of
+  `large-values-cramped` did so just before the links slowed and the leader was lost, and missed the limit. That is not fixed.
 - The pieces of an entry are no longer compressed between leader and follower, or on disk.
+
+## Links that flap
+
+With pieces of 8 bytes, 3 of 5,000 `chaos` seeds missed the limit while a host's links flapped, and so did seed 439440 unforced.
+We blamed the wait for every replica. That was mostly wrong. The stories `flapping-leader` and `flapping-replica` were written to
+make the miss common, and their first round was timed with links of 5 ms. The table counts the recoveries that took over 3, 4 and 5 s of
+simulated time. Only the last row was committed.
+
+| | Seeds | Leader flaps | Another replica flaps |
+|---|---|---|---|
+| As it was | 200 | 22, 9, 2 | 11, 4, 4 |
+| Relay to nobody, and so wait for nobody | 200 | 30, 19, 16 | 8, 5, 2 |
+| A window that never narrows | 200 | 4, 1, 0 | 3, 0, 0 |
+| As it was | 600 | 83, 30, 11 | 32, 12, 6 |
+| The three changes below | 600 | 33, 5, 2 | 10, 2, 0 |
+
+- **A stall is not a queue.** Each cut made every unanswered message late, so the window closed, and the link was cut again before it
+  had reopened. A queue drains at the path's pace, but after a stall the answers come in a burst. Such a burst now leaves the window
+  as it is, if answers were timely before the silence. This was most of the gain.
+- **A replica that flaps is not waited for**, if the others are a majority. It must have been lost twice running in one boot. Leaving out
+  any that had just returned gained more, but failed 21 of 179 seeds of `large-values`. Leaving out one whose answers were 1 s
+  overdue failed 4 of 351, and still 1 of 1,000 if any message counted as an answer. A thin link can be silent for that long, and
+  the replica then gets entries whole just when the next loss makes it needed.
+- **Somebody must take over.** In seed 439440 the leader did resign, but won again and stayed: earlier splits had left both other holders
+  doubting their own links for 30 s, so neither was willing. A holder with a doubt over 5 s old now takes over from one with a fresh one.
+
+Three more trials changed nothing that could be measured: keeping a flapping member out of plans for longer, logging pieces while a
+returning member has no line yet, and having a leader doubt its links whenever it loses its majority.
+
+What is left is a link that keeps stalling but is never taken for lost, above all the leader's. It is up half of the time, and
+a backlog needs many round trips. The leader could resign when all its lines stall together, but so they do when its host is
+merely busy. That was not built.
 
 ## What pieces did not fix
 
