@@ -76,7 +76,7 @@ One storage process with two fifths of a core, among fast peers; 65 Bodies in a 
 ## What is left
 
 - With every host saturated, recovery can still take 6 s, and longer at worse overloads. Noticing a silent leader takes 2 s there, and
-  an election took up to 2 s more and several terms.
+  an election took up to 2 s more and several terms. Stretching the waits of an election by the strain gave 4.8 and 5.8 s, and was dropped.
 - The slowest values take 3 to 6 s, and more where the load begins at once. Strain takes over a second to build and to fade.
 - Work does not move off a strained host. All the Bodies that depend on it refuse.
 - A host that is starved can be given up as silent, or have its disk count as stalled. Both cost plans: 205 in the last run of the long table.

@@ -54,6 +54,8 @@ type machine struct {
 	retiring, gone bool
 	// cloned is set while another machine has the same key.
 	cloned bool
+	// queueing is how long the host says that work waits for it.
+	queueing time.Duration
 }
 
 type backup struct {
@@ -191,6 +193,7 @@ func (p *process) pollAt(at time.Duration) {
 		p.polling = never
 		p.aside(func() {
 			const roundTakes = 20 * time.Microsecond
+			p.member.Waited(p.queueing)
 			next := p.member.Poll()
 			p.pollAt(p.now + max(next-p.Now(), roundTakes))
 		})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -112,6 +113,9 @@ func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
 	if receipt.Err != nil && receipt.Err.Code == body.Busy {
 		s.refusals++
+		if strings.HasSuffix(receipt.Err.Reason, "more work than time") {
+			s.shed++
+		}
 	}
 	switch err := receipt.Err; {
 	case err == nil:

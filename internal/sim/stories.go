@@ -65,6 +65,7 @@ var stories = append([]story{
 	{"replace-founders", 0, 3, (*world).replaceFounders},
 	{"hand-overs", 0, 3, (*world).handOvers},
 	{"full-body", 0, 0, (*world).fullBody},
+	{"strained-hosts", 0, 3, (*world).strainedHosts},
 	{"shrink-and-grow", 5, 5, (*world).shrinkAndGrow},
 	{"moved-folders", 3, 3, (*world).movedFolders},
 	{bulkStory, 0, 3, (*world).largeValues},

@@ -84,8 +84,8 @@ type world struct {
 	scarce bool
 	// chores counts the joins, retirements and deploys that are under way.
 	chores int
-	// refusals counts the sends that the Body was too busy for.
-	refusals int
+	// refusals counts the sends that the Body was too busy for, and shed those due to a host's strain.
+	refusals, shed int
 	// busy is the last machine to have logged an event or taken part of a copy, and stirs counts those.
 	busy     *machine
 	stirs    int
