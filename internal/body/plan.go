@@ -25,7 +25,7 @@ func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 		return !link.greeted || member == nil || member.Retiring
 	})
 	slices.SortFunc(links, func(a, b *downlink) int { return cmp.Compare(a.host.Member, b.host.Member) })
-	input := planner.Input{Components: graph.Components, Previous: l.previous(links)}
+	input := planner.Input{Components: graph.Components, Late: l.late(), Previous: l.previous(links)}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
 		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
@@ -48,6 +48,20 @@ func (l *leader) makePlan() (*ledger.Plan, []*downlink) {
 		refusal.Components = append(refusal.Components, c)
 	}
 	return plan, links
+}
+
+// late lists the members that are in touch, but that a plan has given up waiting for.
+func (l *leader) late() (late []planner.Candidate) {
+	for _, member := range l.tip.View.Members {
+		p := l.member.peer(member.Key)
+		if p == nil || !p.present() || member.Retiring {
+			continue
+		}
+		if link := l.downlink(p); link == nil || !link.greeted {
+			late = append(late, planner.Candidate{Name: member.Name, Offers: member.Offers})
+		}
+	}
+	return late
 }
 
 // lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.

@@ -138,10 +138,11 @@ func (c *Checker) plan(claim *Claim) {
 func (c *Checker) refusal(claim *Claim, name string, needs []string) {
 	reason := claim.Refused[name]
 	lacking, blamesOffers := strings.CutPrefix(reason, "no live member offers ")
+	lacking, excuse, _ := strings.Cut(lacking, " ")
 	switch {
 	case reason == "":
 		c.violate(FalseRefusal, "epoch %d neither places nor refuses %s", claim.Epoch, name)
-	case !blamesOffers || strings.Contains(lacking, " "):
+	case !blamesOffers || strings.Contains(excuse, "withdrew it") || strings.Contains(excuse, "is leaving"):
 	case !slices.Contains(needs, lacking):
 		c.violate(FalseRefusal, "epoch %d refuses %s, which needs %v, because %s", claim.Epoch, name, needs, reason)
 	default:

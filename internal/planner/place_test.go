@@ -175,6 +175,17 @@ func TestReasons(t *testing.T) {
 	}
 }
 
+func TestAReasonNamesAMemberThatIsOnlyLate(t *testing.T) {
+	got := Place(Input{
+		Components: []shape.Component{{Name: "show", Needs: []string{"display"}}},
+		Candidates: []Candidate{{Name: "nas"}},
+		Late:       []Candidate{{Name: "pi"}, {Name: "tv", Offers: []string{"display"}}},
+	})
+	if want := "no live member offers display (tv has not answered the leader)"; got.On[0] != Refused || got.Reasons[0] != want {
+		t.Errorf("got %v, want a refusal because %s", got, want)
+	}
+}
+
 func BenchmarkPlace(b *testing.B) {
 	for _, size := range []int{200, shape.MaxComponents} {
 		in := generate(rand.New(rand.NewPCG(1, 1)), size, shape.MaxMembers, true)

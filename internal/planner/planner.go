@@ -30,6 +30,8 @@ const Refused = -1
 type Input struct {
 	Components []shape.Component
 	Candidates []Candidate
+	// Late members are in touch but cannot be given work yet. They only figure in reasons.
+	Late []Candidate
 	// Previous has, for each component, the candidate that ran it last, or Refused.
 	Previous []int
 }

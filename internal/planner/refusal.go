@@ -71,6 +71,11 @@ func (p *placer) unmet(need string) string {
 			why = append(why, candidate.Name+" withdrew it: "+reason)
 		}
 	}
+	for _, late := range p.Late {
+		if !late.lacks(need) {
+			why = append(why, late.Name+" has not answered the leader")
+		}
+	}
 	return "no live member offers " + need + details(why)
 }
 
