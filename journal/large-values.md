@@ -180,8 +180,7 @@ What it costs, and what is left:
 - Pieces wait for the replicas in touch, so one whose link stalls holds up all large values; see [below](#links-that-flap).
   Going on without it sends it entries whole, ahead of plans, which is what thin links cannot bear.
 - The same happens if a stock overflows, at 64 MiB for each member. With batches of 6 to 11 of the largest values, which hosts now
-  refuse, 6 of 200 seeds missed the limit. It can still overflow while a returning holder catches up: at `c836e43`, seed 168 of
-  `large-values-cramped` did so just before the links slowed and the leader was lost, and missed the limit. That is not fixed.
+  refuse, 6 of 200 seeds missed the limit. It also overflowed while [a returning holder](#a-returning-holder) caught up.
 - The pieces of an entry are no longer compressed between leader and follower, or on disk.
 
 ## Links that flap
@@ -215,6 +214,25 @@ returning member has no line yet, and having a leader doubt its links whenever i
 What is left is a link that keeps stalling but is never taken for lost, above all the leader's. It is up half of the time, and
 a backlog needs many round trips. The leader could resign when all its lines stall together, but so they do when its host is
 merely busy. That was not built.
+
+## A returning holder
+
+At `e657e0e`, 1 of 6,000 runs of the `large-values` stories missed the limit: seed 467 of `large-values-cramped`, built with `-tags noasm`.
+The leader paced pieces only by replicas that were following its log. One that was taking a copy was sent every piece, but set no pace,
+so its stock overflowed. The entries then had to travel whole, the links slowed, and the leader was lost. `large-values-return` aims at this.
+
+Now a holder that is starting or catching up sets the pace too, once it has missed a quarter of a stock. That leaves room for the pieces
+that are not logged yet, and a short absence costs nothing. Pieces wait for it a second at most, as for any replica, so they slow to about
+2 MiB a second and never stop. Once it has missed a whole stock, waiting saves nothing, and ends. Standbys and stalled disks set no pace.
+
+| Seeds 1 to 100 of `large-values-return` | Failed | Stocks that overflowed |
+|---|---|---|
+| As it was | 12 | 52 |
+| Paced by a holder that is ready | 1 | 21 |
+| And by one that is still starting | 0, and 0 of 1,000 | 18 |
+
+Only the last was committed. Seed 467 now overflows no stock. The 18 were not traced; in one such run two stocks overflowed at once, just after
+the story's flood, so lag is not the only cause. A holder whose copy outlasts the slowing will still drop pieces. The cost on real hosts was not measured.
 
 ## What pieces did not fix
 
