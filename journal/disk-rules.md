@@ -151,7 +151,8 @@ host and those that answer it. The model is safe once either is taken away, and 
 Neither can be closed, because those present see exactly what an honest reboot would show. Strict mode closes both by not surviving that reboot.
 
 The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in one place: it
-drops a floor once that greeter is lost or, unless strict, 3 s after the roll call. Five holders, swaps and the real code are the simulator's job.
+drops a floor once the member that told of it is lost or, unless strict, 3 s after the roll call. A floor heard at second hand outlasts
+the loss of its own holder. Five holders, swaps and the real code are the simulator's job.
 
 ## When the floor lifts
 
@@ -162,3 +163,15 @@ The first cure let a holder cut its backoff short, once, on hearing from a candi
 in one the restarted holder had no state and never campaigned, and in the other the two that answered split the vote and then
 waited the full backoff. The holder now says that its floor has lapsed, and all begin the election afresh. Those seeds had a leader
 after 4.0 and 3.8 s. Shortening the floor would also have done, but it is what holds back an image with a short log.
+
+One second is still not always enough. In seed 48712 a leader came 4.15 s after the loss and took 0.7 s to save its first entry; in 610482 the Body saved
+again after 4.1 s, but a sender stayed with the host that was cut off. They miss the limit by 0.06 and 0.24 s. Both floors were at second hand, from a holder
+that had since been lost. Two trials, neither committed:
+
+| Design | Recovery | Price |
+|---|---|---|
+| Gateways hold requests for 5 s, not 4, so they are not refused just before the leader appears | 610482 still fails | |
+| A member stops passing on the log of a holder that it has lost for 1 s | 610482 passes; a story aimed at this case had a late leader in 51 of 200 runs, not 120 | With an image put back, and the holder that knows better out of reach for 2 s, 355 of 1,000 runs lost saved values, not 159 |
+
+The three of those 159 that were traced are the admitted gap: that holder was out of everybody's reach when the roll call ended. The second design
+would have widened it to gain a fraction of a second in one run of 100,000, so the floor stays and the miss is documented.
