@@ -46,7 +46,7 @@ The first runs on many machines, at commits `bcadc35` to `8e9bbe8`, took 35 to 3
 its p99 of recovery was 2.9 s. At full rate 1,100 Bodies were clean, and 2,500 had three recoveries of 5.0 to 7.2 s and 172 plans by untouched
 Bodies. Churn on 55 machines, 78% busy, had 3,309 violations: about 2,700 slow recoveries, replacements of up to 118 s, and at least 14 Bodies
 that lost two of three holders for good. The runs that passed later had the fixes below, and also more machines for each Body, so they do not
-show how much the fixes alone did.
+show how much the fixes alone did. Restarting all 375 processes of 4,500 Bodies, on 33 machines, lost nothing even then.
 
 | Seen | Cause | Where |
 |---|---|---|

@@ -236,6 +236,10 @@ the story's flood, so lag is not the only cause. A holder whose copy outlasts th
 
 ## What pieces did not fix
 
+**Full links and repeated losses.** Between real machines held to 80 Mbit/s and saturated with large values, five leaders were lost in 30 s. Small values
+waited 3.0 s at most, but one large path's outputs delivered nothing for 25 and 30 s. All 129 values arrived in the end. It was not traced. The likely
+cause is that every unfinished parcel starts again under a new leader, so keeping carried pieces across a change of line is the next thing to try.
+
 **The slowest holder fell behind.** Pieces were answered at the majority's pace. With five streams at 100 Mbit/s, one run in two
 had a plan 0.3 s after a loss, yet small values waited 5.8 s. The likely cause is that their input had moved to the holder with
 Raft's 8 MiB queued before its line. An answer now waits up to a second for every replica. Without that, 6 of 100 seeds of the
