@@ -8,13 +8,20 @@
 | CPU on two cores | [Below](#cpu-on-two-cores) | Raw system calls, a longer gap, rounds run in place, a thrifty leader, one thread |
 | CPU with 60 Bodies | [Below](#60-bodies), [values](values.md), [the log](log-path.md) | Shared buffers and paced collection; records in an arena; compressed entries and appended state; [the store and the collector](#the-store-and-the-collector) |
 | The peak | [Below](#the-peak), [values](values.md#spreading-a-round) | Sharing the program between hosts; spreading a round over cores, in three ways |
-| Memory: 25 MiB without storage, and the leader's 50 over an hour | [Below](#memory), [a quiet host](idle.md#memory) | Less linked code, earlier and more frequent collection, giving memory back after a burst |
+| Memory: 25 MiB without storage, and the leader's 50 when the hour was last run | [Below](#memory), [a quiet host](idle.md#memory) | Less linked code, earlier and more frequent collection, giving memory back after a burst; [smaller memtables and no heap samples](idle.md#the-leader) |
 | Idle CPU | [A quiet host](idle.md#cpu) | Rarer beats to idle clients, on a common grid; a detector that looks only when a beat is due |
 | The raised target for a pause | [Failure detection](failure-detection.md#whose-silence-is-it): it is nearly all the wait | Fixed and adaptive timeouts, pledges, and a margin of 80 ms, which meets it and was not kept |
-| The worst pause at a hand-over or return | [Below](#hand-overs-and-returns) | A shorter hold on entries, a shorter stagger in elections, a client that searches again sooner |
-| The raised targets for a kill, and for the worst pause on bad Wi-Fi | For a kill, [mostly the wait for an input](#hand-overs-and-returns). On Wi-Fi it is the detector's limit of 2 s. | For Wi-Fi, [shorter timeouts](failure-detection.md#the-options), which all gave false losses |
 
-The stall of up to 2.6 s when a host returns to 1 GiB of state is no target. [It was a backlog that drained slowly](large-state.md).
+These were missed at an earlier commit and met in the latest runs, which may owe as much to the VM as to the code:
+
+| Target | Profile | Designs tried |
+|---|---|---|
+| The worst pause at a hand-over or return | [Below](#hand-overs-and-returns) | A shorter hold on entries, a shorter stagger in elections, a client that searches again sooner |
+| The raised target for a kill | [Mostly the wait for an input](#hand-overs-and-returns) | None |
+| The raised target for the worst pause on bad Wi-Fi | It is the detector's limit of 2 s | [Shorter timeouts](failure-detection.md#the-options), which all gave false losses |
+
+With 1 GiB of state, recovery once took up to 1.4 s after a kill and 2.5 s after a pause, and a return stalled deliveries for up to 2.6 s.
+[It was a backlog that drained slowly](large-state.md). The fleet's results and misses are in [its own page](../docs/fleet.md).
 
 But for its last two sections, the rest of this page is the first round of that work, and its figures are from then. Designs that lost were trial edits
 of main, and are not in the history.
@@ -141,7 +148,7 @@ Later savings of memory, and idle CPU, are in [What a quiet host costs](idle.md)
 
 ## Hand-overs and returns
 
-The medians are near 10 ms, but three of 96 took 52 or 53 ms against a target of 50. Entries are held for up to 50 ms, so that was the first suspect.
+At `88c1117` the medians were near 10 ms, but three of 96 took 52 or 53 ms against a target of 50. Entries are held for up to 50 ms, so that was the first suspect.
 
 In the hosts' logs, a new leader followed the old one within 2 ms, and its plan 3 to 11 ms later. Yet the pause at a leader's hand-over was
 either about 12 ms or about 31. Each design ran 12 hand-overs with each of two or three seeds, at commit `6a71c60`, on a machine with little else to do. The first three ran side by side.
@@ -159,7 +166,7 @@ The client now makes up to four searches without a pause, and only then one ever
 hangs up right after its hello.
 
 In the first of those runs, "recovery" measured 64 ms at the median while the slowest delivery took 10. Recovery waits for every output to deliver
-a new value, and the quietest of 25 paths gets about 50 inputs a second. A kill's 58 ms is at that floor, so its raised target of 50 says more about the load than about the Body.
+a new value, and the quietest of 25 paths gets about 50 inputs a second. A kill's 58 ms at that commit is at that floor, so its raised target of 50 says more about the load than about the Body.
 
 ## The store and the collector
 
