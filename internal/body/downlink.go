@@ -43,8 +43,6 @@ type downlink struct {
 	lastOffered uint64
 	// stocked is the member's seat, once that is sent the pieces that are bound for the log.
 	stocked uint64
-	// missedBytes of pieces have been retired since the member last had them all in its log.
-	missedBytes int64
 }
 
 func (l *leader) downlink(p *peer) *downlink {

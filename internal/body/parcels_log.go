@@ -27,8 +27,6 @@ type pieceLogger struct {
 	// holds those among them that are saved.
 	loggedBytes int
 	savedPieces []savedPiece
-	// retiredIndex is that of the last piece to leave savedPieces.
-	retiredIndex uint64
 	// loggingTurn counts through the lines.
 	loggingTurn int
 }
@@ -36,8 +34,7 @@ type pieceLogger struct {
 type savedPiece struct {
 	index uint64
 	at    time.Duration
-	// literalBytes leaves out a quoted value, as a stock does.
-	bytes, literalBytes int
+	bytes int
 }
 
 // pollParcels moves every parcel along.
@@ -113,9 +110,9 @@ func (link *downlink) unwrap(p *inbound, record []byte) bool {
 
 func (l *leader) logPiece(piece ledger.Piece) (fits bool) {
 	record := append(piece.AppendHeader(nil), piece.Literal()...)
-	size, literal := 0, len(piece.Literal())
+	size := 0
 	_, rejection := l.append(record, waiter{piece: true, then: func(ledger.Result) {
-		l.savedPieces = append(l.savedPieces, savedPiece{l.saved.Index, l.member.now, size, literal})
+		l.savedPieces = append(l.savedPieces, savedPiece{l.saved.Index, l.member.now, size})
 		l.member.wakeAt(l.member.now)
 	}})
 	if rejection == nil {
@@ -132,7 +129,7 @@ func (l *leader) retirePieces() {
 	}
 	m, shared := l.member, l.saved.Index
 	m.replica.Progress(func(seat, match uint64, flowing bool) {
-		if l.crowds(seat, match) || flowing && m.ready(seat) {
+		if flowing && m.ready(seat) {
 			shared = min(shared, match)
 		}
 	})
@@ -140,27 +137,8 @@ func (l *leader) retirePieces() {
 		shared = 0
 	}
 	for len(l.savedPieces) > 0 && (l.savedPieces[0].index <= shared || m.due(l.savedPieces[0].at+lagTime)) {
-		piece := l.savedPieces[0]
-		l.savedPieces, l.loggedBytes, l.retiredIndex = l.savedPieces[1:], l.loggedBytes-piece.bytes, piece.index
-		for _, link := range l.downlinks {
-			link.missedBytes += int64(piece.literalBytes)
-		}
+		l.savedPieces, l.loggedBytes = l.savedPieces[1:], l.loggedBytes-l.savedPieces[0].bytes
 	}
-}
-
-// crowds reports whether pieces are filling the stock of a holder that is starting or catching up. If it dropped
-// them, their entries would travel whole. One that has missed a whole stock is past helping, and may be stuck.
-func (l *leader) crowds(seat, match uint64) bool {
-	i := slices.IndexFunc(l.downlinks, func(link *downlink) bool { return link.stocked == seat })
-	if i < 0 {
-		return false
-	}
-	link, room := l.downlinks[i], int64(l.member.config.Tuning.stockBytes())
-	if match >= l.retiredIndex {
-		link.missedBytes = 0
-	}
-	stalled := link.peer.greeting.Started && !link.peer.greeting.Ready
-	return l.saved.View.Holders.Votes(seat) && !stalled && room/4 < link.missedBytes && link.missedBytes < room
 }
 
 // discardUnfinished takes the parcels that will never be unwrapped out of the ledger.

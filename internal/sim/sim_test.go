@@ -120,11 +120,3 @@ func TestAnUnknownStoryFails(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
-
-// Without pacing, the holder's stock overflows in each of these, and recovery takes too long.
-func TestLargeValuesWaitForAReturningHolder(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{15, 39, 74, 82, 94, 96} {
-		play(t, returnStory, seed)
-	}
-}

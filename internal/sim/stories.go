@@ -71,7 +71,6 @@ var stories = append([]story{
 	{bulkStory, 0, 3, (*world).largeValues},
 	{unevenStory, 0, 3, (*world).largeValues},
 	{crampedStory, 0, 3, (*world).largeValues},
-	{returnStory, 3, 3, (*world).returnToBacklog},
 	{"flapping-leader", 0, 3, func(w *world) { w.flapUnderBacklog(w.leader) }},
 	{"flapping-replica", 0, 3, func(w *world) { w.flapUnderBacklog(w.otherStorer) }},
 	{"old-line", 3, 3, (*world).oldLine},

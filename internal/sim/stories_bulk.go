@@ -14,9 +14,7 @@ const (
 	unevenStory = "large-values-uneven"
 	// In crampedStory batches and the room for pieces are to scale too, so offers, feeds and entries wait for room.
 	crampedStory = "large-values-cramped"
-	// returnStory has the room of crampedStory.
-	returnStory = "large-values-return"
-	bulkBytes   = 256 << 10
+	bulkBytes    = 256 << 10
 )
 
 // drawBulkProgram makes two paths on the same hosts, of which the first has the large values.
@@ -28,7 +26,7 @@ func (w *world) drawBulkProgram() {
 	switch w.result.Story {
 	case unevenStory:
 		w.tuning.KeptLogBytes = bulkBytes
-	case crampedStory, returnStory:
+	case crampedStory:
 		w.tuning.FlightBytes, w.batchBytes = bulkBytes/2, bulkBytes/64
 	}
 }
@@ -56,37 +54,6 @@ func (w *world) largeValues() {
 		w.recover()
 		w.settle()
 	}
-	w.drainBulk(resume)
-}
-
-// returnToBacklog brings a holder back just as more large values than its stock holds are let
-// through. Once it has what it missed, the links slow and the leader is lost, so it is needed.
-func (w *world) returnToBacklog() {
-	resume, holder := w.excuseBulk(), w.follower()
-	widen := w.bring("thin links", w.impair(w.machines, w.machines, thinning))
-	on := w.kill(holder)
-	w.recover()
-	w.wait(w.between(5*time.Second, 10*time.Second))
-	for range 3 {
-		w.flood()
-	}
-	quicken := w.slowDisk(holder)
-	all(widen, on)()
-	w.recover()
-	w.awaitLevelLogs()
-	quicken()
-	widen = w.bring("thin links", all(w.impair(w.machines, w.machines, thinning), w.impair(w.machines, w.machines, thinning)))
-	w.wait(w.between(time.Second, 2*time.Second))
-	on = w.kill(w.leader())
-	w.recover()
-	all(widen, on)()
-	w.recover()
-	w.settle()
-	w.drainBulk(resume)
-}
-
-// drainBulk resumes the path with the large values, and waits for them all.
-func (w *world) drainBulk(resume heal) {
 	w.draining = true
 	resume()
 	for owed := w.checker.Outstanding(); owed > 0; owed = w.checker.Outstanding() {
