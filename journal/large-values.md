@@ -219,9 +219,9 @@ merely busy. That was not built.
 
 At `e657e0e`, 1 of 6,000 runs of the `large-values` stories missed the limit: seed 467 of `large-values-cramped`, built with `-tags noasm`.
 The leader paced pieces only by replicas that were following its log. One that was taking a copy was sent every piece, but set no pace,
-so its stock overflowed. The entries then had to travel whole, the links slowed, and the leader was lost. `large-values-return` aims at this.
+so its stock overflowed. The entries then had to travel whole, the links slowed, and the leader was lost. Seed 57929 has the same outcome.
 
-Now a holder that is starting or catching up sets the pace too, once it has missed a quarter of a stock. That leaves room for the pieces
+Commit `451cfd3` has a fix, and a story that aims at this, `large-values-return`. There a holder that is starting or catching up sets the pace too, once it has missed a quarter of a stock. That leaves room for the pieces
 that are not logged yet, and a short absence costs nothing. Pieces wait for it a second at most, as for any replica, so they slow to about
 2 MiB a second and never stop. Once it has missed a whole stock, waiting saves nothing, and ends. Standbys and stalled disks set no pace.
 
@@ -231,8 +231,17 @@ that are not logged yet, and a short absence costs nothing. Pieces wait for it a
 | Paced by a holder that is ready | 1 | 21 |
 | And by one that is still starting | 0, and 0 of 1,000 | 18 |
 
-Only the last was committed. Seed 467 now overflows no stock. The 18 were not traced; in one such run two stocks overflowed at once, just after
-the story's flood, so lag is not the only cause. A holder whose copy outlasts the slowing will still drop pieces. The cost on real hosts was not measured.
+Only the last was committed. It cured seeds 467 and 57929, and **was taken out again**, with its story. Its cost had been worked out but not measured: 8 s for
+a value of 16 MiB. Then the same fault schedule ran between real machines, once on each build, with different seeds and machines:
+
+| Longest, with a majority | Without (`ea71dd9`) | With (`451cfd3`) |
+|---|---|---|
+| Gap in a path of large values | 4.2 s | 11.7 s |
+| The same for values of up to 16 MiB | 6.2 s | 10.3 s |
+| Wait of one value | 7.5 s | 36.7 s |
+
+That is about what the arithmetic said, though one pair of runs does not prove the cause. Wiping a holder is common, and the cured failure needs a returning holder,
+slowing links and a lost leader together. A better fix would let a holder that is catching up skip the pieces that its copy will cover.
 
 ## What pieces did not fix
 
