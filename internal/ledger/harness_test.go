@@ -2,43 +2,13 @@ package ledger
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/shape"
+	"github.com/hearthnet/bodyline/internal/testkit"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
-
-type memory map[string][]byte
-
-func (m memory) Get(key []byte) ([]byte, error) { return bytes.Clone(m[string(key)]), nil }
-func (m memory) Snapshot() disk.Snapshot        { return maps.Clone(m) }
-func (m memory) Close()                         {}
-
-func (m memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if key >= string(lo) && key < string(hi) && !visit([]byte(key), m[key]) {
-			break
-		}
-	}
-	return nil
-}
-
-func (m memory) Write(changes []disk.Change) error {
-	for _, c := range changes {
-		switch {
-		case c.End != nil:
-			maps.DeleteFunc(m, func(key string, _ []byte) bool { return key >= string(c.Key) && key < string(c.End) })
-		case c.Value == nil:
-			delete(m, string(c.Key))
-		default:
-			m[string(c.Key)] = bytes.Clone(c.Value)
-		}
-	}
-	return nil
-}
 
 // The components of the test program: in -> count -> lamp, and a sensor that nobody reads.
 const (
@@ -62,14 +32,14 @@ func program() *shape.Program {
 type rig struct {
 	testing.TB
 	*Ledger
-	disk memory
+	disk testkit.Memory
 	tip  *Tip
 	term uint64
 	host Host
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{TB: t, disk: memory{}, term: 2, host: Host{Member: 1, Boot: 7}}
+	r := &rig{TB: t, disk: testkit.Memory{}, term: 2, host: Host{Member: 1, Boot: 7}}
 	var err error
 	if r.Ledger, err = New(r.disk, 0, Found{Founder: Member{Name: "a", Offers: []string{Storage}}}, 1); err != nil {
 		t.Fatal(err)

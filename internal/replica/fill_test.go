@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,38 +12,12 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/disk"
 	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/testkit"
 	"github.com/hearthnet/bodyline/internal/wire"
 )
 
-// table is a state store in memory.
-type table map[string][]byte
-
-func (m table) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
-func (m table) Snapshot() disk.Snapshot        { return maps.Clone(m) }
-func (m table) Close()                         {}
-
-func (m table) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if key >= string(lo) && key < string(hi) && !visit([]byte(key), m[key]) {
-			break
-		}
-	}
-	return nil
-}
-
-func (m table) Write(changes []disk.Change) error {
-	for _, c := range changes {
-		if c.End != nil {
-			maps.DeleteFunc(m, func(key string, _ []byte) bool { return key >= string(c.Key) && key < string(c.End) })
-		} else {
-			m[string(c.Key)] = bytes.Clone(c.Value)
-		}
-	}
-	return nil
-}
-
-func (m table) area(area byte) table {
-	found := table{}
+func keysIn(m testkit.Memory, area byte) testkit.Memory {
+	found := testkit.Memory{}
 	for key, value := range m {
 		if key[0] == area {
 			found[key[1:]] = value
@@ -64,7 +37,7 @@ type copyRig struct {
 	Owner
 	*rand.Rand
 	t                *testing.T
-	source, target   table
+	source, target   testkit.Memory
 	sender, receiver *Replica
 	now              time.Duration
 	events           []func()
@@ -76,7 +49,7 @@ type copyRig struct {
 const senderSeat, receiverSeat = 1, 2
 
 func newCopyRig(t *testing.T, seed uint64) *copyRig {
-	c := &copyRig{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), source: table{}, target: table{}}
+	c := &copyRig{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), source: testkit.Memory{}, target: testkit.Memory{}}
 	for key := range tableKeys {
 		c.set(2 * key)
 	}
@@ -102,7 +75,7 @@ func (c *copyRig) SendTo(seat uint64, message []byte, bulk bool) {
 	})
 }
 
-func (c *copyRig) replica(state table) *Replica {
+func (c *copyRig) replica(state testkit.Memory) *Replica {
 	return &Replica{Config: Config{Owner: c, Storage: disk.Storage{State: state}, PageBytes: smallPage}}
 }
 
@@ -161,10 +134,10 @@ func (c *copyRig) copy(bytes int) {
 }
 
 // finish completes a copy of want, for which at most so many bytes may cross.
-func (c *copyRig) finish(want table, bytes int) {
+func (c *copyRig) finish(want testkit.Memory, bytes int) {
 	c.t.Helper()
 	c.copy(10 * tableBytes)
-	if len(c.sender.outgoing) > 0 || c.receiver.err != nil || !maps.EqualFunc(c.target.area(1), want, slices.Equal) {
+	if len(c.sender.outgoing) > 0 || c.receiver.err != nil || !maps.EqualFunc(keysIn(c.target, 1), want, slices.Equal) {
 		c.t.Fatalf("the copy is unfinished or wrong: %v", c.receiver.err)
 	}
 	if c.carried > bytes {
@@ -174,7 +147,7 @@ func (c *copyRig) finish(want table, bytes int) {
 
 func TestABrokenCopyResumesWithItsImage(t *testing.T) {
 	c := newCopyRig(t, 1)
-	want := c.source.area(0)
+	want := keysIn(c.source, 0)
 	c.copy(tableBytes * 9 / 10)
 	c.change(tableKeys)
 	c.now += resumeTime
@@ -217,7 +190,7 @@ func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
 		c.change(3)
 		c.elect(2)
 		c.restartReceiver()
-		c.finish(c.source.area(0), tableBytes/2)
+		c.finish(keysIn(c.source, 0), tableBytes/2)
 	}
 }
 
@@ -229,6 +202,6 @@ func TestACopyIsExactWhateverEarlierOnesLeft(t *testing.T) {
 			c.change(c.IntN(1 << c.IntN(12)))
 			c.elect(term + 2)
 		}
-		c.finish(c.source.area(0), 2*tableBytes)
+		c.finish(keysIn(c.source, 0), 2*tableBytes)
 	}
 }

@@ -102,7 +102,8 @@ output "right" { from = in }`)
 	}
 }
 
-func TestAKeyStaysCachedWhileItsShipmentIsUnsaved(t *testing.T) {
+// startLargeState runs a fold whose state is bulk, on a site that caches nothing it need not.
+func startLargeState(t *testing.T) (*world, *site) {
 	w := startBulk(t, fmt.Sprintf(`input "in" { type = int }
 fold "keep" {
   from  = in
@@ -112,6 +113,11 @@ fold "keep" {
 }`, strings.Repeat("x", 500)))
 	s := w.sites[0]
 	s.CacheBytes = 1
+	return w, s
+}
+
+func TestAKeyStaysCachedWhileItsShipmentIsUnsaved(t *testing.T) {
+	w, s := startLargeState(t)
 	for range 3 {
 		w.send([]byte{0})
 		w.withholdBulk()
@@ -122,15 +128,7 @@ fold "keep" {
 }
 
 func TestAComponentGoesOnOnceItsShipmentIsInTheLogAndKeepsItsKeyUntilThatIsSaved(t *testing.T) {
-	w := startBulk(t, fmt.Sprintf(`input "in" { type = int }
-fold "keep" {
-  from  = in
-  start = ""
-  next  = %q
-  emit  = 0
-}`, strings.Repeat("x", 500)))
-	s := w.sites[0]
-	s.CacheBytes = 1
+	w, s := startLargeState(t)
 	w.send([]byte{0})
 	w.withholdBulk()
 	pass(&s.aside, len(s.aside))
