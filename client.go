@@ -1,10 +1,10 @@
 package bodyline
 
 import (
-	"github.com/hearthnet/bodyline/internal/body"
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // Connect makes a Client for one Body. It dials when first used, and moves to another member

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/api"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/node"
+	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/node"
 )
 
 // HostOptions configure an embedded host. Only Dir is required.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/testkit"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var must = testkit.Must

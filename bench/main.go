@@ -20,7 +20,7 @@ import (
 
 	"github.com/hearthnet/bodyline/bench/peer"
 	"github.com/hearthnet/bodyline/internal/lab"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // The systems that can be compared.

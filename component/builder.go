@@ -3,7 +3,7 @@ package component
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/expr"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
 // Expr is a compiled expression. Eval takes the time and then its variables, in order.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // Codec converts between a Go type and Values.

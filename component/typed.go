@@ -1,6 +1,6 @@
 package component
 
-import "github.com/hearthnet/bodyline/internal/expr"
+import "github.com/hearthnet/bodyline/internal/lang/expr"
 
 // In reads the values on some links as Go values.
 type In[T any] struct {

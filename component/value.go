@@ -3,8 +3,8 @@ package component
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/expr"
-	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // Value is one immutable datum on a connection or in saved state. The zero Value is null.

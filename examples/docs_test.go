@@ -5,9 +5,9 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/expr"
-	"github.com/hearthnet/bodyline/internal/kinds"
-	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func readDocs(t *testing.T, pages ...string) (text []byte) {

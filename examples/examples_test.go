@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component/kindtest"
-	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func TestEveryExampleIsTidyAndPassesItsCases(t *testing.T) {

@@ -53,7 +53,7 @@ were placed, on loopback on a busy 32-core machine. One second of each is the ro
 ## What an outsider can cost
 
 Signatures are checked from the known member's end. From the caller's end, anyone could have 63 good signatures of their own
-checked first. These are for the longest chain, of 64 links (`go test ./internal/admission -bench .`), and come on top of TLS.
+checked first. These are for the longest chain, of 64 links (`go test ./internal/core/admission -bench .`), and come on top of TLS.
 
 | Chain | Refused after |
 |---|---|

@@ -21,7 +21,7 @@ The price is one rule for generated programs: no filter that drops values follow
 in which they passed. So a fold's `when`, and a dropping filter after a fold, are not exercised under faults here.
 
 Sending, calculating and checking one reference value takes 0.76 µs, the test's own calculation included
-(`go test ./internal/history -bench .`).
+(`go test ./internal/lab/history -bench .`).
 
 ## The generator was the first limit
 

@@ -24,7 +24,7 @@ syncs in the machine's memory, and marks (boot and count) that the other members
 
 ## The model
 
-`internal/model` searches breadth first through three holders running a small Raft. The disk of one is imaged
+`internal/lab/model` searches breadth first through three holders running a small Raft. The disk of one is imaged
 at any moment and later started again, in place of the original or beside it. Any message may be lost and any
 machine may lose power. A state is bad if two values were acknowledged at one position.
 
@@ -33,7 +33,7 @@ did not finish. Marks only ever conflict across the image, so the model now coun
 folds states that differ by exchanging the two peers, and leaves out the timed saving of marks, which can only add
 evidence. The 12-million world shrank to under half a million.
 
-States searched, with two terms and no bad state (`go test ./internal/model -deep -v`):
+States searched, with two terms and no bad state (`go test ./internal/lab/model -deep -v`):
 
 | World | 1 entry | 1 entry, 1 cut | 1 entry, 2 cuts | 2 entries |
 |---|---|---|---|---|

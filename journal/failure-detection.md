@@ -10,7 +10,7 @@ hundred takes 250 ms and some take far longer. No single timeout meets both.
 
 Each detector was run on simulated links for 1,000 runs of ten minutes, on seeds that were not used for tuning:
 
-    go test ./internal/transport -run '^$' -bench Detectors -benchtime 1000x
+    go test ./internal/host/transport -run '^$' -bench Detectors -benchtime 1000x
 
 A cell gives the false losses in all 1,000 runs, then the median silence needed to notice a real loss. An idle link carries a
 heartbeat every 100 ms, and a busy one a write every 5 ms.
@@ -38,7 +38,7 @@ heartbeats are sent.
 - **Summed lateness** allows 275 ms (195 on a busy link, as explained below) plus four times the *sum* of lateness beyond 10 ms, fading over 15 s, and at most 2 s. A bad
   link gives itself away by small delays, about one a second, long before a large one. A single hiccup counts for little.
 
-Summed lateness is what `internal/transport/detector.go` does. It pays 92 ms for the hiccups on a busy wire.
+Summed lateness is what `internal/host/transport/detector.go` does. It pays 92 ms for the hiccups on a busy wire.
 
 On real loopback sockets with the lab's `bad-wifi`, two meshes of five transports, one idle and one writing every 5 ms, ran for
 ten minutes without a loss. That was one run, of the transport alone.

@@ -24,7 +24,7 @@ was a small program that forwards between TUN devices, one in each host's namesp
 | A narrower window for copies | Not built. A page has at least one stored part of 512 KiB, which alone overfills a shallow queue, and the log's catching up has another window. |
 | Wait longer than 2 s | Not built. The waits double, so a second more buys less than one more loss, and promise 4 has only five. |
 | Reno in place of BBR | Tried, by route. No give-ups behind the two queues tried, but 7 to 11% of small packets were still lost, and a policer still caused 2. |
-| Limit the rate of a connection that loses packets | Built: `internal/transport/throttle.go`. |
+| Limit the rate of a connection that loses packets | Built: `internal/host/transport/throttle.go`. |
 
 The throttle reads the kernel's counts, and only for a session that has more to send than its link takes. When over a thirtieth
 of the bytes are lost it has the kernel pace that connection at three quarters of its rate. The limit then grows, slowly at first,

@@ -11,7 +11,7 @@ So both were built behind one interface, with the same group commit, and both fa
 
 ## Numbers
 
-`CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/store -run '^$' -bench .`, on a 32-vCPU AMD EPYC VM with ext4 on a virtio
+`CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/host/store -run '^$' -bench .`, on a 32-vCPU AMD EPYC VM with ext4 on a virtio
 disk. Medians of three runs that alternated the engines: 2 s for each paced cell and 0.5 s for each flood, after 64 MiB
 of warm-up. The machine was busy with other work (load 6 to 15), so the times are rough. Each append has one entry and
 200 bytes of metadata, and logs are trimmed as checkpoints would. Cells are **Pebble / segments**.

@@ -35,7 +35,7 @@ expressions, with positions and a formatter. Its evaluator is dynamically typed,
 
 ## Measured
 
-One run of `go test -bench .` in `internal/value`, `internal/kinds` and `internal/program`, on the same kind of VM while it was
+One run of `go test -bench .` in `internal/lang/value`, `internal/lang/kinds` and `internal/lang/program`, on the same kind of VM while it was
 heavily loaded. `FromJSON` moved between 260 and 560 ns across runs, so read these as within a factor of two.
 
 | | Time | Allocations |

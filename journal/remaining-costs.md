@@ -70,7 +70,7 @@ CPU: any system call wakes it, and it then polls every 20 µs.
 
 | Design | Before | After | Kept |
 |---|---|---|---|
-| Sockets, the clock and the wave timer use raw system calls (`internal/nonblock`); a worker's timer no longer fires for nothing | 149, 158 | 122, 136 | yes |
+| Sockets, the clock and the wave timer use raw system calls (`internal/host/nonblock`); a worker's timer no longer fires for nothing | 149, 158 | 122, 136 | yes |
 | That, with 10 ms between waves in place of 6 | 122, 136 | 108, 121 | no |
 | Rounds run in place, as above | 169, 143 | 168, 150 | no |
 | The hosts' part only, four runs each: one follower is sent its entries four at a time | 129 to 149 | 116 to 129 | no |

@@ -8,7 +8,7 @@ a round trip and a sync, so latency can grow with the depth of the program.
 ## The three designs
 
 All three were built on the same code, behind one constant. Commit `b070391` has them all, in
-`internal/runner/policy.go`; the next commit removed the losers.
+`internal/core/runner/policy.go`; the next commit removed the losers.
 
 - **Per component:** a component sees a value only once the step that made it is saved.
 - **Per host:** neighbours on one host run back to back; a value that crosses waits for its commit.

@@ -24,7 +24,7 @@ Three alternating runs on one idle 32-vCPU AMD EPYC VM. *Before* is `f4db3f0` wi
 | p99 with 60 Bodies, ms | 101, 99, 100 | | 87, 87, 85 |
 | Peak, thousands of inputs a second | 284, 284, 208 | 328, 284, 328 | 525, 438, 481 |
 
-    go test ./internal/runner -run - -bench Input
+    go test ./internal/core/runner -run - -bench Input
     bodylab bench --losses 0 --duration 3s --warmup 2s --bodies 60
     bodylab bench --losses 0 --duration 0 --peak --peak-step 1200ms --rate 350000
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 func TestReaderDropsCopiesAndWhatFollowsAGap(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // Shapes lists the programs that the peer runs: separate paths of one length, with small values.

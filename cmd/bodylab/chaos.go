@@ -13,7 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lab/chaos"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 func chaosCommand() *cobra.Command {

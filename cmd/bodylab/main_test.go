@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 var binary string

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/sim"
+	"github.com/hearthnet/bodyline/internal/lab/sim"
 )
 
 // simReport sums up a sweep.

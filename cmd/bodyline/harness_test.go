@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/testkit"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The tests run this binary as the bodyline command, so every host is a process of its own.

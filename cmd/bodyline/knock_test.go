@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/admission"
+	"github.com/hearthnet/bodyline/internal/core/admission"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // papers are what a device's folder holds of its one Body.

@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/testkit"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // scrape parses a host's metrics as Prometheus would.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	builtin "github.com/hearthnet/bodyline/internal/kinds"
-	"github.com/hearthnet/bodyline/internal/trial"
+	builtin "github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
 
 // Run does what `bodyline test` does for the program at path, with a subtest for each case.

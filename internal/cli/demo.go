@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 //go:embed demo.hcl

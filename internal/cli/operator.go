@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
 const linkAdvice = "The link signs in one browser, within 15 minutes. Expect a warning: hosts sign their own certificates."

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const progressEvery = 2 * time.Second

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // report makes a command that fetches one report and prints it.

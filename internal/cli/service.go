@@ -17,7 +17,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/systemd"
+	"github.com/hearthnet/bodyline/internal/host/systemd"
 )
 
 func (a *app) service() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
 func (a *app) set() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/trial"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
 
 func (a *app) test() *cobra.Command {

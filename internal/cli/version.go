@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // build describes this binary. The Go tool takes the version from the commit or its tag.

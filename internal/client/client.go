@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
 // Options say which Body to reach, and with what credential: either Dir, or Addr and Token.

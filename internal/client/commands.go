@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/backup"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/backup"
 )
 
 // Status reports what the client's own host knows. If that host does not answer, another

@@ -7,10 +7,10 @@ import (
 	"net"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
 )
 
 // A Client gets in with a token, or with the key in a host's folder.

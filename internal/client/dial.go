@@ -14,11 +14,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/nonblock"
-	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // dialTimeout covers a handshake on bad Wi-Fi. Nobody waits for it while another member answers.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // Rationed is text whose large lines must each wait for a turn, which lasts until done is called

@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 // SendLines sends each line of text as a JSON value, and prints the outcomes in order with the

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // PageLink returns a link that signs one browser in to the page of the member that answers.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/value"
-	"github.com/hearthnet/bodyline/internal/wire"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // pipeline holds a sender's values from Send to their outcomes. Everything here needs Client.mu.

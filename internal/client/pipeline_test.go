@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/value"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // Printer takes outcomes or deliveries, and may hold them until Flush.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 func (a *actor) receiver(options ReceiverOptions) *Receiver {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // maxFlaws values that were never saved are refused with their reasons. Further ones are just lost.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/wire"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // counted is the log's record of a named sender that has saved the ints from 1 to last, but for skipped.

@@ -14,8 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/protocol"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 // reach says who may answer a request.

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/protocol"
-	"github.com/hearthnet/bodyline/internal/shape"
-	"github.com/hearthnet/bodyline/internal/value"
-	"github.com/hearthnet/bodyline/internal/wire"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // Fate is how a value ended.

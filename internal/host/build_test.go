@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func TestABusyHostBuildsOnlyTheProgramsThatAreNeeded(t *testing.T) {

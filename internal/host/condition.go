@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 const surveyEvery = 2 * time.Second

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/mdns"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
 // Missing peers are asked for at pauses that double up to this. A host that moves asks by itself,

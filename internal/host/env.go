@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/nonblock"
-	"github.com/hearthnet/bodyline/internal/transport"
-	"github.com/hearthnet/bodyline/internal/wire"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // env is a Life as its Member and edges see it: a body.Env and an edge.Env.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {

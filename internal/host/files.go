@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hearthnet/bodyline/internal/durable"
+	"github.com/hearthnet/bodyline/internal/host/durable"
 )
 
 // What a host's folder holds.

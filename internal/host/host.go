@@ -24,9 +24,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/store"
-	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/store"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Options configures a Host.

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/body"
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/ledger"
-	"github.com/hearthnet/bodyline/internal/program"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func TestABodyResumesAfterEveryHostRestartsAndOneMoves(t *testing.T) {

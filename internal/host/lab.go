@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/store"
-	"github.com/hearthnet/bodyline/internal/transport"
-	"github.com/hearthnet/bodyline/internal/transport/impair"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/store"
+	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/host/transport/impair"
 )
 
 // lab imposes Conditions on a host.

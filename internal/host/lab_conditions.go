@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/transport/impair"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/transport/impair"
 )
 
 // ConditionsVariable is the environment variable that names a file of Conditions.

@@ -3,7 +3,7 @@ package host
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/body"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 // The two hosts have a session, for the sake of another Body, so no dial is ever refused.

@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/ident"
-	"github.com/hearthnet/bodyline/internal/ledger"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // worthSaving reports whether a view has changed in what a restarting host needs: whom to reach

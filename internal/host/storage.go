@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/disk"
-	"github.com/hearthnet/bodyline/internal/store"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
 // storage keeps a store open from the first time that one is needed, and reopens it after failures.

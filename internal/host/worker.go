@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/transport"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // These keep Bodies that are flooded, or catching up, from holding up the others on their worker.

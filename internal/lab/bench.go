@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // Bench says what to measure. The parts run in the order of their fields, and a zero skips one.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // toy is a System of known behaviour: it computes each value as it is sent, refuses everything

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
-	"github.com/hearthnet/bodyline/internal/nonblock"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // Load sends inputs on a schedule that nothing the system does can slow, and times each delivery

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // Peak is the highest rate that the system sustained, and what it did when offered twice that.

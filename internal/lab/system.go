@@ -8,8 +8,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // System is a set of running server processes.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/hearthnet/bodyline/internal/history"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // Table lays out named rows of text.

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // Workload says what a Body runs. The seed decides whatever is left zero.

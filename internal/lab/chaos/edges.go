@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // edges adds a source and two effects to the program, and plays the device that they act on.

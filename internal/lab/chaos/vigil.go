@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // vigil holds the Body to the promised recovery time at every moment when it has a majority.

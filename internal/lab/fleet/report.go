@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // Report is what a run showed. docs/fleet.md explains its figures.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/kinds"
-	"github.com/hearthnet/bodyline/internal/node"
-	"github.com/hearthnet/bodyline/internal/workload"
+	"github.com/hearthnet/bodyline/internal/host/node"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
 // heapProfileVariable names a file for a heap profile, which is written at each census.

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/history"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // Build compiles the bodyline command of the module in the working directory into dir.

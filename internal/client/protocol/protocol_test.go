@@ -1,0 +1,107 @@
+package protocol
+
+import (
+	"bufio"
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+var (
+	testBatch   = body.Batch{Sender: 1, Type: "int", First: 2, Count: 1, Retry: true, Values: wire.AppendBytes(nil, "v")}
+	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true}}
+)
+
+func written(t testing.TB, chunk ledger.Chunk) []byte {
+	var out Buffer
+	out.Batch(1, testBatch)
+	out.Chunk(2, "pi", chunk)
+	out.Receipt(3, testReceipt)
+	size := out.Len()
+	var stream bytes.Buffer
+	if err := out.Flush(&stream); err != nil || stream.Len() != size || out.Len() != 0 {
+		t.Fatalf("flushed %d of %d bytes: %v", stream.Len(), size, err)
+	}
+	return stream.Bytes()
+}
+
+func TestFramesSurviveTheWire(t *testing.T) {
+	for _, size := range []int{0, copyLimit + 1} {
+		chunk := ledger.Chunk{First: 7, Count: 1, Epoch: 8, Values: wire.AppendBytes(nil, make([]byte, size))}
+		r := bufio.NewReader(bytes.NewReader(written(t, chunk)))
+		next := func(id uint64) []byte {
+			frame, err := ReadFrame(r)
+			if err != nil || frame.ID != id {
+				t.Fatalf("frame %d, want %d: %v", frame.ID, id, err)
+			}
+			return frame.Payload
+		}
+		batch, typeText, err := ReadBatch(next(1))
+		if batch.Type = string(typeText); err != nil || !reflect.DeepEqual(batch, testBatch) {
+			t.Errorf("batch: %+v, %v", batch, err)
+		}
+		if host, got, err := ReadChunk(next(2)); err != nil || string(host) != "pi" || !reflect.DeepEqual(got, chunk) {
+			t.Errorf("chunk of %d bytes from %q: %v", size, host, err)
+		}
+		if got, err := ReadReceipt(next(3)); err != nil || !reflect.DeepEqual(got, testReceipt) {
+			t.Errorf("receipt: %+v, %v", got, err)
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(written(f, ledger.Chunk{Count: 1, Values: []byte{0}}))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		for r := bufio.NewReader(bytes.NewReader(stream)); ; {
+			frame, err := ReadFrame(r)
+			if err != nil {
+				return
+			}
+			_, _, _ = ReadBatch(frame.Payload)
+			_, _ = ReadReceipt(frame.Payload)
+			if _, chunk, err := ReadChunk(frame.Payload); err == nil && chunk.Count > len(chunk.Values) {
+				t.Fatalf("%d values in %d bytes", chunk.Count, len(chunk.Values))
+			}
+		}
+	})
+}
+
+var testInvite = Invite{Body: ident.Sum([]byte("b")), Inviter: ident.Sum([]byte("k")), Secret: make([]byte, secretBytes), Addrs: []string{"pi:1", "[::1]:2"}}
+
+func TestAnInviteSurvivesFoldingButNoSlip(t *testing.T) {
+	code := testInvite.Code()
+	if got, err := ParseInvite(" " + code[:40] + "\r\n" + code[40:] + "\n"); err != nil || !reflect.DeepEqual(got, testInvite) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	for i := range code {
+		other := "A"
+		if code[i] == 'A' {
+			other = "B"
+		}
+		for _, slip := range []string{code[:i], code[:i] + other + code[i+1:]} {
+			if _, err := ParseInvite(slip); err == nil {
+				t.Errorf("accepted %s", slip)
+			}
+		}
+	}
+	if _, err := ParseBearer(code); err == nil {
+		t.Error("took an invite for a token")
+	}
+}
+
+func FuzzCodes(f *testing.F) {
+	f.Add(testInvite.Code())
+	f.Add(Bearer{Secret: make([]byte, secretBytes)}.Token())
+	f.Fuzz(func(t *testing.T, text string) {
+		invite, inviteErr := ParseInvite(text)
+		bearer, bearerErr := ParseBearer(text)
+		if inviteErr == nil && len(invite.Secret) != secretBytes || bearerErr == nil && len(bearer.Secret) != secretBytes {
+			t.Fatal("accepted a secret of the wrong size")
+		}
+	})
+}

@@ -1,0 +1,183 @@
+package protocol
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Status is what one host knows of one Body.
+type Status struct {
+	Body     string `json:"body"`
+	Ancestor string `json:"ancestor,omitempty"`
+	// Host is the member that answered.
+	Host    string `json:"host"`
+	Program string `json:"program,omitempty"`
+	Epoch   uint64 `json:"epoch"`
+	// Majority says whether this host can get work saved. If not, Reason says why.
+	Majority bool           `json:"majority"`
+	Reason   string         `json:"reason,omitempty"`
+	Leader   string         `json:"leader"`
+	Holders  []string       `json:"holders"`
+	Standbys []string       `json:"standbys"`
+	Members  []MemberStatus `json:"members"`
+	// Placement gives the host of each placed component, and Refused the reason for the others.
+	Placement map[string]string `json:"placement"`
+	Refused   map[string]string `json:"refused"`
+	// Paused gives the reason for each clock or loop that waits for the Body to have room.
+	Paused map[string]string `json:"paused,omitempty"`
+	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
+	Survives int    `json:"survives"`
+	Advice   string `json:"advice,omitempty"`
+	// Settled is set when the plan covers the deployed program and every member that is up, and
+	// no change of holders is due.
+	Settled bool `json:"settled"`
+	// Disk says why this host's copy of the log is not in use. If Vouchable, vouching restores it.
+	Disk      string `json:"disk,omitempty"`
+	Vouchable bool   `json:"vouchable,omitempty"`
+	// Copy is set while this host is receiving the Body's state.
+	Copy *Progress `json:"copy,omitempty"`
+}
+
+// Progress says how many bytes of about Total are done.
+type Progress struct {
+	Bytes int64 `json:"bytes"`
+	Total int64 `json:"total"`
+}
+
+// MemberStatus describes one member.
+type MemberStatus struct {
+	Name   string   `json:"name"`
+	Key    string   `json:"key"`
+	Offers []string `json:"offers"`
+	Addrs  []string `json:"addrs"`
+	Up     bool     `json:"up"`
+	// Role is "holder", "standby" or "member".
+	Role     string `json:"role"`
+	Retiring bool   `json:"retiring,omitempty"`
+}
+
+// Plan says where the components run, and why.
+type Plan struct {
+	Body       string   `json:"body"`
+	Epoch      uint64   `json:"epoch"`
+	Cause      string   `json:"cause"`
+	Leader     string   `json:"leader"`
+	Hosts      []string `json:"hosts"`
+	Components []Placed `json:"components"`
+}
+
+// Placed is one component in a Plan. Host is empty if the component is refused.
+type Placed struct {
+	Name  string   `json:"name"`
+	Kind  string   `json:"kind"`
+	From  []string `json:"from,omitempty"`
+	Needs []string `json:"needs,omitempty"`
+	Host  string   `json:"host,omitempty"`
+	Why   string   `json:"why"`
+}
+
+// History is the continuity chain: the first record and the most recent ones.
+type History struct {
+	Body string `json:"body"`
+	// Verified is set once the hashes have been checked.
+	Verified bool     `json:"verified"`
+	Records  []Record `json:"records"`
+}
+
+// Record is one link of the chain. Hash is the SHA-256 of Record, exactly as given.
+type Record struct {
+	Height  uint64    `json:"height"`
+	Time    time.Time `json:"time"`
+	Hash    string    `json:"hash"`
+	Kind    string    `json:"kind"`
+	Summary string    `json:"summary"`
+	Record  string    `json:"record"`
+}
+
+// Losses lists readings that were never saved, and actions that may or may not have happened.
+type Losses struct {
+	Losses []Loss `json:"losses"`
+	// Cleared holds the reports whose host has since said that no reading was lost.
+	Cleared []Loss  `json:"cleared,omitempty"`
+	Doubts  []Doubt `json:"doubts"`
+}
+
+// Loss says that a source's readings from First on are lost: up to Last, if its host has said so.
+type Loss struct {
+	Component string `json:"component"`
+	Host      string `json:"host"`
+	// Tenure names the stay of the source on that host; readings are numbered within it.
+	Tenure uint64    `json:"tenure"`
+	Epoch  uint64    `json:"epoch"`
+	Time   time.Time `json:"time"`
+	First  uint64    `json:"first"`
+	Last   uint64    `json:"last,omitempty"`
+	Exact  bool      `json:"exact"`
+}
+
+// Doubt is a value that an effect claimed and never confirmed.
+type Doubt struct {
+	Component string `json:"component"`
+	Seq       uint64 `json:"seq"`
+	Host      string `json:"host"`
+	Epoch     uint64 `json:"epoch"`
+	// NotDone is set once the host has said that it never acted.
+	NotDone bool            `json:"not_done,omitempty"`
+	Value   json.RawMessage `json:"value,omitempty"`
+}
+
+// Traffic counts what has passed through each component, by name.
+type Traffic struct {
+	StoredBytes int64           `json:"stored_bytes"`
+	Components  map[string]Flow `json:"components"`
+}
+
+// Flow counts the values that one component has consumed, emitted, and has yet to.
+type Flow struct {
+	In             uint64 `json:"in"`
+	Out            uint64 `json:"out"`
+	Waiting        uint64 `json:"waiting"`
+	Unacknowledged uint64 `json:"unacknowledged"`
+	StateBytes     int64  `json:"state_bytes"`
+	Timers         int    `json:"timers"`
+}
+
+// Deployment says what a deploy changed, or would change.
+type Deployment struct {
+	Deployed bool `json:"deployed"`
+	// Kept lists the components that stay as they are.
+	Kept    []string        `json:"kept"`
+	Changes []ledger.Change `json:"changes"`
+}
+
+// Discarding lists the components whose saved data would go.
+func (d *Deployment) Discarding() []string {
+	var names []string
+	for _, change := range d.Changes {
+		if len(change.Discards) > 0 {
+			names = append(names, change.Component)
+		}
+	}
+	return names
+}
+
+// Verify checks that the records chain up from the Body's identity, and sets Verified.
+func (h *History) Verify() error {
+	var id ident.Body
+	if err := id.UnmarshalText([]byte(h.Body)); err != nil {
+		return err
+	}
+	links := make([]ledger.Link, len(h.Records))
+	for i, r := range h.Records {
+		links[i] = ledger.Link{Height: r.Height, Time: r.Time.UnixNano(), Record: []byte(r.Record)}
+		if err := links[i].Hash.UnmarshalText([]byte(r.Hash)); err != nil {
+			return err
+		}
+	}
+	err := ledger.Verify(id, links)
+	h.Verified = err == nil
+	return err
+}

@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Role is what a token allows.
+type Role string
+
+// The roles. Each allows everything that the one before does.
+const (
+	Watch Role = "watch" // reports and taps
+	Use   Role = "use"   // send and recv
+	Owner Role = "owner" // everything that a member may do
+)
+
+// DeployRequest carries a program and the files that it names.
+type DeployRequest struct {
+	Filename string            `json:"filename,omitempty"`
+	Source   string            `json:"source"`
+	Files    map[string][]byte `json:"files,omitempty"`
+	// Discard names the components whose saved data may go.
+	Discard []string `json:"discard,omitempty"`
+	DryRun  bool     `json:"dry_run,omitempty"`
+}
+
+// InviteRequest asks for an invite that lasts for TTL, such as "15m".
+type InviteRequest struct {
+	TTL string `json:"ttl,omitempty"`
+}
+
+// Invitation lets one host join, until it expires.
+type Invitation struct {
+	Code    string    `json:"code"`
+	Expires time.Time `json:"expires"`
+}
+
+// Application is what a joiner shows the inviter. Its key comes from its TLS certificate.
+type Application struct {
+	Secret []byte   `json:"secret"`
+	Name   string   `json:"name"`
+	Offers []string `json:"offers,omitempty"`
+	Addrs  []string `json:"addrs,omitempty"`
+}
+
+// Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's
+// proof of that, which is an admission.Chain.
+type Welcome struct {
+	ledger.View
+	Admission []byte `json:"admission"`
+}
+
+// Enrolment makes a host a member: of the Body that Code invites it to, or of a new one.
+type Enrolment struct {
+	Code   string   `json:"code,omitempty"`
+	Name   string   `json:"name"`
+	Offers []string `json:"offers,omitempty"`
+}
+
+// Membership is a host's place in one Body.
+type Membership struct {
+	Body     string   `json:"body"`
+	Ancestor string   `json:"ancestor,omitempty"`
+	Name     string   `json:"name"`
+	Offers   []string `json:"offers"`
+}
+
+// Removal retires a member. Shrink accepts that fewer than three holders remain.
+type Removal struct {
+	Name   string `json:"name"`
+	Shrink bool   `json:"shrink,omitempty"`
+}
+
+// Offer replaces a member's offers. Without a Name, it is about the host that answers.
+type Offer struct {
+	Name   string   `json:"name,omitempty"`
+	Offers []string `json:"offers"`
+}
+
+// Token is a client's credential for one Body. Token and Hosts are shown only when it is issued.
+type Token struct {
+	Name  string    `json:"name"`
+	Role  Role      `json:"role,omitempty"`
+	Token string    `json:"token,omitempty"`
+	Hosts []Contact `json:"hosts,omitempty"`
+}
+
+// Settlement decides values in doubt.
+type Settlement = ledger.Settle
+
+// Settings are the owner's choices for the whole Body.
+type Settings struct {
+	LimitBytes     int64 `json:"limit_bytes"`
+	StrictRollCall bool  `json:"strict_roll_call"`
+}
+
+// SettingsChange changes the settings that it sets.
+type SettingsChange struct {
+	LimitBytes     *int64 `json:"limit_bytes,omitempty"`
+	StrictRollCall *bool  `json:"strict_roll_call,omitempty"`
+}
+
+// Secret is a value that a host keeps for its sources and effects.
+type Secret struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// Recovery founds a new Body from the backup file at a path on the host's own machine.
+type Recovery struct {
+	Enrolment
+	Backup string `json:"backup"`
+}

@@ -1,0 +1,109 @@
+package protocol
+
+import (
+	"encoding/base64"
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// A host that has nothing else to say shows with a beat that its Body's loop turns. It is silent for
+// at most BeatInterval while it owes an answer, and after a value. Otherwise it keeps the pledge in
+// its last beat, and each pledge is twice the one before, up to IdleBeatInterval.
+const (
+	BeatInterval     = 100 * time.Millisecond
+	IdleBeatInterval = 2 * time.Second
+)
+
+// Error says why a request failed.
+type Error = body.Error
+
+// Codes that the API adds to those of the gateway.
+const (
+	// Denied means that the credential is missing, unknown or revoked.
+	Denied body.Code = "denied"
+	// Forbidden means that the credential's role does not allow the request.
+	Forbidden body.Code = "forbidden"
+	// Invalid means that a program has mistakes.
+	Invalid body.Code = "invalid"
+	// Unconfirmed means that a deploy would discard saved data that the request did not name.
+	Unconfirmed body.Code = "unconfirmed"
+)
+
+// Errorf makes an Error.
+func Errorf(code body.Code, format string, args ...any) *Error {
+	return &Error{Code: code, Reason: fmt.Sprintf(format, args...)}
+}
+
+// Problem is the content of every failed HTTP response.
+type Problem struct {
+	Error *Error `json:"error"`
+}
+
+// Contact says where a member is, and by which key to know it.
+type Contact struct {
+	Name string    `json:"name"`
+	Key  ident.Key `json:"key"`
+	// Pin is Key as curl's --pinnedpubkey takes it.
+	Pin   string   `json:"pin"`
+	Addrs []string `json:"addrs,omitempty"`
+}
+
+// Contacts lists the members of a Body.
+func Contacts(view *ledger.View) []Contact {
+	contacts := make([]Contact, len(view.Members))
+	for i, m := range view.Members {
+		contacts[i] = Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: m.Addrs}
+	}
+	return contacts
+}
+
+// Hello tells a client whom it has reached and where else it could go.
+type Hello struct {
+	Body     ident.Body `json:"body"`
+	Host     string     `json:"host"`
+	Leader   string     `json:"leader,omitempty"`
+	Majority bool       `json:"majority"`
+	Reason   string     `json:"reason,omitempty"`
+	Members  []Contact  `json:"members"`
+	// Gap is the least time that a streaming client should leave between its writes.
+	Gap time.Duration `json:"gap"`
+}
+
+// Call is a request on the stream connection. Exactly one field is set, and each is safe to repeat.
+type Call struct {
+	OpenSender  *ledger.OpenSender `json:"open_sender,omitempty"`
+	CloseSender *uint64            `json:"close_sender,omitempty"`
+	OpenReader  *ledger.OpenReader `json:"open_reader,omitempty"`
+	Ack         *Ack               `json:"ack,omitempty"`
+	// Watch asks how to follow this output without being its reader, and Tap a connection.
+	Watch *string `json:"watch,omitempty"`
+	Tap   *Tap    `json:"tap,omitempty"`
+}
+
+// Ack confirms an output's values up to Seq.
+type Ack struct {
+	Output string `json:"output"`
+	Reader uint64 `json:"reader,string"`
+	Seq    uint64 `json:"seq"`
+	// Unhurried says that nobody waits for the answer, so it can share a later commit.
+	Unhurried bool `json:"unhurried,omitempty"`
+}
+
+// Tap names a connection by its two ends. From may name a port, as in "route.cold".
+type Tap struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Reply answers a Call.
+type Reply struct {
+	Err    *Error         `json:"error,omitempty"`
+	Sender *ledger.Sender `json:"sender,omitempty"`
+	// Type is the text of an input's type.
+	Type   string       `json:"type,omitempty"`
+	Follow *body.Follow `json:"follow,omitempty"`
+}

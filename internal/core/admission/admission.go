@@ -1,0 +1,110 @@
+// Package admission lets a host prove that it joined a Body to a member that has not heard so.
+//
+// An inviter signs a statement that the joiner's key was given a member's id, and hands it over
+// on top of its own Chain. A member's id is the height of its join, so a reader can tell which
+// statements are news to its View. It believes those, if they lead back to a member that it knows.
+package admission
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// maxLinks bounds a Chain, to about 11 KiB. Its oldest links fall off.
+const maxLinks = 64
+
+// Chain is a host's admission, then its inviter's, and so on. A founder's is empty.
+// It is no secret: it proves nothing without the host's private key.
+type Chain []byte
+
+// link is one admission. Its subject is the signer of the link before it or, for the first,
+// the host whose Chain it is.
+type link struct {
+	id ledger.MemberID
+	// signer is a public key in PKIX form, whose hash is an ident.Key.
+	signer, signature []byte
+}
+
+// Extend returns the Chain of a member that the owner of c, whose key is inviter, has let in.
+func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *ledger.Member) (Chain, error) {
+	public, err := x509.MarshalPKIXPublicKey(inviter.Public())
+	if err != nil {
+		return nil, err
+	}
+	signature, err := inviter.Sign(rand.Reader, statement(body, member.Key, member.ID), crypto.SHA256)
+	if err != nil {
+		return nil, err
+	}
+	links := append([]link{{id: member.ID, signer: public, signature: signature}}, c.links()...)
+	return encode(links[:min(len(links), maxLinks)]), nil
+}
+
+// The reasons for which Verify refuses.
+var (
+	ErrNoNews  = errors.New("the admission is no newer than this host's list of members")
+	ErrUnknown = errors.New("the admission leads back to no member that this host knows")
+	ErrForged  = errors.New("the admission has a wrong signature")
+)
+
+// Verify checks that the host with this key joined the Body after view. It checks no signature
+// until it has found a member's, and then that one first, so an invented Chain costs at most one.
+func (c Chain) Verify(view *ledger.View, key ident.Key) error {
+	links, subjects := c.links(), []ident.Key{key}
+	for i, l := range links {
+		// A subject that had joined by this height, and is not listed, has been removed.
+		if uint64(l.id) <= view.Height {
+			return ErrNoNews
+		}
+		signer := ident.Sum(l.signer)
+		if view.MemberByKey(signer) != nil {
+			return checkSignatures(view.Body, links[:i+1], subjects)
+		}
+		subjects = append(subjects, signer)
+	}
+	return ErrUnknown
+}
+
+func checkSignatures(body ident.Body, links []link, subjects []ident.Key) error {
+	for i, l := range slices.Backward(links) {
+		parsed, _ := x509.ParsePKIXPublicKey(l.signer)
+		if public, ok := parsed.(*ecdsa.PublicKey); !ok || !ecdsa.VerifyASN1(public, statement(body, subjects[i], l.id), l.signature) {
+			return ErrForged
+		}
+	}
+	return nil
+}
+
+// statement is the digest that an inviter signs. Its prefix sets it apart from all that TLS signs
+// with the same key.
+func statement(body ident.Body, subject ident.Key, id ledger.MemberID) []byte {
+	digest := sha256.Sum256(wire.AppendUints(slices.Concat([]byte("bodyline admission\x00"), body[:], subject[:]), uint64(id)))
+	return digest[:]
+}
+
+// links decodes the Chain as far as it is well formed.
+func (c Chain) links() (links []link) {
+	for in := wire.NewReader(c); in.More() && len(links) < maxLinks; {
+		l := link{id: ledger.MemberID(in.Uint()), signer: in.Bytes(), signature: in.Bytes()}
+		if in.Err() != nil {
+			break
+		}
+		links = append(links, l)
+	}
+	return links
+}
+
+func encode(links []link) (c Chain) {
+	for _, l := range links {
+		c = wire.AppendBytes(wire.AppendBytes(wire.AppendUints(c, uint64(l.id)), l.signer), l.signature)
+	}
+	return c
+}

@@ -1,0 +1,238 @@
+package body
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// keeper is the disk of a member that never restarts, and so reads back only its state.
+type keeper struct {
+	disk.Log
+	disk.State
+	meta  []byte
+	pairs map[string][]byte
+}
+
+func (k *keeper) Load() ([]byte, []disk.Extent, error)  { return k.meta, nil, nil }
+func (k *keeper) Append(b disk.Batch, done func(error)) { k.meta = b.Meta; done(nil) }
+func (k *keeper) Trim(uint64)                           {}
+func (k *keeper) Get(key []byte) ([]byte, error)        { return bytes.Clone(k.pairs[string(key)]), nil }
+
+func (k *keeper) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
+	for _, key := range slices.Sorted(maps.Keys(k.pairs)) {
+		if key >= string(lo) && key < string(hi) && !visit([]byte(key), k.pairs[key]) {
+			break
+		}
+	}
+	return nil
+}
+
+func (k *keeper) Write(changes []disk.Change) error {
+	for _, c := range changes {
+		maps.DeleteFunc(k.pairs, func(key string, _ []byte) bool {
+			return key == string(c.Key) || key > string(c.Key) && key < string(c.End)
+		})
+		if c.Value != nil {
+			k.pairs[string(c.Key)] = c.Value
+		}
+	}
+	return nil
+}
+
+// solo is a Body of one member, in made-up time.
+type solo struct {
+	recorder
+	t      *testing.T
+	member *Member
+	now    time.Duration
+	posted []func()
+}
+
+func (s *solo) Now() time.Duration   { return s.now }
+func (s *solo) Wall() time.Time      { return s.recorder.Wall().Add(s.now) }
+func (s *solo) Random() uint64       { return uint64(s.now) << 16 }
+func (s *solo) Post(f func())        { s.posted = append(s.posted, f) }
+func (s *solo) Go(work, then func()) { work(); s.Post(then) }
+func (s *solo) Restart(err error)    { s.t.Fatalf("the member restarts: %v", err) }
+
+const smallLimit = 1 << 20
+
+// newSolo deploys a program in a Body with a small limit.
+func newSolo(t *testing.T, source string) *solo {
+	s, k, registry := &solo{t: t, now: time.Hour}, &keeper{pairs: map[string][]byte{}}, kinds.Builtin()
+	config := Config{
+		Key: ident.Key{1}, Storage: &disk.Storage{Log: k, State: k},
+		Load: func(p *shape.Program) []component.Instance { return program.Load(p, registry) },
+	}
+	compiled, err := program.Compile("test.hcl", []byte(source), registry, nil)
+	if err == nil {
+		config.View, err = Found(*config.Storage, ledger.Member{Name: "a", Key: config.Key, Offers: []string{ledger.Storage}}, 1, s.Wall(), nil)
+	}
+	if err == nil {
+		s.member, err = New(config, s)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
+	s.submit(ledger.Command{Deploy: &ledger.Deploy{Program: compiled}})
+	return s
+}
+
+func (s *solo) run(d time.Duration) {
+	for end := s.now + d; s.now < end; {
+		posted := s.posted
+		s.posted = nil
+		for _, f := range posted {
+			f()
+		}
+		if next := s.member.Poll(); len(s.posted) == 0 {
+			s.now = min(max(next, s.now+time.Microsecond), end)
+		}
+	}
+}
+
+func (s *solo) submit(command ledger.Command) (result ledger.Result) {
+	err := &Error{Reason: "no answer"}
+	s.member.Submit(command, func(r ledger.Result, e *Error) { result, err = r, e })
+	if s.run(time.Second); err != nil {
+		s.t.Fatal(err)
+	}
+	return result
+}
+
+func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
+	s := newSolo(t, `interval "tick" { every = "100ms" }
+		map "bulk" {
+		  from = tick
+		  to   = "`+strings.Repeat("x", 20_000)+`"
+		}
+		output "out" { from = bulk }`)
+	saved := s.member.saved()
+	outbox := &saved.Flows[saved.Graph.Outbox("out")]
+	if s.run(time.Minute); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
+		t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
+	}
+	held := outbox.Head
+	s.member.leader.replan("a test", 0)
+	if s.run(time.Minute); outbox.Head > held+1 {
+		t.Fatalf("the next epoch went on from value %d to %d", held, outbox.Head)
+	}
+	s.submit(ledger.Command{OpenReader: &ledger.OpenReader{Output: "out", Reader: 1, After: &held}})
+	if s.run(time.Second); outbox.Head < held+10 || len(s.member.Status().Paused) > 0 {
+		t.Errorf("after room was made, the clock went from value %d only to %d", held, outbox.Head)
+	}
+}
+
+// sendTo sends values, in their binary form, to the input "in".
+func (s *solo) sendTo(of string, values ...[]byte) {
+	batch := Batch{Sender: s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID, Type: of, First: 1, Count: len(values)}
+	for _, value := range values {
+		batch.Values = wire.AppendBytes(batch.Values, value)
+	}
+	s.member.Send(batch, func(receipt Receipt) {
+		if receipt.Err != nil {
+			s.t.Fatal(receipt.Err)
+		}
+	})
+}
+
+func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
+	for name, rest := range map[string]string{
+		"multiplies": `merge "back" { from = [again, copy] }
+			merge "copy" { from = [again] }`,
+		"feeds an output": `merge "back" { from = [again] }
+			output "out" { from = again }`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSolo(t, `input "in" { type = string }
+				delay "again" {
+				  from    = [in, back]
+				  type    = string
+				  spacing = "10ms"
+				}
+				`+rest)
+			s.sendTo("string", wire.AppendBytes(nil, strings.Repeat("x", 4000)))
+			saved := s.member.saved()
+			if s.run(20 * time.Second); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
+				t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
+			}
+			if paused := s.member.Status().Paused; !strings.Contains(paused["again"], "limit of 1 MiB, and the loop") {
+				t.Errorf("the status gives %q as paused", paused)
+			}
+			s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 2 * smallLimit}})
+			if s.run(20 * time.Second); saved.StoredBytes() < 2*smallLimit || saved.Flows[ledger.ErrorStream].Head > 0 {
+				t.Errorf("with twice the room it holds %d bytes, after %d errors", saved.StoredBytes(), saved.Flows[ledger.ErrorStream].Head)
+			}
+		})
+	}
+}
+
+// The values swell on their way in, so the loop goes on filling long after the input is refused.
+func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
+	const values = 200
+	s := newSolo(t, `input "in" { type = int }
+		delay "slowly" {
+		  from    = in
+		  spacing = "50ms"
+		}
+		map "swollen" {
+		  from = slowly
+		  to   = { rounds = value, load = "`+strings.Repeat("x", 20_000)+`" }
+		}
+		delay "again" {
+		  from = [swollen, less]
+		  type = { rounds = int, load = string }
+		  for  = "8s"
+		}
+		filter "left" {
+		  from = again
+		  when = value.rounds > 0
+		}
+		map "less" {
+		  from = left
+		  to   = { rounds = value.rounds - 1, load = value.load }
+		}`)
+	s.sendTo("int", slices.Repeat([][]byte{wire.AppendInt(nil, 2)}, values)...)
+	saved := s.member.saved()
+	if s.run(11 * time.Second); saved.StoredBytes() < 3*smallLimit {
+		t.Fatalf("the loop holds only %d bytes", saved.StoredBytes())
+	}
+	if s.run(time.Minute); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
+		t.Errorf("%d bytes are left after %d rounds", saved.StoredBytes(), saved.Flows[saved.Graph.Port("again", "")].Head)
+	}
+}
+
+func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }
+		map "broken" {
+		  from = in
+		  to   = div(1, length(value) - 100000)
+		}`)
+	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	values := wire.AppendBytes(nil, wire.AppendBytes(nil, strings.Repeat("x", 100_000)))
+	for n := range uint64(20) {
+		s.member.Send(Batch{Sender: sender, Type: "string", First: n + 1, Count: 1, Values: values}, func(receipt Receipt) {
+			if receipt.Err != nil {
+				t.Fatalf("value %d: %v", n+1, receipt.Err)
+			}
+		})
+		s.run(time.Second)
+	}
+	if failed := s.member.saved().Flows[ledger.ErrorStream].Head; failed != 20 {
+		t.Errorf("%d of 20 values failed", failed)
+	}
+}

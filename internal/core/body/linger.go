@@ -1,0 +1,45 @@
+package body
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// lingerTime is the longest that an unhurried command waits for another record's commit.
+const lingerTime = 2 * time.Second
+
+// lingerer holds the commands that nobody waits for. A commit of their own would cost every
+// holder a wake-up and a sync, as much as the value that they acknowledge.
+type lingerer struct {
+	lingering []lingering
+	lingerDue time.Duration
+}
+
+type lingering struct {
+	link      *downlink
+	operation uint64
+	command   ledger.Command
+}
+
+func (l *leader) linger(link *downlink, operation uint64, command ledger.Command) {
+	if len(l.lingering) == 0 {
+		l.lingerDue = l.member.now + lingerTime
+	}
+	l.lingering = append(l.lingering, lingering{link, operation, command})
+}
+
+func (l *leader) pollLingering() {
+	if len(l.lingering) > 0 && l.member.due(l.lingerDue) {
+		l.endLingering()
+	}
+}
+
+// endLingering comes before every other record, so that commands keep their order.
+func (l *leader) endLingering() {
+	waiting := l.lingering
+	l.lingering = nil
+	for _, w := range waiting {
+		w.link.submit(w.operation, w.command)
+	}
+}

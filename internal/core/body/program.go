@@ -1,0 +1,49 @@
+package body
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+var errUnbuilt = errors.New("its components were not built")
+
+// lacks reports whether a program is neither built nor being built.
+func (m *Member) lacks(hash ident.Hash) bool {
+	program := m.Program()
+	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
+}
+
+// build builds an encoded program off the loop.
+func (m *Member) build(hash ident.Hash, encoded []byte) {
+	m.loading = hash
+	var program Program
+	var err error
+	m.env.Go(func() { program, err = m.config.load(encoded) }, func() {
+		if m.stopped || m.loading != hash {
+			return
+		}
+		m.loading = ident.Hash{}
+		if err != nil || len(program.Instances) != len(program.Nodes) {
+			m.restart(fmt.Errorf("the program cannot be loaded: %w", errors.Join(err, errUnbuilt)))
+			return
+		}
+		m.program.Store(&program)
+		m.uplink.stale = true
+		m.env.Changed()
+	})
+}
+
+func (c *Config) load(encoded []byte) (Program, error) {
+	graph, err := ledger.DecodeGraph(encoded)
+	if err != nil {
+		return Program{}, err
+	}
+	whole, err := graph.Whole(encoded)
+	if err != nil {
+		return Program{}, err
+	}
+	return Program{Graph: graph, Instances: c.Load(whole)}, nil
+}

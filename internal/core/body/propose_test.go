@@ -1,0 +1,26 @@
+package body
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// A runner makes no step of values for a paused component, and none of the usual kind for bulk.
+func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
+	l := newSolo(t, `input "in" { type = int }`).member.leader
+	silent := &downlink{fed: true}
+	l.downlinks = append(l.downlinks, silent)
+	waits := func() bool {
+		_, _ = l.append(l.tip.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{link: silent})
+		l.proposeIfRipe()
+		return len(l.entry) > 0
+	}
+	if !waits() {
+		t.Fatal("the first entry did not wait for the step")
+	}
+	l.member.now += holdTime
+	if l.proposeIfRipe(); waits() {
+		t.Error("the next entry waits too")
+	}
+}

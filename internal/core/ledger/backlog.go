@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// The error stream keeps only its newest values, because it must never hold up the program.
+	keptErrors     = 100_000
+	keptErrorBytes = 64 << 20
+	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
+	watchedBytes = 1 << 20
+	// tidyBytes of log are applied between looks for values to let go of.
+	tidyBytes = 64 << 10
+)
+
+// stock says where a stream's waiting values are. Recent ones are in memory; those that still
+// wait at a checkpoint move to disk.
+type stock struct {
+	// Added counts the bytes ever added, so that the backlog is the difference of two offsets.
+	Added int64 `json:"a,omitempty"`
+	// The disk holds the waiting values up to Stored, and none up to Cleared.
+	Stored  uint64 `json:"s,omitempty"`
+	Cleared uint64 `json:"c,omitempty"`
+
+	recent chunks
+	// expired is the last value known to have outlived the outbox's keep time.
+	expired uint64
+	// The stored chunk that holds value measuredAt starts at offset measured.
+	measuredAt uint64
+	measured   int64
+}
+
+// floor returns the last value of a stream that need not be kept.
+func (b *Books) floor(stream int) uint64 {
+	floor, head := b.consumed(stream), b.Flows[stream].Head
+	keep := uint64(keptErrors)
+	if stream != ErrorStream {
+		if !b.Graph.IsOutbox(stream) || b.isEffect(stream) {
+			return floor
+		}
+		keep = b.Graph.Components[b.Graph.Streams[stream].Owner].KeepCount
+	}
+	if keep > 0 && head > keep {
+		floor = max(floor, head-keep)
+	}
+	return floor
+}
+
+// Expire lets go of the values that an outbox no longer keeps at the time now, for their age
+// or, in the error stream, their bulk.
+func (l *Ledger) Expire(stream int, now int64) {
+	var keepFor int64
+	if stream != ErrorStream && l.Graph.IsOutbox(stream) && !l.isEffect(stream) {
+		keepFor = int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
+	}
+	for keepFor > 0 || stream == ErrorStream && l.Backlog(stream) > keptErrorBytes {
+		oldest := l.Read(stream, l.unneeded(stream)+1, 1, nil)
+		if len(oldest) == 0 || keepFor > 0 && l.View.Clock.Corrected(oldest[0].Time, oldest[0].Epoch) >= now-keepFor {
+			return
+		}
+		s := &l.stocks[stream]
+		s.expired = oldest[0].Last()
+		s.recent.dropThrough(s.expired, 0) // or Backlog would go on counting them
+	}
+}
+
+func (l *Ledger) unneeded(stream int) uint64 { return max(l.floor(stream), l.stocks[stream].expired) }
+
+func (l *Ledger) addChunk(stream int, chunk Chunk) {
+	if l.Flows[stream].Watched {
+		chunk.Values = bytes.Clone(chunk.Values) // so as not to hold on to the whole entry
+	} else {
+		l.loan.note(stream, chunk)
+	}
+	l.stocks[stream].recent.add(chunk)
+	l.stocks[stream].Added += int64(len(chunk.Values))
+	l.touched.add(stream)
+	l.holding.add(stream)
+}
+
+// Touched returns the streams that have gained values since the last call.
+func (l *Ledger) Touched() []int { return l.touched.take() }
+
+// TidyIfDue tidies once enough has been added to be worth a look at every stream.
+func (l *Ledger) TidyIfDue() {
+	if l.untidy >= tidyBytes {
+		l.Tidy()
+	}
+}
+
+// FirstKept is the first value of an outbox that is neither acknowledged nor past its keep.
+func (l *Ledger) FirstKept(stream int) uint64 { return l.unneeded(stream) + 1 }
+
+// Tidy lets go of values in memory that are consumed or on disk.
+func (l *Ledger) Tidy() {
+	l.untidy = 0
+	l.holding.retain(func(stream int) bool {
+		s, spare := &l.stocks[stream], 0
+		if l.Flows[stream].Watched {
+			spare = watchedBytes
+		}
+		s.recent.dropThrough(max(l.unneeded(stream), s.Stored), spare)
+		return len(s.recent.list) > 0
+	})
+}
+
+// Read appends a stream's values from seq on to into, until it has about maxBytes. Values that
+// are no longer kept are passed over.
+func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+	s := &l.stocks[stream]
+	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
+		return s.recent.read(seq, maxBytes, into)
+	}
+	kept := max(seq, l.unneeded(stream)+1)
+	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
+		return s.recent.read(seq, maxBytes, into)
+	}
+	before := len(into)
+	l.scanChunks(stream, kept, func(chunk Chunk) bool {
+		chunk = chunk.From(kept)
+		into = append(into, chunk)
+		maxBytes -= len(chunk.Values)
+		return maxBytes > 0
+	})
+	if len(into) == before && l.Graph.IsOutbox(stream) {
+		// An earlier run of this replica, or the one it was copied from, expired them.
+		s.expired = s.Stored
+		return s.recent.read(seq, maxBytes, into)
+	}
+	if len(into) == before {
+		l.fail(fmt.Errorf("%w: value %d of a stream is missing", disk.ErrDamaged, kept))
+	}
+	return into
+}
+
+// OnDisk reports whether reading a stream from seq may take the disk.
+func (l *Ledger) OnDisk(stream int, seq uint64) bool {
+	return stream < len(l.stocks) && seq <= l.stocks[stream].Stored
+}
+
+func (l *Ledger) scanStream(stream int, seq uint64, visit func(stored []byte) bool) {
+	f := folder{chunkKeys, l.Flows[stream].ID}
+	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool { return visit(stored) }))
+}
+
+// scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
+func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
+	var chunk Chunk
+	missing := 0
+	l.scanStream(stream, seq, func(stored []byte) bool {
+		r := wire.NewReader(stored)
+		if missing == 0 {
+			r.Int()
+			chunk, missing = readChunkFields(&r), r.Small()
+			chunk.Values = make([]byte, 0, min(missing, maxParcelBytes))
+		}
+		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
+			missing = -1
+			return false
+		}
+		chunk.Values = append(chunk.Values, r.Rest()...)
+		return missing > 0 || visit(chunk)
+	})
+	if missing != 0 {
+		l.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
+	}
+}
+
+// Backlog is about how many bytes of a stream are waiting.
+func (l *Ledger) Backlog(stream int) int64 {
+	s := &l.stocks[stream]
+	floor := l.unneeded(stream)
+	if floor >= s.Stored {
+		if floor >= l.Flows[stream].Head {
+			return 0
+		}
+		return int64(s.recent.bytes)
+	}
+	if s.measuredAt != floor+1 {
+		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
+		l.scanStream(stream, floor+1, func(stored []byte) bool {
+			r := wire.NewReader(stored)
+			s.measured = r.Int()
+			return false
+		})
+	}
+	return s.Added - s.measured
+}
+
+// RoughBacklog is Backlog without the disk. It takes the values that still wait to be of the
+// same mean size as those since the last measure.
+func (l *Ledger) RoughBacklog(stream int) int64 {
+	s, floor, head := &l.stocks[stream], l.unneeded(stream), l.Flows[stream].Head
+	if floor >= s.Stored {
+		return l.Backlog(stream)
+	}
+	return (s.Added - s.measured) / int64(head+1-max(s.measuredAt, 1)) * int64(head-floor)
+}
+
+func (l *Ledger) keepDoubt(stream int, seq uint64) {
+	found := l.Read(stream, seq, 1, nil)
+	if len(found) == 0 || found[0].First != seq {
+		l.fail(fmt.Errorf("%w: claimed value %d is missing", disk.ErrDamaged, seq))
+		return
+	}
+	r := wire.NewReader(found[0].Values)
+	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), wire.AppendBytes(nil, r.Bytes()))
+}
+
+func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
+	r := wire.NewReader(l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq)))
+	return r.Bytes()
+}
+
+func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
+	chunk.Values = wire.AppendBytes(nil, l.doubtValue(stream, seq))
+	l.addChunk(stream, chunk)
+}

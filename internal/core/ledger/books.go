@@ -1,0 +1,235 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Books hold everything that a verdict on a record depends on, and nothing bulky but unfinished parcels.
+type Books struct {
+	View  *View  `json:"view"`
+	Graph *Graph `json:"-"`
+	// Time is the Body's time at the last entry, in Unix nanoseconds.
+	Time int64 `json:"time"`
+	// LastID is the last id given to an account, flow, sender or tenure.
+	LastID uint64 `json:"last_id"`
+	// Void is set from a record that was rejected until the next plan: the leader that proposed
+	// it had run ahead on it, so later steps of that epoch cannot be trusted. A deploy sets it too,
+	// so that going back to the old program does not revive the old epoch.
+	Void bool `json:"void,omitempty"`
+
+	Accounts []Account `json:"accounts"` // by component
+	Flows    []Flow    `json:"flows"`    // by stream
+	Cursors  []uint64  `json:"cursors"`  // by edge: the last value consumed
+
+	Senders map[uint64]*Sender `json:"senders"`
+	// Uses counts sends and opens, to tell which sender was used least recently.
+	Uses uint64 `json:"uses"`
+	// Nonces holds those of the latest continuity records.
+	Nonces []uint64 `json:"nonces,omitempty"`
+	Losses []Loss   `json:"losses,omitempty"`
+	Doubts []Doubt  `json:"doubts,omitempty"`
+
+	Parcels []Parcel `json:"parcels,omitempty"`
+	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
+	implied int
+
+	shelf shelf
+	step  Step // reused between records
+}
+
+// Account is one component's progress.
+type Account struct {
+	// ID prefixes the component's state, and changes when a deploy discards it.
+	ID uint64 `json:"i"`
+	// Version counts the component's accepted steps.
+	Version uint64 `json:"v,omitempty"`
+	Bytes   int64  `json:"b,omitempty"`
+	Timers  int64  `json:"t,omitempty"`
+	// Begun is set once the component has taken a step since it was last edited.
+	Begun bool `json:"g,omitempty"`
+}
+
+// Flow is one stream's progress. Its values are numbered from 1.
+type Flow struct {
+	// ID prefixes the stream's values, and changes when a deploy discards them.
+	ID      uint64 `json:"i"`
+	Head    uint64 `json:"h,omitempty"`
+	Watched bool   `json:"w,omitempty"`
+	// An outbox has one Reader, which has confirmed up to Acked and may act up to Claimed.
+	Reader  uint64 `json:"r,omitempty"`
+	Acked   uint64 `json:"a,omitempty"`
+	Claimed uint64 `json:"c,omitempty"`
+	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
+	Leased bool `json:"l,omitempty"`
+}
+
+// shelf takes the bulk that accepted records carry.
+type shelf interface {
+	addChunk(stream int, chunk Chunk)
+	// value returns one that is waiting in a stream.
+	value(stream int, seq uint64) []byte
+	// put stores a value, or deletes it if it is empty.
+	put(folder folder, key, value []byte)
+	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
+	keepDoubt(stream int, seq uint64)
+	requeue(stream int, seq uint64, chunk Chunk)
+	// reshape follows a deploy. kept gives each new stream's old position, or None.
+	reshape(program []byte, kept []int, dropped []folder)
+}
+
+// The kinds of record.
+const (
+	kindSend = iota + 1
+	kindStep
+	kindCommand
+	kindPiece
+	kindUnwrap
+)
+
+// Rejection is the verdict on a record that changed nothing.
+type Rejection struct {
+	Kind   RejectionKind
+	Reason string
+}
+
+// RejectionKind says what a caller can do about a Rejection.
+type RejectionKind uint8
+
+// The kinds of Rejection.
+const (
+	Invalid    RejectionKind = iota // the record is wrong
+	Superseded                      // its epoch, sender, reader or tenure is over
+	Full                            // a limit is reached
+)
+
+func (r *Rejection) Error() string { return r.Reason }
+
+func reject(kind RejectionKind, format string, args ...any) *Rejection {
+	return &Rejection{Kind: kind, Reason: fmt.Sprintf(format, args...)}
+}
+
+var errMalformed = reject(Invalid, "malformed record")
+
+// apply judges one record of an entry with this Raft term, and advances by it if it is accepted.
+func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
+	r := wire.NewReader(record)
+	switch r.Uint() {
+	case kindSend:
+		return Result{}, b.applySend(&r)
+	case kindStep:
+		if b.step.read(&r); r.Err() != nil {
+			return Result{}, errMalformed
+		}
+		return Result{}, b.applyStep(term, &b.step)
+	case kindPiece:
+		return Result{}, b.applyPiece(term, record)
+	case kindUnwrap:
+		return Result{}, b.applyUnwrap(term, MemberID(r.Uint()))
+	case kindCommand:
+		var command Command
+		text := r.Bytes()
+		if json.Unmarshal(text, &command) != nil {
+			return Result{}, errMalformed
+		}
+		if command.Continues() {
+			return b.extendChain(term, &command, text, r.Rest())
+		}
+		return b.applyFlowCommand(&command)
+	}
+	return Result{}, errMalformed
+}
+
+// Encode makes the record of a command that follows everything in these Books.
+func (b *Books) Encode(command Command) []byte {
+	var program []byte
+	if command.Continues() {
+		command.Prev = b.View.Head
+	}
+	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
+		// The program travels beside the record, so that the chain stays small.
+		program = EncodeProgram(deploy.Program)
+		command.Deploy = &Deploy{Hash: ident.Sum(program), Discard: deploy.Discard}
+	}
+	return append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), program...)
+}
+
+func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
+	switch {
+	case c.OpenSender != nil:
+		return b.openSender(c.OpenSender)
+	case c.CloseSender != nil:
+		b.closeSender(*c.CloseSender)
+		return Result{}, nil
+	case c.OpenReader != nil:
+		return b.openReader(c.OpenReader)
+	case c.Claim != nil:
+		return b.claim(c.Claim)
+	case c.Ack != nil:
+		return b.ack(c.Ack)
+	case c.Watch != nil:
+		return Result{}, b.watch(c.Watch)
+	case c.Barrier != nil:
+		return Result{}, nil
+	}
+	return Result{}, reject(Invalid, "the command is empty")
+}
+
+// Live reports whether the plan places the deployed program and steps can count under it.
+func (b *Books) Live(term uint64) bool {
+	return !b.Void && b.View.Plan.Term == term && b.View.Plan.Program == b.View.Program
+}
+
+// append adds count values to the end of a stream.
+func (b *Books) append(stream, count int, values []byte) {
+	b.shelf.addChunk(stream, b.nextChunk(stream, count, values))
+}
+
+func (b *Books) nextChunk(stream, count int, values []byte) Chunk {
+	flow := &b.Flows[stream]
+	chunk := Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.Time, Values: values}
+	if owner := b.Graph.Streams[stream].Owner; owner != None {
+		host, _ := b.View.Plan.HostOf(owner)
+		chunk.Member = host.Member
+	}
+	flow.Head += uint64(count)
+	return chunk
+}
+
+// consumed returns the last value of a stream that no reader still needs.
+func (b *Books) consumed(stream int) uint64 {
+	if b.Graph.IsOutbox(stream) {
+		return b.Flows[stream].Acked
+	}
+	floor := b.Flows[stream].Head
+	for _, edge := range b.Graph.Streams[stream].Readers {
+		floor = min(floor, b.Cursors[edge])
+	}
+	return floor
+}
+
+func (b *Books) newID() uint64 {
+	b.LastID++
+	return b.LastID
+}
+
+// clone returns Books that can advance on their own.
+func (b *Books) clone(shelf shelf) Books {
+	c := *b
+	c.shelf, c.step = shelf, Step{}
+	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
+	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
+	c.Parcels = slices.Clone(b.Parcels)
+	for i := range c.Parcels {
+		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)
+	}
+	c.Senders = make(map[uint64]*Sender, len(b.Senders))
+	for id, sender := range b.Senders {
+		c.Senders[id] = sender.clone()
+	}
+	return c
+}

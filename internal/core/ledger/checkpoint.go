@@ -1,0 +1,210 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// FormatVersion numbers the layout of checkpoints and of the records in the log.
+const FormatVersion = 1
+
+const (
+	// Neighbouring chunks are stored as one, up to this size and this spread in time.
+	storedChunkBytes = 64 << 10
+	storedChunkSpan  = int64(time.Second)
+	// storedPartBytes is the most under one key. The store copies a value several times over.
+	storedPartBytes = 512 << 10
+	// maxPointDeletes is where one range deletion, which slows later reads, becomes the cheaper.
+	maxPointDeletes = 64
+)
+
+// storedBooks is the record that makes a checkpoint whole.
+type storedBooks struct {
+	Format int     `json:"format"`
+	Index  uint64  `json:"index"`
+	Term   uint64  `json:"term"`
+	Books  *Books  `json:"books"`
+	Stocks []stock `json:"stocks"`
+}
+
+// Open loads the checkpoint in one area of state.
+func Open(state disk.Reader, area byte) (*Ledger, error) {
+	l := newLedger(state, area)
+	stored := storedBooks{Books: &l.Books}
+	text := l.get(folder{kind: booksKeys}, nil)
+	if l.err != nil {
+		return nil, l.err
+	}
+	err := json.Unmarshal(text, &stored)
+	if stored.Format > FormatVersion {
+		return nil, fmt.Errorf("the data has format %d, and this version reads up to %d", stored.Format, FormatVersion)
+	}
+	if err == nil && !l.View.Program.IsZero() {
+		l.Graph, err = DecodeGraph(l.Source())
+	}
+	l.loadParcels()
+	switch {
+	case l.err != nil:
+		return nil, l.err
+	case err != nil:
+		return nil, fmt.Errorf("%w: checkpoint: %w", disk.ErrDamaged, err)
+	case l.Graph.Hash != l.View.Program || len(l.Accounts) != len(l.Graph.Nodes) || len(l.Cursors) != len(l.Graph.Edges) ||
+		len(l.Flows) != len(l.Graph.Streams) || len(stored.Stocks) != len(l.Flows):
+		return nil, fmt.Errorf("%w: the checkpoint does not match its program", disk.ErrDamaged)
+	}
+	// The copies are without the room that decoding left to grow in.
+	l.Books, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
+	l.Index, l.Term = stored.Index, stored.Term
+	return l, nil
+}
+
+func newLedger(state disk.Reader, area byte) *Ledger {
+	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1)}
+	l.Books = Books{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
+	return l
+}
+
+// Checkpoint is everything that changed up to one log position, ready to be written.
+type Checkpoint struct {
+	Index, Term uint64
+
+	keys    keys
+	books   []byte
+	streams []streamChange
+	parcels []disk.Change
+	dropped []folder
+	implied int
+}
+
+type streamChange struct {
+	folder folder
+	// The values after cleared, up to floor, are deleted; add, which starts at offset, is stored.
+	cleared, floor uint64
+	add            []Chunk
+	offset         int64
+}
+
+// BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
+func (l *Ledger) BeginCheckpoint() *Checkpoint {
+	parcels := l.stowParcels()
+	l.flushing, l.fresh = l.fresh, overlay{}
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, implied: l.implied}
+	l.dropped = nil
+	stocks := make([]stock, len(l.stocks))
+	for stream := range l.stocks {
+		l.Expire(stream, l.Time)
+		s, floor := &l.stocks[stream], l.unneeded(stream)
+		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
+		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor)}
+		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
+			change.add = append(change.add, chunk)
+			change.offset -= int64(len(chunk.Values))
+			stocks[stream].Stored = chunk.Last()
+		}
+		if len(change.add) > 0 || change.floor > change.cleared {
+			c.streams = append(c.streams, change)
+		}
+	}
+	c.books = wire.MustJSON(storedBooks{Format: FormatVersion, Index: l.Index, Term: l.Term, Books: &l.Books, Stocks: stocks})
+	return c
+}
+
+// Write stores the checkpoint atomically. It may run on any goroutine.
+func (c *Checkpoint) Write(state disk.State) error {
+	k := &c.keys
+	changes := append(k.changes(k.flushing), c.parcels...)
+	for _, stream := range c.streams {
+		deletions, err := c.deletions(state, stream)
+		if err != nil {
+			return err
+		}
+		changes = c.appendChunks(append(changes, deletions...), stream)
+	}
+	for _, f := range c.dropped {
+		changes = append(changes, disk.Change{Key: k.path(f, nil), End: k.end(f)})
+	}
+	changes = append(changes, disk.Change{Key: k.path(folder{kind: booksKeys}, nil), Value: c.books})
+	return state.Write(changes)
+}
+
+func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change, error) {
+	if s.floor <= s.cleared {
+		return nil, nil
+	}
+	lo, hi := c.keys.path(s.folder, numberKey(s.cleared+1)), c.keys.path(s.folder, numberKey(s.floor+1))
+	var deletions []disk.Change
+	err := state.Scan(lo, hi, func(key, _ []byte) bool {
+		deletions = append(deletions, disk.Change{Key: bytes.Clone(key)})
+		return len(deletions) <= maxPointDeletes
+	})
+	if len(deletions) > maxPointDeletes {
+		deletions = []disk.Change{{Key: lo, End: hi}}
+	}
+	return deletions, err
+}
+
+func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.Change {
+	var values []byte
+	for rest := s.add; len(rest) > 0; {
+		joined, began := rest[0], rest[0].Time
+		if len(joined.Values) >= storedChunkBytes {
+			changes, rest = c.storeChunk(changes, &s, joined), rest[1:]
+			continue
+		}
+		values = append(values[:0], joined.Values...)
+		for rest = rest[1:]; len(rest) > 0 && len(values) < storedChunkBytes; rest = rest[1:] {
+			next := rest[0]
+			if next.Epoch != joined.Epoch || next.First != joined.Last()+1 || next.Time-began > storedChunkSpan ||
+				len(next.Values) >= storedChunkBytes {
+				break
+			}
+			joined.Count, joined.Time, values = joined.Count+next.Count, next.Time, append(values, next.Values...)
+		}
+		joined.Values = values
+		changes = c.storeChunk(changes, &s, joined)
+	}
+	return changes
+}
+
+// storeChunk adds the writes of a stream's next chunk. A large one goes on under longer keys.
+func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Chunk) []disk.Change {
+	key, first := c.keys.path(s.folder, numberKey(chunk.Last())), min(len(chunk.Values), storedPartBytes)
+	head := chunk.AppendHeader(wire.AppendInt(make([]byte, 0, first+64), s.offset))
+	changes = append(changes, disk.Change{Key: key, Value: append(head, chunk.Values[:first]...)})
+	for part := range slices.Chunk(chunk.Values[first:], storedPartBytes) {
+		changes = append(changes, disk.Change{Key: slices.Concat(key, numberKey(uint64(first))), Value: part})
+		first += len(part)
+	}
+	s.offset += int64(len(chunk.Values))
+	return changes
+}
+
+// EndCheckpoint follows a successful Write.
+func (l *Ledger) EndCheckpoint(c *Checkpoint) {
+	l.flushing, l.implied = nil, l.implied-c.implied
+	written := make(map[uint64]streamChange, len(c.streams))
+	for _, change := range c.streams {
+		written[change.folder.id] = change
+	}
+	// A deploy may have moved the streams meanwhile.
+	for stream := range l.stocks {
+		if change, ok := written[l.Flows[stream].ID]; ok {
+			s := &l.stocks[stream]
+			s.Cleared = max(s.Cleared, change.floor)
+			if len(change.add) == 0 {
+				continue
+			}
+			if change.floor == s.Stored { // nothing older waits
+				s.measuredAt, s.measured = change.add[0].First, change.offset
+			}
+			s.Stored = change.add[len(change.add)-1].Last()
+		}
+	}
+	l.Tidy()
+}

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Chunk is consecutive values of one stream, from one record.
+type Chunk struct {
+	First uint64
+	Count int
+	// Epoch and Member say whose step wrote the values, at Time, in Unix nanoseconds.
+	Epoch  uint64
+	Member MemberID
+	Time   int64
+	// Values holds Count values, each appended with wire.AppendBytes.
+	Values []byte
+}
+
+// Last is the sequence number of the chunk's last value.
+func (c Chunk) Last() uint64 { return c.First + uint64(c.Count) - 1 }
+
+// From returns the chunk without the values before seq.
+func (c Chunk) From(seq uint64) Chunk {
+	if seq > c.First {
+		skip := int(min(seq-c.First, uint64(c.Count)))
+		c.First, c.Count, c.Values = c.First+uint64(skip), c.Count-skip, wire.Skip(c.Values, skip)
+	}
+	return c
+}
+
+// AppendHeader encodes all that comes before the chunk's Values.
+func (c Chunk) AppendHeader(dst []byte) []byte {
+	return wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
+}
+
+// ReadChunk decodes a header and the Values after it.
+func ReadChunk(r *wire.Reader) Chunk {
+	chunk := readChunkFields(r)
+	chunk.Values = r.Bytes()
+	return chunk
+}
+
+// readChunkFields decodes all that comes before the length of the Values.
+func readChunkFields(r *wire.Reader) Chunk {
+	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint())}
+}
+
+// chunks holds some of a stream's values in memory, in order.
+type chunks struct {
+	list  []Chunk
+	bytes int
+}
+
+func (c *chunks) add(chunk Chunk) {
+	c.list = append(c.list, chunk)
+	c.bytes += len(chunk.Values)
+}
+
+// from returns the chunks that hold seq or later values.
+func (c *chunks) from(seq uint64) []Chunk {
+	return c.list[sort.Search(len(c.list), func(i int) bool { return c.list[i].Last() >= seq }):]
+}
+
+func (c *chunks) read(seq uint64, maxBytes int, into []Chunk) []Chunk {
+	for _, chunk := range c.from(seq) {
+		if maxBytes <= 0 {
+			break
+		}
+		chunk = chunk.From(seq)
+		into = append(into, chunk)
+		maxBytes -= len(chunk.Values)
+	}
+	return into
+}
+
+// dropThrough drops the chunks that end by seq, oldest first, while more than spare bytes are held.
+func (c *chunks) dropThrough(seq uint64, spare int) {
+	n := 0
+	for ; n < len(c.list) && c.list[n].Last() <= seq && c.bytes > spare; n++ {
+		c.bytes -= len(c.list[n].Values)
+	}
+	if 2*n >= len(c.list) {
+		c.list = slices.Delete(c.list, 0, n)
+	} else {
+		clear(c.list[:n])
+		c.list = c.list[n:]
+	}
+}

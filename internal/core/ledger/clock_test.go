@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
+	var clock Clock
+	for _, plan := range []Plan{
+		{Epoch: 1, Term: 2, Retiming: &Retiming{Fresh: true}},
+		{Epoch: 5, Term: 3, Retiming: &Retiming{Fresh: true, Unset: true}},
+		{Epoch: 7, Term: 3, Retiming: &Retiming{By: 100}},
+		{Epoch: 9, Term: 4, Retiming: &Retiming{By: -30}},
+	} {
+		clock = clock.after(&plan)
+	}
+	if clock.Term != 3 || clock.Unset || clock.Skew != 70 {
+		t.Errorf("the clock is %+v", clock)
+	}
+	// Before epoch 5 the step forward is time that passed while the Body was down.
+	for epoch, want := range map[uint64]int64{4: -30, 5: 70, 6: 70, 7: -30, 9: 0} {
+		if got := clock.Corrected(0, epoch); got != want {
+			t.Errorf("a timer of epoch %d moves by %d, not %d", epoch, got, want)
+		}
+	}
+}
+
+func TestAnEasedTimeNeitherStepsBackNorHurries(t *testing.T) {
+	var clock Clock
+	last := clock.At(0)
+	for steady := int64(1); steady <= 2000; steady++ {
+		if steady == 100 || steady == 300 {
+			clock = clock.after(&Plan{Retiming: &Retiming{Ease: 30, From: steady}})
+		}
+		now := clock.At(steady)
+		if now < last || now > last+1 {
+			t.Fatalf("at %d the time went from %d to %d", steady, last, now)
+		}
+		last = now
+	}
+	if last != 2000-60 {
+		t.Errorf("the time ended at %d", last)
+	}
+}
+
+func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
+	for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		r, p := newRig(t), program()
+		p.Components = append(p.Components, shape.Component{
+			Name: "out", Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: in}}, KeepFor: time.Hour,
+		})
+		r.must(Command{Deploy: &Deploy{Program: p}})
+		out := r.Graph.Outbox("out")
+		r.append(out, 1, pack("kept"))
+		r.View.Clock = r.View.Clock.after(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
+		for _, c := range []struct {
+			age   time.Duration
+			first uint64
+		}{{59 * time.Minute, 1}, {61 * time.Minute, 2}} {
+			if r.Expire(out, r.Time+int64(by+c.age)); r.FirstKept(out) != c.first {
+				t.Errorf("corrected by %v: after %v the first value kept is %d", by, c.age, r.FirstKept(out))
+			}
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package ledger
+
+import (
+	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Command is any record other than a send or a step. Exactly one of its pointers is set.
+// Each is safe to submit twice, because an attempt can go unanswered.
+type Command struct {
+	// Prev is the hash of the continuity record before this one. The leader fills it in.
+	Prev ident.Hash `json:"prev,omitzero"`
+
+	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
+	Nonce uint64 `json:"nonce,omitempty"`
+
+	// Unhurried lets the command wait for a commit that is needed anyway. It is not logged.
+	Unhurried bool `json:"unhurried,omitempty"`
+
+	// Continuity records that only the leader makes.
+	Found  *Found    `json:"found,omitempty"`
+	Plan   *Plan     `json:"plan,omitempty"`
+	Reseat *Reseat   `json:"reseat,omitempty"`
+	Remove *MemberID `json:"remove,omitempty"`
+
+	// Continuity records that members ask for.
+	Invite   *Invite     `json:"invite,omitempty"`
+	Join     *Join       `json:"join,omitempty"`
+	Update   *Update     `json:"update,omitempty"`
+	Retire   *Retire     `json:"retire,omitempty"`
+	Grant    *Token      `json:"grant,omitempty"`
+	Revoke   *string     `json:"revoke,omitempty"`
+	Settings *Settings   `json:"settings,omitempty"`
+	Deploy   *Deploy     `json:"deploy,omitempty"`
+	Lost     *LossReport `json:"lost,omitempty"`
+	Settle   *Settle     `json:"settle,omitempty"`
+
+	// Records about the flow of values, outside the chain.
+	OpenSender  *OpenSender `json:"open_sender,omitempty"`
+	CloseSender *uint64     `json:"close_sender,omitempty"`
+	OpenReader  *OpenReader `json:"open_reader,omitempty"`
+	Claim       *Claim      `json:"claim,omitempty"`
+	Ack         *Ack        `json:"ack,omitempty"`
+	Watch       *Watch      `json:"watch,omitempty"`
+	// Barrier changes nothing. Once it is saved, so is everything before it.
+	Barrier *struct{} `json:"barrier,omitempty"`
+}
+
+// Found is the first record of a Body.
+type Found struct {
+	Nonce    uint64     `json:"nonce"`
+	Founder  Member     `json:"founder"`
+	Ancestor ident.Body `json:"ancestor,omitzero"`
+	// AncestorHead is where the ancestor's chain stood.
+	AncestorHead ident.Hash `json:"ancestor_head,omitzero"`
+}
+
+// Reseat changes the holders, and may give one member a new seat among the learners.
+type Reseat struct {
+	Holders Holders `json:"holders"`
+	For     Host    `json:"for,omitzero"`
+	Seat    uint64  `json:"seat,omitempty"`
+	// Confirms marks the record after a joint state, which changes nothing but clears View.Parting.
+	Confirms bool `json:"confirms,omitempty"`
+}
+
+// Join adds a member. Only Name, Key, Offers and Addrs of Member are read.
+type Join struct {
+	// Secret is the hash of the secret that the joiner showed.
+	Secret ident.Hash `json:"secret"`
+	Member Member     `json:"member"`
+}
+
+// Update replaces a member's offers, its addresses, or both.
+type Update struct {
+	Name   string    `json:"name"`
+	Offers *[]string `json:"offers,omitempty"`
+	Addrs  *[]string `json:"addrs,omitempty"`
+}
+
+// Retire starts a member's removal. The member leaves the View once its seat is handed over.
+type Retire struct {
+	Name string `json:"name"`
+	// Shrink accepts that fewer than three holders remain.
+	Shrink bool `json:"shrink,omitempty"`
+}
+
+// Deploy replaces the program. It is refused if it would discard saved data of a component
+// that Discard does not name; the Result then lists what would go.
+type Deploy struct {
+	Program *shape.Program `json:"program,omitempty"`
+	Discard []string       `json:"discard,omitempty"`
+	// Hash stands for Program in the chain. The ledger fills it in.
+	Hash ident.Hash `json:"hash,omitzero"`
+}
+
+// LossReport says how many readings a source had taken when it learnt that its tenure was over.
+type LossReport struct {
+	Tenure uint64 `json:"tenure"`
+	Last   uint64 `json:"last"`
+}
+
+// Verdict is a decision about values in doubt.
+type Verdict string
+
+// The verdicts.
+const (
+	Done    Verdict = "done"     // the action happened; forget the value
+	NotDone Verdict = "not-done" // it did not happen; keep the value for the owner
+	Retry   Verdict = "retry"    // put the value at the end of the outbox again
+	Drop    Verdict = "drop"     // give it up
+)
+
+// Settle decides the values in doubt from First to Last.
+type Settle struct {
+	Component string  `json:"component"`
+	First     uint64  `json:"first"`
+	Last      uint64  `json:"last"`
+	Verdict   Verdict `json:"verdict"`
+}
+
+// OpenSender asks for a sender id. Opening a Name again gives a new id that carries on from the
+// same cursor, and shuts out the old id. A sender without a name is evicted when there are too many.
+type OpenSender struct {
+	Input string `json:"input"`
+	Name  string `json:"name,omitempty"`
+	// Nonce is random, and the same when the command is repeated.
+	Nonce uint64 `json:"nonce"`
+}
+
+// OpenReader makes Reader, which is random and not zero, the one reader of an output.
+type OpenReader struct {
+	Output string `json:"output"`
+	Reader uint64 `json:"reader"`
+	// After, if set, acknowledges everything up to it.
+	After *uint64 `json:"after,omitempty"`
+}
+
+// Claim sets how far an effect's host may act: up to Seq. A lower Seq gives claims back.
+type Claim struct {
+	Component string `json:"component"`
+	Tenure    uint64 `json:"tenure"`
+	Seq       uint64 `json:"seq"`
+}
+
+// Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
+type Ack struct {
+	Component string `json:"component"`
+	Reader    uint64 `json:"reader"`
+	Seq       uint64 `json:"seq"`
+	// Results go to an effect's inbox, in binary form, and Failures to the error stream.
+	Results  [][]byte  `json:"results,omitempty"`
+	Failures []Failure `json:"failures,omitempty"`
+	// Unsure lists actions that may or may not have happened. They are kept as in doubt.
+	Unsure []uint64 `json:"unsure,omitempty"`
+}
+
+// Watch says whether a stream's values are written and briefly kept for taps.
+type Watch struct {
+	Component string `json:"component"`
+	Port      string `json:"port,omitempty"`
+	On        bool   `json:"on"`
+}
+
+// Failure is one value of the error stream.
+type Failure struct {
+	Component string          `json:"component"`
+	Cause     string          `json:"cause"`
+	Value     json.RawMessage `json:"value,omitempty"`
+}
+
+// Result is what an accepted command gives back.
+type Result struct {
+	// Sender answers OpenSender.
+	Sender *Sender `json:"sender,omitempty"`
+	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
+	Cursor uint64 `json:"cursor,omitempty"`
+	// Changes answers Deploy, also when it is refused.
+	Changes []Change `json:"changes,omitempty"`
+}
+
+// Sender is the log's record of one sender. Its values are numbered from 1.
+type Sender struct {
+	ID    uint64 `json:"id"`
+	Input string `json:"input"`
+	Name  string `json:"name,omitempty"`
+	Nonce uint64 `json:"nonce,omitempty"`
+	// Every value up to Cursor is decided: lost if it is in Skipped, otherwise saved.
+	Cursor  uint64  `json:"cursor"`
+	Skipped []Range `json:"skipped,omitempty"`
+	// Forgotten is the last value for which the log no longer knows which.
+	Forgotten uint64 `json:"forgotten,omitempty"`
+	// Digest is kept for a named sender, until its values change their type.
+	Digest *Digest `json:"digest,omitempty"`
+	// Used orders senders for eviction.
+	Used uint64 `json:"used,omitempty"`
+	// Source marks the sender of a source's tenure.
+	Source bool `json:"source,omitempty"`
+
+	tag       uint32 // the inbox's TypeTag in taggedFor
+	taggedFor *Graph
+}
+
+// Range is the sequence numbers from First to Last.
+type Range struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// Change says what a deploy does to one component.
+type Change struct {
+	Component string `json:"component"`
+	// Action is "added", "edited" or "removed". Components that are not listed keep everything.
+	Action string `json:"action"`
+	// Discards describes saved data that would go, and is empty if none would.
+	Discards []string `json:"discards,omitempty"`
+}
+
+// Loss reports readings that a source took but the Body never saved.
+type Loss struct {
+	Component string `json:"component"`
+	Host      string `json:"host"`
+	Tenure    uint64 `json:"tenure"`
+	// Epoch is the plan that ended the tenure, at Time, in Unix nanoseconds.
+	Epoch uint64 `json:"epoch"`
+	Time  int64  `json:"time"`
+	// Any readings from First on are lost. If Exact, the host has reported that Last was its
+	// last, so none were lost if Last is below First.
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last,omitempty"`
+	Exact bool   `json:"exact,omitempty"`
+}
+
+// Doubt is a value that an effect claimed and never confirmed.
+type Doubt struct {
+	Component string `json:"component"`
+	Seq       uint64 `json:"seq"`
+	Host      string `json:"host"`
+	Tenure    uint64 `json:"tenure"`
+	Epoch     uint64 `json:"epoch"`
+	// NotDone is set once the host has said that it never acted.
+	NotDone bool `json:"not_done,omitempty"`
+	// Value is in the binary form of the component's outbox type. Only reports carry it.
+	Value []byte `json:"value,omitempty"`
+}
+
+// Link is one record of the continuity chain. Hash is the SHA-256 of Record, which is a
+// Command in JSON whose Prev is the Hash before. The first Hash is the Body's identity.
+type Link struct {
+	Height uint64     `json:"height"`
+	Time   int64      `json:"time"`
+	Hash   ident.Hash `json:"hash"`
+	Record []byte     `json:"record"`
+}
+
+// Traffic counts what has passed through one component.
+type Traffic struct {
+	// In counts the values consumed, Out those emitted or handed, and Waiting those queued for it.
+	In, Out, Waiting uint64
+	// Unacknowledged counts the values in its outbox.
+	Unacknowledged uint64
+	StateBytes     int64
+	Timers         int
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// Only entries between these sizes are compressed. Smaller ones have no repeats, and larger
+	// ones are a single value, which the replicas would then have to copy.
+	leastPackedBytes = 256
+	mostPackedBytes  = 1 << 20
+	// An entry is padded to 1/mostShrinking of its size, so that a bound on bytes of log still
+	// bounds the memory that applying them takes.
+	mostShrinking = 8
+)
+
+// BeginEntry starts a log entry, to which records are added with wire.AppendBytes.
+// Replicas keep their logs from keepFrom on, for a holder that is behind.
+func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
+	return wire.AppendUints(wire.AppendBool(dst, false), uint64(time), keepFrom)
+}
+
+// PackEntry appends a finished entry to dst, compressed if that is worthwhile. An entry holds each
+// value once for every host on its path, mostly unchanged, and every replica would be sent those
+// repeats and write them. An entry of pieces is abridged instead.
+func PackEntry(dst, entry []byte) []byte {
+	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes || OpensWithPiece(entry) {
+		return append(dst, entry...)
+	}
+	block := s2.Encode(slices.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)
+	defer wire.GiveBack(block)
+	if len(block) > len(entry)-len(entry)/8 {
+		return append(dst, entry...)
+	}
+	dst = wire.AppendBytes(wire.AppendBool(dst, true), block)
+	return append(dst, make([]byte, max(0, len(entry)/mostShrinking-len(block)))...)
+}
+
+// unpack returns what a packed entry holds, in a borrowed buffer, or nil if data is not packed.
+func unpack(data []byte) ([]byte, error) {
+	r := wire.NewReader(data)
+	if !r.Bool() {
+		return nil, nil
+	}
+	block := r.Bytes()
+	size, err := s2.DecodedLen(block)
+	if err != nil || size > mostPackedBytes {
+		return nil, fmt.Errorf("%w: a compressed entry has no likely size", disk.ErrDamaged)
+	}
+	entry, err := s2.Decode(slices.Grow(wire.Borrow(), size), block)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
+	return entry, nil
+}
+
+func readEntry(entry []byte) (time int64, keepFrom uint64, records iter.Seq[[]byte]) {
+	r := wire.NewReader(entry[1:])
+	time, keepFrom = int64(r.Uint()), r.Uint()
+	return time, keepFrom, wire.Each(r.Rest())
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// applyPacked applies one compressed entry, and then overwrites the buffer that it was unpacked in.
+func (r *rig) applyPacked(records ...[]byte) {
+	r.Helper()
+	entry := BeginEntry(nil, 1, 0)
+	for _, record := range records {
+		entry = wire.AppendBytes(entry, record)
+	}
+	var buffer []byte
+	r.Apply(r.Index+1, r.term, PackEntry(nil, entry), func(_ Result, rejection *Rejection) {
+		if buffer = r.loan.buffer; rejection != nil || buffer == nil {
+			r.Fatalf("the verdict is %v, with %d bytes unpacked", rejection, len(buffer))
+		}
+	})
+	clear(buffer)
+}
+
+func TestValuesOutliveTheBufferOfTheirPackedEntry(t *testing.T) {
+	a, b := strings.Repeat("a", 300), strings.Repeat("b", 300)
+	shifted := program()
+	shifted.Components[in].Ports = append(shifted.Components[in].Ports, shifted.Components[in].Ports[0])
+	shifted.Components[in].Ports[1].Name = "other"
+	for name, last := range map[string]Command{
+		"alone":    {Barrier: &struct{}{}},
+		"watched":  {Watch: &Watch{Component: "in", On: true}},
+		"deployed": {Deploy: &Deploy{Program: shifted}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			sender := r.open("", 1)
+			r.applyPacked(sendRecord(sender, 1, a), r.through(a).Append(nil), sendRecord(sender, 2, b), r.Encode(last))
+			want(t, r.values(r.Graph.Nodes[in].Inbox), b)
+			want(t, r.values(r.Graph.Nodes[lamp].Outbox), a)
+			if state := r.State(count, []byte("k")); string(state) != a {
+				t.Errorf("the state is %q", state)
+			}
+		})
+	}
+}
+
+func TestPackingHidesNoBytesFromTheCheckpoints(t *testing.T) {
+	r := newRig(t)
+	record := sendRecord(r.open("", 1), 1, strings.Repeat("a", 80_000))
+	packed := PackEntry(nil, wire.AppendBytes(BeginEntry(nil, 1, 0), record))
+	if len(packed) < 10_000 || len(packed) > 11_000 {
+		t.Errorf("80,000 equal bytes were packed into %d", len(packed))
+	}
+	if r.applyPacked(record); len(packed)+r.Unlogged() < 80_000 || r.Held() < 80_000 {
+		t.Errorf("%d bytes are unlogged and %d held", r.Unlogged(), r.Held())
+	}
+}
+
+func TestAnEntryThatCannotBeUnpackedIsDamage(t *testing.T) {
+	r := newRig(t)
+	r.Apply(r.Index+1, r.term, wire.AppendBytes([]byte{1}, "\x40nonsense"), func(Result, *Rejection) { t.Error("a record was applied") })
+	if !errors.Is(r.Err(), disk.ErrDamaged) {
+		t.Errorf("the error is %v", r.Err())
+	}
+}
+
+func TestEditsAgreeWithAMap(t *testing.T) {
+	random, o, f, model := rand.New(rand.NewPCG(1, 1)), overlay{}, folder{stateKeys, 1}, map[string]string{}
+	for i := range 2000 {
+		key, value := strconv.Itoa(random.IntN(40)), strings.Repeat(strconv.Itoa(i), random.IntN(3))
+		if random.IntN(3) > 0 {
+			o.put(f, []byte(key), []byte(value))
+			model[key] = value
+			continue
+		}
+		wanted, known := model[key]
+		if got, changed := o[f].get([]byte(key)); changed != known || string(got) != wanted {
+			t.Fatalf("%s is %q (%v), want %q (%v)", key, got, changed, wanted, known)
+		}
+	}
+	for key, value := range o[f].all() {
+		if wanted, known := model[key]; !known || string(value) != wanted {
+			t.Errorf("%s is listed as %q, want %q", key, value, wanted)
+		}
+		delete(model, key)
+	}
+	if len(model) > 0 {
+		t.Errorf("%v are not listed", model)
+	}
+}

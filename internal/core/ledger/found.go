@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
+func New(state disk.Reader, area byte, found Found, now int64) (*Ledger, error) {
+	l := newLedger(state, area)
+	return l, l.found(found, now)
+}
+
+// Refound turns the ledger into the start of a new Body that keeps the old one's program, state
+// and waiting values, and none of its members, tokens or history.
+func (l *Ledger) Refound(found Found, now int64) error {
+	old := *l.View
+	old.Tenures = maps.Clone(old.Tenures)
+	for _, name := range slices.Sorted(maps.Keys(old.Tenures)) {
+		c, _ := l.Graph.Index(name)
+		l.endTenure(&old, c)
+	}
+	l.doubtQueuedActions()
+	for _, link := range l.History() {
+		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
+	}
+	found.Ancestor, found.AncestorHead = old.Body, old.Head
+	// Epochs go on rising, for receivers that refuse a lower one.
+	l.View = &View{Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
+	l.View.Clock.Corrections = old.Clock.Corrections
+	if err := l.found(found, now); err != nil {
+		return err
+	}
+	return l.err
+}
+
+// inheritedDoubtBytes bounds the values that Refound copies, in memory, to put them in doubt.
+const inheritedDoubtBytes = 64 << 20
+
+// doubtQueuedActions keeps the new Body from repeating what the old one may have gone on to do.
+// It leaves room for later doubts, since effects stop when there is none. The effect's host puts
+// the rest in doubt as their turn comes.
+func (l *Ledger) doubtQueuedActions() {
+	room := inheritedDoubtBytes
+	for c := range l.Graph.Components {
+		component := &l.Graph.Components[c]
+		if component.Edge != shape.Effect || component.Repeatable {
+			continue
+		}
+		outbox := l.Graph.Nodes[c].Outbox
+		flow := &l.Flows[outbox]
+		for ; flow.Acked < flow.Head && len(l.Doubts) < maxDoubts/2 && room > 0; flow.Acked++ {
+			seq := flow.Acked + 1
+			l.Doubts = append(l.Doubts, Doubt{Component: component.Name, Seq: seq, Host: "the old Body", Epoch: l.View.Plan.Epoch})
+			l.keepDoubt(outbox, seq)
+			room -= len(l.doubtValue(outbox, seq))
+		}
+		flow.Claimed = flow.Acked
+	}
+}
+
+func (l *Ledger) found(found Found, now int64) error {
+	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
+	if _, rejection := l.apply(l.Term, l.Encode(Command{Found: &found})); rejection != nil {
+		return rejection
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+)
+
+// The kinds of stored key.
+const (
+	booksKeys   = 'b'
+	programKeys = 'p'
+	historyKeys = 'h' // by height
+	stateKeys   = 's' // by account, then key
+	timerKeys   = 't' // by account, then name
+	chunkKeys   = 'c' // by flow, then last sequence number
+	doubtKeys   = 'd' // by flow, then sequence number
+	parcelKeys  = 'u' // by unfinished parcel, then offset
+)
+
+// folder is the keys of one kind that belong to one account or flow.
+type folder struct {
+	kind byte
+	id   uint64
+}
+
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// keys is a Ledger's stored keys, under the changes that are not yet in a checkpoint.
+type keys struct {
+	state disk.Reader
+	// area starts every key. A copy of another replica's state arrives in the other area.
+	area byte
+	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
+	fresh, flushing overlay
+	// err is the first failed read. The Ledger is unusable after it.
+	err error
+}
+
+func (k *keys) path(f folder, key []byte) []byte {
+	path := append(make([]byte, 0, 10+len(key)), k.area, f.kind)
+	return append(binary.BigEndian.AppendUint64(path, f.id), key...)
+}
+
+func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
+
+func (k *keys) put(f folder, key, value []byte) { k.fresh.put(f, key, value) }
+
+// get returns a copy of a value, or nil.
+func (k *keys) get(f folder, key []byte) []byte {
+	for _, layer := range [...]overlay{k.fresh, k.flushing} {
+		if value, changed := layer[f].get(key); changed {
+			return append([]byte(nil), value...)
+		}
+	}
+	value, err := k.state.Get(k.path(f, key))
+	k.fail(err)
+	return value
+}
+
+// Pair is a key and its value.
+type Pair struct{ Key, Value []byte }
+
+// all returns a copy of a folder, in order of key.
+func (k *keys) all(f folder) []Pair {
+	var pairs []Pair
+	add := func(key, value []byte) {
+		if len(value) > 0 {
+			both := slices.Concat(key, value)
+			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
+		}
+	}
+	changed, start := maps.Collect(k.flushing[f].all()), k.path(f, nil)
+	maps.Insert(changed, k.fresh[f].all())
+	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
+		if _, newer := changed[string(key[len(start):])]; !newer {
+			add(key[len(start):], value)
+		}
+		return true
+	}))
+	for key, value := range changed {
+		add([]byte(key), value)
+	}
+	slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) })
+	return pairs
+}
+
+// changes lists an overlay as writes, in order of key.
+func (k *keys) changes(layer overlay) []disk.Change {
+	var changes []disk.Change
+	for f, changed := range layer {
+		for key, value := range changed.all() {
+			change := disk.Change{Key: k.path(f, []byte(key))}
+			if len(value) > 0 {
+				change.Value = value
+			}
+			changes = append(changes, change)
+		}
+	}
+	slices.SortFunc(changes, func(a, b disk.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return changes
+}
+
+func (k *keys) fail(err error) {
+	if k.err == nil {
+		k.err = err
+	}
+}

@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// Ledger is one replica's saved state: the Books as of one log position, with the component
+// state and the waiting values that go with them.
+type Ledger struct {
+	Books
+	// Index and Term are the position of the last entry applied.
+	Index, Term uint64
+	// KeepFrom is the leader's last word on how much log a lagging holder still needs.
+	KeepFrom uint64
+
+	keys
+	stocks  []stock // by stream
+	touched touched
+	holding touched // the streams with values in memory
+	loan    loan
+	untidy  int
+	dropped []folder
+	stowed  map[uint64]int // by parcel: how much of it the checkpoints hold
+}
+
+// Apply applies one committed entry, and calls each with the verdict on each of its records.
+func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejection)) {
+	l.Index, l.Term = index, term
+	if len(data) == 0 {
+		return
+	}
+	unpacked, err := unpack(data)
+	if l.fail(err); err != nil {
+		return
+	}
+	if unpacked != nil {
+		l.implied += len(unpacked) - len(data)
+		data, l.loan.buffer = unpacked, unpacked
+		defer l.endLoan()
+	}
+	time, keepFrom, records := readEntry(data)
+	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
+	for record := range records {
+		result, rejection := l.apply(term, record)
+		l.Void = l.Void || rejection != nil
+		each(result, rejection)
+	}
+}
+
+// Err returns the first error in reading the disk. Nothing read since then can be trusted.
+func (l *Ledger) Err() error { return l.err }
+
+// State returns the value of one key of a component's state, or nil.
+func (l *Ledger) State(c int, key []byte) []byte { return l.get(l.stateFolder(c, false), key) }
+
+// AllState returns all of a component's state.
+func (l *Ledger) AllState(c int) []Pair { return l.all(l.stateFolder(c, false)) }
+
+// Timers returns all of a component's timers.
+func (l *Ledger) Timers(c int) []Pair {
+	if l.Accounts[c].Timers == 0 {
+		return nil
+	}
+	return l.all(l.stateFolder(c, true))
+}
+
+// Source returns the deployed program as EncodeProgram wrote it.
+func (l *Ledger) Source() []byte { return l.get(folder{kind: programKeys}, nil) }
+
+// History returns the first record of the chain and the most recent ones.
+func (l *Ledger) History() []Link {
+	var history []Link
+	for _, pair := range l.all(folder{kind: historyKeys}) {
+		history = append(history, l.decodeLink(pair.Value))
+	}
+	return history
+}
+
+// HashAt returns the hash of the chain's record at a height, if that is still kept.
+func (l *Ledger) HashAt(height uint64) (ident.Hash, bool) {
+	if height >= l.View.Height {
+		return l.View.Head, height == l.View.Height
+	}
+	stored := l.get(folder{kind: historyKeys}, numberKey(height))
+	if stored == nil {
+		return ident.Hash{}, false
+	}
+	return l.decodeLink(stored).Hash, l.err == nil
+}
+
+func (l *Ledger) decodeLink(stored []byte) (link Link) {
+	if err := json.Unmarshal(stored, &link); err != nil {
+		l.fail(fmt.Errorf("%w: history: %w", disk.ErrDamaged, err))
+	}
+	return link
+}
+
+// DoubtsWithValues returns the values in doubt. Past maxBytes, it leaves out the values themselves.
+func (l *Ledger) DoubtsWithValues(maxBytes int) []Doubt {
+	doubts := append([]Doubt(nil), l.Doubts...)
+	for i := 0; i < len(doubts) && maxBytes > 0; i++ {
+		doubts[i].Value = l.doubtValue(l.Graph.Outbox(doubts[i].Component), doubts[i].Seq)
+		maxBytes -= len(doubts[i].Value)
+	}
+	return doubts
+}
+
+// Traffic counts what has passed through each component.
+func (l *Ledger) Traffic() map[string]Traffic {
+	all := make(map[string]Traffic, len(l.Accounts))
+	for c, node := range l.Graph.Nodes {
+		traffic := Traffic{StateBytes: l.Accounts[c].Bytes, Timers: int(l.Accounts[c].Timers)}
+		for edge := range node.edges {
+			traffic.In += l.Cursors[edge]
+			traffic.Waiting += l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge]
+		}
+		for _, flow := range l.Flows[node.Out : node.Out+node.Outs] {
+			traffic.Out += flow.Head
+		}
+		if node.Outbox != None {
+			traffic.Unacknowledged = l.Flows[node.Outbox].Head - l.floor(node.Outbox)
+		}
+		all[l.Graph.Components[c].Name] = traffic
+	}
+	return all
+}
+
+// StoredBytes is about the size of all state and backlog.
+func (l *Ledger) StoredBytes() (total int64) {
+	for c := range l.Accounts {
+		total += l.Accounts[c].Bytes
+	}
+	for stream := range l.stocks {
+		total += l.Backlog(stream)
+	}
+	return total
+}
+
+// Held is about how many bytes of changed keys and waiting values are in memory.
+func (l *Ledger) Held() (total int) {
+	for _, edits := range l.fresh {
+		total += len(edits.list)
+	}
+	for _, stream := range l.holding.list {
+		total += l.stocks[stream].recent.bytes
+	}
+	return total
+}
+
+func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
+	l.put(folder{kind: programKeys}, nil, program)
+	l.copyLent()
+	l.stocks = carryOver(l.stocks, kept)
+	l.dropped = append(l.dropped, dropped...)
+	l.touched, l.holding = touched{}, touched{}
+	for stream := range kept {
+		l.holding.add(stream)
+	}
+}

@@ -1,0 +1,260 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
+	for name, spoil := range map[string]func(*rig, *Step){
+		"an ended epoch":     func(r *rig, _ *Step) { r.replan() },
+		"another term":       func(r *rig, _ *Step) { r.tip = NewTip(r.Ledger, r.term+1) },
+		"a replaced program": func(r *rig, _ *Step) { p := program(); p.Name = "new"; r.must(Command{Deploy: &Deploy{Program: p}}) },
+		"another boot":       func(_ *rig, s *Step) { s.Host.Boot++ },
+		"another member":     func(_ *rig, s *Step) { s.Host.Member++ },
+		"another version":    func(_ *rig, s *Step) { s.Parts[count].Version++ },
+		"a repeat": func(r *rig, s *Step) {
+			if rejection := r.step(s); rejection != nil {
+				r.Fatal(rejection)
+			}
+		},
+		"values that do not exist":  func(_ *rig, s *Step) { s.Takes[in].Count = 3 },
+		"dropping a needed value":   func(_ *rig, s *Step) { s.Takes[lamp].Count = 0 },
+		"a write outside its parts": func(_ *rig, s *Step) { s.Writes[0].Component = sensor },
+		"a miscounted emission":     func(_ *rig, s *Step) { s.Emissions[lamp].Values = pack("x", "y") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			_ = r.send(r.open("", 1), 1, "a", "b")
+			step := r.through("a")
+			spoil(r, step)
+			before := wire.MustJSON(&r.tip.Books)
+			if r.step(step) == nil {
+				t.Fatal("the step was accepted")
+			}
+			if !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
+				t.Fatal("the rejected step changed the books")
+			}
+		})
+	}
+}
+
+func TestARejectedRecordInTheLogVoidsTheEpoch(t *testing.T) {
+	r := newRig(t)
+	_ = r.send(r.open("", 1), 1, "a")
+	r.Apply(r.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, 1, 0), sendRecord(999, 1, "ghost")), func(Result, *Rejection) {})
+	r.tip = NewTip(r.Ledger, r.term)
+	if r.step(r.through("a")) == nil {
+		t.Fatal("a step counted after the leader had run ahead on a ghost")
+	}
+	r.replan()
+	if rejection := r.step(r.through("a")); rejection != nil {
+		t.Fatal(rejection)
+	}
+}
+
+func TestASenderHasOneCursor(t *testing.T) {
+	r := newRig(t)
+	first := r.open("file", 1)
+	for _, rejection := range []*Rejection{r.send(first, 1, "a", "b"), r.send(first, 2, "b", "c"), r.send(first, 6, "f"), r.send(first, 4, "d")} {
+		if rejection != nil {
+			t.Fatal(rejection)
+		}
+	}
+	r.restart()
+	want(t, r.values(r.Graph.Nodes[in].Inbox), "a", "b", "c", "f")
+	want(t, r.Senders[first].LostAmong(1, 6), Range{4, 5})
+
+	second := r.open("file", 2)
+	if r.open("file", 2) != second || r.Senders[second].Cursor != 6 {
+		t.Fatalf("reopening gave %+v", r.Senders[second])
+	}
+	if rejection := r.send(first, 7, "late"); rejection == nil || rejection.Kind != Superseded {
+		t.Fatalf("the earlier run was let in: %v", rejection)
+	}
+}
+
+func TestASendersIDCannotBeGuessedFromAnother(t *testing.T) {
+	r := newRig(t)
+	theirs, mine := r.open("", 1), r.open("", 2)
+	for distance := uint64(1); distance < 1000; distance++ {
+		for _, guess := range []uint64{distance, clientBit | distance, mine - distance, mine + distance} {
+			if _, rejection := r.tip.Apply(sendRecord(guess, 1, "forged")); rejection == nil && OpenedByClient(guess) || guess == theirs {
+				t.Fatalf("%d was guessed from %d", guess, mine)
+			}
+		}
+	}
+	if other := newRig(t).open("", 3); other == theirs || !OpenedByClient(other) {
+		t.Fatalf("the id %d does not depend on the opener's nonce", other)
+	}
+}
+
+func TestAnEvictedSenderDoesNotStartOver(t *testing.T) {
+	r := newRig(t)
+	oldest := r.open("", 1)
+	for nonce := range uint64(maxAnonymousSenders) {
+		if _, rejection := r.tip.Apply(r.tip.Encode(Command{OpenSender: &OpenSender{Input: "in", Nonce: nonce + 2}})); rejection != nil {
+			t.Fatal(rejection)
+		}
+	}
+	if _, rejection := r.tip.Apply(sendRecord(oldest, 1, "a")); rejection == nil || len(r.tip.Senders) > maxAnonymousSenders+1 {
+		t.Fatalf("%v with %d senders", rejection, len(r.tip.Senders))
+	}
+}
+
+func TestALostHostLeavesDoubtsAndALossReport(t *testing.T) {
+	r := newRig(t)
+	_ = r.send(r.open("", 1), 1, "a", "b", "c", "d")
+	_ = r.step(r.through("a", "b", "c", "d"))
+	acting, reading := r.View.Tenures["lamp"].ID, r.View.Tenures["sensor"].ID
+	_ = r.send(reading, 1, "x", "y")
+	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: acting, Seq: 3}})
+	r.must(Command{Ack: &Ack{Component: "lamp", Reader: acting, Seq: 1}})
+	r.replan()
+	if len(r.Doubts)+len(r.Losses) > 0 {
+		t.Fatal("a replan that moved nothing ended a tenure")
+	}
+
+	r.restart()
+	r.host.Boot++
+	r.replan()
+	r.restart()
+	doubts, outbox := r.DoubtsWithValues(100), r.Graph.Outbox("lamp")
+	if len(doubts) != 2 || string(doubts[0].Value)+string(doubts[1].Value) != "bc" || !r.View.Tenures["lamp"].Wait {
+		t.Fatalf("doubts %+v, tenure %+v", doubts, r.View.Tenures["lamp"])
+	}
+	if loss := r.LossOf(reading); loss == nil || loss.First != 3 || r.send(reading, 3, "z") == nil {
+		t.Fatalf("the loss is %+v", loss)
+	}
+	if _, rejection := r.command(Command{Ack: &Ack{Component: "lamp", Reader: acting, Seq: 3}}); rejection == nil {
+		t.Fatal("the old tenure still acknowledges")
+	}
+	r.must(Command{Settle: &Settle{Component: "lamp", First: 3, Last: 3, Verdict: Retry}})
+	want(t, r.values(outbox), "d", "c")
+}
+
+func TestADeployDiscardsOnlyWhatTheOwnerNames(t *testing.T) {
+	r := newRig(t)
+	_ = r.send(r.open("", 1), 1, "a", "b")
+	_ = r.step(r.through("a"))
+
+	edited := program()
+	edited.Components[count].Config = "another expression"
+	r.must(Command{Deploy: &Deploy{Program: edited}})
+	r.restart()
+	want(t, r.State(count, []byte("k")), 'a')
+
+	edited.Components[count].State = "float"
+	result, rejection := r.command(Command{Deploy: &Deploy{Program: edited}})
+	if rejection == nil || len(result.Changes) != 1 || len(result.Changes[0].Discards) != 1 {
+		t.Fatalf("%v: %+v", rejection, result.Changes)
+	}
+	r.must(Command{Deploy: &Deploy{Program: edited, Discard: []string{"count"}}})
+	r.restart()
+	want(t, r.State(count, []byte("k")))
+	want(t, r.values(r.Graph.Nodes[in].Inbox), "b")
+	want(t, r.values(r.Graph.Outbox("lamp")), "a")
+	for key := range r.disk {
+		if key[1] == stateKeys {
+			t.Fatalf("the discarded key %q is still stored", key)
+		}
+	}
+}
+
+func TestARepeatedCommandDoesNotUndoALaterOne(t *testing.T) {
+	r := newRig(t)
+	first := Command{Nonce: 5, Settings: &Settings{LimitBytes: 1}}
+	r.must(first)
+	r.must(Command{Nonce: 6, Settings: &Settings{LimitBytes: 2}})
+	r.restart()
+	if r.must(first); r.View.Settings.LimitBytes != 2 {
+		t.Fatal("the repeat took effect")
+	}
+}
+
+func TestBacklogMovesToDiskAndIsFreed(t *testing.T) {
+	r := newRig(t)
+	sender, inbox := r.open("", 1), r.Graph.Nodes[in].Inbox
+	var sent []string
+	for n := range uint64(100) {
+		sent = append(sent, fmt.Sprint(n))
+		_ = r.send(sender, n+1, sent[n])
+		if n%7 == 0 {
+			r.restart()
+		}
+	}
+	want(t, r.values(inbox), sent...)
+	full := r.Backlog(inbox)
+	_ = r.step(r.through(sent[:50]...))
+	r.restart()
+	want(t, r.values(inbox), sent[50:]...)
+	if half := r.Backlog(inbox); full != int64(len(pack(sent...))) || half > full*2/3 {
+		t.Fatalf("the backlog went from %d to %d bytes", full, half)
+	}
+}
+
+func TestTheChainVerifies(t *testing.T) {
+	r := newRig(t)
+	for range keptLinks + 5 {
+		r.replan()
+	}
+	history := r.History()
+	if err := Verify(r.View.Body, history); err != nil || len(history) != keptLinks+1 {
+		t.Fatalf("%v with %d records", err, len(history))
+	}
+	if Verify(r.View.Body, slices.Delete(slices.Clone(history), 9, 10)) == nil {
+		t.Fatal("a missing record went unnoticed")
+	}
+	history[9].Record = bytes.Replace(history[9].Record, []byte(`"boot":7`), []byte(`"boot":8`), 1)
+	if Verify(r.View.Body, history) == nil {
+		t.Fatal("an altered record went unnoticed")
+	}
+}
+
+func TestHoldersChangeOnlyAsRaftAllows(t *testing.T) {
+	steady := Holders{Voters: []uint64{1, 2, 3}, Learners: []uint64{4}}
+	joint := Holders{Voters: []uint64{1, 2, 4}, Outgoing: []uint64{1, 2, 3}, Learners: []uint64{3}}
+	swapped := Holders{Voters: joint.Voters, Learners: joint.Learners}
+	for _, c := range []struct {
+		from, to Holders
+		added    uint64
+		ok       bool
+	}{
+		{steady, joint, 0, true},
+		{joint, swapped, 0, true},
+		{steady, Holders{Voters: steady.Voters, Learners: []uint64{4, 9}}, 9, true},
+		{steady, Holders{Voters: steady.Voters}, 0, true},
+		{steady, swapped, 0, false},
+		{joint, joint, 0, false},
+		{steady, Holders{Outgoing: steady.Voters}, 0, false},
+		{steady, Holders{Voters: []uint64{1, 2, 9}, Outgoing: steady.Voters}, 0, false},
+	} {
+		if c.from.leadsTo(c.to, c.added) != c.ok {
+			t.Errorf("from %v to %v: want %v", c.from, c.to, c.ok)
+		}
+	}
+}
+
+// Whatever the bytes, the tip and the log agree, a rejection changes nothing, and the result can be stored.
+func FuzzRecord(f *testing.F) {
+	seed := newRig(f)
+	sender := seed.open("", 1)
+	f.Add(sendRecord(sender, 3, "c"))
+	f.Add(seed.through("a").Append(nil))
+	f.Add(seed.Encode(Command{Deploy: &Deploy{Program: program()}}))
+	f.Add(seed.Encode(Command{Claim: &Claim{Component: "lamp", Tenure: seed.View.Tenures["lamp"].ID}}))
+	f.Add(seed.Encode(Command{Settle: &Settle{Component: "lamp", Last: 9, Verdict: Retry}}))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		r := newRig(t)
+		_ = r.send(r.open("", 1), 1, "a", "b")
+		before := wire.MustJSON(&r.tip.Books)
+		if _, rejection := r.record(record); rejection != nil && !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
+			t.Fatalf("%v, yet the books changed", rejection)
+		}
+		r.restart()
+	})
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+func withoutCount() *shape.Program {
+	p := program()
+	p.Components[count].Name = "other"
+	return p
+}
+
+func TestDeployingTheOldProgramAgainDoesNotReviveItsEpoch(t *testing.T) {
+	r := newRig(t)
+	sender := r.open("", 1)
+	if rejection := r.send(sender, 1, "a"); rejection != nil {
+		t.Fatal(rejection)
+	}
+	late := r.through("a")
+	r.must(Command{Deploy: &Deploy{Program: withoutCount()}})
+	r.must(Command{Deploy: &Deploy{Program: program()}})
+	if rejection := r.step(late); rejection == nil || rejection.Kind != Superseded {
+		t.Fatalf("a step from before both deploys got the verdict %v", rejection)
+	}
+	r.replan()
+	if rejection := r.step(r.through("a")); rejection != nil {
+		t.Fatal(rejection)
+	}
+}
+
+func TestTheTipKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
+	r := newRig(t)
+	sender := r.open("", 1)
+	if rejection := r.send(sender, 1, "old"); rejection != nil {
+		t.Fatal(rejection)
+	}
+	for _, p := range []*shape.Program{{}, program()} {
+		if _, rejection := r.tip.Apply(r.tip.Encode(Command{Deploy: &Deploy{Program: p, Discard: []string{"in"}}})); rejection != nil {
+			t.Fatal(rejection)
+		}
+	}
+	if _, rejection := r.tip.Apply(sendRecord(sender, 2, "new")); rejection != nil {
+		t.Fatal(rejection)
+	}
+	if r.tip.Tidy(); len(r.tip.unsaved[r.Graph.Nodes[in].Inbox].list) != 1 {
+		t.Error("an unsaved value was dropped for having the number of a saved one")
+	}
+}
+
+func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
+	r := newRig(t)
+	failure := pack(strings.Repeat("x", keptErrorBytes/8))
+	for range 10 {
+		r.append(ErrorStream, 1, failure)
+	}
+	if r.Expire(ErrorStream, 0); r.FirstKept(ErrorStream) != 4 {
+		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", r.FirstKept(ErrorStream))
+	}
+}
+
+func TestAHistoryOfLargePlansIsFoldedToFitAMessage(t *testing.T) {
+	r := newRig(t)
+	for range 12 {
+		r.must(Command{Plan: &Plan{
+			Epoch: r.View.Plan.Epoch + 1, Term: r.term, Program: r.View.Program, Placement: make([]byte, len(r.Graph.Nodes)),
+			Cause: strings.Repeat("x", 1000),
+		}})
+	}
+	history := Newest(r.History(), 4000)
+	if err := Verify(r.View.Body, history); err != nil || len(history) != 4 || history[3].Height != r.View.Height {
+		t.Errorf("%d records are left: %v", len(history), err)
+	}
+	if whole := r.History(); len(Newest(whole, 1<<20)) != int(r.View.Height) {
+		t.Error("a history that fits was folded")
+	}
+}
+
+func TestSenderNamesCanBeFreedByRenamingTheirInput(t *testing.T) {
+	r := newRig(t)
+	for i := range maxNamedSenders {
+		id := r.newID()
+		r.Senders[id] = &Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}
+	}
+	r.tip = NewTip(r.Ledger, r.term)
+	if _, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: "new"}}); rejection == nil || rejection.Kind != Full {
+		t.Fatalf("one name too many got the verdict %v", rejection)
+	}
+	renamed := program()
+	renamed.Components[in].Name = "other"
+	r.must(Command{Deploy: &Deploy{Program: renamed}})
+	before := len(r.Senders)
+	if r.must(Command{OpenSender: &OpenSender{Input: "other", Name: "new"}}); len(r.Senders) != before {
+		t.Errorf("the senders went from %d to %d", before, len(r.Senders))
+	}
+}

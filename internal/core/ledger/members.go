@@ -1,0 +1,233 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Bounds that keep a View small.
+const (
+	maxFormer    = 32
+	maxInvites   = 64
+	maxTokens    = 256
+	maxListed    = 256
+	maxNameRunes = 64
+)
+
+// The methods here edit a View that is not yet shared, and whose Members are its own.
+
+func (v *View) found(found *Found) *Rejection {
+	if v.Height != 1 {
+		return reject(Invalid, "the Body is already founded")
+	}
+	v.Body, v.Ancestor = v.Head, found.Ancestor
+	if rejection := v.admit(found.Founder); rejection != nil {
+		return rejection
+	}
+	if !slices.Contains(found.Founder.Offers, Storage) {
+		return reject(Invalid, "the founder of a Body must offer storage")
+	}
+	v.Members[0].Seat = FirstSeat
+	v.Holders = Holders{Voters: []uint64{FirstSeat}}
+	return nil
+}
+
+// FirstSeat is the founder's seat. Each later one is the height of the record that gave it.
+const FirstSeat = 1
+
+func (v *View) admit(m Member) *Rejection {
+	if rejection := checkNames(append([]string{m.Name}, m.Offers...)); rejection != nil {
+		return rejection
+	}
+	switch {
+	case v.MemberByName(m.Name) != nil:
+		return reject(Invalid, "a member is already named %q", m.Name)
+	case len(v.Members) >= shape.MaxMembers:
+		return reject(Full, "a Body has at most %d members", shape.MaxMembers)
+	case len(m.Addrs) > maxListed:
+		return reject(Invalid, "a member has at most %d addresses", maxListed)
+	}
+	v.Members = append(v.Members, Member{ID: MemberID(v.Height), Name: m.Name, Key: m.Key, Offers: m.Offers, Addrs: m.Addrs})
+	v.Former = slices.DeleteFunc(slices.Clone(v.Former), func(key ident.Key) bool { return key == m.Key })
+	return nil
+}
+
+func checkNames(names []string) *Rejection {
+	if len(names) > maxListed {
+		return reject(Invalid, "a member offers at most %d capabilities", maxListed)
+	}
+	for _, name := range names {
+		odd := func(r rune) bool { return !unicode.IsPrint(r) || r == ',' }
+		if name == "" || utf8.RuneCountInString(name) > maxNameRunes || strings.ContainsFunc(name, odd) {
+			return reject(Invalid, "%q is not a name: use 1 to %d printable characters, without commas", name, maxNameRunes)
+		}
+	}
+	return nil
+}
+
+func (v *View) invite(invite *Invite, now int64) *Rejection {
+	v.Invites = slices.DeleteFunc(slices.Clone(v.Invites), func(i Invite) bool {
+		return i.Expires < now || i.Secret == invite.Secret
+	})
+	if len(v.Invites) >= maxInvites {
+		return reject(Full, "a Body has at most %d open invites", maxInvites)
+	}
+	v.Invites = append(v.Invites, *invite)
+	return nil
+}
+
+func (v *View) join(join *Join, now int64) *Rejection {
+	if member := v.MemberByKey(join.Member.Key); member != nil {
+		if member.Name == join.Member.Name && !member.Retiring {
+			return nil
+		}
+		return reject(Invalid, "this host is already the member %q", member.Name)
+	}
+	i := slices.IndexFunc(v.Invites, func(i Invite) bool { return i.Secret == join.Secret })
+	if i < 0 || v.Invites[i].Expires < now {
+		return reject(Invalid, "the invite is used, expired or not from this Body")
+	}
+	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
+	return v.admit(join.Member)
+}
+
+func (v *View) update(update *Update) *Rejection {
+	member := v.MemberByName(update.Name)
+	if member == nil {
+		return reject(Invalid, "no member is named %q", update.Name)
+	}
+	if update.Addrs != nil {
+		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
+	}
+	if update.Offers == nil {
+		return nil
+	}
+	if rejection := checkNames(*update.Offers); rejection != nil {
+		return rejection
+	}
+	if !slices.Contains(*update.Offers, Storage) {
+		if rejection := v.checkSpared(member, false); rejection != nil {
+			return rejection
+		}
+	}
+	member.Offers = *update.Offers
+	return nil
+}
+
+func (v *View) retire(retire *Retire) *Rejection {
+	member := v.MemberByName(retire.Name)
+	if member == nil {
+		return reject(Invalid, "no member is named %q", retire.Name)
+	}
+	if rejection := v.checkSpared(member, retire.Shrink); rejection != nil {
+		return rejection
+	}
+	member.Retiring = true
+	return nil
+}
+
+// Stores reports whether a member is meant to keep the log.
+func (m *Member) Stores() bool { return !m.Retiring && slices.Contains(m.Offers, Storage) }
+
+// Storers counts the members that are meant to keep the log.
+func (v *View) Storers() (count int) {
+	for i := range v.Members {
+		if v.Members[i].Stores() {
+			count++
+		}
+	}
+	return count
+}
+
+// checkSpared refuses to give up a member's storage if the Body cannot do without it.
+func (v *View) checkSpared(member *Member, shrink bool) *Rejection {
+	switch others := v.Storers() - 1; {
+	case !member.Stores():
+		return nil
+	case others == 0:
+		return reject(Invalid, "%s is the only member that offers storage", member.Name)
+	case others == 2 && !shrink:
+		return reject(Invalid, "without %s's storage the Body would survive no loss; "+
+			"add a member that offers storage first, or remove this one and accept the shrink", member.Name)
+	}
+	return nil
+}
+
+func (v *View) remove(id MemberID) *Rejection {
+	member := v.Member(id)
+	if member == nil || !member.Retiring || v.Holders.Votes(member.Seat) {
+		return reject(Invalid, "the member is not ready to be removed")
+	}
+	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-maxFormer):]), member.Key)
+	v.Members = slices.DeleteFunc(v.Members, func(m Member) bool { return m.ID == id })
+	return nil
+}
+
+func (v *View) grant(token *Token) *Rejection {
+	if rejection := checkNames([]string{token.Name}); rejection != nil {
+		return rejection
+	}
+	switch {
+	case slices.Contains(v.Tokens, *token):
+		return nil
+	case slices.ContainsFunc(v.Tokens, func(t Token) bool { return t.Name == token.Name }):
+		return reject(Invalid, "a token is already named %q", token.Name)
+	case len(v.Tokens) >= maxTokens:
+		return reject(Full, "a Body has at most %d tokens", maxTokens)
+	}
+	v.Tokens = append(slices.Clone(v.Tokens), *token)
+	return nil
+}
+
+func (v *View) reseat(reseat *Reseat) *Rejection {
+	if reseat.Confirms {
+		reseat = &Reseat{Holders: v.Holders}
+	} else if !v.Holders.leadsTo(reseat.Holders, reseat.Seat) {
+		return reject(Invalid, "the holders cannot change that way in one step")
+	}
+	if reseat.Seat != 0 {
+		member := v.Member(reseat.For.Member)
+		if member == nil || reseat.Seat != v.Height {
+			return reject(Invalid, "the seat is not new, or not for a member")
+		}
+		member.Seat, member.SeatBoot = reseat.Seat, reseat.For.Boot
+	}
+	v.Holders, v.Parting = reseat.Holders, v.Holders.Outgoing
+	for i := range v.Members {
+		if member := &v.Members[i]; !v.Needed().Has(member.Seat) {
+			member.Seat, member.SeatBoot = 0, 0
+		}
+	}
+	return nil
+}
+
+// Has reports whether a seat has any role.
+func (h Holders) Has(seat uint64) bool { return h.Votes(seat) || slices.Contains(h.Learners, seat) }
+
+// leadsTo admits only the changes that Raft makes safely: one learner more or fewer, entering a
+// joint state among known seats, or leaving it. Raft panics on others, again at every replay.
+func (h Holders) leadsTo(next Holders, added uint64) bool {
+	seats := slices.Concat(next.Voters, next.Learners)
+	slices.Sort(seats)
+	if len(next.Voters) == 0 || len(slices.Compact(slices.Clone(seats))) != len(seats) || seats[0] == 0 {
+		return false
+	}
+	if slices.ContainsFunc(seats, func(seat uint64) bool { return !h.Has(seat) && seat != added }) {
+		return false
+	}
+	sameVoters := slices.Equal(h.Voters, next.Voters)
+	switch {
+	case len(h.Outgoing) > 0:
+		return sameVoters && len(next.Outgoing) == 0 && slices.Equal(h.Learners, next.Learners) && added == 0
+	case len(next.Outgoing) > 0:
+		return slices.Equal(next.Outgoing, h.Voters) && !sameVoters && added == 0
+	case added != 0:
+		return sameVoters && slices.Equal(next.Learners, append(slices.Clone(h.Learners), added))
+	}
+	return sameVoters && len(next.Learners) == len(h.Learners)-1
+}

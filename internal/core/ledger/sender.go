@@ -1,0 +1,218 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Bounds on duplicate tracking. None of it expires by time.
+const (
+	maxAnonymousSenders = 4096
+	maxNamedSenders     = 10_000
+	maxSkippedRanges    = 4096
+	maxSenderNameBytes  = 200
+)
+
+// Send is the record of consecutive values from one sender.
+type Send struct {
+	Sender  uint64
+	TypeTag uint32
+	First   uint64
+	// Values holds Count values, each appended with wire.AppendBytes.
+	Count  int
+	Values []byte
+}
+
+// Last is the number of the last value.
+func (s Send) Last() uint64 { return s.First + uint64(s.Count) - 1 }
+
+// Append encodes the send as a record.
+func (s Send) Append(dst []byte) []byte {
+	dst = wire.AppendUints(dst, kindSend, s.Sender, uint64(s.TypeTag), s.First, uint64(s.Count))
+	return append(dst, s.Values...)
+}
+
+// ReadSend decodes what Append wrote.
+func ReadSend(record []byte) (send Send, ok bool) {
+	r := wire.NewReader(record)
+	kind := r.Uint()
+	send = readSend(&r)
+	return send, kind == kindSend && r.Err() == nil
+}
+
+func readSend(r *wire.Reader) Send {
+	return Send{Sender: r.Uint(), TypeTag: uint32(r.Uint()), First: r.Uint(), Count: r.Small(), Values: r.Rest()}
+}
+
+// applySend appends the values past the sender's cursor, so a retry through any host adds nothing.
+func (b *Books) applySend(r *wire.Reader) *Rejection {
+	send := readSend(r)
+	if r.Err() != nil || send.Count == 0 || send.First == 0 || send.First > math.MaxInt64 {
+		return errMalformed
+	}
+	sender := b.Senders[send.Sender]
+	if sender == nil {
+		return reject(Superseded, "the sender was closed, evicted or opened again elsewhere")
+	}
+	if send.Last() <= sender.Cursor {
+		return nil
+	}
+	c, ok := b.Graph.Index(sender.Input)
+	if !ok || !b.accepts(c, sender) || b.typeTag(sender, c) != send.TypeTag {
+		return reject(Superseded, "a deploy removed %s or changed its type", sender.Input)
+	}
+	if !wire.Holds(send.Values, send.Count, shape.MaxValueBytes) {
+		return reject(Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
+	}
+	if send.First > sender.Cursor+1 {
+		sender.skipTo(send.First - 1)
+	}
+	known := int(sender.Cursor + 1 - send.First)
+	values := wire.Skip(send.Values, known)
+	b.append(b.Graph.Nodes[c].Inbox, send.Count-known, values)
+	sender.digest(send.TypeTag, values)
+	sender.Cursor = send.Last()
+	b.use(sender)
+	return nil
+}
+
+// digest adds the values that follow the cursor to the sender's Digest.
+func (s *Sender) digest(typeTag uint32, values []byte) {
+	if s.Digest == nil || s.Digest.TypeTag != typeTag {
+		s.Digest = nil
+		return
+	}
+	n := s.Cursor
+	s.Digest.reach(n)
+	for value := range wire.Each(values) {
+		n++
+		s.Digest.Add(value)
+		s.Digest.reach(n)
+	}
+}
+
+func (b *Books) accepts(c int, sender *Sender) bool {
+	return sender.Source || b.Graph.Components[c].Edge == shape.Input
+}
+
+func (b *Books) typeTag(sender *Sender, c int) uint32 {
+	if sender.taggedFor != b.Graph {
+		sender.taggedFor, sender.tag = b.Graph, TypeTag(b.Graph.Components[c].Inbox)
+	}
+	return sender.tag
+}
+
+func (b *Books) use(sender *Sender) {
+	b.Uses++
+	sender.Used = b.Uses
+}
+
+// skipTo records that the values after the cursor, up to last, can never be saved.
+func (s *Sender) skipTo(last uint64) {
+	if len(s.Skipped) == maxSkippedRanges {
+		s.Forgotten, s.Skipped = s.Skipped[0].Last, s.Skipped[1:]
+	}
+	s.Skipped = append(s.Skipped, Range{First: s.Cursor + 1, Last: last})
+	s.Cursor = last
+}
+
+// LostAmong returns the values from first to last that were skipped.
+func (s *Sender) LostAmong(first, last uint64) []Range {
+	var lost []Range
+	for _, r := range slices.Backward(s.Skipped) {
+		if r.Last < first {
+			break
+		}
+		if r.First <= last {
+			lost = append(lost, Range{First: max(r.First, first), Last: min(r.Last, last)})
+		}
+	}
+	slices.Reverse(lost)
+	return lost
+}
+
+func (s *Sender) clone() *Sender {
+	c := *s
+	c.Skipped, c.Digest = slices.Clone(s.Skipped), s.Digest.clone()
+	return &c
+}
+
+func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
+	c, ok := b.Graph.Index(open.Input)
+	if !ok || b.Graph.Components[c].Edge != shape.Input {
+		return Result{}, reject(Invalid, "the program has no input named %q", open.Input)
+	}
+	if len(open.Name) > maxSenderNameBytes {
+		return Result{}, reject(Invalid, "a sender's name has at most %d bytes", maxSenderNameBytes)
+	}
+	sender, oldest, alike := b.findSender(open)
+	switch {
+	case sender != nil && sender.Nonce == open.Nonce:
+		return Result{Sender: sender.clone()}, nil
+	case sender != nil:
+		// A new id fences the earlier run's values that are still on their way.
+		delete(b.Senders, sender.ID)
+	case open.Name != "" && alike >= maxNamedSenders && oldest == nil:
+		return Result{}, reject(Full, "a Body remembers at most %d named senders; rename an input to let its senders be forgotten", maxNamedSenders)
+	default:
+		if open.Name == "" && alike >= maxAnonymousSenders || alike >= maxNamedSenders {
+			delete(b.Senders, oldest.ID)
+		}
+		sender = &Sender{Input: open.Input, Name: open.Name}
+	}
+	if open.Name != "" && sender.Cursor == 0 {
+		sender.Digest = &Digest{TypeTag: b.typeTag(sender, c)}
+	}
+	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
+	b.Senders[sender.ID] = sender
+	b.use(sender)
+	return Result{Sender: sender.clone()}, nil
+}
+
+// clientBit is set in the id of every sender that a client opened, and in no tenure's.
+const clientBit = 1 << 62
+
+// OpenedByClient reports whether a sender's id is of the kind that OpenSender gives out.
+func OpenedByClient(id uint64) bool { return id&clientBit != 0 }
+
+// secretID returns an unused id that only the opener is told. Whoever knows an id can move its
+// cursor, and the true sender's values would then be taken for repeats and reported saved.
+func (b *Books) secretID(nonce uint64) uint64 {
+	for {
+		hash := ident.Sum(wire.AppendUints(nil, b.newID(), nonce))
+		if id := binary.LittleEndian.Uint64(hash[:])%clientBit | clientBit; b.Senders[id] == nil {
+			return id
+		}
+	}
+}
+
+// findSender returns the sender that open refers to, if it exists. Of those alike in having a
+// name or none, it also returns the count, and the least recently used that may be evicted:
+// a named one only once its input is gone.
+func (b *Books) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
+	for _, s := range b.Senders {
+		if s.Source || (s.Name == "") != (open.Name == "") {
+			continue
+		}
+		alike++
+		if _, fed := b.Graph.Index(s.Input); (s.Name == "" || !fed) && (oldest == nil || s.Used < oldest.Used) {
+			oldest = s
+		}
+		if s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {
+			match = s
+		}
+	}
+	return match, oldest, alike
+}
+
+// closeSender forgets an anonymous sender. A named one stays, because its name may come back.
+func (b *Books) closeSender(id uint64) {
+	if s := b.Senders[id]; s != nil && s.Name == "" && !s.Source {
+		delete(b.Senders, id)
+	}
+}

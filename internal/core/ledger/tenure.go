@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// maxLosses bounds the loss reports that are kept. Older ones stay in the chain as plans.
+const maxLosses = 1000
+
+// followPlan gives next the tenures that its plan implies, ending those that do not carry on.
+func (b *Books) followPlan(next *View) {
+	next.Tenures = maps.Clone(next.Tenures)
+	for c := range b.Graph.Components {
+		component := &b.Graph.Components[c]
+		if component.Edge != shape.Source && component.Edge != shape.Effect {
+			continue
+		}
+		host, placed := next.Plan.HostOf(c)
+		tenure, held := next.Tenures[component.Name]
+		if held && placed && tenure.Host == host {
+			continue
+		}
+		if held {
+			b.endTenure(next, c)
+		}
+		if placed {
+			b.beginTenure(next, c, host)
+		}
+	}
+}
+
+func (b *Books) beginTenure(next *View, c int, host Host) {
+	component := &b.Graph.Components[c]
+	tenure := Tenure{ID: b.newID(), Host: host}
+	if component.Edge == shape.Source {
+		b.Senders[tenure.ID] = &Sender{ID: tenure.ID, Input: component.Name, Source: true}
+	} else {
+		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
+		tenure.Wait = flow.Leased
+		flow.Reader = tenure.ID
+	}
+	if next.Tenures == nil {
+		next.Tenures = map[string]Tenure{}
+	}
+	next.Tenures[component.Name] = tenure
+}
+
+// endTenure settles what a source or effect leaves behind. next.Tenures must be its own copy.
+func (b *Books) endTenure(next *View, c int) {
+	component := &b.Graph.Components[c]
+	tenure := next.Tenures[component.Name]
+	delete(next.Tenures, component.Name)
+	if component.Edge == shape.Source {
+		b.Losses = append(b.Losses[max(0, len(b.Losses)+1-maxLosses):], Loss{
+			Component: component.Name, Host: b.hostName(tenure.Host), Tenure: tenure.ID,
+			Epoch: next.Plan.Epoch, Time: b.Time, First: b.Senders[tenure.ID].Cursor + 1,
+		})
+		delete(b.Senders, tenure.ID)
+		return
+	}
+	outbox := b.Graph.Nodes[c].Outbox
+	flow := &b.Flows[outbox]
+	flow.Reader = 0
+	flow.Leased = flow.Leased || flow.Claimed > flow.Acked
+	for ; !component.Repeatable && flow.Acked < flow.Claimed; flow.Acked++ {
+		b.doubt(outbox, component.Name, flow.Acked+1)
+	}
+	flow.Claimed = flow.Acked
+}
+
+// LossOf returns the report on a source's ended tenure, or nil.
+func (b *Books) LossOf(tenure uint64) *Loss {
+	if i := slices.IndexFunc(b.Losses, func(l Loss) bool { return l.Tenure == tenure }); i >= 0 {
+		return &b.Losses[i]
+	}
+	return nil
+}
+
+func (b *Books) reportLoss(report *LossReport) *Rejection {
+	loss := b.LossOf(report.Tenure)
+	if loss == nil {
+		return reject(Invalid, "tenure %d has not ended, or ended long ago", report.Tenure)
+	}
+	loss.Last, loss.Exact = report.Last, true
+	return nil
+}
+
+func (b *Books) hostName(host Host) string {
+	if member := b.View.Member(host.Member); member != nil {
+		return member.Name
+	}
+	return "a removed member"
+}

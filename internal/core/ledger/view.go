@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// View is what the continuity chain adds up to at one height. Every member has one, whether
+// or not it keeps the log. A View is never modified once it is shared.
+type View struct {
+	Body     ident.Body `json:"body"`
+	Ancestor ident.Body `json:"ancestor,omitzero"`
+	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
+	Inherited uint64 `json:"inherited,omitempty"`
+	// Height counts the chain's records, and Head is the hash of the last.
+	Height uint64     `json:"height"`
+	Head   ident.Hash `json:"head"`
+
+	Members []Member `json:"members"`
+	// Former holds the keys of recently removed members, so that they can be told.
+	Former  []ident.Key `json:"former,omitempty"`
+	Holders Holders     `json:"holders"`
+	// Parting keeps the outgoing holders for one more record after a joint state. Until that is
+	// saved, a majority need not know that the joint state is over, and may wait for them.
+	Parting  []uint64 `json:"parting,omitempty"`
+	Invites  []Invite `json:"invites,omitempty"`
+	Tokens   []Token  `json:"tokens,omitempty"`
+	Settings Settings `json:"settings,omitzero"`
+
+	// Program is the hash of the deployed program, and zero before the first deploy.
+	Program ident.Hash `json:"program,omitzero"`
+	Plan    Plan       `json:"plan"`
+	Clock   Clock      `json:"clock,omitzero"`
+	// Tenures has an entry for each source and effect that is placed, by component name.
+	Tenures map[string]Tenure `json:"tenures,omitempty"`
+}
+
+// MemberID numbers a member. It is never reused.
+type MemberID uint64
+
+// Member is a host's place in one Body.
+type Member struct {
+	ID     MemberID  `json:"id"`
+	Name   string    `json:"name"`
+	Key    ident.Key `json:"key"`
+	Offers []string  `json:"offers,omitempty"`
+	// Addrs is empty for a member that can only dial out.
+	Addrs []string `json:"addrs,omitempty"`
+	// Seat is the Raft id of the member's replica, or 0. Only SeatBoot may create that replica,
+	// so a disk that lost it cannot start it again from nothing.
+	Seat     uint64 `json:"seat,omitempty"`
+	SeatBoot uint64 `json:"seat_boot,omitempty"`
+	// Retiring marks a member that is removed as soon as its seat has been handed over.
+	Retiring bool `json:"retiring,omitempty"`
+}
+
+// Storage is the capability that makes a member keep the log.
+const Storage = "storage"
+
+// Holders lists seats by role. While Outgoing is set, both it and Voters must agree.
+type Holders struct {
+	Voters   []uint64 `json:"voters"`
+	Outgoing []uint64 `json:"outgoing,omitempty"`
+	Learners []uint64 `json:"learners,omitempty"`
+}
+
+// Invite lets one host join. Secret is the hash of the secret in the code.
+type Invite struct {
+	Secret ident.Hash `json:"secret"`
+	// Expires is in the Body's time, as Unix nanoseconds.
+	Expires int64 `json:"expires"`
+}
+
+// Token lets a client in. Secret is the hash of the token's secret.
+type Token struct {
+	Name   string     `json:"name"`
+	Secret ident.Hash `json:"secret"`
+	// Role is interpreted by the API.
+	Role string `json:"role,omitempty"`
+}
+
+// Settings are the owner's choices for the whole Body.
+type Settings struct {
+	// LimitBytes bounds state and backlog together. Zero means DefaultLimitBytes.
+	LimitBytes int64 `json:"limit_bytes,omitempty"`
+	// StrictRollCall makes a restarted holder wait for every other holder.
+	StrictRollCall bool `json:"strict_roll_call,omitempty"`
+}
+
+// DefaultLimitBytes is the default bound on a Body's state and backlog.
+const DefaultLimitBytes = 4 << 30
+
+// Plan is an immutable placement of every component.
+type Plan struct {
+	Epoch uint64 `json:"epoch"`
+	// Term is the Raft term of the leader that made the plan. Steps count only in that term.
+	Term   uint64   `json:"term"`
+	Leader MemberID `json:"leader"`
+	// Program is the program that was placed. The plan is void once another is deployed.
+	Program ident.Hash `json:"program,omitzero"`
+	// Hosts are the members that were live.
+	Hosts []Host `json:"hosts"`
+	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
+	Placement []byte    `json:"placement,omitempty"`
+	Refusals  []Refusal `json:"refusals,omitempty"`
+	// Cause says why this epoch opened.
+	Cause string `json:"cause,omitempty"`
+	// Retiming is set if the Body's time starts afresh, is set back or takes a step with this epoch.
+	Retiming *Retiming `json:"retiming,omitempty"`
+}
+
+// Host is one boot of a member.
+type Host struct {
+	Member MemberID `json:"member"`
+	Boot   uint64   `json:"boot"`
+}
+
+// Refusal says why some components are not placed.
+type Refusal struct {
+	Reason     string `json:"reason"`
+	Components []int  `json:"components"`
+}
+
+// Tenure is an unbroken stay of a source or effect on one boot of one member.
+type Tenure struct {
+	// ID is the sender of the source's readings, or the reader of the effect's outbox.
+	ID   uint64 `json:"id"`
+	Host Host   `json:"host"`
+	// Wait is set if an earlier tenure left claims unconfirmed, so its lease must run out first.
+	Wait bool `json:"wait,omitempty"`
+}
+
+// HostOf returns where component c is placed.
+func (p *Plan) HostOf(c int) (Host, bool) {
+	if c >= len(p.Placement) || p.Placement[c] == 0 {
+		return Host{}, false
+	}
+	return p.Hosts[p.Placement[c]-1], true
+}
+
+// Employs reports whether any component is placed on a host.
+func (p *Plan) Employs(host Host) bool {
+	at := slices.Index(p.Hosts, host)
+	return at >= 0 && slices.Contains(p.Placement, byte(at+1))
+}
+
+// Reason returns why component c is refused.
+func (p *Plan) Reason(c int) string {
+	for _, r := range p.Refusals {
+		if slices.Contains(r.Components, c) {
+			return r.Reason
+		}
+	}
+	return ""
+}
+
+// For returns what a host may know of the view: all of it if it is a member, and otherwise only
+// enough to see that it no longer is.
+func (v *View) For(key ident.Key) *View {
+	if v.MemberByKey(key) != nil {
+		return v
+	}
+	return &View{Body: v.Body, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}
+}
+
+// Member returns the member with this id, or nil.
+func (v *View) Member(id MemberID) *Member {
+	return v.find(func(m *Member) bool { return m.ID == id })
+}
+
+// MemberByKey returns the member with this key, or nil.
+func (v *View) MemberByKey(key ident.Key) *Member {
+	return v.find(func(m *Member) bool { return m.Key == key })
+}
+
+// MemberByName returns the member with this name, or nil.
+func (v *View) MemberByName(name string) *Member {
+	return v.find(func(m *Member) bool { return m.Name == name })
+}
+
+// MemberBySeat returns the member in this seat, or nil if the seat is retired.
+func (v *View) MemberBySeat(seat uint64) *Member {
+	return v.find(func(m *Member) bool { return seat != 0 && m.Seat == seat })
+}
+
+func (v *View) find(match func(*Member) bool) *Member {
+	for i := range v.Members {
+		if match(&v.Members[i]) {
+			return &v.Members[i]
+		}
+	}
+	return nil
+}
+
+// Retired reports whether a seat was given out and has since been given up.
+func (v *View) Retired(seat uint64) bool { return seat <= v.Height && !v.Holders.Has(seat) }
+
+// Needed returns the holders whose majority is sure to be enough to elect a leader.
+func (v *View) Needed() Holders {
+	needed := v.Holders
+	if len(v.Parting) > 0 {
+		needed.Outgoing = v.Parting
+	}
+	return needed
+}
+
+// Votes reports whether a seat counts toward a majority.
+func (h Holders) Votes(seat uint64) bool {
+	return slices.Contains(h.Voters, seat) || slices.Contains(h.Outgoing, seat)
+}
+
+// Majority reports whether the seats for which present is true can decide.
+func (h Holders) Majority(present func(seat uint64) bool) bool {
+	enough := func(seats []uint64) bool {
+		count := 0
+		for _, seat := range seats {
+			if present(seat) {
+				count++
+			}
+		}
+		return 2*count > len(seats)
+	}
+	return enough(h.Voters) && (len(h.Outgoing) == 0 || enough(h.Outgoing))
+}

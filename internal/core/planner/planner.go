@@ -1,0 +1,45 @@
+// Package planner decides where components run. It is a pure function.
+package planner
+
+import "github.com/hearthnet/bodyline/internal/core/shape"
+
+// Candidate is a live member.
+type Candidate struct {
+	Name string
+	// Offers holds the capabilities that are real at present.
+	Offers []string
+	// Withdrawn and Unable give reasons, by capability and by component name.
+	Withdrawn, Unable map[string]string
+	// Capacity bounds the components placed here. Zero means no bound.
+	Capacity int
+	// Leader marks the member through which every value passes.
+	Leader bool
+	// Replica marks a member that has every component's state on its own disk.
+	Replica bool
+	// Unsteady marks a member that came back only just now, or keeps dropping out.
+	// It gets only what no steady member can run.
+	Unsteady bool
+	// Leaving marks a member that is about to stop. It gets nothing.
+	Leaving bool
+}
+
+// Refused stands for no candidate.
+const Refused = -1
+
+// Input is everything that a placement depends on.
+type Input struct {
+	Components []shape.Component
+	Candidates []Candidate
+	// Late members are in touch but cannot be given work yet. They only figure in reasons.
+	Late []Candidate
+	// Previous has, for each component, the candidate that ran it last, or Refused.
+	Previous []int
+}
+
+// Placement has an entry for each component.
+type Placement struct {
+	// On is a position in Candidates, or Refused.
+	On []int
+	// Reasons says why a component is refused, and is empty for the others.
+	Reasons []string
+}

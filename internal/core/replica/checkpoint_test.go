@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+func TestReplicasThatStartTogetherCheckpointApart(t *testing.T) {
+	const limit = 1 << 20
+	dues, outgrown := map[time.Duration]bool{}, 0
+	for boot := range uint64(50) {
+		r := &Replica{Config: Config{Boot: 2*boot + 1, CheckpointBytes: limit}, ledger: &ledger.Ledger{}}
+		r.log.reset(Position{})
+		r.log.extend(1, 1)
+		r.ledger.Index = 1
+		dues[r.pollCheckpoint(time.Hour)] = true
+		r.log.extend(1, lightStretch*limit/2)
+		if r.ledger.Index = 2; r.outgrown() {
+			outgrown++
+		}
+		if r.staggered = true; r.outgrown() {
+			t.Error("a later checkpoint comes early too")
+		}
+	}
+	if len(dues) < 40 || outgrown < 15 || outgrown > 35 {
+		t.Errorf("50 replicas are due at %d moments, and half the log is enough for %d", len(dues), outgrown)
+	}
+}
+
+func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
+	const least = 1 << 10
+	for stored, want := range map[int64]int{0: least, 2 * storedShare * least: 2 * least, 1 << 40: lightStretch * least} {
+		saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := &Replica{Config: Config{CheckpointBytes: least}, ledger: saved, checkpointer: checkpointer{staggered: true, storedBytes: stored}}
+		r.log.reset(Position{})
+		for saved.Index = 0; !r.outgrown(); saved.Index++ {
+			r.log.extend(1, 1)
+		}
+		if r.unwritten() != want {
+			t.Errorf("with %d bytes stored, a checkpoint is due after %d, not %d", stored, r.unwritten(), want)
+		}
+	}
+}

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	stdlog "log"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+const (
+	// probeInterval paces heartbeats, which are sent only while a reachable follower is behind.
+	probeInterval = 100 * time.Millisecond
+	// commitDelay is how long news of a commit waits for an entry to travel with. Nobody waits
+	// for a follower to apply values, and telling it would wake it and the leader once more.
+	commitDelay = 2 * time.Second
+)
+
+// consensus drives the Raft state machine.
+type consensus struct {
+	node *raft.RawNode
+	// leading is the term in which this replica leads, or 0.
+	leading uint64
+	floor   Position
+	// applies holds committed entries that wait for the state store.
+	applies []*pb.Message
+	// commits holds, for each follower, an append that says only how far the log is committed.
+	commits   []*pb.Message
+	commitDue time.Duration
+	// urgent is set from a continuity record's commit until the followers have been told.
+	urgent   bool
+	probeDue time.Duration
+	supplied map[uint64]supply // by seat
+}
+
+// Start joins Raft. The replica must be Sound, and its boot synced.
+func (r *Replica) Start() {
+	defer r.guard()
+	var applied uint64
+	if r.ledger != nil {
+		applied = r.ledger.Index
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.meta.seat, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
+		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,
+	})
+	r.node = node
+	r.fail(err)
+}
+
+// Started reports whether the replica takes part in Raft.
+func (r *Replica) Started() bool { return r.node != nil }
+
+// Term is the highest term that the replica has seen.
+func (r *Replica) Term() uint64 { return r.meta.term }
+
+// Leading returns the term in which this replica leads, or 0.
+func (r *Replica) Leading() uint64 { return r.leading }
+
+// Campaign starts an election, with a pre-vote.
+func (r *Replica) Campaign() {
+	defer r.guard()
+	if !r.Last().Before(r.floor) {
+		r.fail(r.node.Campaign())
+		r.noteRole()
+	}
+}
+
+// Last is the position of the last entry on disk.
+func (r *Replica) Last() Position {
+	term, _ := r.log.Term(r.log.last())
+	return Position{r.log.last(), term}
+}
+
+// SetFloor makes the replica support no candidate, itself included, whose log ends before floor.
+func (r *Replica) SetFloor(floor Position) { r.floor = floor }
+
+// Resign stops leading. Raft has no call for it, but seeing a higher term has just that effect.
+func (r *Replica) Resign() {
+	defer r.guard()
+	if r.leading != 0 {
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.leading + 1)})
+	}
+}
+
+// Propose appends a copy of an entry, and reports whether it is now in the log of this leader's term.
+// The copy is Raft's, which its documentation does not promise; a test holds it to that.
+func (r *Replica) Propose(entry []byte) (ok bool) {
+	defer r.guard()
+	return r.leading != 0 && r.node.Propose(entry) == nil
+}
+
+// Reconnected says that messages to a seat may have been lost.
+func (r *Replica) Reconnected(seat uint64) {
+	defer r.guard()
+	r.abortCopy(seat)
+	if r.leading != 0 {
+		r.node.ReportUnreachable(seat)
+		r.node.Tick()
+	}
+}
+
+func (r *Replica) step(message *pb.Message) {
+	if r.node == nil {
+		return
+	}
+	_ = r.node.Step(message) // fails only for a response from a seat that is gone
+	// Asking costs allocations, and only a vote or a newer term can change who leads.
+	if r.leading == 0 && message.GetType() == pb.MsgVoteResp || r.leading != 0 && message.GetTerm() > r.leading {
+		r.noteRole()
+	}
+}
+
+// noteRole keeps leading exact, since a proposal after an unnoticed change would be dropped.
+func (r *Replica) noteRole() {
+	status := r.node.BasicStatus()
+	leading := uint64(0)
+	if status.RaftState == raft.StateLeader {
+		leading = status.GetTerm()
+	}
+	if leading != r.leading {
+		r.leading, r.commits, r.supplied = leading, nil, map[uint64]supply{}
+		r.closeOutgoing()
+	}
+}
+
+// Advance writes, sends and applies what Raft has ready.
+func (r *Replica) Advance() {
+	defer r.guard()
+	for r.applyWaiting(); r.node != nil && r.Err() == nil && r.node.HasReady(); r.applyWaiting() {
+		for _, message := range r.node.Ready().Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.store(message)
+			case raft.LocalApplyThread:
+				r.applies = append(r.applies, message)
+			default:
+				r.send(message)
+			}
+		}
+	}
+}
+
+func (r *Replica) applyWaiting() {
+	for len(r.applies) > 0 && !r.Congested() && r.Err() == nil {
+		request := r.applies[0]
+		r.applies = slices.Delete(r.applies, 0, 1)
+		height := r.ledger.View.Height
+		for _, entry := range request.Entries {
+			r.apply(entry)
+			r.useUp(entry)
+		}
+		r.urgent = r.urgent || r.ledger.View.Height != height
+		r.respond(request.Responses)
+	}
+}
+
+func (r *Replica) apply(entry *pb.Entry) {
+	data, term, before := entry.Data, entry.GetTerm(), r.ledger.View
+	if entry.GetType() == pb.EntryConfChangeV2 {
+		data = reseatEntry(data)
+	}
+	r.ledger.Apply(entry.GetIndex(), term, data, func(result ledger.Result, rejection *ledger.Rejection) {
+		r.Owner.Applied(term, result, rejection)
+	})
+	// The ledger's verdict decides, so Raft never sees a change that it would panic on.
+	if r.ledger.View != before {
+		if change := confChange(before.Holders, r.ledger.View.Holders); change != nil {
+			r.node.ApplyConfChange(change)
+			r.noteRole()
+		}
+	}
+}
+
+func (r *Replica) send(message *pb.Message) {
+	to := message.GetTo()
+	switch message.GetType() {
+	case pb.MsgSnap:
+		r.beginCopy(to)
+		return
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		r.Owner.Voted(!message.GetReject())
+	case pb.MsgApp:
+		r.commits = slices.DeleteFunc(r.commits, func(held *pb.Message) bool { return held.GetTo() == to })
+		if len(message.Entries) == 0 && r.leading != 0 {
+			r.commits = append(r.commits, message)
+			return
+		}
+	}
+	r.transmit(message)
+}
+
+// Progress returns how much of the log each seat is known to hold. Only a leader knows.
+func (r *Replica) Progress(visit func(seat, match uint64, flowing bool)) {
+	r.node.WithProgress(func(seat uint64, _ raft.ProgressType, progress tracker.Progress) {
+		visit(seat, progress.Match, progress.State == tracker.StateReplicate)
+	})
+}
+
+func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
+	defer r.guard()
+	if r.ledger == nil {
+		return never
+	}
+	r.ledger.TidyIfDue()
+	if r.leading == 0 {
+		r.log.release(r.ledger.Index, r.ledger.Index)
+		return never
+	}
+	needed, behind, probing := r.ledger.Index, false, false
+	r.Progress(func(seat, match uint64, flowing bool) {
+		if seat != r.meta.seat && r.Owner.Reaches(seat) {
+			needed, behind, probing = min(needed, match), behind || match < r.log.last(), probing || !flowing
+		}
+	})
+	r.log.release(r.ledger.Index, needed)
+	return min(r.pollCommits(now, probing), r.pollProbe(now, behind || probing))
+}
+
+// pollCommits tells followers of commits that no entry has carried to them. Under load an entry
+// always comes first, which halves the messages.
+func (r *Replica) pollCommits(now time.Duration, probing bool) (next time.Duration) {
+	if len(r.commits) == 0 {
+		r.commitDue, r.urgent = 0, false
+		return never
+	}
+	if r.commitDue == 0 {
+		r.commitDue = now + commitDelay
+	}
+	if now < r.commitDue && !r.urgent && !probing {
+		return r.commitDue
+	}
+	for _, message := range r.commits {
+		r.transmit(message)
+	}
+	r.commits, r.commitDue, r.urgent = r.commits[:0], 0, false
+	return never
+}
+
+func (r *Replica) pollProbe(now time.Duration, needed bool) (next time.Duration) {
+	switch {
+	case !needed:
+		r.probeDue = 0
+		return never
+	case r.probeDue == 0:
+		r.probeDue = now + probeInterval
+	case now >= r.probeDue:
+		r.probeDue = now + probeInterval
+		r.node.Tick()
+		r.Advance()
+	}
+	return r.probeDue
+}
+
+// storage completes log as a raft.Storage.
+type storage struct {
+	*log
+	replica *Replica
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	m := s.replica.meta
+	var holders ledger.Holders
+	if s.replica.ledger != nil {
+		holders = s.replica.ledger.View.Holders
+	}
+	return &pb.HardState{Term: &m.term, Vote: &m.vote, Commit: &m.commit}, confState(holders), nil
+}
+
+// Snapshot only tells Raft that one exists. The copy that is sent describes itself.
+func (s storage) Snapshot() (*pb.Snapshot, error) { return snapshotOf(s.replica.ledger), nil }
+
+// quietLogger drops Raft's commentary and marks its panics as its own.
+type quietLogger struct{ *raft.DefaultLogger }
+
+type raftPanic string
+
+var quiet = quietLogger{&raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}}
+
+func (quietLogger) Infof(string, ...any)              {}
+func (quietLogger) Panic(args ...any)                 { panic(raftPanic(fmt.Sprint(args...))) }
+func (quietLogger) Panicf(format string, args ...any) { panic(raftPanic(fmt.Sprintf(format, args...))) }

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// keptBoots bounds a Chain. A witness from before all of them can be neither confirmed nor refuted.
+const keptBoots = 12
+
+// Mark is a moment in the life of a replica's disk: one boot, and a count of completed syncs.
+type Mark struct {
+	Boot  uint64 `json:"boot"`
+	Count uint64 `json:"count"`
+}
+
+// Chain is a replica's recent boots, oldest first, each with the last count that it reached.
+type Chain struct {
+	// Before is the count that the boots no longer listed had reached.
+	Before uint64 `json:"before,omitempty"`
+	Boots  []Mark `json:"boots"`
+}
+
+// Covers reports whether a disk with this history can be the one that was seen at witness.
+func (c Chain) Covers(witness Mark) bool {
+	for _, boot := range c.Boots {
+		if boot.Boot == witness.Boot {
+			return witness.Count <= boot.Count
+		}
+	}
+	return witness.Count <= c.Before
+}
+
+// Last is the current boot and its count.
+func (c Chain) Last() Mark {
+	if len(c.Boots) == 0 {
+		return Mark{Count: c.Before}
+	}
+	return c.Boots[len(c.Boots)-1]
+}
+
+// then returns the chain with one more boot.
+func (c Chain) then(boot uint64) Chain {
+	c.Boots = append(slices.Clone(c.Boots), Mark{Boot: boot, Count: c.Last().Count})
+	if len(c.Boots) > keptBoots {
+		c.Before, c.Boots = c.Boots[0].Count, c.Boots[1:]
+	}
+	return c
+}
+
+// Witness is a Mark that some member has seen of one seat.
+type Witness struct {
+	Seat uint64 `json:"seat"`
+	Mark
+}
+
+// Witnesses is what a member remembers of all seats.
+type Witnesses struct {
+	// Seen has the latest mark of each seat. After it may come marks of that seat's other boots,
+	// learnt at second hand, until a chain is found that covers them all.
+	Seen []Witness
+	// changed is set while something here is not in any write.
+	changed bool
+}
+
+// Against returns a mark which shows that a seat's boot is behind, superseded or on a second
+// branch. Marks of that boot itself are left out, since a chain in a message is soon out of date.
+func (w *Witnesses) Against(seat uint64, chain Chain) (Witness, bool) {
+	for _, seen := range w.Seen {
+		if seen.Seat == seat && seen.Boot != chain.Last().Boot && !chain.Covers(seen.Mark) {
+			return seen, true
+		}
+	}
+	return Witness{}, false
+}
+
+// Accept puts the mark of a boot that nothing is against in place of the seat's other boots'.
+// It reports whether the boot is new here.
+func (w *Witnesses) Accept(seat uint64, mark Mark) (fresh bool) {
+	fresh = w.Learn(Witness{seat, mark})
+	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.Seat == seat && seen.Boot != mark.Boot })
+	w.Note(seat, mark)
+	return fresh
+}
+
+// Learn keeps the mark of a boot that is new here, beside any others, and reports whether it was.
+func (w *Witnesses) Learn(witness Witness) (fresh bool) {
+	if slices.ContainsFunc(w.Seen, func(seen Witness) bool { return seen.Seat == witness.Seat && seen.Boot == witness.Boot }) {
+		return false
+	}
+	w.Seen, w.changed = append(w.Seen, witness), true
+	return true
+}
+
+// Note raises the count of a boot that was accepted.
+func (w *Witnesses) Note(seat uint64, mark Mark) {
+	for i := range w.Seen {
+		if seen := &w.Seen[i]; seen.Seat == seat && seen.Boot == mark.Boot && seen.Count < mark.Count {
+			seen.Count, w.changed = mark.Count, true
+		}
+	}
+}
+
+// Prune forgets the seats that a view shows to be gone for good.
+func (w *Witnesses) Prune(view *ledger.View) {
+	w.Seen = slices.DeleteFunc(w.Seen, func(witness Witness) bool { return view.Retired(witness.Seat) })
+}
+
+// Standing says whether a replica may take part.
+type Standing uint8
+
+// The standings.
+const (
+	Sound  Standing = iota
+	Copied          // its files are not the originals; the owner may vouch for them
+	Behind          // it has lost something that it had synced
+	Forked          // it met another history of its Body
+)
+
+// meta is written with every change to the log, so none of its parts can get ahead of another.
+// In particular the commit index is saved with the entries that it arrived with: without it a
+// restarted replica could fall two configurations behind and win an election that it must not.
+type meta struct {
+	seat               uint64
+	term, vote, commit uint64
+	// area is where the state is, if hasState. Otherwise it is what an earlier seat left.
+	area     byte
+	hasState bool
+	standing Standing
+	lineage  disk.Lineage
+	chain    Chain
+}
+
+func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
+	dst = wire.AppendUints(dst, ledger.FormatVersion, m.seat, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
+	dst = wire.AppendBool(dst, m.hasState)
+	dst = wire.AppendUints(dst, m.lineage.Copied, m.lineage.Behind, m.chain.Before, uint64(len(m.chain.Boots)))
+	for _, boot := range m.chain.Boots {
+		dst = wire.AppendUints(dst, boot.Boot, boot.Count)
+	}
+	dst = wire.AppendUints(dst, uint64(len(witnesses.Seen)))
+	for _, seen := range witnesses.Seen {
+		dst = wire.AppendUints(dst, seen.Seat, seen.Boot, seen.Count)
+	}
+	return dst
+}
+
+func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
+	if stored == nil {
+		return meta{}, nil
+	}
+	r := wire.NewReader(stored)
+	if format := r.Uint(); format > ledger.FormatVersion {
+		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, ledger.FormatVersion)
+	}
+	m := meta{
+		seat: r.Uint(), term: r.Uint(), vote: r.Uint(), commit: r.Uint(), area: byte(r.Uint()), standing: Standing(r.Uint()),
+		hasState: r.Bool(), lineage: disk.Lineage{Copied: r.Uint(), Behind: r.Uint()}, chain: Chain{Before: r.Uint()},
+	}
+	for range r.Count() {
+		m.chain.Boots = append(m.chain.Boots, Mark{Boot: r.Uint(), Count: r.Uint()})
+	}
+	for range r.Count() {
+		witnesses.Seen = append(witnesses.Seen, Witness{Seat: r.Uint(), Mark: Mark{Boot: r.Uint(), Count: r.Uint()}})
+	}
+	if r.Err() != nil {
+		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)
+	}
+	return m, nil
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// incoming is a copy that is filling the spare area.
+type incoming struct {
+	from, term, id uint64
+	next           uint64
+	bytes, total   int64
+	ledger         *ledger.Ledger
+}
+
+// Filling reports whether the replica lacks the state, or is too far behind to do without a copy.
+func (r *Replica) Filling() bool { return r.ledger == nil || r.incoming != nil }
+
+// Copying returns the bytes received so far of a copy, and about how many it has.
+func (r *Replica) Copying() (bytes, total int64) {
+	if r.incoming == nil {
+		return 0, 0
+	}
+	return r.incoming.bytes, max(r.incoming.total, r.incoming.bytes)
+}
+
+func (r *Replica) receivePage(from uint64, in *wire.Reader) {
+	term, id, number := in.Uint(), in.Uint(), in.Uint()
+	answer := func(ok bool, held ...byte) {
+		message := wire.AppendUints(r.Owner.Message(32+len(held)), kindPageAck, term, id, number)
+		r.Owner.SendTo(from, append(wire.AppendBool(message, ok), held...), false)
+	}
+	switch current, offer := r.incoming, (Position{id, term}); {
+	case number == 0 && !r.installing && term >= r.meta.term && r.offered.Before(offer):
+		r.offered = offer
+		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: int64(in.Uint())}
+		r.survey(r.incoming, nil, nil, answer)
+	case current == nil || current.term != term || current.id != id || number > current.next:
+		answer(false)
+	case number == current.next:
+		r.storePage(current, readPage(in), answer)
+	}
+}
+
+// survey tells the sender what earlier copies have left in the spare area, after adding the spans
+// from a key on. It reads one for each job, so that a newer copy or a stop need not wait for all.
+func (r *Replica) survey(current *incoming, from, held []byte, answer func(bool, ...byte)) {
+	state, area := r.Storage.State, spareArea(r.meta.area)
+	var found span
+	r.enqueue(func() (err error) {
+		spare := &Image{state.Snapshot(), area}
+		defer spare.Close()
+		found, _, err = spare.measure(span{from: from}, r.PageBytes)
+		return err
+	}, func() {
+		switch held = found.appendHeld(held); {
+		case r.incoming != current:
+			answer(false)
+		case found.to == nil:
+			answer(true, held...)
+		default:
+			r.survey(current, found.to, held, answer)
+		}
+	})
+}
+
+func (r *Replica) storePage(current *incoming, p page, answer func(bool, ...byte)) {
+	current.next++
+	current.bytes += int64(p.skipped + len(p.pairs))
+	state, area := r.Storage.State, spareArea(r.meta.area)
+	var copied *ledger.Ledger
+	r.enqueue(func() (err error) {
+		var changes []disk.Change
+		if p.stale != nil {
+			changes = append(changes, p.stale.deletion(area))
+		}
+		if err = state.Write(appendPage(changes, area, p.pairs)); err == nil && p.last {
+			copied, err = ledger.Open(state, area)
+		}
+		return err
+	}, func() {
+		if r.incoming == current && p.last {
+			r.offerCopy(current, copied, answer)
+		} else {
+			answer(r.incoming == current)
+		}
+	})
+}
+
+// offerCopy shows a complete copy to Raft, which takes it unless the log has caught up meanwhile.
+func (r *Replica) offerCopy(in *incoming, copied *ledger.Ledger, answer func(bool, ...byte)) {
+	in.ledger = copied
+	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.seat), Term: &in.term, Snapshot: snapshotOf(copied)})
+	r.Advance()
+	if !r.installing {
+		r.incoming = nil
+		answer(true)
+		return
+	}
+	// The leader hears of the end only after the switch, so that it does not start another copy.
+	last := &r.writes[len(r.writes)-1]
+	switched := last.then
+	last.then = func() {
+		if switched != nil {
+			switched()
+		}
+		answer(true)
+	}
+}
+
+// installCopy points the metadata at the copy, and returns what to do once that is on disk.
+func (r *Replica) installCopy() (then func()) {
+	copied, old := r.incoming.ledger, r.meta.area
+	r.installing, r.meta.area, r.meta.hasState = true, spareArea(old), true
+	// Entries that were still waiting are in the copy, and must not change Raft's holders again.
+	applies := r.applies
+	r.applies = nil
+	return func() {
+		r.abandonCheckpoints()
+		r.ledger, r.checkpoint, r.incoming, r.installing = copied, Position{copied.Index, copied.Term}, nil, false
+		for _, request := range applies {
+			r.respond(request.Responses)
+		}
+		r.log.reset(r.checkpoint)
+		state := r.Storage.State
+		r.enqueue(func() error { return state.Write([]disk.Change{clearArea(old)}) }, nil)
+	}
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+func keysIn(m testkit.Memory, area byte) testkit.Memory {
+	found := testkit.Memory{}
+	for key, value := range m {
+		if key[0] == area {
+			found[key[1:]] = value
+		}
+	}
+	return found
+}
+
+const (
+	tableKeys, valueBytes = 400, 100
+	tableBytes            = tableKeys * valueBytes
+	smallPage             = 1 << 10
+)
+
+// copyRig owns the two ends of a copy, and runs their work and messages in order.
+type copyRig struct {
+	Owner
+	*rand.Rand
+	t                *testing.T
+	source, target   testkit.Memory
+	sender, receiver *Replica
+	now              time.Duration
+	events           []func()
+	// messages is the part of the events that a broken connection loses.
+	messages []func()
+	carried  int
+}
+
+const senderSeat, receiverSeat = 1, 2
+
+func newCopyRig(t *testing.T, seed uint64) *copyRig {
+	c := &copyRig{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), source: testkit.Memory{}, target: testkit.Memory{}}
+	for key := range tableKeys {
+		c.set(2 * key)
+	}
+	c.elect(1)
+	c.restartReceiver()
+	return c
+}
+
+func (c *copyRig) Now() time.Duration   { return c.now }
+func (*copyRig) Reaches(uint64) bool    { return true }
+func (*copyRig) Message(int) []byte     { return nil }
+func (c *copyRig) Go(work, then func()) { c.events = append(c.events, work, then) }
+
+func (c *copyRig) SendTo(seat uint64, message []byte, bulk bool) {
+	c.messages = append(c.messages, func() {
+		in := wire.NewReader(message[1:])
+		if seat == senderSeat {
+			c.sender.receivePageAck(receiverSeat, &in)
+		} else {
+			c.carried += len(message)
+			c.receiver.receivePage(senderSeat, &in)
+		}
+	})
+}
+
+func (c *copyRig) replica(state testkit.Memory) *Replica {
+	return &Replica{Config: Config{Owner: c, Storage: disk.Storage{State: state}, PageBytes: smallPage}}
+}
+
+func (c *copyRig) restartReceiver() { c.receiver = c.replica(c.target) }
+
+func (c *copyRig) elect(term uint64) {
+	r := c.replica(c.source)
+	var err error
+	r.ledger, err = ledger.New(c.source, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	r.fail(err)
+	r.fail(r.ledger.BeginCheckpoint().Write(c.source))
+	r.node, err = raft.NewRawNode(&raft.Config{ID: 1, Storage: raft.NewMemoryStorage(), HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 1, Logger: quiet})
+	if r.fail(err); r.err != nil {
+		c.t.Fatal(r.err)
+	}
+	r.leading, c.sender = term, r
+}
+
+func sourceKey(key int) string { return fmt.Sprintf("\x00z%04d", key) }
+
+func (c *copyRig) set(key int) {
+	c.source[sourceKey(key)] = fmt.Appendf(nil, "%0*d", valueBytes-10, c.Uint64())
+}
+
+// change sets, adds or removes some keys.
+func (c *copyRig) change(keys int) {
+	for range keys {
+		if key := c.IntN(2 * tableKeys); c.IntN(2) == 0 {
+			c.set(key)
+		} else {
+			delete(c.source, sourceKey(key))
+		}
+	}
+}
+
+// copy begins a copy, and breaks its connection once so many bytes have crossed.
+func (c *copyRig) copy(bytes int) {
+	c.carried = 0
+	c.sender.beginCopy(receiverSeat)
+	for _, checkpointed := range c.sender.waiters {
+		checkpointed()
+	}
+	for c.sender.waiters = nil; len(c.events)+len(c.messages) > 0; {
+		queue := &c.events
+		if len(c.events) == 0 || len(c.messages) > 0 && c.IntN(2) == 0 {
+			queue = &c.messages
+		}
+		next := (*queue)[0]
+		*queue = (*queue)[1:]
+		if next(); c.carried >= bytes {
+			c.messages = nil
+			c.sender.abortCopy(receiverSeat)
+			c.receiver.abortCopy(senderSeat)
+		}
+	}
+}
+
+// finish completes a copy of want, for which at most so many bytes may cross.
+func (c *copyRig) finish(want testkit.Memory, bytes int) {
+	c.t.Helper()
+	c.copy(10 * tableBytes)
+	if len(c.sender.outgoing) > 0 || c.receiver.err != nil || !maps.EqualFunc(keysIn(c.target, 1), want, slices.Equal) {
+		c.t.Fatalf("the copy is unfinished or wrong: %v", c.receiver.err)
+	}
+	if c.carried > bytes {
+		c.t.Errorf("%d bytes crossed, of a state of %d", c.carried, tableBytes)
+	}
+}
+
+func TestABrokenCopyResumesWithItsImage(t *testing.T) {
+	c := newCopyRig(t, 1)
+	want := keysIn(c.source, 0)
+	c.copy(tableBytes * 9 / 10)
+	c.change(tableKeys)
+	c.now += resumeTime
+	if c.sender.expireCopies(); c.sender.SendingCopy() || c.sender.copiesFrom() != 0 {
+		t.Fatal("a broken copy is not sent, but must keep its log")
+	}
+	c.finish(want, tableBytes/3)
+}
+
+func TestABrokenCopyLetsGoInTheEnd(t *testing.T) {
+	c := newCopyRig(t, 1)
+	c.copy(tableBytes / 2)
+	c.now += resumeTime + 1
+	if c.sender.trimLog(); len(c.sender.outgoing) > 0 {
+		t.Fatal("the image is still open")
+	}
+}
+
+func TestABrokenCopyLetsGoThoughTheBodyIsQuiet(t *testing.T) {
+	c := newCopyRig(t, 1)
+	c.copy(tableBytes / 2)
+	c.sender.checkpoint = Position{c.sender.ledger.Index, c.sender.ledger.Term}
+	c.sender.log.reset(c.sender.checkpoint)
+	c.sender.CheckpointBytes = tableBytes
+	for next := c.now; next != never && c.now < time.Hour; next = c.sender.pollCheckpoint(c.now) {
+		c.now = next
+		for c.sender.pollCheckpoint(c.now); len(c.events) > 0; c.events = c.events[1:] {
+			c.events[0]()
+		}
+	}
+	if len(c.sender.outgoing) > 0 || c.now > 2*checkpointDelay {
+		t.Fatalf("after %v, %d images are open", c.now, len(c.sender.outgoing))
+	}
+}
+
+func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newCopyRig(t, seed)
+		c.copy(tableBytes * 9 / 10)
+		c.change(3)
+		c.elect(2)
+		c.restartReceiver()
+		c.finish(keysIn(c.source, 0), tableBytes/2)
+	}
+}
+
+func TestACopyIsExactWhateverEarlierOnesLeft(t *testing.T) {
+	for seed := range uint64(30) {
+		c := newCopyRig(t, seed)
+		for term := range uint64(3) {
+			c.copy(1 + c.IntN(tableBytes*3/2))
+			c.change(c.IntN(1 << c.IntN(12)))
+			c.elect(term + 2)
+		}
+		c.finish(keysIn(c.source, 0), 2*tableBytes)
+	}
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// ProposeReseat appends an entry whose one record changes the holders. Raft would silently blank
+// it if an earlier change were unapplied, so the caller waits for that.
+func (r *Replica) ProposeReseat(entry []byte, next ledger.Holders) (ok bool) {
+	defer r.guard()
+	change := confChange(r.ledger.View.Holders, next)
+	if r.leading == 0 || change == nil {
+		return false
+	}
+	change.Context = entry
+	return r.node.ProposeConfChange(change) == nil
+}
+
+// reseatEntry unwraps what ProposeReseat appended.
+func reseatEntry(data []byte) []byte {
+	var change pb.ConfChangeV2
+	if proto.Unmarshal(data, &change) != nil {
+		return nil
+	}
+	return change.Context
+}
+
+// confChange states a change of holders in Raft's terms, and is nil if there is none.
+func confChange(from, to ledger.Holders) *pb.ConfChangeV2 {
+	change := &pb.ConfChangeV2{}
+	if len(from.Outgoing) > 0 {
+		if len(to.Outgoing) > 0 {
+			return nil
+		}
+		return change // leaving the joint state takes an empty change
+	}
+	add := func(kind pb.ConfChangeType, seats, except []uint64) {
+		for _, seat := range seats {
+			if !slices.Contains(except, seat) {
+				change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(seat)})
+			}
+		}
+	}
+	add(pb.ConfChangeAddNode, to.Voters, from.Voters)
+	add(pb.ConfChangeAddLearnerNode, to.Learners, from.Learners)
+	add(pb.ConfChangeRemoveNode, slices.Concat(from.Voters, from.Learners), slices.Concat(to.Voters, to.Learners))
+	if len(change.Changes) == 0 {
+		return nil
+	}
+	if len(to.Outgoing) > 0 {
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	return change
+}
+
+func confState(holders ledger.Holders) *pb.ConfState {
+	state := &pb.ConfState{Voters: slices.Clone(holders.Voters), VotersOutgoing: slices.Clone(holders.Outgoing), AutoLeave: new(false)}
+	for _, seat := range holders.Learners {
+		if slices.Contains(holders.Outgoing, seat) {
+			state.LearnersNext = append(state.LearnersNext, seat)
+		} else {
+			state.Learners = append(state.Learners, seat)
+		}
+	}
+	return state
+}
+
+func snapshotOf(l *ledger.Ledger) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(l.Index), Term: new(l.Term), ConfState: confState(l.View.Holders)}}
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// The kinds of message between replicas.
+const (
+	kindRaft = iota + 1
+	kindPreVote
+	kindPage
+	kindPageAck
+	kindCommitted
+	kindLacking
+)
+
+// IsPreVote reports whether a message asks to start an election.
+func IsPreVote(message []byte) bool { return len(message) > 0 && message[0] == kindPreVote }
+
+func (r *Replica) transmit(message *pb.Message) {
+	if !r.Owner.Reaches(message.GetTo()) {
+		if r.leading != 0 {
+			r.node.ReportUnreachable(message.GetTo())
+		}
+		return
+	}
+	kind := byte(kindRaft)
+	if message.GetType() == pb.MsgPreVote {
+		kind = kindPreVote
+	}
+	r.abridge(message)
+	size := 64
+	for _, entry := range message.Entries {
+		size += 16 + len(entry.Data)
+	}
+	if size > repeatBytes && r.repeatsProbe(message) {
+		message.Entries, size = nil, repeatBytes
+	}
+	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kind), message), false)
+}
+
+// appendMessage encodes the fields that travel. Unlike protobuf, this form lets the receiver's
+// entries share the buffer that they came in.
+func appendMessage(dst []byte, m *pb.Message) []byte {
+	dst = wire.AppendUints(dst, uint64(m.GetType()), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint())
+	dst = wire.AppendUints(wire.AppendBool(dst, m.GetReject()), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		dst = wire.AppendBytes(wire.AppendUints(dst, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	return dst
+}
+
+func readMessage(from uint64, in *wire.Reader) *pb.Message {
+	// Raft wants a pointer to every number, so they are allocated together.
+	f := &struct {
+		kind                                         pb.MessageType
+		from, to, term, logTerm, index, commit, hint uint64
+		reject                                       bool
+	}{pb.MessageType(in.Small()), from, in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Bool()}
+	m := &pb.Message{
+		Type: &f.kind, From: &f.from, To: &f.to, Term: &f.term, LogTerm: &f.logTerm, Index: &f.index,
+		Commit: &f.commit, RejectHint: &f.hint, Reject: &f.reject,
+	}
+	for i := range in.Count() {
+		m.Entries = append(m.Entries, fromDisk(disk.Entry{Index: f.index + 1 + uint64(i), Term: in.Uint(), Type: uint8(in.Uint()), Data: in.Bytes()}))
+	}
+	return m
+}
+
+// Receive takes a message from the replica in a seat.
+func (r *Replica) Receive(from uint64, data []byte) {
+	if r.node == nil || r.Err() != nil {
+		return
+	}
+	defer r.guard()
+	switch in := wire.NewReader(data); in.Uint() {
+	case kindRaft, kindPreVote:
+		message := readMessage(from, &in)
+		if in.Err() == nil && message.GetType() == pb.MsgPreVote {
+			r.tellCommitted(message)
+		}
+		if in.Err() == nil && r.accepts(message) && r.restore(message) {
+			r.step(message)
+		}
+	case kindCommitted:
+		r.receiveCommitted(from, &in)
+	case kindLacking:
+		r.receiveLacking(from, &in)
+	case kindPage:
+		r.receivePage(from, &in)
+	case kindPageAck:
+		r.receivePageAck(from, &in)
+	}
+}
+
+// accepts passes only what replicas send each other, and no candidate from below the floor.
+func (r *Replica) accepts(message *pb.Message) bool {
+	if message.GetTo() != r.meta.seat || message.GetTerm() == 0 {
+		return false
+	}
+	switch message.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.floor)
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+		return true
+	}
+	return false
+}

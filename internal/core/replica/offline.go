@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// offlineBatchBytes bounds the memory that restoring or salvaging takes.
+const offlineBatchBytes = 4 << 20
+
+// Found writes a new Body's first state into empty storage. If ancestor is not nil, it visits
+// the keys and values of the Image to start from.
+func Found(storage disk.Storage, found ledger.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*ledger.View, error) {
+	if stored, _, err := storage.Log.Load(); err != nil || stored != nil {
+		return nil, errors.Join(errors.New("the storage already holds a Body"), err)
+	}
+	first, err := firstLedger(storage.State, found, now, ancestor)
+	if err != nil {
+		return nil, err
+	}
+	if err := first.BeginCheckpoint().Write(storage.State); err != nil {
+		return nil, err
+	}
+	m := meta{seat: ledger.FirstSeat, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage}
+	done := make(chan error, 1)
+	storage.Log.Append(disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true}, func(err error) { done <- err })
+	if _, _, err := storage.Log.Load(); err != nil { // waits for the append
+		return nil, err
+	}
+	return first.View, <-done
+}
+
+func firstLedger(state disk.State, found ledger.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
+	if ancestor == nil {
+		return ledger.New(state, 0, found, now)
+	}
+	var batch []disk.Change
+	var size int
+	var failed error
+	err := ancestor(func(key, value []byte) bool {
+		batch = append(batch, disk.Change{Key: append([]byte{0}, key...), Value: bytes.Clone(value)})
+		if size += len(key) + len(value); size >= offlineBatchBytes {
+			failed, batch, size = state.Write(batch), nil, 0
+		}
+		return failed == nil
+	})
+	if err = errors.Join(err, failed); err == nil {
+		err = state.Write(batch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	first, err := ledger.Open(state, 0)
+	if err != nil {
+		return nil, err
+	}
+	return first, first.Refound(found, now)
+}
+
+// Salvage returns everything that a stopped replica holds, whatever its standing. That includes
+// the entries that it never saw committed, since any of them may have been reported saved.
+// The replica itself is left as it was.
+func Salvage(storage disk.Storage) (*Image, error) {
+	stored, extents, err := storage.Log.Load()
+	if err != nil {
+		return nil, err
+	}
+	m, err := readMeta(stored, &Witnesses{})
+	if err != nil {
+		return nil, err
+	}
+	if m.seat == 0 {
+		return nil, errors.New("this host keeps no copy of the Body")
+	}
+	scratch := spareArea(m.area)
+	if err := copyArea(storage.State, m.area, scratch); err != nil {
+		return nil, err
+	}
+	salvaged, err := ledger.Open(storage.State, scratch)
+	if err != nil {
+		return nil, err
+	}
+	for len(extents) > 0 && salvaged.Index < extents[len(extents)-1].Index {
+		if err := replay(storage.Log, salvaged, extents[len(extents)-1].Index); err != nil {
+			return nil, err
+		}
+		checkpoint := salvaged.BeginCheckpoint()
+		if err := errors.Join(salvaged.Err(), checkpoint.Write(storage.State)); err != nil {
+			return nil, err
+		}
+		salvaged.EndCheckpoint(checkpoint)
+	}
+	return &Image{storage.State.Snapshot(), scratch}, nil
+}
+
+func copyArea(state disk.State, from, to byte) error {
+	source := &Image{state.Snapshot(), from}
+	defer source.Close()
+	changes := []disk.Change{clearArea(to)}
+	for resume := []byte{}; resume != nil; changes = nil {
+		pairs, next, err := source.page(span{from: resume}, offlineBatchBytes)
+		if err == nil {
+			err = state.Write(appendPage(changes, to, pairs))
+		}
+		if err != nil {
+			return err
+		}
+		resume = next
+	}
+	return nil
+}
+
+// replay applies one batch of the entries up to last.
+func replay(stored disk.Log, l *ledger.Ledger, last uint64) error {
+	entries, err := stored.Entries(l.Index+1, last+1, offlineBatchBytes)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if pb.EntryType(entry.Type) == pb.EntryConfChangeV2 {
+			entry.Data = reseatEntry(entry.Data)
+		}
+		l.Apply(entry.Index, entry.Term, entry.Data, func(ledger.Result, *ledger.Rejection) {})
+	}
+	return l.Err()
+}

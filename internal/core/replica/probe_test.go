@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// scales is an Owner that weighs the last message.
+type scales struct {
+	Owner
+	bytes int
+}
+
+func (*scales) Reaches(uint64) bool                       { return true }
+func (*scales) Message(int) []byte                        { return nil }
+func (s *scales) SendTo(_ uint64, message []byte, _ bool) { s.bytes = len(message) }
+
+func TestARepeatedProbeGoesWithoutItsEntries(t *testing.T) {
+	link := &scales{}
+	r := &Replica{Config: Config{Owner: link}}
+	r.log.reset(Position{})
+	node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: storage{&r.log, r}, Logger: quiet, HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{2}}))
+	r.node, r.leading = node, 3
+	for i, probe := range []struct {
+		index, term uint64
+		whole       bool
+	}{{7, 3, true}, {7, 3, false}, {7, 3, false}, {5, 3, true}, {5, 4, true}} {
+		entries := []*pb.Entry{{Data: make([]byte, 1<<20)}}
+		r.transmit(&pb.Message{Type: pb.MsgApp.Enum(), To: new(uint64(2)), Term: &probe.term, Index: &probe.index, Entries: entries})
+		if link.bytes > 1<<20 != probe.whole {
+			t.Errorf("probe %d took %d bytes", i, link.bytes)
+		}
+	}
+}

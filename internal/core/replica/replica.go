@@ -1,0 +1,271 @@
+// Package replica keeps one member's copy of a Body's log and ledger: Raft, its disk, checkpoints,
+// copies of the state for replicas that are far behind, and the evidence that the disk is sound.
+//
+// Raft is never ticked toward an election. Package body decides when to campaign and when to
+// resign from what it knows of the other members, so an idle replica does nothing at all.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Owner is the member that a Replica belongs to. All calls are on its loop, except Post.
+type Owner interface {
+	Now() time.Duration
+	Go(work, then func())
+	Post(f func())
+	// Reaches reports whether the member in a seat takes Raft messages at present.
+	Reaches(seat uint64) bool
+	// Message returns a buffer that starts a message to another replica, and SendTo sends it.
+	Message(size int) []byte
+	SendTo(seat uint64, message []byte, bulk bool)
+	// Applied is called with the verdict on each committed record, in order.
+	Applied(term uint64, result ledger.Result, rejection *ledger.Rejection)
+	// Voted says that this replica answered a candidate, and whether it agreed.
+	Voted(granted bool)
+}
+
+// Config is what a Replica needs.
+type Config struct {
+	Owner     Owner
+	Storage   disk.Storage
+	Boot      uint64
+	Witnesses *Witnesses
+
+	CheckpointBytes, KeptLogBytes, PageBytes int
+	// AppendBytes of entries at most share a message.
+	AppendBytes int
+	// StockBytes of each member's pieces at most wait for their entries.
+	StockBytes int
+}
+
+// witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.
+const witnessDelay = time.Second
+
+// Replica is one member's stored share of a Body.
+type Replica struct {
+	Config
+	meta meta
+	// copied is set if this boot found the files not to be the originals.
+	copied bool
+	// synced is this boot's count of the last write that completed, or 0 before the first.
+	synced uint64
+	log    log
+	writes []write
+	// witnessDue is when unsaved witnesses are written on their own, or 0.
+	witnessDue time.Duration
+
+	// ledger is nil until the replica has state of its own.
+	ledger *ledger.Ledger
+	checkpointer
+	consensus
+	copier
+	// appended has, by seat, the index and the leader's term of the last large append.
+	appended map[uint64]Position
+	stock    stock
+
+	err error
+}
+
+// Open loads a replica and records this boot. It takes no part in Raft until Start.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{Config: config, log: log{disk: config.Storage.Log}}
+	stored, extents, err := r.Storage.Log.Load()
+	if err == nil {
+		r.meta, err = readMeta(stored, r.Witnesses)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.log.reset(Position{})
+	if r.meta.seat == 0 {
+		return r, nil
+	}
+	if r.meta.standing == Sound && r.meta.lineage.Behind != r.Storage.Lineage.Behind {
+		r.meta.standing = Behind
+	}
+	r.copied = r.meta.lineage.Copied != r.Storage.Lineage.Copied
+	if r.Standing() == Sound {
+		if err := r.load(extents); err != nil {
+			return nil, err
+		}
+	}
+	r.meta.chain = r.meta.chain.then(r.Boot)
+	r.write(disk.Batch{}, nil)
+	return r, nil
+}
+
+func (r *Replica) load(extents []disk.Extent) (err error) {
+	if r.meta.hasState {
+		if r.ledger, err = ledger.Open(r.Storage.State, r.meta.area); err != nil {
+			return err
+		}
+		r.checkpoint = Position{r.ledger.Index, r.ledger.Term}
+	}
+	if err := r.log.load(extents, r.checkpoint); err != nil {
+		return err
+	}
+	// A commit index is written only with entries, so a checkpoint can be ahead of it.
+	r.meta.commit = max(r.meta.commit, r.checkpoint.Index)
+	if r.meta.commit > r.log.last() {
+		return fmt.Errorf("%w: the log lacks committed entries", disk.ErrDamaged)
+	}
+	// The roll call must ask the holders that this disk knows of. Earlier ones may have left for good.
+	for r.ledger != nil && r.ledger.Index < r.meta.commit && r.unwritten() < r.mostUnwritten() {
+		if err := replay(r.Storage.Log, r.ledger, r.meta.commit); err != nil {
+			return err
+		}
+		r.ledger.Tidy()
+	}
+	return nil
+}
+
+// Seat is the Raft id that this disk holds, or 0.
+func (r *Replica) Seat() uint64 { return r.meta.seat }
+
+// Standing says whether the replica in Seat may take part.
+func (r *Replica) Standing() Standing {
+	if r.meta.standing == Sound && r.copied {
+		return Copied
+	}
+	return r.meta.standing
+}
+
+// Synced is the count that may be announced: that of the last completed write of this boot.
+func (r *Replica) Synced() uint64 { return r.synced }
+
+// Chain is the replica's history up to Synced. It is complete once Synced is not 0.
+func (r *Replica) Chain() Chain {
+	chain := Chain{Before: r.meta.chain.Before, Boots: append([]Mark(nil), r.meta.chain.Boots...)}
+	if n := len(chain.Boots); n > 0 {
+		chain.Boots[n-1].Count = r.synced
+	}
+	return chain
+}
+
+// Covers reports whether all that a peer remembers of this seat fits this disk.
+func (r *Replica) Covers(seen []Witness) bool {
+	return !slices.ContainsFunc(seen, func(witness Witness) bool { return witness.Seat == r.meta.seat && !r.meta.chain.Covers(witness.Mark) })
+}
+
+// SaveWitnesses has what is remembered of peers written now, and returns the count that Synced
+// reaches once that is done.
+func (r *Replica) SaveWitnesses() uint64 {
+	if r.meta.seat == 0 {
+		return 0
+	}
+	if r.Witnesses.changed {
+		r.write(disk.Batch{}, nil)
+	}
+	return r.meta.chain.Last().Count
+}
+
+// Ledger is the saved state, or nil while the replica has none that it can trust.
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Condemn takes the replica out of Raft for good, and calls then once that is on disk.
+func (r *Replica) Condemn(standing Standing, then func()) {
+	r.halt()
+	r.meta.standing = standing
+	if errors.Is(r.err, ErrContradicted) || errors.Is(r.err, ErrForked) {
+		r.err = nil // the disk itself works
+	}
+	r.write(disk.Batch{}, then)
+}
+
+// Vouch accepts copied files as this replica's own, from the next start on.
+func (r *Replica) Vouch(then func()) {
+	r.meta.lineage.Copied = r.Storage.Lineage.Copied
+	r.write(disk.Batch{}, then)
+}
+
+// Take starts over, empty, in a new seat. The old state stays until a copy has replaced it.
+func (r *Replica) Take(seat uint64) {
+	r.halt()
+	count := r.meta.chain.Last().Count
+	r.meta = meta{seat: seat, area: r.meta.area, lineage: r.Storage.Lineage, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
+	r.synced, r.checkpoint, r.copied = 0, Position{}, false
+	r.log.reset(Position{})
+	r.write(disk.Batch{Reset: true}, nil)
+}
+
+// halt stops all work that is under way, and makes its callbacks do nothing.
+func (r *Replica) halt() {
+	r.closeCopies()
+	for i := range r.writes {
+		r.writes[i] = write{began: r.writes[i].began}
+	}
+	r.ledger, r.consensus = nil, consensus{}
+	r.abandonCheckpoints()
+}
+
+// Close releases what the replica holds open.
+func (r *Replica) Close() {
+	r.halt()
+	r.fail(errors.New("the replica is closed"))
+}
+
+// Err is the first failure. The replica is unusable after it.
+func (r *Replica) Err() error {
+	if r.err == nil && r.ledger != nil {
+		return r.ledger.Err()
+	}
+	return r.err
+}
+
+func (r *Replica) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Raft reports by panicking that this log cannot be reconciled with a peer's.
+var (
+	ErrContradicted = errors.New("the log contradicts what a peer knows of it")
+	ErrForked       = errors.New("a peer has committed another entry at the same position")
+)
+
+// guard is deferred around calls into Raft.
+func (r *Replica) guard() {
+	switch cause := recover(); {
+	case cause == nil:
+	case r.log.err != nil:
+		r.fail(r.log.err)
+	default:
+		text, ok := cause.(raftPanic)
+		if !ok {
+			panic(cause)
+		}
+		if strings.Contains(string(text), "conflict with committed entry") {
+			r.fail(ErrForked)
+		}
+		r.fail(fmt.Errorf("%w: %s", ErrContradicted, text))
+	}
+}
+
+// Poll does what is due, and returns when it should be called again at the latest.
+func (r *Replica) Poll(now time.Duration) (next time.Duration) {
+	next = min(r.pollConsensus(now), r.pollCheckpoint(now), r.stock.poll(now))
+	switch {
+	case !r.Witnesses.changed || r.meta.seat == 0:
+		r.witnessDue = 0
+	case r.witnessDue != 0 && now >= r.witnessDue:
+		r.write(disk.Batch{}, nil)
+	case r.witnessDue == 0:
+		r.witnessDue = now + witnessDelay
+	}
+	if r.witnessDue != 0 {
+		next = min(next, r.witnessDue)
+	}
+	return next
+}
+
+// never is a time that does not come.
+const never = time.Duration(1<<63 - 1)

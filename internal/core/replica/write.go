@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+)
+
+// write is a batch on its way to the disk, with everything that must wait for it.
+type write struct {
+	began     time.Duration
+	count     uint64
+	then      func()
+	entries   []*pb.Entry
+	responses []*pb.Message
+}
+
+// write saves the metadata as it stands, together with batch.
+func (r *Replica) write(batch disk.Batch, then func()) *write {
+	if len(r.meta.chain.Boots) == 0 {
+		r.meta.chain = r.meta.chain.then(r.Boot)
+	}
+	boot := &r.meta.chain.Boots[len(r.meta.chain.Boots)-1]
+	boot.Count++
+	batch.Meta = r.meta.append(make([]byte, 0, 160), r.Witnesses)
+	r.Witnesses.changed, r.witnessDue = false, 0
+	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, then: then})
+	r.Storage.Log.Append(batch, func(err error) {
+		r.log.finished.Add(1)
+		r.Owner.Post(func() { r.written(err) })
+	})
+	return &r.writes[len(r.writes)-1]
+}
+
+func (r *Replica) written(err error) {
+	w := r.writes[0]
+	r.writes = slices.Delete(r.writes, 0, 1)
+	r.log.finished.Add(-1)
+	if r.fail(err); r.err != nil {
+		return
+	}
+	defer r.guard()
+	r.synced = max(r.synced, w.count)
+	if w.then != nil {
+		w.then()
+	}
+	r.log.append(w.entries)
+	r.respond(w.responses)
+}
+
+// Stalled reports for how long the oldest write has been waiting for the disk. One that only
+// waits for a busy loop to hear of it does not count.
+func (r *Replica) Stalled(now time.Duration) time.Duration {
+	if waiting := r.writes[r.log.finished.Load():]; len(waiting) > 0 {
+		return now - waiting[0].began
+	}
+	return 0
+}
+
+// store carries out Raft's request to write.
+func (r *Replica) store(request *pb.Message) {
+	voted := false
+	if request.Term != nil {
+		voted = request.GetTerm() != r.meta.term || request.GetVote() != r.meta.vote
+		r.meta.term, r.meta.vote, r.meta.commit = request.GetTerm(), request.GetVote(), request.GetCommit()
+	}
+	switch {
+	case voted || len(request.Entries) > 0 || request.Snapshot != nil:
+		batch := disk.Batch{Entries: toDisk(request.Entries), Reset: request.Snapshot != nil}
+		var then func()
+		if batch.Reset {
+			then = r.installCopy()
+		}
+		w := r.write(batch, then)
+		w.entries, w.responses = request.Entries, request.Responses
+	case len(r.writes) > 0:
+		// There is nothing new to sync, but the responses may speak of earlier writes.
+		last := &r.writes[len(r.writes)-1]
+		last.responses = append(last.responses, request.Responses...)
+	default:
+		r.respond(request.Responses)
+	}
+}
+
+func (r *Replica) respond(responses []*pb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == r.meta.seat {
+			r.step(response)
+		} else {
+			r.send(response)
+		}
+	}
+}

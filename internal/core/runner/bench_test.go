@@ -1,0 +1,115 @@
+package runner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// alone is a Runner that has all of a program, and a Link that saves each step at once.
+type alone struct {
+	Link
+	runner *Runner
+	feeds  map[int]uint64 // by stream
+	record []byte
+}
+
+func (a *alone) Open(feed uint64, stream int, _ uint64, _ int) { a.feeds[stream] = feed }
+func (a *alone) Credit(uint64, int)                            {}
+func (a *alone) Now() time.Duration                            { return 0 }
+
+func (a *alone) Step(step *ledger.Step) int {
+	a.record = step.Append(a.record[:0])
+	return len(a.record)
+}
+
+// run gives the Runner a chunk for each of some streams, and runs it until they are through.
+func (a *alone) run(b testing.TB, wave []streamChunk) {
+	r := a.runner
+	for _, c := range wave {
+		feed := a.feeds[c.stream]
+		if c.First = r.feeds[feed].last() + 1; r.Feed(feed, c.Chunk) != nil {
+			b.Fatal("the feed broke")
+		}
+	}
+	for r.Ready(0) {
+		r.Round(0)
+		r.Saved(r.steps, 0)
+	}
+}
+
+type streamChunk struct {
+	stream int
+	ledger.Chunk
+}
+
+// BenchmarkInput times an input's way through a whole program. With many Bodies, each wave finds
+// its components and state out of the cache.
+func BenchmarkInput(b *testing.B) {
+	for _, shape := range []workload.Shape{workload.Reference, workload.Mixed} {
+		for _, load := range []struct{ bodies, wave int }{{1, 1000}, {60, 100}} {
+			b.Run(fmt.Sprintf("%s/bodies=%d", shape, load.bodies), func(b *testing.B) {
+				bodies, waves := manyAlone(b, shape, load.bodies, load.wave)
+				for _, a := range bodies {
+					for _, wave := range waves {
+						a.run(b, wave)
+					}
+				}
+				runtime.GC()
+				b.ReportAllocs()
+				b.ResetTimer()
+				for i := 0; i*load.wave < b.N; i++ {
+					bodies[i%len(bodies)].run(b, waves[i%len(waves)])
+				}
+			})
+		}
+	}
+}
+
+func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*alone, waves [][]streamChunk) {
+	w := newWorld(b, 1, Config{CacheBytes: 8 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})
+	generated, err := workload.Generate(shape, 1, 0)
+	w.must(err)
+	compiled, err := program.Compile("bench.hcl", []byte(generated.Source()), kinds.Builtin(), nil)
+	w.must(err)
+	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: compiled}})
+	w.config.Instances = program.Load(compiled, kinds.Builtin())
+	w.replan(1)
+	for seed := range 101 {
+		waves = append(waves, drawWave(w, generated, seed, size))
+	}
+	for range count {
+		a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
+		config.Link, config.Instances = a, program.Load(compiled, kinds.Builtin())
+		a.runner, err = New(config, AppendStart(nil, w.saved, config.Host, false))
+		w.must(err)
+		bodies = append(bodies, a)
+	}
+	return bodies, waves
+}
+
+func drawWave(w *world, generated *workload.Program, seed, size int) (wave []streamChunk) {
+	random, values := rand.NewPCG(uint64(seed), 1), map[int][]byte{}
+	position := func(input int) int { c, _ := w.saved.Graph.Index(generated.Components[input].Name); return c }
+	for n := range size {
+		input := generated.Pick(random.Uint64())
+		v := generated.Value(input, 0, int64(seed*size+n))
+		data, err := w.config.Instances[position(input)].Inbox.FromJSON(nil, v.AppendJSON(nil))
+		w.must(err)
+		values[input] = wire.AppendBytes(values[input], data)
+	}
+	for _, input := range generated.Inputs {
+		if graph := w.saved.Graph; values[input] != nil {
+			wave = append(wave, streamChunk{graph.Edges[graph.Nodes[position(input)].In].Stream, ledger.Chunk{Values: values[input]}})
+		}
+	}
+	return wave
+}

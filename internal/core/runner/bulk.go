@@ -1,0 +1,168 @@
+package runner
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// A step with something large in it is slow to save, and a Runner's steps are saved in order. So
+// the components that made it, and those after them here, get a step of their own, which is shipped
+// on the side. They stand still until it is in the log, and nothing that the others do depends on it.
+
+// quoteClue is how much of a value's beginning is searched for.
+const quoteClue = 64
+
+// largeValue is a fed value as the log has it.
+type largeValue struct {
+	seq  uint64
+	data []byte
+}
+
+// shipper follows the steps that go to Link.Ship.
+type shipper struct {
+	// bulky holds the units that have made something large in this round.
+	bulky []*unit
+	// shipments are on their way to the log, and landed ones wait there to be saved.
+	shipments, landed []shipment
+	shippedBytes      int
+	// deferred holds the units that wait for shippedBytes to fall before they make more.
+	deferred []*unit
+}
+
+type shipment struct {
+	stopped map[*unit]bool
+	cells   []*cell
+	bytes   int
+}
+
+// admitBulk follows a call that has made something large. If too much of that is on its way, it stops
+// the unit and returns false, and the call must be made again later.
+func (r *Runner) admitBulk(u *unit) bool {
+	if !r.mayShip() {
+		u.stop()
+		r.deferred = append(r.deferred, u)
+		return false
+	}
+	r.bulky = append(r.bulky, u)
+	return true
+}
+
+func (u *unit) stop() {
+	u.stops++
+	u.runner.lull(u)
+}
+
+func (u *unit) goOn() {
+	u.stops--
+	u.unpark()
+	u.runner.wake(u)
+}
+
+// setBulkAside takes the bulky components' work out of the draft, and returns it as a step's record.
+func (r *Runner) setBulkAside() []ledger.Span {
+	stopped, aside := r.downstream(r.bulky), []*unit(nil)
+	r.touched = slices.DeleteFunc(r.touched, func(u *unit) bool {
+		if stopped[u] {
+			aside = append(aside, u)
+		}
+		return stopped[u]
+	})
+	quotable, cells := r.quotable(aside), []*cell(nil)
+	for _, u := range aside {
+		cells = append(cells, u.dirtyCells...)
+	}
+	for _, c := range cells {
+		c.shipments++
+	}
+	record := r.compose(aside).Append(nil)
+	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, cells, len(record)}), r.shippedBytes+len(record)
+	for u := range stopped {
+		u.stop()
+	}
+	return quote(nil, record, quotable)
+}
+
+// downstream returns some units, and all that they feed without leaving this Runner.
+func (r *Runner) downstream(from []*unit) map[*unit]bool {
+	found := map[*unit]bool{}
+	for from = slices.Clone(from); len(from) > 0; from = from[1:] {
+		if u := from[0]; u != nil && u.instance.Err == nil && !found[u] {
+			found[u] = true
+			for _, w := range u.outlets {
+				for _, edge := range r.graph.Streams[w.stream].Readers {
+					from = append(from, r.units[r.graph.Edges[edge].Reader])
+				}
+			}
+		}
+	}
+	return found
+}
+
+// quotable returns the large values that some units have taken from the log in this round.
+func (r *Runner) quotable(units []*unit) (spans []ledger.Span) {
+	for _, u := range units {
+		for _, in := range u.takenFrom {
+			for _, v := range in.window.large {
+				if in.cursor-uint64(in.taken) < v.seq && v.seq <= in.cursor {
+					spans = append(spans, ledger.Span{Data: v.data, Quote: ledger.Quote{Epoch: r.Plan.Epoch, Stream: in.window.stream, Seq: v.seq}})
+				}
+			}
+		}
+	}
+	return spans
+}
+
+// quote appends a record to spans, and names the values that it only passes on instead of repeating them.
+func quote(spans []ledger.Span, record []byte, values []ledger.Span) []ledger.Span {
+	for i, v := range values {
+		at := bytes.Index(record, v.Data[:min(len(v.Data), quoteClue)])
+		if at >= 0 && bytes.HasPrefix(record[at:], v.Data) {
+			spans = append(quote(spans, record[:at], values[i+1:]), v)
+			return quote(spans, record[at+len(v.Data):], values)
+		}
+	}
+	if len(record) == 0 {
+		return spans
+	}
+	return append(spans, ledger.Span{Data: record})
+}
+
+// Landed says that the oldest step that went to Link.Ship is in the leader's log, so later ones follow it.
+func (r *Runner) Landed() {
+	if len(r.shipments) == 0 {
+		return
+	}
+	s := r.shipments[0]
+	r.shipments, r.landed, r.shippedBytes = r.shipments[1:], append(r.landed, s), r.shippedBytes-s.bytes
+	for u := range s.stopped {
+		u.goOn()
+	}
+	r.resumeDeferred()
+}
+
+// Shipped says that the oldest step that has landed is saved, by the given log index.
+func (r *Runner) Shipped(index uint64) {
+	if len(r.landed) == 0 {
+		return
+	}
+	for _, c := range r.landed[0].cells {
+		c.shipments--
+	}
+	r.landed[0], r.landed = shipment{}, r.landed[1:]
+	r.readFloor = max(r.readFloor, index) // its keys may leave the cache from now on
+}
+
+// resumeDeferred lets one unit try again, if there is room. The next follows after a round.
+func (r *Runner) resumeDeferred() {
+	for len(r.deferred) > 0 && r.mayShip() {
+		u := r.deferred[0]
+		r.deferred = r.deferred[1:]
+		if u.goOn(); u.mayRun() {
+			return
+		}
+	}
+}
+
+func (r *Runner) mayShip() bool { return r.shippedBytes < 2*r.UnsavedBytes }

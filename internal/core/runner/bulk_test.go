@@ -1,0 +1,156 @@
+package runner
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// startBulk runs a program on one host, for which anything over 100 bytes is large.
+func startBulk(t *testing.T, source string) *world {
+	registry := kinds.Builtin()
+	compiled, err := program.Compile("test.hcl", []byte(source), registry, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := newWorld(t, 1, Config{CacheBytes: 1 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1000, LargeBytes: 100})
+	w.deploy(compiled, program.Load(compiled, registry), 1)
+	return w
+}
+
+// withholdBulk runs everything but the shipments, and returns how many are waiting.
+func (w *world) withholdBulk() int {
+	s := w.sites[0]
+	var withheld []func()
+	for range 50 {
+		withheld, s.aside = append(withheld, s.aside...), nil
+		pass(&s.up, len(s.up))
+		w.save(w.last())
+		s.pump()
+		pass(&s.down, len(s.down))
+		s.Round(w.now)
+	}
+	s.aside = append(withheld, s.aside...)
+	return len(s.shipments)
+}
+
+func TestABranchGoesOnWhileItsNeighboursBulkIsUnsaved(t *testing.T) {
+	source := `input "in" { type = bool }
+output "small" { from = in }`
+	const branches = 10
+	for i := range branches {
+		source += fmt.Sprintf("\nmap \"grow%d\" {\nfrom = in\nto = value ? %q : \"\"\n}\noutput \"large%[1]d\" { from = grow%[1]d }", i, strings.Repeat("x", 500))
+	}
+	w := startBulk(t, source)
+	for sent := range 3 {
+		w.send([]byte{1})
+		if w.withholdBulk() == 0 || len(w.outbox("small")) != sent+1 || len(w.outbox("large0")) != 0 {
+			t.Fatalf("of %d values, %d came out small and %d large", sent+1, len(w.outbox("small")), len(w.outbox("large0")))
+		}
+	}
+	w.settle()
+	for i := range branches {
+		if got := len(w.outbox(fmt.Sprint("large", i))); got != 3 {
+			t.Errorf("%d of 3 values came out of branch %d", got, i)
+		}
+	}
+}
+
+func TestUnsavedBulkIsBounded(t *testing.T) {
+	source := `input "in" { type = int }`
+	for i := range 20 {
+		source += fmt.Sprintf("\nfold \"keep%d\" {\nfrom = in\nstart = \"\"\nnext = value == %[1]d ? %q : state\nemit = 0\n}", i, strings.Repeat("x", 500))
+	}
+	w := startBulk(t, source)
+	for i := range 20 {
+		w.send(wire.AppendInt(nil, int64(i)))
+		w.withholdBulk()
+	}
+	if s := w.sites[0]; s.shippedBytes > 3*s.UnsavedBytes {
+		t.Errorf("%d bytes are unsaved", s.shippedBytes)
+	}
+	w.settle()
+	for c := 1; c <= 20; c++ {
+		if w.saved.Accounts[c].Bytes < 500 {
+			t.Errorf("%s never got to store its text", w.saved.Graph.Components[c].Name)
+		}
+	}
+}
+
+func TestAStepNamesTheLargeValuesThatItPassesOn(t *testing.T) {
+	w := startBulk(t, `input "in" { type = bytes }
+output "left" { from = in }
+output "right" { from = in }`)
+	value := wire.AppendBytes(nil, bytes.Repeat([]byte("large "), 50))
+	// Its length is spelled in a needless third byte, so the log's form of it is not the step's.
+	odd := slices.Concat([]byte{value[0], value[1] | 0x80, 0}, value[2:])
+	w.send(value, odd)
+	w.settle()
+	for _, name := range []string{"left", "right"} {
+		if got := w.outbox(name); len(got) != 2 || !bytes.Equal(got[0], value) || !bytes.Equal(got[1], value) {
+			t.Errorf("%s got %q", name, got)
+		}
+	}
+	if w.quoted < 2*len(value) {
+		t.Errorf("only %d bytes were named", w.quoted)
+	}
+}
+
+// startLargeState runs a fold whose state is bulk, on a site that caches nothing it need not.
+func startLargeState(t *testing.T) (*world, *site) {
+	w := startBulk(t, fmt.Sprintf(`input "in" { type = int }
+fold "keep" {
+  from  = in
+  start = ""
+  next  = %q
+  emit  = 0
+}`, strings.Repeat("x", 500)))
+	s := w.sites[0]
+	s.CacheBytes = 1
+	return w, s
+}
+
+func TestAKeyStaysCachedWhileItsShipmentIsUnsaved(t *testing.T) {
+	w, s := startLargeState(t)
+	for range 3 {
+		w.send([]byte{0})
+		w.withholdBulk()
+	}
+	if len(s.shipments) != 1 || len(s.units[1].cells) != 1 {
+		t.Errorf("with %d shipments unsaved, %d keys are cached", len(s.shipments), len(s.units[1].cells))
+	}
+}
+
+func TestAComponentGoesOnOnceItsShipmentIsInTheLogAndKeepsItsKeyUntilThatIsSaved(t *testing.T) {
+	w, s := startLargeState(t)
+	w.send([]byte{0})
+	w.withholdBulk()
+	pass(&s.aside, len(s.aside))
+	pass(&s.down, len(s.down))
+	keep := s.units[1]
+	s.evict()
+	if s.evict(); !keep.mayRun() || len(keep.cells) != 1 {
+		t.Errorf("before it is saved, mayRun is %v and %d keys are cached", keep.mayRun(), len(keep.cells))
+	}
+	w.settle()
+	if s.evict(); len(keep.cells) != 0 {
+		t.Error("the key stays pinned")
+	}
+}
+
+func TestAFirstTurnThatMakesBulkIsNotCutShortByTheFirstQuota(t *testing.T) {
+	const values = 10 * firstQuota
+	h := startFar(t, fmt.Sprintf("map \"grow\" {\nfrom = in\nto = %q\n}", strings.Repeat("x", 100)), 1<<20)
+	h.LargeBytes, h.units[0].quota = 50, values
+	h.feed(values)
+	h.Round(0)
+	if took := h.units[1].inlets[0].cursor; took != values || len(h.shipments) != 1 {
+		t.Errorf("%d shipments hold %d of %d values", len(h.shipments), took, values)
+	}
+}

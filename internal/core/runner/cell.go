@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const (
+	// cellOverhead is about what a cached key costs beyond its stored bytes.
+	cellOverhead = 192
+	// State of up to packedBytes is decoded for each use. Larger state stays decoded.
+	packedBytes = 256
+	roomBytes   = 48
+)
+
+// cell is one cached key of a component's state. It may record that the key is absent.
+//
+// Most cells are one object, which a call finds in one trip to memory and the collector need not
+// look beyond: the key and the stored form are in its own room.
+type cell struct {
+	room [roomBytes]byte
+	content
+	// seen is the last round in which a call used the cell.
+	seen uint64
+	// The cell stays in memory until the step that last wrote it is saved.
+	step uint64
+	unit *unit
+	key  string
+	// stored is the key's share of the component's bytes as of the last step.
+	stored int32
+	// shipments counts the unsaved ones that have written it.
+	shipments uint16
+	dirty     bool
+	used      bool
+}
+
+// content is what a call can change in a cell.
+type content struct {
+	value   component.Value
+	present bool
+	// packed is set if value is not the state but the bytes of its stored form.
+	packed bool
+}
+
+func newCell(u *unit, key string) *cell {
+	c := &cell{unit: u, used: true, seen: u.runner.rounds}
+	if len(key) <= roomBytes {
+		c.key = value.Bytes(append(c.room[:0], key...)).Text()
+	} else {
+		c.key = strings.Clone(key)
+	}
+	return c
+}
+
+func (c *cell) weight() int { return cellOverhead + max(int(c.stored), len(c.key)) }
+
+func (c *cell) load() component.Value {
+	if c.packed {
+		return c.decode(c.unit.arena(), c.value.Bytes())
+	}
+	return c.value
+}
+
+// appendStored gives the stored form of what a call has stored. Its first byte keeps it from being empty.
+func (c *cell) appendStored(dst []byte) []byte {
+	return c.unit.instance.State.Append(append(dst, 1), c.value)
+}
+
+// settle lets go of the arena and the messages that a new value came from.
+func (c *cell) settle(stored []byte) {
+	if len(stored) > packedBytes && !c.unit.aliases {
+		c.value = c.value.Keep()
+	} else {
+		c.hold(stored)
+	}
+}
+
+// hold sets the cell from a stored form.
+func (c *cell) hold(stored []byte) {
+	switch room := c.room[min(len(c.key), roomBytes):]; {
+	case len(stored) <= len(room) && !c.unit.aliases: // no text that was read from the room is still about
+		stored = append(room[:0], stored...)
+	case len(stored) <= packedBytes || c.unit.aliases:
+		stored = bytes.Clone(stored)
+	}
+	if len(stored) <= packedBytes {
+		c.content = content{value: value.Bytes(stored), present: true, packed: true}
+	} else {
+		c.content = content{value: c.decode(nil, stored), present: true}
+	}
+}
+
+func (c *cell) decode(arena *value.Arena, stored []byte) component.Value {
+	u := c.unit
+	v, err := u.instance.State.DecodeIn(arena, stored[1:])
+	if err != nil {
+		// Going on as if the key were absent would give wrong answers.
+		panic(fmt.Sprintf("the saved state of %s does not have its type: %v", u.runner.graph.Components[u.index].Name, err))
+	}
+	return v
+}

@@ -1,0 +1,370 @@
+package runner
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// memory is a disk.State without snapshots.
+type memory struct {
+	disk.State
+	pairs map[string][]byte
+}
+
+func (m memory) Get(key []byte) ([]byte, error) { return bytes.Clone(m.pairs[string(key)]), nil }
+
+func (m memory) between(lo, hi []byte) (keys []string) {
+	for key := range m.pairs {
+		if key >= string(lo) && key < string(hi) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (m memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
+	for _, key := range m.between(lo, hi) {
+		if !visit([]byte(key), m.pairs[key]) {
+			break
+		}
+	}
+	return nil
+}
+
+func (m memory) Write(changes []disk.Change) error {
+	for _, c := range changes {
+		if delete(m.pairs, string(c.Key)); c.Value != nil {
+			m.pairs[string(c.Key)] = bytes.Clone(c.Value)
+		}
+		if c.End != nil {
+			for _, key := range m.between(c.Key, c.End) {
+				delete(m.pairs, key)
+			}
+		}
+	}
+	return nil
+}
+
+// world is a leader with a real ledger and tip, a replica that lags, and runners on slow lines.
+type world struct {
+	testing.TB
+	random *rand.Rand
+	config Config
+	now    int64
+	clock  time.Duration
+
+	disk           memory
+	saved, replica *ledger.Ledger
+	tip            *ledger.Tip
+	// log holds the record at each index from 2 on, saved or not.
+	log        []proposal
+	checkpoint *ledger.Checkpoint
+	written    bool
+
+	sender uint64
+	sites  []*site
+	// quoted counts the bytes that steps have named instead of repeating.
+	quoted int
+}
+
+type proposal struct {
+	record []byte
+	// saved, unless nil, is called once the record is.
+	saved func()
+}
+
+const term = 2
+
+func newWorld(t testing.TB, seed uint64, config Config) *world {
+	w := &world{TB: t, random: rand.New(rand.NewPCG(seed, 1)), config: config, disk: memory{pairs: map[string][]byte{}}}
+	found := ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}
+	var err error
+	w.saved, err = ledger.New(w.disk, 0, found, 0)
+	w.must(err)
+	w.replica, err = ledger.New(memory{}, 0, found, 0)
+	w.must(err)
+	w.must(w.saved.BeginCheckpoint().Write(w.disk))
+	w.restart()
+	return w
+}
+
+func (w *world) must(err error) {
+	if w.Helper(); err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) propose(record []byte, saved func()) ledger.Result {
+	result, rejection := w.tip.Apply(record)
+	if w.Helper(); rejection != nil {
+		w.Fatal(rejection)
+	}
+	w.log = append(w.log, proposal{record, saved})
+	return result
+}
+
+func (w *world) command(c ledger.Command) ledger.Result { return w.propose(w.tip.Encode(c), nil) }
+
+func (w *world) last() uint64 { return uint64(len(w.log)) + 1 }
+
+// apply takes a ledger up to an index.
+func (w *world) apply(l *ledger.Ledger, index uint64) {
+	for l.Index < index {
+		entry := wire.AppendBytes(ledger.BeginEntry(nil, 0, 0), w.log[l.Index-1].record)
+		l.Apply(l.Index+1, term, entry, func(_ ledger.Result, rejection *ledger.Rejection) {
+			if rejection != nil {
+				w.Fatalf("the tip accepted what the log rejects: %v", rejection)
+			}
+		})
+	}
+	l.Tidy()
+	w.must(l.Err())
+}
+
+func (w *world) save(index uint64) {
+	for w.saved.Index < index {
+		saved := w.log[w.saved.Index-1].saved
+		if w.apply(w.saved, w.saved.Index+1); saved != nil {
+			saved()
+		}
+	}
+	w.tip.Tidy()
+}
+
+// advanceCheckpoint begins, writes or ends one, so that other things happen in between.
+func (w *world) advanceCheckpoint() {
+	switch {
+	case w.checkpoint == nil:
+		w.checkpoint, w.written = w.saved.BeginCheckpoint(), false
+	case !w.written:
+		w.must(w.checkpoint.Write(w.disk))
+		w.written = true
+	default:
+		w.saved.EndCheckpoint(w.checkpoint)
+		w.checkpoint = nil
+	}
+}
+
+// restart loses all that is unsaved or only in memory.
+func (w *world) restart() {
+	w.log, w.checkpoint = w.log[:w.saved.Index-1], nil
+	var err error
+	w.saved, err = ledger.Open(w.disk, 0)
+	w.must(err)
+	w.apply(w.saved, w.last())
+	w.tip = ledger.NewTip(w.saved, term)
+}
+
+// deploy starts a program whose input is named "in".
+func (w *world) deploy(program *shape.Program, instances []component.Instance, hosts int) {
+	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: program}})
+	w.config.Instances = instances
+	w.sender = w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	w.replan(hosts)
+}
+
+// replan places the components at random. Steps that are still on their way are lost.
+func (w *world) replan(hosts int) { w.correct(hosts, 0) }
+
+// correct is replan with a step of the time.
+func (w *world) correct(hosts int, by time.Duration) {
+	w.now += int64(by)
+	view := w.tip.View
+	plan := &ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Program: view.Program, Retiming: &ledger.Retiming{By: int64(by)}}
+	for boot := range hosts {
+		plan.Hosts = append(plan.Hosts, ledger.Host{Member: 1, Boot: uint64(boot + 1)})
+	}
+	for range w.tip.Graph.Nodes {
+		plan.Placement = append(plan.Placement, byte(1+w.random.IntN(hosts)))
+	}
+	w.command(ledger.Command{Plan: plan})
+	w.save(w.last())
+	w.sites = nil
+	for _, host := range plan.Hosts {
+		s := &site{world: w, stores: w.random.IntN(2) == 0, supplies: map[uint64]*supply{}}
+		config := w.config
+		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
+		var err error
+		s.Runner, err = New(config, AppendStart(nil, w.saved, host, w.random.IntN(3) == 0))
+		w.must(err)
+		w.sites = append(w.sites, s)
+	}
+}
+
+// send appends values to the input, in their binary form.
+func (w *world) send(values ...[]byte) {
+	c, _ := w.tip.Graph.Index("in")
+	send := ledger.Send{
+		Sender: w.sender, TypeTag: ledger.TypeTag(w.tip.Graph.Components[c].Inbox), First: w.sent() + 1, Count: len(values),
+	}
+	for _, value := range values {
+		send.Values = wire.AppendBytes(send.Values, value)
+	}
+	w.propose(send.Append(nil), nil)
+}
+
+func (w *world) sent() uint64 { return w.tip.Senders[w.sender].Cursor }
+
+// settle runs everything until nothing is left to do, timers included.
+func (w *world) settle() { w.runUntil(math.MaxInt64) }
+
+// runUntil is settle, but does not wait for timers that are due after a time.
+func (w *world) runUntil(end int64) {
+	for busy, idle := true, 0; busy; idle++ {
+		if w.saved.Index < w.last() {
+			idle = 0
+		} else if idle > 1000 {
+			w.Fatal("the runners are busy, but take no step")
+		}
+		busy = false
+		w.now += 3
+		w.save(w.last())
+		for _, s := range w.sites {
+			s.pump()
+			due, timed := s.NextTimer()
+			busy = busy || timed && due <= end || s.Ready(w.now) || len(s.up)+len(s.down)+len(s.aside) > 0
+			pass(&s.down, len(s.down))
+			s.Round(w.now)
+			pass(&s.up, len(s.up))
+		}
+	}
+}
+
+// outbox returns all the values of an output, or of the error stream.
+func (w *world) outbox(name string) (values [][]byte) {
+	stream := w.saved.Graph.Outbox(name)
+	for uint64(len(values)) < w.saved.Flows[stream].Head {
+		chunks := w.saved.Read(stream, uint64(len(values))+1, 1<<10, nil)
+		if len(chunks) == 0 || chunks[0].First != uint64(len(values))+1 {
+			w.Fatalf("%s lacks value %d", name, len(values)+1)
+		}
+		values = slices.AppendSeq(values, wire.Each(chunks[0].Values))
+	}
+	return values
+}
+
+// site is one host: a Runner, and the Link that it has.
+type site struct {
+	*Runner
+	world    *world
+	stores   bool
+	up, down []func()
+	// aside holds the pieces that have yet to join up.
+	aside      []func()
+	supplies   map[uint64]*supply
+	savedSteps uint64
+}
+
+type supply struct {
+	stream, credit int
+	next           uint64
+}
+
+// pass delivers the first messages of one direction of a line.
+func pass(queue *[]func(), count int) {
+	for ; count > 0 && len(*queue) > 0; count-- {
+		first := (*queue)[0]
+		*queue = (*queue)[1:]
+		first()
+	}
+}
+
+func (s *site) pump() {
+	w := s.world
+	if len(s.aside) > 0 && w.random.IntN(2) == 0 {
+		s.up, s.aside = append(s.up, s.aside[0]), s.aside[1:]
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.supplies)) {
+		for f := s.supplies[id]; f.credit > 0 && f.next <= w.tip.Flows[f.stream].Head; {
+			chunks := w.tip.Read(f.stream, f.next, f.credit, nil)
+			if len(chunks) == 0 {
+				w.Fatalf("value %d of stream %d is gone", f.next, f.stream)
+			}
+			for _, chunk := range chunks {
+				f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+				s.down = append(s.down, func() { w.must(s.Feed(id, chunk)) })
+			}
+		}
+	}
+}
+
+func (s *site) Open(feed uint64, stream int, next uint64, credit int) {
+	s.up = append(s.up, func() { s.supplies[feed] = &supply{stream, credit, next} })
+}
+
+func (s *site) Credit(feed uint64, bytes int) {
+	s.up = append(s.up, func() { s.supplies[feed].credit += bytes })
+}
+
+func (s *site) Close(feed uint64) { s.up = append(s.up, func() { delete(s.supplies, feed) }) }
+
+func (s *site) Step(step *ledger.Step) int {
+	record := step.Append(nil)
+	s.up = append(s.up, func() {
+		s.world.propose(record, func() {
+			s.savedSteps++
+			steps, index := s.savedSteps, s.world.saved.Index
+			s.down = append(s.down, func() { s.Saved(steps, index) })
+		})
+	})
+	return len(record)
+}
+
+// Ship sends each span as a piece, in its own time.
+func (s *site) Ship(spans []ledger.Span) {
+	w, piece := s.world, ledger.Piece{Member: ledger.MemberID(s.Host.Boot)}
+	for _, span := range spans {
+		piece.Size += len(span.Data)
+	}
+	for _, piece.Span = range spans {
+		record := append(piece.AppendHeader(nil), piece.Literal()...)
+		s.aside = append(s.aside, func() { w.propose(record, nil) })
+		piece.Offset, w.quoted = piece.Offset+len(piece.Data), w.quoted+len(piece.Data)-len(piece.Literal())
+	}
+	s.aside = append(s.aside, func() {
+		w.propose(ledger.Unwrap(piece.Member), func() {
+			index := w.saved.Index
+			s.down = append(s.down, func() { s.Shipped(index) })
+		})
+		s.down = append(s.down, s.Landed)
+	})
+}
+
+func (s *site) Read(c int, key string, floor uint64) ([]byte, bool) {
+	if replica := s.world.replica; s.stores && replica.Index >= floor {
+		return replica.State(c, []byte(key)), true
+	}
+	return nil, false
+}
+
+// Fetch answers only some of the keys, as a leader does when they are large.
+func (s *site) Fetch(c int, keys []string) {
+	keys = slices.Clone(keys[:1+s.world.random.IntN(len(keys))])
+	s.up = append(s.up, func() {
+		var asked, stored [][]byte
+		for _, key := range keys {
+			asked, stored = append(asked, []byte(key)), append(stored, s.world.saved.State(c, []byte(key)))
+		}
+		s.down = append(s.down, func() { s.Fetched(c, asked, stored) })
+	})
+}
+
+// Now makes some turns look slow, so that readers of one stream drift apart.
+func (s *site) Now() time.Duration {
+	if s.world.random.IntN(4) == 0 {
+		s.world.clock += time.Duration(s.world.random.IntN(int(4 * turnTime)))
+	}
+	return s.world.clock
+}

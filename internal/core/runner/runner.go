@@ -1,0 +1,208 @@
+// Package runner runs one member's components for one epoch, and turns their work into steps.
+//
+// A Runner does not wait for its steps to be saved. It needs no undo either: if a step is lost,
+// so is the epoch, and the next Runner starts from what the log holds.
+package runner
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Link is a Runner's way to the leader and to saved state.
+type Link interface {
+	// Open asks for a stream's values from next on, credit bytes ahead, through Runner.Feed.
+	Open(feed uint64, stream int, next uint64, credit int)
+	Credit(feed uint64, bytes int)
+	Close(feed uint64)
+	// Step submits a step, which is valid only during the call, and returns its encoded size.
+	Step(step *ledger.Step) int
+	// Ship submits the record of a large step, after all so far but perhaps after later ones too.
+	// It is not counted by Runner.Saved, but answered by Runner.Landed and then Runner.Shipped.
+	Ship(record []ledger.Span)
+	// Read returns a key from this member's own replica, if that has reached the log index floor.
+	Read(c int, key string, floor uint64) (stored []byte, ok bool)
+	// Fetch asks the leader for keys, which come back through Runner.Fetched.
+	Fetch(c int, keys []string)
+	// Now reads a steady clock, to share time between components.
+	Now() time.Duration
+}
+
+// Config is what a Runner needs.
+type Config struct {
+	Link Link
+	// Spreader may be nil.
+	Spreader  Spreader
+	Graph     *ledger.Graph
+	Instances []component.Instance
+	Plan      *ledger.Plan
+	Clock     ledger.Clock
+	Host      ledger.Host
+	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
+	Margin time.Duration
+
+	CacheBytes, WindowBytes, UnsavedBytes int
+	// What a call makes is shipped if it is more than LargeBytes.
+	LargeBytes int
+}
+
+const (
+	// roundBytes of fed values are shared between the components that are ready in one round.
+	roundBytes = 256 << 10
+	// A round ends once it has stepBytes to write, which with callBytes keeps a step within one
+	// parcel, or once it has produced memoryBytes in all.
+	stepBytes   = 2 << 20
+	memoryBytes = 32 << 20
+	// It also ends once its timed turns have taken roundTime, so that many slow components
+	// cannot keep their host from the rest of its duties.
+	roundTime = 20 * time.Millisecond
+)
+
+// Runner runs the components that one plan places on one member.
+type Runner struct {
+	Config
+	graph *ledger.Graph
+
+	units  []*unit // by component; nil where placed elsewhere
+	ready  []uint64
+	resume int // where the last round ran out of room
+	slow   bool
+	rounds uint64
+	// The last round made lastCalls, from lastBegan to lastEnded, and this one began away after it.
+	lastCalls                  int
+	lastBegan, lastEnded, away time.Duration
+
+	shared   map[int]*window // by stream
+	feeds    map[uint64]*window
+	lastFeed uint64
+	credit   int // for each feed
+
+	timers timerHeap
+	cache  cache
+	// readFloor is the log index from which a replica has every key that is not cached.
+	readFloor uint64
+
+	desk
+	spread
+	draft
+	shipper
+	steps, savedSteps uint64
+	savedIndex        uint64
+	unsaved           []int // the size of each step in flight
+	unsavedBytes      int
+}
+
+// New starts a Runner from what AppendStart wrote.
+func New(config Config, start []byte) (*Runner, error) {
+	n := len(config.Graph.Nodes)
+	r := &Runner{
+		Config: config, graph: config.Graph, units: make([]*unit, n), ready: make([]uint64, (n+63)/64),
+		shared: map[int]*window{}, feeds: map[uint64]*window{},
+	}
+	r.call.runner = r
+	return r, r.readStart(start)
+}
+
+// Round runs what is ready at the Body's time now, in Unix nanoseconds, and submits it as one step.
+func (r *Runner) Round(now int64) {
+	if !r.Ready(now) {
+		return
+	}
+	began := r.Link.Now()
+	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
+	r.away = began - r.lastEnded
+	r.fireTimers()
+
+	share := roundBytes / max(1, r.countReady())
+	if r.Spreader != nil {
+		if ways := r.Spreader.Ways(r.lastCalls, began-r.lastBegan); ways > 1 && r.hasRoom() {
+			r.spreadReady(ways, share)
+		}
+	}
+	r.runReady(r.resume, len(r.units), share)
+	if r.hasRoom() {
+		r.runReady(0, r.resume, share)
+	}
+	r.submit()
+	r.settleWindows()
+	r.lastCalls, r.lastBegan = r.calls, began
+	r.tidy()
+	r.tidySides()
+	r.evict()
+	r.resumeDeferred()
+	r.lastEnded = r.Link.Now()
+	r.slow = r.lastEnded-began > 2*turnTime
+}
+
+// runReady gives a turn to each ready component in a range. The order is that of the graph, so
+// a value usually passes through all its local components in one round and is never written.
+func (r *Runner) runReady(from, to, share int) {
+	for c := r.nextReady(from); c < to; c = r.nextReady(c + 1) {
+		if !r.hasRoom() {
+			r.resume = c
+			return
+		}
+		r.lull(r.units[c])
+		r.units[c].turn(share)
+	}
+	if from == 0 {
+		r.resume = 0
+	}
+}
+
+func (r *Runner) wake(u *unit) {
+	if u.mayRun() && !u.desk.side {
+		r.ready[u.index/64] |= 1 << (u.index % 64)
+	}
+}
+
+func (r *Runner) lull(u *unit) { r.ready[u.index/64] &^= 1 << (u.index % 64) }
+
+func (r *Runner) nextReady(from int) int {
+	for word := from / 64; word < len(r.ready); word, from = word+1, 0 {
+		if set := r.ready[word] >> (from % 64) << (from % 64); set != 0 {
+			return word*64 + bits.TrailingZeros64(set)
+		}
+	}
+	return len(r.units)
+}
+
+func (r *Runner) countReady() (count int) {
+	for _, word := range r.ready {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+// Ready reports whether a Round at the Body's time now would do anything.
+func (r *Runner) Ready(now int64) bool {
+	due, set := r.NextTimer()
+	return r.unsavedBytes < r.UnsavedBytes && (set && due <= now || r.nextReady(0) < len(r.units))
+}
+
+// NextTimer returns the Body's time at which a timer can next fire.
+func (r *Runner) NextTimer() (due int64, set bool) {
+	if len(r.timers) == 0 || r.unsavedBytes >= r.UnsavedBytes {
+		return 0, false
+	}
+	return r.timers[0].firesAt, true
+}
+
+// Saved says that this Runner's first steps are saved, by the given log index.
+func (r *Runner) Saved(steps, index uint64) {
+	for ; r.savedSteps < steps && len(r.unsaved) > 0; r.savedSteps++ {
+		r.unsavedBytes -= r.unsaved[0]
+		r.unsaved = r.unsaved[1:]
+	}
+	r.savedIndex = index
+}
+
+// Watch says whether all of a stream's values must be written, for a tap.
+func (r *Runner) Watch(stream int, on bool) {
+	if w := r.shared[stream]; w != nil {
+		w.watched = on
+	}
+}

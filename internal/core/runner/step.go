@@ -1,0 +1,176 @@
+package runner
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// keptBufferBytes is the most scratch space that is kept between steps, unless they are using it.
+const keptBufferBytes = 1 << 20
+
+// draft is the step that the current round is making.
+type draft struct {
+	step ledger.Step
+	// buffer backs the step's values. Growing it leaves earlier slices valid.
+	buffer []byte
+}
+
+// changes is one unit's share of the draft.
+type changes struct {
+	inStep      bool
+	takenFrom   []*inlet
+	dirtyCells  []*cell
+	dirtyTimers []*timer
+	failed      int
+	failures    []byte
+}
+
+func (u *unit) changeCell(c *cell) {
+	if !c.dirty {
+		c.dirty = true
+		u.dirtyCells = append(u.dirtyCells, c)
+	}
+}
+
+func (u *unit) changeTimer(t *timer) {
+	if !t.dirty {
+		t.dirty = true
+		u.dirtyTimers = append(u.dirtyTimers, t)
+	}
+	u.touch()
+}
+
+// submit sends the round's work as one step, or as two if some of it is bulk.
+func (r *Runner) submit() {
+	if len(r.touched) == 0 {
+		return
+	}
+	slices.SortFunc(r.touched, inGraphOrder)
+	var bulk []ledger.Span
+	if len(r.bulky) > 0 {
+		bulk = r.setBulkAside()
+	}
+	if len(r.touched) > 0 {
+		r.steps++
+		size := r.Link.Step(r.compose(r.touched))
+		r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
+	}
+	if bulk != nil {
+		r.Link.Ship(bulk)
+	}
+
+	r.step.Reset()
+	if cap(r.buffer) > max(keptBufferBytes, min(4*len(r.buffer), 2*stepBytes)) {
+		r.buffer = nil
+	}
+	r.touched, r.buffer = r.touched[:0], r.buffer[:0]
+}
+
+// compose makes a step of these units' changes. It is valid until the next.
+func (r *Runner) compose(units []*unit) *ledger.Step {
+	step := &r.step
+	step.Reset()
+	step.Epoch, step.Host = r.Plan.Epoch, r.Host
+	for _, u := range units {
+		part := ledger.Part{Component: u.index, Version: u.version}
+		r.addTakes(u)
+		r.addEmissions(u)
+		part.Bytes = r.addCells(u)
+		r.addTimers(u, &part)
+		step.Parts = append(step.Parts, part)
+		if u.failed > 0 {
+			step.Failed, step.Failures = step.Failed+u.failed, append(step.Failures, u.failures...)
+			u.failed, u.failures = 0, nil
+		}
+		u.version++
+		u.inStep = false
+	}
+	return step
+}
+
+func (r *Runner) addTakes(u *unit) {
+	for _, in := range u.takenFrom {
+		r.step.Takes = append(r.step.Takes, ledger.Take{Edge: in.edge, Count: in.taken})
+		in.taken = 0
+	}
+	u.takenFrom = u.takenFrom[:0]
+}
+
+func (r *Runner) addEmissions(u *unit) {
+	for _, w := range u.outlets {
+		if w.fresh == 0 {
+			continue
+		}
+		written := w.unconsumed()
+		start := len(r.buffer)
+		for _, item := range w.items[len(w.items)-written:] {
+			r.value = w.valueType.Append(r.value[:0], item.value)
+			r.buffer = wire.AppendBytes(r.buffer, r.value)
+		}
+		r.step.Emissions = append(r.step.Emissions,
+			ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.buffer[start:]})
+		w.fresh = 0
+	}
+}
+
+// written reports whether all of a local stream's values go into the log, whoever consumes them here.
+func (w *window) written() bool { return w.remote || w.watched || w.strays > 0 }
+
+// unconsumed counts the fresh values that someone may still need.
+func (w *window) unconsumed() int {
+	if w.written() {
+		return w.fresh
+	}
+	var waiting uint64
+	for _, in := range w.readers {
+		if in.unit.stops > 0 {
+			return w.fresh // whatever it consumed is in a later step
+		}
+		waiting = max(waiting, in.available())
+	}
+	return int(min(waiting, uint64(w.fresh)))
+}
+
+func (r *Runner) addCells(u *unit) (growth int64) {
+	for _, c := range u.dirtyCells {
+		key := r.keep(c.key)
+		start, stored := len(r.buffer), 0
+		if c.present {
+			r.buffer = c.appendStored(r.buffer)
+			stored = len(key) + len(r.buffer) - start
+			c.settle(r.buffer[start:])
+		}
+		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})
+		growth += int64(stored) - int64(c.stored)
+		r.cache.bytes -= c.weight()
+		c.stored, c.step, c.dirty = int32(stored), r.steps, false
+		r.cache.bytes += c.weight()
+	}
+	u.dirtyCells = u.dirtyCells[:0]
+	return growth
+}
+
+func (r *Runner) addTimers(u *unit, part *ledger.Part) {
+	for _, t := range u.dirtyTimers {
+		name := r.keep(t.name)
+		start := len(r.buffer)
+		if t.set {
+			r.buffer = wire.AppendUints(wire.AppendInt(r.buffer, t.due), r.Plan.Epoch)
+			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
+		}
+		if t.stored {
+			part.Timers, part.Bytes = part.Timers-1, part.Bytes-int64(t.size())
+		}
+		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Timer: true, Key: name, Value: r.buffer[start:]})
+		t.stored, t.dirty = t.set, false
+		u.tidyTimer(t)
+	}
+	u.dirtyTimers = u.dirtyTimers[:0]
+}
+
+func (r *Runner) keep(text string) []byte {
+	r.buffer = append(r.buffer, text...)
+	return r.buffer[len(r.buffer)-len(text):]
+}

@@ -1,0 +1,286 @@
+package runner
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// feedsPerWindow feeds get a whole window of credit each. More than that share it.
+const feedsPerWindow = 16
+
+// window holds the values of a stream that some local readers have yet to consume.
+//
+// Each stream has one shared window, filled by its component if that is local and otherwise by
+// a feed from the leader. A reader that falls too far behind the others moves to a window of its
+// own, fed from the backlog, and returns once it has caught up. So it holds up nobody.
+type window struct {
+	stream    int
+	valueType *component.Type
+	// items holds the values that follow the value numbered base.
+	base  uint64
+	items []item
+	bytes int
+	// The values up to kept owe nothing to the arena.
+	kept uint64
+	// unreadable gives the cause for fed values that did not decode.
+	unreadable map[uint64]error
+	large      []largeValue
+
+	writer  *unit // if it is local
+	readers []*inlet
+	// strays counts the local readers of a shared window's stream that have their own.
+	strays int
+	// shared is set in such a reader's own window.
+	shared *window
+
+	// local windows are filled here. The last fresh items belong to the step being drafted.
+	local, watched bool
+	fresh          int
+	// remote is set if someone outside this Runner reads the stream.
+	remote bool
+
+	feed uint64
+	// freed counts the bytes that have left the window since the feed last got credit.
+	freed int
+
+	stirred bool
+}
+
+type item struct {
+	value component.Value
+	size  int
+}
+
+// inlet is one edge into a local component.
+type inlet struct {
+	unit   *unit
+	edge   int
+	input  int
+	window *window
+	cursor uint64
+	taken  int // in the step being drafted
+	queued bool
+}
+
+func (w *window) last() uint64 { return w.base + uint64(len(w.items)) }
+
+func (w *window) after(cursor uint64) []item { return w.items[cursor-w.base:] }
+
+func (in *inlet) available() uint64 { return in.window.last() - in.cursor }
+
+func (w *window) push(v component.Value, size int) {
+	w.items = append(w.items, item{v, size})
+	w.bytes += size + 1
+}
+
+func (w *window) pop() {
+	w.bytes -= w.items[len(w.items)-1].size + 1
+	w.items = w.items[:len(w.items)-1]
+	w.fresh--
+}
+
+// dropThrough forgets the values up to seq.
+func (w *window) dropThrough(seq uint64) {
+	n := int(seq - w.base)
+	for _, item := range w.items[:n] {
+		w.bytes -= item.size + 1
+		w.freed += item.size + 1
+	}
+	w.base = seq
+	if w.unreadable != nil {
+		maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
+	}
+	w.large = slices.DeleteFunc(w.large, func(v largeValue) bool { return v.seq <= seq })
+	if 2*n >= len(w.items) {
+		w.items = slices.Delete(w.items, 0, n)
+	} else {
+		clear(w.items[:n])
+		w.items = w.items[n:]
+	}
+}
+
+// keep takes the values that outlast their round out of the arena. One that was made here is copied
+// whole, since its texts may be small parts of a large value that the window's bytes do not count.
+func (w *window) keep() {
+	for i := max(w.kept, w.base) - w.base; i < uint64(len(w.items)); i++ {
+		if v := &w.items[i].value; w.local {
+			*v = v.Clone()
+		} else {
+			*v = v.Keep()
+		}
+	}
+	w.kept = w.last()
+}
+
+// connect gives a unit's outlets their types, and its inlets their shared windows.
+func (r *Runner) connect(u *unit) {
+	for i, w := range u.outlets {
+		w.valueType = u.instance.Outbox
+		if i < len(u.instance.Ports) {
+			w.valueType = u.instance.Ports[i]
+		}
+		w.remote = r.graph.IsOutbox(w.stream) || slices.ContainsFunc(r.graph.Streams[w.stream].Readers, func(edge int) bool {
+			reader := r.units[r.graph.Edges[edge].Reader]
+			return reader == nil || reader.instance.Err != nil
+		})
+	}
+	for i := range u.inlets {
+		in := &u.inlets[i]
+		valueType, stream := u.instance.Inbox, r.graph.Edges[in.edge].Stream
+		in.input = component.Inbox
+		if i < len(u.instance.From) {
+			in.input, valueType = i, u.instance.From[i]
+		}
+		w := r.shared[stream]
+		if w == nil {
+			w = &window{stream: stream}
+			r.shared[stream] = w
+		}
+		if !w.local {
+			w.base = max(w.base, in.cursor)
+		}
+		w.valueType, w.readers, in.window = valueType, append(w.readers, in), w
+	}
+	if !u.begun {
+		r.wake(u)
+	}
+}
+
+func (r *Runner) openFeeds() {
+	var windows []*window
+	fed := 0
+	for stream := range r.graph.Streams {
+		if w := r.shared[stream]; w != nil {
+			windows = append(windows, w)
+			if !w.local {
+				fed++
+			}
+		}
+	}
+	r.credit = max(r.WindowBytes*feedsPerWindow/max(fed, feedsPerWindow), r.WindowBytes/32)
+	for _, w := range windows {
+		if !w.local {
+			r.openFeed(w)
+		}
+		r.separate(w, w.base)
+	}
+}
+
+func (r *Runner) openFeed(w *window) {
+	r.lastFeed++
+	w.feed, r.feeds[r.lastFeed] = r.lastFeed, w
+	r.Link.Open(w.feed, w.stream, w.last()+1, r.credit)
+}
+
+// separate gives each reader that has not reached seq a window of its own.
+func (r *Runner) separate(w *window, seq uint64) {
+	w.readers = slices.DeleteFunc(w.readers, func(in *inlet) bool {
+		if in.cursor >= seq {
+			return false
+		}
+		in.window = &window{stream: w.stream, valueType: w.valueType, base: in.cursor, readers: []*inlet{in}, shared: w}
+		w.strays++
+		r.openFeed(in.window)
+		return true
+	})
+}
+
+// Feed takes values that Link.Open asked for.
+func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
+	w := r.feeds[feed]
+	if w == nil {
+		return nil
+	}
+	if chunk.First != w.last()+1 {
+		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
+	}
+	for in := wire.NewReader(chunk.Values); in.More(); {
+		before := len(in.Rest())
+		data := in.Bytes()
+		v, err := w.valueType.DecodeIn(&r.arena, data)
+		w.push(v, before-len(in.Rest())-1)
+		if len(data) > r.LargeBytes {
+			w.large = append(w.large, largeValue{w.last(), data})
+		}
+		if err != nil {
+			if w.unreadable == nil {
+				w.unreadable = map[uint64]error{}
+			}
+			w.unreadable[w.last()] = err
+		}
+	}
+	r.announce(w)
+	return nil
+}
+
+// announce wakes the readers of a window that has new values.
+func (d *desk) announce(w *window) {
+	for _, in := range w.readers {
+		if !in.queued {
+			in.queued = true
+			in.unit.waiting = append(in.unit.waiting, in)
+			in.unit.runner.wake(in.unit)
+		}
+	}
+	d.stir(w)
+}
+
+func (d *desk) stir(w *window) {
+	if !w.stirred {
+		w.stirred = true
+		d.stirred = append(d.stirred, w)
+	}
+}
+
+// settleWindows drops consumed values, and moves readers that fell behind or caught up.
+func (r *Runner) settleWindows() {
+	for i := 0; i < len(r.stirred); i++ {
+		w := r.stirred[i]
+		if w.shared != nil && r.rejoin(w, w.shared) {
+			continue
+		}
+		r.trim(w)
+		w.keep()
+		if w.feed != 0 && w.freed >= r.credit/4 {
+			r.Link.Credit(w.feed, w.freed)
+			w.freed = 0
+		}
+		w.stirred = false
+	}
+	clear(r.stirred)
+	r.stirred = r.stirred[:0]
+}
+
+func (r *Runner) rejoin(own, shared *window) bool {
+	in := own.readers[0]
+	if in.cursor < shared.base || in.cursor > shared.last() {
+		return false
+	}
+	r.Link.Close(own.feed)
+	delete(r.feeds, own.feed)
+	in.window, shared.readers = shared, append(shared.readers, in)
+	shared.strays--
+	r.announce(shared)
+	return true
+}
+
+func (r *Runner) trim(w *window) {
+	slowest, fastest := w.last(), w.base
+	for _, in := range w.readers {
+		slowest, fastest = min(slowest, in.cursor), max(fastest, in.cursor)
+	}
+	full := w.bytes > r.credit/2
+	if w.strays > 0 && w.local && !full {
+		return // keep a tail for the strays to land on
+	}
+	w.dropThrough(slowest)
+	if w.bytes > r.credit/2 && (w.local || fastest == w.last()) {
+		r.separate(w, w.last())
+		w.dropThrough(w.last())
+	}
+}

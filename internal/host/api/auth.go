@@ -1,0 +1,135 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/transport"
+)
+
+// Grant is what one credential may do in one Body.
+type Grant struct {
+	Body *host.Body
+	Role protocol.Role
+	credential
+}
+
+// credential is a token's hashed secret, or else a key, as shown to the host with the key here.
+type credential struct {
+	token, key, here ident.Hash
+}
+
+var (
+	errDenied  = protocol.Errorf(protocol.Denied, "this needs a member's key or a token of the Body; the one shown is missing, unknown or revoked")
+	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
+	ranks      = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
+)
+
+// roleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody.
+func (c credential) roleIn(view *ledger.View) protocol.Role {
+	if view.MemberByKey(c.here) == nil {
+		return ""
+	}
+	for _, token := range view.Tokens {
+		if !c.token.IsZero() && token.Secret == c.token {
+			return protocol.Role(token.Role)
+		}
+	}
+	if view.MemberByKey(c.key) != nil {
+		return protocol.Owner
+	}
+	return ""
+}
+
+// Authenticate finds the Body that a request is about: the one named by its "body" parameter, or
+// the only one that its credential is good for.
+func (s *Server) Authenticate(r *http.Request) (Grant, error) {
+	c := credential{here: s.host.Key()}
+	if header := r.Header.Get("Authorization"); header == "" {
+		c.key, _ = transport.KeyOf(r.TLS)
+	} else {
+		scheme, token, _ := strings.Cut(header, " ")
+		bearer, err := protocol.ParseBearer(token)
+		if err != nil || !strings.EqualFold(scheme, "Bearer") {
+			return Grant{}, errDenied
+		}
+		c.token = ident.Sum(bearer.Secret)
+	}
+
+	prefix := r.URL.Query().Get("body")
+	var views []*ledger.View
+	for _, b := range s.candidates(prefix) {
+		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {
+			views = append(views, view)
+		}
+	}
+	if len(views) == 0 && c.key != c.here {
+		return Grant{}, errDenied
+	}
+	view, err := client.Pick(views, prefix)
+	if err != nil {
+		return Grant{}, err
+	}
+	grant := Grant{Body: s.host.Body(view.Body), Role: c.roleIn(view), credential: c}
+	if grant.Body == nil {
+		return Grant{}, errDenied
+	}
+	return grant, nil
+}
+
+// candidates spares a host with hundreds of Bodies from trying each.
+func (s *Server) candidates(prefix string) []*host.Body {
+	var id ident.Body
+	if id.UnmarshalText([]byte(prefix)) != nil {
+		return s.host.Bodies()
+	}
+	if b := s.host.Body(id); b != nil {
+		return []*host.Body{b}
+	}
+	return nil
+}
+
+// isOwner reports whether a request was made with the host's own key.
+func (s *Server) isOwner(r *http.Request) bool {
+	key, ok := transport.KeyOf(r.TLS)
+	return ok && key == s.host.Key()
+}
+
+// Allow fails unless the grant covers role. The owner of a removed host may still read its reports.
+func (g Grant) Allow(role protocol.Role) error {
+	switch {
+	case g.Role == "" && role == protocol.Watch && g.key == g.here:
+		return nil
+	case g.Role == "":
+		return errRemoved
+	case slices.Index(ranks, g.Role) < slices.Index(ranks, role):
+		return protocol.Errorf(protocol.Forbidden, "this token's role is %s, and that takes %s", g.Role, role)
+	}
+	return nil
+}
+
+// While returns a context that also ends when the credential is revoked or its member removed.
+func (g Grant) While(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		if until(ctx, g.Body, func() bool { return g.roleIn(g.Body.View()) == "" }) == nil {
+			cancel(errDenied)
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// name is what the Body calls the host that answers.
+func (g Grant) name() string {
+	if member := g.Body.View().MemberByKey(g.here); member != nil {
+		return member.Name
+	}
+	return ""
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// answer carries out one request from a stream connection.
+func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply {
+	var reply protocol.Reply
+	b := grant.Body
+	err := grant.Allow(protocol.Use)
+	switch {
+	case call.Watch != nil:
+		reply.Follow, err = followOutput(ctx, b, *call.Watch)
+	case call.Tap != nil:
+		reply.Follow, err = followConnection(ctx, b, *call.Tap)
+	case err != nil:
+	case call.OpenSender != nil:
+		reply.Sender, reply.Type, err = openSender(ctx, b, call.OpenSender)
+	case call.CloseSender != nil:
+		_, err = submit(ctx, b, ledger.Command{CloseSender: call.CloseSender})
+	case call.OpenReader != nil:
+		reply.Follow, err = openReader(ctx, b, call.OpenReader)
+	case call.Ack != nil:
+		err = acknowledge(ctx, b, *call.Ack)
+	default:
+		err = protocol.Errorf(body.Rejected, "this host does not know that request")
+	}
+	if err != nil {
+		return protocol.Reply{Err: asFailure(err)}
+	}
+	return reply
+}
+
+// openSender goes to the leader first, as this member's program may be behind.
+func openSender(ctx context.Context, b *host.Body, open *ledger.OpenSender) (*ledger.Sender, string, error) {
+	result, err := submit(ctx, b, ledger.Command{OpenSender: open})
+	if err != nil {
+		return nil, "", withChoices(err, b, open.Input, shape.Input)
+	}
+	input, err := arrived(ctx, b, open.Input)
+	if err != nil {
+		return nil, "", err
+	}
+	return result.Sender, input.Inbox, nil
+}
+
+func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*body.Follow, error) {
+	result, err := submit(ctx, b, ledger.Command{OpenReader: open})
+	if err != nil {
+		return nil, withChoices(err, b, open.Output, shape.Output)
+	}
+	follow := &body.Follow{Component: open.Output, Outbox: true, Reader: open.Reader, Next: result.Cursor + 1}
+	if open.Output == shape.Errors {
+		return follow, nil
+	}
+	output, err := arrived(ctx, b, open.Output)
+	if err != nil {
+		return nil, err
+	}
+	follow.Type = output.Outbox
+	return follow, nil
+}
+
+// arrived waits for a component that the leader has shown to exist.
+func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Component, err error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUp)
+	defer cancel()
+	err = untilBuilt(ctx, b, func() bool {
+		if program := b.Program(); program != nil && program.Hash == b.View().Program {
+			found, _ = find(program, name)
+		}
+		return found != nil
+	})
+	if err != nil {
+		return nil, protocol.Errorf(body.Unavailable, "this host has not received the program yet")
+	}
+	return found, nil
+}
+
+func find(program *body.Program, name string) (*shape.Component, error) {
+	c, ok := program.Index(name)
+	if !ok {
+		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)
+	}
+	return &program.Components[c], nil
+}
+
+// withChoices adds, to the rejection of an unknown name, the names that would do.
+func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
+	failure, program := asFailure(err), b.Program()
+	if failure.Code != body.Rejected || program == nil {
+		return err
+	}
+	var names []string
+	for _, c := range program.Components {
+		if c.Edge == edge {
+			names = append(names, c.Name)
+		}
+	}
+	if len(names) == 0 || len(names) > 12 || name == shape.Errors || slices.Contains(names, name) {
+		return err
+	}
+	return protocol.Errorf(body.Rejected, "%s; it has %s", failure.Reason, strings.Join(names, ", "))
+}
+
+func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
+	if _, effect := b.View().Tenures[ack.Output]; effect {
+		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
+	}
+	_, err := submit(ctx, b, ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}, Unhurried: ack.Unhurried})
+	return err
+}
+
+func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow, error) {
+	follow := body.Follow{Component: name, Outbox: true}
+	if name == shape.Errors {
+		return fromNow(ctx, b, follow)
+	}
+	program, err := deployed(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	output, err := find(program, name)
+	if err != nil {
+		return nil, err
+	}
+	if follow.Type = output.Outbox; follow.Type == "" {
+		return nil, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
+	}
+	return fromNow(ctx, b, follow)
+}
+
+// fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
+// move to another member before its first.
+func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (*body.Follow, error) {
+	next, err := onLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
+	if err != nil {
+		return nil, err
+	}
+	follow.Next = next
+	return &follow, nil
+}
+
+func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*body.Follow, error) {
+	program, err := deployed(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := find(program, tap.To)
+	if err != nil {
+		return nil, err
+	}
+	names := sources(program, reader)
+	i := slices.Index(names, tap.From)
+	if i < 0 {
+		i = slices.IndexFunc(reader.From, func(l shape.Link) bool { return program.Components[l.Component].Name == tap.From })
+	}
+	if i < 0 {
+		return nil, protocol.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))
+	}
+	source := &program.Components[reader.From[i].Component]
+	port := source.Ports[reader.From[i].Port]
+	return fromNow(ctx, b, body.Follow{Component: source.Name, Port: port.Name, Type: port.Type})
+}
+
+// sources names the ports that a component reads, as a program would.
+func sources(program *body.Program, reader *shape.Component) []string {
+	names := make([]string, len(reader.From))
+	for i, link := range reader.From {
+		source := &program.Components[link.Component]
+		names[i] = source.Name
+		if port := source.Ports[link.Port].Name; port != "" {
+			names[i] += "." + port
+		}
+	}
+	return names
+}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/backup"
+)
+
+// HandleHost adds a route about the host itself, which only the host's own key may use.
+func (s *Server) HandleHost(pattern string, handler Handler) {
+	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if !s.isOwner(r) {
+			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key"))
+			return
+		}
+		result, err := handler(&Request{Request: r, Writer: w})
+		respond(w, result, err)
+	})
+}
+
+// taking makes a Handler of a function of the request's JSON.
+func taking[T any](f func(context.Context, T) (any, error)) Handler {
+	return func(r *Request) (any, error) {
+		var message T
+		if err := r.Decode(&message); err != nil {
+			return nil, err
+		}
+		return f(r.Context(), message)
+	}
+}
+
+func (s *Server) routeHost() {
+	h := s.host
+	s.HandleHost("GET /v1/host/bodies", func(*Request) (any, error) { return Memberships(h), nil })
+	s.HandleHost("POST /v1/host/init", taking(func(_ context.Context, e protocol.Enrolment) (any, error) { return Found(h, e) }))
+	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return Join(ctx, h, e) }))
+	s.HandleHost("POST /v1/host/recover", taking(func(_ context.Context, r protocol.Recovery) (any, error) {
+		file, err := backup.Open(r.Backup)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return Recover(h, r.Enrolment, file)
+	}))
+
+	s.HandleHost("GET /v1/host/secrets", func(*Request) (any, error) { return listed(host.Secrets(h.Dir())) })
+	s.HandleHost("POST /v1/host/secrets", taking(func(_ context.Context, secret protocol.Secret) (any, error) {
+		return done, host.SetSecret(h.Dir(), secret.Name, secret.Value)
+	}))
+	s.HandleHost("DELETE /v1/host/secrets/{name}", func(r *Request) (any, error) {
+		return done, host.RemoveSecret(h.Dir(), r.PathValue("name"))
+	})
+	s.HandleHost("GET /v1/host/folders", func(*Request) (any, error) { return listed(host.Folders(h.Dir())) })
+	s.HandleHost("PUT /v1/host/folders", taking(func(_ context.Context, paths []string) (any, error) {
+		return done, host.SetFolders(h.Dir(), paths)
+	}))
+}
+
+func listed(names []string, err error) (any, error) { return append([]string{}, names...), err }
+
+// Memberships lists the Bodies that a host has joined.
+func Memberships(h *host.Host) []*protocol.Membership {
+	list := []*protocol.Membership{}
+	for _, b := range h.Bodies() {
+		list = append(list, Membership(b.View(), h.Key()))
+	}
+	return list
+}
+
+// Membership describes the place in a Body of the host with this key. A removed host has no name.
+func Membership(view *ledger.View, key ident.Key) *protocol.Membership {
+	membership := &protocol.Membership{Body: view.Body.String(), Offers: []string{}}
+	if !view.Ancestor.IsZero() {
+		membership.Ancestor = view.Ancestor.String()
+	}
+	if member := view.MemberByKey(key); member != nil {
+		membership.Name, membership.Offers = member.Name, append(membership.Offers, member.Offers...)
+	}
+	return membership
+}
+
+// Found makes h, which need not have started, the founder of a new Body.
+func Found(h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	return Recover(h, enrolment, nil)
+}
+
+// Recover is Found for a Body that starts from what another had saved.
+func Recover(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*protocol.Membership, error) {
+	b, err := h.Recover(enrolment.Name, enrolment.Offers, ancestor)
+	if err != nil {
+		return nil, err
+	}
+	return Membership(b.View(), h.Key()), nil
+}
+
+// Join makes h, which need not have started, a member of the Body that it is invited to.
+func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	invite, err := protocol.ParseInvite(enrolment.Code)
+	if err != nil {
+		return nil, err
+	}
+	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs()}
+	welcome, err := client.Apply(ctx, h.Certificate(), invite, application)
+	if err != nil {
+		return nil, err
+	}
+	_, err = h.Add(&welcome.View, welcome.Admission)
+	return Membership(&welcome.View, h.Key()), err
+}

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// uploader is a client that sends a frame of size bytes, or only its start, and a session that
+// reads it. The frame's done goes to read.
+func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func()) io.Writer {
+	s, _ := beating(t)
+	near, far := io.Pipe()
+	s.ctx, s.life, s.intake = t.Context(), &host.Life{}, in
+	s.in = guardedReader{Reader: near, cut: func() { near.Close() }}
+	context.AfterFunc(t.Context(), s.in.cut)
+	go func() {
+		if _, _ = far.Write(binary.BigEndian.AppendUint32(nil, uint32(size))); whole {
+			_, _ = far.Write(make([]byte, size))
+		}
+	}()
+	go func() {
+		if _, done, err := s.readFrame(bufio.NewReader(&s.in)); err == nil {
+			read <- done
+		}
+	}()
+	synctest.Wait()
+	return far
+}
+
+func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, large, small := newIntake(), make(chan func(), 5), make(chan func(), 1)
+		for range cap(large) {
+			uploader(t, in, shape.MaxValueBytes+100, true, large)
+		}
+		if uploader(t, in, protocol.LargeBytes, true, small); len(small) != 1 {
+			t.Error("a batch of small values had to wait")
+		}
+		for left := cap(large); left > 0; left-- {
+			if synctest.Wait(); len(large) != min(left, 2) {
+				t.Fatalf("%d of %d large frames are in memory", len(large), left)
+			}
+			(<-large)()
+		}
+	})
+}
+
+func TestAClientThatStallsLosesItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, read := newIntake(), make(chan func(), 1)
+		for _, whole := range []bool{false, false, true} {
+			uploader(t, in, shape.MaxValueBytes, whole, read)
+		}
+		began := time.Now()
+		if (<-read)(); time.Since(began) != stallTime {
+			t.Errorf("the third client waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, read := newIntake(), make(chan func(), 1)
+		for range 2 {
+			far := uploader(t, in, shape.MaxValueBytes, false, read)
+			go func() {
+				for err := error(nil); err == nil; _, err = far.Write([]byte{0}) {
+					select {
+					case <-time.After(stallTime / 2):
+					case <-t.Context().Done():
+					}
+				}
+			}()
+		}
+		uploader(t, in, shape.MaxValueBytes, true, read)
+		time.Sleep(turnTime)
+		if synctest.Wait(); len(read) == 0 {
+			t.Fatal("the third client is still waiting")
+		}
+		(<-read)()
+	})
+}
+
+func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newIntake()
+		var turns atomic.Int64
+		for range 2 * largeLines {
+			go func() {
+				if _, err := (&lineSource{guardedReader{Reader: &bytes.Buffer{}}, in}).AwaitTurn(t.Context()); err == nil {
+					turns.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		if first, later := turns.Load(), during(turnTime, &turns); first != largeLines || later != largeLines {
+			t.Errorf("%d lines had a turn at once, and %d later", first, later)
+		}
+	})
+}

@@ -1,0 +1,188 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+)
+
+// lastWords is how long a stream that was ended has to say why, and to acknowledge.
+const lastWords = 2 * time.Second
+
+// lineStream is a response of JSON lines. It is fed by the same client that programs use, joined
+// to a session on this host, so curl gets the same outcomes as they do.
+type lineStream struct {
+	request *Request
+	ctx     context.Context
+	client  *client.Client
+	started bool
+}
+
+func streamLines(r *Request, run func(*lineStream) error) (any, error) {
+	if r.Grant.Role == "" {
+		return nil, errRemoved
+	}
+	ctx, cancel := r.Grant.While(r.Context())
+	defer cancel()
+	controller := http.NewResponseController(r.Writer)
+	if err := controller.EnableFullDuplex(); err != nil {
+		return nil, err
+	}
+	// The request may be left half read, and with deadlines on its connection.
+	r.Writer.Header().Set("Connection", "close")
+	defer func() { _ = controller.SetReadDeadline(time.Now().Add(lastWords)) }()
+	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(lastWords)) })()
+
+	s := &lineStream{request: r, ctx: ctx, client: client.Over(func() net.Conn { return pipe(r) })}
+	defer s.client.Close()
+	err := run(s)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if err == nil || s.started {
+		setType(r.Writer, "application/jsonl")
+		if err != nil {
+			_ = json.NewEncoder(r.Writer).Encode(protocol.Problem{Error: asFailure(err)})
+		}
+		return nil, nil
+	}
+	return nil, err
+}
+
+func pipe(r *Request) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		if life, err := alive(context.Background(), r.Body); err == nil {
+			serveSession(context.Background(), r, life, far, false)
+		}
+	}()
+	return near
+}
+
+// Write sends bytes at once.
+func (s *lineStream) Write(p []byte) (int, error) {
+	w := s.request.Writer
+	if !s.started {
+		s.started = true
+		setType(w, "application/jsonl")
+	}
+	n, err := w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(w).Flush()
+}
+
+func send(r *Request) (any, error) {
+	options := client.SenderOptions{Name: r.URL.Query().Get("sender")}
+	var err error
+	if options.Timeout, err = duration("timeout", r.URL.Query().Get("timeout"), client.DefaultTimeout); err != nil {
+		return nil, err
+	}
+	return streamLines(r, func(s *lineStream) error {
+		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriter(s)}
+		cut := func() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
+		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: cut}, r.intake}
+		return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, out)
+	})
+}
+
+type opener func(context.Context, *client.Client, client.ReceiverOptions) (*client.Receiver, error)
+
+func recv(r *Request) (any, error) {
+	return deliver(r, func(ctx context.Context, c *client.Client, options client.ReceiverOptions) (*client.Receiver, error) {
+		return c.Receiver(ctx, r.PathValue("output"), options)
+	})
+}
+
+func watch(r *Request) (any, error) {
+	return deliver(r, func(ctx context.Context, c *client.Client, options client.ReceiverOptions) (*client.Receiver, error) {
+		options.Watch = true
+		return c.Receiver(ctx, r.PathValue("output"), options)
+	})
+}
+
+func tap(r *Request) (any, error) {
+	return deliver(r, func(ctx context.Context, c *client.Client, options client.ReceiverOptions) (*client.Receiver, error) {
+		return c.Tap(ctx, r.PathValue("from"), r.PathValue("to"), options)
+	})
+}
+
+// deliver acknowledges only if asked to, since bytes written to a socket may never be read.
+func deliver(r *Request, open opener) (any, error) {
+	after, err := r.number("after")
+	if err != nil {
+		return nil, err
+	}
+	count, err := r.number("count")
+	if err != nil {
+		return nil, err
+	}
+	if count == nil {
+		count = new(uint64(math.MaxInt64))
+	}
+	acknowledging := r.URL.Query().Get("ack")
+	if acknowledging != "" && acknowledging != "true" && acknowledging != "false" {
+		return nil, protocol.Errorf(body.Rejected, "ack must be true or false, not %q", acknowledging)
+	}
+	return streamLines(r, func(s *lineStream) error {
+		receiver, err := open(s.ctx, s.client, client.ReceiverOptions{After: after})
+		if err != nil {
+			return err
+		}
+		if reader := receiver.Reader(); reader != 0 {
+			r.Writer.Header().Set("Bodyline-Reader", strconv.FormatUint(reader, 10))
+		}
+		if _, err = s.Write(nil); err == nil && *count > 0 {
+			err = receiver.Drain(s.ctx, *count, acknowledging == "true", client.JSONLines[client.Delivery]{Writer: bufio.NewWriter(s)})
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)
+		defer cancel()
+		if closeErr := receiver.Close(ctx); err == nil {
+			return closeErr
+		}
+		return err
+	})
+}
+
+func ack(r *Request) (any, error) {
+	var ack protocol.Ack
+	if err := r.Decode(&ack); err != nil {
+		return nil, err
+	}
+	return done, acknowledge(r.Context(), r.Body, ack)
+}
+
+// number reads an optional parameter.
+func (r *Request) number(name string) (*uint64, error) {
+	text := r.URL.Query().Get(name)
+	if text == "" {
+		return nil, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return nil, protocol.Errorf(body.Rejected, "%s must be a whole number, not %q", name, text)
+	}
+	return &n, nil
+}
+
+func duration(name, text string, fallback time.Duration) (time.Duration, error) {
+	if text == "" {
+		return fallback, nil
+	}
+	d, err := time.ParseDuration(text)
+	if err != nil || d <= 0 {
+		return 0, protocol.Errorf(body.Rejected, "%s must be a positive duration such as 30s, not %q", name, text)
+	}
+	return d, nil
+}

@@ -1,0 +1,174 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// A browser remembers every address that it has opened, so a link must be worthless afterwards.
+// It holds a pass, which this host trades once for an ordinary token of the Body. Saving a token
+// takes a majority, and the page is most wanted when there is none; the browser then gets a visit,
+// which lets it look at this host's page for a while.
+const (
+	linkLife  = 15 * time.Minute
+	visitLife = time.Hour
+	maxPasses = 256
+	// Tokens named with browserPrefix belong to browsers. Past maxBrowsers, the oldest is revoked.
+	browserPrefix = "browser:"
+	maxBrowsers   = 32
+)
+
+var errLink = protocol.Errorf(protocol.Denied, "this link has been used or has expired; `bodyline page` prints a new one")
+
+// pass is a link or a visit. It is good only while its issuer is an owner of the Body.
+type pass struct {
+	issuer  Grant
+	role    protocol.Role
+	visit   bool
+	expires time.Time
+}
+
+// passes holds the open links and visits, by the hash of their secret.
+type passes struct {
+	mu   sync.Mutex
+	open map[ident.Hash]pass
+}
+
+func (p *passes) add(added pass) (secret string, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.open, func(_ ident.Hash, old pass) bool { return time.Now().After(old.expires) })
+	if len(p.open) >= maxPasses {
+		return "", protocol.Errorf(body.Busy, "a host has at most %d unused links", maxPasses)
+	}
+	if p.open == nil {
+		p.open = map[ident.Hash]pass{}
+	}
+	secret = rand.Text()
+	p.open[ident.Sum([]byte(secret))] = added
+	return secret, nil
+}
+
+// find returns a visit, or else uses up a link.
+func (p *passes) find(secret string, visit bool) (pass, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	hash := ident.Sum([]byte(secret))
+	found, ok := p.open[hash]
+	if !ok || found.visit != visit {
+		return pass{}, false
+	}
+	if !visit {
+		delete(p.open, hash)
+	}
+	return found, time.Now().Before(found.expires) && found.issuer.roleIn(found.issuer.Body.View()) == protocol.Owner
+}
+
+func (p *passes) drop(secret string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.open, ident.Sum([]byte(secret)))
+}
+
+func (s *Server) routeLogin() {
+	s.Handle("POST /v1/page/link", protocol.Owner, s.link)
+	s.Mux.HandleFunc("POST /v1/page/login", func(w http.ResponseWriter, r *http.Request) {
+		token, err := s.login(r)
+		respond(w, token, err)
+	})
+	s.HandlePage("POST /v1/page/logout", s.logout)
+}
+
+// HandlePage adds a route for whoever may watch a Body, visitors included.
+func (s *Server) HandlePage(pattern string, handler Handler) {
+	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		grant, err := s.Authenticate(r)
+		if visit, ok := s.passes.find(bearerOf(r), true); ok {
+			grant, err = Grant{Body: visit.issuer.Body, Role: protocol.Watch}, nil
+		}
+		if err == nil {
+			err = grant.Allow(protocol.Watch)
+		}
+		var result any
+		if err == nil {
+			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant})
+		}
+		respond(w, result, err)
+	})
+}
+
+func (s *Server) link(r *Request) (any, error) {
+	var request protocol.LinkRequest
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	link := protocol.PageLink{Role: cmp.Or(request.Role, protocol.Use), Expires: time.Now().Add(linkLife)}
+	if link.Role != protocol.Watch && link.Role != protocol.Use {
+		return nil, protocol.Errorf(body.Rejected, "a browser's role is watch or use, not %q", link.Role)
+	}
+	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, expires: link.Expires})
+	if err != nil {
+		return nil, err
+	}
+	addrs := s.host.Addrs()
+	if len(addrs) == 0 {
+		addrs = []string{s.host.Local()}
+	}
+	for _, addr := range addrs {
+		// Browsers send a fragment to nobody, not even in Referer.
+		address := url.URL{Scheme: "https", Host: addr, Path: "/", RawQuery: fmt.Sprintf("body=%.12s", r.Body.ID().String()), Fragment: secret}
+		link.URLs = append(link.URLs, address.String())
+	}
+	return link, nil
+}
+
+func (s *Server) login(r *http.Request) (protocol.Token, error) {
+	link, ok := s.passes.find(bearerOf(r), false)
+	if !ok {
+		return protocol.Token{}, errLink
+	}
+	token, err := enrolBrowser(r.Context(), link)
+	if err != nil {
+		token = protocol.Token{Name: "visitor", Role: protocol.Watch}
+		token.Token, err = s.passes.add(pass{issuer: link.issuer, visit: true, expires: time.Now().Add(visitLife)})
+	}
+	return token, err
+}
+
+func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*catchUp)
+	defer cancel()
+	b := link.issuer.Body
+	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t ledger.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
+	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
+		if err := revoke(ctx, b, oldest.Name); err != nil {
+			return protocol.Token{}, err
+		}
+	}
+	name := browserPrefix + time.Now().Format(time.DateOnly) + ":" + strings.ToLower(rand.Text()[:6])
+	return link.issuer.issue(ctx, protocol.Token{Name: name, Role: link.role})
+}
+
+func (s *Server) logout(r *Request) (any, error) {
+	s.passes.drop(bearerOf(r.Request))
+	for _, token := range r.Body.View().Tokens {
+		if token.Secret == r.Grant.token && strings.HasPrefix(token.Name, browserPrefix) {
+			return done, revoke(r.Context(), r.Body, token.Name)
+		}
+	}
+	return done, nil
+}

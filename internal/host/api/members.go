@@ -1,0 +1,184 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/transport"
+)
+
+const (
+	defaultInviteTTL = 15 * time.Minute
+	maxInviteTTL     = 30 * 24 * time.Hour
+)
+
+func (s *Server) invite(r *Request) (any, error) {
+	var request protocol.InviteRequest
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	ttl, err := duration("ttl", request.TTL, defaultInviteTTL)
+	if err != nil {
+		return nil, err
+	}
+	if ttl > maxInviteTTL {
+		return nil, protocol.Errorf(body.Rejected, "an invite lasts at most 30 days")
+	}
+	invite := protocol.Invite{Body: r.Body.ID(), Inviter: s.host.Key(), Secret: protocol.NewSecret(), Addrs: s.host.Addrs()}
+	if len(invite.Addrs) == 0 {
+		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
+	}
+	now, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(time.Time, *body.Error)) { done(m.Time(), nil) })
+	if err != nil {
+		return nil, err
+	}
+	record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: now.Add(ttl).UnixNano()}
+	err = save(r.Context(), r.Body, ledger.Command{Invite: &record}, func(v *ledger.View) bool { return slices.Contains(v.Invites, record) })
+	return protocol.Invitation{Code: invite.Code(), Expires: now.Add(ttl).UTC()}, err
+}
+
+// admit answers a joiner, whose credential is the invite's secret.
+func (s *Server) admit(w http.ResponseWriter, r *http.Request) {
+	welcome, err := s.admitted(&Request{Request: r, Writer: w})
+	respond(w, welcome, err)
+}
+
+func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
+	key, ok := transport.KeyOf(r.TLS)
+	if !ok {
+		return nil, protocol.Errorf(protocol.Denied, "a joiner must prove its key with a client certificate")
+	}
+	var application protocol.Application
+	if err := r.Decode(&application); err != nil {
+		return nil, err
+	}
+	secret := ident.Sum(application.Secret)
+	// A joiner whose first answer went astray is a member already, and may ask again.
+	invited := func(v *ledger.View) bool {
+		return v.MemberByKey(key) != nil || slices.ContainsFunc(v.Invites, func(i ledger.Invite) bool { return i.Secret == secret })
+	}
+	bodies := s.candidates(r.URL.Query().Get("body"))
+	if len(bodies) != 1 || !invited(bodies[0].View()) {
+		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
+	}
+	b := bodies[0]
+	joined := func(v *ledger.View) bool { return v.MemberByKey(key) != nil }
+	member := ledger.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs}
+	if err := save(r.Context(), b, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}}, joined); err != nil {
+		return nil, err
+	}
+	if view := b.View(); joined(view) {
+		admission, err := b.Admit(view.MemberByKey(key))
+		return &protocol.Welcome{View: *view, Admission: admission}, err
+	}
+	return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
+}
+
+func remove(r *Request) (any, error) {
+	var removal protocol.Removal
+	if err := r.Decode(&removal); err != nil {
+		return nil, err
+	}
+	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &ledger.Retire{Name: removal.Name, Shrink: removal.Shrink}}); err != nil {
+		return nil, err
+	}
+	return done, awaitRemoval(r, removal.Name)
+}
+
+// awaitRemoval also asks the member, because a host that is removed may get no further View.
+func awaitRemoval(r *Request, name string) error {
+	for r.Context().Err() == nil {
+		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
+		err := until(ctx, r.Body, func() bool { return r.Body.View().MemberByName(name) == nil })
+		cancel()
+		if err == nil {
+			return nil
+		}
+		removed, _ := onLoop(r.Context(), r.Body, func(m *body.Member, done func(bool, *body.Error)) { done(m.Status().Removed, nil) })
+		if removed && name == r.Grant.name() {
+			return nil
+		}
+	}
+	return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
+}
+
+func offer(r *Request) (any, error) {
+	var offer protocol.Offer
+	if err := r.Decode(&offer); err != nil {
+		return nil, err
+	}
+	name, offers := cmp.Or(offer.Name, r.Grant.name()), offer.Offers
+	if offers == nil {
+		return nil, protocol.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
+	}
+	return done, save(r.Context(), r.Body, ledger.Command{Update: &ledger.Update{Name: name, Offers: &offers}}, func(v *ledger.View) bool {
+		member := v.MemberByName(name)
+		return member == nil || slices.Equal(member.Offers, offers)
+	})
+}
+
+func vouch(r *Request) (any, error) {
+	return onLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
+		if err := m.Vouch(); err != nil {
+			finish(done, asFailure(err))
+		} else {
+			finish(done, nil)
+		}
+	})
+}
+
+func tokens(r *Request) (any, error) {
+	list := []protocol.Token{}
+	for _, token := range r.Body.View().Tokens {
+		list = append(list, protocol.Token{Name: token.Name, Role: protocol.Role(token.Role)})
+	}
+	return list, nil
+}
+
+func issueToken(r *Request) (any, error) {
+	var token protocol.Token
+	if err := r.Decode(&token); err != nil {
+		return nil, err
+	}
+	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) {
+		return nil, protocol.Errorf(body.Rejected, "a role is watch, use or owner, not %q", token.Role)
+	}
+	return r.Grant.issue(r.Context(), token)
+}
+
+// issue saves a token with the given name and role, and fills in the rest.
+func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
+	bearer := protocol.Bearer{Issuer: g.here, Secret: protocol.NewSecret()}
+	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role)}
+	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+	token.Token, token.Hosts = bearer.Token(), protocol.Contacts(g.Body.View())
+	return token, err
+}
+
+func revokeToken(r *Request) (any, error) {
+	var token protocol.Token
+	if err := r.Decode(&token); err != nil {
+		return nil, err
+	}
+	// A slip in the name must not pass for a revocation.
+	if !hasToken(r.Body.View(), token.Name) {
+		return nil, protocol.Errorf(body.Rejected, "no token is named %q", token.Name)
+	}
+	return done, revoke(r.Context(), r.Body, token.Name)
+}
+
+func revoke(ctx context.Context, b *host.Body, name string) error {
+	return save(ctx, b, ledger.Command{Revoke: &name}, func(v *ledger.View) bool { return !hasToken(v, name) })
+}
+
+func hasToken(view *ledger.View, name string) bool {
+	return slices.ContainsFunc(view.Tokens, func(t ledger.Token) bool { return t.Name == name })
+}

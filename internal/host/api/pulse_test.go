@@ -1,0 +1,65 @@
+package api
+
+import (
+	"bufio"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// beating returns a session whose beats are counted in place of being written.
+func beating(t *testing.T) (*session, *atomic.Int64) {
+	s, beats := &session{follows: map[uint64]*following{1: {}}}, new(atomic.Int64)
+	s.room = sync.NewCond(&s.mu)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pulse = newPulse(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		beats.Add(1)
+		s.pulse.slacken()
+		s.pulse.spoke(s.owed > 0)
+	})
+	t.Cleanup(func() { s.pulse.timer.Stop() })
+	return s, beats
+}
+
+func during(d time.Duration, beats *atomic.Int64) int64 {
+	before := beats.Load()
+	time.Sleep(d)
+	synctest.Wait()
+	return beats.Load() - before
+}
+
+func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, beats := beating(t)
+		during(5*time.Second, beats)
+		if n := during(time.Minute, beats); n != 30 {
+			t.Errorf("%d beats in an idle minute", n)
+		}
+
+		near, far := io.Pipe()
+		go func() { _, _, _ = s.readFrame(bufio.NewReader(near)) }()
+		_, _ = far.Write([]byte{0, 0, 1, 0})
+		if n := during(time.Second, beats); n != 10 {
+			t.Errorf("%d beats in a second of an upload", n)
+		}
+		far.Close()
+		during(5*time.Second, beats)
+
+		s.deliver(1, "host", ledger.Chunk{First: 1, Count: 1})
+		s.mu.Lock()
+		s.pulse.spoke(false)
+		s.mu.Unlock()
+		if first, later := during(protocol.BeatInterval, beats), during(time.Second, beats); first != 1 || later != 2 {
+			t.Errorf("after a value: %d beats at once, and %d in the next second", first, later)
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// History reports a Body's continuity chain, after verifying it.
+func History(ctx context.Context, b *host.Body) (*protocol.History, error) {
+	answer, err := ask(ctx, b, body.Question{History: true})
+	if err != nil {
+		return nil, err
+	}
+	history := &protocol.History{Body: b.ID().String()}
+	names := memberNames{}
+	for _, member := range b.View().Members {
+		names[member.ID] = member.Name
+	}
+	for _, link := range answer.History {
+		record := protocol.Record{Height: link.Height, Time: time.Unix(0, link.Time).UTC(), Hash: link.Hash.String(), Record: string(link.Record)}
+		record.Kind, record.Summary = names.summarize(link)
+		history.Records = append(history.Records, record)
+	}
+	return history, history.Verify()
+}
+
+// memberNames learns names along the chain, so that it can name members that are gone.
+type memberNames map[ledger.MemberID]string
+
+func (names memberNames) of(id ledger.MemberID) string {
+	if name, ok := names[id]; ok {
+		return name
+	}
+	return fmt.Sprintf("member %d", id)
+}
+
+func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
+	var c ledger.Command
+	_ = json.Unmarshal(link.Record, &c) // Verify reports a record that does not parse.
+	admitted := func(m ledger.Member) string {
+		if _, known := names[ledger.MemberID(link.Height)]; !known {
+			names[ledger.MemberID(link.Height)] = m.Name
+		}
+		return fmt.Sprintf("%s, offering [%s]", m.Name, strings.Join(m.Offers, ", "))
+	}
+	switch {
+	case c.Found != nil && !c.Found.Ancestor.IsZero():
+		return "found", "recovered from Body " + c.Found.Ancestor.Short() + " by " + admitted(c.Found.Founder)
+	case c.Found != nil:
+		return "found", "by " + admitted(c.Found.Founder)
+	case c.Plan != nil:
+		return "plan", fmt.Sprintf("epoch %d, led by %s: %s", c.Plan.Epoch, names.of(c.Plan.Leader), c.Plan.Cause)
+	case c.Reseat != nil && c.Reseat.Seat != 0:
+		return "holders", names.of(c.Reseat.For.Member) + " becomes a standby"
+	case c.Reseat != nil && len(c.Reseat.Holders.Outgoing) > 0:
+		return "holders", fmt.Sprintf("changing from %d to %d holders", len(c.Reseat.Holders.Outgoing), len(c.Reseat.Holders.Voters))
+	case c.Reseat != nil && c.Reseat.Confirms:
+		return "holders", "the change is complete"
+	case c.Reseat != nil:
+		return "holders", fmt.Sprintf("%d holders and %d standbys", len(c.Reseat.Holders.Voters), len(c.Reseat.Holders.Learners))
+	case c.Remove != nil:
+		return "remove", names.of(*c.Remove)
+	case c.Invite != nil:
+		return "invite", "until " + time.Unix(0, c.Invite.Expires).UTC().Format(time.RFC3339)
+	case c.Join != nil:
+		return "join", admitted(c.Join.Member)
+	case c.Update != nil && c.Update.Offers != nil:
+		return "update", fmt.Sprintf("%s offers [%s]", c.Update.Name, strings.Join(*c.Update.Offers, ", "))
+	case c.Update != nil:
+		return "update", c.Update.Name + " has new addresses"
+	case c.Retire != nil:
+		return "retire", c.Retire.Name
+	case c.Grant != nil:
+		return "token", c.Grant.Name + " may " + strings.Replace(c.Grant.Role, "owner", "own", 1)
+	case c.Revoke != nil:
+		return "revoke", *c.Revoke
+	case c.Settings != nil:
+		return "settings", fmt.Sprintf("%+v", present(*c.Settings))
+	case c.Deploy != nil:
+		return "deploy", "program " + c.Deploy.Hash.Short()
+	case c.Lost != nil:
+		return "loss", fmt.Sprintf("a source's last reading was number %d", c.Lost.Last)
+	case c.Settle != nil:
+		return "settle", fmt.Sprintf("%s %d to %d: %s", c.Settle.Component, c.Settle.First, c.Settle.Last, c.Settle.Verdict)
+	}
+	return "unknown", "a record of a later version"
+}
+
+// Losses reports a Body's lost readings and the actions that are in doubt.
+func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
+	answer, err := ask(ctx, b, body.Question{Losses: true})
+	if err != nil {
+		return nil, err
+	}
+	report := &protocol.Losses{Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
+	for _, l := range answer.Losses {
+		list := &report.Losses
+		if l.Exact && l.Last < l.First {
+			list = &report.Cleared
+		}
+		*list = append(*list, protocol.Loss{
+			Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
+		})
+	}
+	for _, d := range answer.Doubts {
+		report.Doubts = append(report.Doubts, protocol.Doubt{
+			Component: d.Component, Seq: d.Seq, Host: d.Host, Epoch: d.Epoch, NotDone: d.NotDone, Value: doubtful(b.Program(), d),
+		})
+	}
+	return report, nil
+}
+
+// doubtful returns the JSON of a value in doubt, or nil if this host cannot tell its type.
+func doubtful(program *body.Program, doubt ledger.Doubt) json.RawMessage {
+	if program == nil {
+		return nil
+	}
+	effect, err := find(program, doubt.Component)
+	if err != nil {
+		return nil
+	}
+	typ, err := value.ParseType(effect.Outbox)
+	if err != nil {
+		return nil
+	}
+	text, _ := typ.ToJSON(nil, doubt.Value)
+	return text
+}
+
+// Traffic counts what has passed through each of a Body's components.
+func Traffic(ctx context.Context, b *host.Body) (*protocol.Traffic, error) {
+	answer, err := ask(ctx, b, body.Question{Traffic: true})
+	if err != nil {
+		return nil, err
+	}
+	report := &protocol.Traffic{StoredBytes: answer.StoredBytes, Components: map[string]protocol.Flow{}}
+	for name, traffic := range answer.Traffic {
+		report.Components[name] = protocol.Flow(traffic)
+	}
+	return report, nil
+}

@@ -1,0 +1,237 @@
+// Package api serves a host's HTTP API: JSON for commands, JSON lines for streams, and the
+// upgraded connection that the Go client uses. Nothing of a Body is served without a credential.
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// Server is the API of one host.
+type Server struct {
+	// Mux takes further routes. Guard them with Handle.
+	Mux      *http.ServeMux
+	host     *host.Host
+	registry *component.Registry
+	http     *http.Server
+	stop     context.CancelFunc
+	passes   passes
+	surveyor surveyor
+	intake   intake
+}
+
+// Handler answers a request that has been let in. It returns the JSON response, or nil if it has
+// written its own.
+type Handler func(*Request) (any, error)
+
+// Request is an HTTP request with the Body that it is about.
+type Request struct {
+	*http.Request
+	Writer http.ResponseWriter
+	// Body hides the HTTP request's content, which Decode reads.
+	Body  *host.Body
+	Grant Grant
+
+	intake intake
+}
+
+// done is the response of a command that has nothing to report.
+var done = struct{}{}
+
+// New makes the API of a host. Programs are checked against the kinds in registry.
+func New(h *host.Host, registry *component.Registry) *Server {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intake: newIntake()}
+	s.http = &http.Server{
+		Handler:           s.Mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          log.New(io.Discard, "", 0),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
+	s.route()
+	return s
+}
+
+func (s *Server) route() {
+	s.Mux.HandleFunc("GET /healthz", s.health)
+	s.Mux.HandleFunc("POST /v1/join", s.admit)
+	s.Mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, http.StatusNotFound, protocol.Problem{Error: protocol.Errorf(body.Rejected, "the API has no %s %s", r.Method, r.URL.Path)})
+	})
+
+	s.Handle("GET /v1/status", protocol.Watch, func(r *Request) (any, error) { return Status(r.Context(), r.Body) })
+	s.Handle("GET /v1/plan", protocol.Watch, func(r *Request) (any, error) { return Plan(r.Context(), r.Body) })
+	s.Handle("GET /v1/history", protocol.Watch, func(r *Request) (any, error) { return History(r.Context(), r.Body) })
+	s.Handle("GET /v1/losses", protocol.Watch, func(r *Request) (any, error) { return Losses(r.Context(), r.Body) })
+	s.Handle("GET /v1/traffic", protocol.Watch, func(r *Request) (any, error) { return Traffic(r.Context(), r.Body) })
+	s.Handle("GET /v1/settings", protocol.Watch, settings)
+	s.Handle("GET /v1/stream", protocol.Watch, upgrade)
+	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "count")
+	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "count")
+
+	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout")
+	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
+	s.Handle("POST /v1/ack", protocol.Use, ack)
+
+	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
+	s.Handle("POST /v1/invite", protocol.Owner, s.invite)
+	s.Handle("POST /v1/remove", protocol.Owner, remove)
+	s.Handle("POST /v1/offer", protocol.Owner, offer)
+	s.Handle("GET /v1/tokens", protocol.Owner, tokens)
+	s.Handle("POST /v1/tokens", protocol.Owner, issueToken)
+	s.Handle("POST /v1/tokens/revoke", protocol.Owner, revokeToken)
+	s.Handle("POST /v1/settle", protocol.Owner, settle)
+	s.Handle("POST /v1/settings", protocol.Owner, set)
+	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
+	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
+
+	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.Survey(), nil })
+	s.routeHost()
+	s.routeLogin()
+}
+
+// Handle adds a route about one Body, for callers who have at least the given role in it. Its query
+// may have body and the parameters named.
+func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, parameters ...string) {
+	parameters = append(parameters, "body")
+	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		grant, err := s.Authenticate(r)
+		if err == nil {
+			err = cmp.Or(grant.Allow(role), checkQuery(r.URL.RawQuery, parameters))
+		}
+		var result any
+		if err == nil {
+			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intake})
+		}
+		respond(w, result, err)
+	})
+}
+
+// checkQuery keeps a slip, such as sendr= or dry_run= in a query, from passing for the default.
+func checkQuery(text string, known []string) error {
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return protocol.Errorf(body.Rejected, "the query: %v", err)
+	}
+	for name := range query {
+		if !slices.Contains(known, name) {
+			return protocol.Errorf(body.Rejected, "unknown parameter %q; this route takes %s", name, strings.Join(known, ", "))
+		}
+	}
+	return nil
+}
+
+// Serve answers requests until Close.
+func (s *Server) Serve() error {
+	if err := s.http.Serve(s.host.Listener()); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close ends every request and stream.
+func (s *Server) Close() {
+	s.stop()
+	s.http.Close()
+}
+
+// health tells anyone whether the host works, and only the host's owner why not.
+func (s *Server) health(w http.ResponseWriter, r *http.Request) {
+	health := s.Survey()
+	report := map[string]any{"healthy": health.Healthy}
+	if s.isOwner(r) {
+		report["storage"], report["stuck_bodies"] = health.Storage, health.Stuck
+		report["peers"], report["peers_up"] = health.Peers, health.PeersUp
+	}
+	if report["healthy"] == true {
+		reply(w, http.StatusOK, report)
+	} else {
+		reply(w, http.StatusServiceUnavailable, report)
+	}
+}
+
+var statusOf = map[body.Code]int{
+	body.Rejected:        http.StatusBadRequest,
+	body.Busy:            http.StatusTooManyRequests,
+	body.Closed:          http.StatusGone,
+	body.Unavailable:     http.StatusServiceUnavailable,
+	protocol.Denied:      http.StatusUnauthorized,
+	protocol.Forbidden:   http.StatusForbidden,
+	protocol.Invalid:     http.StatusUnprocessableEntity,
+	protocol.Unconfirmed: http.StatusConflict,
+}
+
+func respond(w http.ResponseWriter, result any, err error) {
+	if err != nil {
+		failure := asFailure(err)
+		if failure.Code == protocol.Denied {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			// A stranger may not hold the connection by trickling the rest of its request.
+			w.Header().Set("Connection", "close")
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lastWords))
+		}
+		reply(w, statusOf[failure.Code], protocol.Problem{Error: failure})
+	} else if result != nil {
+		reply(w, http.StatusOK, result)
+	}
+}
+
+func asFailure(err error) *protocol.Error {
+	var failure *protocol.Error
+	if errors.As(err, &failure) && statusOf[failure.Code] != 0 {
+		return failure
+	}
+	return protocol.Errorf(body.Rejected, "%v", err)
+}
+
+func reply(w http.ResponseWriter, status int, content any) {
+	setType(w, "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(content) // The caller may have gone.
+}
+
+func setType(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+}
+
+const (
+	maxRequestBytes = 64 << 10
+	requestTimeout  = 2 * time.Minute
+)
+
+// Decode reads the request's JSON, if it has any. Unknown fields are mistakes.
+func (r *Request) Decode(into any) error { return r.decodeUpTo(maxRequestBytes, into) }
+
+func (r *Request) decodeUpTo(limit int64, into any) error {
+	controller := http.NewResponseController(r.Writer)
+	_ = controller.SetReadDeadline(time.Now().Add(requestTimeout))
+	decoder := json.NewDecoder(http.MaxBytesReader(r.Writer, r.Request.Body, limit))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return protocol.Errorf(body.Rejected, "this request may be at most %d KiB", limit>>10)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return protocol.Errorf(body.Rejected, "the request's JSON: %v", err)
+	}
+	return controller.SetReadDeadline(time.Time{})
+}

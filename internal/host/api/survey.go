@@ -1,0 +1,138 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+const (
+	// surveyLife is how long one survey serves everybody. Strangers can ask for health, and must
+	// not be able to keep the loops busy.
+	surveyLife = time.Second
+	// surveyPatience is how long the Bodies' loops have to answer.
+	surveyPatience = 2 * time.Second
+)
+
+// surveyor keeps the latest survey.
+type surveyor struct {
+	mu     sync.Mutex
+	latest *protocol.Survey
+	taken  time.Time
+}
+
+// Survey reports on the host and all its Bodies. The caller must not modify the result.
+func (s *Server) Survey() *protocol.Survey {
+	s.surveyor.mu.Lock()
+	defer s.surveyor.mu.Unlock()
+	if time.Since(s.surveyor.taken) >= surveyLife {
+		s.surveyor.latest = survey(s.host)
+		s.surveyor.taken = time.Now()
+	}
+	return s.surveyor.latest
+}
+
+func survey(h *host.Host) *protocol.Survey {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+	defer cancel()
+	bodies := h.Bodies()
+	statuses := make([]body.Status, len(bodies))
+	var asking sync.WaitGroup
+	for i, b := range bodies {
+		asking.Go(func() {
+			var err error
+			if statuses[i], err = memberStatus(ctx, b); err != nil {
+				statuses[i] = body.Status{View: b.View(), Reason: "the Body does not answer on this host"}
+			}
+		})
+	}
+	asking.Wait()
+
+	health := h.Health()
+	report := &protocol.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []protocol.Trouble{}}
+	for i, status := range statuses {
+		if !status.Removed {
+			tally(report, status, bodies[i].Program())
+		}
+	}
+	report.Healthy = report.Storage == "" && report.Stuck == 0
+	return report
+}
+
+func tally(report *protocol.Survey, s body.Status, program *body.Program) {
+	plan := &s.View.Plan
+	survives, advice := margin(s)
+	report.Bodies++
+	report.Epochs += plan.Epoch
+	if s.Majority && s.Leader == s.Self.Member {
+		report.Leading++
+	}
+	if s.Majority && survives == 0 {
+		report.Fragile++
+	}
+	if s.CopyTotal > 0 {
+		report.Copying++
+	}
+	for c := range plan.Placement {
+		if on, ok := plan.HostOf(c); ok && on == s.Self {
+			report.Components++
+		}
+	}
+	// A sync that never returns fails nothing, so only the members that wait for it know.
+	if strings.HasSuffix(s.Disk, "stalled") {
+		report.Storage = cmp.Or(report.Storage, "the disk has stalled")
+	}
+	if s.Majority && len(plan.Refusals) == 0 && s.Disk == "" {
+		return
+	}
+	trouble := protocol.Trouble{Body: s.View.Body.String(), Majority: s.Majority, Reason: s.Reason, Disk: s.Disk, Refused: map[string]int{}}
+	if program != nil {
+		trouble.Program = program.Name
+	}
+	if !s.Majority && len(s.Up) > 0 && !s.Vouchable {
+		trouble.Advice = advice
+	}
+	for _, refusal := range plan.Refusals {
+		trouble.Refused[refusal.Reason] += len(refusal.Components)
+	}
+	report.Troubled = append(report.Troubled, trouble)
+}
+
+func memberStatus(ctx context.Context, b *host.Body) (body.Status, error) {
+	return onLoop(ctx, b, func(m *body.Member, done func(body.Status, *body.Error)) { done(m.Status(), nil) })
+}
+
+// Outline is Status without all that depends on the program, so its cost does not grow with it.
+func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
+	status, err := memberStatus(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	return describe(status, nil), nil
+}
+
+// HandleMonitor adds a route that only reads about the host, for its own key or its monitor token.
+func (s *Server) HandleMonitor(pattern string, handler Handler) {
+	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if !s.isOwner(r) && !s.host.IsMonitorToken(bearerOf(r)) {
+			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key, or a token from `bodyline metrics --new-token`"))
+			return
+		}
+		result, err := handler(&Request{Request: r, Writer: w})
+		respond(w, result, err)
+	})
+}
+
+func bearerOf(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
+}

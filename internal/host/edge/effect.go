@@ -1,0 +1,344 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Lease is how long after sending a claim a host may begin to act on it, and so how long a
+// successor waits if claims were left unconfirmed.
+const Lease = time.Second
+
+const (
+	// A host that is lost leaves all it has claimed in doubt, so it claims only enough work to stay
+	// busy: what it can do while claimsAhead claims are saved, and in at most longestAhead.
+	claimsAhead  = 4
+	longestAhead = Lease / 4
+	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
+	ackBytes = 1 << 20
+)
+
+// actRetry paces new attempts at an action.
+var actRetry = pauses{100 * time.Millisecond, 10 * time.Second}
+
+// effect drives one tenure of an effect. Each value of the outbox goes from waiting, through a
+// round of actions, to outcomes, and is forgotten once the ledger has confirmed that.
+//
+// Claims and acknowledgements travel while actions run, each one at a time: two claims in
+// flight could be saved in either order, and the lower would then undo the higher.
+type effect struct {
+	tenure
+
+	following lane
+	outbox    body.Subscription
+	// next is the first value that has not been delivered here.
+	next    uint64
+	waiting []task
+
+	claiming lane
+	// asked is the furthest that the ledger may believe claimed. The saved claim covers values
+	// up to granted, until the Env's clock reads expires.
+	asked, granted uint64
+	expires        time.Duration
+	// renewal is busy until half the lease is gone. A round keeps its lease, as it may be connecting.
+	renewal lane
+	// window is how many values to have claimed and not yet acted on.
+	window int
+	// saving is a moving average of how long a claim takes to save.
+	saving time.Duration
+
+	// round is set while actions run, and resting is busy while none may.
+	round   *round
+	cancel  func()
+	resting lane
+	// done is the last value that needs no more attempts.
+	done uint64
+
+	outcomes []outcome
+	acking   lane
+	// acked counts the outcomes in the Ack that is under way. A repeat must be the same Ack.
+	acked int
+
+	settling bool
+}
+
+// task is a value in the outbox.
+type task struct {
+	// epoch is that of the step that handed the value, and handed is about when.
+	seq, epoch uint64
+	handed     int64
+	value      []byte
+	// release is set on the last value of a chunk, and makes room for another.
+	release func()
+}
+
+func newEffect(t tenure) *effect {
+	f := &effect{tenure: t, next: 1, window: 1}
+	if t.Wait {
+		f.resting.pause(t.edges, Lease, f)
+	}
+	return f
+}
+
+func (f *effect) advance() {
+	switch {
+	case f.edges.stopped:
+		return
+	case f.ended:
+		f.conclude()
+	default:
+		f.follow()
+		f.acknowledge()
+		f.act()
+		f.claim()
+	}
+	f.edges.checkDrained()
+}
+
+// end lets an action that has begun finish, since interrupting it would put it in doubt.
+func (f *effect) end() {
+	f.ended = true
+	if f.round != nil {
+		f.round.halt.Store(true)
+	}
+	if f.outbox != nil {
+		f.outbox.Close()
+		f.outbox = nil
+	}
+}
+
+func (f *effect) idle() bool {
+	return f.round == nil && (f.ended || len(f.outcomes) == 0 && f.asked <= f.done && !f.claiming.busy)
+}
+
+func (f *effect) finished() bool { return f.settling && f.reports == 0 }
+
+func (f *effect) abort() {
+	f.end()
+	if f.round != nil {
+		f.cancel()
+	}
+	f.closeDevice()
+}
+
+// closeDevice lets go of any connection that the effect keeps between actions.
+func (f *effect) closeDevice() {
+	if releaser, ok := f.instance.Effect.(component.Releaser); ok {
+		f.edges.Devices.Go(func(context.Context) {
+			_ = shielded(func() error { releaser.Release(f.site); return nil })
+		}, func() {})
+	}
+}
+
+// follow subscribes to the outbox. After a failure it first works off what it has, so that one
+// subscription's worth of values is all that is ever in memory.
+func (f *effect) follow() {
+	if f.outbox != nil || f.following.busy || len(f.waiting) > 0 || f.round != nil {
+		return
+	}
+	request := body.Follow{Component: f.shape.Name, Outbox: true, Reader: f.ID, Next: f.next, Type: f.shape.Outbox}
+	f.outbox = f.edges.Member.Follow(request, f.delivered, func(err *body.Error) {
+		f.outbox = nil
+		f.refused(&f.following, err)
+	})
+}
+
+func (f *effect) delivered(chunk ledger.Chunk) {
+	outbox := f.outbox
+	if outbox == nil {
+		return
+	}
+	f.following.succeeded()
+	seq := chunk.First
+	for value := range wire.Each(chunk.Values) {
+		t := task{seq: seq, epoch: chunk.Epoch, handed: chunk.Time, value: value}
+		if seq == chunk.Last() {
+			t.release = func() {
+				if f.outbox == outbox {
+					outbox.Done(len(chunk.Values))
+				}
+			}
+		}
+		f.waiting = append(f.waiting, t)
+		seq++
+	}
+	f.next = seq
+	f.advance()
+}
+
+// refused handles a request that failed.
+func (f *effect) refused(l *lane, err *body.Error) {
+	if err.Code == body.Closed {
+		f.end()
+	} else {
+		l.failed(f.edges, requestRetry, f)
+	}
+	f.advance()
+}
+
+// claim makes the ledger's record match what this host means to do next: it extends the claim,
+// renews it, or gives it back.
+func (f *effect) claim() {
+	if f.claiming.busy {
+		return
+	}
+	seq, sent := f.ambition(), f.edges.Env.Now()
+	switch {
+	case seq < f.asked && seq <= f.done:
+		f.granted = seq
+	case seq <= f.done:
+		return
+	case seq <= f.granted && f.round == nil && sent < f.expires:
+		return
+	case seq <= f.granted && f.round != nil && sent < f.expires-Lease/2:
+		if !f.renewal.busy {
+			f.renewal.pause(f.edges, f.expires-Lease/2-sent, f)
+		}
+		return
+	default:
+		seq = max(seq, f.granted)
+	}
+	f.claiming.busy, f.asked = true, max(f.asked, seq)
+	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq}
+	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
+		if err != nil {
+			f.refused(&f.claiming, err)
+			return
+		}
+		f.claiming.succeeded()
+		f.asked, f.granted, f.expires = seq, seq, sent+Lease
+		if f.round != nil {
+			f.round.renewed.Store(int64(f.expires))
+		}
+		f.saving += (min(f.edges.Env.Now()-sent, Lease) - f.saving) / 4
+		f.done = max(f.done, result.Cursor)
+		for len(f.waiting) > 0 && f.waiting[0].seq <= result.Cursor {
+			f.waiting[0].finish() // confirmed by an earlier tenure, or dropped
+			f.waiting = f.waiting[1:]
+		}
+		f.advance()
+	})
+}
+
+// ambition is the last value that should be claimed now.
+func (f *effect) ambition() uint64 {
+	seq, room, oldest := f.done, f.window, uint64(0)
+	if len(f.waiting) > 0 {
+		oldest = f.waiting[0].seq
+	}
+	if f.round != nil {
+		tasks := f.round.tasks
+		seq, room, oldest = tasks[len(tasks)-1].seq, room-len(tasks), tasks[0].seq
+	}
+	if f.resting.busy || !f.wanted() {
+		return seq
+	}
+	if len(f.outcomes) > 0 {
+		oldest = f.outcomes[0].seq
+	}
+	for _, t := range f.waiting[:min(max(room, 0), len(f.waiting))] {
+		if t.seq < oldest+ledger.MaxClaim {
+			seq = t.seq
+		}
+	}
+	return seq
+}
+
+// act starts a round with up to half the window, so that the other half is claimed meanwhile.
+func (f *effect) act() {
+	now := f.edges.Env.Now()
+	if f.round != nil || f.resting.busy || !f.wanted() || now >= f.expires {
+		return
+	}
+	count := 0
+	for count < min(len(f.waiting), (f.window+1)/2) && f.waiting[count].seq <= f.granted {
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	r := &round{
+		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
+		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited,
+		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
+	}
+	r.renewed.Store(int64(f.expires))
+	f.round, f.waiting = r, f.waiting[count:]
+	f.cancel = f.edges.Devices.Go(r.perform, f.acted)
+}
+
+func (f *effect) acted() {
+	r := f.round
+	f.round = nil
+	if f.edges.stopped {
+		return
+	}
+	count := len(r.outcomes)
+	for _, t := range r.tasks[:count] {
+		t.finish()
+		f.done = max(f.done, t.seq)
+	}
+	if count < len(r.tasks) {
+		f.waiting = slices.Concat(r.tasks[count:], f.waiting)
+	}
+	f.outcomes = append(f.outcomes, r.outcomes...)
+	if count > 0 {
+		f.resting.succeeded()
+		fits := min(claimsAhead*f.saving, longestAhead) * time.Duration(count) / max(r.took, 1)
+		f.window = int(max(1, min(fits, time.Duration(2*f.window), ledger.MaxClaim/2)))
+	}
+	if r.obstacle != nil {
+		if f.resting.retry.last == 0 {
+			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", r.obstacle)
+		}
+		f.window = 1
+		f.resting.failed(f.edges, actRetry, f)
+		f.edges.suspect(f.shape.Name)
+	}
+	f.advance()
+}
+
+func (t task) finish() {
+	if t.release != nil {
+		t.release()
+	}
+}
+
+func (f *effect) acknowledge() {
+	if f.acking.busy || len(f.outcomes) == 0 {
+		return
+	}
+	if f.acked == 0 {
+		for size := 0; f.acked < len(f.outcomes); f.acked++ {
+			if size += f.outcomes[f.acked].size(); size > ackBytes && f.acked > 0 {
+				break
+			}
+		}
+	}
+	ack := &ledger.Ack{Component: f.shape.Name, Reader: f.ID}
+	for _, o := range f.outcomes[:f.acked] {
+		ack.Seq, ack.Results = o.seq, append(ack.Results, o.results...)
+		if o.failure != nil {
+			ack.Failures = append(ack.Failures, *o.failure)
+		}
+		if o.verdict == "" {
+			ack.Unsure = append(ack.Unsure, o.seq)
+		}
+	}
+	f.acking.busy = true
+	f.edges.Member.Submit(ledger.Command{Ack: ack}, func(_ ledger.Result, err *body.Error) {
+		if err != nil {
+			f.refused(&f.acking, err)
+			return
+		}
+		f.acking.succeeded()
+		f.outcomes, f.acked = f.outcomes[f.acked:], 0
+		f.advance()
+	})
+}

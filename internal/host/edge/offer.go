@@ -1,0 +1,157 @@
+package edge
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+var (
+	// probeRetry paces probes of a failing device. They cost no replan.
+	probeRetry = pauses{250 * time.Millisecond, 10 * time.Second}
+	// sourceRetry paces new runs of a source that fails although no probe finds fault with it.
+	// Each may cost two replans.
+	sourceRetry = pauses{time.Second, 5 * time.Minute}
+)
+
+// steadyRun is how long a source must have run for its failure not to count against it.
+const steadyRun = 10 * time.Second
+
+// offer is this host's judgement of whether it can run one source or effect.
+type offer struct {
+	name, config string
+	// prober is nil if the only way to find out is to try.
+	prober component.Prober
+	// reason says why the host cannot. It is empty if it can, or while unproven.
+	reason string
+	// unproven holds back a driver until the first probe, or one after a failure, has answered.
+	unproven bool
+	// checking is set while a probe runs or waits for its turn.
+	checking bool
+	// rival is a differing reason that the last probe gave.
+	rival             string
+	probing, retrying backoff
+}
+
+// reviewOffers starts probing each source and effect that could be placed here, and forgets the rest.
+func (e *Edges) reviewOffers() {
+	self := e.view.Member(e.Member.Self().Member)
+	if self == nil {
+		return
+	}
+	lacks := func(need string) bool { return !slices.Contains(self.Offers, need) && !slices.Contains(e.Extra, need) }
+	previous := e.offers
+	e.offers = make(map[string]*offer, len(previous))
+	for c, placed := range e.program.Components {
+		instance := &e.program.Instances[c]
+		if placed.Edge != shape.Source && placed.Edge != shape.Effect || instance.Err != nil || slices.ContainsFunc(placed.Needs, lacks) {
+			continue
+		}
+		if o := previous[placed.Name]; o != nil && o.config == placed.Config {
+			e.offers[o.name] = o
+			continue
+		}
+		o := &offer{name: placed.Name, config: placed.Config, prober: proberOf(instance)}
+		e.offers[o.name] = o
+		e.suspect(o.name)
+	}
+	e.publish()
+}
+
+func proberOf(instance *component.Instance) component.Prober {
+	if prober, ok := instance.Source.(component.Prober); ok {
+		return prober
+	}
+	prober, _ := instance.Effect.(component.Prober)
+	return prober
+}
+
+// able reports whether nothing speaks against running a component here.
+func (e *Edges) able(name string) bool {
+	o := e.offers[name]
+	return o == nil || o.reason == "" && !o.unproven
+}
+
+// suspect holds a component back until a probe has passed.
+func (e *Edges) suspect(name string) {
+	if o := e.offers[name]; o != nil && o.prober != nil && !o.checking {
+		o.unproven = true
+		e.probe(o)
+	}
+}
+
+// sourceFailed withdraws the offer to run a source, unless this was a hiccup in a steady run.
+func (e *Edges) sourceFailed(name string, err error, ran time.Duration) {
+	o := e.offers[name]
+	switch {
+	case o == nil || o.checking:
+	case ran >= steadyRun:
+		o.retrying = backoff{}
+		e.suspect(name)
+	default:
+		o.reason = err.Error()
+		e.publish()
+		e.probeAfter(o, o.retrying.next(sourceRetry))
+	}
+}
+
+func (e *Edges) probeAfter(o *offer, wait time.Duration) {
+	o.checking = true
+	e.after(wait, func() {
+		switch {
+		case e.offers[o.name] != o:
+		case o.prober == nil:
+			e.probed(o, nil)
+		default:
+			e.probe(o)
+		}
+	})
+}
+
+func (e *Edges) probe(o *offer) {
+	o.checking = true
+	site := e.site(o.name)
+	var err error
+	e.Devices.Go(func(context.Context) {
+		err = shielded(func() error { return o.prober.Probe(site) })
+	}, func() {
+		if !e.stopped && e.offers[o.name] == o {
+			e.probed(o, err)
+		}
+	})
+}
+
+func (e *Edges) probed(o *offer, err error) {
+	o.checking, o.unproven = false, false
+	if err == nil {
+		o.reason, o.rival, o.probing = "", "", backoff{}
+	} else {
+		// A new reason must come twice, so that one with a port or a time in it causes no replans.
+		if o.reason == "" || o.rival == err.Error() {
+			o.reason = err.Error()
+		}
+		o.rival = err.Error()
+		e.probeAfter(o, o.probing.next(probeRetry))
+	}
+	// An effect gives its claims back before the leader hears that it should move.
+	e.advance()
+	e.publish()
+}
+
+// publish reports the reasons if they have changed.
+func (e *Edges) publish() {
+	unable := map[string]string{}
+	for name, o := range e.offers {
+		if o.reason != "" {
+			unable[name] = o.reason
+		}
+	}
+	if !maps.Equal(unable, e.unable) {
+		e.unable = unable
+		e.Unable(unable)
+	}
+}

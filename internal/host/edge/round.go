@@ -1,0 +1,177 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+const (
+	// shownBytes bounds a value that is copied into the error stream.
+	shownBytes = 64 << 10
+	// resultOverhead is about what a result takes in a request, beyond its own bytes.
+	resultOverhead = 5
+)
+
+// round is consecutive actions under one claim, performed off the loop. While it runs, the loop
+// only reads tasks, and sets renewed and halt.
+type round struct {
+	tenure
+	tasks []task
+	// No action begins once clock reads expires, or halt is set.
+	clock   func() time.Duration
+	expires time.Duration
+	halt    atomic.Bool
+	// renewed is when the newest claim expires. An action that has begun may go on until then.
+	renewed atomic.Int64
+	// inherited is the last epoch of the Body that this one was recovered from, or 0.
+	epoch, inherited uint64
+	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
+	began     time.Duration
+	bodyTime  time.Time
+	bodyClock ledger.Clock
+
+	// outcomes has an entry for each task that needs no more attempts. If obstacle is set, it
+	// says why the next task does.
+	outcomes []outcome
+	obstacle error
+	took     time.Duration
+}
+
+// outcome is what became of one value.
+type outcome struct {
+	seq uint64
+	// verdict is empty if the action may or may not have happened.
+	verdict ledger.Verdict
+	results [][]byte
+	failure *ledger.Failure
+}
+
+func (o outcome) size() int {
+	size := 0
+	if o.failure != nil {
+		size = len(o.failure.Cause) + len(o.failure.Value)
+	}
+	for _, result := range o.results {
+		size += len(result) + resultOverhead
+	}
+	return size
+}
+
+func (r *round) perform(ctx context.Context) {
+	start := r.clock()
+	for _, t := range r.tasks {
+		o, ok := r.attempt(ctx, t)
+		if !ok {
+			break
+		}
+		r.outcomes = append(r.outcomes, o)
+	}
+	r.took = r.clock() - start
+}
+
+// attempt acts on one value, and returns false if the value must wait for another round.
+func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
+	v, err := r.instance.Outbox.Decode(t.value)
+	if err != nil {
+		return r.failed(t, ledger.NotDone, err), true
+	}
+	if r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
+		return r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")), true
+	}
+	action := component.Action{
+		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
+		Handed: time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch)), Now: r.bodyTime.Add(r.clock() - r.began), Lease: r.lease,
+	}
+	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
+		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {
+			err := fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), limit)
+			return r.failed(t, ledger.NotDone, err), true
+		}
+	}
+
+	// Nothing slow may come between this check and the action.
+	if r.halt.Load() || r.clock() >= r.expires {
+		return outcome{}, false
+	}
+	var results []component.Value
+	returned := false
+	err = shielded(func() (err error) {
+		results, err = r.instance.Effect.Act(ctx, r.site, action)
+		returned = true
+		return err
+	})
+
+	switch {
+	case err == nil:
+		return r.succeeded(t, results), true
+	case errors.Is(err, component.ErrFailed), !returned && r.shape.Repeatable:
+		return r.failed(t, ledger.NotDone, err), true
+	case errors.Is(err, component.ErrNotDone), r.shape.Repeatable:
+		r.obstacle = err
+		return outcome{}, false
+	default:
+		return r.failed(t, "", fmt.Errorf("in doubt: %w", err)), true
+	}
+}
+
+var errLapsed = component.NotDone(errors.New("the lease ran out before the device could be reached"))
+
+func (r *round) lease() error {
+	if r.halt.Load() || r.clock() >= time.Duration(r.renewed.Load()) {
+		return errLapsed
+	}
+	return nil
+}
+
+// token names a value for all time. The epoch tells it from a value with the same number in an
+// earlier component of the same name. Its time would not do: stored chunks merge and share one.
+func (r *round) token(t task) string {
+	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), r.shape.Name, t.epoch, t.seq)).String()[:32]
+}
+
+func (r *round) succeeded(t task, results []component.Value) outcome {
+	o := outcome{seq: t.seq, verdict: ledger.Done}
+	for _, result := range results {
+		data, err := encode(r.instance.Inbox, result)
+		if err != nil {
+			return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its result cannot be saved: %w", err))
+		}
+		o.results = append(o.results, data)
+	}
+	// They all go in one request, which would be rejected for ever if it were too large.
+	if o.size() > shape.MaxValueBytes+resultOverhead {
+		return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its results are over the limit of %d MiB", shape.MaxValueBytes>>20))
+	}
+	return o
+}
+
+func (r *round) failed(t task, verdict ledger.Verdict, cause error) outcome {
+	failure := &ledger.Failure{Component: r.shape.Name, Cause: cause.Error()}
+	if len(t.value) <= shownBytes {
+		failure.Value, _ = r.instance.Outbox.ToJSON(nil, t.value) // a malformed value is left out
+	}
+	return outcome{seq: t.seq, verdict: verdict, failure: failure}
+}
+
+// encode checks a value that a component built by hand, and returns its binary form.
+func encode(inbox *component.Type, v component.Value) ([]byte, error) {
+	if inbox == nil {
+		return nil, errors.New("the component has no inbox")
+	}
+	if err := inbox.Check(v); err != nil {
+		return nil, err
+	}
+	data := inbox.Append(nil, v)
+	if len(data) > shape.MaxValueBytes {
+		return nil, fmt.Errorf("it has %d bytes, and the limit is %d", len(data), shape.MaxValueBytes)
+	}
+	return data, nil
+}

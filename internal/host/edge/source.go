@@ -1,0 +1,190 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// batchBytes bounds a batch of readings, unless it has only one.
+	batchBytes = 256 << 10
+	// A source stops once its host has had no majority for isolation, which is longer than an
+	// election and about when a successor starts. The host looks every isolationCheck.
+	isolation      = 2 * time.Second
+	isolationCheck = 500 * time.Millisecond
+)
+
+// source drives one tenure of a source. Its readings are numbered from 1.
+//
+// It has one batch in flight. With two, a refused batch followed by an accepted one would move
+// the sender's cursor past readings that are still here, and lose them.
+type source struct {
+	tenure
+	// unsaved holds the readings that follow the first decided ones.
+	unsaved []Reading
+	decided uint64
+	sending lane
+	// unanswered is set while an earlier attempt at the first unsaved reading may yet count.
+	unanswered bool
+
+	starting lane
+	// stopDevice is set from when the device starts until its feed ends.
+	stopDevice func()
+	started    time.Duration
+	stopping   bool
+	// exhausted is set once the device has said that it has nothing more to give.
+	exhausted bool
+
+	watching bool
+	inTouch  time.Duration
+	reported bool
+}
+
+func (s *source) advance() {
+	if s.edges.stopped {
+		return
+	}
+	switch {
+	case !s.wanted():
+		s.abort()
+	case s.stopDevice == nil && !s.exhausted && !s.starting.busy && len(s.unsaved) == 0:
+		s.confirmAndStart()
+	}
+	if len(s.unsaved) > 0 && !s.sending.busy {
+		s.send()
+	}
+	if s.ended && s.idle() && !s.reported {
+		// A report of no loss matters too: it turns "any from here on" into "none".
+		s.reported = true
+		s.report(ledger.Command{Lost: &ledger.LossReport{Tenure: s.ID, Last: s.decided}}, nil)
+	}
+	s.edges.checkDrained()
+}
+
+func (s *source) end()           { s.ended = true }
+func (s *source) idle() bool     { return s.stopDevice == nil && len(s.unsaved) == 0 }
+func (s *source) finished() bool { return s.reported && s.reports == 0 }
+
+func (s *source) abort() {
+	if s.stopDevice != nil && !s.stopping {
+		s.stopping = true
+		s.stopDevice()
+	}
+}
+
+// confirmAndStart starts the device once a majority has shown that the tenure still stands. A
+// host that wakes from a long pause believes that it does, and its device, an MQTT client say,
+// would evict the successor's.
+func (s *source) confirmAndStart() {
+	s.starting.busy = true
+	s.edges.Member.Submit(ledger.Command{Barrier: &struct{}{}}, func(_ ledger.Result, err *body.Error) {
+		if err != nil {
+			s.starting.failed(s.edges, requestRetry, s)
+			return
+		}
+		s.starting.succeeded()
+		if s.edges.stopped || !s.wanted() || s.edges.Member.View().Tenures[s.shape.Name].ID != s.ID {
+			return
+		}
+		s.started, s.inTouch = s.edges.Env.Now(), s.edges.Env.Now()
+		s.stopDevice = s.edges.Devices.Read(&s.instance, tenancy{s.site, s.ID, s.decided}, s)
+		if !s.watching {
+			s.watch()
+		}
+	})
+}
+
+// tenancy implements component.Tenancy.
+type tenancy struct {
+	component.Site
+	id, offered uint64
+}
+
+func (t tenancy) Tenure() (id, offered uint64) { return t.id, t.offered }
+
+// watch stops the device when the host loses touch with the majority.
+func (s *source) watch() {
+	if s.watching = s.stopDevice != nil; !s.watching {
+		return
+	}
+	if now := s.edges.Env.Now(); s.edges.Member.Status().Majority {
+		s.inTouch = now
+	} else if now-s.inTouch >= isolation && !s.stopping {
+		s.log("stopped a source until this host reaches a majority again")
+		s.abort()
+	}
+	s.edges.after(isolationCheck, s.watch)
+}
+
+// Offer implements Feed.
+func (s *source) Offer(reading Reading) {
+	s.unsaved = append(s.unsaved, reading)
+	s.advance()
+}
+
+// End implements Feed.
+func (s *source) End(err error) {
+	asked := s.stopping
+	s.stopDevice, s.stopping = nil, false
+	switch {
+	case asked || s.edges.stopped:
+	case err == nil:
+		s.exhausted = true
+	default:
+		s.log("a source failed", "reason", err)
+		s.edges.sourceFailed(s.shape.Name, err, s.edges.Env.Now()-s.started)
+	}
+	s.advance()
+}
+
+func (s *source) send() {
+	batch := body.Batch{Sender: s.ID, Type: s.shape.Inbox, First: s.decided + 1, Retry: s.unanswered}
+	for _, reading := range s.unsaved {
+		if batch.Count > 0 && len(batch.Values)+len(reading.Value) > batchBytes {
+			break
+		}
+		batch.Values = wire.AppendBytes(batch.Values, reading.Value)
+		batch.Count++
+	}
+	s.sending.busy = true
+	s.edges.Member.Send(batch, func(receipt body.Receipt) {
+		s.received(batch.Count, receipt)
+		s.advance()
+	})
+}
+
+func (s *source) received(count int, receipt body.Receipt) {
+	switch err := receipt.Err; {
+	case err == nil:
+		s.decide(count, receipt, s.decided+uint64(count))
+	case receipt.Final != nil:
+		s.ended = true
+		s.decide(len(s.unsaved), receipt, *receipt.Final)
+	case err.Code == body.Closed || s.ended && !passing(err):
+		// The ledger no longer knows the tenure, so nothing more can be shown to be saved.
+		s.ended = true
+		s.decide(len(s.unsaved), receipt, s.decided)
+	default:
+		s.unanswered = s.unanswered || err.Unsure
+		s.sending.failed(s.edges, requestRetry, s)
+	}
+}
+
+// decide settles the first count unsaved readings. Those after final are lost.
+func (s *source) decide(count int, receipt body.Receipt, final uint64) {
+	for i, reading := range s.unsaved[:count] {
+		s.decided++
+		skipped := slices.ContainsFunc(receipt.Lost, func(r ledger.Range) bool { return r.First <= s.decided && s.decided <= r.Last })
+		if reading.Settled != nil {
+			reading.Settled(s.decided <= final && s.decided > receipt.Forgotten && !skipped)
+		}
+		s.unsaved[i] = Reading{}
+	}
+	s.unsaved, s.unanswered = s.unsaved[count:], false
+	s.sending.succeeded()
+}

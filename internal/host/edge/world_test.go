@@ -1,0 +1,272 @@
+package edge
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const commitTime = 5 * time.Millisecond
+
+// world is one host with one component, "it", on a virtual clock, and a small model of the ledger.
+type world struct {
+	t      *testing.T
+	edges  *Edges
+	now    time.Duration
+	events []event
+	random *rand.Rand
+	// flaky is the share of requests that fail, half of them after taking effect.
+	flaky float64
+	// While cut is set, requests fail without effect.
+	cut bool
+
+	view    *ledger.View
+	program *body.Program
+	unable  []map[string]string
+
+	feed          Feed
+	starts, stops int
+	saved         []int64
+	losses        []ledger.LossReport
+
+	outbox          []int64
+	deliver         func(ledger.Chunk)
+	claimed, cursor uint64
+	claims          int
+	acks            []ledger.Ack
+	doubts          []ledger.Doubt
+	settles         []ledger.Settle
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+var here = ledger.Host{Member: 1, Boot: 7}
+
+func newWorld(t *testing.T, placed shape.Component, instance component.Instance) *world {
+	placed.Name, instance.Inbox, instance.Outbox = "it", value.IntType, value.IntType
+	hash := ident.Sum([]byte("program"))
+	w := &world{t: t, random: rand.New(rand.NewPCG(1, 1))}
+	w.program = &body.Program{
+		Graph:     &ledger.Graph{Program: &shape.Program{Components: []shape.Component{placed}}, Hash: hash},
+		Instances: []component.Instance{instance},
+	}
+	w.view = &ledger.View{Members: []ledger.Member{{ID: 1, Name: "pi"}}, Program: hash, Plan: ledger.Plan{Program: hash}}
+	w.edges = New(Config{Member: w, Env: w, Devices: w, Unable: func(reasons map[string]string) {
+		w.unable = append(w.unable, maps.Clone(reasons))
+	}})
+	w.edges.Changed()
+	return w
+}
+
+// plan opens an epoch, in which the component has this tenure.
+func (w *world) plan(tenure ledger.Tenure) {
+	view := *w.view
+	if old := view.Tenures["it"]; old.ID != tenure.ID && !w.program.Components[0].Repeatable {
+		for seq := w.cursor + 1; seq <= w.claimed; seq++ {
+			w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: seq, Tenure: old.ID})
+		}
+		w.cursor = max(w.cursor, w.claimed)
+	}
+	view.Plan.Epoch++
+	view.Tenures = map[string]ledger.Tenure{"it": tenure}
+	w.view = &view
+	w.After(0, w.edges.Changed)
+}
+
+func (w *world) place()    { w.plan(ledger.Tenure{ID: 1, Host: here}) }
+func (w *world) moveAway() { w.plan(ledger.Tenure{ID: 2, Host: ledger.Host{Member: 2}}) }
+
+func (w *world) run(d time.Duration) {
+	end := w.now + d
+	for len(w.events) > 0 && w.events[0].at <= end {
+		next := w.events[0]
+		w.events, w.now = w.events[1:], max(w.now, next.at)
+		next.run()
+	}
+	w.now = max(w.now, end)
+}
+
+func (w *world) Now() time.Duration { return w.now }
+func (w *world) Log(string, ...any) {}
+
+func (w *world) After(d time.Duration, f func()) {
+	i, _ := slices.BinarySearchFunc(w.events, w.now+d+1, func(e event, at time.Duration) int { return int(min(max(e.at-at, -1), 1)) })
+	w.events = slices.Insert(w.events, i, event{w.now + d, f})
+}
+
+func (w *world) Go(work func(context.Context), then func()) func() {
+	w.After(0, func() {
+		work(context.Background())
+		w.After(0, then)
+	})
+	return func() {}
+}
+
+func (w *world) Read(_ *component.Instance, _ component.Site, feed Feed) func() {
+	w.feed = feed
+	w.starts++
+	return func() {
+		w.feed = nil
+		w.stops++
+		w.After(0, func() { feed.End(nil) })
+	}
+}
+
+func (w *world) Self() ledger.Host      { return here }
+func (w *world) Status() body.Status    { return body.Status{Majority: !w.cut} }
+func (w *world) View() *ledger.View     { return w.view }
+func (w *world) Program() *body.Program { return w.program }
+func (w *world) Time() time.Time        { return time.Unix(0, int64(w.now)+w.view.Clock.Skew) }
+
+// request applies a request after half a commit, and answers after the other half.
+func (w *world) request(apply func() *body.Error, answer func(*body.Error)) {
+	w.After(commitTime/2, func() {
+		var err *body.Error
+		switch luck := w.random.Float64(); {
+		case w.cut:
+			err = &body.Error{Code: body.Unavailable}
+		case luck < w.flaky/2:
+			err = &body.Error{Code: body.Busy}
+		case luck < w.flaky:
+			_ = apply()
+			err = &body.Error{Code: body.Unavailable, Unsure: true}
+		default:
+			err = apply()
+		}
+		w.After(commitTime/2, func() { answer(err) })
+	})
+}
+
+func (w *world) fence(tenure uint64) *body.Error {
+	if w.view.Tenures["it"].ID != tenure {
+		return &body.Error{Code: body.Closed}
+	}
+	return nil
+}
+
+func (w *world) Submit(c ledger.Command, done func(ledger.Result, *body.Error)) {
+	w.request(func() *body.Error {
+		switch {
+		case c.Claim != nil:
+			return w.claim(*c.Claim)
+		case c.Ack != nil:
+			return w.ack(*c.Ack)
+		case c.Lost != nil:
+			w.losses = append(w.losses, *c.Lost)
+		case c.Settle != nil:
+			w.settles = append(w.settles, *c.Settle)
+		}
+		return nil
+	}, func(err *body.Error) { done(ledger.Result{Cursor: w.cursor}, err) })
+}
+
+func (w *world) claim(claim ledger.Claim) *body.Error {
+	if err := w.fence(claim.Tenure); err != nil {
+		return err
+	}
+	if claim.Seq > w.cursor+ledger.MaxClaim {
+		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
+	}
+	w.claimed = claim.Seq
+	w.claims++
+	return nil
+}
+
+func (w *world) ack(ack ledger.Ack) *body.Error {
+	if err := w.fence(ack.Reader); err != nil || ack.Seq <= w.cursor {
+		return err
+	}
+	if ack.Seq > w.claimed {
+		w.t.Errorf("confirmed %d, but claimed only %d", ack.Seq, w.claimed)
+	}
+	w.cursor, w.acks = ack.Seq, append(w.acks, ack)
+	return nil
+}
+
+func (w *world) Send(batch body.Batch, done func(body.Receipt)) {
+	w.request(func() *body.Error {
+		if err := w.fence(batch.Sender); err != nil {
+			return err
+		}
+		if batch.First > uint64(len(w.saved))+1 {
+			w.t.Errorf("reading %d was sent when only %d were saved", batch.First, len(w.saved))
+		}
+		seq := batch.First
+		for data := range wire.Each(batch.Values) {
+			if v, _ := value.IntType.Decode(data); seq > uint64(len(w.saved)) {
+				w.saved = append(w.saved, v.Int())
+			}
+			seq++
+		}
+		return nil
+	}, func(err *body.Error) {
+		receipt := body.Receipt{Err: err}
+		if err != nil && err.Code == body.Closed {
+			receipt.Final = new(uint64(len(w.saved)))
+		}
+		done(receipt)
+	})
+}
+
+func (w *world) Ask(_ body.Question, done func(body.Answer, *body.Error)) {
+	w.request(func() *body.Error { return nil }, func(err *body.Error) { done(body.Answer{Doubts: w.doubts}, err) })
+}
+
+// Follow starts from the value asked for even if it is confirmed, as a lagging replica might.
+func (w *world) Follow(request body.Follow, deliver func(ledger.Chunk), _ func(*body.Error)) body.Subscription {
+	w.deliver = deliver
+	w.publish(request.Next)
+	return w
+}
+
+func (w *world) Done(int) {}
+func (w *world) Close()   { w.deliver = nil }
+
+// hand puts count more values in the outbox. Each equals its sequence number.
+func (w *world) hand(count int) {
+	first := uint64(len(w.outbox)) + 1
+	for range count {
+		w.outbox = append(w.outbox, int64(len(w.outbox))+1)
+	}
+	w.publish(first)
+}
+
+func (w *world) publish(first uint64) {
+	chunk := ledger.Chunk{First: first, Time: int64(w.now)}
+	for _, n := range w.outbox[first-1:] {
+		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(n)))
+		chunk.Count++
+	}
+	if deliver := w.deliver; deliver != nil && chunk.Count > 0 {
+		w.After(0, func() { deliver(chunk) })
+	}
+}
+
+func upTo(n int) []int64 {
+	numbers := make([]int64, n)
+	for i := range numbers {
+		numbers[i] = int64(i + 1)
+	}
+	return numbers
+}
+
+func equal[T comparable](t *testing.T, what string, got, want []T) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}

@@ -1,0 +1,51 @@
+// Package node puts a host together with what it serves. The command and the embedded host both
+// run one.
+package node
+
+import (
+	"errors"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/metrics"
+	"github.com/hearthnet/bodyline/internal/host/web"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+)
+
+// Registry holds the built-in kinds and the given ones.
+func Registry(custom ...component.Kind) (*component.Registry, error) {
+	registry := kinds.Builtin()
+	return registry, registry.Add(custom...)
+}
+
+// Node is a running host.
+type Node struct {
+	*host.Host
+	api    *api.Server
+	served chan error
+}
+
+// Start opens a host's folder, runs its Bodies and serves its API.
+func Start(options host.Options) (*Node, error) {
+	h, err := host.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
+	web.Mount(n.api)
+	metrics.Mount(n.api, h)
+	h.Start()
+	go func() {
+		n.served <- n.api.Serve()
+		close(n.served)
+	}()
+	return n, nil
+}
+
+// Close hands over and stops. Clients are served until the hand-over is done.
+func (n *Node) Close() error {
+	err := n.Host.Close()
+	n.api.Close()
+	return errors.Join(err, <-n.served)
+}

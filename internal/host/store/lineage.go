@@ -1,0 +1,90 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/host/hardware"
+)
+
+const anchorText = "Bodyline tells this folder from a copy by this file's inode and change time.\n"
+
+// fileIdentity is what no copy of a file can keep. Device numbers are left out,
+// because they change between boots.
+type fileIdentity struct {
+	Inode   uint64
+	Changed int64
+}
+
+func identify(files vfs.FS, path string) (fileIdentity, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return fileIdentity{}, err
+	}
+	defer file.Close()
+	if file.Fd() == vfs.InvalidFd { // a filesystem in memory
+		info, err := file.Stat()
+		if err != nil {
+			return fileIdentity{}, err
+		}
+		return fileIdentity{Changed: info.ModTime().UnixNano()}, nil
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &stat)
+	return fileIdentity{Inode: stat.Ino, Changed: stat.Ctim.Nano()}, err
+}
+
+// settleLineage weighs the evidence against the files. The new lineage is durable before
+// the evidence is forgotten, so a crash can only cause the same doubt to be raised again.
+func (s *Store) settleLineage() error {
+	anchor, err := identify(s.fs, s.path(currentName, anchorName))
+	if err != nil {
+		return readFailure(err)
+	}
+	now, found := s.stamp(), s.manifest
+	if s.marker, err = openMarker(s.opts.MarkerDir, s.dir, now.Store); err != nil {
+		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
+	}
+	if anchor != found.Anchor {
+		s.manifest.Anchor, s.manifest.Lineage.Copied = anchor, rand.Uint64()
+		s.notices = append(s.notices, "The stored files are not the originals: they were copied, restored, or given a new owner or mode")
+	}
+	if part := s.recogniseMachine(); part != "" {
+		s.manifest.Lineage.Copied = rand.Uint64()
+		s.notices = append(s.notices, fmt.Sprintf("The stored files were moved or cloned from other hardware: the %s has changed", part))
+	}
+	s.manifest.Mount = s.opts.mountOf(s.opts.MachineDir, s.dir)
+	if found.Mount.Displaced(s.manifest.Mount, s.opts.MachineDir) && !s.marker.handedDown() {
+		s.manifest.Lineage.Copied = rand.Uint64()
+		s.notices = append(s.notices, "The stored files may be an image: they are on another volume than earlier in this boot of the machine")
+	}
+	if seen := s.marker.read(); seen.Log > now.Log || seen.State > now.State {
+		s.manifest.Lineage.Behind = rand.Uint64()
+		s.notices = append(s.notices, fmt.Sprintf(
+			"The stored files went back in time: they hold %d log and %d state syncs, but this machine saw %d and %d completed",
+			now.Log, now.State, seen.Log, seen.State))
+	}
+	if !reflect.DeepEqual(s.manifest, found) {
+		err = s.manifest.write(s.fs, s.path(currentName))
+	} else { // it may come from a process that died before syncing its name
+		err = syncDir(s.fs, s.path(currentName))
+	}
+	if err == nil {
+		s.marker.reset(now)
+	}
+	return err
+}
+
+// recogniseMachine notes this machine's signs in the manifest, and names one that has changed.
+// An image of the whole disk keeps the anchor as it is, so only these can give it away.
+func (s *Store) recogniseMachine() (differs string) {
+	next, differs := s.manifest.Machine.Compare(hardware.Read(s.opts.MachineDir, s.dir))
+	if len(next) > 0 {
+		s.manifest.Machine = next
+	}
+	return differs
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hearthnet/bodyline/internal/host/hardware"
+)
+
+// Options configures a Store. The zero value is right for a host.
+type Options struct {
+	// Logger receives warnings. The default discards them.
+	Logger *slog.Logger
+	// FS holds the files. The default is the operating system's.
+	FS vfs.FS
+	// MarkerDir holds the count of completed syncs, outside the store's folder.
+	// The default is a private folder in memory-backed storage.
+	MarkerDir string
+	// MachineDir describes the machine's hardware. The default is /sys.
+	MachineDir string
+
+	// SyncDelay is added to every sync, to measure slow disks on a fast one.
+	SyncDelay time.Duration
+	// HoldUnsynced keeps writes in process memory until they are synced,
+	// so that killing the process loses them as a power cut would.
+	HoldUnsynced bool
+	// Faults makes the disk misbehave on demand. Pass the same one when reopening.
+	Faults *Faults
+
+	// Tests shrink these, to fill files quickly.
+	segmentSize, memTableSize uint32
+	// Tests cannot mount images, so they say where a folder is.
+	mountOf func(sys, folder string) hardware.Mount
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.mountOf == nil {
+		o.mountOf = hardware.MountOf
+	}
+	if o.MarkerDir == "" {
+		o.MarkerDir = defaultMarkerDir()
+	}
+	o.MachineDir = cmp.Or(o.MachineDir, "/sys")
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Faults = cmp.Or(o.Faults, new(Faults))
+	o.segmentSize = cmp.Or(o.segmentSize, 4<<20)
+	o.memTableSize = cmp.Or(o.memTableSize, 1<<20)
+	return o
+}

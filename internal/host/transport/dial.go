@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+const (
+	// connectTimeout is short because the kernel's own retries of a lost SYN slow down quickly.
+	connectTimeout = 2500 * time.Millisecond
+	// stagger is the head start that each of a peer's addresses has over the next.
+	stagger = 100 * time.Millisecond
+	// briskAttempts is how many are made at most a second apart.
+	briskAttempts = 100
+)
+
+// redialAfter is the pause after some failed attempts in a row. It can grow long, because a host
+// that returns dials everyone itself; the retries are for links that heal.
+func redialAfter(failures int) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	pause := min(10*time.Millisecond<<min(failures, 10), time.Second)
+	if failures > briskAttempts {
+		pause = 4 * time.Second
+	}
+	return pause/2 + rand.N(pause/2)
+}
+
+// dialSoon makes sure that a peer without a session is being dialled. The caller holds t.mu.
+func (t *Transport) dialSoon(p *peer) {
+	switch {
+	case p.dialling:
+		p.wake()
+	case p.session == nil && t.ctx.Err() == nil:
+		p.dialling = true
+		failures := p.strays
+		t.tasks.Go(func() { t.redial(p, failures) })
+	}
+}
+
+// wake cuts short the dialler's pause.
+func (p *peer) wake() {
+	select {
+	case p.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Transport) redial(p *peer, failures int) {
+	for ; ; failures++ {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-p.nudge:
+		case <-time.After(redialAfter(failures)):
+		}
+		if !t.dialAll(p) {
+			return
+		}
+		if !t.hasMet(p) { // it may not know of this host, and then will not dial it on its return
+			failures = min(failures, briskAttempts-1)
+		}
+	}
+}
+
+func (t *Transport) hasMet(p *peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return p.seen != ""
+}
+
+// targets returns the addresses to try. If there are none, the dialler's work is over.
+func (t *Transport) targets(p *peer, hangUp context.CancelFunc) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var addrs []string
+	if p.session == nil && len(p.wanted) > 0 {
+		addrs = p.addresses()
+	}
+	p.dialling, p.hangUp = len(addrs) > 0, hangUp
+	select {
+	case <-p.nudge:
+	default:
+	}
+	return addrs
+}
+
+// addresses lists where the peer may be, likeliest first.
+func (p *peer) addresses() (unique []string) {
+	for _, addr := range slices.Concat(p.whereSeen(), p.introduced, p.suggested, p.known()) {
+		if !slices.Contains(unique, addr) {
+			unique = append(unique, addr)
+		}
+	}
+	return unique
+}
+
+// known returns the addresses that the peer's Bodies have for it.
+func (p *peer) known() (known []string) {
+	for _, addrs := range p.wanted {
+		known = append(known, addrs...)
+	}
+	slices.Sort(known)
+	return slices.Compact(known)
+}
+
+// whereSeen adds ports to the IP address at which the peer was last met. A host whose address has
+// changed most likely still listens on the same port.
+func (p *peer) whereSeen() (seen []string) {
+	for _, addr := range p.known() {
+		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" {
+			seen = append(seen, net.JoinHostPort(p.seen, port))
+		}
+	}
+	slices.Sort(seen)
+	return slices.Compact(seen)
+}
+
+// dialAll tries the addresses side by side, so that one that swallows packets delays no other.
+// It reports whether there were any to try.
+func (t *Transport) dialAll(p *peer) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	addrs := t.targets(p, cancel)
+	var attempts sync.WaitGroup
+	for i, addr := range addrs {
+		attempts.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Duration(i) * stagger):
+				if reached, err := t.dial(ctx, p.key, addr); err != nil {
+					t.noteFailure(p, addr, reached, err)
+				}
+			}
+		})
+	}
+	attempts.Wait()
+	return len(addrs) > 0
+}
+
+func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.session != nil {
+		return
+	}
+	p.problem = fmt.Sprintf("%s: %v", addr, err)
+	if reached {
+		p.refusedAt = addr
+		t.knockSoon(p)
+	} else if p.refusedAt == addr {
+		p.refusedAt = ""
+	}
+}
+
+// dial tries for a session. It also reports whether the host with this key was there.
+func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
+	socket, secure, err := t.connect(ctx, key, addr, Protocol)
+	if err != nil {
+		return false, err
+	}
+	return true, t.establish(ctx, socket, secure)
+}
+
+// connect returns once the other side has proved its key, which is before it has judged ours.
+func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol string) (*socket, *tls.Conn, error) {
+	leave, err := t.outbound.enter(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer leave()
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	config := ClientConfig(&t.config.Certificate, func(found ident.Key) bool { return found == key })
+	config.NextProtos = []string{protocol}
+	socket, err := newSocket(conn)
+	secure := tls.Client(socket, config)
+	if err == nil {
+		err = secure.HandshakeContext(ctx)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return socket, secure, nil
+}

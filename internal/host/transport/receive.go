@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// receive handles the frames in r until one is wrong or the stream ends.
+func (s *session) receive(r *bufio.Reader) error {
+	var f frame
+	for {
+		err := f.read(r)
+		if err != nil {
+			return err
+		}
+		switch f.kind {
+		case frameBeat:
+			s.mu.Lock()
+			s.detector.Arrive(s.socket.lastHeard(), s.socket.takeSilence(), f.beat)
+			s.mu.Unlock()
+		case frameOpen:
+			err = s.peerOpened(f.from, f.body)
+		case frameClose:
+			s.peerClosed(f.from)
+		case frameIntroduction:
+			err = s.receiveIntroduction(r, &f)
+		default:
+			err = s.receivePiece(r, &f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) receivePiece(r *bufio.Reader, f *frame) error {
+	size, remaining := int(f.size), int(f.size+f.follow)
+	c := s.addressee(f)
+	if c == nil {
+		_, err := r.Discard(size)
+		return err
+	}
+	message := &c.partial[f.kind-framePiece]
+	if *message == nil {
+		*message = make([]byte, 0, remaining)
+	}
+	have := len(*message)
+	if cap(*message)-have != remaining {
+		return fmt.Errorf("%w: a piece does not continue its message", wire.ErrMalformed)
+	}
+	*message = (*message)[:have+size]
+	if _, err := io.ReadFull(r, (*message)[have:]); err != nil || f.follow > 0 {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.down {
+		c.endpoint.handler.Receive(c, *message)
+	}
+	*message = nil
+	return nil
+}
+
+// addressee returns the channel that a piece is for, or nil if that is down.
+// A message is charged to the channel's backlog, whole, at its first piece.
+func (s *session) addressee(f *frame) *Channel {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.channels[f.to]
+	if c == nil || c.theirSlot != f.from {
+		return nil
+	}
+	if c.partial[f.kind-framePiece] == nil {
+		s.countHeld(c, int(f.size+f.follow)+messageOverhead)
+	}
+	for s.heldBytes > maxBacklogBytes {
+		s.shed(func(c *Channel) int { return c.heldBytes })
+	}
+	if c.down {
+		return nil
+	}
+	return c
+}
+
+// Done says that a received message of this size has been dealt with.
+func (c *Channel) Done(size int) {
+	s := c.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.down {
+		s.countHeld(c, -size-messageOverhead)
+	}
+}
+
+func (s *session) countHeld(c *Channel, bytes int) {
+	c.heldBytes += bytes
+	s.heldBytes += bytes
+}

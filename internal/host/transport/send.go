@@ -1,0 +1,197 @@
+package transport
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// readyBytes bounds the small messages that are framed at once, ahead of all that waits.
+	readyBytes = 128 << 10
+	// writeBytes is the size up to which a write is filled with waiting pieces.
+	writeBytes = 64 << 10
+	// messageOverhead is charged for each message on top of its size, so that tiny ones count.
+	messageOverhead = 64
+)
+
+// outbox is what a session has yet to write. session.mu guards it.
+//
+// A small message is framed straight into ready. A large one, and whatever follows it in its
+// lane, waits there; the lanes take turns to add a piece to each write.
+type outbox struct {
+	ready       []byte
+	turns       []*lane
+	queuedBytes int
+	// writing is set while some goroutine is the session's writer.
+	writing bool
+	rhythm
+}
+
+// lane holds what a channel has yet to write in one wire.Lane.
+type lane struct {
+	channel *Channel
+	kind    byte
+	// queue[0] is what remains of the oldest message.
+	queue [][]byte
+}
+
+// Round gathers sends, so that each peer gets one write for all of them.
+// It belongs to one goroutine, and its zero value is ready for use.
+type Round struct{ sessions []*session }
+
+// Send queues a message, which nobody modifies afterwards, until the next Flush at the latest.
+// It never blocks. If the channel is down, or goes down, the message may be lost.
+func (r *Round) Send(c *Channel, message []byte, lane wire.Lane) {
+	if lane == wire.Ordinary {
+		c.session.socket.ordinaryBytes.Add(int64(len(message)))
+	}
+	c.session.enqueue(&c.lanes[lane], message)
+	r.add(c.session)
+}
+
+// Unsent returns the bytes that wait in a lane for the socket to take them.
+func (c *Channel) Unsent(lane wire.Lane) (bytes int) {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	for _, message := range c.lanes[lane].queue {
+		bytes += len(message)
+	}
+	return bytes
+}
+
+func (r *Round) add(s *session) {
+	if !slices.Contains(r.sessions, s) {
+		r.sessions = append(r.sessions, s)
+	}
+}
+
+// Flush writes what was sent, without blocking.
+func (r *Round) Flush() {
+	for _, s := range r.sessions {
+		s.flush()
+	}
+	clear(r.sessions)
+	r.sessions = r.sessions[:0]
+}
+
+func (s *session) enqueue(l *lane, message []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := l.channel
+	switch {
+	case c.down:
+	case len(message) > MaxMessageBytes:
+		s.announce(c.endpoint)
+	case len(l.queue) == 0 && len(message) <= pieceBytes && len(s.ready) < readyBytes:
+		s.ready, _ = appendPiece(s.opened(), l.kind, c.theirSlot, c.slot, message)
+	default:
+		if len(l.queue) == 0 {
+			s.turns = append(s.turns, l)
+		}
+		l.queue = append(l.queue, message)
+		s.countQueued(c, len(message)+messageOverhead)
+		for s.queuedBytes > maxBacklogBytes {
+			s.shed(func(c *Channel) int { return c.queuedBytes })
+		}
+	}
+}
+
+func (o *outbox) countQueued(c *Channel, bytes int) {
+	c.queuedBytes += bytes
+	o.queuedBytes += bytes
+}
+
+// opened returns ready, begun with the beat that starts every write.
+func (o *outbox) opened() []byte {
+	if len(o.ready) == 0 {
+		o.ready = appendBeat(wire.Borrow(), Beat{})
+	}
+	return o.ready
+}
+
+func (o *outbox) empty() bool { return len(o.ready) == 0 && len(o.turns) == 0 }
+
+// take returns the next write, in a borrowed buffer.
+func (o *outbox) take() []byte {
+	frames := o.opened()
+	for len(frames) < writeBytes && len(o.turns) > 0 {
+		frames = o.takeTurn(frames)
+	}
+	appendBeat(frames[:0], o.wrote(now()))
+	o.ready = nil
+	return frames
+}
+
+func (o *outbox) takeTurn(frames []byte) []byte {
+	l := o.turns[0]
+	o.turns[0], o.turns = nil, o.turns[1:]
+	if len(l.queue) == 0 { // its channel went down
+		return frames
+	}
+	c := l.channel
+	frames, rest := appendPiece(frames, l.kind, c.theirSlot, c.slot, l.queue[0])
+	o.countQueued(c, len(rest)-len(l.queue[0]))
+	if l.queue[0] = rest; len(rest) == 0 {
+		l.queue[0], l.queue = nil, l.queue[1:]
+		o.countQueued(c, -messageOverhead)
+	}
+	if len(l.queue) > 0 {
+		o.turns = append(o.turns, l)
+	}
+	return frames
+}
+
+// flush makes one write on the caller's goroutine, which saves waking another. Only if more
+// remains, or the kernel would not take it all, does a goroutine start and carry on.
+func (s *session) flush() {
+	s.mu.Lock()
+	if s.writing || s.empty() || s.cause != nil {
+		s.mu.Unlock()
+		return
+	}
+	s.writing = true
+	frames := s.take()
+	s.mu.Unlock()
+
+	if !s.write(frames, Wire.TryWrite) {
+		go s.drain(nil)
+	} else if frames = s.next(); frames != nil {
+		go s.drain(frames)
+	}
+}
+
+func (s *session) drain(frames []byte) {
+	for s.write(frames, Wire.Write) {
+		s.mu.Lock()
+		s.wroteAt = now() // a wait for the link was no quiet of this host's
+		s.mu.Unlock()
+		if frames = s.next(); frames == nil {
+			return
+		}
+	}
+}
+
+// next gives the writer its next write, or relieves it.
+func (s *session) next() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.empty() || s.cause != nil {
+		s.writing = false
+		return nil
+	}
+	return s.take()
+}
+
+// write encrypts frames and reports whether they, and all before them, have reached the wire.
+func (s *session) write(frames []byte, how func(Wire, []byte) (int, error)) (done bool) {
+	_, err := s.tls.Write(frames)
+	wire.GiveBack(frames)
+	if err == nil {
+		done, err = s.socket.flush(how)
+	}
+	if err != nil {
+		s.end(err)
+	}
+	return done && err == nil
+}

@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// session is one connection to a peer. This file has its roster: which Bodies each side has
+// listed, and so which channels are up.
+type session struct {
+	peer    ident.Key
+	process uint64
+	socket  *socket
+	tls     *tls.Conn
+	began   time.Duration
+	ended   chan struct{}
+	// introduced is told where the peer has met another host.
+	introduced func(key ident.Key, addr string)
+	// Of the silence since silentSince, excused was this host's own. Only the watcher uses them.
+	silentSince, excused time.Duration
+	// doubted is when another host last reported the peer lost.
+	doubted atomic.Int64
+
+	mu sync.Mutex
+	// cause is why the session ended, or nil.
+	cause    error
+	detector Detector
+
+	lastSlot uint64
+	ours     map[ident.Body]*listing
+	theirs   map[ident.Body]uint64
+	// theirBodies is the inverse of theirs, and channels is keyed by our slot.
+	theirBodies map[uint64]ident.Body
+	channels    map[uint64]*Channel
+
+	outbox
+	// heldBytes counts what has been received and not yet dealt with.
+	heldBytes int
+}
+
+// listing is a Body on our roster.
+type listing struct {
+	endpoint *Endpoint
+	slot     uint64
+}
+
+// maxRoster bounds the Bodies that a peer can make us remember.
+const maxRoster = 1 << 16
+
+// Channel joins the runs of one Body on two hosts.
+type Channel struct {
+	session         *session
+	endpoint        *Endpoint
+	slot, theirSlot uint64
+
+	// Guarded by session.mu.
+	down                   bool
+	lanes                  [wire.Lanes]lane
+	queuedBytes, heldBytes int
+
+	// partial has the messages being put together. Only the session's reader uses it.
+	partial [wire.Lanes][]byte
+}
+
+// Peer returns the key of the host at the other end.
+func (c *Channel) Peer() ident.Key { return c.session.peer }
+
+func newSession(peer ident.Key, process uint64, socket *socket, conn *tls.Conn, detector Detector) *session {
+	s := &session{
+		peer: peer, process: process, socket: socket, tls: conn, detector: detector,
+		began:       now(),
+		ended:       make(chan struct{}),
+		introduced:  func(ident.Key, string) {},
+		ours:        map[ident.Body]*listing{},
+		theirs:      map[ident.Body]uint64{},
+		theirBodies: map[uint64]ident.Body{},
+		channels:    map[uint64]*Channel{},
+	}
+	s.rhythm = rhythm{period: beatEvery, wroteAt: s.began}
+	socket.heard.Store(int64(s.began))
+	socket.listening.Store(int64(s.began + beatEvery))
+	socket.silence = 0
+	return s
+}
+
+// list puts an endpoint on our roster or takes it off.
+func (s *session) list(e *Endpoint, listed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.ours[e.body]
+	switch was := l != nil && l.endpoint == e; {
+	case listed && !was:
+		s.announce(e)
+	case was && !listed:
+		s.retract(e.body)
+	}
+}
+
+// announce lists e under a fresh slot, which ends any channel that its Body had.
+func (s *session) announce(e *Endpoint) {
+	s.retract(e.body)
+	s.lastSlot++
+	s.ours[e.body] = &listing{endpoint: e, slot: s.lastSlot}
+	s.ready = appendOpen(s.opened(), s.lastSlot, e.body)
+	s.connect(e.body)
+}
+
+func (s *session) retract(body ident.Body) {
+	if l := s.ours[body]; l != nil {
+		s.disconnect(body)
+		delete(s.ours, body)
+		s.ready = appendClose(s.opened(), l.slot)
+	}
+}
+
+func (s *session) peerOpened(slot uint64, body ident.Body) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, bodyListed := s.theirs[body]
+	_, slotUsed := s.theirBodies[slot]
+	if bodyListed || slotUsed || len(s.theirs) >= maxRoster {
+		return errors.New("the peer's roster is inconsistent or too long")
+	}
+	s.theirs[body], s.theirBodies[slot] = slot, body
+	s.connect(body)
+	return nil
+}
+
+func (s *session) peerClosed(slot uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if body, listed := s.theirBodies[slot]; listed {
+		s.disconnect(body)
+		delete(s.theirs, body)
+		delete(s.theirBodies, slot)
+	}
+}
+
+func (s *session) peerLists(body ident.Body) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, listed := s.theirs[body]
+	return listed
+}
+
+// connect brings up a Body's channel if both sides list it.
+func (s *session) connect(body ident.Body) {
+	l := s.ours[body]
+	theirSlot, listed := s.theirs[body]
+	if l == nil || !listed || s.cause != nil {
+		return
+	}
+	c := &Channel{session: s, endpoint: l.endpoint, slot: l.slot, theirSlot: theirSlot}
+	for i := range c.lanes {
+		c.lanes[i] = lane{channel: c, kind: framePiece + byte(i)}
+	}
+	s.channels[l.slot] = c
+	l.endpoint.handler.Up(c)
+}
+
+func (s *session) disconnect(body ident.Body) {
+	l := s.ours[body]
+	if l == nil || s.channels[l.slot] == nil {
+		return
+	}
+	c := s.channels[l.slot]
+	delete(s.channels, l.slot)
+	c.down = true
+	for i := range c.lanes {
+		c.lanes[i].queue = nil
+	}
+	s.queuedBytes -= c.queuedBytes
+	s.heldBytes -= c.heldBytes
+	l.endpoint.handler.Down(c)
+}
+
+// maxBacklogBytes bounds what waits in each direction between two hosts.
+const maxBacklogBytes = 256 << 20
+
+// shed ends the channel with the largest backlog, and offers the peer a new one in its place.
+// A Body that floods a link thus pays for it alone.
+func (s *session) shed(backlog func(*Channel) int) {
+	var worst *Channel
+	for _, c := range s.channels {
+		if worst == nil || backlog(c) > backlog(worst) {
+			worst = c
+		}
+	}
+	s.announce(worst.endpoint)
+}
+
+// end closes the session, if it is still open.
+func (s *session) end(cause error) {
+	s.mu.Lock()
+	first := s.cause == nil
+	if first {
+		s.cause = cause
+		for body := range s.ours {
+			s.disconnect(body)
+		}
+	}
+	s.mu.Unlock()
+	if first {
+		_ = s.socket.Close() // nothing more is owed to the peer
+	}
+}
+
+func (s *session) tolerance(doubted bool) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.congested:
+		return mostTolerance
+	case doubted:
+		return s.detector.LeastTolerance()
+	}
+	return s.detector.Tolerance()
+}

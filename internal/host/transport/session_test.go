@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// stillWire is a Wire on which nothing happens.
+type stillWire struct {
+	Wire
+	unread bool
+}
+
+func (w *stillWire) Unread() bool               { return w.unread }
+func (w *stillWire) Gapped() bool               { return false }
+func (w *stillWire) Read(p []byte) (int, error) { return len(p), nil }
+func (w *stillWire) Close() error               { return nil }
+
+// tally is a Handler that checks the order of its calls.
+type tally struct {
+	t        *testing.T
+	up       *Channel
+	messages int
+}
+
+func (h *tally) Up(c *Channel)                { h.move(nil, c) }
+func (h *tally) Down(c *Channel)              { h.move(c, nil) }
+func (h *tally) Receive(c *Channel, _ []byte) { h.move(c, c); h.messages++ }
+
+func (h *tally) move(from, to *Channel) {
+	if h.up != from {
+		h.t.Fatal("the handler was called out of order")
+	}
+	h.up = to
+}
+
+func stillSession(t *testing.T) (*session, *stillWire, *tally) {
+	wire, handler := new(stillWire), &tally{t: t}
+	s := newSession(ident.Key{}, 0, &socket{Wire: wire}, nil, Detector{})
+	s.detector.Start(s.began)
+	s.list(&Endpoint{body: ident.Body{1}, handler: handler}, true)
+	return s, wire, handler
+}
+
+func TestAPausedHostListensBeforeItAccuses(t *testing.T) {
+	s, wire, _ := stillSession(t)
+	woke := s.began + beatEvery + 40*time.Second
+	deadline := s.check(woke, 40*time.Second)
+	if s.cause != nil || deadline != woke+s.tolerance(false)-beatEvery {
+		t.Fatalf("on waking: cause %v, and %v left", s.cause, deadline-woke)
+	}
+	wire.unread = true
+	if s.check(deadline, 0); s.cause != nil {
+		t.Fatal("accused a peer whose bytes were waiting")
+	}
+	wire.unread = false
+	if s.check(deadline, 0); s.cause == nil {
+		t.Fatal("never gave up")
+	}
+}
+
+func TestAReceiverThatFallsBehindLosesItsChannel(t *testing.T) {
+	s, _, handler := stillSession(t)
+	frames, _ := appendPiece(appendOpen(nil, 7, ident.Body{1}), framePiece, 1, 7, []byte("first"))
+	_ = s.receive(bufio.NewReader(bytes.NewReader(frames)))
+	first := handler.up
+	s.countHeld(first, maxBacklogBytes)
+	frames, _ = appendPiece(nil, framePiece, 1, 7, []byte("too much"))
+	_ = s.receive(bufio.NewReader(bytes.NewReader(frames)))
+	if handler.messages != 1 || handler.up == first || handler.up == nil || s.heldBytes != 0 {
+		t.Fatalf("%d messages, %d bytes held, channel replaced: %v", handler.messages, s.heldBytes, handler.up != first)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	open := appendOpen(appendBeat(nil, Beat{Quiet: beatEvery, Pledge: beatEvery}), 7, ident.Body{1})
+	whole, _ := appendPiece(bytes.Clone(open), framePiece, 1, 7, []byte("hello"))
+	f.Add(appendClose(whole, 7))
+	f.Add(appendIntroduction(nil, ident.Key{1}, netip.MustParseAddrPort("192.0.2.1:7447")))
+	f.Add(append(open, frameBulkPiece, 1, 7, 2, 1, 'a', frameBulkPiece, 1, 7, 0, 2, 'b', 'c'))
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		s, _, handler := stillSession(t)
+		s.end(s.receive(bufio.NewReader(bytes.NewReader(frames))))
+		if handler.up != nil || s.heldBytes != 0 {
+			t.Fatalf("after the end: %d bytes held, still up: %v", s.heldBytes, handler.up != nil)
+		}
+	})
+}
+
+func TestAStarvedHostStillGivesUp(t *testing.T) {
+	const stall = 90 * time.Millisecond
+	s, _, _ := stillSession(t)
+	for at := s.began; at <= s.began+mostTolerance+beatEvery; at += beatEvery {
+		s.check(at, stall)
+	}
+	if s.cause == nil {
+		t.Fatal("many short stalls added up to an excuse")
+	}
+}

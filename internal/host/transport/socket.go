@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+// Wire is the byte stream to a peer, beneath TLS.
+type Wire interface {
+	net.Conn
+	// TryWrite writes as much of p as it can without waiting.
+	TryWrite(p []byte) (int, error)
+	// Unread reports whether a Read would return at once.
+	Unread() bool
+	// Gapped reports whether bytes have arrived that wait for an earlier packet.
+	Gapped() bool
+}
+
+// unsentBytes bounds what the kernel holds beyond the bytes in flight. Whatever waits there
+// can no longer be overtaken by a small message.
+const unsentBytes = 64 << 10
+
+// tcpWire is a Wire on a real socket.
+type tcpWire struct{ *nonblock.Conn }
+
+func (w tcpWire) limitUnsent() {
+	// Without this option the link still works, and is only less fair.
+	w.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
+}
+
+func (w tcpWire) Unread() bool {
+	ready := 0
+	w.Control(func(fd int) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0) })
+	return ready > 0
+}
+
+func (w tcpWire) Gapped() bool { return w.holdsBytes() && !w.Unread() }
+
+// socket sits between TLS and the Wire. It notes when bytes arrive and, once corked, gathers
+// TLS records so that any number of them cost one system call, and none of them blocks.
+type socket struct {
+	Wire
+	tcp   tcpWire
+	heard atomic.Int64
+	// listening is the time up to which this host is known to have been ready for bytes.
+	listening atomic.Int64
+	// silence is the longest that was heard since takeSilence. Only the reader uses it.
+	silence time.Duration
+	// heldUp is set when the link will not take a whole write.
+	heldUp atomic.Bool
+	// ordinaryBytes counts the messages of wire.Ordinary lanes that were queued since the last pace.
+	ordinaryBytes atomic.Int64
+	throttle      throttle
+
+	corked bool
+	mu     sync.Mutex // TLS may write an alert from the reading goroutine
+	out    []byte
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	tcp, err := nonblock.Wrap(conn.(*net.TCPConn))
+	return &socket{Wire: tcpWire{tcp}, tcp: tcpWire{tcp}}, err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Wire.Read(p)
+	if n > 0 {
+		at := int64(now())
+		s.silence = max(s.silence, time.Duration(min(at, s.listening.Load())-s.heard.Swap(at)))
+	}
+	return n, err
+}
+
+func (s *socket) takeSilence() (longest time.Duration) {
+	longest, s.silence = s.silence, 0
+	return longest
+}
+
+func (s *socket) lastHeard() time.Duration { return time.Duration(s.heard.Load()) }
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.corked {
+		return s.Wire.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out == nil {
+		s.out = wire.Borrow()
+	}
+	s.out = append(s.out, p...)
+	return len(p), nil
+}
+
+// flush passes the gathered records to write, and reports whether it took them all.
+func (s *socket) flush(write func(Wire, []byte) (int, error)) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.out) == 0 {
+		return true, nil
+	}
+	n, err := s.TryWrite(s.out)
+	if n < len(s.out) && err == nil {
+		s.heldUp.Store(true)
+		tried := n
+		n, err = write(s.Wire, s.out[tried:])
+		n += tried
+	}
+	if n == len(s.out) {
+		wire.GiveBack(s.out)
+		s.out = nil
+	} else {
+		s.out = s.out[:copy(s.out, s.out[n:])]
+	}
+	return len(s.out) == 0, err
+}
+
+var origin = time.Now()
+
+// now is the transport's clock. It stands still during suspend, when the host was not listening.
+func now() time.Duration { return time.Since(origin) }

@@ -1,0 +1,190 @@
+// Package transport connects hosts, over TCP with mutual TLS 1.3.
+//
+// Two hosts that share any Bodies keep one session, whichever of them dialled. Each Body that
+// both are running has a Channel within it. A Channel delivers messages reliably and in order
+// until it goes down, and never comes up again: nothing is retransmitted, and nothing is dropped
+// without the Channel ending. Peers are known by key alone.
+//
+// Locks are taken in the order Transport.mu, session.mu, then whatever a Handler takes.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// Config is what a Transport starts from.
+type Config struct {
+	// Certificate and Key come from the function Certificate.
+	Certificate tls.Certificate
+	Key         ident.Key
+	// Listener accepts TCP connections. The Transport closes it.
+	Listener net.Listener
+	Logger   *slog.Logger
+	// Wrap, if set, is put around each wire once its peer is known.
+	Wrap func(peer ident.Key, wire Wire) Wire
+	// Porter, if set, lets this host knock and be knocked at.
+	Porter Porter
+}
+
+// Handler hears what happens to one Endpoint's channels. Its methods are called from any
+// goroutine, and neither block nor call the Transport. For each Channel, Up comes first and
+// Down last, and a peer's next Channel comes up only after that.
+type Handler interface {
+	Up(*Channel)
+	Down(*Channel)
+	// Receive hands over a message. Its receiver calls Channel.Done when it has dealt with it.
+	Receive(channel *Channel, message []byte)
+}
+
+// Transport is one host's connections.
+type Transport struct {
+	config Config
+	// process tells this run of the host from another with the same key.
+	process uint64
+	clients *clientListener
+	// Handshakes in each direction are bounded apart, so that neither can starve the other.
+	inbound, outbound turnstile
+	// doubts wakes the watcher.
+	doubts chan struct{}
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mu    sync.Mutex
+	peers map[ident.Key]*peer
+}
+
+// peer is another host. Transport.mu guards it.
+type peer struct {
+	key ident.Key
+	// wanted has the endpoints that name this peer, each with the addresses that it knows.
+	wanted map[*Endpoint][]string
+	// suggested comes from Suggest, and introduced from other peers, newest first.
+	suggested, introduced []string
+	// seen is the IP address that the last session came from or went to.
+	seen    string
+	session *session
+	// detector holds the evidence of earlier sessions, the last of which was with process.
+	detector Detector
+	process  uint64
+	// strays counts sessions in a row that ended young, and slows the next dial.
+	strays   int
+	dialling bool
+	nudge    chan struct{}
+	// hangUp abandons the dials under way.
+	hangUp context.CancelFunc
+	// refusedAt is the address at which the peer is running but grants no session, if any.
+	refusedAt string
+	knocking  bool
+	// unwantedAt is when wanted became empty.
+	unwantedAt time.Duration
+	// problem is why the last attempt to connect failed.
+	problem string
+}
+
+// New makes a Transport. It accepts no connection until Start.
+func New(config Config) *Transport {
+	t := &Transport{
+		config:   config,
+		process:  rand.Uint64(),
+		inbound:  make(turnstile, 32),
+		outbound: make(turnstile, 8),
+		doubts:   make(chan struct{}, 1),
+		peers:    map[ident.Key]*peer{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.clients = newClientListener(t.ctx, config.Listener.Addr())
+	return t
+}
+
+// Start begins accepting connections and watching sessions.
+func (t *Transport) Start() {
+	t.tasks.Go(t.accept)
+	t.tasks.Go(t.watch)
+}
+
+// Clients yields the TLS connections that did not ask for the peer protocol.
+func (t *Transport) Clients() net.Listener { return t.clients }
+
+// Close ends every session. Connections that Clients has yielded are left to their owner.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	_ = t.config.Listener.Close() // nothing is lost if it fails
+	for _, s := range t.sessions(nil) {
+		s.end(errClosed)
+	}
+	t.tasks.Wait()
+}
+
+var errClosed = errors.New("this host is stopping")
+
+// sessions appends the current sessions to list.
+func (t *Transport) sessions(list []*session) []*session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		if p.session != nil {
+			list = append(list, p.session)
+		}
+	}
+	return list
+}
+
+func (t *Transport) wants(key ident.Key) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[key]
+	return p != nil && len(p.wanted) > 0
+}
+
+// Suggest gives more addresses at which a wanted peer may be found.
+func (t *Transport) Suggest(key ident.Key, addrs []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[key]; p != nil && !slices.Equal(p.suggested, addrs) {
+		p.suggested = slices.Clone(addrs)
+		t.dialSoon(p)
+	}
+}
+
+// Link describes the state of the connection to one peer.
+type Link struct {
+	Key ident.Key
+	Up  bool
+	// Seen is the IP address at which the peer was last met.
+	Seen string
+	// Tolerance is the silence that would now count as loss, if the link is up.
+	Tolerance time.Duration
+	// Problem is why the last attempt to connect failed, if the link is down.
+	Problem string
+}
+
+// Links describes every wanted peer, in no particular order.
+func (t *Transport) Links() []Link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var links []Link
+	for _, p := range t.peers {
+		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem}
+		if p.session != nil {
+			link.Up, link.Tolerance = true, p.session.tolerance(false)
+		}
+		if len(p.wanted) > 0 {
+			links = append(links, link)
+		}
+	}
+	return links
+}

@@ -1,0 +1,87 @@
+package web
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// layout is what changes only with the program or the plan.
+type layout struct {
+	Version    string `json:"version"`
+	Program    string `json:"program"`
+	Components []node `json:"components"`
+	// Forms has one entry for each type of input, however many inputs share it.
+	Forms    []field          `json:"forms"`
+	Refusals []ledger.Refusal `json:"refusals"`
+}
+
+// node is one component. Host is empty if it is not placed.
+type node struct {
+	Name  string   `json:"name"`
+	Kind  string   `json:"kind"`
+	Host  string   `json:"host,omitempty"`
+	From  []int    `json:"from,omitempty"`
+	Needs []string `json:"needs,omitempty"`
+	// Form is set for an input, to a position in Forms.
+	Form *int `json:"form,omitempty"`
+}
+
+// field describes how to ask a person for a value. Only the outermost record has Fields.
+type field struct {
+	Name     string   `json:"name,omitempty"`
+	Kind     string   `json:"kind"`
+	Type     string   `json:"type"`
+	Optional bool     `json:"optional,omitempty"`
+	Choices  []string `json:"choices,omitempty"`
+	Fields   []field  `json:"fields,omitempty"`
+}
+
+func layOut(version string, view *ledger.View, program *body.Program) layout {
+	l := layout{Version: version, Components: []node{}}
+	if program == nil {
+		return l
+	}
+	plan := &view.Plan
+	if plan.Program != program.Hash {
+		plan = new(ledger.Plan) // The plan for this program is on its way.
+	}
+	l.Program, l.Refusals = program.Name, plan.Refusals
+	forms := map[string]*int{}
+	for i := range program.Components {
+		c := &program.Components[i]
+		n := node{Name: c.Name, Kind: c.Kind, Needs: c.Needs}
+		if on, ok := plan.HostOf(i); ok && view.Member(on.Member) != nil {
+			n.Host = view.Member(on.Member).Name
+		}
+		for _, link := range c.From {
+			n.From = append(n.From, link.Component)
+		}
+		if c.Edge == shape.Input {
+			if forms[c.Inbox] == nil {
+				forms[c.Inbox], l.Forms = new(len(l.Forms)), append(l.Forms, formOf(c.Inbox))
+			}
+			n.Form = forms[c.Inbox]
+		}
+		l.Components = append(l.Components, n)
+	}
+	return l
+}
+
+func formOf(typeText string) field {
+	typ, err := value.ParseType(typeText)
+	if err != nil {
+		return field{Type: typeText} // A type of a later version can still be sent as JSON.
+	}
+	form := fieldOf("", typ)
+	for _, f := range typ.Fields() {
+		form.Fields = append(form.Fields, fieldOf(f.Name, f.Type))
+	}
+	return form
+}
+
+func fieldOf(name string, typ *value.Type) field {
+	required := typ.Required()
+	return field{Name: name, Kind: required.Kind().String(), Type: required.String(), Optional: typ.Nullable(), Choices: required.Members()}
+}

@@ -1,0 +1,55 @@
+package web
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/api"
+)
+
+// reports holds the newest of the chain's records, the losses and the doubts.
+type reports struct {
+	Events []event         `json:"events"`
+	Losses []protocol.Loss `json:"losses"`
+	Doubts []doubt         `json:"doubts"`
+	// AllLosses and AllDoubts also count those that are not listed.
+	AllLosses int `json:"all_losses"`
+	AllDoubts int `json:"all_doubts"`
+
+	height      uint64
+	lossesStale time.Time
+}
+
+type doubt struct {
+	protocol.Doubt
+	Text string `json:"text"`
+}
+
+// refresh keeps what it has of any report that is out of reach.
+func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
+	if height != r.height && ctx.Err() == nil {
+		if history, err := api.History(ctx, b); err == nil {
+			r.height, r.lossesStale = height, time.Time{}
+			r.Events = timeline(history.Records, b.View())
+		}
+	}
+	if time.Now().Before(r.lossesStale) || ctx.Err() != nil {
+		return
+	}
+	losses, err := api.Losses(ctx, b)
+	if err != nil {
+		return
+	}
+	r.lossesStale = time.Now().Add(lossesLife)
+	r.AllLosses, r.AllDoubts = len(losses.Losses), len(losses.Doubts)
+	r.Losses, r.Doubts = slices.Clone(losses.Losses[max(0, r.AllLosses-listed):]), nil
+	slices.Reverse(r.Losses)
+	for _, d := range losses.Doubts[:min(r.AllDoubts, listed)] {
+		text := clip(string(d.Value))
+		d.Value = nil
+		r.Doubts = append(r.Doubts, doubt{d, text})
+	}
+}

@@ -1,0 +1,175 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/api"
+)
+
+const (
+	// A refresh has the leader count every component, so larger programs are refreshed less often.
+	basePace         = 800 * time.Millisecond
+	pacePerComponent = 400 * time.Microsecond
+	// sceneLife is how long a scene outlasts its last request.
+	sceneLife = 15 * time.Second
+	// lossesLife is how stale losses may get while the chain stands still. Doubts carry values.
+	lossesLife = 10 * time.Second
+	// The leader has patience to answer. A host without one answers from its own state, if at all.
+	patience       = 2 * time.Second
+	lonelyPatience = 200 * time.Millisecond
+	// listed bounds the losses, the doubts and the events that the page is sent.
+	listed = 50
+)
+
+// stage holds the scenes of the Bodies that someone is looking at.
+type stage struct {
+	mu     sync.Mutex
+	scenes map[*host.Body]*scene
+}
+
+func (st *stage) of(b *host.Body) *scene {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if s := st.scenes[b]; s != nil && s.idle.Stop() {
+		s.idle.Reset(sceneLife)
+		return s
+	}
+	if st.scenes == nil {
+		st.scenes = map[*host.Body]*scene{}
+	}
+	s := &scene{body: b}
+	st.scenes[b], s.idle = s, time.AfterFunc(sceneLife, func() { st.strike(s) })
+	return s
+}
+
+func (st *stage) strike(s *scene) {
+	st.mu.Lock()
+	if st.scenes[s.body] == s {
+		delete(st.scenes, s.body)
+	}
+	st.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.displays.close()
+}
+
+// frame is the page's data at one moment, as JSON. It is never modified.
+type frame struct {
+	layout, pulse []byte
+	stale         time.Time
+}
+
+// pulse is what changes from one moment to the next.
+type pulse struct {
+	// Layout names the layout that Counts is in the order of.
+	Layout string `json:"layout"`
+	// Time is in Unix milliseconds, and Pace is how many of them there are between pulses.
+	Time   int64            `json:"time"`
+	Pace   int64            `json:"pace"`
+	Status *protocol.Status `json:"status"`
+	// Counts is nil while no saved state is in reach.
+	Counts   *counts   `json:"counts"`
+	Displays []display `json:"displays"`
+	reports
+}
+
+// counts has a number for each component.
+type counts struct {
+	Handled        []uint64 `json:"handled"`
+	Waiting        []uint64 `json:"waiting"`
+	Unacknowledged []uint64 `json:"unacknowledged"`
+	StoredBytes    int64    `json:"stored_bytes"`
+}
+
+// scene gathers the page's data for one Body.
+type scene struct {
+	body *host.Body
+	idle *time.Timer
+
+	mu       sync.Mutex
+	frame    frame
+	version  string
+	program  *body.Program
+	displays *displays
+	reports  reports
+}
+
+func (s *scene) current() (*frame, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Now().After(s.frame.stale) {
+		if err := s.refresh(); err != nil {
+			return nil, err
+		}
+	}
+	return new(s.frame), nil
+}
+
+// refresh belongs to no request, so that one tab that leaves spoils nothing for the others.
+func (s *scene) refresh() error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	status, err := api.Outline(ctx, s.body)
+	if err != nil {
+		return err
+	}
+	if !status.Majority {
+		ctx, cancel = context.WithTimeout(ctx, lonelyPatience)
+		defer cancel()
+	}
+	view, program := s.body.View(), s.body.Program()
+	if err := s.arrange(view, program); err != nil {
+		return err
+	}
+	pace := basePace
+	next := pulse{Layout: s.version, Status: status}
+	if program != nil {
+		pace += time.Duration(len(program.Components)) * pacePerComponent
+		if traffic, err := api.Traffic(ctx, s.body); err == nil {
+			next.Counts = count(program, traffic)
+			s.displays.sample(traffic)
+		}
+	}
+	s.reports.refresh(ctx, s.body, view.Height)
+	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(), s.reports
+	s.frame.stale = time.Now().Add(pace)
+	s.frame.pulse, err = json.Marshal(next)
+	return err
+}
+
+// arrange lays the graph out again if the program or the plan has changed.
+func (s *scene) arrange(view *ledger.View, program *body.Program) (err error) {
+	version := fmt.Sprint(view.Plan.Epoch)
+	if program != nil {
+		version += "-" + program.Hash.Short()
+	}
+	if version == s.version {
+		return nil
+	}
+	if program != s.program {
+		s.displays.close()
+		s.displays = newDisplays(s.body, program)
+	}
+	s.version, s.program = version, program
+	s.frame.layout, err = json.Marshal(layOut(version, view, program))
+	return err
+}
+
+func count(program *body.Program, traffic *protocol.Traffic) *counts {
+	n := len(program.Components)
+	c := &counts{Handled: make([]uint64, n), Waiting: make([]uint64, n), Unacknowledged: make([]uint64, n), StoredBytes: traffic.StoredBytes}
+	for i := range n {
+		flow := traffic.Components[program.Components[i].Name]
+		// A clock consumes nothing, and a filter may emit nothing.
+		c.Handled[i], c.Waiting[i], c.Unacknowledged[i] = max(flow.In, flow.Out), flow.Waiting, flow.Unacknowledged
+	}
+	return c
+}

@@ -1,0 +1,79 @@
+package web
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// event is one line of the timeline.
+type event struct {
+	Time    int64  `json:"time"`
+	Kind    string `json:"kind"`
+	Summary string `json:"summary"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// routine records would crowd out those that say how the Body has changed shape.
+var routine = []string{"token", "revoke", "invite", "holders", "loss"}
+
+// timeline lists the latest events, newest first.
+func timeline(records []protocol.Record, view *ledger.View) []event {
+	records = slices.DeleteFunc(records, func(r protocol.Record) bool { return slices.Contains(routine, r.Kind) })
+	var events []event
+	var before *ledger.Plan
+	for _, record := range records[max(0, len(records)-listed):] {
+		e := event{Time: record.Time.UnixMilli(), Kind: record.Kind, Summary: record.Summary}
+		var command ledger.Command
+		if json.Unmarshal([]byte(record.Record), &command) == nil && command.Plan != nil {
+			if before != nil {
+				e.Summary, e.Detail = difference(before, command.Plan, view), record.Summary
+			}
+			before = command.Plan
+		}
+		events = append(events, e)
+	}
+	slices.Reverse(events)
+	return events
+}
+
+// difference says what a plan changed, which its cause does not: a new leader knows only who is up.
+func difference(before, after *ledger.Plan, view *ledger.View) string {
+	var changes []string
+	compare := func(these, those *ledger.Plan, verb string) {
+		for _, h := range these.Hosts {
+			if member := view.Member(h.Member); member != nil && !slices.ContainsFunc(those.Hosts, func(o ledger.Host) bool { return o.Member == h.Member }) {
+				changes = append(changes, member.Name+verb)
+			}
+		}
+	}
+	compare(before, after, " dropped out")
+	compare(after, before, " came in")
+	var placed, moved, refused int
+	for c := range after.Placement {
+		was, wasPlaced := before.HostOf(c)
+		switch is, isPlaced := after.HostOf(c); {
+		case !isPlaced:
+			refused++
+		case !wasPlaced || before.Program != after.Program:
+			placed++
+		case is.Member != was.Member:
+			moved++
+		}
+	}
+	count := func(n int, verb string) {
+		if n > 0 {
+			changes = append(changes, english.Plural(n, "component", "")+" "+verb)
+		}
+	}
+	count(placed, "placed")
+	count(moved, "moved")
+	count(refused, "refused")
+	return cmp.Or(strings.Join(changes, ", "), "nothing moved")
+}

@@ -1,0 +1,175 @@
+// Package history checks what was seen from outside a Body against its promises: what clients
+// sent and got back, what taps saw, and what each host claimed. It shares no logic with the
+// runtime, and it is the only judge of both simulated and real runs.
+//
+// It checks as events arrive. Memory follows the values in flight, not the length of the run.
+// Times are offsets on any one clock, real or simulated.
+package history
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+)
+
+// Rule names what a Violation broke.
+type Rule string
+
+// The rules.
+const (
+	Missing      Rule = "missing"       // a saved value never arrived, or was passed over
+	Repeated     Rule = "repeated"      // a value arrived twice, or after a later one
+	Phantom      Rule = "phantom"       // a value arrived that was refused, lost, filtered or never sent
+	WrongResult  Rule = "wrong-result"  // a value differs from the calculation
+	Inconsistent Rule = "inconsistent"  // a value of unknown outcome both entered the Body and did not
+	Sequence     Rule = "sequence"      // sequence numbers skipped or went back
+	Disagreement Rule = "disagreement"  // two readers saw different values at one sequence number
+	Fork         Rule = "fork"          // two plans for an epoch, two records at a height, or two identities
+	EpochBack    Rule = "epoch-back"    // an epoch went back
+	WrongHost    Rule = "wrong-host"    // a delivery came from where its plan did not put the output
+	Needs        Rule = "needs"         // a component was placed on a host that lacks what it needs
+	FalseRefusal Rule = "false-refusal" // a component was refused for a reason that is not true
+	Minority     Rule = "minority"      // a side without a majority saved something, or claimed one
+	SlowRecovery Rule = "slow-recovery" // an output did not flow again in time
+	EffectTwice  Rule = "effect-twice"  // an effect that is not repeatable was repeated
+	EffectLost   Rule = "effect-lost"   // an effect was neither done nor reported in doubt
+	ReadingLost  Rule = "reading-lost"  // a source's reading neither arrived nor was reported lost
+	Intruder     Rule = "intruder"      // someone outside the Body was listened to
+	Crash        Rule = "crash"         // a host ended by itself
+	Stuck        Rule = "stuck"         // a healed Body did not become whole, or did not do as it was asked
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Rule   Rule   `json:"rule"`
+	Detail string `json:"detail"`
+}
+
+func (v Violation) String() string { return string(v.Rule) + ": " + v.Detail }
+
+// Summary counts what a Checker has seen, so that a run that checked nothing does not look good.
+type Summary struct {
+	Sent      int64 `json:"sent"`
+	Saved     int64 `json:"saved"`
+	Refused   int64 `json:"refused"`
+	Lost      int64 `json:"lost"`
+	Unknown   int64 `json:"unknown"`
+	Delivered int64 `json:"delivered"`
+	Tapped    int64 `json:"tapped"`
+	// Compared counts the values that were held against another reader's.
+	Compared int64 `json:"compared"`
+	Claims   int64 `json:"claims"`
+	Plans    int64 `json:"plans"`
+	Readings int64 `json:"readings"`
+	Effects  int64 `json:"effects"`
+
+	Violations int64 `json:"violations"`
+	// First holds the earliest violations of each rule. Later ones are mostly their consequences.
+	First []Violation `json:"first_violations,omitempty"`
+}
+
+// Checker follows one Body that runs one generated program from its first value. Its methods,
+// and those of what it hands out, may be called from any goroutine.
+type Checker struct {
+	mutex   sync.Mutex
+	program *workload.Program
+	summary Summary
+	broken  map[Rule]int
+
+	senders []*Sender
+	outputs []*output // in the order of Program.Outputs
+	// outputAt and ports are by position in Program.Components, and mostly nil.
+	outputAt []*output
+	ports    []*port
+
+	claims claims
+	cut    *cut
+	watch  *Recovery
+	edges  edges
+}
+
+// New returns a Checker for a Body that runs program.
+func New(program *workload.Program) *Checker {
+	c := &Checker{
+		program:  program,
+		broken:   map[Rule]int{},
+		outputAt: make([]*output, len(program.Components)),
+		ports:    make([]*port, len(program.Components)),
+		claims:   newClaims(),
+		edges:    newEdges(),
+	}
+	for _, at := range program.Outputs {
+		o := &output{at: at, name: program.Components[at].Name, oracle: program.Oracle(at), lanes: map[laneKey]*lane{}}
+		c.outputs, c.outputAt[at] = append(c.outputs, o), o
+	}
+	c.shareCommonPorts()
+	return c
+}
+
+// Finish makes the checks that wait for the end. Call it once the Body is healed and has had time
+// to deliver everything, which is when Outstanding is zero.
+func (c *Checker) Finish() Summary {
+	c.mutex.Lock()
+	for _, s := range c.senders {
+		s.finish()
+	}
+	c.finishPorts()
+	c.finishEdges()
+	c.mutex.Unlock()
+	return c.Summary()
+}
+
+// Summary returns the counts and violations so far.
+func (c *Checker) Summary() Summary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	summary := c.summary
+	summary.First = slices.Clone(summary.First)
+	return summary
+}
+
+// Report records a violation that the caller found for itself.
+func (c *Checker) Report(rule Rule, format string, args ...any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.violate(rule, format, args...)
+}
+
+func (c *Checker) violate(rule Rule, format string, args ...any) {
+	const keptPerRule = 5
+	c.summary.Violations++
+	if c.broken[rule]++; c.broken[rule] <= keptPerRule {
+		c.summary.First = append(c.summary.First, Violation{rule, fmt.Sprintf(format, args...)})
+	}
+}
+
+// position finds a component that the caller names, which must be in the program.
+func (c *Checker) position(name string) int {
+	at, ok := c.program.Index(name)
+	if !ok {
+		panic("history: the program has no component " + name)
+	}
+	return at
+}
+
+// Add counts in another Body's summary.
+func (s *Summary) Add(other Summary) {
+	const keptViolations = 100
+	s.Sent += other.Sent
+	s.Saved += other.Saved
+	s.Refused += other.Refused
+	s.Lost += other.Lost
+	s.Unknown += other.Unknown
+	s.Delivered += other.Delivered
+	s.Tapped += other.Tapped
+	s.Compared += other.Compared
+	s.Claims += other.Claims
+	s.Plans += other.Plans
+	s.Readings += other.Readings
+	s.Effects += other.Effects
+	s.Violations += other.Violations
+	s.First = append(s.First, other.First...)
+	s.First = s.First[:min(len(s.First), keptViolations)]
+}

@@ -1,0 +1,181 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+)
+
+// RecoveryLimit is the promised time for a lost host's components to run elsewhere.
+const RecoveryLimit = 5 * time.Second
+
+// probeWindow is the last part of RecoveryLimit. An output is late only once a value meant for it,
+// sent no earlier than that, has had this long, so an output that nobody sends to is not blamed.
+const probeWindow = time.Second
+
+// Recovery follows the outputs from a disturbance until each delivers a value sent after it.
+type Recovery struct {
+	checker *Checker
+	since   time.Duration
+	took    time.Duration
+	limited bool
+	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
+	waiting map[*output]time.Duration
+}
+
+// Disturbed records that the Body changed just now, that a majority is left, and that the hosts
+// in live can reach it. Every output with a route that those hosts can run must then flow within
+// RecoveryLimit. It replaces any earlier Recovery.
+func (c *Checker) Disturbed(now time.Duration, live []string) *Recovery {
+	return c.follow(now, live, true)
+}
+
+// Measure is Disturbed for a caller who cannot know that there is a majority: no limit applies.
+func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
+	return c.follow(now, live, false)
+}
+
+func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}}
+	unplaceable := func(s *workload.Stage) bool {
+		needs := c.program.Components[s.Component].Needs
+		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
+	}
+	for _, s := range c.senders {
+		s.afterLoss = s.sent() + 1
+		for _, l := range s.lanes {
+			if !l.output.stalled && !slices.ContainsFunc(l.route.Stages, unplaceable) {
+				r.waiting[l.output] = 0
+			}
+		}
+	}
+	c.watch = r
+	return r
+}
+
+// Excuse ends the current Recovery without a verdict, because its majority is about to go.
+func (c *Checker) Excuse() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.watch = nil
+}
+
+// Stalled says whether an output's reader has stopped reading, which excuses it from recovering.
+func (c *Checker) Stalled(name string, stalled bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	o := c.outputAt[c.position(name)]
+	if o.stalled = stalled; stalled && c.watch != nil {
+		delete(c.watch.waiting, o)
+	}
+}
+
+// Tick gives the time, so that an output that never recovers is noticed.
+func (c *Checker) Tick(now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.watch == nil {
+		return
+	}
+	for _, o := range c.outputs {
+		c.watch.judge(o, now)
+	}
+}
+
+// Took returns the time until the last output flowed again, and whether all have.
+func (r *Recovery) Took() (time.Duration, bool) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	return r.took, len(r.waiting) == 0
+}
+
+// judged stands in for the deadline of an output that has been reported late.
+const judged = -1
+
+func (r *Recovery) judge(o *output, now time.Duration) {
+	if due := r.waiting[o]; due > 0 && now > due {
+		r.waiting[o] = judged
+		r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
+			o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))
+	}
+}
+
+func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
+	if r == nil || !r.limited || len(r.waiting) == 0 || now < r.since+RecoveryLimit-probeWindow || s.barredFrom != 0 {
+		return
+	}
+	for _, l := range s.lanes {
+		if due, waiting := r.waiting[l.output]; waiting && due == 0 && l.route.Passes(n) {
+			r.waiting[l.output] = now + probeWindow
+		}
+	}
+}
+
+func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
+	if r == nil || len(r.waiting) == 0 || n < l.sender.afterLoss {
+		return
+	}
+	if _, waiting := r.waiting[l.output]; waiting {
+		r.judge(l.output, now)
+		delete(r.waiting, l.output)
+		r.took = now - r.since
+	}
+}
+
+// cut is a time during which some hosts, or all, have no majority.
+type cut struct {
+	since time.Duration
+	hosts []string
+	// woke holds when hosts that were paused could first learn of it.
+	woke map[string]time.Duration
+}
+
+// Cut records that these hosts cannot reach a majority, or that nobody can if none are named.
+// Call it once that is so. Nothing sent through them from now on may be saved until Heal.
+func (c *Checker) Cut(now time.Duration, hosts ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cut = (&cut{now, hosts, map[string]time.Duration{}}); len(hosts) == 0 {
+		c.watch = nil
+	}
+	for _, s := range c.senders {
+		c.cut.bar(s)
+	}
+}
+
+// Woke gives a host that was paused its whole time to notice a Cut. It may still save nothing.
+func (c *Checker) Woke(now time.Duration, host string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cut != nil {
+		c.cut.woke[host] = now
+	}
+}
+
+// Heal ends a Cut. Call it before the hosts can reach a majority again.
+func (c *Checker) Heal() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cut = nil
+	for _, s := range c.senders {
+		s.barredFrom = 0
+	}
+}
+
+func (c *cut) covers(host string) bool {
+	return c != nil && (len(c.hosts) == 0 || slices.Contains(c.hosts, host))
+}
+
+func (c *cut) bar(s *Sender) {
+	if s.barredFrom = 0; c.covers(s.via) {
+		s.barredFrom = s.sent() + 1
+	}
+}
+
+// settled reports whether host has been without a majority for long enough to know it.
+func (c *cut) settled(host string, now time.Duration) bool {
+	return c.covers(host) && now > max(c.since, c.woke[host])+RecoveryLimit
+}

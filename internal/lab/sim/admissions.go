@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/x509"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// identify gives a machine the key pair that goes with its name.
+func (m *machine) identify() {
+	secret := ident.Sum([]byte(m.name))
+	private, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:])
+	m.must(err)
+	public, err := x509.MarshalPKIXPublicKey(private.Public())
+	m.must(err)
+	m.private, m.key = private, ident.Sum(public)
+}
+
+// knocking is one process's attempts on a peer that shuts it out.
+type knocking struct {
+	due, pause time.Duration
+}
+
+// tendKnock stands for the transport's knocks, with its longest pauses and the real admissions.
+// A host knocks only at members that joined before it, and the first time only after a dial.
+func (w *world) tendKnock(caller, peer *machine) {
+	p := caller.process
+	if p.endTo(peer.key) != nil || !peer.running() || peer.process.wants(caller.key) {
+		delete(p.knocks, peer)
+		return
+	}
+	view := p.member.View()
+	self, other := view.MemberByKey(caller.key), view.MemberByKey(peer.key)
+	if self == nil || other == nil || other.ID > self.ID {
+		return
+	}
+	k, begun := p.knocks[peer]
+	switch {
+	case w.now < k.due:
+	case !begun:
+		p.knocks[peer] = knocking{due: w.now + w.between(0, time.Second) + 320*ms, pause: 640 * ms}
+	default:
+		p.knocks[peer] = knocking{due: w.now + k.pause, pause: time.Second}
+		w.knock(p, peer.process)
+	}
+}
+
+// knock takes a handshake and two exchanges, all of which need full-size packets.
+func (w *world) knock(caller, peer *process) {
+	there, back := w.link(caller.machine, peer.machine), w.link(peer.machine, caller.machine)
+	passes := func() bool {
+		return !caller.dead && !caller.paused && there.passes() && back.passes() && there.smallOnly+back.smallOnly == 0
+	}
+	peer.After(3*(w.delay(there)+w.delay(back)), func() {
+		judged := peer.member.View()
+		if err := caller.admission.Verify(judged, caller.key); err != nil || !passes() {
+			w.trace(peer.name, "does not answer the knock of", caller.name, err)
+			return
+		}
+		peer.After(w.delay(there)+w.delay(back), func() {
+			if news := caller.member.View().For(peer.key); passes() && news.MemberByKey(caller.key) != nil && peer.member.View() == judged {
+				w.trace(peer.name, "is told the news by", caller.name)
+				peer.member.Learn(news)
+			}
+		})
+	})
+}

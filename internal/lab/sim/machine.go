@@ -1,0 +1,353 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/admission"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/edge"
+	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+// machine is a computer with a host's folder on it. It outlasts its processes.
+type machine struct {
+	*world
+	number int
+	name   string
+	key    ident.Key
+	// private signs for those that it invites, and admission is its own inviter's word.
+	private   *ecdsa.PrivateKey
+	admission admission.Chain
+	offers    []string
+	links     []*link
+	clock     clock
+	drive     *drive
+	// mimics is the machine whose hardware this one cannot be told from, if any.
+	mimics *machine
+	// view is the one in the identity folder.
+	view *ledger.View
+	// marker is the count of syncs that the machine remembers until it loses power.
+	marker uint64
+	// sound holds the boots since the drive last lost anything. Their seats are intact.
+	sound []uint64
+	// suspect is set while the host has reason to give up its seat, and restart for that.
+	suspect bool
+	// backup is an image of the drive, taken some time ago.
+	backup backup
+
+	process *process
+	// down, asleep and shaky count the faults that keep it off, paused, or unfit to rely on.
+	down, asleep, shaky int
+	// retiring is set once the owner has asked it to leave the Body, and gone once it has.
+	retiring, gone bool
+	// cloned is set while another machine has the same key.
+	cloned bool
+	// queueing is how long the host says that work waits for it.
+	queueing time.Duration
+}
+
+type backup struct {
+	files
+	view *ledger.View
+}
+
+func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.process.dead }
+
+// signs returns what the host can read of its hardware. Some of that comes and goes.
+func (m *machine) signs() hardware.Signs {
+	serial := fmt.Sprint(cmp.Or(m.mimics, m).number)
+	signs := hardware.Signs{"network": {serial}}
+	if m.drive.syncs%2 == 0 {
+		signs["board"], signs["network"] = []string{serial}, []string{serial, "second " + serial}
+	}
+	return signs
+}
+
+// process is one boot of a Member, and its Env. It does what package host does for a real one.
+type process struct {
+	*machine
+	member    *body.Member
+	edges     *edge.Edges
+	condition body.Condition
+	ends      []*end
+	knocks    map[*machine]knocking
+	diskless  bool
+	// shown is the last view whose plan the checker has seen from here.
+	shown *ledger.View
+	// keptTime is the Clock.Term of the last plan that it took part in.
+	keptTime uint64
+	// copied is how much of a copy of the state it had at the last survey.
+	copied int64
+
+	dead, paused bool
+	// held is what has come due during a pause.
+	held []func()
+	// posted is when the last posted function runs, and polling when the next Poll does.
+	posted, polling time.Duration
+}
+
+// start boots the machine, unless something keeps it off.
+func (m *machine) start() {
+	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
+		return
+	}
+	p := &process{machine: m, diskless: m.drive.full, polling: never, knocks: map[*machine]knocking{}}
+	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
+	if p.diskless {
+		config.NoStorage = errFull.Error()
+	} else {
+		m.drive.recognise(m.signs())
+		config.Storage = m.drive.storage()
+	}
+	m.process = p
+	m.trace(m.name, "starts")
+	var err error
+	if p.member, err = body.New(config, p); err != nil {
+		p.Restart(err)
+		return
+	}
+	m.sound = append(m.sound, p.member.Self().Boot)
+	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Devices: devices{p}, Unable: func(reasons map[string]string) {
+		p.condition.Unable = reasons
+		p.member.SetCondition(p.condition)
+	}})
+	p.paused = m.asleep > 0
+	p.do(func() { p.member.SetCondition(p.condition) })
+	p.Changed()
+	m.review()
+}
+
+// stop ends the process at once. The kernel closes its connections, unless the power went.
+func (m *machine) stop(powerCut bool) {
+	if p := m.process; p != nil {
+		m.trace(m.name, "stops; power cut:", powerCut)
+		for len(p.ends) > 0 {
+			m.hangUp(p.ends[0], !powerCut)
+		}
+		p.dead, m.process = true, nil
+	}
+	m.marker = max(m.marker, m.drive.syncs)
+	if m.drive.crash(); powerCut {
+		m.marker = 0
+	}
+}
+
+func (m *machine) resume() {
+	p := m.process
+	if p == nil || !p.paused || m.asleep > 0 {
+		return
+	}
+	p.paused = false
+	for _, e := range p.ends {
+		e.heard = m.now // it accuses nobody until it has listened again
+	}
+	held := p.held
+	p.held = nil
+	for _, f := range held {
+		p.do(f)
+	}
+}
+
+// do runs f on the process's loop.
+func (p *process) do(f func()) {
+	p.aside(func() {
+		f()
+		p.pollAt(p.now + p.between(0, p.batching))
+	})
+}
+
+// aside runs f whenever the process is running, as a goroutine other than the loop would.
+func (p *process) aside(f func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.held = append(p.held, f)
+	default:
+		f()
+	}
+}
+
+const never = time.Duration(1<<63 - 1)
+
+func (p *process) pollAt(at time.Duration) {
+	if at >= p.polling {
+		return
+	}
+	p.polling = at
+	p.after(at-p.now, func() {
+		if p.polling != at {
+			return
+		}
+		p.polling = never
+		p.aside(func() {
+			const roundTakes = 20 * time.Microsecond
+			p.member.Waited(p.queueing)
+			next := p.member.Poll()
+			p.pollAt(p.now + max(next-p.Now(), roundTakes))
+		})
+	})
+}
+
+func (p *process) endTo(key ident.Key) *end {
+	if i := slices.IndexFunc(p.ends, func(e *end) bool { return e.peer.process.key == key }); i >= 0 {
+		return p.ends[i]
+	}
+	return nil
+}
+
+func (p *process) awaitsBulk() bool {
+	return slices.ContainsFunc(p.ends, func(e *end) bool { return len(e.bulk.packets) > 0 })
+}
+
+// wants reports whether the transport lets a host in.
+func (p *process) wants(key ident.Key) bool {
+	view := p.member.View()
+	return view.MemberByKey(key) != nil || slices.Contains(view.Former, key)
+}
+
+// Now implements body.Env.
+func (p *process) Now() time.Duration { return time.Hour + p.clock.monotonic(p.now) }
+
+// Wall implements body.Env.
+func (p *process) Wall() time.Time { return p.clock.wall(p.now) }
+
+// Random implements body.Env.
+func (p *process) Random() uint64 { return p.random.Uint64() }
+
+// Send implements body.Env.
+func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
+	if to == stranger {
+		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
+	}
+	if e := p.endTo(to); e != nil {
+		p.transmit(e.peer, message, lane)
+	}
+}
+
+// Unsent implements body.Env. Only pieces wait for room in a socket.
+func (p *process) Unsent(to ident.Key, lane wire.Lane) int {
+	if e := p.endTo(to); e != nil && lane == wire.Pieces {
+		return e.peer.unsentBytes()
+	}
+	return 0
+}
+
+// Go implements body.Env. Work that has used a stalled drive does not finish until that mends.
+func (p *process) Go(work, then func()) {
+	p.after(p.drive.delay(), func() {
+		p.aside(func() {
+			uses := p.drive.uses
+			work()
+			finish := func() { p.after(p.about(ms/2), func() { p.Post(then) }) }
+			if p.drive.stalled && p.drive.uses != uses {
+				p.drive.blocked = append(p.drive.blocked, finish)
+			} else {
+				finish()
+			}
+		})
+	})
+}
+
+// Post implements body.Env.
+func (p *process) Post(f func()) {
+	p.posted = max(p.posted, p.now+p.about(ms/20))
+	p.After(p.posted-p.now, f)
+}
+
+// After implements edge.Env.
+func (p *process) After(d time.Duration, f func()) {
+	due := p.Now() + d
+	p.after(d, func() {
+		p.do(func() {
+			if early := due - p.Now(); early > 0 { // the clock stood still meanwhile
+				p.After(early, f)
+			} else {
+				f()
+			}
+		})
+	})
+}
+
+// Changed implements body.Env.
+func (p *process) Changed() {
+	p.Post(func() {
+		p.edges.Changed()
+		p.observe(p)
+		view := p.member.View()
+		p.After(p.about(5*ms), func() {
+			if view.Height > p.view.Height {
+				p.view = view
+			}
+		})
+	})
+}
+
+// Doubt implements body.Env.
+func (p *process) Doubt(peer ident.Key) {
+	if e := p.endTo(peer); e != nil {
+		e.doubted = p.now
+	}
+}
+
+// Restart implements body.Env.
+func (p *process) Restart(err error) {
+	p.trace(p.name, "asks to restart:", err)
+	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
+	if !damaged && !errors.Is(err, errFull) && (err != nil || !p.suspect) {
+		p.fail("%s restarted: %v", p.name, err)
+	}
+	p.dead = true
+	p.after(0, func() {
+		if p.process != p {
+			return
+		}
+		if p.stop(false); damaged {
+			p.drive.erase()
+		}
+		p.after(p.about(20*ms), p.start)
+	})
+}
+
+// Log implements body.Env.
+func (p *process) Log(message string, attrs ...any) {
+	p.trace(p.name, message, attrs)
+	p.stir(p.machine)
+	if strings.HasSuffix(message, "from the calendars") {
+		p.noteGuess()
+	}
+}
+
+// devices runs a process's sources and effects.
+type devices struct{ *process }
+
+// Go implements edge.Devices.
+func (d devices) Go(work func(context.Context), then func()) func() {
+	d.after(d.about(2*ms), func() {
+		d.aside(func() {
+			work(context.Background())
+			d.After(d.about(2*ms), then)
+		})
+	})
+	return func() {}
+}
+
+// Ways spreads most rounds, however small, though they all run on the one goroutine.
+func (p *process) Ways(calls int, _ time.Duration) int { return 1 + calls%3 }
+
+func (p *process) Spread(ways int, work func(way int)) {
+	for way := range ways {
+		work(way)
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+var mutantSeeds = flag.Int("mutants", 0, "build each broken variant of the core, and run this many seeds on it")
+
+// edit replaces the one occurrence of old in a file under internal/core.
+type edit struct{ file, old, new string }
+
+var (
+	noEpochCheck   = edit{"ledger/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
+	noHostCheck    = edit{"ledger/step.go", "!placed || host != s.Host", "false && placed && host == s.Host"}
+	noVersionCheck = edit{"ledger/step.go", "part.Version != b.Accounts[part.Component].Version", "false"}
+)
+
+var mutants = []struct {
+	name, story string
+	edits       []edit
+}{
+	// The judge's checks of epoch and version cover for each other: either alone keeps the promises.
+	{"fence removed", "", []edit{noEpochCheck, noHostCheck, noVersionCheck}},
+	{"state version unchecked", "", []edit{noVersionCheck, {"body/work.go", "saved.Index < floor || ", ""}}},
+	{"sync skipped", "saved-then-dark", []edit{{"replica/write.go",
+		"w.entries, w.responses = request.Entries, request.Responses",
+		`w.entries, w.responses = request.Entries, request.Responses
+		for _, ack := range request.Responses {
+			if ack.GetType() == pb.MsgAppResp && ack.GetTo() != r.meta.seat {
+				r.send(ack)
+			}
+		}`}}},
+	{"duplicate tracking off", "two-hosts", []edit{
+		{"ledger/sender.go", "if send.Last() <= sender.Cursor {", "if false {"},
+		{"ledger/sender.go", "known := int(sender.Cursor + 1 - send.First)", "known := 0"},
+	}},
+	{"old-disk rule off", "old-disk-majority", []edit{
+		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},
+		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
+	}},
+	{"missing pieces overlooked", bulkStory, []edit{{"ledger/abridge.go",
+		"len(entry) == size && uint64(crc32.Checksum(entry, castagnoli)) == sum", "sum != 0"}}},
+	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
+}
+
+// overlay writes the edited files, and returns the file that tells the go command to use them.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		source, err := filepath.Abs(filepath.Join("../../core", e.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if replace[source] == "" {
+			replace[source] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+			writeFile(t, replace[source], readFile(t, source))
+		}
+		text := readFile(t, replace[source])
+		if n := strings.Count(text, e.old); n != 1 {
+			t.Fatalf("%s has %q %d times; bring the mutant up to date", e.file, e.old, n)
+		}
+		writeFile(t, replace[source], strings.Replace(text, e.old, e.new, 1))
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(dir, "overlay.json")
+	writeFile(t, path, string(text))
+	return path
+}
+
+func readFile(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func writeFile(t *testing.T, path, text string) {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A mutant counts as caught only for breaking a promise of safety, not for crashing or stalling.
+var safetyRules = []history.Rule{
+	history.Missing, history.Repeated, history.Phantom, history.WrongResult, history.Inconsistent, history.Sequence,
+	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice,
+}
+
+var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
+
+func TestMutants(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			path := overlay(t, mutant.edits)
+			if *mutantSeeds == 0 {
+				t.Skip("its edits still apply; build and run it with -mutants 400")
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", "run", "-overlay", path, "../../../cmd/bodylab", "sim",
+				"--story", mutant.story, "--seeds", fmt.Sprint("1-", *mutantSeeds), "--max-failures", "0").CombinedOutput()
+			caught := filter(failedSeed.FindAllStringSubmatch(string(output), -1), func(match []string) bool {
+				return slices.Contains(safetyRules, history.Rule(match[1]))
+			})
+			if len(caught) == 0 {
+				t.Fatalf("not caught:\n%.2000s", output)
+			}
+			t.Logf("caught by %d of %d seeds, as in %s", len(caught), *mutantSeeds, caught[0][0])
+		})
+	}
+}

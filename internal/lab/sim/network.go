@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// smallPacket is the largest message that passes a link which drops full-size packets.
+const smallPacket = 200
+
+const chokeTime = 4 * time.Second
+
+// queueTime is more than a timer may be early by.
+const queueTime = timeSlack + 300*ms
+
+// link is one direction between two machines.
+type link struct {
+	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
+	cut, flicker, smallOnly, slow, thin int
+	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
+	choked int
+	// queued holds back all the Body's messages for queueTime, but not the host's heartbeats.
+	queued int
+	// overheard holds some of the messages that have passed, for replaying.
+	overheard [][]byte
+}
+
+func (l *link) passes() bool { return l.cut == 0 && l.flicker == 0 }
+
+// end is one process's end of a session. Like TCP, a session keeps order and retries for as long
+// as it lasts, and each end finds out by itself that it is over.
+type end struct {
+	process *process
+	peer    *end
+	// link leads here from the peer.
+	link *link
+	open bool
+	// heard is when the last sign of life arrived, and tolerance the silence that ends the session.
+	heard, tolerance time.Duration
+	// doubted is when the member last passed on another's doubt of the peer.
+	doubted               time.Duration
+	control, bulk, pieces lane
+	socket
+}
+
+// lane holds what is on its way to an end. A nil message says that the peer has closed.
+type lane struct {
+	packets []packet
+	moving  bool
+}
+
+func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
+
+func (l *lane) largeFirst() bool {
+	return len(l.packets) > 0 && len(l.packets[0].message) > smallPacket
+}
+
+type packet struct {
+	due     time.Duration
+	message []byte
+}
+
+func (w *world) link(from, to *machine) *link {
+	for len(from.links) <= to.number {
+		from.links = append(from.links, &link{})
+	}
+	return from.links[to.number]
+}
+
+func (w *world) linked(a, b *machine) bool { return w.link(a, b).cut == 0 && w.link(b, a).cut == 0 }
+
+func (w *world) delay(l *link) time.Duration {
+	if l.slow > 0 {
+		return pick(&w.timeline, w.about(3*ms), w.about(3*ms), w.about(12*ms))
+	}
+	return w.about(w.latency)
+}
+
+// tendNetwork stands for heartbeats and dialling.
+func (w *world) tendNetwork() {
+	for i, a := range w.machines {
+		if !a.running() {
+			continue
+		}
+		for _, e := range slices.Clone(a.process.ends) {
+			w.watch(e)
+		}
+		for _, b := range w.machines {
+			if a.key != b.key {
+				w.tendKnock(a, b)
+			}
+		}
+		for _, b := range w.machines[:i] {
+			if w.mayConnect(a, b) && w.oneIn(2) {
+				w.connect(a.process, b.process)
+			}
+		}
+	}
+}
+
+func (w *world) watch(e *end) {
+	w.move(e, &e.control)
+	w.move(e, &e.bulk)
+	w.move(e, &e.pieces)
+	w.fillSocket(e)
+	stuck := e.control.stuck() || e.bulk.stuck() || e.pieces.stuck() // heartbeats share their socket
+	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
+		e.heard = w.now
+	}
+	if silence := w.now - e.heard; silence > e.tolerance || e.doubted > e.heard && silence > 300*ms || !e.process.wants(e.peer.process.key) {
+		w.close(e)
+	}
+}
+
+func (w *world) mayConnect(a, b *machine) bool {
+	if !b.running() || a.key == b.key || !w.link(a, b).passes() || !w.link(b, a).passes() {
+		return false
+	}
+	ours, theirs := a.process.endTo(b.key), b.process.endTo(a.key)
+	if ours != nil && theirs != nil {
+		return false
+	}
+	// A machine and its clone take each other's sessions, though not without pause.
+	displaces := func(e *end, other *machine) bool { return e != nil && e.peer.process.machine != other }
+	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || !w.oneIn(10)) {
+		return false
+	}
+	return a.process.wants(b.key) && b.process.wants(a.key)
+}
+
+func (w *world) connect(a, b *process) {
+	ends := [2]*end{{process: a, link: w.link(b.machine, a.machine)}, {process: b, link: w.link(a.machine, b.machine)}}
+	ends[0].peer, ends[1].peer = ends[1], ends[0]
+	for _, e := range ends {
+		if old := e.process.endTo(e.peer.process.key); old != nil {
+			w.close(old)
+		}
+		e.open, e.heard = true, w.now
+		e.tolerance = pick(&w.timeline, w.between(300*ms, 500*ms), w.between(300*ms, 500*ms), w.between(300*ms, 2000*ms))
+		if w.patient {
+			e.tolerance = 2 * time.Second
+		}
+		e.process.ends = append(e.process.ends, e)
+	}
+	for _, e := range ends {
+		w.trace(e.process.name, "hears from", e.peer.process.name)
+		e.process.do(func() { e.process.member.PeerUp(e.peer.process.key) })
+	}
+}
+
+// close ends a session at one end.
+func (w *world) close(e *end) {
+	if !e.open {
+		return
+	}
+	w.trace(e.process.name, "has lost", e.peer.process.name)
+	w.hangUp(e, true)
+	e.process.do(func() { e.process.member.PeerDown(e.peer.process.key) })
+}
+
+// hangUp loses some tail of what e has sent, and tells the peer if notify.
+func (w *world) hangUp(e *end, notify bool) {
+	e.open = false
+	e.process.ends = slices.DeleteFunc(e.process.ends, func(other *end) bool { return other == e })
+	for _, l := range []*lane{&e.peer.control, &e.peer.bulk, &e.peer.pieces} {
+		l.packets = l.packets[:w.random.IntN(len(l.packets)+1)]
+	}
+	if notify {
+		w.launch(e.peer, nil, wire.Ordinary, max(0, e.peer.busyUntil-w.now))
+	}
+	e.peer.socket = socket{}
+}
+
+func (w *world) transmit(to *end, message []byte, in wire.Lane) {
+	if to.link.thin == 0 && to.empty() {
+		w.launch(to, message, in, 0)
+		return
+	}
+	to.enqueue(message, in)
+	w.fillSocket(to)
+}
+
+// launch sends a message that takes wait on top of the link's delay.
+func (w *world) launch(to *end, message []byte, in wire.Lane, wait time.Duration) {
+	l := [wire.Lanes]*lane{wire.Ordinary: &to.control, wire.Pages: &to.bulk, wire.Pieces: &to.pieces}[in]
+	if in == wire.Pages {
+		if wait += w.about(ms); to.link.choked > 0 {
+			wait += chokeTime
+		}
+	}
+	delay := w.delay(to.link) + wait
+	if to.link.queued > 0 {
+		delay += queueTime
+	}
+	l.packets = append(l.packets, packet{w.now + delay, message})
+	w.move(to, l)
+}
+
+// move delivers what is due and can pass, and comes back for the rest.
+func (w *world) move(to *end, l *lane) {
+	if l.moving || len(l.packets) == 0 || !to.admits(l.packets[0].message) {
+		return
+	}
+	l.moving = true
+	w.after(l.packets[0].due-w.now, func() {
+		for len(l.packets) > 0 && l.packets[0].due <= w.now && to.admits(l.packets[0].message) {
+			message := l.packets[0].message
+			l.packets = l.packets[1:]
+			if w.deliver(to, message); l == &to.bulk {
+				w.stir(to.process.machine)
+			}
+		}
+		l.moving = false
+		w.move(to, l)
+	})
+}
+
+func (e *end) admits(message []byte) bool {
+	// The lanes share a socket, so a large message that cannot pass holds up the others too.
+	large := len(message) > smallPacket || e.bulk.largeFirst() || e.pieces.largeFirst()
+	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
+}
+
+func (w *world) deliver(to *end, message []byte) {
+	const remembered = 32
+	if message == nil {
+		w.close(to)
+		return
+	}
+	if l := to.link; len(l.overheard) < remembered {
+		l.overheard = append(l.overheard, message)
+	} else if w.oneIn(8) {
+		l.overheard[w.random.IntN(remembered)] = message
+	}
+	w.digest(message)
+	to.heard = w.now
+	to.process.do(func() { to.process.member.Receive(to.peer.process.key, message) })
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"strings"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+func (w *world) drawHabits() {
+	t := &w.timeline
+	w.habits = habits{
+		latency:     pick(t, ms/10, ms, ms, 5*ms),
+		batching:    pick(t, 0, ms/10, 2*ms),
+		pace:        pick(t, 150*ms, 300*ms, 300*ms),
+		doubleSends: pick(t, 5, 50),
+		withDevices: w.oneIn(3),
+		patient:     w.oneIn(8),
+		// Zero is the product's own size. The others make a short run trim, copy, evict and block.
+		tuning: body.Tuning{
+			CheckpointBytes: pick(t, 0, 2<<10, 8<<10, 32<<10),
+			KeptLogBytes:    pick(t, 0, 1, 1, 8<<10),
+			PageBytes:       pick(t, 0, 512, 4<<10),
+			CacheBytes:      pick(t, 0, 1, 1<<10),
+			WindowBytes:     pick(t, 0, 256, 4<<10),
+			UnsavedBytes:    pick(t, 0, 0, 2<<10),
+		},
+	}
+	w.trace("the run", w.result.Story, w.habits)
+}
+
+func (w *world) drawProgram() {
+	if strings.HasPrefix(w.result.Story, bulkStory) {
+		w.drawBulkProgram()
+	} else {
+		w.drawWorkload()
+	}
+	w.kinds = kinds.Builtin()
+	w.must(w.kinds.Add(w.deviceKinds()...))
+	w.first = w.compile(0)
+}
+
+func (w *world) drawWorkload() {
+	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
+	if w.oneIn(50) {
+		form = workload.LargeState
+	}
+	var err error
+	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
+	w.must(err)
+	load := drawBulkLoad(w.workload.Seed)
+	if strings.HasPrefix(w.result.Story, flapStory) {
+		load = bulkLoad{piece: 8}
+	}
+	if load.piece > 0 && form != workload.LargeState {
+		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
+	}
+}
+
+// bulkLoad has pieces of a size, and a value of eight pieces among every so many, if that is not 0.
+type bulkLoad struct {
+	piece int
+	every uint64
+}
+
+// drawBulkLoad gives half of the runs a light load, and a quarter a heavy one. With the smallest
+// pieces, ordinary values travel as parcels.
+func drawBulkLoad(seed uint64) bulkLoad {
+	heavy := [...]bulkLoad{{256, 8}, {1024, 8}, {256, 8}, {1024, 8}, {8, 0}, {16, 0}, {32, 0}, {64, 0}}
+	return [...]bulkLoad{{}, heavy[seed/4%uint64(len(heavy))], {256, 32}, {1024, 32}}[seed%4]
+}
+
+func (w *world) compile(revision int) *shape.Program {
+	source := w.workload.Source()
+	if revision > 0 {
+		source = w.workload.Revised(revision)
+	} else if w.first != nil {
+		return w.first
+	}
+	if w.withDevices {
+		source += devicesSource
+	}
+	compiled, err := program.Compile("sim.hcl", []byte(source), w.kinds, nil)
+	w.must(err)
+	return compiled
+}
+
+func (w *world) load(p *shape.Program) []component.Instance {
+	if w.built[p.Source] == nil {
+		w.built[p.Source] = program.Load(p, w.kinds)
+	}
+	return w.built[p.Source]
+}
+
+// instance returns a component that every revision has.
+func (w *world) instance(name string) component.Instance {
+	for c := range w.first.Components {
+		if w.first.Components[c].Name == name {
+			return w.load(w.first)[c]
+		}
+	}
+	panic("sim: the program has no component " + name)
+}

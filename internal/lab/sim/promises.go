@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+// observe passes what a process believes to the checker.
+func (w *world) observe(p *process) {
+	if w.outsidePromises {
+		return
+	}
+	status := p.member.Status()
+	if status.Removed {
+		w.after(0, p.leave)
+		return
+	}
+	view, program := status.View, p.member.Program()
+	for _, member := range view.Members {
+		w.names[member.ID] = member.Name
+	}
+	if status.Leader != 0 && slices.Contains(view.Plan.Hosts, status.Self) {
+		p.keptTime = view.Clock.Term
+	}
+	claim := history.Claim{
+		Host: p.name, Boot: status.Self.Boot, Body: view.Body.String(), Majority: status.Majority,
+		Height: view.Height, Head: view.Head.String(), Epoch: view.Plan.Epoch,
+	}
+	if view != p.shown && program != nil && program.Hash == view.Plan.Program {
+		p.shown = view
+		w.describePlan(&claim, &view.Plan, program.Graph)
+	}
+	w.checker.Claimed(claim, w.now)
+	if status.Disk != "" && !p.suspect && !p.diskless && !strings.Contains(status.Disk, "stalled") {
+		w.fail("%s distrusts a healthy disk: %s", p.name, status.Disk)
+	}
+	if status.Forked {
+		w.checker.Report(history.Fork, "%s has met another history", p.name)
+	}
+	if view.Height > w.newest.Height {
+		w.advance(view)
+	}
+}
+
+func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *ledger.Graph) {
+	claim.Placement, claim.Refused = map[string]string{}, map[string]string{}
+	for _, host := range plan.Hosts {
+		claim.Live = append(claim.Live, w.names[host.Member])
+	}
+	for c, component := range graph.Components {
+		if host, placed := plan.HostOf(c); placed {
+			claim.Placement[component.Name] = w.names[host.Member]
+		} else {
+			claim.Refused[component.Name] = plan.Reason(c)
+		}
+	}
+}
+
+// advance notes the newest view that any host has.
+func (w *world) advance(view *ledger.View) {
+	before := w.newest
+	w.newest = view
+	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
+	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Needed().Outgoing) != len(view.Needed().Outgoing) {
+		w.review()
+	}
+}
+
+func (m *machine) leave() {
+	if !m.gone {
+		if !m.retiring {
+			m.fail("%s believes that it was removed", m.name)
+		}
+		m.gone = true
+		m.stop(false)
+		m.review()
+	}
+}
+
+// review tells the checker what is promised from now on. It is called after every change.
+func (w *world) review() {
+	w.checker.Heal()
+	if outcasts := w.outcasts(); len(outcasts) > 0 {
+		w.checker.Cut(w.now, outcasts...)
+	}
+	w.checker.Excuse()
+	if w.recovery = nil; w.draining || len(w.senders) == 0 {
+		return
+	}
+	if live := w.reliable(); len(live) > 0 {
+		w.trace("the Body", "must recover on", live)
+		w.recovery = w.checker.Disturbed(w.now, live)
+	}
+}
+
+// outcasts names the hosts from which no chain of links leads to a majority of the holders.
+func (w *world) outcasts() (names []string) {
+	present := filter(w.machines, (*machine).running)
+	for _, m := range w.machines {
+		side := reach(m, present, w.linked)
+		// Half of a joint majority is enough, as the other half may be about to go.
+		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(seat uint64) bool {
+			member := w.newest.MemberBySeat(seat)
+			// A seat that its member has given up may live on in a clone, or in its original.
+			return slices.ContainsFunc(side, func(other *machine) bool {
+				return member == nil && other.suspect || member != nil && other.key == member.Key
+			})
+		})
+		if !majority && !m.cloned {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+// reach returns m and those of among that are joined to it, directly or not.
+func reach(m *machine, among []*machine, joined func(a, b *machine) bool) []*machine {
+	side := []*machine{m}
+	for i := 0; i < len(side); i++ {
+		for _, other := range among {
+			if joined(side[i], other) && !slices.Contains(side, other) {
+				side = append(side, other)
+			}
+		}
+	}
+	return side
+}
+
+// fit returns the machines that the promises count on.
+func (w *world) fit() []*machine {
+	return filter(w.machines, func(m *machine) bool {
+		return m.running() && m.shaky == 0 && !m.process.diskless && !m.process.condition.Leaving && !m.cloned
+	})
+}
+
+// awaitCopies starts the time for recovery again while a majority needs a long copy of the state,
+// provided that the copy has advanced since the last survey.
+func (w *world) awaitCopies() {
+	fit := w.fit()
+	copying := filter(fit, func(m *machine) bool {
+		before := m.process.copied
+		m.process.copied = m.process.member.Status().Copied
+		return before > 0 && m.process.copied > before
+	})
+	if len(copying) > 0 && !w.canDecide(without(fit, copying...)) {
+		w.trace("the Body", "is waiting for a copy to", copying[0].name)
+		w.review()
+	}
+}
+
+// reliable names the hosts that any leader must be able to use, if there must be a leader.
+func (w *world) reliable() (names []string) {
+	running, fit := filter(w.machines, (*machine).running), w.fit()
+	for _, m := range fit {
+		side := reach(m, fit, w.linked)
+		// An unfit machine may lead all the same.
+		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.linked(m, other) })
+		if central && !m.retiring && w.canDecide(side) {
+			names = append(names, m.name)
+		}
+	}
+	return names
+}
+
+// canDecide reports whether these machines hold a majority of intact seats that all reach each
+// other. The holders are those that status shows, so a swap counts as done once it is reported done.
+func (w *world) canDecide(side []*machine) bool {
+	var clique []*machine
+	for _, m := range side {
+		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.linked(m, other) }) {
+			clique = append(clique, m)
+		}
+	}
+	intact := func(seat uint64) bool {
+		member := w.newest.MemberBySeat(seat)
+		return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
+	}
+	holders := w.newest.Needed()
+	if w.newest.Settings.StrictRollCall {
+		return len(filter(slices.Concat(holders.Voters, holders.Outgoing), intact)) == len(holders.Voters)+len(holders.Outgoing)
+	}
+	return holders.Majority(intact)
+}
+
+// settled reports whether every member is up to date and seated as the design says.
+func (w *world) settled() bool {
+	view := w.newest
+	for _, member := range view.Members {
+		m := w.machine(member.Name)
+		if member.Retiring || !m.running() || member.Stores() != (member.Seat != 0) {
+			return false
+		}
+		status := m.process.member.Status()
+		planned := slices.Contains(view.Plan.Hosts, status.Self)
+		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned || len(status.Up) < len(view.Members) {
+			return false
+		}
+	}
+	if slices.ContainsFunc(view.Holders.Voters, func(seat uint64) bool { return view.MemberBySeat(seat) == nil }) {
+		return false
+	}
+	wanted := 3
+	if view.Storers() < 3 {
+		wanted = 1
+	}
+	return len(view.Needed().Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program
+}

@@ -1,0 +1,253 @@
+// Package sim runs a whole Body, on the real protocol core, in a world of simulated clocks,
+// networks and disks. One seed decides everything, so a run can be replayed exactly.
+//
+// A story sets up the Body and brings faults on it while clients keep it busy. Package history
+// judges what the clients see, and the run ends by healing everything and requiring that every
+// saved value arrives.
+package sim
+
+import (
+	"fmt"
+	"hash/crc64"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+)
+
+// Config selects a run.
+type Config struct {
+	Seed uint64
+	// Story is one of Stories, or empty for the seed to choose.
+	Story string
+	// Trace, unless nil, gets a line for each event of note.
+	Trace io.Writer
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	Story string
+	// Failure is the first broken promise or expectation, and is empty if there was none.
+	Failure string
+	history.Summary
+	// Faults counts those that were brought on, by name.
+	Faults map[string]int
+	// Guesses counts the leaders that took the time from calendars, and GuessesDespiteKeeper those
+	// that did so while a running member had kept it.
+	Guesses, GuessesDespiteKeeper int
+	Elapsed                       time.Duration
+	// Digest sums up every message and when it arrived. Equal runs have equal digests.
+	Digest uint64
+}
+
+// world is one run.
+type world struct {
+	// refusesClones makes a host keep its session with an original, as the real transport does.
+	refusesClones bool
+
+	timeline
+	habits
+	result   Result
+	tracer   io.Writer
+	checker  *history.Checker
+	workload *workload.Program
+	// built holds the components of each program, by source. They keep no state, so hosts share them.
+	built    map[string][]component.Instance
+	kinds    *component.Registry
+	first    *shape.Program
+	revision int
+
+	machines []*machine
+	names    map[ledger.MemberID]string
+	newest   *ledger.View
+	logged   map[logPosition]uint64 // checksums of entries
+	senders  []*sender
+	readers  []*follower
+	devices  devicesRecord
+	timekeeping
+	recovery *history.Recovery
+
+	// harmed is set from when a disk loses data until the Body has made up for it.
+	harmed bool
+	// outsidePromises is set by the one story that forks a Body, and which then does its own checking.
+	outsidePromises bool
+	// scarce is set if too few members offer storage for the Body to survive the loss of a disk.
+	scarce bool
+	// chores counts the joins, retirements and deploys that are under way.
+	chores int
+	// refusals counts the sends that the Body was too busy for, and shed those due to a host's strain.
+	refusals, shed int
+	// busy is the last machine to have logged an event or taken part of a copy, and stirs counts those.
+	busy     *machine
+	stirs    int
+	draining bool
+}
+
+// habits are drawn once for each run, so that runs differ in kind and not only in detail.
+type habits struct {
+	// latency is a link's, batching how long a loop gathers work, and pace the gap between sends.
+	latency, batching, pace time.Duration
+	// One attempt in doubleSends goes through a second host as well.
+	doubleSends int
+	// batchBytes, unless 0, bounds a batch of more than one value, as a real client does.
+	batchBytes  int
+	withDevices bool
+	// patient gives every session the longest tolerance, so that a shared doubt saves no time.
+	patient bool
+	tuning  body.Tuning
+}
+
+// stranger is the key of a host that never joins.
+var stranger = ident.Sum([]byte("stranger"))
+
+// failure unwinds a run.
+type failure string
+
+// Run plays one story.
+func Run(config Config) (result Result) {
+	w := &world{
+		timeline: timeline{random: rand.New(rand.NewPCG(config.Seed, 0x73696d))},
+		tracer:   config.Trace,
+		result:   Result{Story: config.Story, Faults: map[string]int{}},
+		built:    map[string][]component.Instance{},
+		names:    map[ledger.MemberID]string{},
+		logged:   map[logPosition]uint64{},
+		devices:  devicesRecord{counts: map[uint64]int64{}, rung: map[reading]bool{}},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, expected := cause.(failure); !expected {
+				w.fail("panic: %v\n%s", cause, debug.Stack())
+			}
+		}
+		if result = w.result; w.checker != nil {
+			result.Summary = w.checker.Summary()
+		}
+		result.Elapsed = w.now
+	}()
+	w.tell(w.chooseStory())
+	return result
+}
+
+// fail ends the run after the current event. It does not panic, because the core may recover.
+func (w *world) fail(format string, args ...any) {
+	if w.result.Failure == "" {
+		w.result.Failure = fmt.Sprintf(format, args...)
+		w.trace("FAILURE", w.result.Failure)
+	}
+}
+
+func (w *world) must(err error) {
+	if err != nil {
+		w.fail("%v", err)
+		w.check()
+	}
+}
+
+func (w *world) check() {
+	if w.checker != nil && !w.outsidePromises {
+		if violations := w.checker.Summary().First; len(violations) > 0 {
+			w.fail("%v", violations[0])
+		}
+	}
+	if w.result.Failure != "" {
+		w.traceStatus()
+		panic(failure(w.result.Failure))
+	}
+}
+
+func (w *world) trace(who string, what ...any) {
+	if w.tracer != nil {
+		_, _ = fmt.Fprintf(w.tracer, "%11.6f %-8s %s", w.now.Seconds(), who, fmt.Sprintln(what...))
+	}
+}
+
+var digestTable = crc64.MakeTable(crc64.ISO)
+
+func (w *world) digest(message []byte) {
+	w.result.Digest = crc64.Update(w.result.Digest^uint64(w.now), digestTable, message)
+}
+
+// wait lets d pass.
+func (w *world) wait(d time.Duration) {
+	over := false
+	w.after(d, func() { over = true })
+	w.run(func() bool { return over })
+}
+
+// run plays events until done, which it asks after each.
+func (w *world) run(done func() bool) {
+	const mostEvents = 5_000_000 // a hundred times a usual run
+	for !done() {
+		if w.step(); w.scheduled > mostEvents {
+			w.fail("the hosts are spinning")
+		}
+		if w.result.Failure != "" {
+			w.check()
+		}
+	}
+	w.check()
+}
+
+// await waits for something that must happen within limit.
+func (w *world) await(what string, limit time.Duration, done func() bool) {
+	deadline := w.now + limit
+	for !done() {
+		if w.now > deadline {
+			w.fail("stuck: waited %v for %s", limit, what)
+		}
+		w.wait(50 * ms)
+	}
+}
+
+// watchFor waits for a brief moment, and reports whether it came within limit.
+func (w *world) watchFor(limit time.Duration, moment func() bool) bool {
+	deadline := w.now + limit
+	w.run(func() bool { return w.now > deadline || moment() })
+	return moment()
+}
+
+func (w *world) traceStatus() {
+	for _, m := range w.machines {
+		if m.process != nil && !m.process.dead {
+			s := m.process.member.Status()
+			w.trace(m.name, fmt.Sprintf("is member %d at height %d, leader %d, up %v; %q %q", s.Self.Member, s.View.Height, s.Leader, s.Up, s.Reason, s.Disk))
+		}
+	}
+	if w.newest == nil {
+		return
+	}
+	w.trace("the Body", fmt.Sprintf("%+v %+v", w.newest.Plan, w.newest.Tenures))
+}
+
+func (w *world) machine(name string) *machine {
+	return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.name == name })]
+}
+
+// members returns the machines that belong to the Body and are to stay.
+func (w *world) members() []*machine {
+	return filter(w.machines, func(m *machine) bool { return !m.gone && !m.retiring && m.view != nil })
+}
+
+func (w *world) holders() []*machine {
+	return filter(w.members(), func(m *machine) bool {
+		member := w.newest.MemberByKey(m.key)
+		return member != nil && w.newest.Holders.Votes(member.Seat)
+	})
+}
+
+// leader returns the machine that made the newest plan.
+func (w *world) leader() *machine { return w.machine(w.names[w.newest.Plan.Leader]) }
+
+func without(machines []*machine, left ...*machine) []*machine {
+	return filter(machines, func(m *machine) bool { return !slices.Contains(left, m) })
+}

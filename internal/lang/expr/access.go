@@ -1,0 +1,183 @@
+package expr
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/zclconf/go-cty/cty"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// splatItem names the item in list[*].field. No program can spell it.
+const splatItem = "*"
+
+func (c *checker) slotOf(name string) int {
+	for slot, v := range slices.Backward(c.Vars) {
+		if v.Name == name {
+			return slot
+		}
+	}
+	return -1
+}
+
+func (c *checker) variable(path hcl.Traversal) node {
+	name, at := path.RootName(), path[0].SourceRange()
+	slot := c.slotOf(name)
+	c.trace("variable", name)
+	switch {
+	case slot >= 0:
+		c.outmost = min(c.outmost, slot)
+		return c.slotted(slot, path)
+	case name == "now" && !c.Timeless:
+		c.outmost = -1
+		now := node{of: value.TimeType, run: func(f *frame) value.Value { return value.UnixNano(f.Now) }}
+		return c.traverse(now, "", path[1:])
+	case (name == "const" || name == "param") && c.Constant != nil && len(path) > 1:
+		v, of := c.Constant(path.SourceRange(), name, stepName(path[1]))
+		if c.Trace != nil {
+			c.trace(of, strconv.Quote(string(of.Append(nil, v))))
+		}
+		return c.traverse(constant(v, of), "", path[2:])
+	}
+	panic(c.unknown(name, at))
+}
+
+// slotted reads a variable. The commonest expression of all, value.field, is a place too.
+func (c *checker) slotted(slot int, path hcl.Traversal) node {
+	root := placed(place{int32(slot), allFields}, c.Vars[slot].Type)
+	n := c.traverse(root, c.pathOf(path[:1]), path[1:])
+	if len(path) == 2 && root.of.Kind() == value.KindRecord {
+		field, _ := root.of.FieldIndex(stepName(path[1]))
+		return placed(place{int32(slot), int32(field)}, n.of)
+	}
+	return n
+}
+
+func (c *checker) unknown(name string, at hcl.Range) *Mistake {
+	var names []string
+	for _, v := range c.Vars {
+		if _, isField := v.Type.Required().FieldIndex(name); isField {
+			return Mistakef(at, "unknown name %q; did you mean %s.%s?", name, v.Name, name)
+		}
+		names = append(names, v.Name)
+	}
+	if c.Timeless && len(names) == 0 {
+		return Mistakef(at, "unknown name %q; this must be a constant, and text needs quotes", name)
+	} else if !c.Timeless {
+		names = append(names, "now")
+	}
+	fix := Suggest(name, names)
+	if _, close := Closest(name, names); !close && !strings.Contains(name, "-") {
+		fix += ", and text needs quotes"
+	}
+	return Mistakef(at, "unknown name %q%s", name, fix)
+}
+
+// stepName returns the name in .name or ["name"], or the digits in [0].
+func stepName(step hcl.Traverser) string {
+	switch step := step.(type) {
+	case hcl.TraverseAttr:
+		return step.Name
+	case hcl.TraverseIndex:
+		if step.Key.Type() == cty.String {
+			return step.Key.AsString()
+		}
+		return step.Key.GoString()
+	}
+	return ""
+}
+
+// pathOf spells a path so that equal spellings mean the same value, and a prefix means a part.
+func (c *checker) pathOf(path hcl.Traversal) string {
+	spelling := fmt.Sprintf("%d %s,", c.slotOf(path.RootName()), path.RootName())
+	for _, step := range path[1:] {
+		spelling += strconv.Quote(stepName(step))
+	}
+	return spelling
+}
+
+// traverse follows fields and indexes from n, whose path is given if it has one.
+func (c *checker) traverse(n node, path string, steps hcl.Traversal) node {
+	n = c.narrow(n, path)
+	for _, step := range steps {
+		key := constant(value.String(stepName(step)), value.StringType)
+		if index, ok := step.(hcl.TraverseIndex); ok && index.Key.Type() != cty.String {
+			key = c.literal(index.Key, index.SrcRange, "")
+		}
+		key.at = step.SourceRange()
+		c.trace(strconv.Quote(stepName(step)))
+		if path != "" {
+			path += strconv.Quote(stepName(step))
+		}
+		n = c.narrow(c.index(n, key), path)
+	}
+	return n
+}
+
+// narrow drops the optional from a path that a condition has tested.
+func (c *checker) narrow(n node, path string) node {
+	if path != "" && slices.ContainsFunc(c.present, func(tested string) bool { return strings.HasPrefix(tested, path) }) {
+		n.of = n.of.Required()
+	}
+	return n
+}
+
+// index reads a part of a record, list or map. Any part of null is null.
+func (c *checker) index(whole, key node) node {
+	c.trace("index")
+	if whole.of.Kind() == value.KindNull {
+		return node{of: whole.of, run: whole.run}
+	}
+	of, part := accessor(whole.of.Required(), key)
+	if whole.of.Nullable() {
+		of = value.OptionalOf(of)
+	}
+	run := whole.run
+	return node{of: of, run: func(f *frame) value.Value {
+		v := run(f)
+		if v.IsNull() {
+			return v
+		}
+		return part(f, v)
+	}}
+}
+
+func accessor(whole *value.Type, key node) (*value.Type, func(*frame, value.Value) value.Value) {
+	switch whole.Kind() {
+	case value.KindList:
+		position := convert(key, value.IntType).run
+		return whole.Elem(), func(f *frame, list value.Value) value.Value { return item(list, position(f).Int()) }
+	case value.KindMap:
+		name := convert(key, value.StringType).run
+		return whole.Elem(), func(f *frame, entries value.Value) value.Value {
+			key := f.scan(name(f)).Text()
+			entry, found := entries.Get(key)
+			if !found {
+				fail("the map has no key %.40q; lookup(map, key, fallback) allows that", key)
+			}
+			return entry
+		}
+	case value.KindRecord:
+		if !key.constant {
+			reject(key.at, "a record's field must be named by a constant; tomap(record) gives a map")
+		}
+		name := convert(key, value.StringType).run(nil).Text()
+		field, found := whole.FieldIndex(name)
+		if !found {
+			reject(key.at, "unknown field %q%s", name, Suggest(name, whole.FieldNames()))
+		}
+		return whole.Fields()[field].Type, func(_ *frame, record value.Value) value.Value { return record.Index(field) }
+	}
+	panic(Mistakef(key.at, "%s has no fields or items", whole))
+}
+
+func item(list value.Value, position int64) value.Value {
+	if position < 0 || position >= int64(list.Len()) {
+		fail("there is no item %d in a list of %d", position, list.Len())
+	}
+	return list.Index(int(position))
+}

@@ -1,0 +1,177 @@
+package expr
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// Short names for the tables of functions.
+type (
+	val = value.Value
+	typ = *value.Type
+)
+
+var (
+	tBool, tInt, tFloat = value.BoolType, value.IntType, value.FloatType
+	tString, tBytes     = value.StringType, value.BytesType
+	tTime, tDuration    = value.TimeType, value.DurationType
+)
+
+// call is one use of a function or operator.
+type call struct {
+	name string
+	at   hcl.Range
+	args []node
+	zone *time.Location
+}
+
+// function checks a call and compiles it.
+type function func(call) node
+
+var functions = func() map[string]function {
+	all := map[string]function{}
+	for _, table := range []map[string]function{operators, numberFunctions, textFunctions, listFunctions, mapFunctions, timeFunctions} {
+		maps.Copy(all, table)
+	}
+	return all
+}()
+
+// Functions returns the names of the functions that expressions may call.
+func Functions() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(functions)), func(name string) bool { return operators[name] != nil })
+}
+
+func (c *checker) call(e *hclsyntax.FunctionCallExpr) node {
+	if functions[e.Name] == nil {
+		reject(e.NameRange, "unknown function %q%s", e.Name, Suggest(e.Name, Functions()))
+	} else if e.ExpandFinal {
+		reject(e.Range(), "... is not supported; min, max and sum take a list as it is")
+	}
+	args := make([]node, len(e.Args))
+	for i, arg := range e.Args {
+		args[i] = c.check(arg, nil)
+	}
+	return c.apply(e.Name, e.Range(), args...)
+}
+
+func (c *checker) apply(name string, at hcl.Range, args ...node) node {
+	if c.trace("call", name, len(args)); timeFunctions[name] != nil {
+		c.trace(c.Zone)
+	}
+	return functions[name](call{name: name, at: at, args: args, zone: c.Zone})
+}
+
+// arity insists on a number of arguments, and shows the usage otherwise.
+func (c call) arity(least, most int, usage string) {
+	if len(c.args) < least || len(c.args) > most {
+		reject(c.at, "wrong number of arguments; write %s(%s)", c.name, usage)
+	}
+}
+
+// form is one signature of a function whose types are fixed, with the code for it.
+type form struct {
+	result  typ
+	params  []typ
+	compile func(args []node) code
+}
+
+func one(result, a typ, compute func(a val) val) form {
+	return form{result, []typ{a}, func(args []node) code {
+		a := args[0].operand()
+		return func(f *frame) val { return compute(a.get(f)) }
+	}}
+}
+
+func two(result, a, b typ, compute func(a, b val) val) form {
+	return form{result, []typ{a, b}, func(args []node) code { return binary(args[0], args[1], compute) }}
+}
+
+func three(result, a, b, c typ, compute func(a, b, c val) val) form {
+	return form{result, []typ{a, b, c}, func(args []node) code {
+		a, b, c := args[0].operand(), args[1].operand(), args[2].operand()
+		return func(f *frame) val { return compute(a.get(f), b.get(f), c.get(f)) }
+	}}
+}
+
+// forms returns a function that takes the first of these forms that its arguments fit.
+func forms(choices ...form) function { return func(c call) node { return c.choose(choices...) } }
+
+func (c call) choose(choices ...form) node {
+	for _, choice := range choices {
+		if args, ok := c.fit(choice.params); ok {
+			return paid(node{of: choice.result, run: choice.compile(args)})
+		}
+	}
+	if only := choices[0].params; len(choices) == 1 && len(only) == len(c.args) {
+		for i, arg := range c.args {
+			convert(arg, only[i])
+		}
+	}
+	panic(c.misfit(choices))
+}
+
+func (c call) fit(params []typ) ([]node, bool) {
+	if len(params) != len(c.args) {
+		return nil, false
+	}
+	args := make([]node, len(params))
+	for i, param := range params {
+		arg, err := tryConvert(c.args[i], param)
+		if err != nil {
+			return nil, false
+		}
+		args[i] = paid(arg)
+	}
+	return args, true
+}
+
+// paid charges for the length of each text and list that a form takes or gives.
+func paid(n node) node {
+	from := n.operand()
+	switch n.of.Kind() {
+	case value.KindString, value.KindBytes:
+		return n.computed(func(f *frame) val { return f.scan(from.get(f)) })
+	case value.KindList:
+		return n.computed(func(f *frame) val { return f.walk(from.get(f)) })
+	}
+	return n
+}
+
+func (c call) misfit(choices []form) *Mistake {
+	var found []typ
+	var fix string
+	for _, arg := range c.args {
+		found = append(found, arg.of)
+	}
+	switch {
+	case slices.ContainsFunc(found, typ.Nullable):
+		fix = nullHint
+	case c.name == "+" && slices.Contains(found, tString) && !slices.Contains(found, tTime) && !slices.Contains(found, tDuration):
+		fix = `; to join text write "${a}${b}"`
+	default:
+		var usages []string
+		for _, choice := range choices {
+			usages = append(usages, c.spell(choice.params))
+		}
+		fix = "; there is " + strings.Join(usages, ", ")
+	}
+	return Mistakef(c.at, "cannot compute %s%s", c.spell(found), fix)
+}
+
+func (c call) spell(types []typ) string {
+	names := make([]string, len(types))
+	for i, t := range types {
+		names[i] = t.String()
+	}
+	if !hclsyntax.ValidIdentifier(c.name) && len(names) == 2 {
+		return names[0] + " " + c.name + " " + names[1]
+	}
+	return c.name + "(" + strings.Join(names, ", ") + ")"
+}

@@ -1,0 +1,293 @@
+package expr
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+	"github.com/zclconf/go-cty/cty"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const maxNesting = 500
+
+// Env is everything that an expression's meaning depends on besides its own text.
+type Env struct {
+	// Label starts the message of each error from Eval.
+	Label string
+	// Source is the text that the expression was parsed from.
+	Source []byte
+	Zone   *time.Location
+	Vars   []Var
+	// Timeless forbids the variable now.
+	Timeless bool
+	// Constant, if set, looks up const.NAME and param.NAME. It may panic with a *Mistake.
+	Constant func(at hcl.Range, family, name string) (value.Value, *value.Type)
+	// Trace, if set, receives a description of the expression that ignores layout and comments.
+	Trace io.Writer
+}
+
+// Compile checks e and compiles it. Its results have type want, or an inferred one if want is nil.
+func Compile(e hcl.Expression, want *value.Type, env Env) (compiled *Expr, mistake *Mistake) {
+	c := &checker{Env: env}
+	c.Vars = slices.Clip(c.Vars)
+	mistake = Catch(func() {
+		c.declare(e.Range())
+		n := c.check(e, want)
+		compiled = &Expr{label: env.Label, of: n.of, root: n.operand()}
+	})
+	return compiled, mistake
+}
+
+// Fixed returns an expression that always gives v.
+func Fixed(v value.Value, of *value.Type) *Expr {
+	return &Expr{of: of, root: constant(v, of).operand()}
+}
+
+// Variable returns the expression that is just its variable number i.
+func Variable(i int, of *value.Type) *Expr {
+	return &Expr{of: of, root: operand{place: place{int32(i), allFields}}}
+}
+
+// Then returns an expression that passes e's results through next, which gives type of.
+func (e *Expr) Then(of *value.Type, next func(value.Value) (value.Value, error)) *Expr {
+	first := e.root
+	return &Expr{label: e.label, of: of, root: operand{run: func(f *frame) value.Value { return must(next(first.get(f))) }}}
+}
+
+// node is one checked part of an expression. Closures capture its code, never the node, so a
+// compiled program does not keep its syntax.
+type node struct {
+	of       *value.Type
+	run      code
+	constant bool
+	place    *place // if run only reads one
+	at       hcl.Range
+}
+
+func constant(v value.Value, of *value.Type) node {
+	return node{of: of, constant: true, run: func(*frame) value.Value { return v }}
+}
+
+type checker struct {
+	Env
+	outmost int      // the lowest slot that the current node reads; -1 for now
+	present []string // paths that a condition has shown not to be null
+	guards  int      // the conditions around the current node
+	nesting int
+	nodes   int
+}
+
+func reject(at hcl.Range, format string, args ...any) { panic(Mistakef(at, format, args...)) }
+
+func (c *checker) trace(parts ...any) {
+	if c.Trace != nil {
+		_, _ = fmt.Fprintln(c.Trace, parts...) // it is a hash or a buffer
+	}
+}
+
+// declare brings variables into scope, and returns the first one's slot.
+func (c *checker) declare(at hcl.Range, vars ...Var) int {
+	c.Vars = append(c.Vars, vars...)
+	if len(c.Vars) > maxSlots {
+		reject(at, "loops are nested too deeply")
+	}
+	return len(c.Vars) - len(vars)
+}
+
+// check compiles e as type want, or as it is if want is nil.
+func (c *checker) check(e hcl.Expression, want *value.Type) node {
+	if inner, ok := e.(*hclsyntax.ParenthesesExpr); ok {
+		return c.check(inner.Expression, want)
+	}
+	if c.nesting++; c.nesting > maxNesting {
+		reject(e.Range(), "an expression may be nested %d deep at most", maxNesting)
+	}
+	outer := c.outmost
+	c.outmost = math.MaxInt
+	c.nodes++
+	n := c.build(e, want)
+	n.at = e.Range()
+	if err := n.of.WithinLimits(); err != nil {
+		reject(n.at, "%v", err)
+	}
+	if !n.constant && c.outmost >= len(c.Vars) {
+		n = c.fold(n)
+	}
+	c.trace(";")
+	c.outmost = min(c.outmost, outer)
+	c.nesting--
+	if want == nil {
+		return n
+	}
+	return convert(n, want)
+}
+
+// fold computes a node that reads no variable. If that fails under a condition, the condition
+// may be there to prevent it, so the failure is left for later.
+func (c *checker) fold(n node) node {
+	v, err := (&Expr{root: n.operand()}).Eval(time.Time{})
+	if err == nil {
+		n.run, n.constant = constant(v, n.of).run, true
+	} else if c.guards == 0 {
+		reject(n.at, "%v", err)
+	}
+	return n
+}
+
+func convert(n node, to *value.Type) node {
+	converted, err := tryConvert(n, to)
+	if err != nil {
+		reject(n.at, "%v", err)
+	}
+	return converted
+}
+
+func tryConvert(n node, to *value.Type) (node, error) {
+	conversion, err := converter{parseText: n.constant}.between(n.of, to)
+	from := n.operand()
+	switch n.of = to; {
+	case conversion == nil:
+	case n.constant:
+		var v value.Value
+		v, err = (&Expr{root: operand{run: func(f *frame) value.Value { return conversion(from.get(f)) }}}).Eval(time.Time{})
+		n.run = constant(v, to).run
+	case to == value.FloatType:
+		n = n.computed(func(f *frame) value.Value { return value.Float(from.get(f).Float()) })
+	default:
+		n = n.computed(func(f *frame) value.Value { return conversion(f.walk(from.get(f))) })
+	}
+	return n, err
+}
+
+// common returns the narrowest type that holds all the nodes. A constant such as "open" or "2m"
+// takes the type of the others if it can.
+func common(nodes ...node) *value.Type {
+	of := value.NothingType
+	for _, texts := range []bool{false, true} {
+		for _, n := range nodes {
+			if texts != (n.constant && n.of.Kind() == value.KindString) {
+				continue
+			}
+			if _, err := tryConvert(n, of); texts && err == nil {
+				continue
+			}
+			wider, ok := Unify(of, n.of)
+			if !ok {
+				reject(n.at, "this is %s, but the others are %s", n.of, of)
+			}
+			of = wider
+		}
+	}
+	return of
+}
+
+// unify converts nodes to their common type.
+func unify(nodes ...node) (*value.Type, []code) {
+	of, runs := common(nodes...), make([]code, len(nodes))
+	for i, n := range nodes {
+		runs[i] = convert(n, of).run
+	}
+	return of, runs
+}
+
+func (c *checker) build(e hcl.Expression, want *value.Type) node {
+	switch e := e.(type) {
+	case *hclsyntax.LiteralValueExpr:
+		return c.literal(e.Val, e.SrcRange, "")
+	case *hclsyntax.ScopeTraversalExpr:
+		return c.variable(e.Traversal)
+	case *hclsyntax.AnonSymbolExpr:
+		return c.variable(hcl.Traversal{hcl.TraverseRoot{Name: splatItem, SrcRange: e.SrcRange}})
+	case *hclsyntax.RelativeTraversalExpr:
+		return c.traverse(c.check(e.Source, nil), "", e.Traversal)
+	case *hclsyntax.IndexExpr:
+		return c.index(c.check(e.Collection, nil), c.check(e.Key, nil))
+	case *hclsyntax.UnaryOpExpr:
+		return c.unary(e)
+	case *hclsyntax.BinaryOpExpr:
+		return c.binary(e)
+	case *hclsyntax.ConditionalExpr:
+		return c.conditional(e, want)
+	case *hclsyntax.FunctionCallExpr:
+		return c.call(e)
+	case *hclsyntax.TupleConsExpr:
+		return c.list(e, want)
+	case *hclsyntax.ObjectConsExpr:
+		return c.record(e, want)
+	case *hclsyntax.ForExpr:
+		return c.loop(e, want)
+	case *hclsyntax.SplatExpr:
+		return c.loop(&hclsyntax.ForExpr{ValVar: splatItem, CollExpr: e.Source, ValExpr: e.Each, SrcRange: e.SrcRange}, want)
+	case *hclsyntax.TemplateExpr:
+		return c.template(e.Parts...)
+	case *hclsyntax.TemplateWrapExpr:
+		return c.template(e.Wrapped)
+	case *hclsyntax.TemplateJoinExpr:
+		return c.apply("join", e.Range(), constant(value.String(""), value.StringType), c.check(e.Tuple, nil))
+	}
+	panic(Mistakef(e.Range(), "this form of expression is not supported"))
+}
+
+// literal reads numbers from the text, since HCL does not tell 21 from 21.0.
+func (c *checker) literal(v cty.Value, at hcl.Range, sign string) node {
+	switch {
+	case v.IsNull():
+		c.trace("null")
+		return constant(value.Null(), value.NullType)
+	case v.Type() == cty.Bool:
+		c.trace(v.True())
+		return constant(value.Bool(v.True()), value.BoolType)
+	case v.Type() == cty.String:
+		c.trace(strconv.Quote(v.AsString()))
+		return constant(value.String(v.AsString()), value.StringType)
+	}
+	digits := sign + strings.Trim(string(at.SliceBytes(c.Source)), "[]. \t\r\n")
+	c.trace(digits)
+	if strings.ContainsAny(digits, ".eE") {
+		f, err := strconv.ParseFloat(digits, 64)
+		if err != nil {
+			reject(at, "%.40s does not fit in a float", digits)
+		}
+		return constant(value.Float(f), value.FloatType)
+	}
+	n, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil {
+		reject(at, "%.40s does not fit in an int; add .0 to make it a float", digits)
+	}
+	return constant(value.Int(n), value.IntType)
+}
+
+func (c *checker) template(parts ...hclsyntax.Expression) node {
+	if len(parts) == 1 {
+		return text(c.check(parts[0], nil))
+	}
+	runs := make([]code, len(parts))
+	for i, part := range parts {
+		runs[i] = text(c.check(part, nil)).run
+	}
+	c.trace("template")
+	return node{of: value.StringType, run: func(f *frame) value.Value {
+		joined := make([]byte, 0, 128)
+		for _, run := range runs {
+			joined = append(joined, f.scan(run(f)).Text()...)
+		}
+		return value.String(string(joined))
+	}}
+}
+
+// text makes a string of any value.
+func text(n node) node {
+	if as, err := tryConvert(n, value.StringType); err == nil {
+		return as
+	}
+	of, run := n.of, n.run
+	return node{of: value.StringType, run: func(f *frame) value.Value { return value.String(of.Format(f.walk(run(f)))) }}
+}

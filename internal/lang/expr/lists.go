@@ -1,0 +1,163 @@
+package expr
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// sortingSteps is the charge for sorting or hashing one item.
+const sortingSteps = 16
+
+var listFunctions = map[string]function{
+	"length": func(c call) node {
+		c.arity(1, 1, "list, map or text")
+		if of := c.args[0].of; of.Kind() == value.KindList || of.Kind() == value.KindMap || of.Kind() == value.KindRecord || of == tBytes {
+			run := c.args[0].run
+			return node{of: tInt, run: func(f *frame) val { return value.Int(int64(run(f).Len())) }}
+		}
+		return c.choose(one(tInt, tString, characters))
+	},
+	"contains": contains,
+	"concat":   concat,
+	"append": func(c call) node {
+		c.arity(2, 2, "list, item")
+		return concat(call{args: []node{c.args[0], singleton(c.args[1])}})
+	},
+	"first": func(c call) node { return end(c, func(val) int { return 0 }) },
+	"last":  func(c call) node { return end(c, func(list val) int { return list.Len() - 1 }) },
+	"slice": func(c call) node {
+		c.arity(2, 3, "list, start, end")
+		list, start, end := listArgument(c.args[0]).run, convert(c.args[1], tInt).run, constant(value.Int(math.MaxInt64), tInt).run
+		if len(c.args) == 3 {
+			end = convert(c.args[2], tInt).run
+		}
+		return node{of: c.args[0].of, run: func(f *frame) val {
+			items := list(f).Items()
+			from := bound(start(f).Int(), len(items))
+			part := items[from:max(from, bound(end(f).Int(), len(items)))]
+			return f.scan(value.List(slices.Clone(part)...)) // or state would keep the whole list in memory
+		}}
+	},
+	"reverse": func(c call) node {
+		return rearrange(c, func(_ typ, items []val) []val { slices.Reverse(items); return items })
+	},
+	"sort": func(c call) node {
+		n := rearrange(c, func(_ typ, items []val) []val { slices.SortFunc(items, compare); return items })
+		if elem := n.of.Elem(); !slices.Contains(orderedTypes, elem) && elem.Kind() != value.KindEnum && elem != value.NothingType {
+			reject(c.at, "%s has no order to sort by", elem)
+		}
+		return n
+	},
+	"distinct": func(c call) node { return rearrange(c, distinct) },
+	"flatten": func(c call) node {
+		c.arity(1, 1, "list of lists")
+		lists := listArgument(c.args[0]).run
+		inner := listArgument(node{of: c.args[0].of.Elem(), at: c.at})
+		return node{of: inner.of, run: func(f *frame) val { return flatten(f, f.scan(lists(f)).Items()) }}
+	},
+	"range":   forms(one(value.ListOf(tInt), tInt, func(end val) val { return count(value.Int(0), end) }), two(value.ListOf(tInt), tInt, tInt, count)),
+	"anytrue": forms(one(tBool, value.ListOf(tBool), func(list val) val { return value.Bool(slices.ContainsFunc(list.Items(), val.Bool)) })),
+	"alltrue": forms(one(tBool, value.ListOf(tBool), func(list val) val {
+		return value.Bool(!slices.ContainsFunc(list.Items(), value.Bool(false).Equal))
+	})),
+}
+
+func listArgument(n node) node {
+	if n.of.Kind() != value.KindList {
+		reject(n.at, "expected a list, found %s%s", n.of, conversionHint(n.of, value.NullType))
+	}
+	return n
+}
+
+func singleton(item node) node {
+	run := item.run
+	return node{of: value.ListOf(item.of), at: item.at, run: func(f *frame) val { return value.List(run(f)) }}
+}
+
+func contains(c call) node {
+	c.arity(2, 2, "list, item")
+	switch c.args[0].of.Kind() {
+	case value.KindString, value.KindEnum:
+		return c.choose(textTest(strings.Contains))
+	case value.KindMap, value.KindRecord:
+		entries, key := mapArgument(c.args[0]).run, convert(c.args[1], tString).run
+		return node{of: tBool, run: func(f *frame) val {
+			_, found := entries(f).Get(f.scan(key(f)).Text())
+			return value.Bool(found)
+		}}
+	}
+	list := listArgument(c.args[0])
+	if elem := c.args[1].of.Required(); list.constant && list.of.Elem() == tString && writtenAsText(elem) {
+		list = convert(list, value.ListOf(elem))
+	}
+	_, runs := unify(list, singleton(likeOther(c.args[1], list.of.Elem())))
+	return node{of: tBool, run: func(f *frame) val {
+		return value.Bool(slices.ContainsFunc(f.walk(runs[0](f)).Items(), runs[1](f).Index(0).Equal))
+	}}
+}
+
+func concat(c call) node {
+	c.arity(1, math.MaxInt, "list, list, ...")
+	for _, arg := range c.args {
+		listArgument(arg)
+	}
+	of, runs := unify(c.args...)
+	return node{of: of, run: func(f *frame) val { return flatten(f, runAll(f, runs)) }}
+}
+
+func flatten(f *frame, lists []val) val {
+	total := 0
+	for _, list := range lists {
+		total += f.scan(list).Len()
+	}
+	items := make([]val, 0, total)
+	for _, list := range lists {
+		items = append(items, list.Items()...)
+	}
+	return value.List(items...)
+}
+
+func end(c call, position func(list val) int) node {
+	c.arity(1, 1, "list")
+	run := listArgument(c.args[0]).run
+	return node{of: c.args[0].of.Elem(), run: func(f *frame) val {
+		list := nonEmpty(run(f))
+		return list.Index(position(list))
+	}}
+}
+
+// rearrange returns a function that changes a copy of a list's items.
+func rearrange(c call, change func(elem typ, items []val) []val) node {
+	c.arity(1, 1, "list")
+	of, run := c.args[0].of, listArgument(c.args[0]).run
+	return node{of: of, run: func(f *frame) val {
+		list := f.walk(run(f))
+		f.spend(list.Len() * sortingSteps)
+		return value.List(change(of.Elem(), slices.Clone(list.Items()))...)
+	}}
+}
+
+func distinct(elem typ, items []val) []val {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(items, func(item val) bool {
+		key := string(elem.Append(nil, item))
+		repeated := seen[key]
+		seen[key] = true
+		return repeated
+	})
+}
+
+func count(start, end val) val {
+	length := max(subtract(end.Int(), start.Int()), 0)
+	if length > baseSteps/2 {
+		fail("a range may have %d items at most", baseSteps/2)
+	}
+	items := make([]val, length)
+	for i := range items {
+		items[i] = value.Int(start.Int() + int64(i))
+	}
+	return value.List(items...)
+}

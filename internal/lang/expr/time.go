@@ -1,0 +1,60 @@
+package expr
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// WeekdayType is the enum of the days of the week.
+var WeekdayType = value.EnumOf("mon", "tue", "wed", "thu", "fri", "sat", "sun")
+
+// Weekday returns the member of WeekdayType for a day.
+func Weekday(day time.Weekday) string { return strings.ToLower(day.String()[:3]) }
+
+var timeFunctions = map[string]function{
+	"time": forms(one(tTime, tTime, func(a val) val { return a }),
+		one(tTime, tString, func(a val) val { return must(tTime.ParseText(a.Text())) })),
+	"duration": forms(one(tDuration, tDuration, func(a val) val { return a }),
+		one(tDuration, tString, func(a val) val { return must(tDuration.ParseText(a.Text())) })),
+	"seconds": inUnits(time.Second),
+	"minutes": inUnits(time.Minute),
+	"hours":   inUnits(time.Hour),
+	"unix":    forms(one(tInt, tTime, func(a val) val { return value.Int(a.Time().Unix()) })),
+	"fromunix": forms(
+		one(tTime, tInt, func(a val) val { return value.UnixNano(multiply(a.Int(), 1e9)) }),
+		one(tTime, tFloat, func(a val) val { return value.UnixNano(multiply(whole(math.Round(a.Float()*1e6)), 1e3)) })),
+	"year":    localNumber(time.Time.Year),
+	"month":   localNumber(func(t time.Time) int { return int(t.Month()) }),
+	"day":     localNumber(time.Time.Day),
+	"hour":    localNumber(time.Time.Hour),
+	"minute":  localNumber(time.Time.Minute),
+	"second":  localNumber(time.Time.Second),
+	"weekday": local(WeekdayType, func(t time.Time) val { return value.String(Weekday(t.Weekday())) }),
+	"date":    local(tString, func(t time.Time) val { return value.String(t.Format(time.DateOnly)) }),
+	"clock":   local(tString, func(t time.Time) val { return value.String(t.Format("15:04")) }),
+	"formattime": func(c call) node {
+		zone := c.zone
+		return c.choose(two(tString, tString, tTime, func(layout, at val) val {
+			return value.String(at.Time().In(zone).Format(layout.Text()))
+		}))
+	},
+}
+
+func inUnits(unit time.Duration) function {
+	return forms(one(tFloat, tDuration, func(a val) val { return value.Float(a.Float() / float64(unit)) }))
+}
+
+// local returns a function of a time as the program's zone shows it.
+func local(result typ, read func(time.Time) val) function {
+	return func(c call) node {
+		zone := c.zone
+		return c.choose(one(result, tTime, func(a val) val { return read(a.Time().In(zone)) }))
+	}
+}
+
+func localNumber(read func(time.Time) int) function {
+	return local(tInt, func(t time.Time) val { return value.Int(int64(read(t))) })
+}

@@ -1,0 +1,52 @@
+// Package kinds holds the built-in component kinds that touch no device. They are written
+// against package component alone, as anyone's kinds are.
+package kinds
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/wasm"
+)
+
+var pure = []component.Kind{
+	{Name: "input", Build: buildInput},
+	{Name: "output", Build: buildOutput},
+	{Name: "map", Build: buildMap},
+	{Name: "filter", Build: buildFilter},
+	{Name: "fold", Build: buildFold},
+	{Name: "merge", Build: buildMerge},
+	{Name: "display", Build: buildDisplay},
+	{Name: "route", Build: buildRoute},
+	{Name: "parse", Build: buildParse},
+	{Name: "format", Build: buildFormat},
+	{Name: "changed", Build: buildChanged},
+	{Name: "threshold", Build: buildThreshold},
+	{Name: "gate", Build: buildGate},
+	{Name: "variable", Build: buildVariable},
+	{Name: "combine", Build: buildCombine},
+	{Name: "script", Build: buildScript},
+	{Name: "held", Build: buildHeld},
+	{Name: "debounce", Build: buildDebounce},
+	{Name: "watchdog", Build: buildWatchdog},
+	{Name: "rate_limit", Build: buildRateLimit},
+	{Name: "delay", Build: buildDelay, Feedback: true},
+	{Name: "window", Build: buildWindow},
+	{Name: "interval", Build: buildInterval},
+	{Name: "schedule", Build: buildSchedule},
+	{Name: "during", Build: buildDuring},
+	{Name: "wasm", Build: wasm.Build},
+}
+
+// Builtin returns a new registry of the kinds that every host has.
+func Builtin() *component.Registry {
+	var registry component.Registry
+	for _, kind := range slices.Concat(pure, device.Kinds()) {
+		kind.Standard = true
+		if err := registry.Add(kind); err != nil {
+			panic(err)
+		}
+	}
+	return &registry
+}

@@ -1,0 +1,296 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"mime"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// endpoint is a server that takes one request for each value. Values fill in the path's end,
+// the query and the body, each escaped, and so cannot send a request anywhere else.
+type endpoint struct {
+	// Either url is set, or urlSecret names a secret that holds it.
+	url, urlSecret         string
+	method, contentType    string
+	headers, secretHeaders map[string]string
+	timeout                time.Duration
+	transport              *http.Transport
+}
+
+// call is one request.
+type call struct {
+	Path    []string
+	Query   map[string]string
+	Title   string
+	Body    string
+	Request *[]byte
+}
+
+const (
+	plainText = "text/plain; charset=utf-8"
+	jsonText  = "application/json"
+)
+
+func buildHTTP(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	return e.declare(b, from, e.body(b, from), blank, nil)
+}
+
+func buildRequest(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodGet)
+	return e.declare(b, from, e.body(b, from), blank, newAnswers(b, from))
+}
+
+func buildNotify(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	e.contentType = plainText
+	return e.declare(b, from, text(b, "message", from), textOrBlank(b, "title", from), nil)
+}
+
+func newEndpoint(b component.Builder, method string) *endpoint {
+	e := &endpoint{
+		method:        choice(b, "method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),
+		headers:       headers(b, "headers"),
+		secretHeaders: headers(b, "secret_headers"),
+		timeout:       span(b, "timeout", defaultTimeout),
+	}
+	if oneOf(b, "url", "url_secret") == "url_secret" {
+		e.urlSecret = component.Required[string](b, "url_secret")
+	} else {
+		e.url = component.Required[string](b, "url")
+		if u, err := parseURL(e.url); err != nil {
+			b.Fail("url", "%v", err)
+		} else if u.User != nil {
+			b.Fail("url", "a password here would be stored with the program; use secret_headers or url_secret")
+		}
+	}
+	// On a kept connection, a server that has hung up cannot be told from one that took the
+	// request first, and net/http would quietly send it again.
+	e.transport = &http.Transport{
+		DisableKeepAlives: !component.Optional(b, "repeatable", false),
+		DialContext:       (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		IdleConnTimeout:   time.Minute,
+	}
+	return e
+}
+
+func headers(b component.Builder, attribute string) map[string]string {
+	all := component.Optional[map[string]string](b, attribute, nil)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(all[name]) {
+			b.Fail(attribute, "%q has a character that a header cannot have", name)
+		}
+	}
+	return all
+}
+
+func parseURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
+		return nil, errors.New("a URL looks like http://HOST/PATH or https://HOST/PATH")
+	}
+	return u, nil
+}
+
+// body compiles the request's body, which is the value as JSON unless the block says otherwise.
+func (e *endpoint) body(b component.Builder, from *component.Type) renderer {
+	if !b.Has("body") {
+		if e.method == http.MethodGet || e.method == http.MethodDelete {
+			return blank
+		}
+		e.contentType = jsonText
+		return asJSON(from)
+	}
+	body := b.Expr("body", nil, component.Var{Name: "value", Type: from})
+	switch body.Type().Required().Kind() {
+	case value.KindRecord, value.KindMap, value.KindList:
+		e.contentType = jsonText
+	default:
+		e.contentType = plainText
+	}
+	return render(body)
+}
+
+func (e *endpoint) declare(b component.Builder, from *component.Type, body, title renderer, answers *answers) component.Processor {
+	path := words(b, "url_path", from)
+	var names []string
+	var query []renderer
+	if b.Has("query") {
+		for _, name := range b.Entries("query") {
+			names, query = append(names, name), append(query, text(b, "query."+name, from))
+		}
+	}
+	return (&effect[call]{actor: e, answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
+		if c.Path, err = path(now, v); err != nil {
+			return c, err
+		}
+		if i := slices.IndexFunc(c.Path, func(part string) bool { return part == "" || part == "." || part == ".." }); i >= 0 {
+			return c, fmt.Errorf("%q cannot be a part of url_path", c.Path[i])
+		}
+		c.Query, c.Request = make(map[string]string, len(names)), answers.remember(v)
+		for i, name := range names {
+			if c.Query[name], err = query[i](now, v); err != nil {
+				return c, err
+			}
+		}
+		if c.Title, err = title(now, v); err != nil {
+			return c, err
+		}
+		c.Body, err = body(now, v)
+		return c, err
+	}}).declare(b)
+}
+
+func (e *endpoint) target(s *secrets) (*url.URL, error) {
+	if e.urlSecret == "" {
+		return parseURL(e.url)
+	}
+	text, err := s.get(e.urlSecret)
+	if err != nil {
+		return nil, err
+	}
+	u, err := parseURL(text)
+	if err != nil {
+		return nil, fmt.Errorf("secret %q: %w", e.urlSecret, err)
+	}
+	// Servers quote parts of a URL back, and any part may be the key.
+	password, _ := u.User.Password()
+	s.add(password)
+	for _, part := range strings.FieldsFunc(u.RequestURI(), func(r rune) bool { return strings.ContainsRune("/?&=", r) }) {
+		if len(part) >= 2*shortestHidden {
+			s.add(part)
+		}
+	}
+	return u, nil
+}
+
+func (e *endpoint) request(ctx context.Context, s *secrets, c call) (*http.Request, error) {
+	u, err := e.target(s)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range c.Path {
+		u = u.JoinPath(url.PathEscape(part))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Query)) {
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+url.QueryEscape(name)+"="+url.QueryEscape(c.Query[name]), "&")
+	}
+	request, err := http.NewRequestWithContext(ctx, e.method, u.String(), strings.NewReader(c.Body))
+	if err != nil {
+		return nil, errors.New("the URL is malformed")
+	}
+	if password, ok := u.User.Password(); ok {
+		request.SetBasicAuth(u.User.Username(), password)
+	}
+	if e.contentType != "" {
+		request.Header.Set("Content-Type", e.contentType)
+	}
+	if c.Title != "" {
+		request.Header.Set("Title", mime.BEncoding.Encode("utf-8", c.Title))
+	}
+	for name, text := range e.headers {
+		request.Header.Set(name, text)
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.secretHeaders)) {
+		secret, err := s.get(e.secretHeaders[name])
+		if err != nil {
+			return nil, err
+		}
+		if !httpguts.ValidHeaderFieldValue(secret) {
+			return nil, fmt.Errorf("secret %q has a character that a header cannot have", e.secretHeaders[name])
+		}
+		request.Header.Set(name, secret)
+	}
+	return request, nil
+}
+
+// Probe checks that this host has the secrets and can reach the server. It sends no request.
+func (e *endpoint) Probe(site component.Site) error {
+	s := &secrets{site: site}
+	request, err := e.request(context.Background(), s, call{})
+	if err != nil {
+		return s.clean(err)
+	}
+	port := cmp.Or(request.URL.Port(), map[string]string{"http": "80", "https": "443"}[request.URL.Scheme])
+	conn, err := net.DialTimeout("tcp", net.JoinHostPort(request.URL.Hostname(), port), dialTimeout)
+	if err != nil {
+		return s.clean(err)
+	}
+	return conn.Close()
+}
+
+func (e *endpoint) act(ctx context.Context, site component.Site, action component.Action, c call) (*message, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
+	var connected bool
+	var lapsed error
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if lapsed = action.Lease(); lapsed != nil {
+			_ = got.Conn.Close()
+		} else {
+			connected = true
+		}
+	}})
+	s := &secrets{site: site}
+	request, err := e.request(ctx, s, c)
+	if err != nil {
+		return nil, component.NotDone(s.clean(err))
+	}
+	request.Header.Set("Idempotency-Key", action.Token)
+	request.Header.Set("Bodyline-Token", action.Token)
+	request.Header.Set("Bodyline-Body", site.Body())
+	request.Header.Set("Bodyline-Epoch", strconv.FormatUint(action.Epoch, 10))
+	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
+
+	// The bare transport follows no redirect, which would take the secrets elsewhere.
+	response, err := e.transport.RoundTrip(request)
+	switch {
+	case err != nil && !connected:
+		return nil, cmp.Or(lapsed, component.NotDone(s.clean(err)))
+	case err != nil:
+		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxPayload+1))
+	if status := response.StatusCode; status/100 != 2 {
+		return nil, refusal(status, fmt.Errorf("the server answered %d %s%s", status, http.StatusText(status), s.excerpt(data)))
+	}
+	if err != nil {
+		return nil, s.clean(fmt.Errorf("the answer broke off: %w", err))
+	}
+	answer := s.message(data)
+	answer.Request = c.Request
+	return &answer, nil
+}
+
+// refusal says what a status leaves certain. A server error may come after the work is done.
+func refusal(status int, err error) error {
+	switch {
+	case status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
+		return component.NotDone(err)
+	case status >= http.StatusInternalServerError:
+		return err
+	default:
+		return component.Failed(err)
+	}
+}
+
+func (e *endpoint) Release(component.Site) { e.transport.CloseIdleConnections() }

@@ -1,0 +1,133 @@
+package kinds
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// pageItems is how many items pack puts under one key.
+const pageItems = 32
+
+// queue is a line of stamped values in saved state. Each has a key of its own, so adding one
+// writes only that one, however long the line is. A queue that is often read whole can pack its
+// older items into pages.
+type queue struct {
+	ctx component.Context
+	key string
+	// first and next number the oldest item and the one to come. bytes is their total weight.
+	first, next, bytes int64
+	// Items with numbers below packed are in pages.
+	packed int64
+}
+
+// queueType is the state type of a component with queues. It holds either a queue's counts, or a
+// run of values and their stamps, of two numbers each, under the number of the last of them.
+func queueType(of *component.Type) *component.Type {
+	return component.RecordOf(
+		component.Field{Name: "numbers", Type: component.ListOf(component.IntType)},
+		component.Field{Name: "values", Type: component.ListOf(of)})
+}
+
+func openQueue(ctx component.Context, key string) queue {
+	q := queue{ctx: ctx, key: ":" + key}
+	if state, found := ctx.Load(q.key); found {
+		counts := state.Index(0).Items()
+		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
+	}
+	return q
+}
+
+func (q *queue) length() int64 { return q.next - q.first }
+
+func (q *queue) itemKey(n int64) string { return strconv.FormatInt(n, 10) + q.key }
+
+// lastWith returns the number of the last item that is stored together with item n.
+func (q *queue) lastWith(n int64) int64 {
+	if n < q.packed {
+		return n - n%pageItems + pageItems - 1
+	}
+	return n
+}
+
+// run returns item n and those stored after it under the same key. They are missing only in a
+// call that the host will abandon, and make again once it has fetched the state.
+func (q *queue) run(n int64) (stamps, values []component.Value) {
+	last := q.lastWith(n)
+	state, found := q.ctx.Load(q.itemKey(last))
+	if !found {
+		missing := make([]component.Value, 2*(last-n+1))
+		return missing, missing[:last-n+1]
+	}
+	stamps, values = state.Index(0).Items(), state.Index(1).Items()
+	gone := len(values) - int(last-n+1)
+	return stamps[2*gone:], values[gone:]
+}
+
+func (q *queue) store(last int64, stamps, values []component.Value) {
+	q.ctx.Store(q.itemKey(last), component.Record(component.List(stamps...), component.List(values...)))
+}
+
+// oldest returns the time of the item that pop would return.
+func (q *queue) oldest() time.Time {
+	stamps, _ := q.run(q.first)
+	return q.ctx.When(component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()})
+}
+
+// all returns the values, oldest first.
+func (q *queue) all() []component.Value {
+	all := make([]component.Value, 0, q.length())
+	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+		_, values := q.run(n)
+		all = append(all, values...)
+	}
+	return all
+}
+
+// weight is a value's size, or more if it has many tiny items, so that a window which is within
+// its bytes is also within the limit of items.
+func weight(v component.Value) int64 {
+	return max(int64(v.Size()), int64(1+v.CountItems())*maxWindowBytes/value.MaxItems+1)
+}
+
+func (q *queue) push(at time.Time, v component.Value) {
+	stamp := q.ctx.Stamp(at)
+	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), v}
+	q.store(q.next, item[:2], item[2:])
+	q.next, q.bytes = q.next+1, q.bytes+weight(v)
+}
+
+func (q *queue) pop() component.Value {
+	_, values := q.run(q.first)
+	if len(values) == 1 {
+		q.ctx.Delete(q.itemKey(q.first))
+	}
+	q.first, q.bytes = q.first+1, q.bytes-weight(values[0])
+	return values[0]
+}
+
+// pack gathers the items of each complete page under one key. So every item is written twice in
+// all, where a page that grew with each push would write it many times.
+func (q *queue) pack() {
+	for n := max(q.first, q.packed); q.length() >= pageItems && n < q.next-q.next%pageItems; q.packed = n {
+		var stamps, values []component.Value
+		for end := n - n%pageItems + pageItems; n < end; n++ {
+			stamp, value := q.run(n)
+			stamps, values = append(stamps, stamp...), append(values, value...)
+			q.ctx.Delete(q.itemKey(n))
+		}
+		q.store(n-1, stamps, values)
+	}
+}
+
+// save must follow any change. An empty queue leaves no state behind.
+func (q *queue) save() {
+	if q.length() == 0 {
+		q.ctx.Delete(q.key)
+		return
+	}
+	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
+	q.ctx.Store(q.key, component.Record(counts, component.List()))
+}

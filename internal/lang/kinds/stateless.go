@@ -1,0 +1,129 @@
+package kinds
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
+)
+
+func buildMerge(b component.Builder) component.Processor {
+	b.Port("", b.From())
+	return component.Forward{}
+}
+
+type mapper struct{ to *component.Expr }
+
+func buildMap(b component.Builder) component.Processor {
+	in := valueOf(b.From())
+	to := b.Expr("to", b.Declared(), in)
+	b.Port("", to.Type())
+	return mapper{to}
+}
+
+func (m mapper) Process(ctx component.Context, _ int, v component.Value) error {
+	return emit(ctx, m.to, v)
+}
+
+type filter struct{ when *component.Expr }
+
+func buildFilter(b component.Builder) component.Processor {
+	of := b.From()
+	b.Port("", of)
+	return filter{b.Expr("when", component.BoolType, valueOf(of))}
+}
+
+func (f filter) Process(ctx component.Context, _ int, v component.Value) error {
+	passes, err := holds(ctx, f.when, v)
+	if passes {
+		ctx.Emit(0, v)
+	}
+	return err
+}
+
+func buildRoute(b component.Builder) component.Processor {
+	of, all := b.From(), component.Optional(b, "all", false)
+	var conditions []*component.Expr
+	for _, name := range b.Entries("ports") {
+		if name == "other" {
+			b.Fail("ports.other", "the port other is always there, and gets what no condition takes")
+		}
+		b.Port(name, of)
+		conditions = append(conditions, b.Expr("ports."+name, component.BoolType, valueOf(of)))
+	}
+	other := b.Port("other", of)
+	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		taken := false
+		for port := 0; port < other && (all || !taken); port++ {
+			matches, err := holds(ctx, conditions[port], v)
+			if err != nil {
+				return err
+			} else if matches {
+				ctx.Emit(port, v)
+				taken = true
+			}
+		}
+		if !taken {
+			ctx.Emit(other, v)
+		}
+		return nil
+	})
+}
+
+func buildParse(b component.Builder) component.Processor {
+	if from := b.From(); !from.Equal(component.StringType) && !from.Equal(component.BytesType) {
+		b.Fail("from", "parse reads string or bytes, but this emits %s", from)
+	}
+	of, zone := b.Type("type"), b.Zone()
+	path, skipMissing := component.Optional[[]string](b, "path", nil), component.Optional(b, "skip_missing", false)
+	b.Port("", of)
+	return component.ProcessFunc(func(ctx component.Context, _ int, text component.Value) error {
+		v, err := payload.Read(of, text.Bytes(), zone, path...)
+		if err == nil {
+			ctx.Emit(0, v)
+		} else if skipMissing && errors.Is(err, payload.ErrMissing) {
+			return nil
+		}
+		return err
+	})
+}
+
+func buildFormat(b component.Builder) component.Processor {
+	of := b.From()
+	write := of.Format
+	switch choice(b, "as", "json", "text", "csv") {
+	case "json":
+		write = func(v component.Value) string { return string(of.AppendJSON(nil, v)) }
+	case "csv":
+		write = csvWriter(b, of)
+	}
+	b.Port("", component.StringType)
+	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		ctx.Emit(0, component.String(write(v)))
+		return nil
+	})
+}
+
+func csvWriter(b component.Builder, of *component.Type) func(component.Value) string {
+	var columns []int
+	for _, name := range component.Required[[]string](b, "columns") {
+		field, found := of.FieldIndex(name)
+		if !found {
+			b.Fail("columns", "%s has no field %q", of, name)
+		}
+		columns = append(columns, field)
+	}
+	return func(record component.Value) string {
+		cells := make([]string, len(columns))
+		for i, field := range columns {
+			if cell := record.Index(field); !cell.IsNull() {
+				cells[i] = of.Fields()[field].Type.Format(cell)
+			}
+		}
+		var line bytes.Buffer
+		_ = csv.NewWriter(&line).WriteAll([][]string{cells}) // a buffer never fails
+		return string(bytes.TrimSuffix(line.Bytes(), []byte("\n")))
+	}
+}

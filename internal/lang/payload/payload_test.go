@@ -1,0 +1,126 @@
+package payload
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const (
+	zigbee  = `{"occupancy":true,"battery":null,"linkquality":70}`
+	tasmota = `{"Time":"2026-03-02T07:15:00","DS18B20-1":{"Temperature":18.5}}`
+	button  = `{action = optional(enum("single", "double"))}`
+)
+
+// A want that starts with "!" is part of an error.
+var cases = []struct{ data, typ, path, want string }{
+	{zigbee, "{occupancy = bool, battery = optional(int)}", "", `{"battery":null,"occupancy":true}`},
+	{zigbee, "{battery = int}", "", "!battery: there is no reading"},
+	{zigbee, button, "", `{"action":null}`},
+	{`{"action":null}`, button, "", `{"action":null}`},
+	{`{"action":""}`, button, "", `{"action":null}`},
+	{`{"action":""}`, "optional(string)", "action", `null`},
+	{`{"action":"single"}`, button, "", `{"action":"single"}`},
+	{`{"action":"hold"}`, button, "", `!got "hold"`},
+	{tasmota, "float", "DS18B20-1/Temperature", "18.5"},
+	{tasmota, "time", "Time", `"2026-03-02T06:15:00Z"`},
+	{tasmota, "float", "DS18B20-2/Temperature", "!no reading"},
+	{`{"Power":7}`, "list(int)", "Power", "[7]"},
+	{`{"Power":[7,8]}`, "list(int)", "Power", "[7,8]"},
+	{`{"Power":7}`, "int", "Power/0", "7"},
+	{`{"Power":[7,8]}`, "int", "Power/1", "8"},
+	{`{"Power":[7]}`, "int", "Power", "7"},
+	{`{"Power":[7,8]}`, "int", "Power", "!a list of 2"},
+	{`{"switch:0":{"output":true}}`, "bool", "switch:0/output", "true"},
+	{`{"switch:0":{"apower":3}}`, "optional(bool)", "switch:0/output", "null"},
+	{`{"t":nan,"s":"a nan","u":None}`, "{t = optional(float), s = string}", "", `{"s":"a nan","t":null}`},
+	{`{"b":"2","a":1}`, "map(int)", "", `{"a":1,"b":2}`},
+	{"ON", "bool", "", "true"},
+	{"oFf\r\n", "bool", "", "false"},
+	{"overpower", "bool", "", `!want bool, got "overpower"`},
+	{"Overpower", `enum("on", "off", "overpower")`, "", `"overpower"`},
+	{"none", `optional(enum("none", "some"))`, "", `"none"`},
+	{"21.4", "float", "", "21.4"},
+	{"\ufeff21", "int", "", "21"},
+	{"21.0", "int", "", "21"},
+	{`"21.0"`, "int", "", "21"},
+	{"21.5", "int", "", "!want int"},
+	{"9007199254740993", "int", "", "9007199254740993"},
+	{"99999999999999999999", "int", "", "!want int"},
+	{"nan", "float", "", "!no reading"},
+	{"None", "optional(float)", "", "null"},
+	{"", "optional(float)", "", "null"},
+	{"inf", "float", "", "!want float"},
+	{"1e999", "float", "", "!want float"},
+	{"21,4", "float", "", "!want float"},
+	{"1.5", "duration", "", `"1.5s"`},
+	{"1772435700", "time", "", `"2026-03-02T07:15:00Z"`},
+	{`{"a": 1}`, "string", "", `"{\"a\": 1}"`},
+	{`"Küche"`, "string", "", `"Küche"`},
+	{`{"a":1`, "{a = int}", "", "!invalid JSON"},
+	{`{"a":1} x`, "{a = int}", "", "!invalid JSON"},
+	{"Online", "optional(int)", "a", "!want an object"},
+	{"\xff", "string", "", "!UTF-8"},
+	{"\xff", "bytes", "", `"/w=="`},
+}
+
+var zone = time.FixedZone("", 3600)
+
+func steps(path string) []string {
+	return strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
+}
+
+func TestRead(t *testing.T) {
+	for _, c := range cases {
+		typ, err := value.ParseType(c.typ)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v, err := Read(typ, []byte(c.data), zone, steps(c.path)...)
+		if cause, fails := strings.CutPrefix(c.want, "!"); fails || err != nil {
+			if !fails || err == nil || !strings.Contains(err.Error(), cause) {
+				t.Errorf("%q as %s: error %v, want %s", c.data, c.typ, err, c.want)
+			}
+		} else if got := string(typ.AppendJSON(nil, v)); got != c.want {
+			t.Errorf("%q as %s: got %s, want %s", c.data, c.typ, got, c.want)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, c := range cases {
+		f.Add([]byte(c.data), c.typ, c.path)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, typeText, path string) {
+		typ, err := value.ParseType(typeText)
+		if err != nil {
+			return
+		}
+		if v, err := Read(typ, data, zone, steps(path)...); err == nil {
+			if err := typ.Check(v); err != nil {
+				t.Fatalf("%q was read as something that is no %s: %v", data, typ, err)
+			}
+		}
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	for b.Loop() {
+		if _, err := Read(value.FloatType, []byte(tasmota), zone, "DS18B20-1", "Temperature"); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func TestTooManyItemsAreRefusedBeforeTheyAreRead(t *testing.T) {
+	many := strings.Repeat("0,", value.MaxItems)
+	if _, err := Read(value.IntType, []byte("["+many+"0]"), time.UTC, "0"); !errors.Is(err, value.ErrTooManyItems) {
+		t.Errorf("a long list: %v", err)
+	}
+	if v, err := Read(value.IntType, []byte(`[7, "\"`+many+`"]`), time.UTC, "0"); err != nil || v.Int() != 7 {
+		t.Errorf("a long text: %v", err)
+	}
+}

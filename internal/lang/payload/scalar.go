@@ -1,0 +1,113 @@
+package payload
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// scalar reads node as a type without parts. Quotes around it make no difference.
+func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
+	var text string
+	switch node.(type) {
+	case []any, map[string]any:
+		data, err := json.Marshal(node)
+		return value.String(string(data)), err == nil && t.Kind() == value.KindString
+	default:
+		text = fmt.Sprint(node)
+	}
+	if t.Kind() == value.KindString {
+		return value.String(text), true
+	}
+	switch text = strings.TrimSpace(text); t.Kind() {
+	case value.KindBool:
+		truth, ok := truths[strings.ToLower(text)]
+		return value.Bool(truth), ok
+	case value.KindInt:
+		n, ok := integer(text)
+		return value.Int(n), ok
+	case value.KindFloat:
+		f, ok := number(text)
+		return value.Float(f), ok
+	case value.KindEnum:
+		name := member(t, text)
+		return value.String(name), name != ""
+	case value.KindBytes:
+		data, err := base64.StdEncoding.DecodeString(text)
+		return value.Bytes(data), err == nil
+	case value.KindTime:
+		return moment(text, zone)
+	case value.KindDuration:
+		if d, ok := seconds(text); ok {
+			return value.Duration(d), true
+		}
+		d, err := value.ParseDuration(text)
+		return value.Duration(d), err == nil
+	}
+	return value.Value{}, false
+}
+
+var truths = map[string]bool{"on": true, "true": true, "1": true, "off": false, "false": false, "0": false}
+
+// decimal leaves out what only Go would take for a number, such as "0x1p4", "1_0" and "Inf".
+var decimal = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
+
+func number(text string) (float64, bool) {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || !decimal.MatchString(text) {
+		return 0, false
+	}
+	return f, true
+}
+
+// integer takes 21.0 for 21, but does not round.
+func integer(text string) (int64, bool) {
+	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return n, true
+	}
+	f, ok := number(text)
+	return int64(f), ok && f == math.Trunc(f) && math.Abs(f) < 1<<53
+}
+
+func seconds(text string) (time.Duration, bool) {
+	f, ok := number(text)
+	whole, fraction := math.Modf(f)
+	return time.Duration(whole)*time.Second + time.Duration(math.Round(fraction*1e9)), ok && math.Abs(f) < 9e9
+}
+
+// moment reads RFC 3339, the same without an offset, or seconds since 1970.
+func moment(text string, zone *time.Location) (value.Value, bool) {
+	if d, ok := seconds(text); ok {
+		return value.UnixNano(int64(d)), true
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime} {
+		if t, err := time.ParseInLocation(layout, text, zone); err == nil && value.TimeFits(t) {
+			return value.Time(t), true
+		}
+	}
+	return value.Value{}, false
+}
+
+// member returns the member of an enum that text spells, preferably in the same case, or "".
+func member(t *value.Type, text string) string {
+	if t.Kind() != value.KindEnum {
+		return ""
+	}
+	if slices.Contains(t.Members(), text) {
+		return text
+	}
+	for _, name := range t.Members() {
+		if strings.EqualFold(name, text) {
+			return name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,144 @@
+package program
+
+import (
+	"cmp"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// This file is the half of component.Builder that reads a block.
+
+func (b *builder) Name() string { return b.d.Name }
+
+func (b *builder) Zone() *time.Location {
+	b.note(b.zone)
+	return cmp.Or(b.zone, time.UTC)
+}
+
+func (b *builder) HasZone() bool { return b.zone != nil }
+
+func (b *builder) Fail(attribute, format string, args ...any) {
+	at := b.d.block.DefRange()
+	if t, found := b.find(attribute); found {
+		at = t.Range()
+	}
+	reject(at, format, args...)
+}
+
+// find returns the expression of an attribute, or of an entry in one.
+func (b *builder) find(name string) (term, bool) {
+	name, inner, nested := strings.Cut(name, ".")
+	if name != "" && !slices.Contains(b.known, name) {
+		b.known = append(b.known, name)
+	}
+	attribute := b.d.block.Body.Attributes[name]
+	if attribute == nil {
+		return term{}, false
+	}
+	t := b.follow(term{attribute.Expr, b.d.scope})
+	if !nested {
+		return t, true
+	}
+	if b.entries[name] == nil {
+		b.Entries(name)
+	}
+	e, found := b.entries[name][inner]
+	return b.follow(term{e, t.scope}), found
+}
+
+func (b *builder) require(name string) term {
+	t, found := b.find(name)
+	if found {
+		b.note(name)
+		return t
+	}
+	if typo, found := expr.Closest(name, b.unread()); found {
+		reject(b.d.block.Body.Attributes[typo].NameRange, "unknown attribute %q; did you mean %q?", typo, name)
+	}
+	panic(expr.Mistakef(b.d.block.DefRange(), "%s %q needs the attribute %q", b.d.Kind, b.d.Name, name))
+}
+
+// unread returns the attributes that the kind has not asked about.
+func (b *builder) unread() (names []string) {
+	for _, attribute := range flat(b.d.block) {
+		if !slices.Contains(b.known, attribute.Name) {
+			names = append(names, attribute.Name)
+		}
+	}
+	return names
+}
+
+func (b *builder) Has(attribute string) bool {
+	_, found := b.find(attribute)
+	return found
+}
+
+func (b *builder) Constant(attribute string, want *value.Type) value.Value {
+	v, _ := b.tracedConstant(b.require(attribute), want, b.config)
+	return v
+}
+
+func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
+	return b.compile(b.require(attribute), want, expr.Env{Label: attribute, Vars: vars, Trace: b.config})
+}
+
+func (b *builder) Type(attribute string) *value.Type {
+	t, text := b.share(b.typeOf(b.require(attribute), 0))
+	b.note(text)
+	return t
+}
+
+func (b *builder) Declared() *value.Type {
+	if !b.Has("type") {
+		return nil
+	}
+	return b.Type("type")
+}
+
+func (b *builder) Entries(attribute string) (names []string) {
+	object, ok := b.require(attribute).Expression.(*hclsyntax.ObjectConsExpr)
+	if !ok {
+		b.Fail(attribute, "expected %s = { name = ..., ... }", attribute)
+	}
+	if b.entries == nil {
+		b.entries = map[string]map[string]hclsyntax.Expression{}
+	}
+	b.entries[attribute] = map[string]hclsyntax.Expression{}
+	for _, entry := range entriesOf(object) {
+		names, b.entries[attribute][entry.name] = append(names, entry.name), entry.value
+	}
+	return names
+}
+
+func (b *builder) File(attribute string) []byte {
+	name := path.Clean(b.Constant(attribute, value.StringType).Text())
+	if !fs.ValidPath(name) {
+		b.Fail(attribute, "the file must be in or below the program's folder")
+	}
+	if _, known := b.files[name]; !known {
+		data, err := b.readFile(name)
+		if err != nil {
+			b.Fail(attribute, "%v", err)
+		}
+		total := len(data)
+		for _, other := range b.files {
+			total += len(other)
+		}
+		if total > MaxFileBytes {
+			b.Fail(attribute, "a program's files may total %d MiB at most", MaxFileBytes>>20)
+		}
+		b.files[name] = data
+	}
+	if b.config != nil {
+		_, _ = b.config.Write(b.files[name]) // a hash never fails
+	}
+	return b.files[name]
+}

@@ -1,0 +1,233 @@
+package program
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// maxKeyBytes bounds a key, because keys are written with every change and name timers.
+const maxKeyBytes = 1024
+
+// builder is the component.Builder for one declaration.
+type builder struct {
+	*outline
+	d        *declaration
+	kind     component.Kind
+	instance component.Instance
+	known    []string // the attributes that the kind has asked about
+	entries  map[string]map[string]hclsyntax.Expression
+	config   hash.Hash // nil without fingerprints
+	layout   strings.Builder
+	stated   stated
+}
+
+// build runs a declaration's kind, and fills in its shape and instance.
+func (o *outline) build(d *declaration) {
+	kind, known := o.kinds.Lookup(d.Kind)
+	if !known {
+		reject(d.block.TypeRange, "unknown kind %q%s", d.Kind, expr.Suggest(d.Kind, append(append(o.kinds.Names(), "type", "group", "const"), keysOf(o.groups)...)))
+	}
+	flat(d.block)
+	b := &builder{outline: o, d: d, kind: kind}
+	if o.fingerprints {
+		b.config = sha256.New()
+	}
+	if b.Has("needs") {
+		for _, need := range b.Constant("needs", value.ListOf(value.StringType)).Items() {
+			b.Needs(need.Text())
+		}
+	}
+	if need := kind.Need(); need != "" {
+		b.Needs(need)
+	}
+	b.finish(b.runKind())
+}
+
+// runKind turns a panic in a kind into a mistake, so that one bad kind cannot stop a host.
+func (b *builder) runKind() component.Processor {
+	defer func() {
+		switch caught := recover().(type) {
+		case nil:
+		case *expr.Mistake:
+			panic(caught)
+		default:
+			reject(b.d.block.DefRange(), "the kind %q panicked: %v", b.d.Kind, caught)
+		}
+	}()
+	return b.kind.Build(b)
+}
+
+func (b *builder) finish(processor component.Processor) {
+	for _, name := range b.unread() {
+		reject(b.d.block.Body.Attributes[name].NameRange, "%s has no attribute %q%s", b.d.Kind, name, expr.Suggest(name, b.known))
+	}
+	if processor == nil {
+		b.Fail("", "the kind %q built no Processor", b.d.Kind)
+	}
+	slices.Sort(b.d.Needs)
+	b.d.Needs = slices.Compact(b.d.Needs)
+	if _, sets := processor.(component.Waker); sets || b.instance.State != nil {
+		layout := sha256.New()
+		_, _ = io.WriteString(layout, b.layout.String()) // a hash never fails
+		b.d.State = digest(layout)
+	}
+	if b.config != nil {
+		b.note(b.d.Kind, b.d.Needs, b.d.Ports, b.d.Inbox, b.d.Outbox, b.d.State)
+		b.d.Config = digest(b.config)
+	}
+	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
+	b.d.instance = b.instance
+}
+
+func digest(h hash.Hash) string { return hex.EncodeToString(h.Sum(nil)[:8]) }
+
+// note adds to the fingerprint of the component's configuration.
+func (b *builder) note(parts ...any) {
+	if b.config != nil {
+		_, _ = fmt.Fprintln(b.config, parts...) // a hash never fails
+	}
+}
+
+func (b *builder) share(t *value.Type) (*value.Type, string) {
+	shared, text, err := b.catalogue.add(t)
+	if err != nil {
+		b.Fail("", "%v", err)
+	}
+	return shared, text
+}
+
+func (b *builder) From() *value.Type { return b.Link("from").Type }
+
+func (b *builder) Link(attribute string) component.Links {
+	links := b.resolve(nil, b.require(attribute), 0)
+	all := component.Links{First: len(b.d.links), Count: len(links)}
+	if b.d.feedback = b.kind.Feedback && b.Has("type"); b.d.feedback {
+		all.Type = b.Declared()
+	}
+	seen := map[string]bool{}
+	for _, l := range links {
+		if b.note(l); seen[l.String()] {
+			reject(l.at, "%s is listed twice", l)
+		}
+		seen[l.String()] = true
+		if !b.d.feedback {
+			_, of := b.port(l)
+			if all.Type = cmp.Or(all.Type, of); !of.Equal(all.Type) {
+				reject(l.at, "%s emits %s, but %s emits %s; the sources in a list must have one type", l, of, links[0], all.Type)
+			}
+		}
+		b.d.links, b.instance.From = append(b.d.links, l), append(b.instance.From, all.Type)
+	}
+	return all
+}
+
+// restate returns the type that the block declares in place of t, and the conversion to it.
+func (b *builder) restate(t *value.Type) (*value.Type, expr.Conversion) {
+	declared := cmp.Or(b.Declared(), t)
+	conversion, err := expr.Convert(t, declared)
+	if err != nil {
+		b.Fail("type", "%s emits %s, which does not fit this type: %v", b.d.Name, t, err)
+	}
+	return declared, conversion
+}
+
+func (b *builder) Port(name string, t *value.Type) int {
+	number := len(b.d.Ports)
+	if name == "" {
+		b.stated.port = number
+		t, b.stated.emitted = b.restate(t)
+	} else {
+		mustBeName(name, b.d.block.DefRange())
+	}
+	if slices.ContainsFunc(b.d.Ports, func(p shape.Port) bool { return p.Name == name }) {
+		b.Fail("", "%s has two ports named %q", b.d.Name, name)
+	}
+	t, text := b.share(t)
+	b.d.Ports, b.instance.Ports = append(b.d.Ports, shape.Port{Name: name, Type: text}), append(b.instance.Ports, t)
+	return number
+}
+
+func (b *builder) Needs(capabilities ...string) {
+	for _, need := range capabilities {
+		if need == "" || strings.ContainsFunc(need, func(r rune) bool { return r == ',' || unicode.IsSpace(r) || unicode.IsControl(r) }) {
+			b.Fail("needs", `%q cannot be a capability; list each by itself, as in ["storage", "display"]`, need)
+		}
+	}
+	b.d.Needs = append(b.d.Needs, capabilities...)
+}
+
+func (b *builder) State(t *value.Type, layout ...string) {
+	var text string
+	b.instance.State, text = b.share(t)
+	fmt.Fprintf(&b.layout, "state %s %q\n", text, layout)
+}
+
+var noKey = expr.Fixed(value.String(""), value.StringType)
+
+func (b *builder) Key(vars ...expr.Var) *expr.Expr {
+	if !b.Has("key") {
+		return noKey
+	}
+	key := b.compile(b.require("key"), nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
+	of, text := b.share(key.Type())
+	// Text is its own key, so a string that becomes an enum, or gains members, keeps its state.
+	isText := of.Kind() == value.KindString || of.Kind() == value.KindEnum
+	if !isText {
+		b.layout.WriteString(text)
+	}
+	return key.Then(value.StringType, func(v value.Value) (value.Value, error) {
+		if !isText {
+			v = value.String(string(of.AppendJSON(make([]byte, 0, 64), v)))
+		}
+		if v.Len() > maxKeyBytes {
+			return v, fmt.Errorf("longer than the limit of %d bytes", maxKeyBytes)
+		}
+		return v, nil
+	})
+}
+
+func (b *builder) edge(edge shape.Edge, inbox, outbox *value.Type) {
+	if b.d.Edge != shape.Inner {
+		b.Fail("", "the kind %q is more than one of input, output, source and effect", b.d.Kind)
+	}
+	if b.d.Edge = edge; inbox != nil {
+		b.instance.Inbox, b.d.Inbox = b.share(inbox)
+	}
+	if outbox != nil {
+		b.instance.Outbox, b.d.Outbox = b.share(outbox)
+	}
+}
+
+func (b *builder) Input(t *value.Type) { b.edge(shape.Input, t, nil) }
+
+func (b *builder) Output(t *value.Type) {
+	t, b.stated.handed = b.restate(t)
+	b.edge(shape.Output, nil, t)
+}
+
+func (b *builder) Source(source component.Source, t *value.Type) {
+	b.edge(shape.Source, t, nil)
+	b.instance.Source = source
+}
+
+func (b *builder) Effect(effect component.Effect, spec component.EffectSpec) {
+	b.edge(shape.Effect, spec.Results, spec.Actions)
+	b.instance.Effect, b.d.Repeatable = effect, spec.Repeatable
+}
+
+func (b *builder) Retain(count uint64, age time.Duration) { b.d.KeepCount, b.d.KeepFor = count, age }

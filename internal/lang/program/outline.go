@@ -1,0 +1,249 @@
+package program
+
+import (
+	"slices"
+	"sync"
+	"time"
+	_ "time/tzdata" // phones and small images have no zone database
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const (
+	maxNameBytes  = 100
+	maxGroupDepth = 8
+)
+
+// outline is a program with its groups expanded and its names known, before any kind has run.
+type outline struct {
+	source   []byte
+	kinds    *component.Registry
+	readFile func(string) ([]byte, error)
+	// fingerprints is off when loading, where nobody reads shape.Component.Config.
+	fingerprints bool
+
+	name   string
+	zone   *time.Location
+	top    *scope
+	consts map[string]*binding
+	types  map[string]*namedType
+	groups map[string]*hclsyntax.Block
+	uses   int
+
+	components []*declaration
+	building   []*declaration
+	catalogue  catalogue
+	files      map[string][]byte
+	mistakes   Mistakes
+}
+
+// declaration is one component: its block, and what building it has shown.
+type declaration struct {
+	shape.Component
+	block    *hclsyntax.Block
+	scope    *scope
+	progress progress
+	links    []link
+	instance component.Instance
+	// feedback is set if the links are not followed while building, because they may form a loop.
+	feedback bool
+}
+
+type progress uint8
+
+const (
+	unbuilt progress = iota
+	underway
+	built
+	failed
+)
+
+// attempt runs one check, and keeps its mistake so that the others can still run.
+func (o *outline) attempt(check func()) {
+	if mistake := expr.Catch(check); mistake != nil && mistake != errElsewhere {
+		o.mistakes = append(o.mistakes, mistake)
+	}
+}
+
+// errElsewhere abandons a check that depends on something whose mistake is already reported.
+var errElsewhere = &expr.Mistake{}
+
+func (o *outline) read(body *hclsyntax.Body) {
+	o.top = newScope(nil, "")
+	o.consts, o.types, o.groups = map[string]*binding{}, map[string]*namedType{}, map[string]*hclsyntax.Block{}
+	var uses []*hclsyntax.Block
+	for _, block := range body.Blocks {
+		o.attempt(func() {
+			if !o.define(block) {
+				uses = append(uses, block)
+			}
+		})
+	}
+	for _, attribute := range Attributes(body) {
+		o.attempt(func() { o.setting(attribute) })
+	}
+	for _, block := range uses {
+		o.attempt(func() { o.declare(block, o.top) })
+	}
+}
+
+// define records a block that others refer to, and reports whether it was one.
+func (o *outline) define(block *hclsyntax.Block) bool {
+	switch block.Type {
+	case "type":
+		name := labelOf(block)
+		if o.types[name] != nil || value.Scalars[name] != nil {
+			reject(block.LabelRanges[0], "the type %q is already defined", name)
+		}
+		o.types[name] = &namedType{block: block}
+	case "group":
+		name := labelOf(block)
+		if kind, isKind := o.kinds.Lookup(name); isKind && (kind.Standard || o.fingerprints) || o.groups[name] != nil {
+			reject(block.LabelRanges[0], "there is already a kind or group named %q", name)
+		}
+		o.groups[name] = block
+	case "const":
+		if len(block.Labels) > 0 {
+			reject(block.LabelRanges[0], "write constants as const { %s = ... }", block.Labels[0])
+		}
+		for _, attribute := range flat(block) {
+			if o.consts[attribute.Name] != nil {
+				reject(attribute.NameRange, "the constant %q is already defined", attribute.Name)
+			}
+			o.consts[attribute.Name] = &binding{term: term{attribute.Expr, o.top}}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// zones lets all programs share one copy of each zone's rules.
+var zones sync.Map
+
+func (o *outline) setting(attribute *hclsyntax.Attribute) {
+	if attribute.Name != "name" && attribute.Name != "zone" {
+		reject(attribute.NameRange, "unknown setting %q%s", attribute.Name, expr.Suggest(attribute.Name, []string{"name", "zone"}))
+	}
+	v, _ := o.constant(term{attribute.Expr, o.top}, value.StringType)
+	if attribute.Name == "name" {
+		o.name = v.Text()
+		return
+	}
+	zone, known := zones.Load(v.Text())
+	if !known {
+		loaded, err := time.LoadLocation(v.Text())
+		if err != nil || v.Text() == "Local" || v.Text() == "" {
+			reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
+		}
+		zone, _ = zones.LoadOrStore(v.Text(), loaded)
+	}
+	o.zone = zone.(*time.Location)
+}
+
+// declare adds a component, or all those of a group.
+func (o *outline) declare(block *hclsyntax.Block, in *scope) {
+	name := labelOf(block)
+	switch {
+	case slices.Contains([]string{shape.Errors, "param", "const", "true", "false", "null"}, name):
+		reject(block.LabelRanges[0], "the name %q is reserved", name)
+	case in.components[name] != nil || in.groups[name] != nil:
+		reject(block.LabelRanges[0], "there is already a component named %q", name)
+	case len(o.components) >= shape.MaxComponents || o.uses >= shape.MaxComponents:
+		if len(o.mistakes) > 0 {
+			panic(errElsewhere)
+		}
+		reject(block.TypeRange, "a program may have %d components at most", shape.MaxComponents)
+	}
+	if group := o.groups[block.Type]; group != nil {
+		o.expand(group, block, in)
+		return
+	}
+	d := &declaration{Component: shape.Component{Name: in.prefix + name, Kind: block.Type}, block: block, scope: in}
+	in.components[name] = d
+	o.components = append(o.components, d)
+}
+
+// expand declares the components of group for one use of it.
+func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
+	name := use.Labels[0]
+	inner := newScope(o.top, outer.prefix+name+".")
+	if inner.depth = outer.depth + 1; inner.depth > maxGroupDepth {
+		reject(use.TypeRange, "groups are nested more than %d deep; does %q use itself?", maxGroupDepth, use.Type)
+	}
+	o.uses++
+	outer.groups[name] = inner
+	inner.params["name"] = &binding{v: value.String(name), of: value.StringType}
+	for _, attribute := range Attributes(group.Body) {
+		if attribute.Name != "emit" {
+			reject(attribute.NameRange, `unknown attribute %q; a group has emit, param "NAME" {} blocks and components`, attribute.Name)
+		}
+		inner.emit = attribute.Expr
+	}
+	bindParams(group, use, outer, inner)
+	for _, block := range group.Body.Blocks {
+		if slices.Contains([]string{"type", "group", "const"}, block.Type) {
+			reject(block.TypeRange, "a %s block belongs at the top of the program", block.Type)
+		} else if block.Type != "param" {
+			o.declare(block, inner)
+		}
+	}
+}
+
+func bindParams(group, use *hclsyntax.Block, outer, inner *scope) {
+	var names []string
+	params := slices.DeleteFunc(slices.Clone(group.Body.Blocks), func(block *hclsyntax.Block) bool { return block.Type != "param" })
+	for _, param := range params {
+		if slices.Contains(names, labelOf(param)) {
+			reject(param.LabelRanges[0], "the parameter %q is already defined", param.Labels[0])
+		}
+		names = append(names, param.Labels[0])
+	}
+	for _, given := range flat(use) {
+		if !slices.Contains(names, given.Name) {
+			reject(given.NameRange, "the group %q has no parameter %q%s", use.Type, given.Name, expr.Suggest(given.Name, names))
+		}
+		inner.params[given.Name] = &binding{term: term{given.Expr, outer}}
+	}
+	for i, param := range params {
+		for _, attribute := range flat(param) {
+			if attribute.Name != "default" {
+				reject(attribute.NameRange, "unknown attribute %q; a param may have a default", attribute.Name)
+			} else if use.Body.Attributes[names[i]] == nil {
+				inner.params[names[i]] = &binding{term: term{attribute.Expr, inner}}
+			}
+		}
+		if inner.params[names[i]] == nil {
+			reject(use.DefRange(), "%s %q needs the parameter %q", use.Type, use.Labels[0], names[i])
+		}
+	}
+}
+
+// labelOf returns a block's one name.
+func labelOf(block *hclsyntax.Block) string {
+	if len(block.Labels) != 1 {
+		reject(block.TypeRange, `a block has one name, as in %s "name" { ... }`, block.Type)
+	}
+	mustBeName(block.Labels[0], block.LabelRanges[0])
+	return block.Labels[0]
+}
+
+func mustBeName(name string, at hcl.Range) {
+	if !hclsyntax.ValidIdentifier(name) || len(name) > maxNameBytes {
+		reject(at, "%.40q cannot be a name: use up to %d letters, digits, _ and -, starting with a letter", name, maxNameBytes)
+	}
+}
+
+// flat returns the attributes of a block that may not contain blocks.
+func flat(block *hclsyntax.Block) []*hclsyntax.Attribute {
+	for _, inner := range block.Body.Blocks {
+		reject(inner.TypeRange, "a %s block holds no blocks; did you mean %s = { ... }?", block.Type, inner.Type)
+	}
+	return Attributes(block.Body)
+}

@@ -1,0 +1,178 @@
+package program
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// maxDetours bounds a chain of parameters and constants that stand for one another.
+const maxDetours = 100
+
+// scope holds the names at the top of a program, or inside one use of a group.
+type scope struct {
+	top        *scope // nil at the top
+	prefix     string
+	depth      int
+	components map[string]*declaration
+	groups     map[string]*scope
+	params     map[string]*binding
+	emit       hclsyntax.Expression // what the group's own name refers to
+}
+
+func newScope(top *scope, prefix string) *scope {
+	return &scope{top: top, prefix: prefix, components: map[string]*declaration{}, groups: map[string]*scope{}, params: map[string]*binding{}}
+}
+
+func (s *scope) names() []string {
+	return slices.AppendSeq(keysOf(s.components), maps.Keys(s.groups))
+}
+
+// term is an expression with the scope in which it was written.
+type term struct {
+	hclsyntax.Expression
+	scope *scope
+}
+
+// binding is a parameter or constant. Used as a whole attribute it stands for its term, whatever
+// that is; inside an expression it is a constant, computed once.
+type binding struct {
+	term
+	v         value.Value
+	of        *value.Type
+	computing bool
+}
+
+func (o *outline) lookup(in *scope, at hcl.Range, family, name string) *binding {
+	bindings, noun := o.consts, "constant"
+	if family == "param" {
+		bindings, noun = in.params, "parameter"
+	}
+	if bindings[name] == nil {
+		reject(at, "unknown %s %q%s", noun, name, expr.Suggest(name, keysOf(bindings)))
+	}
+	return bindings[name]
+}
+
+// follow returns the term that t stands for.
+func (o *outline) follow(t term) term {
+	for range maxDetours {
+		path := dotted(t.Expression)
+		if len(path) != 2 || path[0] != "param" && path[0] != "const" {
+			return t
+		}
+		bound := o.lookup(t.scope, t.Range(), path[0], path[1])
+		if bound.Expression == nil {
+			return t
+		}
+		t = bound.term
+	}
+	panic(expr.Mistakef(t.Range(), "this is defined in terms of itself"))
+}
+
+// dotted returns the names in an expression such as a.b.c, or nil.
+func dotted(e hclsyntax.Expression) []string {
+	path, ok := e.(*hclsyntax.ScopeTraversalExpr)
+	if !ok {
+		return nil
+	}
+	names := []string{path.Traversal.RootName()}
+	for _, step := range path.Traversal[1:] {
+		attribute, ok := step.(hcl.TraverseAttr)
+		if !ok {
+			return nil
+		}
+		names = append(names, attribute.Name)
+	}
+	return names
+}
+
+func (o *outline) compile(t term, want *value.Type, env expr.Env) *expr.Expr {
+	env.Source, env.Zone = o.source, cmp.Or(o.zone, time.UTC)
+	env.Constant = func(at hcl.Range, family, name string) (value.Value, *value.Type) {
+		bound := o.lookup(t.scope, at, family, name)
+		if bound.computing {
+			reject(at, "%s.%s is defined in terms of itself", family, name)
+		} else if bound.of == nil {
+			bound.computing = true
+			defer func() { bound.computing = false }()
+			bound.v, bound.of = o.constant(bound.term, nil)
+		}
+		return bound.v, bound.of
+	}
+	compiled, mistake := expr.Compile(t.Expression, want, env)
+	if mistake != nil {
+		panic(mistake)
+	}
+	return compiled
+}
+
+func (o *outline) constant(t term, want *value.Type) (value.Value, *value.Type) {
+	return o.tracedConstant(t, want, nil)
+}
+
+func (o *outline) tracedConstant(t term, want *value.Type, trace io.Writer) (value.Value, *value.Type) {
+	compiled := o.compile(t, want, expr.Env{Timeless: true, Trace: trace})
+	v, err := compiled.Eval(time.Time{})
+	if err != nil {
+		reject(t.Range(), "%v", err)
+	}
+	return v, compiled.Type()
+}
+
+// link is one connection, from its reader's side.
+type link struct {
+	from *declaration
+	port string
+	at   hcl.Range
+}
+
+func (l link) String() string { return strings.TrimSuffix(l.from.Name+"."+l.port, ".") }
+
+// resolve appends the connections that t names: a component, a port, a group, or a list of them.
+func (o *outline) resolve(links []link, t term, detours int) []link {
+	if t = o.follow(t); detours > maxDetours || len(links) > shape.MaxComponents {
+		reject(t.Range(), "this connection is defined in terms of itself, or names too many components")
+	}
+	if list, ok := t.Expression.(*hclsyntax.TupleConsExpr); ok {
+		if len(list.Exprs) == 0 {
+			reject(t.Range(), "the list names no component")
+		}
+		for _, item := range list.Exprs {
+			links = o.resolve(links, term{item, t.scope}, detours+1)
+		}
+		return links
+	}
+	path, in := dotted(t.Expression), t.scope
+	if path == nil {
+		reject(t.Range(), "expected the name of a component, without quotes, or a list of them")
+	}
+	if in.top != nil && in.components[path[0]] == nil && in.groups[path[0]] == nil {
+		in = in.top
+	}
+	for len(path) > 0 && in.groups[path[0]] != nil {
+		in, path = in.groups[path[0]], path[1:]
+	}
+	switch {
+	case len(path) == 0 && in.emit != nil:
+		return o.resolve(links, term{in.emit, in}, detours+1)
+	case len(path) == 0:
+		reject(t.Range(), "this group has no emit; name one of its components, as in %sNAME%s", in.prefix, expr.Suggest("", in.names()))
+	case in.components[path[0]] == nil && len(o.mistakes) >= maxMistakes:
+		panic(errElsewhere) // a suggestion costs a look at every name
+	case in.components[path[0]] == nil:
+		names := slices.Compact(slices.Sorted(slices.Values(append(in.names(), t.scope.names()...))))
+		reject(t.Range(), "unknown component %q%s", path[0], expr.Suggest(path[0], names))
+	}
+	return append(links, link{from: in.components[path[0]], port: strings.Join(path[1:], "."), at: t.Range()})
+}

@@ -1,0 +1,56 @@
+package program
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+)
+
+// stated converts what a component emits to the wider type that its block states.
+type stated struct {
+	port            int
+	emitted, handed expr.Conversion
+	inner           component.Processor
+}
+
+// around returns processor itself unless there is something to convert.
+func (s stated) around(processor component.Processor) component.Processor {
+	if s.emitted == nil && s.handed == nil {
+		return processor
+	}
+	s.inner = processor
+	return &s
+}
+
+func (s *stated) Process(ctx component.Context, input int, v component.Value) error {
+	return s.inner.Process(statedContext{ctx, s}, input, v)
+}
+
+func (s *stated) Begin(ctx component.Context) error {
+	if beginner, ok := s.inner.(component.Beginner); ok {
+		return beginner.Begin(statedContext{ctx, s})
+	}
+	return nil
+}
+
+func (s *stated) Wake(ctx component.Context, name string, due time.Time) error {
+	if waker, ok := s.inner.(component.Waker); ok {
+		return waker.Wake(statedContext{ctx, s}, name, due)
+	}
+	return nil
+}
+
+type statedContext struct {
+	component.Context
+	*stated
+}
+
+func (c statedContext) Emit(port int, v component.Value) {
+	if port == c.port {
+		v = c.emitted.Apply(v)
+	}
+	c.Context.Emit(port, v)
+}
+
+func (c statedContext) Hand(v component.Value) { c.Context.Hand(c.handed.Apply(v)) }

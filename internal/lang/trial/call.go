@@ -1,0 +1,139 @@
+package trial
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// call is the component.Context of one call. It changes state and timers in place, with a way
+// back, and holds back what others would see until the call has succeeded.
+type call struct {
+	*machine
+	component      int
+	undo, announce []func()
+}
+
+func (m *machine) call(index int, run func(component.Context) error) {
+	c := &call{machine: m, component: index}
+	m.calls++
+	if err := c.guard(run); err != nil {
+		for i := len(c.undo) - 1; i >= 0; i-- {
+			c.undo[i]()
+		}
+		c.announce = nil
+		c.Report(err.Error())
+	}
+	for _, announce := range c.announce {
+		announce()
+	}
+}
+
+func (c *call) guard(run func(component.Context) error) (err error) {
+	defer func() {
+		if caught := recover(); caught != nil {
+			err = fmt.Errorf("panic: %v", caught)
+		}
+	}()
+	return run(c)
+}
+
+// encode refuses a value that a Body could not save.
+func encode(of *component.Type, v component.Value) []byte {
+	if of == nil {
+		panic(errors.New("the component declares no such state or outbox"))
+	} else if err := of.Check(v); err != nil {
+		panic(err)
+	}
+	data := of.Append(nil, v)
+	if len(data) > shape.MaxValueBytes {
+		panic(fmt.Errorf("a value of %d bytes is over the limit of %d MiB", len(data), shape.MaxValueBytes>>20))
+	}
+	return data
+}
+
+func decode(of *component.Type, data []byte) component.Value {
+	v, err := of.Decode(data)
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (c *call) Now() time.Time { return c.now }
+
+func (c *call) Evaluator() *component.Evaluator { return &component.Evaluator{Now: c.now.UnixNano()} }
+
+// A case's clock is never corrected, so its stamps need no epoch.
+func (c *call) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: int64(at.Sub(time.Unix(0, 0)))}
+}
+func (c *call) When(stamp component.Stamp) time.Time { return time.Unix(0, stamp.Nanos) }
+
+func (c *call) Emit(port int, v component.Value) {
+	c.put(port, c.instances[c.component].Ports[port], v)
+}
+
+func (c *call) Hand(v component.Value) { c.put(outbox, c.instances[c.component].Outbox, v) }
+
+func (c *call) put(port int, of *component.Type, v component.Value) {
+	v = decode(of, encode(of, v))
+	c.announce = append(c.announce, func() {
+		on := stream{Component: c.component, Port: port}
+		if seen, watched := c.seen[on]; watched {
+			c.seen[on] = append(seen, v)
+		}
+		for _, r := range c.readers[on] {
+			c.pending = append(c.pending, delivery{r, v})
+		}
+	})
+}
+
+func (c *call) Load(key string) (component.Value, bool) {
+	data, found := c.state[slot{c.component, key}]
+	if !found {
+		return component.Value{}, false
+	}
+	return decode(c.instances[c.component].State, data), true
+}
+
+func (c *call) Store(key string, v component.Value) {
+	c.state[remember(c, c.state, key)] = encode(c.instances[c.component].State, v)
+}
+
+func (c *call) Delete(key string) { delete(c.state, remember(c, c.state, key)) }
+
+func (c *call) SetTimer(name string, at time.Time) {
+	timer := remember(c, c.timers, name)
+	c.timers[timer] = at
+	heap.Push(&c.alarms, alarm{timer, at})
+}
+
+func (c *call) CancelTimer(name string) { delete(c.timers, remember(c, c.timers, name)) }
+
+func (c *call) Timer(name string) (time.Time, bool) {
+	due, set := c.timers[slot{c.component, name}]
+	return due, set
+}
+
+func (c *call) Report(cause string) {
+	c.announce = append(c.announce, func() { c.errors = append(c.errors, c.program.Components[c.component].Name+": "+cause) })
+}
+
+// remember arranges for the component's entry in table to be put back if the call fails.
+func remember[V any](c *call, table map[slot]V, name string) slot {
+	at := slot{c.component, name}
+	old, present := table[at]
+	c.undo = append(c.undo, func() {
+		if present {
+			table[at] = old
+		} else {
+			delete(table, at)
+		}
+	})
+	return at
+}

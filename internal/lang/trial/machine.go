@@ -1,0 +1,154 @@
+// Package trial runs a program on a virtual clock, with no Body, and checks it against cases.
+//
+// The components are the real ones. Sources and effects never run: a case feeds a source's inbox
+// and reads an effect's outbox. State and values go through their binary form, as in a Body.
+package trial
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// maxCalls bounds one step of a case, so that a runaway loop ends in a message.
+const maxCalls = 2_000_000
+
+// outbox is the port number that stands for a component's outbox.
+const outbox = -1
+
+// stream is a port or an outbox.
+type stream = shape.Link
+
+type reader struct{ component, input int }
+
+type delivery struct {
+	reader
+	value component.Value
+}
+
+// machine is one program with its state, timers and clock.
+type machine struct {
+	program   *shape.Program
+	kinds     *component.Registry
+	instances []component.Instance
+	readers   map[stream][]reader
+
+	now     time.Time
+	state   map[slot][]byte
+	timers  map[slot]time.Time
+	alarms  alarms
+	pending []delivery
+	calls   int
+
+	// seen gathers the values on the streams that are its keys.
+	seen   map[stream][]component.Value
+	errors []string
+}
+
+// slot is a state key or timer name of one component.
+type slot struct {
+	component int
+	name      string
+}
+
+func newMachine(p *shape.Program, kinds *component.Registry, now time.Time) *machine {
+	m := &machine{
+		program: p, kinds: kinds, now: now, readers: map[stream][]reader{},
+		state: map[slot][]byte{}, timers: map[slot]time.Time{}, seen: map[stream][]component.Value{},
+	}
+	for c, described := range p.Components {
+		for input, link := range described.From {
+			m.readers[link] = append(m.readers[link], reader{c, input})
+		}
+	}
+	return m
+}
+
+// load builds every component afresh, as a host that takes over would.
+func (m *machine) load() error {
+	m.instances = program.Load(m.program, m.kinds)
+	for _, instance := range m.instances {
+		if instance.Err != nil {
+			return instance.Err
+		}
+	}
+	return nil
+}
+
+func (m *machine) begin() error {
+	for c, instance := range m.instances {
+		if beginner, ok := instance.Processor.(component.Beginner); ok {
+			m.call(c, beginner.Begin)
+		}
+	}
+	return m.advance(m.now)
+}
+
+func (m *machine) send(c int, v component.Value) error {
+	m.pending = append(m.pending, delivery{reader{c, component.Inbox}, v})
+	return m.advance(m.now)
+}
+
+// advance runs everything that happens up to and including the time until.
+func (m *machine) advance(until time.Time) error {
+	for m.calls = 0; m.calls < maxCalls; {
+		switch {
+		case len(m.pending) > 0:
+			next := m.pending[0]
+			m.pending = m.pending[1:]
+			m.call(next.component, func(ctx component.Context) error {
+				return m.instances[next.component].Processor.Process(ctx, next.input, next.value)
+			})
+		case len(m.alarms) > 0 && !m.alarms[0].due.After(until):
+			m.ring(heap.Pop(&m.alarms).(alarm))
+		default:
+			m.now = until
+			return nil
+		}
+	}
+	return fmt.Errorf("still busy after %d calls, at %s", maxCalls, m.now.Format(time.RFC3339))
+}
+
+func (m *machine) ring(a alarm) {
+	if due, set := m.timers[a.slot]; !set || !due.Equal(a.due) {
+		return // it was cancelled or moved
+	}
+	if delete(m.timers, a.slot); a.due.After(m.now) {
+		m.now = a.due
+	}
+	m.call(a.component, func(ctx component.Context) error {
+		waker, ok := m.instances[a.component].Processor.(component.Waker)
+		if !ok {
+			return errors.New("a timer fired, but the component handles none")
+		}
+		return waker.Wake(ctx, a.name, a.due)
+	})
+}
+
+// alarm is one setting of a timer. It stays in the heap even if the timer is changed.
+type alarm struct {
+	slot
+	due time.Time
+}
+
+type alarms []alarm
+
+func (h alarms) Len() int      { return len(h) }
+func (h alarms) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *alarms) Push(a any)   { *h = append(*h, a.(alarm)) }
+
+func (h alarms) Less(i, j int) bool {
+	return cmp.Or(h[i].due.Compare(h[j].due), cmp.Compare(h[i].component, h[j].component), cmp.Compare(h[i].name, h[j].name)) < 0
+}
+
+func (h *alarms) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
