@@ -16,7 +16,7 @@ import (
 )
 
 // Upgrade names the stream protocol, and its version, in an HTTP upgrade.
-const Upgrade = "bodyline/1"
+const Upgrade = "bodyline/2"
 
 // Kind says what a frame holds.
 type Kind byte

@@ -12,7 +12,7 @@ import (
 )
 
 // FormatVersion numbers the layout of checkpoints and of the records in the log.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const (
 	// Neighbouring chunks are stored as one, up to this size and this spread in time.
