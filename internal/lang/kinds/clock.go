@@ -80,7 +80,7 @@ func buildSchedule(b component.Builder) component.Processor {
 func (s *schedule) between(from, last time.Time) (instants []time.Time) {
 	for date := s.dateOf(from).Add(-day); !date.After(last); date = date.Add(day) {
 		for _, m := range s.moments {
-			if at, happens := s.on(date, m); happens && s.includes(date) && at.After(from) {
+			if at, occurs := s.on(date, m); occurs == happens && s.includes(date) && at.After(from) {
 				instants = append(instants, at)
 			}
 		}
@@ -129,8 +129,8 @@ func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) error {
 // period is the part of each day from one moment to another.
 type period struct {
 	calendar
-	start, end moment
-	overnight  bool
+	start, end  moment
+	endsNextDay bool
 }
 
 func buildDuring(b component.Builder) component.Processor {
@@ -138,11 +138,8 @@ func buildDuring(b component.Builder) component.Processor {
 		start: readMoment(b, "start", component.Required[string](b, "start")),
 		end:   readMoment(b, "end", component.Required[string](b, "end")),
 	}
-	p.calendar, p.overnight = readCalendar(b, p.start, p.end), p.end.rough() <= p.start.rough()
-	if p.start.solar() != p.end.solar() {
-		// From sunset to 21:00 is empty on a summer's day; it does not last until the next evening.
-		p.overnight = p.start.rough() >= day/2 && p.end.rough() < day/2
-	}
+	p.calendar = readCalendar(b, p.start, p.end)
+	p.endsNextDay = p.overnight(p.start, p.end)
 	if !b.Has("from") {
 		b.Port("", component.BoolType)
 		b.State(component.BoolType)
@@ -167,13 +164,13 @@ func (p *period) at(now time.Time) (inside bool, until time.Time) {
 	today := p.dateOf(now)
 	for date := today.Add(-2 * day); !date.After(today.Add(day)); date = date.Add(day) {
 		last := date
-		if p.overnight {
+		if p.endsNextDay {
 			last = date.Add(day)
 		}
 		start, starts := p.on(date, p.start)
 		end, ends := p.on(last, p.end)
 		switch {
-		case !starts || !ends || !p.includes(date) || !end.After(start) || !end.After(now):
+		case starts == pending || ends == past || !p.includes(date) || !end.After(start) || !end.After(now):
 		case !start.After(now):
 			return true, end
 		case start.Before(until):

@@ -86,7 +86,7 @@ func TestSun(t *testing.T) {
 		calendar := calendarIn(t, c.zone, c.latitude, c.longitude)
 		date, _ := time.Parse(time.DateOnly, c.date)
 		want, _ := time.ParseInLocation("2006-01-02 15:04", c.date+" "+c.want, calendar.zone)
-		if got, happens := calendar.on(date, m); happens != (c.want != "") || happens && got.Sub(want).Abs() > 2*time.Minute {
+		if got, occurs := calendar.on(date, m); (occurs == happens) != (c.want != "") || occurs == happens && got.Sub(want).Abs() > 2*time.Minute {
 			t.Errorf("%+v: got %v", c, got.In(calendar.zone))
 		}
 	}

@@ -97,13 +97,45 @@ func (m moment) rough() time.Duration {
 	return m.offset
 }
 
-// on returns the one instant at which m happens on a date. Near the poles there may be none.
-func (c calendar) on(date time.Time, m moment) (time.Time, bool) {
-	if m.solar() {
-		at, happens := m.event.near(c.clock(date, day/2), c.latitude, c.longitude)
-		return at.Add(m.offset), happens
+// on returns the one instant at which m happens on a date. Near the poles there may be none, and
+// then no offset applies, so that one day of a polar night or day ends where the next begins.
+func (c calendar) on(date time.Time, m moment) (time.Time, occurrence) {
+	if !m.solar() {
+		return c.clock(date, m.offset), happens
 	}
-	return c.clock(date, m.offset), true
+	at, occurs := m.event.near(c.clock(date, day/2), c.latitude, c.longitude)
+	if occurs == happens {
+		at = at.Add(m.offset)
+	}
+	return at, occurs
+}
+
+// overnight reports whether a period ends on the day after it starts. The answer holds all year:
+// from sunset to 21:00 is empty on a summer's day, and does not last until the next evening.
+func (c calendar) overnight(start, end moment) bool {
+	switch {
+	case start.event == end.event:
+		return end.offset <= start.offset
+	case start.solar() && end.solar():
+		return end.event.before(start.event) && (start.event.side != end.event.side || !c.everPrecedes(start, end))
+	case start.rough() >= day/2:
+		return end.rough() < day/2
+	case start.solar():
+		return end.offset < 3*time.Hour || end.offset < 6*time.Hour && !c.everPrecedes(start, end)
+	}
+	return false
+}
+
+// everPrecedes reports whether one moment comes before another on any day of a year.
+func (c calendar) everPrecedes(first, second moment) bool {
+	for date := time.Date(2028, time.January, 1, 0, 0, 0, 0, time.UTC); date.Year() == 2028; date = date.Add(day) {
+		a, aOccurs := c.on(date, first)
+		b, bOccurs := c.on(date, second)
+		if aOccurs == happens && bOccurs == happens && a.Before(b) {
+			return true
+		}
+	}
+	return false
 }
 
 // clock returns when the clock shows a time. If it shows it twice that day, it is the first; if
