@@ -127,10 +127,16 @@ func (r reader) header() error {
 }
 
 func (r reader) field() ([]byte, error) {
-	size, err := binary.ReadUvarint(r)
-	if err != nil || size >= 1<<31 {
+	head, err := r.Peek(binary.MaxVarintLen32)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err // a failed read says nothing against the backup
+	}
+	size, n := binary.Uvarint(head)
+	if n <= 0 || size >= 1<<31 {
 		return nil, ErrDamaged
 	}
+	r.sum.Write(head[:n])
+	_, _ = r.Discard(n)
 	// The buffer grows as bytes arrive, so a damaged length cannot claim gigabytes.
 	field := bytes.NewBuffer(make([]byte, 0, min(size, 1<<20)))
 	for rest := int(size); rest > 0; {
@@ -144,7 +150,6 @@ func (r reader) field() ([]byte, error) {
 		rest -= len(piece)
 		_, _ = r.Discard(len(piece))
 	}
-	r.sum.Write(binary.AppendUvarint(nil, size))
 	r.sum.Write(field.Bytes())
 	return field.Bytes(), nil
 }

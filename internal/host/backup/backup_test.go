@@ -2,11 +2,15 @@ package backup
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/iotest"
 )
 
 // pairs alternates keys and values.
@@ -61,6 +65,15 @@ func TestAnyDamageIsFound(t *testing.T) {
 	}
 	if err := Check(strings.NewReader(magic + "2\n")); err == nil || !strings.Contains(err.Error(), `format "2"`) {
 		t.Errorf("a later format: %v", err)
+	}
+}
+
+func TestAFailedReadIsNeitherDamageNorTheEnd(t *testing.T) {
+	whole := backupOf(t, pairs{"a", "1", "bb", strings.Repeat("2", 200)})
+	for i := range len(whole) + 1 {
+		if err := Check(io.MultiReader(bytes.NewReader(whole[:i]), iotest.ErrReader(syscall.EIO))); !errors.Is(err, syscall.EIO) {
+			t.Errorf("an error at byte %d gave %v", i, err)
+		}
 	}
 }
 

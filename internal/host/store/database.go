@@ -214,8 +214,12 @@ func get(from pebble.Reader, key []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, readFailure(err)
 	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	// A large value that cannot be read comes back empty, and only Close says why.
+	value = bytes.Clone(value)
+	if err := closer.Close(); err != nil {
+		return nil, readFailure(err)
+	}
+	return value, nil
 }
 
 func scan(from pebble.Reader, lo, hi []byte, visit func(key, value []byte) bool) (err error) {

@@ -71,6 +71,16 @@ func (m muffledFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	return m.watchedFS.Open(path, options...)
 }
 
+// List hides its failure too. Pebble lists its folder last of all when it opens, and a failure
+// then would free what its background work is already using.
+func (m muffledFS) List(dir string) ([]string, error) {
+	names, err := m.watchedFS.List(dir)
+	if err != nil {
+		m.fuse.blow(readFailure(err))
+	}
+	return names, nil
+}
+
 var errUnreadableBlob = errors.New("a file of large values is unreadable")
 
 func (m muffledFS) vetBlob(path string) error {
