@@ -26,7 +26,7 @@ fold "totals" {
 
 map "notices" {
   from = totals
-  to   = "${value.room} averages ${div(value.mean, 10)}.${value.mean % 10} °C after reading ${value.count}"
+  to   = "${value.room} averages ${fixed(value.mean / 10, 1)} °C after reading ${value.count}"
 }
 
 output "screen" {

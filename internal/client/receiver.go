@@ -197,20 +197,20 @@ func (r *Receiver) unpack(give func(Delivery)) bool {
 		return false
 	}
 	texts := make([]byte, 0, 2*len(chunk.Values)+48*chunk.Count)
-	seq := chunk.First
+	seq, toJSON := chunk.First, unpackFailure
+	if r.typ != nil {
+		toJSON = r.typ.ToJSON
+	}
 	for encoded := range wire.Each(chunk.Values) {
-		text := encoded
-		if r.typ != nil {
-			start := len(texts)
-			var err error
-			if texts, err = r.typ.ToJSON(texts, encoded); err != nil {
-				r.client.mu.Lock()
-				defer r.client.mu.Unlock()
-				r.end(fmt.Errorf("value %d of %s: %w", seq, r.connection, err))
-				return seq > chunk.First
-			}
-			text = texts[start:len(texts):len(texts)]
+		start := len(texts)
+		var err error
+		if texts, err = toJSON(texts, encoded); err != nil {
+			r.client.mu.Lock()
+			defer r.client.mu.Unlock()
+			r.end(fmt.Errorf("value %d of %s: %w", seq, r.connection, err))
+			return seq > chunk.First
 		}
+		text := texts[start:len(texts):len(texts)]
 		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
 		delivery.Missed = seq - r.expected
 		give(delivery)

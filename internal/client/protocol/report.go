@@ -143,6 +143,7 @@ type Flow struct {
 	Unacknowledged uint64 `json:"unacknowledged"`
 	StateBytes     int64  `json:"state_bytes"`
 	Timers         int    `json:"timers"`
+	Failed         uint64 `json:"failed"`
 }
 
 // Deployment says what a deploy changed, or would change.

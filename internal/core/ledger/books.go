@@ -33,6 +33,12 @@ type Books struct {
 	Nonces []uint64 `json:"nonces,omitempty"`
 	Losses []Loss   `json:"losses,omitempty"`
 	Doubts []Doubt  `json:"doubts,omitempty"`
+	// Stalls has the value that each effect is failing on, and Failing the failed values that the
+	// owner has not dismissed. DismissedErrors is where the error stream stood at the last dismissal.
+	Stalls          []Trouble `json:"stalls,omitempty"`
+	Failing         Troubles  `json:"failing,omitempty"`
+	DismissedErrors uint64    `json:"dismissed_errors,omitempty"`
+	troubleEdits    uint64
 
 	Parcels []Parcel `json:"parcels,omitempty"`
 	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
@@ -50,6 +56,8 @@ type Account struct {
 	Version uint64 `json:"v,omitempty"`
 	Bytes   int64  `json:"b,omitempty"`
 	Timers  int64  `json:"t,omitempty"`
+	// Failed counts what the component has put in the error stream.
+	Failed uint64 `json:"f,omitempty"`
 	// Begun is set once the component has taken a step since it was last edited.
 	Begun bool `json:"g,omitempty"`
 }
@@ -171,6 +179,8 @@ func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
 		return b.claim(c.Claim)
 	case c.Ack != nil:
 		return b.ack(c.Ack)
+	case c.Counted != nil:
+		return Result{}, b.countLoss(c.Counted, true)
 	case c.Watch != nil:
 		return Result{}, b.watch(c.Watch)
 	case c.Barrier != nil:
@@ -223,6 +233,7 @@ func (b *Books) clone(shelf shelf) Books {
 	c.shelf, c.step = shelf, Step{}
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
+	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)
 	c.Parcels = slices.Clone(b.Parcels)
 	for i := range c.Parcels {
 		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)

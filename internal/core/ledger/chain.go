@@ -19,7 +19,8 @@ const keptNonces = 64
 // Continues reports whether a command becomes a record of the chain.
 func (c *Command) Continues() bool {
 	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
-		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil
+		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil ||
+		c.Dismiss != nil
 }
 
 // LeaderOnly reports whether a command is one that no member may ask for.
@@ -67,14 +68,17 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 	case c.Deploy != nil:
 		result.Changes, rejection = b.deploy(&next, c.Deploy, program)
 	case c.Lost != nil:
-		rejection = b.reportLoss(c.Lost)
+		rejection = b.countLoss(c.Lost, false)
 	case c.Settle != nil:
 		rejection = b.settle(c.Settle)
+	case c.Dismiss != nil:
+		result.Dismissed = b.dismiss(c.Dismiss)
 	}
 	if rejection != nil {
 		return result, rejection
 	}
 	b.View = &next
+	b.clearStalls()
 	if c.Nonce != 0 {
 		b.Nonces = append(slices.Clone(b.Nonces[max(0, len(b.Nonces)+1-keptNonces):]), c.Nonce)
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/json"
-
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -26,16 +24,18 @@ type Command struct {
 	Remove *MemberID `json:"remove,omitempty"`
 
 	// Continuity records that members ask for.
-	Invite   *Invite     `json:"invite,omitempty"`
-	Join     *Join       `json:"join,omitempty"`
-	Update   *Update     `json:"update,omitempty"`
-	Retire   *Retire     `json:"retire,omitempty"`
-	Grant    *Token      `json:"grant,omitempty"`
-	Revoke   *string     `json:"revoke,omitempty"`
-	Settings *Settings   `json:"settings,omitempty"`
-	Deploy   *Deploy     `json:"deploy,omitempty"`
-	Lost     *LossReport `json:"lost,omitempty"`
-	Settle   *Settle     `json:"settle,omitempty"`
+	Invite   *Invite   `json:"invite,omitempty"`
+	Join     *Join     `json:"join,omitempty"`
+	Update   *Update   `json:"update,omitempty"`
+	Retire   *Retire   `json:"retire,omitempty"`
+	Grant    *Token    `json:"grant,omitempty"`
+	Revoke   *string   `json:"revoke,omitempty"`
+	Settings *Settings `json:"settings,omitempty"`
+	Deploy   *Deploy   `json:"deploy,omitempty"`
+	Settle   *Settle   `json:"settle,omitempty"`
+	Dismiss  *Dismiss  `json:"dismiss,omitempty"`
+	// Lost is Counted as format 1 wrote it, in the chain.
+	Lost *LossReport `json:"lost,omitempty"`
 
 	// Records about the flow of values, outside the chain.
 	OpenSender  *OpenSender `json:"open_sender,omitempty"`
@@ -43,6 +43,7 @@ type Command struct {
 	OpenReader  *OpenReader `json:"open_reader,omitempty"`
 	Claim       *Claim      `json:"claim,omitempty"`
 	Ack         *Ack        `json:"ack,omitempty"`
+	Counted     *LossReport `json:"counted,omitempty"`
 	Watch       *Watch      `json:"watch,omitempty"`
 	// Barrier changes nothing. Once it is saved, so is everything before it.
 	Barrier *struct{} `json:"barrier,omitempty"`
@@ -96,12 +97,6 @@ type Deploy struct {
 	Hash ident.Hash `json:"hash,omitzero"`
 }
 
-// LossReport says how many readings a source had taken when it learnt that its tenure was over.
-type LossReport struct {
-	Tenure uint64 `json:"tenure"`
-	Last   uint64 `json:"last"`
-}
-
 // Verdict is a decision about values in doubt.
 type Verdict string
 
@@ -113,7 +108,7 @@ const (
 	Drop    Verdict = "drop"     // give it up
 )
 
-// Settle decides the values in doubt from First to Last.
+// Settle decides the values from First to Last that are in doubt, or that the effect is stuck on.
 type Settle struct {
 	Component string  `json:"component"`
 	First     uint64  `json:"first"`
@@ -143,6 +138,8 @@ type Claim struct {
 	Component string `json:"component"`
 	Tenure    uint64 `json:"tenure"`
 	Seq       uint64 `json:"seq"`
+	// Obstacle is set while the effect is failing on a value.
+	Obstacle *Obstacle `json:"obstacle,omitempty"`
 }
 
 // Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
@@ -164,13 +161,6 @@ type Watch struct {
 	On        bool   `json:"on"`
 }
 
-// Failure is one value of the error stream.
-type Failure struct {
-	Component string          `json:"component"`
-	Cause     string          `json:"cause"`
-	Value     json.RawMessage `json:"value,omitempty"`
-}
-
 // Result is what an accepted command gives back.
 type Result struct {
 	// Sender answers OpenSender.
@@ -179,6 +169,8 @@ type Result struct {
 	Cursor uint64 `json:"cursor,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
+	// Dismissed answers Dismiss.
+	Dismissed Troubles `json:"dismissed,omitempty"`
 }
 
 // Sender is the log's record of one sender. Its values are numbered from 1.
@@ -218,21 +210,6 @@ type Change struct {
 	Discards []string `json:"discards,omitempty"`
 }
 
-// Loss reports readings that a source took but the Body never saved.
-type Loss struct {
-	Component string `json:"component"`
-	Host      string `json:"host"`
-	Tenure    uint64 `json:"tenure"`
-	// Epoch is the plan that ended the tenure, at Time, in Unix nanoseconds.
-	Epoch uint64 `json:"epoch"`
-	Time  int64  `json:"time"`
-	// Any readings from First on are lost. If Exact, the host has reported that Last was its
-	// last, so none were lost if Last is below First.
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last,omitempty"`
-	Exact bool   `json:"exact,omitempty"`
-}
-
 // Doubt is a value that an effect claimed and never confirmed.
 type Doubt struct {
 	Component string `json:"component"`
@@ -263,4 +240,6 @@ type Traffic struct {
 	Unacknowledged uint64
 	StateBytes     int64
 	Timers         int
+	// Failed counts what it has put in the error stream.
+	Failed uint64
 }

@@ -113,7 +113,7 @@ func (l *Ledger) DoubtsWithValues(maxBytes int) []Doubt {
 func (l *Ledger) Traffic() map[string]Traffic {
 	all := make(map[string]Traffic, len(l.Accounts))
 	for c, node := range l.Graph.Nodes {
-		traffic := Traffic{StateBytes: l.Accounts[c].Bytes, Timers: int(l.Accounts[c].Timers)}
+		traffic := Traffic{StateBytes: l.Accounts[c].Bytes, Timers: int(l.Accounts[c].Timers), Failed: l.Accounts[c].Failed}
 		for edge := range node.edges {
 			traffic.In += l.Cursors[edge]
 			traffic.Waiting += l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge]

@@ -164,6 +164,7 @@ func (v *View) remove(id MemberID) *Rejection {
 		return reject(Invalid, "the member is not ready to be removed")
 	}
 	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-maxFormer):]), member.Key)
+	v.rememberName(member)
 	v.Members = slices.DeleteFunc(v.Members, func(m Member) bool { return m.ID == id })
 	return nil
 }

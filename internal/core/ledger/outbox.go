@@ -55,6 +55,7 @@ func (b *Books) claim(claim *Claim) (Result, *Rejection) {
 		return Result{}, reject(Full, "%d values are in doubt; settle some", len(b.Doubts))
 	}
 	flow.Claimed = max(claim.Seq, flow.Acked)
+	b.noteObstacle(stream, claim.Component, claim.Obstacle)
 	return Result{Cursor: flow.Acked}, nil
 }
 
@@ -72,6 +73,7 @@ func (b *Books) ack(ack *Ack) (Result, *Rejection) {
 			b.takeOutcomes(stream, ack)
 		}
 		flow.Acked, flow.Leased = ack.Seq, false
+		b.clearStalls()
 	}
 	return Result{Cursor: flow.Acked}, nil
 }
@@ -87,7 +89,7 @@ func (b *Books) takeOutcomes(outbox int, ack *Ack) {
 		b.append(inbox, len(ack.Results), values)
 	}
 	for _, failure := range ack.Failures {
-		b.append(ErrorStream, 1, failure.Append(nil))
+		b.appendFailures(1, failure.Append(nil))
 	}
 	for seq := b.Flows[outbox].Acked + 1; seq <= ack.Seq; seq++ {
 		if slices.Contains(ack.Unsure, seq) {
@@ -96,13 +98,10 @@ func (b *Books) takeOutcomes(outbox int, ack *Ack) {
 	}
 }
 
-// Append adds the failure to packed values of the error stream.
-func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, wire.MustJSON(f)) }
-
 func (b *Books) doubt(outbox int, component string, seq uint64) {
 	tenure := b.View.Tenures[component]
 	b.Doubts = append(b.Doubts, Doubt{
-		Component: component, Seq: seq, Host: b.hostName(tenure.Host), Tenure: tenure.ID, Epoch: b.View.Plan.Epoch,
+		Component: component, Seq: seq, Host: b.View.NameOf(tenure.Host.Member), Tenure: tenure.ID, Epoch: b.View.Plan.Epoch,
 	})
 	b.shelf.keepDoubt(outbox, seq)
 }
@@ -114,6 +113,9 @@ func (b *Books) settle(settle *Settle) *Rejection {
 	}
 	if !slices.Contains([]Verdict{Done, NotDone, Retry, Drop}, settle.Verdict) {
 		return reject(Invalid, "%q is not a verdict", settle.Verdict)
+	}
+	if rejection := b.giveUp(stream, settle); rejection != nil {
+		return rejection
 	}
 	var remaining []Doubt
 	for _, doubt := range b.Doubts {

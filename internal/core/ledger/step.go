@@ -230,7 +230,7 @@ func (b *Books) advance(s *Step) {
 		b.shelf.put(b.stateFolder(w.Component, w.Timer), w.Key, w.Value)
 	}
 	if s.Failed > 0 {
-		b.append(ErrorStream, s.Failed, s.Failures)
+		b.appendFailures(s.Failed, s.Failures)
 	}
 }
 

@@ -2,13 +2,9 @@ package ledger
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
-
-// maxLosses bounds the loss reports that are kept. Older ones stay in the chain as plans.
-const maxLosses = 1000
 
 // followPlan gives next the tenures that its plan implies, ending those that do not carry on.
 func (b *Books) followPlan(next *View) {
@@ -54,8 +50,8 @@ func (b *Books) endTenure(next *View, c int) {
 	tenure := next.Tenures[component.Name]
 	delete(next.Tenures, component.Name)
 	if component.Edge == shape.Source {
-		b.Losses = append(b.Losses[max(0, len(b.Losses)+1-maxLosses):], Loss{
-			Component: component.Name, Host: b.hostName(tenure.Host), Tenure: tenure.ID,
+		b.addLoss(Loss{
+			Component: component.Name, Host: b.View.NameOf(tenure.Host.Member), Tenure: tenure.ID,
 			Epoch: next.Plan.Epoch, Time: b.Time, First: b.Senders[tenure.ID].Cursor + 1,
 		})
 		delete(b.Senders, tenure.ID)
@@ -69,28 +65,4 @@ func (b *Books) endTenure(next *View, c int) {
 		b.doubt(outbox, component.Name, flow.Acked+1)
 	}
 	flow.Claimed = flow.Acked
-}
-
-// LossOf returns the report on a source's ended tenure, or nil.
-func (b *Books) LossOf(tenure uint64) *Loss {
-	if i := slices.IndexFunc(b.Losses, func(l Loss) bool { return l.Tenure == tenure }); i >= 0 {
-		return &b.Losses[i]
-	}
-	return nil
-}
-
-func (b *Books) reportLoss(report *LossReport) *Rejection {
-	loss := b.LossOf(report.Tenure)
-	if loss == nil {
-		return reject(Invalid, "tenure %d has not ended, or ended long ago", report.Tenure)
-	}
-	loss.Last, loss.Exact = report.Last, true
-	return nil
-}
-
-func (b *Books) hostName(host Host) string {
-	if member := b.View.Member(host.Member); member != nil {
-		return member.Name
-	}
-	return "a removed member"
 }

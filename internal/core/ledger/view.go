@@ -19,8 +19,9 @@ type View struct {
 
 	Members []Member `json:"members"`
 	// Former holds the keys of recently removed members, so that they can be told.
-	Former  []ident.Key `json:"former,omitempty"`
-	Holders Holders     `json:"holders"`
+	Former   []ident.Key `json:"former,omitempty"`
+	Departed []Departed  `json:"departed,omitempty"`
+	Holders  Holders     `json:"holders"`
 	// Parting keeps the outgoing holders for one more record after a joint state. Until that is
 	// saved, a majority need not know that the joint state is over, and may wait for them.
 	Parting  []uint64 `json:"parting,omitempty"`

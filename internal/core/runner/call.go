@@ -8,11 +8,9 @@ import (
 )
 
 const (
-	// A failed value is left out of its report past reportedBytes, or if its text, which repeats
-	// the names of fields, takes the report past failureBytes. The cause is cut at causeBytes.
-	reportedBytes = 1 << 20
-	failureBytes  = 8 << 20
-	causeBytes    = 4 << 10
+	// causeBytes bounds the cause of a failure. Each report counts as reportBytes of what a call may make.
+	causeBytes  = 4 << 10
+	reportBytes = 64 << 10
 )
 
 // call is the component's call in progress, from open to close. As its Context (context.go) it
@@ -133,15 +131,11 @@ func (c *call) undo() {
 func (c *call) fail(cause string, t *component.Type, v component.Value) {
 	r, u := c.runner, c.unit
 	failure := ledger.Failure{Component: r.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
-	if t != nil && v.Size() <= reportedBytes {
-		failure.Value = t.AppendJSON(nil, v)
+	if t != nil {
+		failure.Attach(t, t.Append(nil, v))
 	}
 	before := len(u.failures)
-	if u.failures = failure.Append(u.failures); t != nil && (failure.Value == nil || len(u.failures)-before > failureBytes) {
-		failure.Cause += fmt.Sprintf(" (the value, of about %d bytes, is too large to repeat)", v.Size())
-		failure.Value = nil
-		u.failures = failure.Append(u.failures[:before])
-	}
+	u.failures = failure.Append(u.failures)
 	u.failed++
 	r.produced += len(u.failures) - before
 	if len(u.failures)-before > r.LargeBytes {

@@ -158,7 +158,7 @@ func (c *call) Timer(name string) (time.Time, bool) {
 }
 
 func (c *call) Report(cause string) {
-	c.spend(reportedBytes / 16)
+	c.spend(reportBytes)
 	c.reports = append(c.reports, cause)
 }
 

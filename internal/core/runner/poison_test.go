@@ -76,7 +76,7 @@ func TestAMisbehavingCallFailsOnlyItsValue(t *testing.T) {
 	}
 }
 
-func TestAFailedValueWhoseTextIsHugeIsLeftOut(t *testing.T) {
+func TestAFailedValueWhoseTextIsHugeIsKeptPacked(t *testing.T) {
 	source := `input "in" { type = list({ ` + strings.Repeat("n", 400) + ` = optional(int) }) }
 		map "ratio" {
 		  from = in
@@ -84,12 +84,13 @@ func TestAFailedValueWhoseTextIsHugeIsLeftOut(t *testing.T) {
 		}`
 	w := startWith(t, source, nil)
 	w.sendJSON("[" + strings.Repeat("{},", 100_000-1) + "{}]")
-	if failures := w.failures(); len(failures) != 1 || failures[0].Value != nil || !strings.Contains(failures[0].Cause, "too large") {
+	if failures := w.failures(); len(failures) != 1 || failures[0].Value != nil || failures[0].Packed == nil || len(failures[0].Packed.Data) < 100_000 {
 		t.Errorf("there are %d failures, or the one is not as wanted", len(failures))
 	}
 }
 
 func TestManyReportsFitInOneStep(t *testing.T) {
+	const reportedBytes = 1 << 20
 	w := startWith(t, `input "in" { type = string }`+throughCustom, func(ctx component.Context, _ int, _ component.Value) error {
 		for range 100 {
 			ctx.Report("odd")

@@ -122,7 +122,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	}
 	f := new(following)
 	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, nameOf(m.View(), chunk.Member), chunk) }, failed)
+	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, m.View().NameOf(chunk.Member), chunk) }, failed)
 }
 
 // deliver passes a chunk on. Each stream has a window of its own, so a client that follows many

@@ -59,6 +59,8 @@ type effect struct {
 	resting lane
 	// done is the last value that needs no more attempts.
 	done uint64
+	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
+	obstacle *ledger.Obstacle
 
 	outcomes []outcome
 	acking   lane
@@ -205,7 +207,7 @@ func (f *effect) claim() {
 		seq = max(seq, f.granted)
 	}
 	f.claiming.busy, f.asked = true, max(f.asked, seq)
-	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq}
+	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Obstacle: f.obstacle}
 	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)
@@ -217,13 +219,21 @@ func (f *effect) claim() {
 			f.round.renewed.Store(int64(f.expires))
 		}
 		f.saving += (min(f.edges.Env.Now()-sent, Lease) - f.saving) / 4
-		f.done = max(f.done, result.Cursor)
-		for len(f.waiting) > 0 && f.waiting[0].seq <= result.Cursor {
-			f.waiting[0].finish() // confirmed by an earlier tenure, or dropped
-			f.waiting = f.waiting[1:]
-		}
+		f.passOver(result.Cursor)
 		f.advance()
 	})
+}
+
+// passOver lets go of the values up to seq: done here, confirmed by an earlier tenure, or given up.
+func (f *effect) passOver(seq uint64) {
+	f.done = max(f.done, seq)
+	for len(f.waiting) > 0 && f.waiting[0].seq <= f.done {
+		f.waiting[0].finish()
+		f.waiting = f.waiting[1:]
+	}
+	if f.obstacle != nil && f.obstacle.Seq <= f.done {
+		f.obstacle, f.resting.retry = nil, backoff{}
+	}
 }
 
 // ambition is the last value that should be claimed now.
@@ -297,10 +307,11 @@ func (f *effect) acted() {
 		if f.resting.retry.last == 0 {
 			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", r.obstacle)
 		}
-		f.window = 1
+		f.window, f.obstacle = 1, &ledger.Obstacle{Seq: r.tasks[count].seq, Cause: r.obstacle.Error()}
 		f.resting.failed(f.edges, actRetry, f)
 		f.edges.suspect(f.shape.Name)
 	}
+	f.passOver(f.done) // The owner may have given a value up during the attempt.
 	f.advance()
 }
 

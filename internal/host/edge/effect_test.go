@@ -206,6 +206,35 @@ func TestUncertainActionIsRepeatedOnlyIfRepeatable(t *testing.T) {
 	}
 }
 
+func TestAStuckEffectSaysWhyAndGoesOnOnceItsValueIsGivenUp(t *testing.T) {
+	for _, duringAnAttempt := range []bool{false, true} {
+		w, l := newLamp(t, true)
+		giveUp := false
+		l.during = func(seq uint64) error {
+			if seq != 2 {
+				return nil
+			}
+			if giveUp {
+				// A renewal of the claim brings the news while the round still runs.
+				w.cursor = 2
+				w.edges.drivers["it"].(*effect).passOver(2)
+			}
+			return errors.New("too large")
+		}
+		w.place()
+		w.hand(3)
+		w.run(time.Minute)
+		equal(t, "the obstacle", []ledger.Obstacle{*w.obstacle}, []ledger.Obstacle{{Seq: 2, Cause: "too large"}})
+		if giveUp = duringAnAttempt; !giveUp {
+			w.cursor = 2
+		}
+		w.run(time.Minute)
+		if equal(t, "actions", l.acted, []int64{1, 3}); w.obstacle != nil {
+			t.Errorf("claims still carry %+v", w.obstacle)
+		}
+	}
+}
+
 func TestFailedAndPanickingActionsGoToTheErrorStream(t *testing.T) {
 	w, l := newLamp(t, true)
 	l.during = func(seq uint64) error {

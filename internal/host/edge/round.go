@@ -13,12 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-const (
-	// shownBytes bounds a value that is copied into the error stream.
-	shownBytes = 64 << 10
-	// resultOverhead is about what a result takes in a request, beyond its own bytes.
-	resultOverhead = 5
-)
+// resultOverhead is about what a result takes in a request, beyond its own bytes.
+const resultOverhead = 5
 
 // round is consecutive actions under one claim, performed off the loop. While it runs, the loop
 // only reads tasks, and sets renewed and halt.
@@ -57,7 +53,7 @@ type outcome struct {
 func (o outcome) size() int {
 	size := 0
 	if o.failure != nil {
-		size = len(o.failure.Cause) + len(o.failure.Value)
+		size = o.failure.Size()
 	}
 	for _, result := range o.results {
 		size += len(result) + resultOverhead
@@ -155,9 +151,7 @@ func (r *round) succeeded(t task, results []component.Value) outcome {
 
 func (r *round) failed(t task, verdict ledger.Verdict, cause error) outcome {
 	failure := &ledger.Failure{Component: r.shape.Name, Cause: cause.Error()}
-	if len(t.value) <= shownBytes {
-		failure.Value, _ = r.instance.Outbox.ToJSON(nil, t.value) // a malformed value is left out
-	}
+	failure.Attach(r.instance.Outbox, t.value)
 	return outcome{seq: t.seq, verdict: verdict, failure: failure}
 }
 

@@ -44,6 +44,7 @@ type world struct {
 	deliver         func(ledger.Chunk)
 	claimed, cursor uint64
 	claims          int
+	obstacle        *ledger.Obstacle
 	acks            []ledger.Ack
 	doubts          []ledger.Doubt
 	settles         []ledger.Settle
@@ -165,8 +166,8 @@ func (w *world) Submit(c ledger.Command, done func(ledger.Result, *body.Error)) 
 			return w.claim(*c.Claim)
 		case c.Ack != nil:
 			return w.ack(*c.Ack)
-		case c.Lost != nil:
-			w.losses = append(w.losses, *c.Lost)
+		case c.Counted != nil:
+			w.losses = append(w.losses, *c.Counted)
 		case c.Settle != nil:
 			w.settles = append(w.settles, *c.Settle)
 		}
@@ -181,7 +182,7 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 	if claim.Seq > w.cursor+ledger.MaxClaim {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
 	}
-	w.claimed = claim.Seq
+	w.claimed, w.obstacle = claim.Seq, claim.Obstacle
 	w.claims++
 	return nil
 }

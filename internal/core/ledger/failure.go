@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A failed value is saved as JSON up to plainBytes, unless that text, which repeats the names of
+// fields, is over plainTextBytes.
+const (
+	plainBytes     = 1 << 20
+	plainTextBytes = 8 << 20
+)
+
+// Failure is one value of the error stream.
+type Failure struct {
+	Component string          `json:"component"`
+	Cause     string          `json:"cause"`
+	Value     json.RawMessage `json:"value,omitempty"`
+	// Packed stands for a large Value, whose JSON need not fit in a record. A reader unpacks it.
+	Packed *Packed `json:"packed,omitempty"`
+}
+
+// Packed is a value in the binary form of its type.
+type Packed struct {
+	Type string `json:"type"`
+	Data []byte `json:"data"`
+}
+
+// ValueType is what a Failure needs of a value's type.
+type ValueType interface {
+	String() string
+	ToJSON(dst, data []byte) ([]byte, error)
+}
+
+// Attach gives the failure its value, from the binary form. A malformed one is left out.
+func (f *Failure) Attach(t ValueType, data []byte) {
+	if len(data) <= plainBytes {
+		if f.Value, _ = t.ToJSON(nil, data); len(f.Value) <= plainTextBytes {
+			return
+		}
+	}
+	f.Value, f.Packed = nil, &Packed{Type: t.String(), Data: data}
+}
+
+// Size is about what the failure takes in a record.
+func (f *Failure) Size() int {
+	if f.Packed != nil {
+		return len(f.Cause) + len(f.Packed.Type) + len(f.Packed.Data)*4/3
+	}
+	return len(f.Cause) + len(f.Value)
+}
+
+// Append adds the failure to packed values of the error stream.
+func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, wire.MustJSON(f)) }
+
+// appendFailures adds to the error stream, and counts each failure against its component.
+func (b *Books) appendFailures(count int, failures []byte) {
+	b.append(ErrorStream, count, failures)
+	for text := range wire.Each(failures) {
+		component, cause := blame(text)
+		if c, known := b.Graph.Index(component); known {
+			b.Accounts[c].Failed++
+		}
+		b.Failing = b.Failing.Add(Trouble{Kind: Failed, Component: component, Count: 1, Cause: clip(cause), Since: b.Time})
+	}
+}
+
+// blame reads a failure's first two fields, and not its value, which may be large.
+func blame(text []byte) (component, cause string) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	var tokens [5]json.Token
+	for i := range tokens {
+		tokens[i], _ = decoder.Token() // A malformed failure is counted without a name.
+	}
+	component, _ = tokens[2].(string)
+	cause, _ = tokens[4].(string)
+	return component, cause
+}
+
+// DroppedFailures counts the values that the error stream has let go, and that the owner has
+// neither read past nor dismissed.
+func (l *Ledger) DroppedFailures() uint64 {
+	flow := l.Flows[ErrorStream]
+	seen := max(flow.Acked, l.DismissedErrors)
+	if seen == flow.Head {
+		return 0
+	}
+	l.Expire(ErrorStream, 0)
+	gone := l.unneeded(ErrorStream)
+	if l.stocks[ErrorStream].Added > keptErrorBytes {
+		// What expired before this replica started shows only by its absence.
+		for _, oldest := range l.Read(ErrorStream, gone+1, 1, nil) {
+			gone = oldest.First - 1
+		}
+	}
+	return max(gone, seen) - seen
+}

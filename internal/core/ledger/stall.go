@@ -1,0 +1,61 @@
+package ledger
+
+import "slices"
+
+// Obstacle says why an effect's last attempt at a value failed, and that it will try again.
+type Obstacle struct {
+	Seq   uint64 `json:"seq"`
+	Cause string `json:"cause"`
+}
+
+func (b *Books) stallOf(component string) int {
+	return slices.IndexFunc(b.Stalls, func(stall Trouble) bool { return stall.Component == component })
+}
+
+// noteObstacle keeps the time of the first failure on a value, whichever hosts try it afterwards.
+func (b *Books) noteObstacle(outbox int, component string, obstacle *Obstacle) {
+	if obstacle == nil || obstacle.Seq <= b.Flows[outbox].Acked {
+		return
+	}
+	stall := Trouble{Kind: Stuck, Component: component, Count: 1, Seq: obstacle.Seq, Cause: clip(obstacle.Cause), Since: b.Time}
+	switch i := b.stallOf(component); {
+	case i < 0:
+		b.Stalls = append(b.Stalls, stall)
+	case b.Stalls[i].Seq != stall.Seq:
+		b.Stalls[i] = stall
+	case b.Stalls[i].Cause != stall.Cause:
+		b.Stalls[i].Cause = stall.Cause
+	default:
+		return
+	}
+	b.troubleEdits++
+}
+
+// clearStalls forgets those whose value is no longer waiting.
+func (b *Books) clearStalls() {
+	before := len(b.Stalls)
+	b.Stalls = slices.DeleteFunc(b.Stalls, func(stall Trouble) bool {
+		outbox := b.Graph.Outbox(stall.Component)
+		return outbox == None || stall.Seq <= b.Flows[outbox].Acked
+	})
+	b.troubleEdits += uint64(before - len(b.Stalls))
+}
+
+// giveUp passes over the value that an effect is stuck on, if the verdict says to. An attempt that
+// is under way may still succeed, so a successor must wait out its lease.
+func (b *Books) giveUp(outbox int, settle *Settle) *Rejection {
+	i := b.stallOf(settle.Component)
+	if i < 0 || settle.Verdict != Drop && settle.Verdict != Done {
+		return nil
+	}
+	flow, seq := &b.Flows[outbox], b.Stalls[i].Seq
+	switch {
+	case seq < settle.First || seq > settle.Last:
+	case seq != flow.Acked+1:
+		return reject(Invalid, "%s has yet to confirm the values before %d; try again", settle.Component, seq)
+	default:
+		flow.Leased = flow.Leased || flow.Claimed >= seq
+		flow.Acked, flow.Claimed = seq, max(flow.Claimed, seq)
+	}
+	return nil
+}
