@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"mime"
 	"net"
@@ -15,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -31,7 +31,29 @@ type endpoint struct {
 	method, contentType    string
 	headers, secretHeaders map[string]string
 	timeout                time.Duration
-	transport              *http.Transport
+	// answered is set if the component emits what the server says, and binary if it does so as bytes.
+	answered, binary bool
+	keepsConnection  bool
+	// callers holds a *caller for each place.
+	callers sync.Map
+}
+
+// caller is what an endpoint keeps between actions at one place.
+type caller struct {
+	*http.Transport
+	// No request is sent before notBefore, at the server's wish.
+	notBefore time.Time
+}
+
+func (e *endpoint) caller(site component.Site) *caller {
+	kept, ok := e.callers.Load(place(site))
+	if !ok {
+		kept, _ = e.callers.LoadOrStore(place(site), &caller{Transport: &http.Transport{
+			DisableKeepAlives: !e.keepsConnection, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, site, address) },
+		}})
+	}
+	return kept.(*caller)
 }
 
 // call is one request.
@@ -55,7 +77,9 @@ func buildHTTP(b component.Builder) component.Processor {
 
 func buildRequest(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodGet)
-	return e.declare(b, from, e.body(b, from), blank, newAnswers(b, from))
+	body, answers := e.body(b, from), newAnswers(b, from)
+	e.answered, e.binary = true, answers.reader.typ.Required().Kind() == value.KindBytes
+	return e.declare(b, from, body, blank, answers)
 }
 
 func buildNotify(b component.Builder) component.Processor {
@@ -83,11 +107,7 @@ func newEndpoint(b component.Builder, method string) *endpoint {
 	}
 	// On a kept connection, a server that has hung up cannot be told from one that took the
 	// request first, and net/http would quietly send it again.
-	e.transport = &http.Transport{
-		DisableKeepAlives: !component.Optional(b, "repeatable", false),
-		DialContext:       (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		IdleConnTimeout:   time.Minute,
-	}
+	e.keepsConnection = component.Optional(b, "repeatable", false)
 	return e
 }
 
@@ -218,25 +238,30 @@ func (e *endpoint) request(ctx context.Context, s *secrets, c call) (*http.Reque
 		}
 		request.Header.Set(name, secret)
 	}
+	request.Host = cmp.Or(request.Header.Get("Host"), request.Host) // net/http sends only this
 	return request, nil
 }
 
-// Probe checks that this host has the secrets and can reach the server. It sends no request.
+// Probe checks that this host has the secrets and can reach and trust the server. It sends no request.
 func (e *endpoint) Probe(site component.Site) error {
 	s := &secrets{site: site}
 	request, err := e.request(context.Background(), s, call{})
 	if err != nil {
 		return s.clean(err)
 	}
-	port := cmp.Or(request.URL.Port(), map[string]string{"http": "80", "https": "443"}[request.URL.Scheme])
-	conn, err := net.DialTimeout("tcp", net.JoinHostPort(request.URL.Hostname(), port), dialTimeout)
+	conn, err := reach(context.Background(), site, request.URL)
 	if err != nil {
 		return s.clean(err)
 	}
-	return conn.Close()
+	_ = conn.Close()
+	return nil
 }
 
 func (e *endpoint) act(ctx context.Context, site component.Site, action component.Action, c call) (*message, error) {
+	caller := e.caller(site)
+	if time.Now().Before(caller.notBefore) {
+		return nil, component.NotDone(fmt.Errorf("the server asked for no requests until %s", caller.notBefore.Format(time.RFC3339)))
+	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
@@ -261,7 +286,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
 
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
-	response, err := e.transport.RoundTrip(request)
+	response, err := caller.RoundTrip(request)
 	switch {
 	case err != nil && !connected:
 		return nil, cmp.Or(lapsed, component.NotDone(s.clean(err)))
@@ -269,28 +294,18 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxPayload+1))
-	if status := response.StatusCode; status/100 != 2 {
-		return nil, refusal(status, fmt.Errorf("the server answered %d %s%s", status, http.StatusText(status), s.excerpt(data)))
-	}
+	caller.notBefore = time.Now().Add(retryAfter(response))
+	data, err := e.conclude(response, s, cancel)
 	if err != nil {
-		return nil, s.clean(fmt.Errorf("the answer broke off: %w", err))
+		return nil, err
 	}
 	answer := s.message(data)
 	answer.Request = c.Request
 	return &answer, nil
 }
 
-// refusal says what a status leaves certain. A server error may come after the work is done.
-func refusal(status int, err error) error {
-	switch {
-	case status == http.StatusRequestTimeout || status == http.StatusTooManyRequests:
-		return component.NotDone(err)
-	case status >= http.StatusInternalServerError:
-		return err
-	default:
-		return component.Failed(err)
+func (e *endpoint) Release(site component.Site) {
+	if kept, ok := e.callers.LoadAndDelete(place(site)); ok {
+		kept.(*caller).CloseIdleConnections()
 	}
 }
-
-func (e *endpoint) Release(component.Site) { e.transport.CloseIdleConnections() }

@@ -106,3 +106,71 @@ func TestHTTPSendsNothingIfConnectingOutlastedTheLease(t *testing.T) {
 		equal(t, receive(t, requests), "POST /", `"last"`)
 	}
 }
+
+func TestProbeFindsAnUntrustedCertificate(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	mentions(t, newRig(t, `notify "it" { ; from = in ; url = %q ; }`, server.URL).probe(), "certificate")
+	mentions(t, newRig(t, `mqtt_in "it" { ; topic = "a" ; broker = "mqtts://%s" ; }`, server.Listener.Addr()).probe(), "certificate")
+}
+
+func TestTheStatusAloneSaysThatARequestWasCarriedOut(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch request.URL.Path {
+		case "/short":
+			w.Header().Set("Content-Length", "100")
+			_, _ = io.WriteString(w, "ok")
+		case "/endless":
+			w.(http.Flusher).Flush()
+			<-request.Context().Done()
+		default:
+			http.Redirect(w, request, "/", http.StatusSeeOther)
+		}
+	})
+	const block = `%s "it" { ; from = in ; url = %q ; url_path = [value] ; repeatable = true ; timeout = "1h" ; }`
+	r := newRig(t, block, "http", server.URL)
+	for _, path := range []string{"short", "endless", "see-other"} {
+		must(t, r.act(path))
+	}
+	r = newRig(t, block, "request", server.URL)
+	mentions(t, r.expect("short", "failed"), "was carried out")
+	mentions(t, r.expect("see-other", "failed"), "303")
+}
+
+func TestRetryAfterIsObeyed(t *testing.T) {
+	for header, want := range map[string]int32{
+		"3600": 1, "18446744073709551615": 1, "0": 3, "soon": 3, "Mon, 01 Jan 2001 01:00:00 GMT": 1, "Sun, 31 Dec 2000 23:00:00 GMT": 3,
+	} {
+		var requests atomic.Int32
+		server := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			requests.Add(1)
+			w.Header().Set("Date", "Mon, 01 Jan 2001 00:00:00 GMT")
+			w.Header().Set("Retry-After", header)
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		r := newRig(t, `notify "it" { ; from = in ; url = %q ; }`, server.URL)
+		for range 3 {
+			_ = r.expect("hello", "not done")
+		}
+		if requests.Load() != want {
+			t.Errorf("Retry-After: %s let %d requests through, want %d", header, requests.Load(), want)
+		}
+	}
+}
+
+func TestHostHeaderAndDeclaredCharset(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; charset="+strings.TrimPrefix(request.URL.Path, "/"))
+		_, _ = io.WriteString(w, request.Host+" K\xfcche")
+	})
+	const block = `request "it" { ; from = in ; url = %q ; url_path = [value] ; headers = { host = "hub" } ; type = %s ; }`
+	r := newRig(t, block, server.URL, "string")
+	must(t, r.act("ISO-8859-1"))
+	mentions(t, r.act("utf-8"), "cannot read")
+	mentions(t, r.act("unheard-of"), "cannot read")
+	equal(t, r.emitted, `"hub Küche"`)
+	r = newRig(t, block, server.URL, "bytes")
+	must(t, r.act("ISO-8859-1"))
+	equal(t, r.emitted, `"aHViIEv8Y2hl"`)
+}

@@ -71,6 +71,7 @@ func (m broker) connect(ctx context.Context, site component.Site, options *paho.
 		}
 		options.SetPassword(password)
 	}
+	options.SetCustomOpenConnectionFn(func(u *url.URL, _ paho.ClientOptions) (net.Conn, error) { return reach(ctx, site, u) })
 	client := paho.NewClient(options.AddBroker(m.url).SetUsername(m.username).SetProtocolVersion(4).
 		SetAutoReconnect(false).SetKeepAlive(keepAlive).SetConnectTimeout(dialTimeout).SetWriteTimeout(defaultTimeout))
 	if err := await(ctx, client.Connect()); err != nil {
@@ -106,8 +107,6 @@ type publisher struct {
 	// idle holds a paho.Client for each place, except while an action is using it.
 	idle sync.Map
 }
-
-func place(site component.Site) [2]string { return [2]string{site.Body(), site.Host()} }
 
 // publication is one message to publish.
 type publication struct{ Topic, Payload string }
