@@ -45,10 +45,16 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 	switch {
 	case c.Found != nil:
 		rejection = next.found(c.Found)
+	case c.Reseat != nil && c.Plan != nil:
+		if rejection = next.reseat(c.Reseat); rejection == nil {
+			rejection = b.adoptPlan(&next, term, c.Plan)
+		}
 	case c.Plan != nil:
 		rejection = b.adoptPlan(&next, term, c.Plan)
 	case c.Reseat != nil:
-		rejection = next.reseat(c.Reseat)
+		if rejection = next.reseat(c.Reseat); rejection == nil && !next.rosterHolds() {
+			rejection = reject(Invalid, "the holders change only with a new plan")
+		}
 	case c.Remove != nil:
 		rejection = next.remove(*c.Remove)
 	case c.Invite != nil:
@@ -99,7 +105,9 @@ func (b *Books) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
 		slices.ContainsFunc(plan.Hosts, func(h Host) bool { return next.Member(h.Member) == nil }) {
 		return reject(Invalid, "the plan does not fit the program and the members")
 	}
-	next.Plan = *plan
+	if next.Plan = *plan; !next.rosterHolds() {
+		return reject(Invalid, "the plan does not name the true holders")
+	}
 	if plan.Retiming != nil {
 		next.Clock, b.Time = next.Clock.after(plan), b.Time+plan.Retiming.By
 	}

@@ -5,7 +5,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// Command is any record other than a send or a step. Exactly one of its pointers is set.
+// Command is any record other than a send or a step. Exactly one of its pointers is set,
+// except that a Reseat which changes who votes comes with the Plan of the epoch that it opens.
 // Each is safe to submit twice, because an attempt can go unanswered.
 type Command struct {
 	// Prev is the hash of the continuity record before this one. The leader fills it in.
@@ -74,18 +75,19 @@ type Join struct {
 	Member Member     `json:"member"`
 }
 
-// Update replaces a member's offers, its addresses, or both.
+// Update replaces those facts about a member that are set.
 type Update struct {
-	Name   string    `json:"name"`
-	Offers *[]string `json:"offers,omitempty"`
-	Addrs  *[]string `json:"addrs,omitempty"`
+	Name     string    `json:"name"`
+	Offers   *[]string `json:"offers,omitempty"`
+	Addrs    *[]string `json:"addrs,omitempty"`
+	Declines *bool     `json:"declines,omitempty"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its seat is handed over.
 type Retire struct {
 	Name string `json:"name"`
-	// Shrink accepts that fewer than three holders remain.
-	Shrink bool `json:"shrink,omitempty"`
+	// KeepThree refuses the removal if it would leave too few members for three holders.
+	KeepThree bool `json:"keep_three,omitempty"`
 }
 
 // Deploy replaces the program. It is refused if it would discard saved data of a component

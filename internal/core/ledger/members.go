@@ -29,9 +29,6 @@ func (v *View) found(found *Found) *Rejection {
 	if rejection := v.admit(found.Founder); rejection != nil {
 		return rejection
 	}
-	if !slices.Contains(found.Founder.Offers, Storage) {
-		return reject(Invalid, "the founder of a Body must offer storage")
-	}
 	v.Members[0].Seat = FirstSeat
 	v.Holders = Holders{Voters: []uint64{FirstSeat}}
 	return nil
@@ -104,16 +101,14 @@ func (v *View) update(update *Update) *Rejection {
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}
+	if update.Declines != nil {
+		member.Declines = *update.Declines
+	}
 	if update.Offers == nil {
 		return nil
 	}
 	if rejection := checkNames(*update.Offers); rejection != nil {
 		return rejection
-	}
-	if !slices.Contains(*update.Offers, Storage) {
-		if rejection := v.checkSpared(member, false); rejection != nil {
-			return rejection
-		}
 	}
 	member.Offers = *update.Offers
 	return nil
@@ -124,15 +119,12 @@ func (v *View) retire(retire *Retire) *Rejection {
 	if member == nil {
 		return reject(Invalid, "no member is named %q", retire.Name)
 	}
-	if rejection := v.checkSpared(member, retire.Shrink); rejection != nil {
+	if rejection := v.checkSpared(member, retire.KeepThree); rejection != nil {
 		return rejection
 	}
 	member.Retiring = true
 	return nil
 }
-
-// Stores reports whether a member is meant to keep the log.
-func (m *Member) Stores() bool { return !m.Retiring && slices.Contains(m.Offers, Storage) }
 
 // Storers counts the members that are meant to keep the log.
 func (v *View) Storers() (count int) {
@@ -142,20 +134,6 @@ func (v *View) Storers() (count int) {
 		}
 	}
 	return count
-}
-
-// checkSpared refuses to give up a member's storage if the Body cannot do without it.
-func (v *View) checkSpared(member *Member, shrink bool) *Rejection {
-	switch others := v.Storers() - 1; {
-	case !member.Stores():
-		return nil
-	case others == 0:
-		return reject(Invalid, "%s is the only member that offers storage", member.Name)
-	case others == 2 && !shrink:
-		return reject(Invalid, "without %s's storage the Body would survive no loss; "+
-			"add a member that offers storage first, or remove this one and accept the shrink", member.Name)
-	}
-	return nil
 }
 
 func (v *View) remove(id MemberID) *Rejection {

@@ -52,11 +52,13 @@ type Member struct {
 	// so a disk that lost it cannot start it again from nothing.
 	Seat     uint64 `json:"seat,omitempty"`
 	SeatBoot uint64 `json:"seat_boot,omitempty"`
+	// Declines marks a member whose host does not want to keep the log.
+	Declines bool `json:"declines,omitempty"`
 	// Retiring marks a member that is removed as soon as its seat has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
 }
 
-// Storage is the capability that makes a member keep the log.
+// Storage is the capability of the members that are first choice to keep the log.
 const Storage = "storage"
 
 // Holders lists seats by role. While Outgoing is set, both it and Voters must agree.
@@ -102,6 +104,8 @@ type Plan struct {
 	Program ident.Hash `json:"program,omitzero"`
 	// Hosts are the members that were live.
 	Hosts []Host `json:"hosts"`
+	// Roster names the holders, which stay the same throughout an epoch.
+	Roster Roster `json:"roster,omitzero"`
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`
 	Refusals  []Refusal `json:"refusals,omitempty"`

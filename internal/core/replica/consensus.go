@@ -162,6 +162,7 @@ func (r *Replica) applyWaiting() {
 		r.urgent = r.urgent || r.ledger.View.Height != height
 		r.respond(request.Responses)
 	}
+	r.noteCongestion()
 }
 
 func (r *Replica) apply(entry *pb.Entry) {

@@ -59,6 +59,7 @@ type Replica struct {
 	synced uint64
 	log    log
 	writes []write
+	pace   pace
 	// witnessDue is when unsaved witnesses are written on their own, or 0.
 	witnessDue time.Duration
 

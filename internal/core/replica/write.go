@@ -11,7 +11,9 @@ import (
 
 // write is a batch on its way to the disk, with everything that must wait for it.
 type write struct {
-	began     time.Duration
+	began time.Duration
+	// outrunAt is when the others had saved its first entry without it, or 0.
+	outrunAt  time.Duration
 	count     uint64
 	then      func()
 	entries   []*pb.Entry
@@ -44,6 +46,7 @@ func (r *Replica) written(err error) {
 	}
 	defer r.guard()
 	r.synced = max(r.synced, w.count)
+	r.rate(w)
 	if w.then != nil {
 		w.then()
 	}
@@ -66,6 +69,7 @@ func (r *Replica) store(request *pb.Message) {
 	if request.Term != nil {
 		voted = request.GetTerm() != r.meta.term || request.GetVote() != r.meta.vote
 		r.meta.term, r.meta.vote, r.meta.commit = request.GetTerm(), request.GetVote(), request.GetCommit()
+		r.noteCommit(r.meta.commit)
 	}
 	switch {
 	case voted || len(request.Entries) > 0 || request.Snapshot != nil:

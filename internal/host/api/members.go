@@ -87,7 +87,7 @@ func remove(r *Request) (any, error) {
 	if err := r.Decode(&removal); err != nil {
 		return nil, err
 	}
-	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &ledger.Retire{Name: removal.Name, Shrink: removal.Shrink}}); err != nil {
+	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink}}); err != nil {
 		return nil, err
 	}
 	return done, awaitRemoval(r, removal.Name)

@@ -29,6 +29,7 @@ const (
 	Fork         Rule = "fork"          // two plans for an epoch, two records at a height, or two identities
 	EpochBack    Rule = "epoch-back"    // an epoch went back
 	WrongHost    Rule = "wrong-host"    // a delivery came from where its plan did not put the output
+	WrongHolders Rule = "wrong-holders" // an epoch had two sets of holders, or a set lacked one
 	Needs        Rule = "needs"         // a component was placed on a host that lacks what it needs
 	FalseRefusal Rule = "false-refusal" // a component was refused for a reason that is not true
 	Minority     Rule = "minority"      // a side without a majority saved something, or claimed one

@@ -188,6 +188,11 @@ var stories = []struct {
 		s.Claimed(history.Claim{Host: "all", Epoch: 5}, 0)
 		s.Claimed(history.Claim{Host: "all", Epoch: 4, Boot: 1}, 0)
 	}},
+	{"the holders change within an epoch", history.WrongHolders, func(s *story) {
+		s.Claimed(history.Claim{Host: "all", Epoch: 5, Holders: []string{"all"}}, 0)
+		s.Claimed(history.Claim{Host: "all", Epoch: 5, Holders: []string{"twin"}}, 0)
+	}},
+	{"a holder is left out", history.WrongHolders, func(s *story) { s.Claimed(history.Claim{Holders: []string{"all", "twin"}}, 0) }},
 	{"two plans share an epoch", history.Fork, func(s *story) { s.Claimed(s.plan("all"), 0); s.Claimed(s.plan("twin"), 0) }},
 	{"two records share a height", history.Fork, func(s *story) { s.Record("all", 7, "x"); s.Record("twin", 7, "y") }},
 	{"a chain is whole", none, func(s *story) { s.chain(func([]history.Link) {}) }},

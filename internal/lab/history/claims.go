@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ type Claim struct {
 	Head   string
 
 	Epoch uint64
+	// Holders are those of the epoch, and Outgoing the set that they are replacing, if any.
+	Holders, Outgoing []string
 	// Live names the members that the plan was made for.
 	Live []string
 	// Placement gives a host, and Refused a reason, by component. Both are empty if the host
@@ -38,6 +41,7 @@ type claims struct {
 	offers  map[string][]string
 	latest  map[string]progress
 	records map[uint64]string
+	holders map[uint64]string // by epoch
 	// plans holds the host of each component by position, or nothing if it was refused.
 	plans map[uint64][]string
 	// writers holds who wrote deliveries in the epochs whose plans no host has shown yet.
@@ -48,7 +52,7 @@ type progress struct{ boot, epoch uint64 }
 
 func newClaims() claims {
 	return claims{
-		offers: map[string][]string{}, latest: map[string]progress{}, records: map[uint64]string{},
+		offers: map[string][]string{}, latest: map[string]progress{}, records: map[uint64]string{}, holders: map[uint64]string{},
 		plans: map[uint64][]string{}, writers: map[uint64]map[int]string{},
 	}
 }
@@ -81,7 +85,23 @@ func (c *Checker) Claimed(claim Claim, asked time.Duration) {
 	if claim.Head != "" {
 		c.record(claim.Host, claim.Height, claim.Head)
 	}
+	c.holders(&claim)
 	c.plan(&claim)
+}
+
+func (c *Checker) holders(claim *Claim) {
+	if len(claim.Holders) == 0 {
+		return
+	}
+	if len(claim.Holders)%2 == 0 {
+		c.violate(WrongHolders, "%s lists the holders %v, which leaves one out", claim.Host, claim.Holders)
+	}
+	holders := fmt.Sprint(claim.Holders, " replacing ", claim.Outgoing)
+	if known, ok := c.claims.holders[claim.Epoch]; !ok {
+		remember(c.claims.holders, claim.Epoch, holders, keptPlans)
+	} else if known != holders {
+		c.violate(WrongHolders, "%s has holders %s in epoch %d, where another had %s", claim.Host, holders, claim.Epoch, known)
+	}
 }
 
 // Record notes that a host's continuity chain has this hash at this height.

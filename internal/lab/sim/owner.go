@@ -120,7 +120,7 @@ func (w *world) replace(old *machine) *machine {
 
 func (w *world) retire(old *machine) {
 	// A repeat is rejected if the first attempt has already had its effect.
-	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, Shrink: w.scarce}}, func(_ ledger.Result, err *body.Error) {
+	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, KeepThree: !w.scarce}}, func(_ ledger.Result, err *body.Error) {
 		if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
 			w.fail("%s cannot retire: %v", old.name, err)
 		}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Holder is one vote, and the member on whose disk it is or was.
+type Holder struct {
+	Seat   uint64   `json:"seat"`
+	Member MemberID `json:"member,omitempty"`
+	Name   string   `json:"name"`
+}
+
+// Roster names the holders of an epoch. During a change, a majority of both sets must agree.
+type Roster struct {
+	Holders  []Holder `json:"holders"`
+	Outgoing []Holder `json:"outgoing,omitempty"`
+}
+
+// Roster returns the holders of the current epoch.
+func (v *View) Roster() Roster { return v.Name(v.Needed()) }
+
+// Name lists holders in the order in which their members joined. A seat whose disk was wiped
+// votes until it is swapped out, and keeps the name that the last plan gave it.
+func (v *View) Name(holders Holders) Roster {
+	planned := slices.Concat(v.Plan.Roster.Holders, v.Plan.Roster.Outgoing)
+	name := func(seats []uint64) (named []Holder) {
+		for _, seat := range seats {
+			holder := Holder{Seat: seat, Name: "a lost disk"}
+			if i := slices.IndexFunc(planned, func(h Holder) bool { return h.Seat == seat }); i >= 0 {
+				holder = planned[i]
+			} else if member := v.MemberBySeat(seat); member != nil {
+				holder.Member, holder.Name = member.ID, member.Name
+			}
+			named = append(named, holder)
+		}
+		slices.SortStableFunc(named, func(a, b Holder) int { return cmp.Compare(a.Member, b.Member) })
+		return named
+	}
+	return Roster{Holders: name(holders.Voters), Outgoing: name(holders.Outgoing)}
+}
+
+// Names returns the names of holders, and is never nil.
+func Names(holders []Holder) []string {
+	names := make([]string, len(holders))
+	for i, holder := range holders {
+		names[i] = holder.Name
+	}
+	return names
+}
+
+// rosterHolds reports whether the plan names the true holders. Plans of format 1 name none.
+func (v *View) rosterHolds() bool {
+	named, actual := v.Plan.Roster, v.Roster()
+	return named.Holders == nil || slices.Equal(named.Holders, actual.Holders) && slices.Equal(named.Outgoing, actual.Outgoing)
+}
+
+// MayHold reports whether a member can be asked to keep the log.
+func (m *Member) MayHold() bool { return !m.Retiring && !m.Declines }
+
+// Stores reports whether a member keeps the log at all times. Others only stand in, to reach three holders.
+func (m *Member) Stores() bool { return m.MayHold() && slices.Contains(m.Offers, Storage) }
+
+// Eligible counts the members that can be asked to keep the log.
+func (v *View) Eligible() (count int) {
+	for i := range v.Members {
+		if v.Members[i].MayHold() {
+			count++
+		}
+	}
+	return count
+}
+
+// checkSpared refuses to let a member go if the Body cannot do without its disk.
+func (v *View) checkSpared(member *Member, keepThree bool) *Rejection {
+	others := v.Eligible()
+	if member.MayHold() {
+		others--
+	}
+	switch {
+	case others == 0 && v.Holders.Votes(member.Seat), others == 0 && member.MayHold():
+		return reject(Invalid, "no other member can hold the Body's data in place of %s", member.Name)
+	case others == 2 && member.MayHold() && keepThree:
+		return reject(Invalid, "without %s the Body would survive no loss; "+
+			"add a member first, or remove this one and accept the shrink", member.Name)
+	}
+	return nil
+}

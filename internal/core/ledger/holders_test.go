@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// seat admits a member without storage, and makes it a standby.
+func (r *rig) seat(name string) uint64 {
+	key := ident.Sum([]byte(name))
+	r.must(Command{Invite: &Invite{Secret: key, Expires: math.MaxInt64}})
+	r.must(Command{Join: &Join{Secret: key, Member: Member{Name: name, Key: key}}})
+	return r.reseatFor(name)
+}
+
+func (r *rig) reseatFor(name string) uint64 {
+	seat, holders := r.View.Height+1, r.View.Holders
+	holders.Learners = append(holders.Learners[:len(holders.Learners):len(holders.Learners)], seat)
+	r.must(Command{Reseat: &Reseat{Holders: holders, For: Host{Member: r.View.MemberByName(name).ID}, Seat: seat}})
+	return seat
+}
+
+func (r *rig) planFor(holders Holders) *Plan {
+	return &Plan{
+		Epoch: r.View.Plan.Epoch + 1, Term: r.term, Program: r.View.Program, Roster: r.View.Name(holders),
+		Hosts: []Host{r.host}, Placement: bytes.Repeat([]byte{1}, len(r.Graph.Nodes)),
+	}
+}
+
+func TestAnEpochHasOneSetOfHolders(t *testing.T) {
+	r := newRig(t)
+	r.must(Command{Plan: r.planFor(r.View.Holders)})
+	three := Holders{Voters: []uint64{FirstSeat, r.seat("b"), r.seat("c")}}
+	joint := Holders{Voters: three.Voters, Outgoing: []uint64{FirstSeat}}
+	for what, c := range map[string]Command{
+		"a change without a plan":        {Reseat: &Reseat{Holders: joint}},
+		"a plan without its change":      {Plan: r.planFor(joint)},
+		"a change with another's roster": {Reseat: &Reseat{Holders: joint}, Plan: r.planFor(three)},
+	} {
+		if _, rejection := r.command(c); rejection == nil {
+			t.Fatalf("%s was accepted", what)
+		}
+	}
+	r.must(Command{Reseat: &Reseat{Holders: joint}, Plan: r.planFor(joint)})
+	r.must(Command{Reseat: &Reseat{Holders: three}})
+	want(t, Names(r.View.Roster().Outgoing), "a")
+	r.must(Command{Reseat: &Reseat{Confirms: true}, Plan: r.planFor(three)})
+	want(t, Names(r.View.Roster().Outgoing))
+
+	r.reseatFor("b") // as after a wipe
+	want(t, Names(r.View.Roster().Holders), "a", "b", "c")
+}
+
+func TestAMemberIsKeptWhileItsDiskIsNeeded(t *testing.T) {
+	r := newRig(t)
+	r.seat("b")
+	r.seat("c")
+	if _, rejection := r.command(Command{Retire: &Retire{Name: "c", KeepThree: true}}); rejection == nil {
+		t.Error("one of three members was removed unasked")
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		r.must(Command{Update: &Update{Name: name, Declines: new(true)}})
+	}
+	r.must(Command{Retire: &Retire{Name: "c", KeepThree: true}})
+	if _, rejection := r.command(Command{Retire: &Retire{Name: "a"}}); rejection == nil {
+		t.Error("the only holder was removed, with nobody to take its place")
+	}
+}

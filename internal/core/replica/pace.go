@@ -1,0 +1,68 @@
+package replica
+
+import "time"
+
+const (
+	// A write that keeps the Body waiting for noticeable counts against the disk.
+	noticeable = 20 * time.Millisecond
+	// A disk is slow once such writes outnumber the others by slowWrites, over at least slowSpell.
+	slowWrites = 8
+	slowSpell  = 2 * time.Second
+)
+
+// pace judges the disk by what it costs the Body. A leader applies only what it has synced itself,
+// so if the followers commit an entry long before that, any of them would lead faster. Disks that
+// are all slow, or all busy, outrun none of each other, and nothing moves.
+type pace struct {
+	strikes int
+	since   time.Duration
+	slow    bool
+	// congestedAt is when applying began to wait for the state store, or 0.
+	congestedAt time.Duration
+}
+
+// Slow reports whether this disk held the Body up while it led, and has not been quick since.
+func (r *Replica) Slow() bool { return r.pace.slow }
+
+// Clogged reports for how long applying has been waiting for the state store.
+func (r *Replica) Clogged(now time.Duration) time.Duration {
+	if r.pace.congestedAt == 0 {
+		return 0
+	}
+	return now - r.pace.congestedAt
+}
+
+func (r *Replica) noteCongestion() {
+	if !r.Congested() {
+		r.pace.congestedAt = 0
+	} else if r.pace.congestedAt == 0 {
+		r.pace.congestedAt = r.Owner.Now()
+	}
+}
+
+// noteCommit marks the writes whose entries a majority has saved without this disk.
+func (r *Replica) noteCommit(commit uint64) {
+	for i := range r.writes {
+		if w := &r.writes[i]; r.leading != 0 && w.outrunAt == 0 && len(w.entries) > 0 && w.entries[0].GetIndex() <= commit {
+			w.outrunAt = r.Owner.Now()
+		}
+	}
+}
+
+// rate takes a finished write. A follower cannot tell what its disk costs, only that it is quick again.
+func (r *Replica) rate(w write) {
+	if len(w.entries) == 0 {
+		return
+	}
+	now, p := r.Owner.Now(), &r.pace
+	late := w.outrunAt != 0 && now-w.outrunAt >= max(noticeable, (now-w.began)/2)
+	if p.strikes == 0 {
+		p.since = now
+	}
+	if late || p.slow && now-w.began >= noticeable {
+		p.strikes = min(p.strikes+1, slowWrites)
+	} else {
+		p.strikes = max(p.strikes-1, 0)
+	}
+	p.slow = p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= slowSpell)
+}
