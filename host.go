@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/node"
 )
@@ -70,11 +71,27 @@ func (h *Host) Connect(body string) (*Client, error) {
 // Addr is where the host can be dialled from its own machine.
 func (h *Host) Addr() string { return h.node.Local() }
 
-// SetSecret stores a secret for the sources and effects that run on this host.
-func (h *Host) SetSecret(name, value string) error { return host.SetSecret(h.node.Dir(), name, value) }
+// Premises is what a host keeps for one Body: its secrets, its folders and its Allowance.
+type Premises = host.Premises
 
-// SetFolders says which folders programs may use on this host.
-func (h *Host) SetFolders(paths ...string) error { return host.SetFolders(h.node.Dir(), paths) }
+// Allowance is what one Body may use on one host.
+type Allowance = allow.Allowance
+
+// Provide runs f on what the host keeps for a Body, which may be empty if the host has only one.
+// The Body then follows any change.
+func (h *Host) Provide(body string, f func(Premises) error) error {
+	return api.OnPremises(h.node.Host, body, f)
+}
+
+// SetSecret stores a secret for the sources and effects of the host's only Body.
+func (h *Host) SetSecret(name, value string) error {
+	return h.Provide("", func(p Premises) error { return p.SetSecret(name, value) })
+}
+
+// SetFolders says which folders the host's only Body may use.
+func (h *Host) SetFolders(paths ...string) error {
+	return h.Provide("", func(p Premises) error { return p.SetFolders(paths) })
+}
 
 // Leave hands leadership and work to other members, as before the device sleeps. It returns once
 // they have taken over, or when ctx ends.

@@ -2,6 +2,7 @@ package component
 
 import (
 	"context"
+	"net"
 	"time"
 )
 
@@ -84,6 +85,10 @@ type Site interface {
 	Secret(name string) (string, error)
 	// Path resolves a program's file name inside the folders that the host's owner offered.
 	Path(name string) (string, error)
+	// Dial opens a TCP connection to host:port, if the host's owner lets the Body reach it.
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	// Command fails unless the host's owner lets the Body run a command that starts with argv.
+	Command(argv []string) error
 }
 
 // Source brings readings from a device into the Body. It runs on one host at a time.

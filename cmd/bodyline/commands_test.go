@@ -169,7 +169,8 @@ func TestReportsAndSettings(t *testing.T) {
 	expect(t, 0, offered, "", "folder", "add", offered, "--dir", dir)
 	expect(t, 0, `"folders":[]`, "", "folder", "remove", offered, "--dir", dir, "--json")
 
-	second := fetch[bodyline.Membership](t, "init", "--dir", dir, "--name", "one")
+	expect(t, 1, "already belongs to Body", "", "init", "--dir", dir)
+	second := fetch[bodyline.Membership](t, "init", "--another", "--dir", dir, "--name", "one")
 	expect(t, 1, "--body", "", "status", "--dir", dir)
 	expect(t, 0, second.Body, "", "status", "--dir", dir, "--body", second.Body[:8], "--json")
 	if host.stop() != 0 {

@@ -59,7 +59,7 @@ func TestNothingIsOpenByDefault(t *testing.T) {
 	t.Parallel()
 	dir, _ := alone(t)
 	watch, use, owner := issue(t, dir, "watch"), issue(t, dir, "use"), issue(t, dir, "owner")
-	other := fetch[bodyline.Membership](t, "init", "--dir", dir, "--name", "one")
+	other := fetch[bodyline.Membership](t, "init", "--another", "--dir", dir, "--name", "one")
 	private, err := transport.NewPrivateKey()
 	must(t, err)
 	certificate, _, err := transport.Certificate(private)

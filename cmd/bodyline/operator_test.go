@@ -54,7 +54,7 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 	awaitHealth(t, dir, 0, "2 of 2 connected")
 	few := scrape(t, dir)
 	for range 5 {
-		succeed(t, "init", "--dir", dir, "--name", "alone")
+		succeed(t, "init", "--another", "--dir", dir, "--name", "alone")
 	}
 	eventually(t, "six Bodies", func() bool { return scrape(t, dir)["bodyline_bodies_fragile"] == 5 })
 	if many := scrape(t, dir); len(many) != len(few) || many["bodyline_bodies"] != 6 || many["bodyline_store_syncs_total"] <= few["bodyline_store_syncs_total"] {

@@ -90,7 +90,7 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 		return err
 	}
 	if identity, err := client.Inspect(dir); err == nil && len(identity.Views) > 1 {
-		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s", len(identity.Views), membership.Body)
+		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s. Each may use only what `bodyline allow` lists for it.", len(identity.Views), membership.Body)
 	}
 	return a.say(membership, "%s Body %.12s as %s, offering %s.%s", verb, membership.Body, membership.Name, list(membership.Offers), next)
 }
@@ -115,11 +115,19 @@ func shellWord(word string) string {
 
 func (a *app) found() *cobra.Command {
 	var e enrolling
+	var another bool
 	cmd := &cobra.Command{
 		Use: "init", Short: "Found a Body with this host as its first member", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := e.settle(true); err != nil {
 				return err
+			}
+			if identity, err := client.Inspect(a.folderGiven()); err == nil && !another {
+				for _, view := range identity.Views {
+					if view.MemberByKey(identity.Key) != nil {
+						return fmt.Errorf("this host already belongs to Body %s; start it with `bodyline run`, or found one more with --another", view.Body.Short())
+					}
+				}
 			}
 			ctx, cancel := a.bounded(cmd.Context())
 			defer cancel()
@@ -128,6 +136,7 @@ func (a *app) found() *cobra.Command {
 				func(h *host.Host) (*protocol.Membership, error) { return api.Found(h, e.Enrolment) })
 		},
 	}
+	cmd.Flags().BoolVar(&another, "another", false, "found a Body although this host already belongs to one")
 	e.flags(cmd)
 	return cmd
 }

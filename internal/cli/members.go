@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 func (a *app) invite() *cobra.Command {
@@ -75,16 +76,25 @@ func (a *app) offer() *cobra.Command {
 			} else if i < 0 {
 				return fmt.Errorf("no member is named %q", name)
 			}
-			offer := protocol.Offer{Name: status.Members[i].Name, Offers: status.Members[i].Offers}
+			before := status.Members[i].Offers
+			offer := protocol.Offer{Name: status.Members[i].Name, Offers: before}
+			named := tidy(slices.Concat(add, drop, strings.Split(strings.Join(args, ","), ",")))
 			if len(args) > 0 {
 				offer.Offers = strings.Split(args[0], ",")
 			}
 			drop = tidy(drop)
 			offer.Offers = slices.DeleteFunc(tidy(append(offer.Offers, add...)), func(o string) bool { return slices.Contains(drop, o) })
-			if len(args)+len(add)+len(drop) > 0 {
-				if err := c.Offer(ctx, offer.Name, offer.Offers); err != nil {
-					return err
-				}
+			switch {
+			case len(args)+len(add)+len(drop) == 0:
+			case a.addr == "" && status.Members[i].Key == c.HomeKey():
+				err = a.offerHere(ctx, c, offer, named, before)
+			case slices.Contains(offer.Offers, allow.Exec) && !slices.Contains(before, allow.Exec):
+				err = fmt.Errorf("only the operator of %s can offer exec: run this there, with its folder", offer.Name)
+			default:
+				err = c.Offer(ctx, offer.Name, offer.Offers)
+			}
+			if err != nil {
+				return err
 			}
 			return a.say(offer, "%s offers %s.", offer.Name, list(offer.Offers))
 		}),

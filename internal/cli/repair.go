@@ -15,6 +15,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
@@ -203,6 +204,7 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
+	open := h.Body(old.Body).Allowance().Open
 	var membership *protocol.Membership
 	err = writeFile(filepath.Join(h.Dir(), old.Body.Short()+".backup"), 0o600, func(w io.Writer) error { return backup.Write(w, image) })
 	if err == nil {
@@ -210,6 +212,13 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment) (*pro
 	}
 	image.Close()
 	if err != nil {
+		return nil, err
+	}
+	var heir ident.Body
+	if err := heir.UnmarshalText([]byte(membership.Body)); err != nil {
+		return nil, err
+	}
+	if err := h.Bequeath(old.Body, heir, open); err != nil {
 		return nil, err
 	}
 	return membership, h.Forget(old.Body)

@@ -67,16 +67,10 @@ func parseSetting(args []string) (change protocol.SettingsChange, err error) {
 	return change, nil
 }
 
-// inFolder runs f on this host's folder, whether or not the host is running.
-func (a *app) inFolder(f func(dir string, args []string) error) action {
-	return func(_ *cobra.Command, args []string) error {
-		if a.addr != "" {
-			return usagef("this works only on the host's own machine, with --dir")
-		}
-		if _, err := client.Inspect(a.hostFolder()); err != nil {
-			return err
-		}
-		return f(a.hostFolder(), args)
+// inFolder makes a command of a function of the Body's premises on this host.
+func (a *app) inFolder(f func(p host.Premises, args []string) error) action {
+	return func(cmd *cobra.Command, args []string) error {
+		return a.onPremises(cmd.Context(), func(p host.Premises, _ []string) error { return f(p, args) })
 	}
 }
 
@@ -92,13 +86,13 @@ func (a *app) printNames(key string, names []string, err error) error {
 }
 
 func (a *app) secret() *cobra.Command {
-	return family("secret", "Keep passwords and keys on this host, out of programs and history",
+	return family("secret", "Keep a Body's passwords and keys on this host, out of programs and history",
 		&cobra.Command{
 			Use: "set NAME", Short: "Store a secret, read from standard input", Args: takes(1, 1),
-			RunE: a.inFolder(func(dir string, args []string) error {
+			RunE: a.inFolder(func(p host.Premises, args []string) error {
 				secret, err := readSecret(args[0])
 				if err == nil {
-					err = host.SetSecret(dir, args[0], secret)
+					err = p.SetSecret(args[0], secret)
 				}
 				if err != nil {
 					return err
@@ -108,8 +102,8 @@ func (a *app) secret() *cobra.Command {
 		},
 		&cobra.Command{
 			Use: "remove NAME", Short: "Delete a secret", Args: takes(1, 1),
-			RunE: a.inFolder(func(dir string, args []string) error {
-				if err := host.RemoveSecret(dir, args[0]); err != nil {
+			RunE: a.inFolder(func(p host.Premises, args []string) error {
+				if err := p.RemoveSecret(args[0]); err != nil {
 					return err
 				}
 				return a.say(map[string]string{"removed": args[0]}, "Removed %s.", args[0])
@@ -117,8 +111,8 @@ func (a *app) secret() *cobra.Command {
 		},
 		&cobra.Command{
 			Use: "list", Short: "List the secrets' names", Args: takes(0, 0),
-			RunE: a.inFolder(func(dir string, _ []string) error {
-				names, err := host.Secrets(dir)
+			RunE: a.inFolder(func(p host.Premises, _ []string) error {
+				names, err := p.Secrets()
 				return a.printNames("secrets", names, err)
 			}),
 		})
@@ -146,8 +140,8 @@ func readSecret(name string) (string, error) {
 
 func (a *app) folder() *cobra.Command {
 	edit := func(change func(offered []string, path string) ([]string, error)) action {
-		return a.inFolder(func(dir string, args []string) error {
-			offered, err := host.Folders(dir)
+		return a.inFolder(func(p host.Premises, args []string) error {
+			offered, err := p.Folders()
 			if err != nil || len(args) == 0 {
 				return a.printNames("folders", offered, err)
 			}
@@ -158,10 +152,10 @@ func (a *app) folder() *cobra.Command {
 			if offered, err = change(offered, path); err != nil {
 				return err
 			}
-			return a.printNames("folders", offered, host.SetFolders(dir, offered))
+			return a.printNames("folders", offered, p.SetFolders(offered))
 		})
 	}
-	return family("folder", "Say which folders programs may use on this host",
+	return family("folder", "Say which folders and devices a Body may use on this host",
 		&cobra.Command{
 			Use: "add PATH", Short: "Offer a folder, or a single file", Args: takes(1, 1),
 			RunE: edit(func(offered []string, path string) ([]string, error) {

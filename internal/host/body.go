@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 // ErrStopped means that a Body's member is not running, or stopped before it could do as asked.
@@ -27,6 +29,8 @@ type Body struct {
 	logger *slog.Logger
 	// admission is empty on the Body's founder.
 	admission admission.Chain
+	allowance atomic.Pointer[allow.Allowance]
+	reviewing sync.Mutex
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -58,6 +62,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 	}
 	b.ctx, b.cancel = context.WithCancel(h.ctx)
 	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})
+	b.Review()
 	b.frozen.Store(h.lab != nil && h.lab.stops(b.id))
 	return b
 }

@@ -54,14 +54,14 @@ func (l *Life) declare() {
 	found := h.surroundings.Load()
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
-		Unable: l.unable, Leaving: l.leaving,
+		Unable: l.unable, Leaving: l.leaving, Withdrawn: l.forbidden(),
 	}
 	switch {
 	case l.mount == nil:
 	case l.mount.store == nil:
-		condition.Withdrawn = map[string]string{ledger.Storage: l.mount.reason}
+		condition.Withdrawn[ledger.Storage] = l.mount.reason
 	case found.noRoom != "":
-		condition.Withdrawn = map[string]string{ledger.Storage: found.noRoom}
+		condition.Withdrawn[ledger.Storage] = found.noRoom
 	}
 	l.member.SetCondition(condition)
 }

@@ -21,10 +21,14 @@ const (
 	identityFolder = "identity"
 
 	// These are inside identityFolder.
-	keyFile       = "key.pem"
-	settingsFile  = "host.json"
+	keyFile        = "key.pem"
+	settingsFile   = "host.json"
+	bodiesFolder   = "bodies"
+	premisesFolder = "premises"
+
+	// These are inside each Body's folder in premisesFolder.
+	allowanceFile = "allowed.json"
 	foldersFile   = "folders.json"
-	bodiesFolder  = "bodies"
 	secretsFolder = "secrets"
 )
 

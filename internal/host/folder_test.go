@@ -51,9 +51,9 @@ func TestAHostThatLosesItsPortSaysSo(t *testing.T) {
 
 func TestTheIdentityIsPrivate(t *testing.T) {
 	h := open(t, testOptions(t, "host"))
-	_, err := h.Init("host", storageOnly)
+	b, err := h.Init("host", storageOnly)
 	must(t, err)
-	must(t, SetSecret(h.Dir(), "password", "x"))
+	must(t, b.Premises().SetSecret("password", "x"))
 	must(t, filepath.Walk(filepath.Join(h.Dir(), identityFolder), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
@@ -116,15 +116,19 @@ func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {
 	}
 }
 
+func premises(dir string) Premises {
+	return Premises{host: dir, dir: filepath.Join(dir, identityFolder)}
+}
+
 func TestSecrets(t *testing.T) {
 	dir := t.TempDir()
-	must(t, SetSecret(dir, "пароль", " a\nb "))
-	names, err := Secrets(dir)
+	must(t, premises(dir).SetSecret("пароль", " a\nb "))
+	names, err := premises(dir).Secrets()
 	must(t, err)
 	if value, err := premises(dir).Secret("пароль"); value != " a\nb " || !slices.Equal(names, []string{"пароль"}) {
 		t.Fatalf("got %q, %v among %v", value, err, names)
 	}
-	must(t, RemoveSecret(dir, "пароль"))
+	must(t, premises(dir).RemoveSecret("пароль"))
 	for name, want := range map[string]string{"пароль": "no secret named", "../key.pem": "cannot name", "": "cannot name"} {
 		if _, err := premises(dir).Secret(name); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("secret %q gave %v", name, err)
@@ -142,7 +146,7 @@ func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 	if _, err := premises(dir).Path("log"); err == nil {
 		t.Fatal("a path was allowed with no folder offered")
 	}
-	must(t, SetFolders(dir, []string{offered}))
+	must(t, premises(dir).SetFolders([]string{offered}))
 	must(t, os.Symlink(root, filepath.Join(offered, "out")))
 	must(t, os.Symlink(filepath.Join(root, "absent"), filepath.Join(offered, "dangling")))
 	for name, want := range map[string]string{
@@ -152,6 +156,7 @@ func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 		"../log":                      "",
 		offered + "2/log":             "",
 		"out/log":                     "",
+		"host/0123.backup":            "",
 		"dangling":                    "",
 		"host/identity/folders.json":  "",
 		"host/identity/secrets/plant": "",

@@ -78,7 +78,7 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
 	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
 	must(t, err)
-	b, err := h.Add(through.View(), admitted)
+	b, err := h.Add(through.View(), admitted, offers)
 	must(t, err)
 	return b
 }

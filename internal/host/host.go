@@ -80,7 +80,8 @@ type Host struct {
 	abort  func() error
 
 	// joining has a lock for each first byte of a Body's id.
-	joining [256]sync.Mutex
+	joining   [256]sync.Mutex
+	enrolling sync.Mutex
 
 	mu      sync.Mutex
 	bodies  map[ident.Body]*Body
@@ -127,6 +128,9 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 		return nil, nil, err
 	}
 	if memberships, err = h.identity.memberships(); err != nil {
+		return nil, nil, err
+	}
+	if err := h.identity.furnish(memberships); err != nil {
 		return nil, nil, err
 	}
 	settings := h.identity.settings.with(h.options.Listen, h.options.Advertise)

@@ -178,7 +178,7 @@ func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
 	t.Parallel()
 	hosts, folder := runHosts(t, 3), t.TempDir()
 	for _, h := range hosts {
-		must(t, SetFolders(h.Dir(), []string{folder}))
+		must(t, h.identity.premises(ident.Body{}).SetFolders([]string{folder}))
 	}
 	bodies := form(t, hosts)
 	for _, h := range hosts {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
@@ -28,18 +29,19 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	}
 	m := membership{Share: rand.Uint64()}
 	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	var b *Body
 	if m.View, err = body.Found(store.Share(m.Share), founder, rand.Uint64(), h.wall(), ancestor); err == nil {
-		err = h.identity.save(m)
+		b, err = h.enrol(m, offers)
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Drop(m.Share))
 	}
-	return h.adopt(m), nil
+	return b, nil
 }
 
 // Add makes the host a member of a Body that has let it join. If the host had been removed from
 // that Body, it starts afresh.
-func (h *Host) Add(view *ledger.View, admitted admission.Chain) (*Body, error) {
+func (h *Host) Add(view *ledger.View, admitted admission.Chain, offers []string) (*Body, error) {
 	self := view.MemberByKey(h.Key())
 	if self == nil {
 		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
@@ -52,15 +54,15 @@ func (h *Host) Add(view *ledger.View, admitted admission.Chain) (*Body, error) {
 		if known := b.View(); known.Height >= view.Height || known.Member(self.ID) != nil {
 			return b, nil
 		}
+		// Anyone can write an invite that names a Body of this host, and must not displace it so.
+		if known := b.View(); known.MemberByKey(h.Key()) != nil && admitted.Verify(known, h.Key()) != nil {
+			return nil, fmt.Errorf("this host is a member of Body %s, and knows nobody who let it in again; join from a new folder", view.Body.Short())
+		}
 		if err := h.forget(b); err != nil {
 			return nil, err
 		}
 	}
-	m := membership{View: view, Share: rand.Uint64(), Admission: admitted}
-	if err := h.identity.save(m); err != nil {
-		return nil, err
-	}
-	return h.adopt(m), nil
+	return h.enrol(membership{View: view, Share: rand.Uint64(), Admission: admitted}, offers)
 }
 
 // holdMembership keeps others from adding or forgetting a Body until release. It holds up few other
@@ -112,7 +114,10 @@ func (h *Host) Forget(id ident.Body) error {
 	if b == nil {
 		return errNotJoined(id)
 	}
-	return h.forget(b)
+	if err := h.forget(b); err != nil {
+		return err
+	}
+	return os.RemoveAll(b.Premises().dir)
 }
 
 func (h *Host) forget(b *Body) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type Life struct {
 	edges    *edge.Edges
 	channels map[ident.Key]*transport.Channel
 	peers    map[ident.Key][]string
+	offers   []string
 	changed  bool
 	unable   map[string]string
 	leaving  bool
@@ -153,7 +155,7 @@ func (l *Life) begin() {
 	l.member, self, l.leaving = member, member.Self(), h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
-		Premises: premises(h.options.Dir), Extra: h.options.Registry.Offers(),
+		Premises: l.body.Premises(), Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()
@@ -215,6 +217,10 @@ func (l *Life) catchUp() {
 		for key := range l.channels {
 			l.member.PeerUp(key)
 		}
+	}
+	if offers := offersOf(view, h.Key()); !slices.Equal(offers, l.offers) {
+		l.offers = offers
+		l.declare()
 	}
 	l.edges.Changed()
 }

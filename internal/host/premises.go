@@ -9,27 +9,33 @@ import (
 	"regexp"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// premises is a host's folder, as the secrets and folders that its owner has made available.
-// They are read at each use, so a running host needs no telling when they change.
-type premises string
+// Premises is what a host's operator has made available to one Body: secrets, folders and an
+// allowance. They are read at each use.
+type Premises struct {
+	// host is the host's folder, and dir the one inside it that holds the premises.
+	host, dir string
+	body      ident.Body
+}
 
 const maxSecretBytes = 64 << 10
 
 // The length is checked apart: as part of the pattern it costs every process 2.5 MiB.
 var secretName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]*$`)
 
-func secretPath(dir, name string) (string, error) {
+func (p Premises) secretPath(name string) (string, error) {
 	if !secretName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("%q cannot name a secret: use up to 64 letters, digits, '_', '-' and '.'", name)
 	}
-	return filepath.Join(dir, identityFolder, secretsFolder, name), nil
+	return filepath.Join(p.dir, secretsFolder, name), nil
 }
 
-// SetSecret stores a secret for the sources and effects that run on the host in dir.
-func SetSecret(dir, name, value string) error {
-	path, err := secretPath(dir, name)
+// SetSecret stores a secret for the Body's sources and effects.
+func (p Premises) SetSecret(name, value string) error {
+	path, err := p.secretPath(name)
 	if err != nil {
 		return err
 	}
@@ -40,8 +46,8 @@ func SetSecret(dir, name, value string) error {
 }
 
 // RemoveSecret deletes a secret.
-func RemoveSecret(dir, name string) error {
-	path, err := secretPath(dir, name)
+func (p Premises) RemoveSecret(name string) error {
+	path, err := p.secretPath(name)
 	if err != nil {
 		return err
 	}
@@ -49,8 +55,8 @@ func RemoveSecret(dir, name string) error {
 }
 
 // Secrets returns the names of the stored secrets, in order.
-func Secrets(dir string) ([]string, error) {
-	entries, err := os.ReadDir(filepath.Join(dir, identityFolder, secretsFolder))
+func (p Premises) Secrets() ([]string, error) {
+	entries, err := os.ReadDir(filepath.Join(p.dir, secretsFolder))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -63,8 +69,9 @@ func Secrets(dir string) ([]string, error) {
 	return names, nil
 }
 
-func (p premises) Secret(name string) (string, error) {
-	path, err := secretPath(string(p), name)
+// Secret returns a stored secret.
+func (p Premises) Secret(name string) (string, error) {
+	path, err := p.secretPath(name)
 	if err != nil {
 		return "", err
 	}
@@ -79,8 +86,8 @@ func explainNoSecret(name string, err error) error {
 	return err
 }
 
-// SetFolders says which folders, or single files, programs may use on the host in dir.
-func SetFolders(dir string, paths []string) error {
+// SetFolders says which folders, or single files, the Body may use.
+func (p Premises) SetFolders(paths []string) error {
 	absolute := []string{}
 	for _, path := range paths {
 		if _, err := os.Stat(path); err != nil {
@@ -94,13 +101,13 @@ func SetFolders(dir string, paths []string) error {
 			absolute = append(absolute, path)
 		}
 	}
-	return writeJSON(filepath.Join(dir, identityFolder, foldersFile), absolute)
+	return writeJSON(filepath.Join(p.dir, foldersFile), absolute)
 }
 
 // Folders returns what SetFolders stored.
-func Folders(dir string) ([]string, error) {
+func (p Premises) Folders() ([]string, error) {
 	var paths []string
-	err := readJSON(filepath.Join(dir, identityFolder, foldersFile), &paths)
+	err := readJSON(filepath.Join(p.dir, foldersFile), &paths)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -110,8 +117,8 @@ func Folders(dir string) ([]string, error) {
 // Path resolves a program's file name, which need not exist yet. A relative one is taken to be in
 // the first offered folder. Links are followed before the check, and the host's own files are
 // out of bounds even inside an offered folder.
-func (p premises) Path(name string) (string, error) {
-	folders, err := Folders(string(p))
+func (p Premises) Path(name string) (string, error) {
+	folders, err := p.Folders()
 	if err != nil {
 		return "", err
 	}
@@ -126,9 +133,11 @@ func (p premises) Path(name string) (string, error) {
 		return "", fmt.Errorf("cannot use %q: %w", name, err)
 	}
 	own := []string{
-		filepath.Join(string(p), identityFolder), filepath.Join(string(p), dataFolder), filepath.Join(string(p), lockFile),
+		filepath.Join(p.host, identityFolder), filepath.Join(p.host, dataFolder), filepath.Join(p.host, lockFile),
 	}
-	if inside(own, path) || !inside(folders, path) {
+	// Recovery from a survivor leaves the old Body's data there.
+	salvaged := filepath.Ext(path) == ".backup" && inside([]string{p.host}, path)
+	if salvaged || inside(own, path) || !inside(folders, path) {
 		return "", fmt.Errorf("cannot use %q: it is outside the folders that this host offers", name)
 	}
 	return path, nil

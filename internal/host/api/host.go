@@ -49,21 +49,8 @@ func (s *Server) routeHost() {
 		defer file.Close()
 		return Recover(h, r.Enrolment, file)
 	}))
-
-	s.HandleHost("GET /v1/host/secrets", func(*Request) (any, error) { return listed(host.Secrets(h.Dir())) })
-	s.HandleHost("POST /v1/host/secrets", taking(func(_ context.Context, secret protocol.Secret) (any, error) {
-		return done, host.SetSecret(h.Dir(), secret.Name, secret.Value)
-	}))
-	s.HandleHost("DELETE /v1/host/secrets/{name}", func(r *Request) (any, error) {
-		return done, host.RemoveSecret(h.Dir(), r.PathValue("name"))
-	})
-	s.HandleHost("GET /v1/host/folders", func(*Request) (any, error) { return listed(host.Folders(h.Dir())) })
-	s.HandleHost("PUT /v1/host/folders", taking(func(_ context.Context, paths []string) (any, error) {
-		return done, host.SetFolders(h.Dir(), paths)
-	}))
+	s.routePremises()
 }
-
-func listed(names []string, err error) (any, error) { return append([]string{}, names...), err }
 
 // Memberships lists the Bodies that a host has joined.
 func Memberships(h *host.Host) []*protocol.Membership {
@@ -111,6 +98,6 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	_, err = h.Add(&welcome.View, welcome.Admission)
+	_, err = h.Add(&welcome.View, welcome.Admission, enrolment.Offers)
 	return Membership(&welcome.View, h.Key()), err
 }

@@ -7,6 +7,7 @@ package edge
 import (
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -61,6 +62,10 @@ type Reading struct {
 type Premises interface {
 	Secret(name string) (string, error)
 	Path(name string) (string, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Command(argv []string) error
+	// Offers fails unless the Body may use a capability on this host.
+	Offers(capability string) error
 }
 
 // Config is what Edges run on.

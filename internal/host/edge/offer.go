@@ -55,11 +55,47 @@ func (e *Edges) reviewOffers() {
 			e.offers[o.name] = o
 			continue
 		}
-		o := &offer{name: placed.Name, config: placed.Config, prober: proberOf(instance)}
+		o := &offer{name: placed.Name, config: placed.Config, prober: e.guard(placed.Needs, proberOf(instance))}
 		e.offers[o.name] = o
 		e.suspect(o.name)
 	}
 	e.publish()
+}
+
+// guarded is a Prober that first asks whether the operator offers what a component needs.
+type guarded struct {
+	premises Premises
+	needs    []string
+	then     component.Prober
+}
+
+func (e *Edges) guard(needs []string, then component.Prober) component.Prober {
+	if e.Premises == nil || len(needs) == 0 {
+		return then
+	}
+	return guarded{e.Premises, needs, then}
+}
+
+func (g guarded) Probe(site component.Site) error {
+	for _, need := range g.needs {
+		if err := g.premises.Offers(need); err != nil {
+			return err
+		}
+	}
+	if g.then == nil {
+		return nil
+	}
+	return g.then.Probe(site)
+}
+
+// Reprobe probes everything again, after a change to the Premises. What runs goes on meanwhile.
+func (e *Edges) Reprobe() {
+	for _, name := range slices.Sorted(maps.Keys(e.offers)) {
+		if o := *e.offers[name]; o.prober != nil && !e.stopped {
+			e.offers[name] = &o // which voids any probe under way
+			e.probe(&o)
+		}
+	}
 }
 
 func proberOf(instance *component.Instance) component.Prober {

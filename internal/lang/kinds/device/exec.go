@@ -61,6 +61,9 @@ func (c *command) Probe(site component.Site) error {
 
 // prepare returns the command, set to end with all its children when ctx does.
 func (c *command) prepare(ctx context.Context, s *secrets, args ...string) (*exec.Cmd, error) {
+	if err := s.site.Command(c.argv); err != nil {
+		return nil, err
+	}
 	cmd := exec.CommandContext(ctx, c.argv[0], slices.Concat(c.argv[1:], args)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,6 +64,12 @@ func (r *rig) Host() string      { return "pi" }
 func (r *rig) Component() string { return "it" }
 
 func (r *rig) Path(name string) (string, error) { return filepath.Join(r.folder, name), nil }
+
+func (r *rig) Command([]string) error { return nil }
+
+func (r *rig) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
 
 func (r *rig) Secret(name string) (string, error) {
 	if secret, ok := r.secrets[name]; ok {

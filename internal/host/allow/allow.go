@@ -1,0 +1,68 @@
+// Package allow says what a host's operator lets one Body use there. It only judges; the host
+// stores and enforces. The reasons are in journal/shared-host.md.
+package allow
+
+import "slices"
+
+// Exec is the capability to run commands as the host's user. Only the operator ever grants it.
+const Exec = "exec"
+
+// Any, as a network rule or as the one word of a command, matches all.
+const Any = "any"
+
+// maxNoted bounds each list that an open Allowance adds to by itself.
+const maxNoted = 256
+
+// Allowance is what one Body may use on one host, beside the secrets and folders kept for it.
+// The zero Allowance permits nothing.
+type Allowance struct {
+	// Open is set for a host's first Body, until a second joins or the operator denies something.
+	// Meanwhile the Body may use anything but Exec, and what it uses is added to the lists.
+	Open         bool     `json:"open,omitempty"`
+	Capabilities []string `json:"capabilities"`
+	// Commands holds the words with which a command may start.
+	Commands [][]string `json:"commands"`
+	// Network holds rules as CheckRule takes them.
+	Network []string `json:"network"`
+	// MemoryBytes and DiskBytes are the Body's shares of the host. Zero means no bound of its own.
+	MemoryBytes int64 `json:"memory_bytes,omitempty"`
+	DiskBytes   int64 `json:"disk_bytes,omitempty"`
+}
+
+// Offers reports whether the Body may count on a capability.
+func (a *Allowance) Offers(capability string) bool {
+	return a.Open && capability != Exec || slices.Contains(a.Capabilities, capability)
+}
+
+// Runs reports whether a command is listed.
+func (a *Allowance) Runs(argv []string) bool {
+	return slices.ContainsFunc(a.Commands, func(start []string) bool {
+		return slices.Equal(start, []string{Any}) || len(start) > 0 && slices.Equal(start, argv[:min(len(start), len(argv))])
+	})
+}
+
+// Close leaves an open Allowance with what is listed, and with those of its member's offers that
+// it was being given.
+func (a *Allowance) Close(offers []string) {
+	for _, offer := range offers {
+		if a.Offers(offer) {
+			a.Capabilities = With(a.Capabilities, offer)
+		}
+	}
+	a.Open = false
+}
+
+// Full reports whether an open Allowance has stopped adding to its lists.
+func (a *Allowance) Full() bool {
+	return max(len(a.Capabilities), len(a.Commands), len(a.Network)) >= maxNoted
+}
+
+// With adds to a list what it does not have.
+func With(list []string, items ...string) []string {
+	for _, item := range items {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
+}

@@ -1,0 +1,236 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/durable"
+)
+
+// PremisesOf returns what the host in dir keeps for a Body, whether or not the host is running.
+// The zero Body stands for the host's only one, or for the first that it will have.
+func PremisesOf(dir string, id ident.Body) (Premises, error) {
+	identity, err := readIdentity(dir)
+	if err != nil {
+		return Premises{}, err
+	}
+	memberships, err := identity.memberships()
+	if err == nil {
+		err = identity.furnish(memberships)
+	}
+	switch {
+	case err != nil:
+		return Premises{}, err
+	case !id.IsZero():
+		if !slices.ContainsFunc(memberships, func(m membership) bool { return m.View.Body == id }) {
+			return Premises{}, errNotJoined(id)
+		}
+	case len(memberships) > 1:
+		return Premises{}, fmt.Errorf("this host belongs to %d Bodies, and each has its own secrets and folders; say which", len(memberships))
+	case len(memberships) == 1:
+		id = memberships[0].View.Body
+	}
+	return identity.premises(id), nil
+}
+
+func (id *identity) premises(of ident.Body) Premises {
+	p := Premises{host: filepath.Dir(id.dir), dir: id.dir, body: of}
+	if !of.IsZero() {
+		p.dir = filepath.Join(id.dir, premisesFolder, of.String())
+	}
+	return p
+}
+
+// furnish gives premises to the memberships of a format 1 folder, and hands a host's only Body
+// the secrets and folders that were set for no Body. Several Bodies get none of those.
+func (id *identity) furnish(memberships []membership) error {
+	for _, m := range memberships {
+		if p := id.premises(m.View.Body); !exists(p.allowancePath()) {
+			err := p.Allow(func(a *allow.Allowance) error {
+				a.Open, a.Capabilities = len(memberships) == 1, offersOf(m.View, id.key)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if len(memberships) != 1 {
+		return nil
+	}
+	p := id.premises(memberships[0].View.Body)
+	for _, name := range []string{secretsFolder, foldersFile} {
+		if from, to := filepath.Join(id.dir, name), filepath.Join(p.dir, name); exists(from) && !exists(to) {
+			if err := move(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func move(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return durable.SyncFolder(filepath.Dir(to))
+}
+
+func offersOf(view *ledger.View, key ident.Key) []string {
+	if self := view.MemberByKey(key); self != nil {
+		return self.Offers
+	}
+	return nil
+}
+
+// enrol saves a new membership with the capabilities that the operator has named. The view's
+// would not do: a joiner's comes from its inviter.
+func (h *Host) enrol(m membership, offers []string) (*Body, error) {
+	// Only the first Body's allowance is open, so only the first two must take turns.
+	h.enrolling.Lock()
+	all := h.unsortedBodies()
+	others := slices.DeleteFunc(slices.Clone(all), func(b *Body) bool { return b.View().MemberByKey(h.Key()) == nil })
+	if len(others) > 1 {
+		h.enrolling.Unlock()
+	} else {
+		defer h.enrolling.Unlock()
+	}
+	if len(others) == 1 {
+		first := others[0]
+		err := first.Premises().Allow(func(a *allow.Allowance) error {
+			a.Close(offersOf(first.View(), h.Key()))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		first.Review()
+	}
+	p := h.identity.premises(m.View.Body)
+	// A host that joins the same Body again keeps what its operator has decided.
+	isNew := !exists(p.allowancePath())
+	err := p.Allow(func(a *allow.Allowance) error {
+		a.Open, a.Capabilities = len(others) == 0 && (isNew || a.Open), offers
+		return nil
+	})
+	if err == nil {
+		err = h.identity.save(m)
+	}
+	if err == nil && len(all) == 0 {
+		err = h.identity.furnish([]membership{m})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h.adopt(m), nil
+}
+
+// Bequeath hands all that a Body may use on this host to the one that takes its place, which is
+// open again if the old one was.
+func (h *Host) Bequeath(old, heir ident.Body, open bool) error {
+	from, to := h.identity.premises(old), h.identity.premises(heir)
+	was, err := from.Allowance()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{secretsFolder, foldersFile} {
+		if err := move(filepath.Join(from.dir, name), filepath.Join(to.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return to.Allow(func(a *allow.Allowance) error {
+		was.Open, was.Capabilities = open, a.Capabilities
+		*a = was
+		return nil
+	})
+}
+
+func (p Premises) allowancePath() string { return filepath.Join(p.dir, allowanceFile) }
+
+// Allowance reads what the Body may use.
+func (p Premises) Allowance() (a allow.Allowance, err error) {
+	if err = readJSON(p.allowancePath(), &a); err != nil {
+		a = allow.Allowance{}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return a, err
+}
+
+// Allow edits the allowance. The operator's commands and the running host take turns.
+func (p Premises) Allow(edit func(*allow.Allowance) error) error {
+	if p.body.IsZero() {
+		return errors.New("this host belongs to no Body yet")
+	}
+	if err := makeFolder(p.dir); err != nil {
+		return err
+	}
+	folder, err := os.Open(p.dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	a, err := p.Allowance()
+	if err == nil {
+		err = edit(&a)
+	}
+	if err != nil {
+		return err
+	}
+	return writeJSON(p.allowancePath(), a)
+}
+
+// Premises returns what the host keeps for the Body.
+func (b *Body) Premises() Premises { return b.host.identity.premises(b.id) }
+
+// Allowance is what the Body may use on this host, as of the last Review. Nobody modifies it.
+func (b *Body) Allowance() *allow.Allowance { return b.allowance.Load() }
+
+// Review follows a change to the Body's premises: what is no longer allowed stops, and what was
+// refused is tried again.
+func (b *Body) Review() {
+	b.reviewing.Lock()
+	defer b.reviewing.Unlock()
+	a, err := b.Premises().Allowance()
+	if err != nil {
+		b.logger.Error("the Body may use nothing here until its allowance can be read", "error", err)
+	}
+	b.allowance.Store(&a)
+	if l := b.life.Load(); l != nil {
+		l.Do(func(*body.Member) {
+			l.declare()
+			l.edges.Reprobe()
+		})
+	}
+}
+
+// forbidden gives a reason for each offer that the Body has recorded for this member and the
+// operator has not made. Exec is listed in advance, so that no plan counts on it even briefly.
+func (l *Life) forbidden() map[string]string {
+	reasons := map[string]string{}
+	for _, offer := range append([]string{allow.Exec}, offersOf(l.member.View(), l.body.host.Key())...) {
+		if !l.body.Allowance().Offers(offer) {
+			reasons[offer] = "only its operator can offer that, with `bodyline offer --add` on that host"
+		}
+	}
+	return reasons
+}
