@@ -7,9 +7,13 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
+
+const dialTimeout = 3 * time.Second
 
 // The methods here hold a Body's sources and effects to its allowance, at each use. Plans and
 // offers are the Body's own records, so the host goes by neither.
@@ -67,7 +71,7 @@ func (p Premises) Command(argv []string) error {
 	return nil
 }
 
-// Dial opens a TCP connection. It judges each address that the name turns out to have, before
+// Dial opens a TCP connection, through no proxy. It judges each address that the name turns out to have, before
 // anything is sent there.
 func (p Premises) Dial(ctx context.Context, address string) (net.Conn, error) {
 	name, _, err := net.SplitHostPort(address)
@@ -77,7 +81,7 @@ func (p Premises) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if a, err := p.Allowance(); !a.Open && len(a.Network) == 0 { // not even the name is looked up
 		return nil, p.denial(err, "reach "+address, "allow network")
 	}
-	dialer := net.Dialer{Control: func(_, resolved string, _ syscall.RawConn) error {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, resolved string, _ syscall.RawConn) error {
 		addr, err := netip.ParseAddrPort(resolved)
 		if err != nil {
 			return err
@@ -90,5 +94,5 @@ func (p Premises) Dial(ctx context.Context, address string) (net.Conn, error) {
 		}
 		return nil
 	}}
-	return dialer.DialContext(ctx, "tcp", address)
+	return mdns.Dial(ctx, &dialer, address)
 }

@@ -9,7 +9,6 @@ import (
 	"net/url"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
 var defaultPorts = map[string]string{"http": "80", "https": "443", "mqtt": "1883", "mqtts": "8883"}
@@ -18,14 +17,9 @@ func addressOf(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme]))
 }
 
-// dial opens every connection that a source, an effect or a probe makes. It uses no proxy.
-func dial(ctx context.Context, _ component.Site, address string) (net.Conn, error) {
-	return mdns.Dial(ctx, &net.Dialer{Timeout: dialTimeout}, address)
-}
-
 // reach connects to the server of a URL, and shakes hands if its scheme has TLS.
 func reach(ctx context.Context, site component.Site, u *url.URL) (net.Conn, error) {
-	conn, err := dial(ctx, site, addressOf(u))
+	conn, err := site.Dial(ctx, addressOf(u))
 	if err != nil || u.Scheme != "https" && u.Scheme != "mqtts" {
 		return conn, err
 	}

@@ -50,7 +50,7 @@ func (e *endpoint) caller(site component.Site) *caller {
 	if !ok {
 		kept, _ = e.callers.LoadOrStore(place(site), &caller{Transport: &http.Transport{
 			DisableKeepAlives: !e.keepsConnection, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, site, address) },
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
 		}})
 	}
 	return kept.(*caller)
