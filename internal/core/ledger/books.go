@@ -26,7 +26,8 @@ type Books struct {
 	Flows    []Flow    `json:"flows"`    // by stream
 	Cursors  []uint64  `json:"cursors"`  // by edge: the last value consumed
 
-	Senders map[uint64]*Sender `json:"senders"`
+	Senders    map[uint64]*Sender `json:"senders"`
+	SpentNames spentNames         `json:"spent_names,omitempty"`
 	// Uses counts sends and opens, to tell which sender was used least recently.
 	Uses uint64 `json:"uses"`
 	// Nonces holds those of the latest continuity records.
@@ -97,6 +98,7 @@ const (
 	kindCommand
 	kindPiece
 	kindUnwrap
+	kindSendAfter
 )
 
 // Rejection is the verdict on a record that changed nothing.
@@ -113,6 +115,7 @@ const (
 	Invalid    RejectionKind = iota // the record is wrong
 	Superseded                      // its epoch, sender, reader or tenure is over
 	Full                            // a limit is reached
+	Early                           // a send follows one that is not in the log
 )
 
 func (r *Rejection) Error() string { return r.Reason }
@@ -126,9 +129,9 @@ var errMalformed = reject(Invalid, "malformed record")
 // apply judges one record of an entry with this Raft term, and advances by it if it is accepted.
 func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 	r := wire.NewReader(record)
-	switch r.Uint() {
-	case kindSend:
-		return Result{}, b.applySend(&r)
+	switch kind := r.Uint(); kind {
+	case kindSend, kindSendAfter:
+		return Result{}, b.applySend(kind, &r)
 	case kindStep:
 		if b.step.read(&r); r.Err() != nil {
 			return Result{}, errMalformed
@@ -234,7 +237,7 @@ func (b *Books) clone(shelf shelf) Books {
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
 	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)
-	c.Parcels = slices.Clone(b.Parcels)
+	c.Parcels, c.SpentNames = slices.Clone(b.Parcels), slices.Clip(b.SpentNames)
 	for i := range c.Parcels {
 		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)
 	}

@@ -79,20 +79,32 @@ func TestAHistoryOfLargePlansIsFoldedToFitAMessage(t *testing.T) {
 	}
 }
 
-func TestSenderNamesCanBeFreedByRenamingTheirInput(t *testing.T) {
+func TestANewSenderNameEvictsOneThatIsThenRefused(t *testing.T) {
 	r := newRig(t)
 	for i := range maxNamedSenders {
 		id := r.newID()
 		r.Senders[id] = &Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}
 	}
 	r.tip = NewTip(r.Ledger, r.term)
-	if _, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: "new"}}); rejection == nil || rejection.Kind != Full {
+	open := func(name string) *Rejection {
+		_, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: 1}})
+		return rejection
+	}
+	before := len(r.Senders)
+	if rejection := open("new"); rejection != nil || len(r.Senders) != before {
+		t.Fatalf("one name more got the verdict %v, and left %d senders", rejection, len(r.Senders))
+	}
+	if oldest, next := open("0"), open("1"); oldest == nil || oldest.Kind != Invalid || next != nil {
+		t.Fatalf("the evicted name got the verdict %v, and the next %v", oldest, next)
+	}
+	r.SpentNames = make(spentNames, maxSpentNames*nameHashBytes)
+	r.tip = NewTip(r.Ledger, r.term)
+	if rejection := open("too many"); rejection == nil || rejection.Kind != Invalid {
 		t.Fatalf("one name too many got the verdict %v", rejection)
 	}
 	renamed := program()
 	renamed.Components[in].Name = "other"
 	r.must(Command{Deploy: &Deploy{Program: renamed}})
-	before := len(r.Senders)
 	if r.must(Command{OpenSender: &OpenSender{Input: "other", Name: "new"}}); len(r.Senders) != before {
 		t.Errorf("the senders went from %d to %d", before, len(r.Senders))
 	}

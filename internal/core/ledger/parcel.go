@@ -166,7 +166,7 @@ func (b *Books) lookUp(term uint64, q Quote) []byte {
 func (b *Books) applyUnwrap(term uint64, member MemberID) *Rejection {
 	parcel := b.Parcel(member)
 	record := parcel.Whole()
-	if len(record) == 0 || record[0] != kindSend && record[0] != kindStep {
+	if len(record) == 0 || !isSend(uint64(record[0])) && record[0] != kindStep {
 		return errMalformed
 	}
 	_, rejection := b.apply(term, record)

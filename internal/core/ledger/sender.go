@@ -13,7 +13,6 @@ import (
 // Bounds on duplicate tracking. None of it expires by time.
 const (
 	maxAnonymousSenders = 4096
-	maxNamedSenders     = 10_000
 	maxSkippedRanges    = 4096
 	maxSenderNameBytes  = 200
 )
@@ -23,6 +22,9 @@ type Send struct {
 	Sender  uint64
 	TypeTag uint32
 	First   uint64
+	// After is the value that these follow, if the sender has yet to hear of it. The send is
+	// rejected until that one is in the log. Numbers between the two are given up.
+	After uint64
 	// Values holds Count values, each appended with wire.AppendBytes.
 	Count  int
 	Values []byte
@@ -33,7 +35,12 @@ func (s Send) Last() uint64 { return s.First + uint64(s.Count) - 1 }
 
 // Append encodes the send as a record.
 func (s Send) Append(dst []byte) []byte {
-	dst = wire.AppendUints(dst, kindSend, s.Sender, uint64(s.TypeTag), s.First, uint64(s.Count))
+	if s.After == 0 {
+		dst = wire.AppendUints(dst, kindSend)
+	} else {
+		dst = wire.AppendUints(dst, kindSendAfter, s.After)
+	}
+	dst = wire.AppendUints(dst, s.Sender, uint64(s.TypeTag), s.First, uint64(s.Count))
 	return append(dst, s.Values...)
 }
 
@@ -41,18 +48,32 @@ func (s Send) Append(dst []byte) []byte {
 func ReadSend(record []byte) (send Send, ok bool) {
 	r := wire.NewReader(record)
 	kind := r.Uint()
-	send = readSend(&r)
-	return send, kind == kindSend && r.Err() == nil
+	send = readSend(kind, &r)
+	return send, isSend(kind) && r.Err() == nil
 }
 
-func readSend(r *wire.Reader) Send {
-	return Send{Sender: r.Uint(), TypeTag: uint32(r.Uint()), First: r.Uint(), Count: r.Small(), Values: r.Rest()}
+func isSend(kind uint64) bool { return kind == kindSend || kind == kindSendAfter }
+
+func readSend(kind uint64, r *wire.Reader) (send Send) {
+	if kind == kindSendAfter {
+		send.After = r.Uint()
+	}
+	send.Sender, send.TypeTag, send.First, send.Count, send.Values = r.Uint(), uint32(r.Uint()), r.Uint(), r.Small(), r.Rest()
+	return send
+}
+
+// Gap rejects a send that must wait for an earlier one, when its sender has come as far as cursor.
+func (s Send) Gap(cursor uint64) *Rejection {
+	if s.After <= cursor {
+		return nil
+	}
+	return reject(Early, "value %d has to be saved first", s.After)
 }
 
 // applySend appends the values past the sender's cursor, so a retry through any host adds nothing.
-func (b *Books) applySend(r *wire.Reader) *Rejection {
-	send := readSend(r)
-	if r.Err() != nil || send.Count == 0 || send.First == 0 || send.First > math.MaxInt64 {
+func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
+	send := readSend(kind, r)
+	if r.Err() != nil || send.Count == 0 || send.First <= send.After || send.First > math.MaxInt64 {
 		return errMalformed
 	}
 	sender := b.Senders[send.Sender]
@@ -65,6 +86,9 @@ func (b *Books) applySend(r *wire.Reader) *Rejection {
 	c, ok := b.Graph.Index(sender.Input)
 	if !ok || !b.accepts(c, sender) || b.typeTag(sender, c) != send.TypeTag {
 		return reject(Superseded, "a deploy removed %s or changed its type", sender.Input)
+	}
+	if gap := send.Gap(sender.Cursor); gap != nil {
+		return gap
 	}
 	if !wire.Holds(send.Values, send.Count, shape.MaxValueBytes) {
 		return reject(Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
@@ -157,13 +181,16 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 	case sender != nil:
 		// A new id fences the earlier run's values that are still on their way.
 		delete(b.Senders, sender.ID)
-	case open.Name != "" && alike >= maxNamedSenders && oldest == nil:
-		return Result{}, reject(Full, "a Body remembers at most %d named senders; rename an input to let its senders be forgotten", maxNamedSenders)
-	default:
-		if open.Name == "" && alike >= maxAnonymousSenders || alike >= maxNamedSenders {
-			delete(b.Senders, oldest.ID)
+	case open.Name != "":
+		if rejection := b.admitName(open, alike, oldest); rejection != nil {
+			return Result{}, rejection
 		}
 		sender = &Sender{Input: open.Input, Name: open.Name}
+	default:
+		if alike >= maxAnonymousSenders {
+			delete(b.Senders, oldest.ID)
+		}
+		sender = &Sender{Input: open.Input}
 	}
 	if open.Name != "" && sender.Cursor == 0 {
 		sender.Digest = &Digest{TypeTag: b.typeTag(sender, c)}
@@ -192,15 +219,14 @@ func (b *Books) secretID(nonce uint64) uint64 {
 }
 
 // findSender returns the sender that open refers to, if it exists. Of those alike in having a
-// name or none, it also returns the count, and the least recently used that may be evicted:
-// a named one only once its input is gone.
+// name or none, it also returns the count, and the first to be evicted.
 func (b *Books) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
 	for _, s := range b.Senders {
 		if s.Source || (s.Name == "") != (open.Name == "") {
 			continue
 		}
 		alike++
-		if _, fed := b.Graph.Index(s.Input); (s.Name == "" || !fed) && (oldest == nil || s.Used < oldest.Used) {
+		if oldest == nil || b.goesBefore(s, oldest) {
 			oldest = s
 		}
 		if s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	maxNamedSenders = 10_000
+	maxSpentNames   = 1_000_000
+	nameHashBytes   = 8
+)
+
+// spentNames holds a hash of each name whose sender was evicted. Such a name is refused from then
+// on: it would start again from its first value, and so save the old ones twice.
+type spentNames []byte
+
+func nameHash(input, name string) []byte {
+	hash := ident.Sum(wire.AppendBytes(wire.AppendBytes(nil, input), name))
+	return hash[:nameHashBytes]
+}
+
+func (s spentNames) has(input, name string) bool {
+	wanted := nameHash(input, name)
+	for hash := range slices.Chunk(s, nameHashBytes) {
+		if bytes.Equal(hash, wanted) {
+			return true
+		}
+	}
+	return false
+}
+
+// admitName makes room for a new named sender, when there are count and oldest is the first to go.
+func (b *Books) admitName(open *OpenSender, count int, oldest *Sender) *Rejection {
+	if b.SpentNames.has(open.Input, open.Name) {
+		return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
+			"new values need a new name", open.Name, maxNamedSenders)
+	}
+	if count < maxNamedSenders {
+		return nil
+	}
+	if b.feeds(oldest) {
+		if len(b.SpentNames) >= maxSpentNames*nameHashBytes {
+			return reject(Invalid, "the Body has seen its limit of %d sender names; rename an input to free those that it still has", maxSpentNames)
+		}
+		b.SpentNames = append(b.SpentNames, nameHash(oldest.Input, oldest.Name)...)
+	}
+	delete(b.Senders, oldest.ID)
+	return nil
+}
+
+// feeds reports whether a sender's input is still in the program.
+func (b *Books) feeds(s *Sender) bool {
+	_, found := b.Graph.Index(s.Input)
+	return found
+}
+
+// goesBefore orders senders for eviction: named ones whose input is gone, then the least recently used.
+func (b *Books) goesBefore(s, other *Sender) bool {
+	if s.Name != "" && s.Input != other.Input && b.feeds(s) != b.feeds(other) {
+		return b.feeds(other)
+	}
+	return s.Used < other.Used
+}

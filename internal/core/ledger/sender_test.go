@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestASendNeverOvertakesTheOneThatItFollows(t *testing.T) {
+	r := newRig(t)
+	id := r.must(Command{OpenSender: &OpenSender{Input: "in"}}).Sender.ID
+	follow := func(after, first uint64, value string) *Rejection {
+		_, rejection := r.record(Send{Sender: id, TypeTag: TypeTag("string"), After: after, First: first, Count: 1, Values: pack(value)}.Append(nil))
+		return rejection
+	}
+	if early := follow(1, 3, "c"); early == nil || early.Kind != Early {
+		t.Fatalf("an early send got the verdict %v", early)
+	}
+	if itself := follow(1, 1, "a"); itself == nil || itself.Kind != Invalid {
+		t.Fatalf("a send that follows itself got the verdict %v", itself)
+	}
+	// Value 2 was given up, and the last send is a repeat.
+	for _, rejection := range []*Rejection{follow(0, 1, "a"), follow(1, 3, "c"), follow(3, 4, "d"), follow(1, 3, "c")} {
+		if rejection != nil {
+			t.Fatal(rejection)
+		}
+	}
+	got, lost := r.values(r.Graph.Nodes[in].Inbox), r.Senders[id].LostAmong(1, 4)
+	if !slices.Equal(got, []string{"a", "c", "d"}) || !slices.Equal(lost, []Range{{First: 2, Last: 2}}) {
+		t.Errorf("the inbox holds %q, and %v were skipped", got, lost)
+	}
+}
