@@ -1,18 +1,24 @@
 package main
 
 import (
+	"bufio"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline"
 )
 
 // pipedRecv starts a recv, and returns the other end of the pipe that it prints to.
-func pipedRecv(t *testing.T, dir string) (recv *exec.Cmd, out *os.File) {
+func pipedRecv(t *testing.T, dir string, flags ...string) (recv *exec.Cmd, out *os.File) {
 	out, in, err := os.Pipe()
 	must(t, err)
-	recv = command(t, "recv", "screen", "--dir", dir)
+	recv = command(t, append([]string{"recv", "screen", "--dir", dir}, flags...)...)
 	recv.Stdout = in
 	must(t, recv.Start())
 	must(t, in.Close())
@@ -55,4 +61,48 @@ func TestWhatWasReadFromAClosedPipeDoesNotComeAgain(t *testing.T) {
 		t.Errorf("recv ended with %v", err)
 	}
 	receiveSums(t, dir, 4, 5)
+}
+
+// A reader such as head takes all that a pipe holds, and uses only the first lines.
+func TestWhatAReaderTookButNeverUsedComesAgain(t *testing.T) {
+	t.Parallel()
+	const waiting = 20_000
+	dir, _ := alone(t)
+	sendNumbers(t, dir, 1, waiting)
+	next := 1
+	for _, lines := range []int{1, 50, 5000} {
+		recv, out := pipedRecv(t, dir)
+		for head, n := bufio.NewReaderSize(out, 1<<20), 0; n < lines; n++ {
+			_, err := head.ReadString('\n')
+			must(t, err)
+		}
+		must(t, out.Close())
+		if err := recv.Wait(); recv.ProcessState.ExitCode() != 1 {
+			t.Errorf("recv ended with %v", err)
+		}
+		got := int(fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--count", "1").Seq)
+		if got > next+lines || got <= next || lines <= 1000 && got != next+lines {
+			t.Fatalf("after %d lines from number %d came number %d", lines, next, got)
+		}
+		next = got + 1
+	}
+	receiveSums(t, dir, next, waiting)
+	sendNumbers(t, dir, waiting+1, waiting+1)
+	receiveSums(t, dir, waiting+1, waiting+1)
+}
+
+func TestACountedRecvIntoAPipeThatNobodyReadsTakesNothing(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	sendNumbers(t, dir, 1, 50)
+	recv, out := pipedRecv(t, dir, "--count", "50")
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(out.Fd()), Events: unix.POLLIN}}, int(patience.Milliseconds()))
+	}
+	must(t, errors.Join(err, out.Close()))
+	if err := recv.Wait(); recv.ProcessState.ExitCode() != 1 {
+		t.Errorf("recv ended with %v", err)
+	}
+	receiveSums(t, dir, 1, 50)
 }

@@ -77,7 +77,7 @@ func (k *cluster) narrate(ctx context.Context, last *protocol.Status, demo bool)
 		tellers.Go(func() {
 			select {
 			case <-host.exited:
-				fmt.Printf("* %s (pid %d) has stopped. Bring it back with: %s run --dir %s\n", host.Name, host.PID, shellWord(os.Args[0]), shellWord(host.Dir))
+				fmt.Fprintf(stdout, "* %s (pid %d) has stopped. Bring it back with: %s run --dir %s\n", host.Name, host.PID, shellWord(os.Args[0]), shellWord(host.Dir))
 			case <-ctx.Done():
 			}
 		})
@@ -94,7 +94,7 @@ func (k *cluster) narrate(ctx context.Context, last *protocol.Status, demo bool)
 			continue
 		}
 		for _, change := range changes(last, status) {
-			fmt.Println("*", change)
+			fmt.Fprintln(stdout, "*", change)
 		}
 		last = status
 	}
@@ -147,14 +147,14 @@ func changes(before, after *protocol.Status) (lines []string) {
 // play runs one half of the demo. It may end early, as when the user's own recv takes over.
 func play(ctx context.Context, part func(context.Context, *client.Client) error, c *client.Client) {
 	if err := part(ctx, c); err != nil && ctx.Err() == nil {
-		fmt.Println("* The demo steps aside:", err)
+		fmt.Fprintln(stdout, "* The demo steps aside:", err)
 	}
 }
 
 func feedReadings(ctx context.Context, c *client.Client) error {
 	sender, err := c.Sender(ctx, "readings", client.SenderOptions{OnOutcome: func(o client.Outcome) {
 		if o.Outcome != client.Saved && ctx.Err() == nil {
-			fmt.Printf("  reading %d is %s: %s\n", o.N, o.Outcome, o.Reason)
+			fmt.Fprintf(stdout, "  reading %d is %s: %s\n", o.N, o.Outcome, o.Reason)
 		}
 	}})
 	if err != nil {
@@ -189,7 +189,7 @@ func showScreen(ctx context.Context, c *client.Client) error {
 		if err := json.Unmarshal(delivery.Value, &notice); err != nil {
 			return err
 		}
-		fmt.Printf("  #%d on %s: %s\n", delivery.Seq, delivery.Host, notice)
+		fmt.Fprintf(stdout, "  #%d on %s: %s\n", delivery.Seq, delivery.Host, notice)
 		receiver.Ack(delivery.Seq)
 	}
 }

@@ -33,7 +33,7 @@ func (a *app) webPage() *cobra.Command {
 				return err
 			}
 			if !a.json {
-				fmt.Fprintln(os.Stderr, linkAdvice)
+				fmt.Fprintln(stderr, linkAdvice)
 			}
 			return a.print(link, func(p *page) {
 				for _, url := range link.URLs {

@@ -15,36 +15,33 @@ const (
 	// A pipe does not say when it has been read, so it is looked at after pauses that grow between these.
 	firstLook = 20 * time.Microsecond
 	lastLook  = 50 * time.Millisecond
-	// pipeStep bytes are written at a time, and only once no more are unread, so that a write seldom blocks.
-	pipeStep = 16 << 10
+	// The first singleValues go into a pipe one at a time, and later ones up to batchBytes at a time.
+	singleValues = 1000
+	batchBytes   = 16 << 10
 )
 
 var errPipeClosed = errors.New("the pipe was closed; the next recv will get the values that were not read from it")
 
-// piped prints to a pipe, and acknowledges a value only once it has been read from there. What a
-// reader leaves in a pipe is gone.
+// piped prints to a pipe, and acknowledges only what its reader has used. A reader such as head
+// takes all that is there and drops the rest. So a value that went alone counts once it is read,
+// and a batch only once the reader has come back for more. journal/pipes.md has the reasons.
 type piped struct {
 	deliveries
 	ctx  context.Context
 	pipe *os.File
 	ack  func(seq uint64)
 
-	written int64
-	// unacknowledged is in order.
-	unacknowledged []printed
+	printed int
+	// batch ends with value batchEnd. The newest value is kept apart, so that it can go alone.
+	batch, newest       []byte
+	batchEnd, newestSeq uint64
+	// taken ends a batch that has been read, but perhaps not used.
+	taken uint64
 }
 
-// printed says where in the output a value ends.
-type printed struct {
-	seq uint64
-	end int64
-}
-
-func newPiped(ctx context.Context, out deliveries, pipe *os.File, ack func(seq uint64)) *piped {
+func newPiped(ctx context.Context, format deliveries, pipe *os.File, ack func(seq uint64)) *piped {
 	signal.Ignore(syscall.SIGPIPE) // It would end the process before its acknowledgements are saved.
-	p := &piped{deliveries: out, ctx: ctx, pipe: pipe, ack: ack}
-	out.Reset(p)
-	return p
+	return &piped{deliveries: format, ctx: ctx, pipe: pipe, ack: ack}
 }
 
 func isPipe(file *os.File) bool {
@@ -52,59 +49,59 @@ func isPipe(file *os.File) bool {
 	return err == nil && info.Mode()&os.ModeNamedPipe != 0
 }
 
-// Write is what the deliveries' buffer empties into.
-func (p *piped) Write(data []byte) (int, error) {
-	n, err := p.pipe.Write(data)
-	if p.written += int64(n); !errors.Is(err, syscall.EPIPE) {
-		return n, err
+func (p *piped) Print(d client.Delivery) error {
+	p.batch, p.batchEnd = append(p.batch, p.newest...), p.newestSeq
+	p.newest, p.newestSeq = p.line(p.newest[:0], d), d.Seq
+	switch p.printed++; {
+	case p.printed <= singleValues:
+		return p.Flush()
+	case len(p.batch) >= batchBytes:
+		return p.flushBatch()
 	}
-	if unread, _, err := lookInto(p.pipe, 0); err == nil {
-		p.acknowledgeUpTo(p.written - unread)
-	}
-	return n, errPipeClosed
+	return nil
 }
 
-func (p *piped) Print(d client.Delivery) error {
-	if err := p.deliveries.Print(d); err != nil {
-		return err
-	}
-	p.unacknowledged = append(p.unacknowledged, printed{d.Seq, p.written + int64(p.Buffered())})
-	if p.Buffered() < pipeStep {
+func (p *piped) flushBatch() error {
+	if len(p.batch) == 0 {
 		return nil
 	}
-	return p.flushDownTo(pipeStep)
+	if err := p.handOver(p.batch); err != nil {
+		return err
+	}
+	if p.taken != 0 {
+		p.ack(p.taken)
+	}
+	p.batch, p.taken = p.batch[:0], p.batchEnd
+	return nil
 }
 
-func (p *piped) Flush() error { return p.flushDownTo(0) }
+func (p *piped) Flush() error {
+	if err := p.flushBatch(); err != nil || len(p.newest) == 0 {
+		return err
+	}
+	if err := p.handOver(p.newest); err != nil {
+		return err
+	}
+	p.ack(p.newestSeq)
+	p.newest, p.taken = p.newest[:0], 0
+	return nil
+}
 
-// flushDownTo waits until at most limit bytes are unread, and acknowledges as the reader goes.
-func (p *piped) flushDownTo(limit int64) error {
-	if err := p.deliveries.Flush(); err != nil {
+// handOver writes text, and waits until all of it has been read.
+func (p *piped) handOver(text []byte) error {
+	if _, err := p.pipe.Write(text); errors.Is(err, syscall.EPIPE) {
+		return errPipeClosed
+	} else if err != nil {
 		return err
 	}
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstLook), lastLook) {
-		unread, closed, err := lookInto(p.pipe, pause)
-		if err != nil {
+		switch unread, closed, err := lookInto(p.pipe, pause); {
+		case err != nil || unread == 0:
 			return err
-		}
-		switch p.acknowledgeUpTo(p.written - unread); {
-		case closed && unread > 0:
+		case closed:
 			return errPipeClosed
-		case unread <= limit:
-			return nil
 		case pause == lastLook && p.ctx.Err() != nil:
 			return p.ctx.Err()
 		}
-	}
-}
-
-func (p *piped) acknowledgeUpTo(read int64) {
-	n := 0
-	for n < len(p.unacknowledged) && p.unacknowledged[n].end <= read {
-		n++
-	}
-	if n > 0 {
-		p.ack(p.unacknowledged[n-1].seq)
-		p.unacknowledged = p.unacknowledged[n:]
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ func showProgress(state func() string) (stop func()) {
 		for {
 			select {
 			case <-ticker.C:
-				fmt.Fprintf(os.Stderr, "%v: %s\n", time.Since(began).Round(time.Second), state())
+				fmt.Fprintf(stderr, "%v: %s\n", time.Since(began).Round(time.Second), state())
 			case <-stopped:
 				return
 			}

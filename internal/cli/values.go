@@ -26,7 +26,7 @@ func (a *app) send() *cobra.Command {
 				return err
 			}
 			if out.earlier > 0 {
-				fmt.Fprintf(os.Stderr, "bodyline: sender %q had already saved %s, not sent again\n",
+				fmt.Fprintf(stderr, "bodyline: sender %q had already saved %s, not sent again\n",
 					name, counted(out.earlier, "line", "lines"))
 			}
 			if out.unsaved > 0 {
@@ -63,30 +63,34 @@ func (p *outcomes) Print(o client.Outcome) (err error) {
 	case o.Reason == "":
 		_, err = fmt.Fprintf(p, "%d %s\n", o.N, o.Outcome)
 	default:
-		_, err = fmt.Fprintf(p, "%d %s: %s\n", o.N, o.Outcome, o.Reason)
+		_, err = fmt.Fprintf(printable{p}, "%d %s: %s\n", o.N, o.Outcome, o.Reason)
 	}
 	return err
 }
 
 // deliveries prints deliveries.
 type deliveries struct {
-	client.JSONLines[client.Delivery]
+	*bufio.Writer
 	json, numbered bool
 }
 
-func (p deliveries) Print(d client.Delivery) (err error) {
+func (p deliveries) Print(d client.Delivery) error {
+	_, err := p.Write(p.line(p.AvailableBuffer(), d))
+	return err
+}
+
+// line formats a delivery in the space of an empty buffer, and warns of the values missed before it.
+func (p deliveries) line(buffer []byte, d client.Delivery) []byte {
 	if p.json {
-		return p.JSONLines.Print(d)
+		return append(client.Printable(d.AppendJSON(buffer)), '\n')
 	}
 	if d.Missed > 0 {
-		fmt.Fprintf(os.Stderr, "bodyline: missed %d values before number %d; they were no longer kept\n", d.Missed, d.Seq)
+		fmt.Fprintf(stderr, "bodyline: missed %d values before number %d; they were no longer kept\n", d.Missed, d.Seq)
 	}
 	if p.numbered {
-		_, err = fmt.Fprintf(p, "%d %s\n", d.Seq, d.Value)
-	} else {
-		_, err = fmt.Fprintf(p, "%s\n", d.Value)
+		buffer = fmt.Appendf(buffer, "%d ", d.Seq)
 	}
-	return err
+	return append(append(buffer, client.Printable(d.Value)...), '\n')
 }
 
 type opener func(context.Context, *client.Client, []string, client.ReceiverOptions) (*client.Receiver, error)
@@ -95,8 +99,8 @@ func (a *app) recv() *cobra.Command {
 	var watch bool
 	cmd := &cobra.Command{
 		Use: "recv OUTPUT", Short: "Print an output's values and acknowledge them", Args: takes(1, 1),
-		Long: "Recv prints an output's values and acknowledges each once it is written. A second recv takes over\n" +
-			"from the first. The output named errors holds the values that made a component fail.",
+		Long: "Recv prints an output's values and acknowledges each once it is written, or read from a pipe. A second recv\n" +
+			"takes over from the first. The output named errors holds the values that made a component fail.",
 		ValidArgsFunction: a.completeComponents("output"),
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "only watch new values: acknowledge nothing, and leave the reader in place")
@@ -133,8 +137,8 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 			return err
 		}
 		if count > 0 || !cmd.Flags().Changed("count") {
-			out := deliveries{client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, a.json, numbered}
-			if receiver.Reader() != 0 && count == 0 && isPipe(os.Stdout) {
+			out := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}
+			if receiver.Reader() != 0 && isPipe(os.Stdout) {
 				err = receiver.Drain(ctx, count, false, newPiped(ctx, out, os.Stdout, receiver.Ack))
 			} else {
 				err = receiver.Drain(ctx, count, true, out)

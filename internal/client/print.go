@@ -77,6 +77,6 @@ type JSONLines[T interface{ AppendJSON([]byte) []byte }] struct{ *bufio.Writer }
 
 // Print implements Printer.
 func (p JSONLines[T]) Print(item T) error {
-	_, err := p.Write(append(item.AppendJSON(p.AvailableBuffer()), '\n'))
+	_, err := p.Write(append(Printable(item.AppendJSON(p.AvailableBuffer())), '\n'))
 	return err
 }

@@ -1,0 +1,25 @@
+package cli
+
+import (
+	"io"
+	"os"
+
+	"github.com/hearthnet/bodyline/internal/client"
+)
+
+// Text is printed through these, since much of it comes from values, devices and other members.
+// Files and pipes get the same, because they are later shown on a terminal.
+var (
+	stdout io.Writer = printable{os.Stdout}
+	stderr io.Writer = printable{os.Stderr}
+)
+
+// printable escapes what a terminal would obey. No character may be split between two writes.
+type printable struct{ to io.Writer }
+
+func (p printable) Write(text []byte) (int, error) {
+	if _, err := p.to.Write(client.Printable(text)); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
