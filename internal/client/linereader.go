@@ -76,10 +76,13 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 
 // read passes over a line that is too long to be a value, and notes that as its flaw.
 func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) error {
-	for {
+	for unescaped := 0; ; {
 		piece, err := r.ReadSlice('\n')
+		if len(l.text)+len(piece) > maxTextBytes {
+			l.text, unescaped = unescape(l.text, unescaped)
+		}
 		if l.flaw != nil || len(l.text)+len(piece) > maxTextBytes {
-			l.text, l.flaw = nil, errTooLarge
+			l.text, l.flaw = nil, errTooLong
 		} else {
 			l.text = append(l.text, piece...)
 		}

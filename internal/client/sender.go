@@ -65,7 +65,10 @@ const (
 	maxTextBytes = 2 * shape.MaxValueBytes
 )
 
-var errTooLarge = fmt.Errorf("a value may be at most %d MiB", shape.MaxValueBytes>>20)
+var (
+	errTooLarge = fmt.Errorf("a value may be at most %d MiB", shape.MaxValueBytes>>20)
+	errTooLong  = fmt.Errorf("%w, and %d MiB as JSON", errTooLarge, maxTextBytes>>20)
+)
 
 // Sender feeds one input. Its values are saved in order, and none twice.
 type Sender struct {
@@ -183,7 +186,7 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 }
 
 func (s *Sender) encode(typ *value.Type, text []byte) ([]byte, error) {
-	if len(text) > maxTextBytes {
+	if len(text) > 3*maxTextBytes { // more than the largest text with every byte escaped
 		return nil, errTooLarge
 	}
 	encoded, err := typ.FromJSON(s.scratch[:0], text)

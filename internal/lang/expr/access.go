@@ -84,7 +84,7 @@ func stepName(step hcl.Traverser) string {
 		return step.Name
 	case hcl.TraverseIndex:
 		if step.Key.Type() == cty.String {
-			return step.Key.AsString()
+			return textOf(step.Key)
 		}
 		return step.Key.GoString()
 	}

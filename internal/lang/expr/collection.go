@@ -45,7 +45,7 @@ func KeyName(key hcl.Expression) (string, bool) {
 		return "", false
 	}
 	if quoted, ok := wrapper.Wrapped.(*hclsyntax.TemplateExpr); ok && quoted.IsStringLiteral() {
-		return quoted.Parts[0].(*hclsyntax.LiteralValueExpr).Val.AsString(), true
+		return textOf(quoted.Parts[0].(*hclsyntax.LiteralValueExpr).Val), true
 	}
 	name := hcl.ExprAsKeyword(wrapper.Wrapped)
 	return name, name != "" && !wrapper.ForceNonLiteral

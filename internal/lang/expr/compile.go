@@ -246,8 +246,8 @@ func (c *checker) literal(v cty.Value, at hcl.Range, sign string) node {
 		c.trace(v.True())
 		return constant(value.Bool(v.True()), value.BoolType)
 	case v.Type() == cty.String:
-		c.trace(strconv.Quote(v.AsString()))
-		return constant(value.String(v.AsString()), value.StringType)
+		c.trace(strconv.Quote(textOf(v)))
+		return constant(value.String(textOf(v)), value.StringType)
 	}
 	digits := sign + strings.Trim(string(at.SliceBytes(c.Source)), "[]. \t\r\n")
 	c.trace(digits)

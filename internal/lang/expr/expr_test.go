@@ -71,6 +71,14 @@ round(1e300 * value.x) → fails: overflow
 value.x % 2 → e:1:1: expected int, found float; use round
 [round(2.5), floor(-0.5), ceil(value.x), abs(-3), int("12"), clamp(value.n, 0, 5)] → [3,-1,3,3,12,5]: list(int)
 [round(2.345, 1), min(value.n, value.x, 3), max(value.l), mean(value.l), sum([])] → [2.3,2.5,3,2,0]: list(float)
+[round(1.005, 2), round(-21.25, 1), round(1250.0, -2), round(0.5, 400), round(1e300, 10), round(value.x, -400)] → [1.01,-21.3,1300,0.5,1e+300,0]
+[fixed(-0.04, 1), fixed(21.25, 1), fixed(value.x, 0), fixed(9.995, 2), fixed(0.1, 20), fixed(1250, -2)] → ["0.0","21.3","3","10.00","0.10000000000000000000","1300"]
+"${round(-0.04, 1)} ${-value.x * 0} ${[-0.0, 0 / -value.x]} ${float("-0")} ${int("1e3")}" → "0 0 [0,0] 0 1000"
+[parsetime("20060102", "20211023"), parsetime("02.01.2006 15:04 -0700", "01.02.2026 07:15 +0300")] → ["2021-10-22T22:00:00Z","2026-02-01T04:15:00Z"]
+[for t in ["25.10.26 02:30", "29.03.26 02:30"] : parsetime("02.01.06 15:04", t)] → ["2026-10-25T00:30:00Z","2026-03-29T01:30:00Z"]
+[for z in ["CEST", "GMT"] : parsetime("2006-01-02 15 MST", "2026-07-01 12 ${z}")] → ["2026-07-01T10:00:00Z","2026-07-01T12:00:00Z"]
+parsetime("2006-01-02 15 MST", "2026-07-01 12 PDT") → e:1:1: "PDT" is not a name of the program's zone
+parsetime("2006", value.s) → fails: "Küche" is no time in the layout "2006"
 value.n > value.x && !(value.s < "A") || false → true: bool
 value.n == 7.0 → true: bool
 value.n == "7" → e:1:12: this is string, but the others are int

@@ -59,15 +59,14 @@ var numberFunctions = map[string]function{
 	"floor": forms(sameInt, toWhole(math.Floor)),
 	"ceil":  forms(sameInt, toWhole(math.Ceil)),
 	"round": forms(sameInt, toWhole(math.Round), two(tFloat, tFloat, tInt, func(a, places val) val {
-		scale := math.Pow(10, places.Float())
-		return finite(math.Round(a.Float()*scale) / scale)
+		return finite(roundTo(a.Float(), places.Int()))
 	})),
 	"sqrt": forms(one(tFloat, tFloat, func(a val) val { return finite(math.Sqrt(a.Float())) })),
 	"exp":  forms(one(tFloat, tFloat, func(a val) val { return finite(math.Exp(a.Float())) })),
 	"log":  forms(one(tFloat, tFloat, func(a val) val { return finite(math.Log(a.Float())) })),
 	"pow":  forms(two(tFloat, tFloat, tFloat, func(a, b val) val { return finite(math.Pow(a.Float(), b.Float())) })),
 	"int": forms(sameInt, toWhole(math.Trunc), one(tInt, tString, func(a val) val {
-		n, err := strconv.ParseInt(strings.TrimSpace(a.Text()), 10, 64)
+		n, err := value.ParseWhole(strings.TrimSpace(a.Text()))
 		if err != nil {
 			fail("%.40q is not an int", a.Text())
 		}

@@ -3,9 +3,10 @@ package expr
 import (
 	"encoding/base64"
 	"regexp"
-	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -22,6 +23,7 @@ var textFunctions = map[string]function{
 	"bytes":      forms(one(tBytes, tString, func(a val) val { return value.Bytes(a.Bytes()) })),
 	"lower":      rewrite(strings.ToLower),
 	"upper":      rewrite(strings.ToUpper),
+	"normalize":  rewrite(norm.NFC.String),
 	"trimspace":  rewrite(strings.TrimSpace),
 	"trimprefix": forms(two(tString, tString, tString, func(a, b val) val { return value.String(strings.TrimPrefix(a.Text(), b.Text())) })),
 	"trimsuffix": forms(two(tString, tString, tString, func(a, b val) val { return value.String(strings.TrimSuffix(a.Text(), b.Text())) })),
@@ -51,9 +53,7 @@ var textFunctions = map[string]function{
 		}
 		return value.String(string(runes))
 	})),
-	"fixed": forms(two(tString, tFloat, tInt, func(number, places val) val {
-		return value.String(strconv.FormatFloat(number.Float(), 'f', int(min(max(places.Int(), 0), 20)), 64))
-	})),
+	"fixed":        forms(two(tString, tFloat, tInt, fixed)),
 	"base64encode": forms(one(tString, tBytes, encodeBase64), one(tString, tString, encodeBase64)),
 	"base64decode": forms(one(tBytes, tString, func(a val) val { return value.Bytes(must(base64.StdEncoding.DecodeString(a.Text()))) })),
 	"jsonencode": func(c call) node {

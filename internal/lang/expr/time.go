@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -35,6 +36,12 @@ var timeFunctions = map[string]function{
 	"weekday": local(WeekdayType, func(t time.Time) val { return value.String(Weekday(t.Weekday())) }),
 	"date":    local(tString, func(t time.Time) val { return value.String(t.Format(time.DateOnly)) }),
 	"clock":   local(tString, func(t time.Time) val { return value.String(t.Format("15:04")) }),
+	"parsetime": func(c call) node {
+		zone := c.zone
+		return c.choose(two(tTime, tString, tString, func(layout, text val) val {
+			return must(payload.ParseTime(layout.Text(), text.Text(), zone))
+		}))
+	},
 	"formattime": func(c call) node {
 		zone := c.zone
 		return c.choose(two(tString, tString, tTime, func(layout, at val) val {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 const day = 24 * time.Hour
@@ -138,17 +139,7 @@ func (c calendar) everPrecedes(first, second moment) bool {
 	return false
 }
 
-// clock returns when the clock shows a time. If it shows it twice that day, it is the first; if
-// it skips it, it is as long after the change as it would have been.
+// clock returns when the clock shows a time.
 func (c calendar) clock(date time.Time, sinceMidnight time.Duration) time.Time {
-	wall := date.Add(sinceMidnight)
-	offsetAt := func(t time.Time) time.Duration {
-		_, seconds := t.In(c.zone).Zone()
-		return time.Duration(seconds) * time.Second
-	}
-	before, after := offsetAt(wall.Add(-day)), offsetAt(wall.Add(day))
-	if offsetAt(wall.Add(-before)) != before && offsetAt(wall.Add(-after)) == after {
-		return wall.Add(-after)
-	}
-	return wall.Add(-before)
+	return value.Local(date.Add(sinceMidnight), c.zone)
 }

@@ -124,6 +124,6 @@ func csvWriter(b component.Builder, of *component.Type) func(component.Value) st
 		}
 		var line bytes.Buffer
 		_ = csv.NewWriter(&line).WriteAll([][]string{cells}) // a buffer never fails
-		return string(bytes.TrimSuffix(line.Bytes(), []byte("\n")))
+		return payload.Defuse(string(bytes.TrimSuffix(line.Bytes(), []byte("\n"))))
 	}
 }

@@ -3,7 +3,6 @@
 package payload
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,13 +12,18 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
+
+	"github.com/go-faster/jx"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // ErrMissing is returned where the device gave no reading and the type is not optional.
 var ErrMissing = errors.New("there is no reading")
+
+var errNotUTF8 = errors.New("it is not UTF-8 text")
 
 // Read reads data as type t. A path leads to a part of it first, by keys and list positions.
 // Times without an offset are in zone.
@@ -28,10 +32,9 @@ func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (valu
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
 	}
-	if !utf8.Valid(data) {
-		return value.Value{}, errors.New("it is not UTF-8 text")
-	}
-	text := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	// Firmware that sends a whole buffer pads it with NULs.
+	text := strings.TrimRightFunc(string(data), func(r rune) bool { return r == 0 || unicode.IsSpace(r) })
+	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
 	if whole && t.Required().Kind() == value.KindString && !strings.HasPrefix(text, `"`) {
 		return convert(t, text, zone)
 	}
@@ -42,9 +45,14 @@ func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (valu
 	return descend(t, node, zone, path)
 }
 
-// bareNothing finds the words that firmware prints inside JSON for no reading. It matches
-// strings too, so as to pass over their contents.
-var bareNothing = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?i:nan|none)\b`)
+// noReading are the words that devices send for no reading, in any case.
+const noReading = `(?i:[+-]?\b(?:nan|inf|infinity)|\b(?:none|null|unknown|unavailable))\b`
+
+var (
+	wholeNothing = regexp.MustCompile(`^(?:` + noReading + `)?$`)
+	// bareNothing finds them inside JSON. It matches strings too, so as to pass over their contents.
+	bareNothing = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|` + noReading)
+)
 
 // parse returns text as a tree of nil, bool, json.Number, string, []any and map[string]any.
 func parse(text string) (any, error) {
@@ -54,10 +62,13 @@ func parse(text string) (any, error) {
 			return text, nil
 		}
 		data = bareNothing.ReplaceAllFunc(data, func(match []byte) []byte {
-			if match[0] == '"' {
+			switch word := strings.ToLower(string(match)); {
+			case word[0] == '"':
 				return match
+			case word == "none" || word == "null":
+				return []byte("null")
 			}
-			return []byte("null")
+			return fmt.Appendf(nil, `"%s"`, match)
 		})
 		if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
 			return nil, fmt.Errorf("invalid JSON: %w", err)
@@ -66,11 +77,53 @@ func parse(text string) (any, error) {
 	if len(data) > value.MaxItems && countItems(data) > value.MaxItems {
 		return nil, value.ErrTooManyItems
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	var node any
-	err := decoder.Decode(&node)
-	return node, err
+	return tree(jx.DecodeBytes(data))
+}
+
+// tree keeps the bytes of strings as they came, where encoding/json would replace those that are
+// not UTF-8. They are an error only in a part that is read.
+func tree(d *jx.Decoder) (any, error) {
+	switch d.Next() {
+	case jx.Object:
+		object := map[string]any{}
+		return object, d.Obj(func(d *jx.Decoder, key string) (err error) {
+			object[key], err = tree(d)
+			return err
+		})
+	case jx.Array:
+		list := []any{}
+		err := d.Arr(func(d *jx.Decoder) error {
+			item, err := tree(d)
+			list = append(list, item)
+			return err
+		})
+		return list, err
+	case jx.String:
+		return d.Str()
+	case jx.Number:
+		digits, err := d.Raw()
+		return json.Number(strings.TrimSpace(string(digits))), err
+	case jx.Bool:
+		return d.Bool()
+	}
+	return nil, d.Null()
+}
+
+// isUTF8 reports whether all the text in a node is.
+func isUTF8(node any) bool {
+	switch node := node.(type) {
+	case string:
+		return utf8.ValidString(node)
+	case []any:
+		return !slices.ContainsFunc(node, func(item any) bool { return !isUTF8(item) })
+	case map[string]any:
+		for key, item := range node {
+			if !utf8.ValidString(key) || !isUTF8(item) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // countItems counts the items and keys in valid JSON, by the marks that come before them.
@@ -123,9 +176,7 @@ func descend(t *value.Type, node any, zone *time.Location, path []string) (value
 // nothing reports whether node is one of the ways in which devices say that they have no reading.
 func nothing(node any) bool {
 	text, isText := node.(string)
-	return node == nil || isText && slices.ContainsFunc([]string{"", "nan", "-nan", "none", "null"}, func(word string) bool {
-		return strings.EqualFold(strings.TrimSpace(text), word)
-	})
+	return node == nil || isText && wholeNothing.MatchString(strings.TrimSpace(text))
 }
 
 func convert(t *value.Type, node any, zone *time.Location) (value.Value, error) {
@@ -152,9 +203,13 @@ func convert(t *value.Type, node any, zone *time.Location) (value.Value, error) 
 			return value.Value{}, fmt.Errorf("want an object, got %s", describe(node))
 		}
 		return convertObject(required, object, zone)
+	case !isUTF8(node):
+		return value.Value{}, errNotUTF8
 	default:
 		v, ok := scalar(required, node, zone)
-		if !ok {
+		if !ok && required.Kind() == value.KindTime {
+			return v, fmt.Errorf("want time, got %s%s", describe(node), timeHint(fmt.Sprint(node)))
+		} else if !ok {
 			return v, fmt.Errorf("want %s, got %s", required, describe(node))
 		}
 		return v, nil
@@ -175,6 +230,9 @@ func convertObject(t *value.Type, object map[string]any, zone *time.Location) (v
 	var parts []value.Value
 	if t.Kind() == value.KindMap {
 		for _, key := range slices.Sorted(maps.Keys(object)) {
+			if !utf8.ValidString(key) {
+				return value.Value{}, errNotUTF8
+			}
 			v, err := convert(t.Elem(), object[key], zone)
 			if err != nil {
 				return v, value.AtField(key, err)

@@ -32,8 +32,8 @@ func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
 		truth, ok := truths[strings.ToLower(text)]
 		return value.Bool(truth), ok
 	case value.KindInt:
-		n, ok := integer(text)
-		return value.Int(n), ok
+		n, err := value.ParseWhole(text)
+		return value.Int(n), err == nil
 	case value.KindFloat:
 		f, ok := number(text)
 		return value.Float(f), ok
@@ -68,32 +68,10 @@ func number(text string) (float64, bool) {
 	return f, true
 }
 
-// integer takes 21.0 for 21, but does not round.
-func integer(text string) (int64, bool) {
-	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return n, true
-	}
-	f, ok := number(text)
-	return int64(f), ok && f == math.Trunc(f) && math.Abs(f) < 1<<53
-}
-
 func seconds(text string) (time.Duration, bool) {
 	f, ok := number(text)
 	whole, fraction := math.Modf(f)
 	return time.Duration(whole)*time.Second + time.Duration(math.Round(fraction*1e9)), ok && math.Abs(f) < 9e9
-}
-
-// moment reads RFC 3339, the same without an offset, or seconds since 1970.
-func moment(text string, zone *time.Location) (value.Value, bool) {
-	if d, ok := seconds(text); ok {
-		return value.UnixNano(int64(d)), true
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime} {
-		if t, err := time.ParseInLocation(layout, text, zone); err == nil && value.TimeFits(t) {
-			return value.Time(t), true
-		}
-	}
-	return value.Value{}, false
 }
 
 // member returns the member of an enum that text spells, preferably in the same case, or "".

@@ -84,7 +84,9 @@ func parseClean(filename string, src []byte) (*hclsyntax.Body, error) {
 	if diagnostics.HasErrors() {
 		return nil, syntaxMistake(filename, diagnostics)
 	}
-	return file.Body.(*hclsyntax.Body), nil
+	body := file.Body.(*hclsyntax.Body)
+	expr.KeepSpelling(body, src)
+	return body, nil
 }
 
 func startOf(filename string) hcl.Range {

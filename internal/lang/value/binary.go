@@ -82,7 +82,7 @@ func appendFlag(dst []byte, flag bool) []byte {
 }
 
 func appendFloat(dst []byte, f float64) []byte {
-	return binary.LittleEndian.AppendUint64(dst, math.Float64bits(f))
+	return binary.LittleEndian.AppendUint64(dst, floatBits(f))
 }
 
 func appendText(dst []byte, text string) []byte {
@@ -245,7 +245,7 @@ func (r *reader) float() float64 {
 		r.fail()
 		return 0
 	}
-	return f
+	return math.Float64frombits(floatBits(f))
 }
 
 func (r *reader) member(t *Type) string {

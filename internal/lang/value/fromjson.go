@@ -149,10 +149,7 @@ func (s *scanner) number(t *Type) error {
 		s.out = appendFloat(s.out, f)
 		return nil
 	}
-	n, err := strconv.ParseInt(digits, 10, 64)
-	if whole, fraction, _ := strings.Cut(digits, "."); err != nil && strings.Trim(fraction, "0") == "" {
-		n, err = strconv.ParseInt(whole, 10, 64)
-	}
+	n, err := ParseWhole(digits)
 	if errors.Is(err, strconv.ErrRange) {
 		return fmt.Errorf("%s does not fit in an int", brief(digits))
 	} else if err != nil {

@@ -79,7 +79,15 @@ func Int(n int64) Value { return Value{head: head(KindInt) | 3<<sizeShift, word:
 
 // Float returns f, which must be finite, as a Value.
 func Float(f float64) Value {
-	return Value{head: head(KindFloat) | 7<<sizeShift, word: math.Float64bits(f)}
+	return Value{head: head(KindFloat) | 7<<sizeShift, word: floatBits(f)}
+}
+
+// floatBits drops the sign of a zero, which would show in text and make two keys of one number.
+func floatBits(f float64) uint64 {
+	if f == 0 {
+		return 0
+	}
+	return math.Float64bits(f)
 }
 
 // Duration returns d as a Value.
