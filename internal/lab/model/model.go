@@ -2,7 +2,8 @@
 //
 // Three holders run a small Raft. The disk of one, the original, is imaged at any moment, and
 // the image is later started as its double. Any message may be lost, so every partition is
-// covered, and any machine may lose power. The model shares no code with the product.
+// and every sleeping host is covered. Nothing need be written after the image, as in an idle Body.
+// Any process may restart, and any machine or all may lose power. The model shares no code with the product.
 package model
 
 // Fault is what the double starts from.
@@ -32,65 +33,73 @@ const (
 	MachineIdentity
 	// SyncMarker retires a seat whose files hold fewer syncs than this machine saw completed.
 	SyncMarker
-	// RollCall keeps a starting replica out of Raft until enough members have greeted it.
-	RollCall
-	// Witness retires a seat whose chain does not cover the mark that a greeter remembers.
-	Witness
+	// Check keeps a rebooted replica out of Raft until enough holders have answered its new boot.
+	Check
+	// Marks retires a seat whose chain does not cover the mark that a greeter remembers.
+	Marks
 	// BootChain compares marks boot by boot. Without it only the totals of syncs are compared.
 	BootChain
-	// SaveWitness puts the remembered marks in each of a member's own writes.
-	SaveWitness
+	// SaveMarks puts the remembered marks in each of a member's own writes.
+	SaveMarks
 	// Refuse drops Raft traffic from a boot whose chain does not cover the remembered mark.
 	Refuse
 	// RetireForGood makes retirement outlast a restart.
 	RetireForGood
 	// AnnounceAfterSync counts a write in the mark only once it is durable.
 	AnnounceAfterSync
-	// Floor stops a started replica from backing a log behind one that a greeter reported.
-	Floor
-	// SaveBoot makes a member save the mark of a new boot before it greets that boot.
+	// Guard counts a holder's answer only for candidates whose log is not behind that holder's.
+	Guard
+	// SaveBoot makes a holder save the mark of a new boot before it answers.
 	SaveBoot
-	// Inquiry makes a greeter ask the peer that it hears, who judges and remembers the boot too.
-	Inquiry
-	// PassFloor makes the greeter pass on where that peer's log ends.
-	PassFloor
-	// Recollect makes a restarted peer refuse what the other peer's mark refutes.
-	Recollect
+	// KeepDoubt makes a reboot's doubt outlast a restart of the process.
+	KeepDoubt
+	// KeepGuard makes the guard outlast the holder that it waits for.
+	KeepGuard
 
 	// AllRules is every rule.
-	AllRules = Recollect<<1 - 1
+	AllRules = KeepGuard<<1 - 1
 )
 
-// Quorum says whose greetings end a roll call.
-type Quorum int
+// Policy says whose answers a rebooted holder needs.
+type Policy int
 
-// The quorums.
+// The policies.
 const (
-	// Majority is the default: either peer will do.
-	Majority Quorum = iota
-	// Everyone is strict mode, and also the default when all members are reachable.
-	Everyone
-	// Informed is Majority, except that a peer who knows more than the two others is never the
-	// absent one. No host could follow it: it cuts the admitted gap out of the search.
-	Informed
-	// Unsplit is Majority while the two peers hear each other, as with any fault short of a
-	// complete split. Only here do inquiries count.
-	Unsplit
+	// Recorded is the default: enough to meet every majority of the holders not recorded as away.
+	Recorded Policy = iota
+	// Strict needs enough to meet every majority.
+	Strict
+	// Trusting needs any one.
+	Trusting
+)
+
+// Holder names one of the three, or none.
+type Holder uint8
+
+// The holders. A's is the disk that is imaged.
+const (
+	Nobody Holder = iota
+	A
+	B
+	C
 )
 
 // Config is one world to search.
 type Config struct {
 	Fault  Fault
 	Rules  Rule
-	Quorum Quorum
+	Policy Policy
+	// Away is recorded as away from the start. With Records, a leader may record one instead.
+	Away    Holder
+	Records bool
+	// Returns lets the original work with a peer although one of the two is recorded as away.
+	Returns bool
 	// Terms, Entries and PowerCuts bound the search. Entries is at most 2.
 	Terms, Entries, PowerCuts uint8
 	// SyncFirst makes candidates and leaders sync before they send, unlike the product.
 	SyncFirst bool
 	// CalmCuts lets a peer lose power only once it has had time to save what it remembers.
 	CalmCuts bool
-	// Stalls makes a peer answer an inquiry from memory, as it does when its disk takes no writes.
-	Stalls bool
 }
 
 func (c *Config) has(rule Rule) bool { return c.Rules&rule != 0 }
@@ -104,19 +113,21 @@ const (
 	machines
 )
 
-func seat(machine int) uint8 { return uint8(machine%double) + 1 }
-
-func otherPeer(peer int) int { return peerB + peerC - peer }
+func seat(machine int) Holder { return Holder(machine%double) + A }
 
 func isPeer(machine int) bool { return machine == peerB || machine == peerC }
 
 const (
 	maxEntries = 2
-	maxBoots   = 5
+	maxBoots   = 6
+	anyRank    = 255
 )
 
-// entry stands for a value by who proposed it, and when.
-type entry struct{ term, machine uint8 }
+// entry stands for a value by who proposed it, and when. It may also record a holder as away.
+type entry struct {
+	term, machine uint8
+	away          Holder
+}
 
 type log struct {
 	length  uint8
@@ -133,8 +144,9 @@ func (l log) rank() uint8 {
 
 // raft is what Raft must keep on disk.
 type raft struct {
-	term, vote uint8
-	log        log
+	term uint8
+	vote Holder
+	log  log
 }
 
 // mark names one completed sync of one boot. Total counts the syncs of all boots.
@@ -156,6 +168,8 @@ type disk struct {
 	chain   chain
 	witness mark
 	retired bool
+	// doubted is set from a reboot until the disk has been shown to lack nothing.
+	doubted bool
 }
 
 type phase uint8
@@ -176,9 +190,8 @@ type machine struct {
 	raft    raft
 	boot    uint8
 	witness mark
-	hearsay mark  // the other peer's witness when this one started
-	greeted uint8 // a bit for each peer that has answered, itself or through the other
-	floor   uint8
+	// answers has, for B and C, one more than the rank of its log when it answered this boot.
+	answers [2]uint8
 	backed  bool  // as candidate: a peer has granted its vote
 	acked   uint8 // as leader: the most entries that a peer has confirmed
 }
@@ -187,18 +200,21 @@ type state struct {
 	machines         [machines]machine
 	imaged, doubled  bool
 	boots, powerCuts uint8
+	// leaving is the holder that a leader has proposed to record as away, and away the one whose
+	// record is saved. Everyone knows of that at once, which can only admit more.
+	leaving, away Holder
 	// saved holds what the Body has acknowledged, and broken is set once it contradicts itself.
 	saved  [maxEntries]entry
 	broken bool
 }
 
-func initial(fault Fault) state {
-	var s state
+func initial(config *Config) state {
+	s := state{leaving: config.Away, away: config.Away}
 	for m := range double {
 		s.machines[m].phase = follower
 	}
 	s.machines[original].disk.chain[0] = 1
-	if fault == EmptyDisk { // any mark at all would expose it, so start before the peers have one
+	if config.Fault == EmptyDisk { // any mark at all would expose it, so start before the peers have one
 		return s
 	}
 	for _, m := range []int{peerB, peerC} {

@@ -26,64 +26,76 @@ func expect(t *testing.T, name string, safe bool, config Config) {
 
 func TestSafeWorlds(t *testing.T) {
 	for name, config := range map[string]Config{
-		"power cuts retire no healthy disk":  {PowerCuts: 1},
-		"empty disk":                         {Fault: EmptyDisk},
-		"copied files":                       {Fault: FileCopy},
-		"snapshot without a reboot":          {Fault: ImageSameKernel},
-		"image, everyone greets":             {Fault: ImageRebooted, Quorum: Everyone},
-		"image, whoever knows better greets": {Fault: ImageRebooted, Quorum: Informed, PowerCuts: 1},
-		"clone, everyone greets":             {Fault: Clone, Quorum: Everyone},
-		"clone on other hardware":            {Fault: CloneElsewhere},
-		"image, no complete split":           {Fault: ImageRebooted, Quorum: Unsplit},
-		"clone, no complete split":           {Fault: Clone, Quorum: Unsplit, Stalls: true},
+		"power cuts retire no healthy disk": {PowerCuts: 1},
+		"empty disk":                        {Fault: EmptyDisk, Policy: Trusting},
+		"copied files":                      {Fault: FileCopy, Policy: Trusting},
+		"snapshot without a reboot":         {Fault: ImageSameKernel, Policy: Trusting},
+		"clone on other hardware":           {Fault: CloneElsewhere, Policy: Trusting},
+		"image, nobody away":                {Fault: ImageRebooted, PowerCuts: 1},
+		"image, its own holder away":        {Fault: ImageRebooted, Away: A, PowerCuts: 1},
+		"image, another away":               {Fault: ImageRebooted, Away: C, PowerCuts: 1},
+		"clone, nobody away":                {Fault: Clone},
+		"clone, its own holder away":        {Fault: Clone, Away: A},
+		"clone, another away":               {Fault: Clone, Away: C},
+		"image, strict":                     {Fault: ImageRebooted, Policy: Strict, Away: C, Returns: true},
+		"clone, strict":                     {Fault: Clone, Policy: Strict, Away: A, Returns: true},
 	} {
 		config.Rules = AllRules
 		expect(t, name, true, config)
 		if *deep {
-			expect(t, name+", two entries", true, Config{Fault: config.Fault, Quorum: config.Quorum, Stalls: config.Stalls, Rules: AllRules, Entries: 2})
+			longer := config
+			longer.Entries, longer.PowerCuts, longer.Records = 2, 0, config.Policy == Recorded
+			expect(t, name+", two entries", true, longer)
 			config.PowerCuts++
 			expect(t, name+", another cut", true, config)
 		}
 	}
 }
 
-// With its rule, each world here is part of one that TestSafeWorlds covers, given -deep.
+// Each world here is safe with its rule.
 func TestEachRuleIsNeeded(t *testing.T) {
 	for name, without := range map[string]struct {
 		rule Rule
 		Config
 	}{
-		"OneCreation":       {OneCreation, Config{Fault: EmptyDisk}},
-		"FileIdentity":      {FileIdentity, Config{Fault: FileCopy}},
+		"OneCreation":       {OneCreation, Config{Fault: EmptyDisk, Policy: Trusting}},
+		"FileIdentity":      {FileIdentity, Config{Fault: FileCopy, Policy: Trusting}},
+		"MachineIdentity":   {MachineIdentity, Config{Fault: CloneElsewhere, Away: A, Returns: true}},
 		"SyncMarker":        {SyncMarker, Config{Fault: ImageSameKernel}},
-		"RetireForGood":     {RetireForGood, Config{Fault: FileCopy, PowerCuts: 1}},
+		"RetireForGood":     {RetireForGood, Config{Fault: FileCopy, Policy: Trusting, PowerCuts: 1}},
 		"AnnounceAfterSync": {AnnounceAfterSync, Config{PowerCuts: 1}},
-		"RollCall":          {RollCall, Config{Fault: ImageRebooted, Quorum: Everyone}},
-		"Witness":           {Witness, Config{Fault: ImageRebooted, Quorum: Informed}},
-		"BootChain":         {BootChain, Config{Fault: Clone, Quorum: Everyone, SyncFirst: true}},
-		"SaveWitness":       {SaveWitness, Config{Fault: Clone, Quorum: Everyone, PowerCuts: 1, SyncFirst: true}},
-		"Refuse":            {Refuse, Config{Fault: Clone, Quorum: Everyone}},
-		"Floor":             {Floor, Config{Fault: ImageRebooted, Quorum: Everyone}},
-		"SaveBoot":          {SaveBoot, Config{Fault: Clone, Quorum: Everyone, PowerCuts: 1, SyncFirst: true}},
-		"MachineIdentity":   {MachineIdentity, Config{Fault: CloneElsewhere, SyncFirst: true}},
-		"Inquiry":           {Inquiry, Config{Fault: ImageRebooted, Quorum: Unsplit}},
-		"PassFloor":         {PassFloor, Config{Fault: ImageRebooted, Quorum: Unsplit}},
-		"Recollect":         {Recollect, Config{Fault: Clone, Quorum: Unsplit, Stalls: true, PowerCuts: 1, SyncFirst: true}},
+		"Check":             {Check, Config{Fault: ImageRebooted}},
+		"Marks":             {Marks, Config{Fault: Clone}},
+		"BootChain":         {BootChain, Config{Fault: Clone, SyncFirst: true}},
+		"SaveMarks":         {SaveMarks, Config{Fault: Clone, PowerCuts: 1, SyncFirst: true}},
+		"Refuse":            {Refuse, Config{Fault: Clone}},
+		"Guard":             {Guard, Config{Fault: ImageRebooted}},
+		"SaveBoot":          {SaveBoot, Config{Fault: Clone, PowerCuts: 1, SyncFirst: true}},
+		"KeepDoubt":         {KeepDoubt, Config{Fault: ImageRebooted, PowerCuts: 1}},
+		"KeepGuard":         {KeepGuard, Config{Fault: ImageRebooted}},
 	} {
 		without.Rules = AllRules &^ without.rule
 		expect(t, name, false, without.Config)
 	}
 }
 
-// What is left takes both hardware that looks the same and a peer that nobody at the roll call hears.
-func TestTheAdmittedGap(t *testing.T) {
-	expect(t, "image", false, Config{Fault: ImageRebooted, Rules: AllRules})
-	expect(t, "clone", false, Config{Fault: Clone, Rules: AllRules, Quorum: Informed})
+// What is left takes a holder that is recorded as away to come back, unknown to those who answer.
+func TestWhatIsLeft(t *testing.T) {
+	for name, config := range map[string]Config{
+		"image, its own holder back":  {Fault: ImageRebooted, Away: A, Returns: true},
+		"image, another back":         {Fault: ImageRebooted, Away: C, Returns: true},
+		"clone, its own holder back":  {Fault: Clone, Away: A, Returns: true},
+		"clone, another back":         {Fault: Clone, Away: C, Returns: true},
+		"image, every reboot trusted": {Fault: ImageRebooted, Policy: Trusting},
+	} {
+		config.Rules = AllRules
+		expect(t, name, false, config)
+	}
 }
 
 // Marks alone lag behind what is saved in two ways, and in no other.
 func TestWhyMarksAreNotEnough(t *testing.T) {
-	marks := Config{Fault: ImageRebooted, Rules: AllRules &^ (Floor | SaveBoot), Quorum: Everyone, PowerCuts: 1}
+	marks := Config{Fault: ImageRebooted, Rules: AllRules &^ (Guard | SaveBoot), PowerCuts: 1}
 	with := func(syncFirst, calmCuts bool) Config {
 		marks.SyncFirst, marks.CalmCuts = syncFirst, calmCuts
 		return marks

@@ -8,7 +8,7 @@ type world struct {
 
 func (w *world) campaign(m int) bool {
 	self := &w.machines[m]
-	if self.phase < follower || self.phase == leader || self.raft.term == w.Terms || self.raft.log.rank() < self.floor {
+	if self.phase < follower || self.phase == leader || self.raft.term == w.Terms || !w.supports(m, self.raft.log) {
 		return false
 	}
 	self.raft.term, self.raft.vote = self.raft.term+1, seat(m)
@@ -19,12 +19,13 @@ func (w *world) campaign(m int) bool {
 	return true
 }
 
-func (w *world) propose(m int) bool {
+func (w *world) propose(m int, away Holder) bool {
 	self := &w.machines[m]
-	if self.phase != leader || self.raft.log.length == w.Entries {
+	if self.phase != leader || self.raft.log.length == w.Entries || away != Nobody && (!w.Records || w.leaving != Nobody) {
 		return false
 	}
-	self.raft.log.entries[self.raft.log.length] = entry{self.raft.term, uint8(m)}
+	w.leaving = max(w.leaving, away)
+	self.raft.log.entries[self.raft.log.length] = entry{self.raft.term, uint8(m), away}
 	self.raft.log.length++
 	if w.SyncFirst {
 		w.sync(m)
@@ -60,13 +61,16 @@ func (w *world) advance(m int) {
 	}
 	for i, e := range self.raft.log.entries[:safe] {
 		w.broken = w.broken || w.saved[i] != entry{} && w.saved[i] != e
-		w.saved[i] = e
+		w.saved[i], w.away = e, max(w.away, e.away)
 	}
 }
 
 // request delivers a candidate's or leader's message, and the answer too if answered.
 func (w *world) request(from, to int, answered bool) bool {
 	sender, receiver := &w.machines[from], &w.machines[to]
+	if !w.Returns && (from == original || to == original) && (w.leaving == seat(from) || w.leaving == seat(to)) {
+		return false
+	}
 	if sender.phase < candidate || receiver.phase < follower || receiver.raft.term > sender.raft.term || !w.hear(from, to) {
 		return false
 	}
@@ -76,7 +80,7 @@ func (w *world) request(from, to int, answered bool) bool {
 	}
 	var agreed bool
 	if sender.phase == candidate {
-		agreed = receiver.vote(seat(from), sender.raft.log)
+		agreed = w.supports(to, sender.raft.log) && receiver.vote(seat(from), sender.raft.log)
 	} else {
 		agreed = receiver.accept(sender.raft.log)
 	}
@@ -98,8 +102,8 @@ func (w *world) request(from, to int, answered bool) bool {
 
 func (m *machine) follow() { m.phase, m.backed, m.acked = follower, false, 0 }
 
-func (m *machine) vote(seat uint8, theirs log) bool {
-	if m.raft.vote != 0 && m.raft.vote != seat || theirs.rank() < max(m.raft.log.rank(), m.floor) {
+func (m *machine) vote(seat Holder, theirs log) bool {
+	if m.raft.vote != 0 && m.raft.vote != seat || theirs.rank() < m.raft.log.rank() {
 		return false
 	}
 	m.raft.vote = seat

@@ -34,81 +34,84 @@ func (w *world) covers(m int, witness mark) bool {
 	}
 }
 
-func (w *world) refutes(peer, m int) bool {
-	return !w.covers(m, w.machines[peer].witness) || !w.covers(m, w.machines[peer].hearsay)
-}
-
 // hear notes the sender's mark, and reports whether its message is let in.
 func (w *world) hear(from, to int) bool {
 	if isPeer(from) {
 		return true
 	}
-	if w.refutes(to, from) {
+	if !w.covers(from, w.machines[to].witness) {
 		return !w.has(Refuse)
 	}
-	w.machines[to].witness, w.machines[to].hearsay = w.announced(from), mark{}
+	w.machines[to].witness = w.announced(from)
 	return true
 }
 
 // saveWitness is part of a peer's own writes. The write on a timer could only add evidence, so
 // the search leaves it out, except as CalmCuts.
 func (w *world) saveWitness(peer int) {
-	if w.has(SaveWitness) {
+	if w.has(SaveMarks) {
 		w.machines[peer].disk.witness = w.machines[peer].witness
 	}
 }
 
-// greet is a peer's answer to m's roll call.
-func (w *world) greet(peer, m int) bool { return w.answer(peer, m, w.has(SaveBoot), w.has(Floor)) }
-
-// inquire is a peer's answer through the other, which has greeted m.
-func (w *world) inquire(peer, m int) bool {
-	return w.Quorum == Unsplit && w.has(Inquiry) && w.machines[m].greeted == 1<<otherPeer(peer) &&
-		w.answer(peer, m, w.has(SaveBoot) && !w.Stalls, w.has(Floor) && w.has(PassFloor))
-}
-
-func (w *world) answer(peer, m int, saves, givesFloor bool) bool {
+// answer is a peer's greeting to a boot that is in doubt.
+func (w *world) answer(peer, m int) bool {
 	self, greeter := &w.machines[m], &w.machines[peer]
-	if self.phase != calling || self.greeted>>peer&1 != 0 {
+	if self.phase == off || !self.disk.doubted || self.answers[peer-peerB] != 0 {
 		return false
 	}
-	if w.has(Witness) && w.refutes(peer, m) {
+	if w.has(Marks) && !w.covers(m, greeter.witness) {
 		return w.retire(m)
 	}
 	w.hear(m, peer)
-	if saves {
+	if w.has(SaveBoot) {
+		w.sync(peer) // writes complete in order
 		w.saveWitness(peer)
 	}
-	if givesFloor {
-		self.floor = max(self.floor, greeter.raft.log.rank())
+	self.answers[peer-peerB] = 1
+	if w.has(Guard) {
+		self.answers[peer-peerB] += greeter.raft.log.rank()
 	}
-	self.greeted |= 1 << peer
 	return true
 }
 
-func (w *world) endRollCall(m int) bool {
+// enough reports whether the answers from logs of at most this rank clear m.
+func (w *world) enough(m int, rank uint8) bool {
+	answers := w.machines[m].answers
+	b, c := answers[0] != 0 && answers[0]-1 <= rank, answers[1] != 0 && answers[1]-1 <= rank
+	switch {
+	case w.Policy == Trusting, w.Policy == Recorded && w.away == A:
+		return b || c
+	case w.Policy == Recorded && w.away == B:
+		return c
+	case w.Policy == Recorded && w.away == C:
+		return b
+	}
+	return b && c
+}
+
+// supports reports whether m may stand or vote for a log.
+func (w *world) supports(m int, l log) bool {
+	return !w.machines[m].disk.doubted || !w.has(Check) || w.enough(m, l.rank())
+}
+
+func (w *world) join(m int) bool {
 	self := &w.machines[m]
-	if self.phase != calling || w.has(RollCall) && !w.heardEnough(m) {
+	if self.phase != calling || w.has(Check) && !w.enough(m, anyRank) {
 		return false
 	}
-	self.phase, self.greeted = follower, 0
+	self.phase = follower
 	return true
 }
 
-func (w *world) heardEnough(m int) bool {
+// giveUp drops the guard, as a timer would, or the loss of the holder that it waits for.
+func (w *world) giveUp(m int) bool {
 	self := &w.machines[m]
-	absent := peerB
-	switch self.greeted {
-	case 0:
+	if w.has(KeepGuard) || self.phase < follower {
 		return false
-	case 1<<peerB | 1<<peerC:
-		return true
-	case 1 << peerB:
-		absent = peerC
 	}
-	knowsMore := !w.covers(m, w.machines[absent].witness) ||
-		w.machines[absent].raft.log.rank() > max(self.floor, self.raft.log.rank())
-	return w.Quorum == Majority || w.Quorum == Informed && !knowsMore || w.Quorum == Unsplit && !w.has(Inquiry)
+	self.disk.doubted = false
+	return true
 }
 
 func (w *world) retire(m int) bool {
@@ -117,33 +120,39 @@ func (w *world) retire(m int) bool {
 	return true
 }
 
-// start boots m from its disk. Of a peer's own roll call only Recollect is kept, which allows more.
-func (w *world) start(m int) {
+// start boots m from its disk. The peers' disks are honest, so leaving out their own checks only allows more.
+func (w *world) start(m int, rebooted bool) {
 	d := w.machines[m].disk
 	self := machine{disk: d, phase: follower, raft: d.raft, witness: d.witness}
 	if !isPeer(m) {
-		self.phase, self.disk.retired = calling, false
+		self.disk.retired, self.disk.doubted = false, rebooted || d.doubted && w.has(KeepDoubt)
+		if self.disk.doubted {
+			self.phase = calling
+		}
 		if w.imaged || !w.coarse() {
 			w.boots++
 			self.boot, self.disk.chain[w.boots] = w.boots, 1
 		}
-	} else if w.Quorum == Unsplit && w.has(Recollect) {
-		self.hearsay = w.machines[otherPeer(m)].witness
 	}
 	w.machines[m] = self
 }
 
-func (w *world) powerCut(m int) bool {
-	self := &w.machines[m]
-	if w.powerCuts == w.PowerCuts || self.phase == off && (!self.disk.retired || w.has(RetireForGood)) {
+// restart starts these machines' processes again, at the cost of one power cut.
+func (w *world) restart(rebooted bool, victims ...int) (some bool) {
+	if w.powerCuts == w.PowerCuts {
 		return false
 	}
-	if w.CalmCuts && isPeer(m) {
-		w.saveWitness(m)
+	for _, m := range victims {
+		if self := &w.machines[m]; self.phase != off || self.disk.retired && !w.has(RetireForGood) {
+			if w.CalmCuts && isPeer(m) {
+				w.saveWitness(m)
+			}
+			w.start(m, rebooted)
+			some = true
+		}
 	}
 	w.powerCuts++
-	w.start(m)
-	return true
+	return some
 }
 
 func (w *world) takeImage() bool {
@@ -169,6 +178,6 @@ func (w *world) startDouble() bool {
 		w.Fault == ImageSameKernel && w.has(SyncMarker) && behind || w.Fault == CloneElsewhere && w.has(MachineIdentity) {
 		return w.retire(double)
 	}
-	w.start(double)
+	w.start(double, w.Fault != ImageSameKernel)
 	return true
 }

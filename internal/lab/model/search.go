@@ -22,16 +22,19 @@ var names = [machines]string{"A", "B", "C", "A's double"}
 
 func actions() []action {
 	all := []action{{"A's disk is imaged", (*world).takeImage}, {"A's double starts", (*world).startDouble}}
+	all = append(all, action{"all lose power and start again", func(w *world) bool { return w.restart(true, original, peerB, peerC, double) }})
 	add := func(do func(*world) bool, format string, args ...any) {
 		all = append(all, action{fmt.Sprintf(format, args...), do})
 	}
 	for m, name := range names {
 		add(func(w *world) bool { return w.campaign(m) }, "%s campaigns", name)
-		add(func(w *world) bool { return w.propose(m) }, "%s proposes a value", name)
+		add(func(w *world) bool { return w.propose(m, Nobody) }, "%s proposes a value", name)
 		add(func(w *world) bool { return w.sync(m) }, "%s syncs", name)
-		add(func(w *world) bool { return w.powerCut(m) }, "%s loses power and starts again", name)
+		add(func(w *world) bool { return w.restart(true, m) }, "%s loses power and starts again", name)
 		if !isPeer(m) {
-			add(func(w *world) bool { return w.endRollCall(m) }, "%s ends its roll call", name)
+			add(func(w *world) bool { return w.restart(false, m) }, "%s's process restarts", name)
+			add(func(w *world) bool { return w.join(m) }, "%s joins Raft", name)
+			add(func(w *world) bool { return w.giveUp(m) }, "%s drops its guard", name)
 		}
 		for to, other := range names {
 			if seat(to) == seat(m) {
@@ -40,8 +43,10 @@ func actions() []action {
 			add(func(w *world) bool { return w.request(m, to, true) }, "%s asks %s, who agrees", name, other)
 			add(func(w *world) bool { return w.request(m, to, false) }, "%s asks %s, and gets no answer", name, other)
 			if !isPeer(to) {
-				add(func(w *world) bool { return w.greet(m, to) }, "%s greets %s", name, other)
-				add(func(w *world) bool { return w.inquire(m, to) }, "%s answers an inquiry about %s", name, other)
+				add(func(w *world) bool { return w.answer(m, to) }, "%s answers %s", name, other)
+			}
+			if to != double {
+				add(func(w *world) bool { return w.propose(m, seat(to)) }, "%s proposes that %s is away", name, other)
 			}
 		}
 	}
@@ -52,7 +57,7 @@ func actions() []action {
 func Search(config Config) Result {
 	type arrival struct{ from, by int32 }
 	steps := actions()
-	states, arrivals := []state{initial(config.Fault)}, []arrival{{}}
+	states, arrivals := []state{initial(&config)}, []arrival{{}}
 	seen := map[state]bool{states[0]: true}
 	w := &world{Config: &config}
 	for at := 0; at < len(states); at++ {
@@ -85,8 +90,11 @@ func (w *world) normalise() {
 		if self.disk.retired && w.has(RetireForGood) {
 			*self = machine{disk: disk{retired: true}}
 		}
-		if self.floor <= self.disk.raft.log.rank() {
-			self.floor = 0
+		if self.phase >= follower && w.enough(m, self.disk.raft.log.rank()) {
+			self.disk.doubted = false
+		}
+		if !self.disk.doubted {
+			self.answers = [2]uint8{}
 		}
 		if w.powerCuts == w.PowerCuts {
 			self.disk.witness = mark{}
@@ -97,20 +105,21 @@ func (w *world) normalise() {
 // mirrored returns the state with B and C exchanged, which has the same future but for names.
 func (s state) mirrored() state {
 	other := [machines]uint8{original, peerC, peerB, double}
+	otherSeat := [...]Holder{Nobody, A, C, B}
+	s.leaving, s.away = otherSeat[s.leaving], otherSeat[s.away]
 	rename := func(entries *[maxEntries]entry) {
 		for i := range entries {
-			entries[i].machine = other[entries[i].machine]
+			entries[i].machine, entries[i].away = other[entries[i].machine], otherSeat[entries[i].away]
 		}
 	}
 	s.machines[peerB], s.machines[peerC] = s.machines[peerC], s.machines[peerB]
 	rename(&s.saved)
 	for m := range s.machines {
 		self := &s.machines[m]
-		self.greeted = self.greeted>>peerB&1<<peerC | self.greeted>>peerC&1<<peerB
+		self.answers[0], self.answers[1] = self.answers[1], self.answers[0]
 		for _, r := range []*raft{&self.raft, &self.disk.raft} {
-			if rename(&r.log.entries); r.vote != 0 {
-				r.vote = other[r.vote-1] + 1
-			}
+			rename(&r.log.entries)
+			r.vote = otherSeat[r.vote]
 		}
 	}
 	return s
