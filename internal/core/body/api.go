@@ -7,40 +7,35 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Env is everything that a Member knows of the world. Whoever provides it calls the Member from
-// one goroutine at a time, its loop, and calls Poll after each batch of other calls.
-type Env interface {
-	// Now reads a clock that never goes back and that counts time spent suspended.
-	Now() time.Duration
-	// Wall reads the calendar clock, which may be wrong.
-	Wall() time.Time
-	Random() uint64
-	// Send passes a message to a peer without blocking; nobody modifies it afterwards. Between
-	// PeerUp and PeerDown, the messages of each lane arrive in order.
-	Send(to ident.Key, message []byte, lane wire.Lane)
-	// Unsent returns the bytes in a lane that the link to a peer has yet to take.
-	Unsent(to ident.Key, lane wire.Lane) int
-	// Doubt says that another member has given up on a peer. If that peer is silent here too,
-	// its session should end without the patience that a poor link is otherwise given.
-	Doubt(peer ident.Key)
-	// Go runs work off the loop, then runs then on it.
-	Go(work, then func())
-	runner.Spreader
-	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
-	Post(f func())
-	// Changed says that Member.View or Member.Program has changed.
-	Changed()
-	// Restart asks for this Member to be dropped and a new one made. If storage caused it, err
-	// is the storage's error. The Member does nothing more.
-	Restart(err error)
-	// Log records an event for the operator, with alternating keys and values.
-	Log(message string, attrs ...any)
-}
+// What callers of a Member need from its parts.
+type (
+	Env          = local.Env
+	Tuning       = local.Tuning
+	Program      = local.Program
+	Condition    = msg.Condition
+	Code         = msg.Code
+	Error        = msg.Error
+	Batch        = msg.Batch
+	Receipt      = msg.Receipt
+	Follow       = msg.Follow
+	Subscription = msg.Subscription
+	Question     = query.Question
+	Answer       = query.Answer
+)
+
+// The codes of an Error.
+const (
+	Rejected    = msg.Rejected
+	Busy        = msg.Busy
+	Closed      = msg.Closed
+	Unavailable = msg.Unavailable
+)
 
 // Config is what a Member starts from.
 type Config struct {
@@ -53,22 +48,6 @@ type Config struct {
 	// Load builds a program's components, one Instance each. It is called off the loop.
 	Load   func(*shape.Program) []component.Instance
 	Tuning Tuning
-}
-
-// Condition is what a host currently can and cannot do.
-type Condition struct {
-	// Addrs is where the host can be dialled. The Member keeps the log's record of it current.
-	Addrs []string `json:"-"`
-	// Extra holds capabilities that come with the binary, such as custom component kinds.
-	Extra []string `json:"extra,omitempty"`
-	// Withdrawn gives the reason for each offer that is not real at present.
-	Withdrawn map[string]string `json:"withdrawn,omitempty"`
-	// Unable gives the reason for each component, by name, that cannot run here at present.
-	Unable map[string]string `json:"unable,omitempty"`
-	// Capacity bounds the components placed here. Zero means no bound.
-	Capacity int `json:"capacity,omitempty"`
-	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
-	Leaving bool `json:"leaving,omitempty"`
 }
 
 // Gateway is how clients, sources and effects reach the Body through a Member. It is used on the
@@ -94,131 +73,52 @@ type Gateway interface {
 	Time() time.Time
 }
 
-// Program is a deployed program as one member has built it.
-type Program struct {
-	*ledger.Graph
-	Instances []component.Instance
+// Submit implements Gateway.
+func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)) {
+	m.gateway.Submit(command, done)
 }
 
-// Code classifies an Error.
-type Code string
+// Send implements Gateway.
+func (m *Member) Send(batch Batch, done func(Receipt)) { m.gateway.Send(batch, done) }
 
-// The codes.
-const (
-	// Rejected means that the request is wrong, and had no effect.
-	Rejected Code = "rejected"
-	// Busy means that a limit was reached or the component is unplaced. It had no effect.
-	Busy Code = "busy"
-	// Closed means that the sender, reader, tenure or stream is superseded or gone.
-	Closed Code = "closed"
-	// Unavailable means that this member cannot reach a majority.
-	Unavailable Code = "unavailable"
-)
-
-// Error says why a request failed.
-type Error struct {
-	Code   Code   `json:"code"`
-	Reason string `json:"reason"`
-	// Unsure is set if an attempt went unanswered, so the request may yet take effect.
-	Unsure bool `json:"unsure,omitempty"`
+// Follow implements Gateway.
+func (m *Member) Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription {
+	return m.gateway.Follow(request, deliver, failed)
 }
 
-func (e *Error) Error() string { return e.Reason }
+// Ask implements Gateway.
+func (m *Member) Ask(question Question, done func(Answer, *Error)) { m.gateway.Ask(question, done) }
 
-// Batch is consecutive values of one sender. Numbers that a sender leaves out become lost once
-// a later one is saved.
-type Batch struct {
-	Sender uint64
-	// Type is the text of the inbox type in which the values are encoded.
-	Type  string
-	First uint64
-	// Values holds Count values, each appended with wire.AppendBytes.
-	Count  int
-	Values []byte
-	// Retry marks values whose earlier attempt went unanswered.
-	Retry bool
+// View implements Gateway.
+func (m *Member) View() *ledger.View { return m.local.View() }
+
+// Program implements Gateway.
+func (m *Member) Program() *Program { return m.local.Program() }
+
+// Time is the earliest that the Body's time can be.
+func (m *Member) Time() time.Time { return time.Unix(0, m.clock.At(m.local.Env.Now())) }
+
+// Locate gives the sequence number of a stream's next value to be saved.
+func (m *Member) Locate(stream Follow, done func(next uint64, err *Error)) {
+	m.gateway.Locate(stream, done)
 }
 
-// Receipt is the outcome of a Batch. Without Err, each value is saved unless it is in Lost or
-// at most Forgotten. With Err, this attempt saved nothing, unless Err.Unsure.
-type Receipt struct {
-	Err       *Error
-	Epoch     uint64
-	Lost      []ledger.Range
-	Forgotten uint64
-	// Final is set with Closed for a source whose tenure has ended: its readings up to Final are
-	// decided as above, and the rest are lost.
-	Final *uint64
+// Self names this member and this boot of it.
+func (m *Member) Self() ledger.Host { return m.local.Self }
+
+// Waited says how long the calls before the next Poll have waited for the host to get to them.
+func (m *Member) Waited(wait time.Duration) { m.worker.Waited(wait) }
+
+// SetCondition says what the host can do from now on.
+func (m *Member) SetCondition(condition Condition) {
+	m.local.Condition, m.conditionSet, m.uplink.stale = condition, true, true
 }
 
-// Follow names a stream and a place in it.
-type Follow struct {
-	// Component's outbox is followed if Outbox is set, and otherwise the port named Port.
-	Component string
-	Port      string
-	Outbox    bool
-	// Reader is the outbox's reader or tenure, and the subscription fails with Closed once
-	// another takes over. With 0 it only watches.
-	Reader uint64
-	// Next is the first sequence number wanted, or 0 for the next value to be saved. Values
-	// that are no longer kept are passed over, which shows as a gap in the numbers.
-	Next uint64
-	// Type is the text of the type that the follower decodes. If a deploy changes it, the
-	// subscription fails with Closed. It is empty for the error stream.
-	Type string
-}
-
-// Subscription is a running Follow. Only a bounded number of bytes are delivered ahead of Done.
-type Subscription interface {
-	// Done says that a delivered chunk has been passed on; size is len(chunk.Values).
-	Done(size int)
-	Close()
-}
-
-// Question selects the parts of an Answer.
-type Question struct {
-	History bool `json:"history,omitempty"`
-	Losses  bool `json:"losses,omitempty"`
-	Traffic bool `json:"traffic,omitempty"`
-	// Preview asks what deploying this program would change.
-	Preview *shape.Program `json:"preview,omitempty"`
-}
-
-// Answer is a report on saved state.
-type Answer struct {
-	// History holds the first record and the most recent ones; those between are folded away.
-	History []ledger.Link  `json:"history,omitempty"`
-	Losses  []ledger.Loss  `json:"losses,omitempty"`
-	Doubts  []ledger.Doubt `json:"doubts,omitempty"`
-	// Traffic is by component name. StoredBytes is state and backlog together.
-	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
-	StoredBytes int64                     `json:"stored_bytes,omitempty"`
-	Changes     []ledger.Change           `json:"changes,omitempty"`
-}
-
-// Status is what one member knows at one moment.
-type Status struct {
-	View *ledger.View
-	Self ledger.Host
-	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
-	Majority bool
-	Reason   string
-	// Paused gives the reason for each clock or loop, by name, that waits for the Body to have room.
-	Paused map[string]string
-	// Leader is 0 if none is in reach.
-	Leader ledger.MemberID
-	// Up lists this member and those that it hears from.
-	Up []ledger.MemberID
-	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
-	// untrusted, stalled, or still without the state.
-	Unfit []ledger.MemberID
-	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it.
-	Disk      string
-	Vouchable bool
-	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
-	Copied, CopyTotal int64
-	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
-	Idle bool
-	// Removed and Forked are final: the member was removed, or met another history of its Body.
-	Removed, Forked bool
+// Mending reports whether the Body is waiting on this member for a leader, a plan or a holder.
+// Its host should then serve it ahead of Bodies that only have work to do.
+func (m *Member) Mending() bool {
+	if l := m.leader; l != nil {
+		return l.Mending()
+	}
+	return m.local.Active() && !m.uplink.welcomed
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Image is a Body's whole saved state, as keys and values in order. It is used off the loop.
@@ -25,29 +24,29 @@ type backup struct {
 
 // Backup gives an image of everything that was saved before the call.
 func (m *Member) Backup(done func(Image, *Error)) {
-	m.gateway.enqueue(&operation{kind: upSubmit, payload: wire.MustJSON(ledger.Command{Barrier: &struct{}{}})}, func(r reply) {
+	m.gateway.Barrier(func(index uint64, err *Error) {
 		switch {
-		case r.Err != nil:
-			done(nil, r.Err)
-		case m.saved() == nil:
+		case err != nil:
+			done(nil, err)
+		case m.local.Saved() == nil:
 			done(nil, &Error{Code: Rejected, Reason: "this host has no copy of the Body; ask one that offers storage"})
 		default:
-			m.backups = append(m.backups, &backup{index: r.Index, done: done})
+			m.backups = append(m.backups, &backup{index: index, done: done})
 		}
 	})
 }
 
 func (m *Member) pollBackups() {
-	if len(m.backups) > 0 && (m.saved() == nil || m.View().Retired(m.replica.Seat())) {
+	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.Seat())) {
 		m.failBackups("this host's copy of the Body is being replaced")
 	}
 	for _, b := range m.backups {
-		if b.asked || m.saved().Index < b.index {
+		if b.asked || m.local.Saved().Index < b.index {
 			continue
 		}
 		b.asked = true
-		m.wakeAt(m.now)
-		m.replica.Backup(func(image *replica.Image) {
+		m.local.WakeAt(m.local.Now)
+		m.local.Replica.Backup(func(image *replica.Image) {
 			i := slices.Index(m.backups, b)
 			if i < 0 {
 				image.Close()

@@ -1,16 +1,14 @@
-// Package body is the protocol core: one host's membership of one Body, free of I/O.
+// Package body is one host's membership of one Body, free of I/O. It wires the parts together and
+// gives the order of a round.
 //
-// A Member has up to four parts.
+//   - A Member greets its peers, passes the restart check, and joins elections with its replica of the log.
+//   - It keeps one line to the leader, which carries the work of its gateway and of its worker.
+//   - While Raft says that it leads, it has a leader, which serves every member's line.
+//   - It keeps up with the Body's view, program and time.
 //
-//   - It greets its peers (peer.go, greeting.go), passes roll call (rollcall.go) and joins
-//     elections (election.go) with its replica of the log (owner.go), if it offers storage.
-//   - It keeps one line to the leader (line.go, uplink.go). The line carries the work of its
-//     clients (gateway.go, subscription.go) and of the components placed on it (work.go).
-//   - While it leads (leader.go, resign.go), it serves every member's line, its own included
-//     (downlink.go, serve.go). Records go into the log (admission.go, overflow.go, propose.go), and values come
-//     out of it (feed.go, followers.go). It decides plans (replan.go, plan.go) and holders (reseat.go).
-//   - It keeps up with the Body's view (view.go), program (program.go) and time (clock.go, timing.go).
+// If a line breaks, the epoch ends, runners start again from the log, and the gateway repeats what
+// was unanswered on the next line.
 //
-// Nothing on a line is ever sent twice. If a line breaks, the epoch ends, runners start again
-// from the log, and the gateway repeats what was unanswered on the next line.
+// The caller uses a Member from one goroutine at a time, and calls Poll after each batch of other
+// calls and by the time that Poll last returned. No part holds the Member itself.
 package body

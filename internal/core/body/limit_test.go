@@ -1,60 +1,24 @@
 package body
 
 import (
-	"bytes"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-// keeper is the disk of a member that never restarts, and so reads back only its state.
-type keeper struct {
-	disk.Log
-	disk.State
-	meta  []byte
-	pairs map[string][]byte
-}
-
-func (k *keeper) Load() ([]byte, []disk.Extent, error)  { return k.meta, nil, nil }
-func (k *keeper) Append(b disk.Batch, done func(error)) { k.meta = b.Meta; done(nil) }
-func (k *keeper) Trim(uint64)                           {}
-func (k *keeper) Get(key []byte) ([]byte, error)        { return bytes.Clone(k.pairs[string(key)]), nil }
-
-func (k *keeper) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
-	for _, key := range slices.Sorted(maps.Keys(k.pairs)) {
-		if key >= string(lo) && key < string(hi) && !visit([]byte(key), k.pairs[key]) {
-			break
-		}
-	}
-	return nil
-}
-
-func (k *keeper) Write(changes []disk.Change) error {
-	for _, c := range changes {
-		maps.DeleteFunc(k.pairs, func(key string, _ []byte) bool {
-			return key == string(c.Key) || key > string(c.Key) && key < string(c.End)
-		})
-		if c.Value != nil {
-			k.pairs[string(c.Key)] = c.Value
-		}
-	}
-	return nil
-}
-
 // solo is a Body of one member, in made-up time.
 type solo struct {
-	recorder
+	coretest.Env
 	t      *testing.T
 	member *Member
 	now    time.Duration
@@ -62,7 +26,7 @@ type solo struct {
 }
 
 func (s *solo) Now() time.Duration   { return s.now }
-func (s *solo) Wall() time.Time      { return s.recorder.Wall().Add(s.now) }
+func (s *solo) Wall() time.Time      { return s.Env.Wall().Add(s.now) }
 func (s *solo) Random() uint64       { return uint64(s.now) << 16 }
 func (s *solo) Post(f func())        { s.posted = append(s.posted, f) }
 func (s *solo) Go(work, then func()) { work(); s.Post(then) }
@@ -72,9 +36,9 @@ const smallLimit = 1 << 20
 
 // newSolo deploys a program in a Body with a small limit.
 func newSolo(t *testing.T, source string) *solo {
-	s, k, registry := &solo{t: t, now: time.Hour}, &keeper{pairs: map[string][]byte{}}, kinds.Builtin()
+	s, registry := &solo{t: t, now: time.Hour}, kinds.Builtin()
 	config := Config{
-		Key: ident.Key{1}, Storage: &disk.Storage{Log: k, State: k},
+		Key: ident.Key{1}, Storage: new(coretest.Storage()),
 		Load: func(p *shape.Program) []component.Instance { return program.Load(p, registry) },
 	}
 	compiled, err := program.Compile("test.hcl", []byte(source), registry, nil)
@@ -121,13 +85,13 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 		  to   = "`+strings.Repeat("x", 20_000)+`"
 		}
 		output "out" { from = bulk }`)
-	saved := s.member.saved()
+	saved := s.member.local.Saved()
 	outbox := &saved.Flows[saved.Graph.Outbox("out")]
 	if s.run(time.Minute); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
 		t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
 	}
 	held := outbox.Head
-	s.member.leader.replan("a test", 0)
+	s.member.leader.Replan("a test", 0)
 	if s.run(time.Minute); outbox.Head > held+1 {
 		t.Fatalf("the next epoch went on from value %d to %d", held, outbox.Head)
 	}
@@ -166,7 +130,7 @@ func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
 				}
 				`+rest)
 			s.sendTo("string", wire.AppendBytes(nil, strings.Repeat("x", 4000)))
-			saved := s.member.saved()
+			saved := s.member.local.Saved()
 			if s.run(20 * time.Second); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
 				t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
 			}
@@ -207,7 +171,7 @@ func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
 		  to   = { rounds = value.rounds - 1, load = value.load }
 		}`)
 	s.sendTo("int", slices.Repeat([][]byte{wire.AppendInt(nil, 2)}, values)...)
-	saved := s.member.saved()
+	saved := s.member.local.Saved()
 	if s.run(11 * time.Second); saved.StoredBytes() < 3*smallLimit {
 		t.Fatalf("the loop holds only %d bytes", saved.StoredBytes())
 	}
@@ -232,7 +196,7 @@ func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
 		})
 		s.run(time.Second)
 	}
-	if failed := s.member.saved().Flows[ledger.ErrorStream].Head; failed != 20 {
+	if failed := s.member.local.Saved().Flows[ledger.ErrorStream].Head; failed != 20 {
 		t.Errorf("%d of 20 values failed", failed)
 	}
 }

@@ -3,192 +3,135 @@ package body
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/election"
+	"github.com/hearthnet/bodyline/internal/core/gateway"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/leader"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/restart"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/worker"
 )
 
-const (
-	// idlePoll is how often a Member with nothing to do looks at its clocks.
-	idlePoll = 10 * time.Second
-	// localHops and localTime bound the trips between a leader and its own runner within one
-	// round. Everything that arrives from elsewhere waits for them.
-	localHops = 8
-	localTime = 1500 * time.Microsecond
-)
+// localHops bounds the trips between a leader and its own runner within one round.
+const localHops = 8
 
 // Member is one host's part in one Body.
 type Member struct {
 	config Config
-	env    Env
-	self   ledger.Host
-	// now is when the current round began, and next when the following one is due.
-	now, next, started time.Duration
+	local  *local.Member
 
-	view    atomic.Pointer[ledger.View]
-	program atomic.Pointer[Program]
-	// loading is the program that is being built.
-	loading ident.Hash
-
-	condition    Condition
-	conditionSet bool
-	clock        clock
-	strain       strain
-
-	peers     []*peer
-	me        *peer // the Member's own end of its line while it leads
-	loopback  [][]byte
-	announced presence
-	greetings uint64
-
-	witnesses replica.Witnesses
-	replica   *replica.Replica // nil without storage
-	rollCall  rollCall
-	// bootsKeptAt is the count of syncs at which the marks of all starting boots are on disk.
-	bootsKeptAt uint64
-	election    election
-	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
-	shakyUntil time.Duration
-	leader     *leader
+	peers    *peers.Set
+	check    *restart.Check
+	election *election.Election
+	clock    *bodytime.Clock
+	gateway  *gateway.Gateway
+	worker   *worker.Worker
+	// leader is nil unless this member leads.
+	leader *leader.Leader
 
 	uplink  uplink
-	gateway gateway
-	work    work
 	backups []*backup
-
-	removed, forked, halting, stopped bool
+	// loading is the program that is being built.
+	loading      ident.Hash
+	conditionSet bool
+	// announced is what the peers were last told, and greetings counts the tellings.
+	announced msg.Presence
+	greetings uint64
 }
 
 // New makes a Member. It sends nothing until the first Poll.
 func New(config Config, env Env) (*Member, error) {
-	config.Tuning = config.Tuning.withDefaults()
-	m := &Member{config: config, env: env, now: env.Now()}
-	m.started = m.now
-	m.self.Boot = m.draw()
-	m.uplink.lines = m.self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
-	m.me = &peer{key: config.Key, up: true, boot: m.self.Boot, greeted: true}
-	m.gateway = gateway{member: m, sent: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: m.now}
-	m.clock.wallOffset = wallOffset(env.Wall().UnixNano(), m.now)
+	config.Tuning = config.Tuning.WithDefaults()
+	self := &local.Member{Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
+	self.Now, self.Self.Boot = self.Started, self.Draw()
+	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
+	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers)
+	m.check = restart.New(self, m.peers, m.election, owner{m})
+	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
+	m.uplink.lines = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
 	view := config.View
 	if config.Storage != nil {
 		var err error
-		m.replica, err = replica.Open(replica.Config{
-			Owner: owner{m}, Storage: *config.Storage, Boot: m.self.Boot, Witnesses: &m.witnesses,
+		m.local.Replica, err = replica.Open(replica.Config{
+			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses,
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, PageBytes: config.Tuning.PageBytes,
-			AppendBytes: messagePieces * config.Tuning.PieceBytes, StockBytes: config.Tuning.stockBytes(),
+			AppendBytes: line.MessagePieces * config.Tuning.PieceBytes, StockBytes: config.Tuning.StockBytes(),
 		})
 		if err != nil {
 			return nil, err
 		}
-		m.forked = m.replica.Standing() == replica.Forked
-		if saved := m.saved(); saved != nil && saved.View.Body != view.Body {
+		m.local.Forked = m.local.Replica.Standing() == replica.Forked
+		if saved := m.local.Saved(); saved != nil && saved.View.Body != view.Body {
 			return nil, fmt.Errorf("the stored data belongs to Body %s, not %s", saved.View.Body.Short(), view.Body.Short())
 		}
 	}
-	m.view.Store(view)
+	m.local.SetView(view)
 	if member := view.MemberByKey(config.Key); member != nil {
-		m.self.Member = member.ID
+		m.local.Self.Member = member.ID
 	}
-	m.removed = m.self.Member == 0
+	m.local.Removed = m.local.Self.Member == 0
 	return m, nil
 }
 
-// draw returns a random number that is not 0, and that fits the 53 bits that readers of JSON keep.
-func (m *Member) draw() uint64 { return m.env.Random()>>16 | 1 }
-
-// Self names this member and this boot of it.
-func (m *Member) Self() ledger.Host { return m.self }
-
-// View is the newest that this member knows.
-func (m *Member) View() *ledger.View { return m.view.Load() }
-
-// Program is the deployed program as built here, or nil until it has arrived.
-func (m *Member) Program() *Program { return m.program.Load() }
-
-// SetCondition says what the host can do from now on.
-func (m *Member) SetCondition(condition Condition) {
-	m.condition, m.conditionSet, m.uplink.stale = condition, true, true
-}
-
-// saved returns this member's own ledger, or nil if it has none.
-func (m *Member) saved() *ledger.Ledger {
-	if m.replica == nil {
-		return nil
-	}
-	return m.replica.Ledger()
-}
-
-// active reports whether the member takes part in the Body.
-func (m *Member) active() bool { return !m.removed && !m.forked && !m.halting && !m.stopped }
-
 // Poll runs one round, and returns the time by which it wants another.
 func (m *Member) Poll() (next time.Duration) {
-	m.now = m.env.Now()
-	m.next = m.now + idlePoll
-	if m.stopped {
-		return m.next
+	m.local.Begin(m.local.Env.Now())
+	if m.local.Stopped {
+		return m.local.Next
 	}
-	m.watchWall()
-	m.pollRollCall()
-	m.pollInquiries()
+	if m.clock.WatchWall() && m.leader != nil {
+		m.leader.WallJumped()
+	}
+	m.check.Poll()
+	m.check.PollInquiries()
 	m.advance()
 	m.pollElection()
 	m.pollUplink()
 	m.exchange()
 	if m.leader != nil {
-		m.leader.proposeIfRipe()
+		m.leader.ProposeIfRipe()
 	}
 	m.advance()
-	if m.replica != nil && m.healthy() {
-		m.wakeAt(m.replica.Poll(m.now))
+	if m.local.Replica != nil && m.healthy() {
+		m.local.WakeAt(m.local.Replica.Poll(m.local.Now))
 		m.pollBackups()
 	}
 	if m.healthy() {
 		m.flush()
 	}
-	return m.next
-}
-
-func (m *Member) wakeAt(at time.Duration) { m.next = min(m.next, at) }
-
-// due reports whether a moment has come, and otherwise asks for a round then.
-func (m *Member) due(at time.Duration) bool {
-	if m.now < at {
-		m.wakeAt(at)
-	}
-	return m.now >= at
+	return m.local.Next
 }
 
 // exchange runs the gateway, the leader and the runner in turn, for as long as they feed each other.
 func (m *Member) exchange() {
 	for range localHops {
-		m.gateway.poll()
-		m.runRound()
-		m.uplink.flushIfLocal(m.me)
-		m.drainLoopback()
+		m.gateway.Poll()
+		if err := m.worker.Round(); err != nil {
+			m.local.Env.Log("ending the epoch", "reason", err.Error())
+			m.hangUp()
+		}
+		m.uplink.flushIfLocal()
+		m.peers.Drain(m.healthy, m.receive)
 		if m.leader == nil || !m.healthy() {
 			return
 		}
-		m.leader.poll()
-		if len(m.loopback) == 0 {
+		m.leader.Poll()
+		if !m.peers.Looped() {
 			return
 		}
-		if m.drainLoopback(); m.env.Now()-m.now > localTime {
+		if m.peers.Drain(m.healthy, m.receive); m.local.Env.Now()-m.local.Now > timing.LocalTime {
 			return
 		}
 	}
-}
-
-func (m *Member) drainLoopback() {
-	for i := 0; i < len(m.loopback) && m.healthy(); i++ {
-		m.receive(m.me, m.loopback[i])
-	}
-	clear(m.loopback)
-	m.loopback = m.loopback[:0]
 }
 
 // flush sends what the round has gathered.
@@ -196,25 +139,25 @@ func (m *Member) flush() {
 	m.announce()
 	m.uplink.flush()
 	if m.leader != nil {
-		m.leader.flush()
+		m.leader.Flush()
 	}
-	if len(m.loopback) > 0 || m.gateway.hasWork() || m.uplink.stale && m.uplink.line != nil {
-		m.wakeAt(m.now)
+	if m.peers.Looped() || m.gateway.HasWork() || m.uplink.stale && m.uplink.line != nil {
+		m.local.WakeAt(m.local.Now)
 	}
-	m.wakeForRunner()
+	m.worker.Wake()
 }
 
 // advance lets the replica write, send and apply, and follows what that changed.
 func (m *Member) advance() {
-	if m.replica == nil || !m.healthy() {
+	if m.local.Replica == nil || !m.healthy() {
 		return
 	}
-	m.replica.Advance()
+	m.local.Replica.Advance()
 	if !m.healthy() {
 		return
 	}
 	m.followRole()
-	if saved := m.saved(); saved != nil {
+	if saved := m.local.Saved(); saved != nil {
 		m.adopt(saved.View)
 		if hash := saved.Graph.Hash; hash == m.View().Program && m.lacks(hash) {
 			if encoded := saved.Source(); m.healthy() {
@@ -227,10 +170,10 @@ func (m *Member) advance() {
 // healthy reports whether the member can go on, and otherwise starts its end. Nothing may be
 // sent without it, because what was read from a failing disk could be wrong.
 func (m *Member) healthy() bool {
-	if m.stopped || m.replica == nil {
-		return !m.stopped
+	if m.local.Stopped || m.local.Replica == nil {
+		return !m.local.Stopped
 	}
-	switch err := m.replica.Err(); {
+	switch err := m.local.Replica.Err(); {
 	case err == nil:
 		return true
 	case errors.Is(err, replica.ErrForked):
@@ -240,26 +183,27 @@ func (m *Member) healthy() bool {
 	default:
 		m.restart(err)
 	}
-	return !m.stopped && m.replica.Err() == nil
+	return !m.local.Stopped && m.local.Replica.Err() == nil
 }
 
 func (m *Member) restart(err error) {
-	if !m.stopped {
+	if !m.local.Stopped {
 		m.Stop()
-		m.env.Restart(err)
+		m.local.Env.Restart(err)
 	}
 }
 
 // Stop fails all pending work. The Member does nothing more.
 func (m *Member) Stop() {
-	if m.stopped {
+	if m.local.Stopped {
 		return
 	}
-	m.stopped, m.leader = true, nil
+	m.local.Stopped = true
+	m.lead(nil)
 	m.hangUp()
-	m.gateway.giveUp("the host stopped")
+	m.gateway.GiveUp("the host stopped")
 	m.failBackups("the host stopped")
-	if m.replica != nil {
-		m.replica.Close()
+	if m.local.Replica != nil {
+		m.local.Replica.Close()
 	}
 }

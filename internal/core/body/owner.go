@@ -4,48 +4,64 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// owner is the Member as its replica sees it.
+// owner is the Member as its replica, restart check and gateway see it.
 type owner struct{ *Member }
 
-func (o owner) Now() time.Duration { return o.env.Now() }
+func (o owner) Now() time.Duration { return o.local.Env.Now() }
 
-func (o owner) Voted(granted bool) { o.voted(granted) }
+func (o owner) Voted(granted bool) { o.election.Voted(granted) }
 
-func (o owner) Go(work, then func()) { o.env.Go(work, then) }
+func (o owner) Go(work, then func()) { o.local.Env.Go(work, then) }
 
 func (o owner) Post(f func()) {
-	o.env.Post(func() {
-		if !o.stopped {
+	o.local.Env.Post(func() {
+		if !o.local.Stopped {
 			f()
 		}
 	})
 }
 
 func (o owner) Reaches(seat uint64) bool {
-	p := o.inSeat(seat)
-	return p != nil && p.greeting.Started
+	p := o.peers.InSeat(seat)
+	return p != nil && p.Greeting.Started
 }
 
-func (o owner) Message(size int) []byte { return o.message(kindReplica, size) }
+func (o owner) Message(size int) []byte { return o.peers.Message(msg.KindReplica, size) }
 
 func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
 	lane := wire.Ordinary
 	if bulk {
 		lane = wire.Pages
 	}
-	if p := o.inSeat(seat); p != nil {
-		o.send(p, message, lane)
+	if p := o.peers.InSeat(seat); p != nil {
+		o.peers.Send(p, message, lane)
 	}
 }
 
 func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Rejection) {
 	if rejection != nil {
-		o.env.Log("the log holds a rejected record", "reason", rejection.Reason)
+		o.local.Env.Log("the log holds a rejected record", "reason", rejection.Reason)
 	}
-	if l := o.leader; l != nil && l.term == term {
-		l.applied(result, rejection)
+	if l := o.leader; l != nil && l.Term() == term {
+		l.Applied(result, rejection)
 	}
 }
+
+func (o owner) Fork() { o.fork() }
+
+func (o owner) RetireSeat(reason string) { o.retireSeat(reason) }
+
+func (o owner) TookSeat() {
+	o.uplink.stale = true
+	o.followRole()
+}
+
+func (o owner) Leads() bool { return o.leader != nil }
+
+func (o owner) WhyNoLeader() string { return o.whyNoLeader() }
+
+func (o owner) MajoritySince() time.Duration { return o.check.MajoritySince() }

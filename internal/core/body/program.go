@@ -21,8 +21,8 @@ func (m *Member) build(hash ident.Hash, encoded []byte) {
 	m.loading = hash
 	var program Program
 	var err error
-	m.env.Go(func() { program, err = m.config.load(encoded) }, func() {
-		if m.stopped || m.loading != hash {
+	m.local.Env.Go(func() { program, err = m.config.load(encoded) }, func() {
+		if m.local.Stopped || m.loading != hash {
 			return
 		}
 		m.loading = ident.Hash{}
@@ -30,9 +30,9 @@ func (m *Member) build(hash ident.Hash, encoded []byte) {
 			m.restart(fmt.Errorf("the program cannot be loaded: %w", errors.Join(err, errUnbuilt)))
 			return
 		}
-		m.program.Store(&program)
+		m.local.SetProgram(&program)
 		m.uplink.stale = true
-		m.env.Changed()
+		m.local.Env.Changed()
 	})
 }
 

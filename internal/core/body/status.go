@@ -6,29 +6,51 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-const (
-	// doubtBytes bounds the values in one report.
-	doubtBytes = 4 << 20
-	// historyBytes keeps a history of large plans within one message.
-	historyBytes = 8 << 20
-)
+// Status is what one member knows at one moment.
+type Status struct {
+	View *ledger.View
+	Self ledger.Host
+	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
+	Majority bool
+	Reason   string
+	// Paused gives the reason for each clock or loop, by name, that waits for the Body to have room.
+	Paused map[string]string
+	// Leader is 0 if none is in reach.
+	Leader ledger.MemberID
+	// Up lists this member and those that it hears from.
+	Up []ledger.MemberID
+	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
+	// untrusted, stalled, or still without the state.
+	Unfit []ledger.MemberID
+	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it.
+	Disk      string
+	Vouchable bool
+	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
+	Copied, CopyTotal int64
+	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
+	Idle bool
+	// Removed and Forked are final: the member was removed, or met another history of its Body.
+	Removed, Forked bool
+}
 
 // Status reports what this member knows now.
 func (m *Member) Status() Status {
 	view := m.View()
-	s := Status{View: view, Self: m.self, Removed: m.removed, Forked: m.forked, Disk: m.config.NoStorage}
+	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	for _, member := range view.Members {
-		p := m.peer(member.Key)
-		if member.ID == m.self.Member || p != nil && p.present() {
+		p := m.peers.ByKey(member.Key)
+		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
 			if member.Seat != 0 && !m.fit(p, member.Seat) {
 				s.Unfit = append(s.Unfit, member.ID)
 			}
 		}
-		if line := m.uplink.line; line != nil && line.peer.key == member.Key && m.uplink.welcomed {
+		if to := m.uplink.line; to != nil && to.Peer.Key == member.Key && m.uplink.welcomed {
 			s.Leader = member.ID
 		}
 	}
@@ -36,30 +58,30 @@ func (m *Member) Status() Status {
 		s.Reason = m.whyNoLeader()
 	}
 	s.Majority, s.Paused = s.Reason == "", m.uplink.paused
-	if r := m.replica; r != nil {
+	if r := m.local.Replica; r != nil {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
 	// Without a majority there is nobody to hand anything to.
-	s.Idle = !view.Plan.Employs(m.self) && m.leader == nil && s.Leader != 0 || !m.active() || !m.seated(view.Holders) || len(s.Up) == 1
+	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.Seated(view.Holders) || len(s.Up) == 1
 	return s
 }
 
 // fit reports whether a peer, or this member if that is nil, holds the Body's data in a seat.
-func (m *Member) fit(p *peer, seat uint64) bool {
+func (m *Member) fit(p *peers.Peer, seat uint64) bool {
 	if p == nil {
 		return m.announced.Seat == seat && m.announced.Ready && !m.announced.Filling
 	}
-	return p.seat == seat && p.greeting.Ready && !p.greeting.Filling
+	return p.Seat == seat && p.Greeting.Ready && !p.Greeting.Filling
 }
 
 func (m *Member) diskTrouble() string {
-	switch standing := m.replica.Standing(); {
+	switch standing := m.local.Replica.Standing(); {
 	case standing == replica.Copied:
 		return "its data was copied or moved, so it may be old; it will be replaced, or if it was only moved you can vouch for it"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
-	case m.replica.Stalled(m.env.Now()) >= stallTime:
+	case m.local.Replica.Stalled(m.local.Env.Now()) >= timing.StallTime:
 		return "its disk has stalled"
 	}
 	return ""
@@ -69,18 +91,18 @@ func (m *Member) diskTrouble() string {
 func (m *Member) whyNoLeader() string {
 	view := m.View()
 	switch {
-	case m.removed:
+	case m.local.Removed:
 		return "this member was removed from the Body"
-	case m.forked:
+	case m.local.Forked:
 		return "this Body has two histories, so this host has stopped and keeps its data as it was"
-	case m.leader != nil || m.leadingPeer() != nil:
+	case m.leader != nil || m.peers.Leading() != nil:
 		return "catching up: a new leader is waiting for a majority to save its first entry"
 	}
 	missing := m.missingHolders()
 	switch {
-	case !m.seated(view.Needed()):
+	case !m.peers.Seated(view.Needed()):
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
-	case m.replica != nil && m.replica.Seat() != 0 && m.replica.Standing() == replica.Sound && !m.replica.Started():
+	case m.local.Replica != nil && m.local.Replica.Seat() != 0 && m.local.Replica.Standing() == replica.Sound && !m.local.Replica.Started():
 		return "waiting for other members to confirm that this host's data is current"
 	}
 	return strings.Join(append([]string{"no leader is in reach yet"}, missing...), "; ")
@@ -98,17 +120,17 @@ func (m *Member) missingHolders() (missing []string) {
 			continue
 		}
 		var trouble string
-		switch p := m.peer(member.Key); {
-		case member.ID == m.self.Member && (m.replica == nil || m.replica.Seat() != seat):
+		switch p := m.peers.ByKey(member.Key); {
+		case member.ID == m.local.Self.Member && (m.local.Replica == nil || m.local.Replica.Seat() != seat):
 			trouble = "has lost its data"
-		case member.ID == m.self.Member && m.diskTrouble() != "":
+		case member.ID == m.local.Self.Member && m.diskTrouble() != "":
 			trouble = "cannot vote: " + m.diskTrouble()
-		case member.ID == m.self.Member:
-		case p == nil || !p.present():
+		case member.ID == m.local.Self.Member:
+		case p == nil || !p.Present():
 			trouble = "is out of reach"
-		case p.seat != seat:
+		case p.Seat != seat:
 			trouble = "has no data that can be trusted"
-		case p.greeting.Started && !p.greeting.Ready:
+		case p.Greeting.Started && !p.Greeting.Ready:
 			trouble = "has a stalled disk"
 		}
 		if trouble != "" {
@@ -116,28 +138,4 @@ func (m *Member) missingHolders() (missing []string) {
 		}
 	}
 	return missing
-}
-
-// answer reports on this member's own ledger.
-func (m *Member) answer(question Question) reply {
-	saved, answer := m.saved(), &Answer{}
-	if question.History {
-		answer.History = ledger.Newest(saved.History(), historyBytes)
-	}
-	if question.Losses {
-		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
-	}
-	if question.Traffic {
-		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()
-	}
-	var err error
-	if question.Preview != nil {
-		if answer.Changes, err = saved.Preview(question.Preview); err != nil {
-			return reply{Err: &Error{Code: Rejected, Reason: err.Error()}}
-		}
-	}
-	if err = saved.Err(); err != nil {
-		return reply{Err: &Error{Code: Unavailable, Reason: err.Error()}}
-	}
-	return reply{Answer: answer}
 }

@@ -2,18 +2,18 @@ package body
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // uplink is a member's line to the leader.
 type uplink struct {
-	line  *line
+	line  *line.Line
 	lines uint64
 	// welcomed is set once the leader has answered, and health and paused are what it last said.
 	welcomed bool
@@ -33,33 +33,32 @@ type uplink struct {
 	arrived int
 	// parcels gathers what is coming down in pieces.
 	parcels []ledger.Parcel
-	timing  timing
 }
 
 func (u *uplink) flush() {
 	if u.line != nil {
-		u.line.flush()
-		u.line.carry(kindPiecesToLeader)
+		u.line.Flush()
+		u.line.Carry(msg.KindPiecesToLeader)
 	}
 }
 
-func (u *uplink) flushIfLocal(me *peer) {
-	if u.line != nil && u.line.peer == me {
+func (u *uplink) flushIfLocal() {
+	if u.line != nil && u.line.Local() {
 		u.flush()
 	}
 }
 
 // openLeader returns the leader of the highest term if it takes lines.
-func (m *Member) openLeader() (p *peer, term uint64) {
-	p = m.leadingPeer()
+func (m *Member) openLeader() (p *peers.Peer, term uint64) {
+	p = m.peers.Leading()
 	switch l := m.leader; {
-	case !m.active():
-	case l != nil && (p == nil || p.greeting.Leading < l.term):
-		if l.tip != nil {
-			return m.me, l.term
+	case !m.local.Active():
+	case l != nil && (p == nil || p.Greeting.Leading < l.Term()):
+		if l.IsOpen() {
+			return m.peers.Me, l.Term()
 		}
-	case p != nil && p.greeting.Open:
-		return p, p.greeting.Leading
+	case p != nil && p.Greeting.Open:
+		return p, p.Greeting.Leading
 	}
 	return nil, 0
 }
@@ -67,8 +66,8 @@ func (m *Member) openLeader() (p *peer, term uint64) {
 func (m *Member) pollUplink() {
 	u := &m.uplink
 	leader, term := m.openLeader()
-	if u.line != nil && (u.line.peer != leader || u.line.term != term) {
-		m.sendHangUp(u.line.peer, kindToLeader, u.line.term, u.line.id)
+	if u.line != nil && (u.line.Peer != leader || u.line.Term != term) {
+		line.HangUp(m.peers, u.line.Peer, msg.KindToLeader, u.line.Term, u.line.ID)
 		m.hangUp()
 	}
 	if leader == nil {
@@ -76,92 +75,59 @@ func (m *Member) pollUplink() {
 	}
 	if u.line == nil {
 		u.lines++
-		u.line, u.stale = &line{member: m, peer: leader, kind: kindToLeader, term: term, id: u.lines}, true
-		u.timing = timing{openedAt: m.now, askedAt: m.now}
+		u.line, u.stale = line.New(m.local, m.peers, leader, msg.KindToLeader, term, u.lines), true
+		m.clock.LineOpened()
+		m.gateway.LineOpened(u.line)
 	}
-	if stalled := m.replica != nil && m.stalled(); u.stale || stalled != u.stalled {
+	if stalled := m.local.Replica != nil && m.local.Stalled(); u.stale || stalled != u.stalled {
 		u.stale, u.stalled = false, stalled
 		if text := wire.MustJSON(m.hello()); !bytes.Equal(text, u.said) {
 			u.said = text
-			u.line.put(upHello, 0, text)
+			u.line.Put(msg.UpHello, 0, text)
 		}
 	}
-	m.tellStrain()
+	u.strain = m.worker.TellStrain(u.line, u.strain)
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
-		u.line.put(upProgram, 0, nil)
+		u.line.Put(msg.UpProgram, 0, nil)
 	}
 }
 
 // hangUp ends the line, and with it this member's part in the epoch.
 func (m *Member) hangUp() {
 	if m.uplink.line != nil {
-		m.gateway.lineLost(m.uplink.welcomed)
-		m.uplink, m.work = uplink{lines: m.uplink.lines}, work{}
+		m.gateway.LineLost(m.uplink.welcomed)
+		m.uplink = uplink{lines: m.uplink.lines}
+		m.worker.Stop()
 	}
-}
-
-func (m *Member) hello() hello {
-	h := hello{Condition: m.condition, Stores: m.replica != nil, Shaky: m.now < m.shakyUntil}
-	if m.conditionSet {
-		addrs := append([]string{}, m.condition.Addrs...)
-		h.Addrs = &addrs
-	}
-	add := func(reasons *map[string]string, name, reason string) {
-		if *reasons == nil {
-			*reasons = map[string]string{}
-		}
-		(*reasons)[name] = reason
-	}
-	c := &h.Condition
-	c.Withdrawn, c.Unable = maps.Clone(c.Withdrawn), maps.Clone(c.Unable)
-	switch {
-	case m.replica == nil && m.config.NoStorage != "":
-		add(&c.Withdrawn, ledger.Storage, m.config.NoStorage)
-	case m.replica == nil && slices.Contains(m.View().Member(m.self.Member).Offers, ledger.Storage):
-		add(&c.Withdrawn, ledger.Storage, "its disk is not open")
-	case m.uplink.stalled:
-		add(&c.Withdrawn, ledger.Storage, "its disk has stalled")
-	}
-	if m.replica != nil && m.replica.Standing() == replica.Sound {
-		h.Seat = m.replica.Seat()
-	}
-	if program := m.Program(); program != nil {
-		for i, instance := range program.Instances {
-			if instance.Err != nil {
-				add(&c.Unable, program.Components[i].Name, instance.Err.Error())
-			}
-		}
-	}
-	return h
 }
 
 // receiveFromLeader takes one message of this member's own line.
-func (m *Member) receiveFromLeader(p *peer, in *wire.Reader) {
+func (m *Member) receiveFromLeader(p *peers.Peer, in *wire.Reader) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
-	line := m.uplink.line
-	if line == nil || line.peer != p || line.term != term || line.id != id {
+	to := m.uplink.line
+	if to == nil || to.Peer != p || to.Term != term || to.ID != id {
 		return
 	}
-	next, intact := line.accept(number)
-	for next && intact && in.More() && m.uplink.line == line {
+	next, intact := to.Accept(number)
+	for next && intact && in.More() && m.uplink.line == to {
 		m.uplink.welcomed = true
 		kind, number, payload := in.Uint(), in.Uint(), in.Bytes()
-		if kind == downChunk || kind == downFeed {
+		if kind == msg.DownChunk || kind == msg.DownFeed {
 			m.countArrived(len(payload))
 		}
 		intact = m.takeItem(kind, number, payload) && in.Err() == nil
 	}
-	if !intact && m.uplink.line == line {
+	if !intact && m.uplink.line == to {
 		m.hangUp()
-		m.wakeAt(m.now)
+		m.local.WakeAt(m.local.Now)
 	}
 }
 
 func (m *Member) countArrived(bytes int) {
 	u := &m.uplink
-	if u.arrived += bytes; u.arrived >= m.config.Tuning.WindowBytes {
-		u.line.put(upArrived, uint64(u.arrived), nil)
+	if u.arrived += bytes; u.arrived >= m.local.Tuning.WindowBytes {
+		u.line.Put(msg.UpArrived, uint64(u.arrived), nil)
 		u.arrived = 0
 	}
 }
@@ -170,53 +136,50 @@ func (m *Member) countArrived(bytes int) {
 func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	in := wire.NewReader(payload)
 	switch kind {
-	case downView:
+	case msg.DownView:
 		m.receiveView(payload)
-		m.wakeAt(m.now)
-	case downProgram:
+		m.local.WakeAt(m.local.Now)
+	case msg.DownProgram:
 		if hash := ident.Sum(payload); hash == m.View().Program && m.lacks(hash) {
 			m.build(hash, payload)
 		}
 		m.uplink.asked = ident.Hash{}
-	case downTime:
-		m.askTime()
-	case downTimeAnswer:
-		// A deposed leader may not know it yet. It takes its successor's time, and nobody takes its own.
-		if line := m.uplink.line; line.peer != m.me && line.term >= m.clock.teller {
-			m.takeTime(in.Int(), in.Uint(), number)
-		}
-	case downStartPiece:
+	case msg.DownTime:
+		m.clock.Ask(m.uplink.line)
+	case msg.DownTimeAnswer:
+		m.clock.Take(m.uplink.line, in.Int(), in.Uint(), number)
+	case msg.DownStartPiece:
 		m.uplink.start = append(m.uplink.start, payload...)
-	case downStart:
-		m.takeStart(number, append(m.uplink.start, payload...))
+	case msg.DownStart:
+		m.worker.Start(m.uplink.line, number, append(m.uplink.start, payload...))
 		m.uplink.start = nil
-	case downPaused:
-		paused, ok := decode[map[string]string](payload)
+	case msg.DownPaused:
+		paused, ok := msg.Decode[map[string]string](payload)
 		m.uplink.paused = paused
 		return ok
-	case downHealth:
+	case msg.DownHealth:
 		m.uplink.health = string(payload)
-	case downReply:
-		answer, ok := decode[reply](payload)
-		return ok && m.gateway.answer(number, answer)
-	case downSaved:
-		return m.gateway.answer(number, reply{Receipt: &Receipt{Epoch: in.Uint()}})
-	case downChunk:
+	case msg.DownReply:
+		answer, ok := msg.Decode[msg.Reply](payload)
+		return ok && m.gateway.Answer(number, answer)
+	case msg.DownSaved:
+		return m.gateway.Answer(number, msg.Reply{Receipt: &Receipt{Epoch: in.Uint()}})
+	case msg.DownChunk:
 		if chunk := ledger.ReadChunk(&in); in.Err() == nil {
-			m.gateway.deliver(number, chunk)
+			m.gateway.Deliver(number, chunk)
 		}
-	case downWanted:
-		return m.gateway.takeUp(number)
-	case downPiecesTaken:
-		return m.uplink.line.piecesTaken()
-	case downParcel:
+	case msg.DownWanted:
+		return m.gateway.TakeUp(number)
+	case msg.DownPiecesTaken:
+		return m.uplink.line.PiecesTaken()
+	case msg.DownParcel:
 		return m.takeParcel(number, in.Uint(), in.Uint())
-	case downEnded:
-		reason, ok := decode[Error](payload)
-		m.gateway.end(number, &reason)
+	case msg.DownEnded:
+		reason, ok := msg.Decode[Error](payload)
+		m.gateway.End(number, &reason)
 		return ok
 	default:
-		return m.takeWork(kind, number, &in) && in.Err() == nil
+		return m.worker.Take(kind, number, &in) && in.Err() == nil
 	}
 	return in.Err() == nil
 }

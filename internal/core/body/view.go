@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 )
 
 // Learn takes a saved view from a member that is not yet a peer, as it would from one that is.
 // The caller has checked that its sender joined after the View that this member has.
 func (m *Member) Learn(view *ledger.View) {
-	if m.active() {
+	if m.local.Active() {
 		m.adopt(view)
 	}
 }
@@ -18,28 +20,28 @@ func (m *Member) Learn(view *ledger.View) {
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(view *ledger.View) {
 	known := m.View()
-	if view.Body != known.Body || view.Height <= known.Height || m.forked {
+	if view.Body != known.Body || view.Height <= known.Height || m.local.Forked {
 		return
 	}
-	m.view.Store(view)
-	m.witnesses.Prune(view)
-	m.removed = m.removed || view.Member(m.self.Member) == nil
-	m.followPlan(view)
+	m.local.SetView(view)
+	m.check.Witnesses.Prune(view)
+	m.local.Removed = m.local.Removed || view.Member(m.local.Self.Member) == nil
+	m.worker.FollowPlan(view)
 	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
 	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
 	// Nor has one in its roll call, which would go on waiting for holders that have left.
 	reseated := !slices.Equal(view.Holders.Voters, known.Holders.Voters) || len(view.Needed().Outgoing) != len(known.Needed().Outgoing)
-	for _, p := range m.peers {
-		left := view.MemberByKey(p.key) == nil
-		if left && p.greeted || !left && p.up && (joined || reseated && !p.greeting.Started) {
-			p.toldView = false
+	for _, p := range m.peers.All {
+		left := view.MemberByKey(p.Key) == nil
+		if left && p.Greeted || !left && p.Up && (joined || reseated && !p.Greeting.Started) {
+			p.ToldView = false
 			m.sendView(p)
 		}
-		if p.greeted && left {
+		if p.Greeted && left {
 			m.lose(p)
 		}
 	}
-	m.env.Changed()
+	m.local.Env.Changed()
 }
 
 func (m *Member) receiveView(text []byte) {
@@ -49,16 +51,16 @@ func (m *Member) receiveView(text []byte) {
 	}
 }
 
-func (m *Member) sendView(p *peer) {
-	if !p.toldView && !m.forked && !m.removed {
-		p.toldView = true
-		m.sendJSON(p, kindView, m.View().For(p.key))
+func (m *Member) sendView(p *peers.Peer) {
+	if !p.ToldView && !m.local.Forked && !m.local.Removed {
+		p.ToldView = true
+		m.peers.SendJSON(p, msg.KindView, m.View().For(p.Key))
 	}
 }
 
 // tellFormer answers a removed member with the view that says so. Anyone else gets nothing.
-func (m *Member) tellFormer(p *peer) {
-	if slices.Contains(m.View().Former, p.key) {
+func (m *Member) tellFormer(p *peers.Peer) {
+	if slices.Contains(m.View().Former, p.Key) {
 		m.sendView(p)
 	}
 }

@@ -32,7 +32,7 @@ var mutants = []struct {
 }{
 	// The judge's checks of epoch and version cover for each other: either alone keeps the promises.
 	{"fence removed", "", []edit{noEpochCheck, noHostCheck, noVersionCheck}},
-	{"state version unchecked", "", []edit{noVersionCheck, {"body/work.go", "saved.Index < floor || ", ""}}},
+	{"state version unchecked", "", []edit{noVersionCheck, {"worker/link.go", "saved.Index < floor || ", ""}}},
 	{"sync skipped", "saved-then-dark", []edit{{"replica/write.go",
 		"w.entries, w.responses = request.Entries, request.Responses",
 		`w.entries, w.responses = request.Entries, request.Responses

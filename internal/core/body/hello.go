@@ -1,0 +1,45 @@
+package body
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+)
+
+func (m *Member) hello() msg.Hello {
+	h := msg.Hello{Condition: m.local.Condition, Stores: m.local.Replica != nil, Shaky: m.election.Shaky()}
+	if m.conditionSet {
+		addrs := append([]string{}, m.local.Condition.Addrs...)
+		h.Addrs = &addrs
+	}
+	add := func(reasons *map[string]string, name, reason string) {
+		if *reasons == nil {
+			*reasons = map[string]string{}
+		}
+		(*reasons)[name] = reason
+	}
+	c := &h.Condition
+	c.Withdrawn, c.Unable = maps.Clone(c.Withdrawn), maps.Clone(c.Unable)
+	switch {
+	case m.local.Replica == nil && m.config.NoStorage != "":
+		add(&c.Withdrawn, ledger.Storage, m.config.NoStorage)
+	case m.local.Replica == nil && slices.Contains(m.View().Member(m.local.Self.Member).Offers, ledger.Storage):
+		add(&c.Withdrawn, ledger.Storage, "its disk is not open")
+	case m.uplink.stalled:
+		add(&c.Withdrawn, ledger.Storage, "its disk has stalled")
+	}
+	if m.local.Replica != nil && m.local.Replica.Standing() == replica.Sound {
+		h.Seat = m.local.Replica.Seat()
+	}
+	if program := m.Program(); program != nil {
+		for i, instance := range program.Instances {
+			if instance.Err != nil {
+				add(&c.Unable, program.Components[i].Name, instance.Err.Error())
+			}
+		}
+	}
+	return h
+}

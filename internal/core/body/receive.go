@@ -1,0 +1,103 @@
+package body
+
+import (
+	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// PeerUp says that a session with another host is open.
+func (m *Member) PeerUp(key ident.Key) { m.peers.Up(key) }
+
+// PeerDown says that the session with another host is over.
+func (m *Member) PeerDown(key ident.Key) {
+	if p := m.peers.ByKey(key); p != nil && p.Up && !m.local.Stopped {
+		m.local.Now, p.Up = m.local.Env.Now(), false
+		m.peers.ShareDoubt(p)
+		m.lose(p)
+		if view := m.View(); view.MemberByKey(key) == nil {
+			m.peers.Remove(p)
+		}
+	}
+}
+
+// lose forgets everything that depended on messages to and from a peer arriving.
+func (m *Member) lose(p *peers.Peer) {
+	seat := p.Seat
+	p.Lose(m.local.Now)
+	if seat != 0 && m.local.Replica != nil {
+		m.local.Replica.Reconnected(seat)
+	}
+	if to := m.uplink.line; to != nil && to.Peer == p {
+		m.hangUp()
+	}
+	if m.leader != nil {
+		m.leader.Drop(p, "was lost")
+	}
+}
+
+// Receive takes a message from another host, and keeps the slice.
+func (m *Member) Receive(from ident.Key, message []byte) {
+	p := m.peers.ByKey(from)
+	switch {
+	case p == nil || !p.Up || m.local.Stopped:
+	case m.View().MemberByKey(from) == nil:
+		m.tellFormer(p)
+	default:
+		m.receive(p, message)
+	}
+}
+
+func (m *Member) receive(p *peers.Peer, message []byte) {
+	in := wire.NewReader(message)
+	kind, boot, count := in.Uint(), in.Uint(), in.Uint()
+	switch {
+	case kind == msg.KindGreeting:
+		var g msg.Greeting
+		if json.Unmarshal(in.Rest(), &g) == nil && boot != 0 {
+			m.local.Now = m.local.Env.Now()
+			m.hear(p, boot, g)
+		}
+		return
+	case kind == msg.KindView && !p.Diverges:
+		m.receiveView(in.Rest())
+		return
+	case !p.Greeted || boot != p.Boot || p.Diverges || !m.local.Active():
+		return
+	}
+	if p.Seat != 0 {
+		m.check.Witnesses.Note(p.Seat, replica.Mark{Boot: boot, Count: count})
+	}
+	switch kind {
+	case msg.KindReplica:
+		m.election.Receive(p, in.Rest())
+	case msg.KindToLeader:
+		if m.leader != nil { // otherwise the member will see from a greeting that this is not the leader
+			m.leader.Receive(p, &in)
+		}
+	case msg.KindFromLeader:
+		m.receiveFromLeader(p, &in)
+	case msg.KindPiecesToLeader:
+		if m.leader != nil {
+			m.leader.ReceivePieces(p, &in)
+		}
+	case msg.KindPiecesFromLeader:
+		m.receivePiecesFromLeader(p, &in)
+	case msg.KindInquiry:
+		if q, ok := msg.Decode[msg.Inquiry](in.Rest()); ok {
+			m.check.AnswerInquiry(p, q)
+		}
+	case msg.KindFinding:
+		if f, ok := msg.Decode[msg.Finding](in.Rest()); ok {
+			m.check.TakeFinding(p, f)
+		}
+	case msg.KindDoubt:
+		if key := in.Rest(); len(key) == len(ident.Key{}) {
+			m.local.Env.Doubt(ident.Key(key))
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package body
+
+import (
+	"errors"
+
+	"github.com/hearthnet/bodyline/internal/core/leader"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+func (m *Member) pollElection() {
+	r := m.local.Replica
+	if r == nil || !r.Started() || !m.local.Active() {
+		return
+	}
+	if waited := r.Stalled(m.local.Now); waited > 0 && waited < timing.StallTime {
+		m.local.WakeAt(m.local.Now + timing.StallTime - waited)
+	}
+	if m.leader != nil && m.leader.ShouldResign() {
+		m.leader.Resign()
+		m.advance()
+		m.local.WakeAt(m.local.Now)
+	}
+	if m.election.Led() {
+		m.election.Reset()
+		m.check.Led()
+		return
+	}
+	m.election.Poll()
+	m.advance()
+	m.election.Wake()
+}
+
+func (m *Member) lead(l *leader.Leader) { m.leader, m.local.Leads = l, l != nil }
+
+// followRole makes the leader part exist exactly while Raft leads.
+func (m *Member) followRole() {
+	term := m.local.Replica.Leading()
+	if m.leader != nil && m.leader.Term() != term {
+		m.local.Env.Log("no longer leading", "term", m.leader.Term())
+		m.lead(nil)
+		m.local.WakeAt(m.local.Now)
+	}
+	if m.leader == nil && term != 0 {
+		m.local.Env.Log("leading", "term", term)
+		m.lead(leader.New(m.local, m.peers, m.clock, m.election, m.adopt, term))
+	}
+	// Once an entry of its own term is applied, so is everything before, and the log is known.
+	if l := m.leader; l != nil && !l.IsOpen() && m.local.Saved().Term == term {
+		l.Open()
+		m.local.WakeAt(m.local.Now)
+	}
+}
+
+// retireSeat gives up a replica that has gone back in time. The next boot asks for a new seat.
+func (m *Member) retireSeat(reason string) {
+	if !m.local.Halting && !m.local.Forked {
+		m.local.Env.Log("retiring this disk's seat", "seat", m.local.Replica.Seat(), "reason", reason)
+		m.local.Halting = true
+		m.local.Replica.Condemn(replica.Behind, func() { m.restart(nil) })
+		m.followRole()
+	}
+}
+
+// fork stops a member that has met another history of its Body. Both are left as they are.
+func (m *Member) fork() {
+	if m.local.Forked {
+		return
+	}
+	m.local.Env.Log("stopping: this Body has two histories")
+	m.local.Forked = true
+	if m.local.Replica != nil && m.local.Replica.Seat() != 0 {
+		m.local.Replica.Condemn(replica.Forked, nil)
+		m.followRole()
+	}
+}
+
+// Vouch tells the member that its folder was only moved, so that its replica counts again.
+func (m *Member) Vouch() error {
+	if m.local.Replica == nil || m.local.Replica.Standing() != replica.Copied || !m.local.Active() {
+		return errors.New("this host's data does not look moved or copied, so there is nothing to vouch for")
+	}
+	m.local.Halting = true
+	m.local.Replica.Vouch(func() { m.restart(nil) })
+	return nil
+}

@@ -1,0 +1,66 @@
+package bodytime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
+)
+
+func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
+	_, set, _ := coretest.Member()
+	view := &ledger.View{Plan: ledger.Plan{Term: 7}, Clock: ledger.Clock{Term: 2}}
+	clock := Clock{peers: set, term: 2, teller: 6, earliest: 500, latest: 600}
+	for _, c := range []struct {
+		term, teller uint64
+		offset, want time.Duration
+	}{{1, 7, 900, 500 - timing.QuickTrip}, {2, 7, 300, 300}, {2, 8, 200, 300}, {2, 8, 400, 400}, {2, 5, 800, 400}} {
+		set.All = append(set.All, &peers.Peer{Greeted: true, TimeOffset: c.offset, Greeting: msg.Greeting{Presence: msg.Presence{TimeTerm: c.term}, Teller: c.teller}})
+		if got, _, found := clock.keptOffset(view); got != c.want || !found {
+			t.Errorf("after %+v the offset is %d", c, got)
+		}
+	}
+}
+
+func TestAnOldBoundTakesTheSetbacksThatItMissed(t *testing.T) {
+	_, set, _ := coretest.Member()
+	view := &ledger.View{Plan: ledger.Plan{Term: 7}, Clock: ledger.Clock{Term: 2, Setbacks: 2}}
+	for _, c := range []struct{ teller, taken, want uint64 }{{3, 0, 3}, {6, 2, 3}, {7, 2, 2}, {8, 3, 3}} {
+		clock := Clock{peers: set, term: 2, teller: c.teller, setbacks: c.taken}
+		if offset, setbacks, _ := clock.keptOffset(view); setbacks != c.want || offset != -time.Duration(c.want-c.taken)*timing.QuickTrip {
+			t.Errorf("%+v gave %v and %d setbacks", c, offset, setbacks)
+		}
+	}
+}
+
+func TestALeaderThatWasDeposedUnawaresTakesItsSuccessorsTime(t *testing.T) {
+	clock := newClock()
+	clock.teller = 8
+	if toldBy(clock, 10, 500); !clock.checked || clock.earliest != 500 {
+		t.Errorf("it can run nothing by %+v", clock)
+	}
+}
+
+func TestTheTimeOfADeposedLeaderIsNotTaken(t *testing.T) {
+	clock := newClock()
+	toldBy(clock, 3, 500)
+	if toldBy(clock, 2, 900); clock.earliest != 500 || clock.teller != 3 {
+		t.Errorf("the clock went back to %+v", clock)
+	}
+}
+
+func newClock() *Clock {
+	m, set, _ := coretest.Member()
+	return New(m, set)
+}
+
+// toldBy has another member, which leads a term, tell the time on a new line.
+func toldBy(c *Clock, term uint64, steady int64) {
+	c.LineOpened()
+	c.Take(line.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 2)
+}

@@ -1,0 +1,122 @@
+package bodytime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// earliestWall is before any Body. A clock that reads less has not been set.
+var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
+
+// Lead carries on the steady time that this member or a peer has kept. Only if there is none
+// does it go by calendars. Either way the time is not before the log's last entry.
+func (c *Clock) Lead(tip *ledger.Tip, term uint64) {
+	m, kept := c.member, tip.View.Clock
+	offset, setbacks, found := c.keptOffset(tip.View)
+	if c.term = kept.Term; !found {
+		if founding := tip.View.Plan.Epoch == 0; !founding {
+			m.Env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
+		}
+		target, found := c.calendar(tip, true)
+		if !found {
+			target -= kept.Ahead
+		}
+		offset, c.term, c.unset = timing.Offset(target-kept.Skew, m.Now), term, !found
+	}
+	// A step back would reorder steps. While the time is being eased, each round makes up most of the rest.
+	for c.earliest = offset; c.AtTip(tip) < tip.Time; {
+		c.earliest += time.Duration(tip.Time - c.AtTip(tip))
+	}
+	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
+}
+
+// keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
+// before, so a bound from before the last plan's leader is the last resort, and is set back to allow
+// for that. Any bound also takes the setbacks that it has missed.
+func (c *Clock) keptOffset(view *ledger.View) (best time.Duration, setbacks uint64, found bool) {
+	var bestTeller uint64
+	consider := func(term, teller, taken uint64, offset time.Duration) {
+		due := max(taken, view.Clock.Setbacks)
+		if teller = min(teller, view.Plan.Term); teller < view.Plan.Term {
+			due++
+		}
+		offset -= time.Duration(due-taken) * timing.QuickTrip
+		if term != 0 && term == view.Clock.Term && (!found || teller > bestTeller || teller == bestTeller && offset > best) {
+			best, bestTeller, setbacks, found = offset, teller, due, true
+		}
+	}
+	consider(c.term, c.teller, c.setbacks, c.earliest)
+	for _, p := range c.peers.All {
+		if p.Present() {
+			consider(p.Greeting.TimeTerm, p.Greeting.Teller, p.Greeting.Setbacks, p.TimeOffset)
+		}
+	}
+	return best, max(setbacks, view.Clock.Setbacks), found
+}
+
+// calendar returns the time by the calendars in reach, if most of them agree. With nothing better
+// to go by, it takes the earliest that the log allows, which fires no timer early if any is true.
+func (c *Clock) calendar(tip *ledger.Tip, guess bool) (reading int64, found bool) {
+	m := c.member
+	walls := append(make([]int64, 0, 8), int64(c.wallOffset+m.Now))
+	for _, p := range c.peers.All {
+		if p.Present() {
+			walls = append(walls, int64(p.WallOffset+m.Now))
+		}
+	}
+	walls = slices.DeleteFunc(walls, func(wall int64) bool { return wall < earliestWall })
+	slices.Sort(walls)
+	if wall, ok := agreed(walls); ok {
+		return wall, true
+	}
+	alone := len(m.View().Members) == 1 && m.Now-c.jumpedAt >= timing.LoneJumpDelay
+	for _, wall := range walls {
+		if alone || guess && wall >= tip.Time-int64(timing.ClockTolerance) {
+			return wall, true
+		}
+	}
+	return tip.Time, false
+}
+
+// Retiming returns what the next plan must say of the time.
+func (c *Clock) Retiming(tip *ledger.Tip) (r ledger.Retiming) {
+	kept := tip.View.Clock
+	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
+	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
+	target, found := c.calendar(tip, unset)
+	steady := c.Steady(c.member.Now)
+	switch off := time.Duration(target - steady - kept.Skew); {
+	case !found:
+		r.Unset = unset
+	case off > timing.ClockTolerance || off < -timing.MaxEase || unset && off > 0:
+		r.By = int64(off)
+	case off < -timing.ClockTolerance:
+		r.Ease, r.From = int64(-off), steady
+	}
+	return r
+}
+
+// agreed returns the reading that most of the sorted clocks, and at least two, are close to.
+func agreed(walls []int64) (wall int64, ok bool) {
+	most := max(2, len(walls)/2+1)
+	for i := 0; i+most <= len(walls); i++ {
+		if walls[i+most-1]-walls[i] <= int64(timing.ClockTolerance) {
+			return walls[i+(most-1)/2], true
+		}
+	}
+	return 0, false
+}
+
+// AtTip is the Body's time at the tip of the log, in this round.
+func (c *Clock) AtTip(tip *ledger.Tip) int64 { return tip.View.Clock.At(c.Steady(c.member.Now)) }
+
+// Tell answers a member's question about the time.
+func (c *Clock) Tell(to *line.Line) {
+	to.Put(msg.DownTimeAnswer, c.term, wire.AppendUints(wire.AppendInt(nil, c.Steady(c.member.Env.Now())), c.setbacks))
+}

@@ -1,0 +1,31 @@
+package election
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
+)
+
+func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
+	const seat = 99
+	m, set := coretest.Holder(t)
+	e := New(m, set)
+	holders := ledger.Holders{Voters: []uint64{m.Replica.Seat(), seat}}
+	// turn returns this member's wait beside another holder, given how long ago each was wedged.
+	turn := func(own, other time.Duration) time.Duration {
+		e.shakyUntil = m.Now - other + timing.UnsteadyFor
+		set.All = []*peers.Peer{{Seat: seat, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority()}}}}
+		e.shakyUntil = m.Now - own + timing.UnsteadyFor
+		return e.turn(holders)
+	}
+	for _, ago := range [][2]time.Duration{{0, timing.FreshDoubt}, {timing.FreshDoubt, timing.UnsteadyFor}} {
+		if latest, earlier := turn(ago[0], ago[1]), turn(ago[1], ago[0]); latest != timing.Reluctance || earlier != 0 {
+			t.Errorf("holders that were wedged %v ago wait %v and %v", ago, latest, earlier)
+		}
+	}
+}

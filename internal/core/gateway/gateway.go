@@ -1,0 +1,253 @@
+// Package gateway carries the requests of a member's clients to whichever member leads.
+//
+// Every request is answered exactly once, on the loop, and never during the call that made it.
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// maxOperationBytes keeps an operation within one message or one parcel.
+	maxOperationBytes = 32 << 20
+	// Sends are refused while the gateway holds heldRooms times the leader's room for unsaved records.
+	heldRooms = 8
+)
+
+// Owner is the member that a Gateway works for.
+type Owner interface {
+	WhyNoLeader() string
+	// MajoritySince is when a starting member first heard a majority.
+	MajoritySince() time.Duration
+}
+
+// Gateway repeats unanswered operations, in order, on each new line.
+type Gateway struct {
+	member *local.Member
+	peers  *peers.Set
+	owner  Owner
+	// line is nil while there is no leader.
+	line *line.Line
+
+	lastID uint64
+	queued []*operation
+	sent   map[uint64]*operation
+	// sentBytes is the size of the sent operations without their bulk, and heldBytes the weight of all.
+	sentBytes, heldBytes int
+	// large holds the senders that have large sends unanswered.
+	large map[uint64]*largeSends
+
+	subscriptions map[uint64]*subscription
+	// stirred holds the subscriptions with something to tell the leader.
+	stirred []*subscription
+
+	// adrift is when the member last had a leader.
+	adrift time.Duration
+}
+
+// New returns a Gateway that has no line yet.
+func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
+	return &Gateway{member: self, peers: set, owner: owner, sent: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
+}
+
+// LineOpened gives the gateway a line to the leader.
+func (g *Gateway) LineOpened(to *line.Line) { g.line = to }
+
+type operation struct {
+	id, kind uint64
+	payload  []byte
+	// A large send's values are in bulk, not payload.
+	sender uint64
+	bulk   []byte
+	parcel uint64
+	// unsure is set once an attempt has gone unanswered.
+	unsure bool
+	done   func(msg.Reply)
+}
+
+// Submit saves a command.
+func (g *Gateway) Submit(command ledger.Command, done func(ledger.Result, *msg.Error)) {
+	if command.Continues() {
+		command.Nonce = g.member.Draw()
+	}
+	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(command)}, func(r msg.Reply) { done(r.Result, r.Err) })
+}
+
+// Barrier gives a log index that is past everything saved before the call.
+func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
+	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(ledger.Command{Barrier: &struct{}{}})}, func(r msg.Reply) { done(r.Index, r.Err) })
+}
+
+// Send saves a batch of one sender's values, which nobody modifies afterwards.
+func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
+	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), First: batch.First, Count: batch.Count, Values: batch.Values}
+	op := &operation{kind: msg.UpSend, sender: batch.Sender}
+	if batch.Retry {
+		op.kind = msg.UpResend
+	}
+	// Many senders of values of a few pieces each would fill the line as well as one of a larger.
+	if len(send.Values) > min(send.Count, local.LargePieces)*g.member.Tuning.PieceBytes {
+		op.bulk, send.Values = send.Values, nil
+	}
+	op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
+	g.enqueue(op, func(r msg.Reply) {
+		receipt := *cmp.Or(r.Receipt, &msg.Receipt{})
+		receipt.Err = r.Err
+		done(receipt)
+	})
+}
+
+// Ask answers from the leader's saved state or, failing that, this member's own.
+func (g *Gateway) Ask(question query.Question, done func(query.Answer, *msg.Error)) {
+	g.enqueue(&operation{kind: msg.UpAsk, payload: wire.MustJSON(question)}, func(r msg.Reply) {
+		if saved := g.member.Saved(); r.Err != nil && r.Err.Code == msg.Unavailable && saved != nil && !g.member.Stopped {
+			r = g.member.Answer(question)
+		}
+		done(*cmp.Or(r.Answer, &query.Answer{}), r.Err)
+	})
+}
+
+func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
+	switch {
+	case g.member.Stopped:
+		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: "the host stopped"}}) })
+	case len(op.payload)+len(op.bulk) > maxOperationBytes:
+		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
+		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: reason}}) })
+	case op.isSend() && g.heldBytes >= heldRooms*g.member.Tuning.UnsavedBytes:
+		g.member.Env.Post(func() {
+			done(msg.Reply{Err: &msg.Error{Code: msg.Busy, Reason: "overloaded: too much waits on this host for the leader"}})
+		})
+	default:
+		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+g.weight(op)
+		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
+	}
+}
+
+// weight leaves out most of a very large value, which has waited for its turn to come in.
+func (g *Gateway) weight(op *operation) int {
+	return len(op.payload) + min(len(op.bulk), g.member.Tuning.LargeBytes())
+}
+
+// HasWork reports whether Poll would put something on the line.
+func (g *Gateway) HasWork() bool {
+	return g.line != nil && (len(g.queued) > 0 && g.hasRoom() || len(g.stirred) > 0)
+}
+
+// hasRoom keeps many clients together from flooding the link, which would end the epoch.
+func (g *Gateway) hasRoom() bool { return g.sentBytes < 2*g.member.Tuning.UnsavedBytes }
+
+// Poll puts queued operations on the line. Without one, it fails them once patience runs out.
+func (g *Gateway) Poll() {
+	if g.line == nil {
+		if len(g.queued)+len(g.subscriptions) > 0 && g.member.Due(g.deadline()) {
+			g.GiveUp(g.owner.WhyNoLeader())
+		}
+		return
+	}
+	n := 0
+	for ; n < len(g.queued) && g.hasRoom(); n++ {
+		g.launch(g.queued[n])
+	}
+	g.queued = slices.Delete(g.queued, 0, n)
+	for _, s := range g.stirred {
+		s.tell(g.line)
+	}
+	clear(g.stirred)
+	g.stirred = g.stirred[:0]
+}
+
+func (g *Gateway) launch(op *operation) {
+	if g.mustWait(op) {
+		return
+	}
+	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
+	if op.bulk != nil {
+		g.offer(op)
+	} else {
+		g.line.Put(op.kind, op.id, op.payload)
+	}
+}
+
+func (op *operation) isSend() bool { return op.kind == msg.UpSend || op.kind == msg.UpResend }
+
+func (g *Gateway) deadline() time.Duration {
+	switch {
+	case g.member.Removed || g.member.Forked:
+		return 0
+	case g.peers.Seated(g.member.View().Holders):
+		return max(g.adrift, g.owner.MajoritySince(), g.peers.LastGreeted()) + timing.ElectionPatience
+	}
+	return max(g.adrift+timing.MinorityPatience, g.member.Started+timing.StartPatience)
+}
+
+// Answer takes the reply to an operation, and reports whether one was due.
+func (g *Gateway) Answer(id uint64, r msg.Reply) bool {
+	op := g.sent[id]
+	if op != nil {
+		delete(g.sent, id)
+		g.sentBytes -= len(op.payload)
+		g.release(op)
+		g.finish(op, r)
+	}
+	return op != nil
+}
+
+func (g *Gateway) finish(op *operation, r msg.Reply) {
+	g.heldBytes -= g.weight(op)
+	if r.Err != nil {
+		r.Err.Unsure = op.unsure
+	}
+	op.done(r)
+}
+
+// LineLost puts everything unanswered back in the queue.
+func (g *Gateway) LineLost(welcomed bool) {
+	g.line = nil
+	if welcomed {
+		g.adrift = g.member.Env.Now()
+	}
+	unanswered := slices.SortedFunc(maps.Values(g.sent), func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
+	clear(g.sent)
+	g.sentBytes = 0
+	for _, op := range unanswered {
+		g.release(op)
+		op.unsure = op.kind != msg.UpAsk
+		if op.kind == msg.UpSend {
+			op.kind = msg.UpResend
+		}
+	}
+	g.queued = append(unanswered, g.queued...)
+	for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
+		g.subscriptions[id].open = false
+		g.subscriptions[id].stir()
+	}
+}
+
+// GiveUp fails everything that waits for a line.
+func (g *Gateway) GiveUp(reason string) {
+	queued, ids := g.queued, slices.Sorted(maps.Keys(g.subscriptions))
+	g.queued, g.stirred = nil, nil
+	for _, op := range queued {
+		g.finish(op, msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: reason}})
+	}
+	for _, id := range ids {
+		g.End(id, &msg.Error{Code: msg.Unavailable, Reason: reason})
+	}
+	if len(g.queued)+len(g.subscriptions) > 0 {
+		g.member.WakeAt(g.member.Now + timing.MinorityPatience) // the callbacks have asked again
+	}
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/flight"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
+)
+
+// connected returns a gateway that sends everything to its own member.
+func connected() *Gateway {
+	m, set, _ := coretest.Member()
+	g := New(m, set, nil)
+	g.LineOpened(line.New(m, set, set.Me, msg.KindToLeader, 0, 0))
+	return g
+}
+
+// piece stands for one in what sentUp returns.
+var piece = [2]uint64{}
+
+// sentUp plays a round, and returns the kind and number of each item that went up the line, and
+// then the pieces that went beside it.
+func sentUp(g *Gateway) (items [][2]uint64) {
+	g.Poll()
+	g.line.Flush()
+	g.line.Carry(msg.KindPiecesToLeader)
+	for _, message := range coretest.Looped(g.peers) {
+		in := wire.NewReader(message)
+		kind := in.Uint()
+		for range 5 { // the rest of the heads of the message and of the line
+			in.Uint()
+		}
+		for ; in.More(); in.Bytes() {
+			if kind == msg.KindPiecesToLeader {
+				items = append(items, piece)
+			} else {
+				items = append(items, [2]uint64{in.Uint(), in.Uint()})
+			}
+		}
+	}
+	return items
+}
+
+func sendLarge(g *Gateway, first uint64, pieces int) {
+	g.Send(msg.Batch{Sender: 1, First: first, Count: 1, Values: make([]byte, pieces*g.member.Tuning.PieceBytes)}, func(msg.Receipt) {})
+}
+
+func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
+	g := connected()
+	expect := func(when string, want ...[2]uint64) {
+		t.Helper()
+		if got := sentUp(g); !slices.Equal(got, want) {
+			t.Fatalf("%s, the line got %v, not %v", when, got, want)
+		}
+	}
+	sendLarge(g, 1, 3)
+	sendLarge(g, 2, 3)
+	g.Send(msg.Batch{Sender: 1, First: 3, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
+	sendLarge(g, 4, 3)
+	g.Send(msg.Batch{Sender: 2, First: 1, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
+	expect("at first", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpSend, 5})
+	up := g.line
+	g.LineLost(true)
+	g.LineOpened(up)
+	expect("on a new line", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpResend, 5})
+	g.TakeUp(1)
+	expect("once the leader wants one", slices.Repeat([][2]uint64{piece}, flight.Narrowest)...)
+	expect("with no answer")
+	for range flight.Narrowest {
+		g.line.PiecesTaken()
+	}
+	expect("with the answers", piece, piece)
+	g.Answer(1, msg.Reply{})
+	expect("while the second is unanswered")
+	g.Answer(2, msg.Reply{})
+	expect("after that", [2]uint64{msg.UpSend, 3}, [2]uint64{msg.UpOffer, 4})
+}
+
+func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
+	g := connected()
+	sendLarge(g, 1, 40)
+	sentUp(g)
+	g.TakeUp(1)
+	sentUp(g)
+	g.Answer(1, msg.Reply{})
+	g.line.PiecesTaken()
+	if got := sentUp(g); len(got) > 0 || g.line.Waiting() > 0 {
+		t.Errorf("the line got %v, and has pieces left for %d members", got, g.line.Waiting())
+	}
+}
+
+func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
+	g := connected()
+	const size = 256 << 10
+	values, refused := make([]byte, size), 0
+	send := func() {
+		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: values}, func(r msg.Receipt) {
+			if r.Err != nil && r.Err.Code == msg.Busy {
+				refused++
+			}
+		})
+	}
+	for range heldRooms*g.member.Tuning.UnsavedBytes/size + 10 {
+		send()
+	}
+	g.Poll()
+	g.Answer(1, msg.Reply{})
+	g.Answer(2, msg.Reply{})
+	if send(); refused != 10 {
+		t.Errorf("%d sends were refused, not the 10 that came while it was full", refused)
+	}
+}
+
+func TestManyLargeSendsTakeTurnsOnTheLine(t *testing.T) {
+	g, payload, answered := connected(), make([]byte, 8<<20), 0
+	for range 8 {
+		g.enqueue(&operation{kind: msg.UpSend, payload: payload}, func(msg.Reply) { answered++ })
+	}
+	for id := uint64(1); id <= 8; id++ {
+		if g.Poll(); len(g.sent) > 2 || g.HasWork() {
+			t.Fatalf("%d sends are on the line, and the gateway wants to go on: %v", len(g.sent), g.HasWork())
+		}
+		g.Answer(id, msg.Reply{})
+	}
+	if answered != 8 {
+		t.Errorf("%d of 8 sends were answered in order", answered)
+	}
+}

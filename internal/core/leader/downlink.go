@@ -1,0 +1,150 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// downlink is the leader's end of one member's line.
+type downlink struct {
+	*line.Line
+	member *local.Member
+	leader *Leader
+	host   ledger.Host
+	hello  msg.Hello
+	// greeted is set once the hello has come, and planned once a plan has counted on this line.
+	greeted, planned, closed bool
+
+	// epoch is the one whose start was sent here. Its runner has not heard of the last untold
+	// bytes of its saved steps.
+	epoch, savedSteps uint64
+	untold            int
+	// fed is set from when values go to the runner until it sends a step.
+	fed bool
+	// strain is the level that the member last reported.
+	strain uint64
+
+	// held is what the runner was last told to hold.
+	held []uint64
+
+	follows, runnerFeeds map[uint64]*feed
+	// travelling counts the bytes of values that are not known to have arrived, and parked holds
+	// the feeds that wait for that to fall.
+	travelling int
+	parked     []*feed
+
+	// The parcels that are coming up and going down are in order.
+	inbound       []*inbound
+	outbound      []*outbound
+	outboundBytes int
+	// early holds the pieces that have overtaken their offer, and so are of parcels past lastOffered.
+	early       []ledger.Piece
+	lastOffered uint64
+	// stocked is the member's seat, once that is sent the pieces that are bound for the log.
+	stocked uint64
+}
+
+func (l *Leader) downlink(p *peers.Peer) *downlink {
+	for _, link := range l.downlinks {
+		if link.Peer == p {
+			return link
+		}
+	}
+	return nil
+}
+
+func (link *downlink) name() string {
+	if member := link.leader.tip.View.Member(link.host.Member); member != nil {
+		return member.Name
+	}
+	return "a removed member"
+}
+
+// Receive takes one message of a line that ends here. Its first message opens the line.
+func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
+	term, id, number := in.Uint(), in.Uint(), in.Uint()
+	if l.term != term || l.tip == nil || l.broken {
+		return // the member will see from a greeting that this is not the leader
+	}
+	if number == 1 && id > p.LastLine {
+		p.LastLine = id
+		l.Drop(p, "reconnected")
+		l.openDownlink(p, id)
+	}
+	link := l.downlink(p)
+	if link == nil || link.ID != id {
+		if number != 0 && id >= p.LastLine {
+			line.HangUp(l.peers, p, msg.KindFromLeader, term, id)
+		}
+		return
+	}
+	next, intact := link.Accept(number)
+	for next && intact && in.More() && !link.closed {
+		intact = link.take(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
+	}
+	if !intact {
+		link.hangUp()
+	}
+}
+
+// hangUp ends a line that has broken, or has stopped making sense.
+func (link *downlink) hangUp() {
+	link.leader.Drop(link.Peer, "lost its line")
+	line.HangUp(link.leader.peers, link.Peer, msg.KindFromLeader, link.Term, link.ID)
+}
+
+func (l *Leader) openDownlink(p *peers.Peer, id uint64) {
+	m := l.member
+	member := m.View().MemberByKey(p.Key)
+	if member == nil {
+		return
+	}
+	link := &downlink{
+		Line:   line.New(m, l.peers, p, msg.KindFromLeader, l.term, id),
+		member: m, leader: l, host: ledger.Host{Member: member.ID, Boot: p.Boot},
+		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
+	}
+	l.downlinks = append(l.downlinks, link)
+	if p != l.peers.Me {
+		link.PutJSON(msg.DownView, 0, l.told)
+	}
+	l.clock.Tell(link.Line)
+	link.Put(msg.DownHealth, 0, []byte(l.health))
+	if len(l.paused) > 0 {
+		link.PutJSON(msg.DownPaused, 0, l.paused)
+	}
+}
+
+// Drop ends a peer's line. If the plan counts on it, the epoch ends too.
+func (l *Leader) Drop(p *peers.Peer, cause string) {
+	l.seatsDue = 0
+	link := l.downlink(p)
+	if link == nil {
+		return
+	}
+	l.downlinks = slices.DeleteFunc(l.downlinks, func(other *downlink) bool { return other == link })
+	link.closed = true
+	l.closeFeeds(link)
+	link.Abandon()
+	l.member.Replica.NotSupplying(link.stocked)
+	if link.planned {
+		l.replanForLoss(link.name() + " " + cause)
+	}
+}
+
+// flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
+func (link *downlink) flush() {
+	tuning := link.member.Tuning
+	if link.untold > 0 && (link.Pending() || link.untold >= min(tuning.UnsavedBytes, tuning.CacheBytes)/8) {
+		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index)
+		link.untold = 0
+	}
+	link.Flush()
+	link.Carry(msg.KindPiecesFromLeader)
+}

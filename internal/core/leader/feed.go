@@ -1,0 +1,205 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+const (
+	// A line carries lineWindows windows of values at once, however many feeds it has. Past that,
+	// a feed may still send 1/lightShare of a window, so that small values do not wait for bulk.
+	lineWindows = 4
+	lightShare  = 256
+)
+
+// feed sends one stream down one line, as far as its credit goes.
+type feed struct {
+	link   *downlink
+	id     uint64
+	stream int
+	next   uint64
+	credit int
+	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
+	ahead  bool
+	follow msg.Follow
+	// shipping is the last of its parcels that are on their way.
+	shipping *outbound
+
+	begun, queued, parked, closed bool
+}
+
+// Followers read the saved ledger, and runners the tip.
+const (
+	ofFollowers = iota
+	ofRunners
+)
+
+// feeds is the leader's index of feeds.
+type feeds struct {
+	byStream [2]map[int][]*feed
+	queue    []*feed
+	chunks   []ledger.Chunk
+	// indexed is the program whose streams the followers' feeds are listed under.
+	indexed ident.Hash
+	// recheck is set when a follower's stream or reader may have changed.
+	recheck    bool
+	unwatchDue time.Duration
+}
+
+func (f *feed) tables() (byID map[uint64]*feed, byStream *map[int][]*feed) {
+	if f.ahead {
+		return f.link.runnerFeeds, &f.link.leader.byStream[ofRunners]
+	}
+	return f.link.follows, &f.link.leader.byStream[ofFollowers]
+}
+
+func (l *Leader) openFeed(f *feed) {
+	byID, byStream := f.tables()
+	if *byStream == nil {
+		*byStream = map[int][]*feed{}
+	}
+	byID[f.id], (*byStream)[f.stream], f.closed = f, append((*byStream)[f.stream], f), false
+	l.enqueue(f)
+}
+
+func (l *Leader) closeFeed(f *feed) {
+	if f == nil {
+		return
+	}
+	byID, byStream := f.tables()
+	f.closed = true
+	delete(byID, f.id)
+	if others := (*byStream)[f.stream]; others != nil {
+		(*byStream)[f.stream] = slices.DeleteFunc(others, func(other *feed) bool { return other == f })
+	}
+	if !f.ahead && !f.follow.Outbox {
+		l.unwatchDue = l.member.Now + timing.UnwatchDelay
+	}
+}
+
+func (l *Leader) closeFeeds(link *downlink) {
+	for _, table := range [...]map[uint64]*feed{link.follows, link.runnerFeeds} {
+		for _, f := range table {
+			l.closeFeed(f)
+		}
+	}
+}
+
+func (l *Leader) credit(f *feed, bytes int) {
+	if f == nil {
+		return
+	}
+	if f.follow.Outbox && f.credit <= 0 && !f.closed && l.indexed == l.saved.Graph.Hash {
+		l.skipUnkept(f)
+	}
+	f.credit += bytes
+	l.enqueue(f)
+}
+
+func (l *Leader) enqueue(f *feed) {
+	if !f.queued && !f.parked && f.room() > 0 {
+		f.queued = true
+		l.queue = append(l.queue, f)
+	}
+}
+
+// pollFeeds passes on what each stream has gained since the last time.
+func (l *Leader) pollFeeds() {
+	l.reindex()
+	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.tip.Touched()} {
+		for _, stream := range touched {
+			for _, f := range l.byStream[readers][stream] {
+				l.enqueue(f)
+			}
+		}
+	}
+	for _, f := range l.queue {
+		if f.queued = false; !f.closed {
+			l.pump(f)
+		}
+	}
+	clear(l.queue)
+	l.queue = l.queue[:0]
+	l.tip.Tidy()
+	if l.unwatchDue != timing.Never && l.member.Due(max(l.unwatchDue, l.openedAt+timing.UnwatchDelay)) {
+		l.unwatchIdle()
+	}
+}
+
+// pump sends a feed its next values, until it runs out of them or of credit, or its line is full.
+func (l *Leader) pump(f *feed) {
+	read, head := l.saved.Read, l.saved.Flows
+	if f.ahead {
+		read, head = l.tip.Read, l.tip.Flows
+	}
+	light := l.member.Tuning.WindowBytes / lightShare
+	for f.room() > 0 && f.next <= head[f.stream].Head && !f.parked {
+		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.laden() && f.link.large(l.saved.Backlog(f.stream))) {
+			f.park()
+			return
+		}
+		if l.chunks = read(f.stream, f.next, f.room(), l.chunks[:0]); len(l.chunks) == 0 {
+			return
+		}
+		for _, chunk := range l.chunks {
+			if chunk.Epoch <= l.saved.View.Inherited {
+				chunk.Member = 0
+			}
+			if light -= len(chunk.Values); light < 0 && f.link.full() {
+				f.park()
+			} else if f.link.large(int64(len(chunk.Values))) || f.credit <= 0 && f.shipping != nil {
+				f.ship(chunk)
+			} else {
+				f.send(chunk)
+			}
+			if f.parked {
+				break
+			}
+		}
+		clear(l.chunks)
+	}
+}
+
+func (f *feed) send(chunk ledger.Chunk) {
+	if f.pass(chunk); f.shipping != nil {
+		f.shipping.behind = append(f.shipping.behind, chunk)
+	} else {
+		f.put(chunk)
+	}
+}
+
+func (f *feed) put(chunk ledger.Chunk) {
+	if link := f.link; f.ahead {
+		link.fed = true
+		link.travelling += link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id)
+	} else {
+		link.travelling += link.PutChunk(msg.DownChunk, f.id, chunk)
+	}
+}
+
+func (f *feed) pass(chunk ledger.Chunk) {
+	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+}
+
+func (f *feed) park() { f.parked, f.link.parked = true, append(f.link.parked, f) }
+
+func (link *downlink) full() bool {
+	return link.travelling >= lineWindows*link.member.Tuning.WindowBytes
+}
+
+// arrived lets the parked feeds try again, in the order in which they stopped.
+func (link *downlink) arrived(bytes int) {
+	if link.travelling -= bytes; link.full() {
+		return
+	}
+	for _, f := range link.parked {
+		f.parked = false
+		link.leader.enqueue(f)
+	}
+	link.parked = nil
+}

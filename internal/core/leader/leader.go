@@ -1,0 +1,179 @@
+// Package leader is what a member does while it leads: it serves every member's line, its own included,
+// puts records in the log, feeds values out of it, and decides plans and holders.
+//
+// It judges each record against the tip of its log, and passes the values on at once. Log order is
+// causal order, so a step cannot be saved without its inputs. Nothing else is said about a record,
+// not even that it was rejected, until the log is saved up to it.
+package leader
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/election"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Leader is the part of a member that exists while it leads one term.
+type Leader struct {
+	member   *local.Member
+	peers    *peers.Set
+	clock    *bodytime.Clock
+	election *election.Election
+	// adopt hands the member each view that is saved, ahead of what follows from it.
+	adopt func(*ledger.View)
+
+	term  uint64
+	saved *ledger.Ledger
+	// tip is nil until the leader has applied everything from earlier terms.
+	tip      *ledger.Tip
+	openedAt time.Duration
+	broken   bool
+
+	downlinks []*downlink
+	// told is the view that all lines have been sent, and health what they know of the leader.
+	told     *ledger.View
+	health   string
+	clockDue time.Duration
+
+	proposer
+	pieceLogger
+	lingerer
+	feeds
+	admission
+	replanner
+	reseater
+}
+
+// New starts a term that Raft has just won.
+func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*ledger.View), term uint64) *Leader {
+	return &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), proposer: proposer{progressAt: m.Now}}
+}
+
+// Term is the Raft term that is led.
+func (l *Leader) Term() uint64 { return l.term }
+
+// IsOpen reports whether the leader takes lines.
+func (l *Leader) IsOpen() bool { return l.tip != nil }
+
+// Mending reports whether the Body is waiting for a plan or a holder.
+func (l *Leader) Mending() bool { return l.tip == nil || l.reseating || l.running == 0 }
+
+// WallJumped has the Body's time checked against the calendars at once.
+func (l *Leader) WallJumped() { l.clockDue = l.member.Now }
+
+// Open makes the tip, after which the leader takes lines, and asks for the term's first plan.
+// Everything from earlier terms must have been applied.
+func (l *Leader) Open() {
+	m := l.member
+	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
+	l.peers.Me.LastLine = 0
+	l.clock.Lead(l.tip, l.term)
+	l.planDue = timing.Never
+	l.Replan(m.View().Member(m.Self.Member).Name+" was elected leader", 0)
+}
+
+// Poll does the leader's own work and passes on new values.
+func (l *Leader) Poll() {
+	if l.tip == nil || l.broken {
+		return
+	}
+	m := l.member
+	if m.Due(l.clockDue) {
+		l.clockDue = m.Now + timing.ClockInterval
+		l.reviewClock()
+		for _, link := range l.downlinks {
+			link.Put(msg.DownTime, 0, nil)
+		}
+	}
+	l.pollHealth()
+	l.pollLingering()
+	l.pollAdmission()
+	l.pollPlan()
+	l.pollSeats()
+	l.pollParcels()
+	l.pollFeeds()
+	if link := l.downlink(l.peers.Me); link != nil {
+		link.flush()
+	}
+}
+
+func (l *Leader) pollHealth() {
+	health := ""
+	if len(l.waiters) > 0 && l.member.Due(l.progressAt+timing.StuckTime) {
+		health = "catching up: a majority of holders is in touch, but has not saved the latest writes yet"
+	}
+	if health != l.health {
+		l.health = health
+		for _, link := range l.downlinks {
+			link.Put(msg.DownHealth, 0, []byte(health))
+		}
+	}
+}
+
+// Flush sends what the round has gathered for each member.
+func (l *Leader) Flush() {
+	if l.tip == nil {
+		return
+	}
+	l.pollFeeds()
+	for _, link := range l.downlinks {
+		link.flush()
+	}
+	if l.broken || l.awaited {
+		l.member.WakeAt(l.member.Now)
+	} else if len(l.entry) > 0 {
+		l.member.WakeAt(l.ripeAt())
+	}
+}
+
+// fail ends the term, because the tip no longer says what the log holds.
+func (l *Leader) fail(reason string) {
+	if !l.broken {
+		l.member.Env.Log("giving up the lead", "reason", reason)
+	}
+	l.broken = true
+	l.member.WakeAt(l.member.Now)
+}
+
+func (l *Leader) tellView() {
+	l.told = l.saved.View
+	text := wire.MustJSON(l.told)
+	for _, link := range l.downlinks {
+		if link.Local() {
+			l.member.WakeAt(l.member.Now)
+		} else if l.told.MemberByKey(link.Peer.Key) != nil {
+			link.Put(msg.DownView, 0, text)
+		}
+	}
+	l.adopt(l.told)
+	l.recheck, l.seatsDue, l.admissionDue = true, 0, 0
+}
+
+// Noticed follows a change in what a peer announces.
+func (l *Leader) Noticed(p *peers.Peer) {
+	if !p.Present() {
+		l.Drop(p, "stopped")
+	}
+	l.seatsDue = 0
+	if l.tip != nil {
+		l.reviewClock()
+	}
+}
+
+// expire drops what an output no longer keeps. The time and the ages must have taken the same steps.
+func (l *Leader) expire(stream int) {
+	l.saved.Expire(stream, l.saved.View.Clock.At(l.clock.Steady(l.member.Now)))
+}
+
+// reviewClock asks for a plan if the calendars find the time wrong.
+func (l *Leader) reviewClock() {
+	if r := l.clock.Retiming(l.tip); r.By != 0 || r.Ease != 0 {
+		l.Replan("the time was corrected", 0)
+	}
+}

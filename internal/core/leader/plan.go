@@ -1,0 +1,149 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// makePlan places the tip's program on the members that have lines.
+func (l *Leader) makePlan() (*ledger.Plan, []*downlink) {
+	m, view, graph := l.member, l.tip.View, l.tip.Graph
+	plan := &ledger.Plan{
+		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program,
+	}
+	if r := l.clock.Retiming(l.tip); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
+		plan.Retiming = &r
+	}
+	links := slices.DeleteFunc(slices.Clone(l.downlinks), func(link *downlink) bool {
+		member := view.Member(link.host.Member)
+		return !link.greeted || member == nil || member.Retiring
+	})
+	slices.SortFunc(links, func(a, b *downlink) int { return cmp.Compare(a.host.Member, b.host.Member) })
+	input := planner.Input{Components: graph.Components, Late: l.late(), Previous: l.previous(links)}
+	for _, link := range links {
+		plan.Hosts = append(plan.Hosts, link.host)
+		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
+	}
+	plan.Cause = strings.Join(append(l.lostWithLeader(plan), l.causes...), "; ")
+	placement := planner.Place(input)
+	plan.Placement = make([]byte, len(graph.Components))
+	refusals := map[string]int{}
+	for c, on := range placement.On {
+		if on != planner.Refused {
+			plan.Placement[c] = byte(on + 1)
+			continue
+		}
+		reason := placement.Reasons[c]
+		if _, listed := refusals[reason]; !listed {
+			refusals[reason] = len(plan.Refusals)
+			plan.Refusals = append(plan.Refusals, ledger.Refusal{Reason: reason})
+		}
+		refusal := &plan.Refusals[refusals[reason]]
+		refusal.Components = append(refusal.Components, c)
+	}
+	return plan, links
+}
+
+// late lists the members that are in touch, but that a plan has given up waiting for.
+func (l *Leader) late() (late []planner.Candidate) {
+	for _, member := range l.tip.View.Members {
+		p := l.peers.ByKey(member.Key)
+		if p == nil || !p.Present() || member.Retiring {
+			continue
+		}
+		if link := l.downlink(p); link == nil || !link.greeted {
+			late = append(late, planner.Candidate{Name: member.Name, Offers: member.Offers})
+		}
+	}
+	return late
+}
+
+// lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.
+func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
+	view := l.tip.View
+	for _, old := range view.Plan.Hosts {
+		member := view.Member(old.Member)
+		stays := slices.ContainsFunc(plan.Hosts, func(host ledger.Host) bool { return host.Member == old.Member })
+		if view.Plan.Term != l.term && member != nil && !member.Retiring && !stays {
+			causes = append(causes, member.Name+" was lost")
+		}
+	}
+	return causes
+}
+
+// previous says which of the links ran each component last, following names across a deploy.
+func (l *Leader) previous(links []*downlink) []int {
+	last, graph := &l.tip.View.Plan, l.tip.Graph
+	previous := slices.Repeat([]int{planner.Refused}, len(graph.Components))
+	if l.placed.Hash != last.Program {
+		return previous
+	}
+	for c := range previous {
+		if old, known := l.placed.Index(graph.Components[c].Name); known {
+			host, _ := last.HostOf(old)
+			previous[c] = slices.IndexFunc(links, func(link *downlink) bool {
+				return link.host.Member == host.Member && (link.planned || !link.justLost())
+			})
+		}
+	}
+	return previous
+}
+
+// justLost reports whether the member's trouble is so recent that its work should move anyway.
+func (link *downlink) justLost() bool {
+	return link.troubledWithin(timing.MaxReturnDelay)
+}
+
+// troubledWithin reports whether the member doubts its own links, or was lost less than span ago.
+func (link *downlink) troubledWithin(span time.Duration) bool {
+	return link.hello.Shaky || link.Peer.Losses > 0 && link.member.Now-link.Peer.LostAt < span
+}
+
+func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
+	condition := link.hello.Condition
+	withdrawn := map[string]string{}
+	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
+		reason, is := condition.Withdrawn[offer]
+		if is {
+			withdrawn[offer] = reason
+		}
+		return is
+	})
+	return planner.Candidate{
+		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
+		Leader: link.Local(), Replica: link.hello.Seat != 0, Leaving: condition.Leaving,
+		Unsteady: link.troubledWithin(timing.UnsteadyFor),
+	}
+}
+
+// start lets the hosts act on a plan that has been saved, unless another is already on its way.
+func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
+	l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
+	l.member.WakeAt(l.member.Now)
+	if l.tip.View.Plan.Epoch != plan.Epoch || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash {
+		return
+	}
+	l.running = plan.Epoch
+	for i, link := range links {
+		if !link.closed && slices.Contains(plan.Placement, byte(i+1)) {
+			link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
+			link.putStart(runner.AppendStart(nil, l.saved, link.host, link.hello.Seat == 0))
+		}
+	}
+}
+
+// putStart sends a start in pieces, because its timers may not fit in a message.
+func (link *downlink) putStart(start []byte) {
+	for size := link.member.Tuning.PageBytes; len(start) > size; start = start[size:] {
+		link.Put(msg.DownStartPiece, link.epoch, start[:size])
+	}
+	link.Put(msg.DownStart, link.epoch, start)
+}

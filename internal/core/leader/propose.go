@@ -1,0 +1,175 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// entryBytes is the size past which the leader starts another log entry.
+const entryBytes = 512 << 10
+
+// proposer gathers records into log entries, and follows each until it is saved.
+type proposer struct {
+	entry      []byte
+	flowedAt   time.Duration
+	entryBegan time.Duration
+	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
+	awaited, flowing bool
+	keepFrom         uint64
+	// waiters has one element for each record that is proposed but not applied.
+	waiters      []waiter
+	unsavedBytes int
+	progressAt   time.Duration
+}
+
+// waiter says who is told when a record is saved.
+type waiter struct {
+	link *downlink
+	// size is that of the record, and unwrapped that of any parcel that it stands for.
+	size, unwrapped int
+	// A piece takes none of the room for unsaved records, because pieces have room of their own.
+	piece bool
+	// A send has an operation, a sender and a range, and a step has an epoch.
+	operation, sender, first, last uint64
+	epoch                          uint64
+	then                           func(ledger.Result)
+}
+
+// append adds a record to the log if the tip accepts it. The record must not change afterwards.
+func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
+	m := l.member
+	l.endLingering()
+	if len(l.entry) >= entryBytes {
+		l.propose()
+	}
+	if len(l.entry) == 0 {
+		l.tip.Time = l.clock.AtTip(l.tip)
+	}
+	began := l.tip.Time // a plan may correct it
+	result, rejection := l.tip.Apply(record)
+	if rejection != nil {
+		return result, rejection
+	}
+	if len(l.entry) == 0 {
+		l.entry = ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
+		l.entryBegan = m.Now
+	}
+	l.entry = wire.AppendBytes(l.entry, record)
+	if len(l.waiters) == 0 {
+		l.progressAt = m.Now
+	}
+	if w.link != nil {
+		l.flowing, l.flowedAt = true, m.Now
+	}
+	w.size = len(record)
+	if l.waiters = append(l.waiters, w); !w.piece {
+		l.unsavedBytes += w.size
+	}
+	if w.sender != 0 {
+		l.charge(w.sender, w.size)
+	}
+	return result, nil
+}
+
+// command appends a command, and calls then, if it is not nil, once that is saved.
+func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
+	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
+	before, rides := l.tip.View, command.Ack != nil && (command.Unhurried || l.member.Now-l.flowedAt < timing.RideTime)
+	command.Unhurried = false
+	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
+	l.awaited = l.awaited || rejection == nil && !rides
+	if l.tip.View != before {
+		l.reconsider(before)
+	}
+	return result, rejection
+}
+
+// decide appends a command of the leader's own, which the tip has no reason to reject.
+func (l *Leader) decide(command ledger.Command, then func(ledger.Result)) {
+	if _, rejection := l.command(command, then); rejection != nil {
+		l.fail(rejection.Reason)
+	}
+}
+
+// confirm calls then once everything so far is saved, which shows that this leader still led.
+func (l *Leader) confirm(then func()) {
+	l.decide(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) { then() })
+}
+
+// ProposeIfRipe keeps the entry open while runners are working on values that it holds. Their
+// steps then share its commit, and nothing that anyone waits to see is in it yet.
+func (l *Leader) ProposeIfRipe() {
+	if len(l.entry) == 0 {
+		return
+	}
+	overdue := l.member.Now >= l.ripeAt()
+	if overdue && l.flowing {
+		for _, link := range l.downlinks {
+			link.fed = false // it may owe no step, as for a paused component
+		}
+	}
+	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
+	if l.flowing && !working || l.awaited || l.tip.Handed || overdue {
+		l.propose()
+	}
+}
+
+func (l *Leader) ripeAt() time.Duration {
+	if l.flowing {
+		return l.entryBegan + timing.HoldTime
+	}
+	return l.entryBegan + timing.RideTime
+}
+
+// propose hands the entry that has been gathered to Raft.
+func (l *Leader) propose() {
+	entry := l.takeEntry()
+	if entry == nil || l.broken {
+		return
+	}
+	packed := ledger.PackEntry(wire.Borrow(), entry)
+	if !l.member.Replica.Propose(packed) {
+		l.fail("Raft dropped a proposal")
+	}
+	wire.GiveBack(entry)
+	wire.GiveBack(packed)
+}
+
+func (l *Leader) takeEntry() []byte {
+	entry := l.entry
+	if entry != nil {
+		l.entry, l.awaited, l.flowing, l.tip.Handed = nil, false, false, false
+	}
+	return entry
+}
+
+// Applied follows the ledger through this term's records.
+func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
+	if rejection != nil || len(l.waiters) == 0 {
+		l.fail("the log and its tip disagree")
+		l.waiters = nil
+		return
+	}
+	w := l.waiters[0]
+	l.waiters[0], l.waiters = waiter{}, l.waiters[1:]
+	if l.progressAt = l.member.Now; !w.piece {
+		l.unsavedBytes -= w.size
+	}
+	l.appliedBytes += int64(w.size + w.unwrapped)
+	if l.saved.View != l.told {
+		l.tellView()
+	}
+	switch {
+	case w.then != nil:
+		w.then(result)
+	case w.epoch != 0:
+		w.link.stepSaved(w)
+	case w.link != nil:
+		l.charge(w.sender, -w.size)
+		w.link.sendSaved(w)
+	}
+}

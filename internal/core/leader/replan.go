@@ -1,0 +1,125 @@
+package leader
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// maxCauses bounds the causes that one plan names.
+const maxCauses = 4
+
+// replanner decides when an epoch ends. At most one plan is in flight.
+type replanner struct {
+	planDue time.Duration
+	causes  []string
+	lostAt  time.Duration
+	// placed is the program of the tip's plan, if the leader has seen it.
+	placed *ledger.Graph
+	// running is the epoch whose runners are being served, or 0 between epochs.
+	running uint64
+	// deployed is set from a deploy until its first plan has been weighed against other leaders.
+	deployed bool
+}
+
+// Replan asks for a new plan within delay.
+func (l *Leader) Replan(cause string, delay time.Duration) {
+	l.planDue = min(l.planDue, l.member.Now+delay)
+	if len(l.causes) < maxCauses && !slices.Contains(l.causes, cause) {
+		l.causes = append(l.causes, cause)
+	}
+	l.member.WakeAt(l.planDue)
+}
+
+// replanForLoss acts on one loss at once. If another follows, more are probably being noticed,
+// a heartbeat apart, and they share a plan.
+func (l *Leader) replanForLoss(cause string) {
+	now, delay := l.member.Now, time.Duration(0)
+	if now-max(l.lostAt, l.openedAt) < timing.LossSpread {
+		delay = timing.LossGather
+	}
+	l.lostAt = now
+	l.Replan(cause, delay)
+}
+
+// welcome takes a member's hello.
+func (l *Leader) welcome(link *downlink, h msg.Hello) {
+	before, greeted := link.hello, link.greeted
+	link.hello, link.greeted, l.seatsDue = h, true, 0
+	switch {
+	case !greeted && l.tip.View.Plan.Term != l.term && slices.Contains(l.tip.View.Plan.Hosts, link.host):
+		// It has only followed the lead, and the term's first plan is on its way.
+	case !greeted:
+		l.Replan(link.name()+" is up", min(timing.ReturnDelay<<min(link.Peer.Losses, 16), timing.MaxReturnDelay))
+	case h.Condition.Leaving && !before.Condition.Leaving:
+		l.Replan(link.name()+" is leaving", 0)
+	case !reflect.DeepEqual(h.Condition, before.Condition):
+		l.Replan(link.name()+" changed what it can run", 0)
+	}
+	if member := l.tip.View.Member(link.host.Member); member != nil && h.Addrs != nil && !slices.Equal(*h.Addrs, member.Addrs) {
+		l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, Addrs: h.Addrs}}, nil)
+	}
+}
+
+// reconsider follows a continuity record at the tip.
+func (l *Leader) reconsider(before *ledger.View) {
+	view := l.tip.View
+	if view.Program != before.Program {
+		l.deployed = true
+		l.Replan("the program changed", 0)
+	}
+	if view.Program != before.Program || view.Plan.Epoch != before.Plan.Epoch {
+		l.running = 0
+		for _, link := range l.downlinks {
+			link.fed = false
+			for _, f := range link.runnerFeeds {
+				l.closeFeed(f)
+			}
+		}
+	}
+	for _, member := range view.Members {
+		switch old := before.Member(member.ID); {
+		case old == nil:
+		case old.Retiring != member.Retiring:
+			if countsOn(view, member.ID) {
+				l.Replan(member.Name+" is retiring", 0)
+			}
+		case !slices.Equal(old.Offers, member.Offers):
+			l.Replan(member.Name+" changed its offers", 0)
+		}
+	}
+}
+
+// countsOn reports whether a member is among the plan's hosts.
+func countsOn(view *ledger.View, id ledger.MemberID) bool {
+	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
+}
+
+// awaitsLines reports whether a member that is in touch is probably about to open its line.
+func (l *Leader) awaitsLines() bool {
+	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+		return p.Present() && l.downlink(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.LineWait)
+	})
+}
+
+// pollPlan appends a plan once one is due, and the members in touch have had time to open lines.
+func (l *Leader) pollPlan() {
+	m := l.member
+	if l.planDue == timing.Never || !m.Due(l.planDue) || l.tip.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.downlink(l.peers.Me) == nil {
+		return
+	}
+	if l.awaitsLines() {
+		return
+	}
+	plan, links := l.makePlan()
+	l.planDue, l.causes, l.placed = timing.Never, nil, l.tip.Graph
+	for _, link := range l.downlinks {
+		link.planned = slices.Contains(links, link)
+	}
+	l.decide(ledger.Command{Plan: plan}, func(ledger.Result) { l.start(plan, links) })
+}

@@ -1,0 +1,68 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// successorLag is how many entries behind a holder may be and still be handed the lead.
+const successorLag = 64
+
+// ShouldResign reports whether the Body is better off with another leader, or with none.
+func (l *Leader) ShouldResign() bool {
+	m := l.member
+	if l.wedged() {
+		l.election.Wedged()
+		return true
+	}
+	if l.broken || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) {
+		return true
+	}
+	if l.tip == nil {
+		return false
+	}
+	if priority := l.election.Priority(); priority < msg.Willing {
+		return l.hasSuccessor(priority+1, 0)
+	}
+	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
+	deployed := l.deployed && l.running != 0
+	l.deployed = l.deployed && !deployed
+	return deployed && l.hasSuccessor(msg.Willing, 2*l.election.Load(m.Key)+1)
+}
+
+// hasSuccessor reports whether another holder, with at least this priority and this many components, could lead now.
+func (l *Leader) hasSuccessor(priority msg.Priority, load int) (found bool) {
+	m := l.member
+	m.Replica.Progress(func(seat, match uint64, flowing bool) {
+		p := l.peers.InSeat(seat)
+		found = found || p != nil && p.Greeting.Priority >= priority && p.Greeting.Ready && flowing && l.election.Load(p.Key) >= load &&
+			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
+	})
+	return found
+}
+
+// wedged reports whether this leader's links keep coming back but carry nothing, as when they
+// pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
+// that a loss has made necessary, since the next leader could only carry it on.
+func (l *Leader) wedged() bool {
+	m := l.member
+	if l.tip != nil && len(l.waiters) == 0 || !m.Due(l.progressAt+timing.WedgeTime) {
+		return false
+	}
+	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+		member := l.saved.View.MemberByKey(p.Key)
+		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up || !m.Replica.SendingCopy())
+		return broke && member != nil && l.saved.View.Holders.Votes(member.Seat)
+	})
+}
+
+// Resign proposes what has been gathered, and steps down.
+func (l *Leader) Resign() {
+	l.propose()
+	l.Flush()
+	l.member.Replica.Advance()
+	l.member.Replica.Resign()
+}

@@ -1,0 +1,192 @@
+package leader
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// fetchBytes bounds one answer with state.
+const fetchBytes = 1 << 20
+
+// take handles one item from a member, and reports whether it made sense.
+func (link *downlink) take(kind, number uint64, payload []byte) bool {
+	l, in := link.leader, wire.NewReader(payload)
+	switch kind {
+	case msg.UpHello:
+		h, ok := msg.Decode[msg.Hello](payload)
+		if ok {
+			l.welcome(link, h)
+		}
+		return ok
+	case msg.UpProgram:
+		link.Put(msg.DownProgram, 0, l.saved.Source())
+	case msg.UpSubmit:
+		command, ok := msg.Decode[ledger.Command](payload)
+		link.takeSubmit(number, command)
+		return ok
+	case msg.UpAsk:
+		question, ok := msg.Decode[query.Question](payload)
+		link.reply(number, l.member.Answer(question))
+		return ok
+	case msg.UpSend, msg.UpResend:
+		return link.takeSend(number, payload, kind == msg.UpResend)
+	case msg.UpFollow:
+		request, ok := msg.Decode[msg.FollowRequest](payload)
+		l.follow(link, number, request)
+		return ok
+	case msg.UpCredit:
+		l.credit(link.follows[number], in.Small())
+	case msg.UpUnfollow:
+		l.closeFeed(link.follows[number])
+	case msg.UpTime:
+		l.clock.Tell(link.Line)
+	case msg.UpStrain:
+		link.strain = number
+	case msg.UpArrived:
+		link.arrived(int(number))
+	case msg.UpStep:
+		link.fed = false
+		return number != 0 && link.appendStep(payload, payload, waiter{link: link, epoch: number})
+	case msg.UpOffer:
+		return link.takeOffer(number, &in)
+	case msg.UpOfferStep:
+		return link.takeStepOffer(number, &in)
+	case msg.UpPiecesTaken:
+		return link.PiecesTaken()
+	default:
+		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
+	}
+	return in.Err() == nil
+}
+
+func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
+	l := link.leader
+	switch kind {
+	case msg.UpOpen:
+		id, stream, next, credit := in.Uint(), in.Small(), in.Uint(), in.Small()
+		if l.running == 0 || stream >= len(l.tip.Flows) || link.runnerFeeds[id] != nil {
+			return false
+		}
+		l.openFeed(&feed{link: link, id: id, stream: stream, next: next, credit: credit, ahead: true})
+	case msg.UpRefill:
+		l.credit(link.runnerFeeds[in.Uint()], in.Small())
+	case msg.UpClose:
+		l.closeFeed(link.runnerFeeds[in.Uint()])
+	case msg.UpFetch:
+		c := in.Small()
+		if l.running == 0 || c >= len(l.saved.Accounts) {
+			return false
+		}
+		// A runner keeps what it has written until that is saved, so the saved state will do.
+		found := wire.AppendUints(nil, uint64(c))
+		for in.More() && len(found) < fetchBytes {
+			key := in.Bytes()
+			found = wire.AppendBytes(wire.AppendBytes(found, key), l.saved.State(c, key))
+		}
+		link.putFetched(found)
+	default:
+		return false
+	}
+	return in.Err() == nil
+}
+
+func (link *downlink) reply(operation uint64, r msg.Reply) {
+	if !link.closed {
+		r.Index = link.leader.saved.Index
+		link.PutJSON(msg.DownReply, operation, r)
+	}
+}
+
+func errorOf(rejection *ledger.Rejection) *msg.Error {
+	codes := [...]msg.Code{ledger.Invalid: msg.Rejected, ledger.Superseded: msg.Closed, ledger.Full: msg.Busy}
+	return &msg.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
+}
+
+func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
+	switch {
+	case command.LeaderOnly() || command.Watch != nil:
+		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
+	case command.Unhurried:
+		link.leader.linger(link, operation, command)
+	default:
+		link.submit(operation, command)
+	}
+}
+
+func (link *downlink) submit(operation uint64, command ledger.Command) {
+	l := link.leader
+	result, rejection := l.command(command, func(result ledger.Result) {
+		l.recheck = l.recheck || command.OpenReader != nil
+		link.reply(operation, msg.Reply{Result: result})
+	})
+	if rejection != nil {
+		l.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
+	}
+}
+
+func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
+	send, ok := ledger.ReadSend(record)
+	if ok && link.admits(operation, send, again) {
+		link.appendSend(send, record, waiter{operation: operation})
+	}
+	return ok
+}
+
+// admits reports whether a send can be taken now, and otherwise answers it with why not.
+func (link *downlink) admits(operation uint64, send ledger.Send, again bool) bool {
+	reason := link.leader.refuse(link, send, again)
+	if reason != "" {
+		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Busy, Reason: reason}})
+	}
+	return reason == ""
+}
+
+// appendSend puts the record of a send in the log, to be answered by sendSaved.
+func (link *downlink) appendSend(send ledger.Send, record []byte, w waiter) {
+	l, operation := link.leader, w.operation
+	w.link, w.sender, w.first, w.last = link, send.Sender, send.First, send.Last()
+	if _, rejection := l.append(record, w); rejection != nil {
+		l.confirm(func() {
+			r := msg.Reply{Err: errorOf(rejection)}
+			if loss := l.saved.LossOf(send.Sender); loss != nil {
+				r.Receipt = &msg.Receipt{Epoch: loss.Epoch, Final: new(loss.First - 1)}
+			}
+			link.reply(operation, r)
+		})
+	}
+}
+
+// sendSaved answers a send whose record a majority has synced.
+func (link *downlink) sendSaved(w waiter) {
+	saved := link.leader.saved
+	sender, epoch := saved.Senders[w.sender], saved.View.Plan.Epoch
+	if lost := sender.LostAmong(w.first, w.last); len(lost) > 0 || w.first <= sender.Forgotten {
+		link.reply(w.operation, msg.Reply{Receipt: &msg.Receipt{Epoch: epoch, Lost: lost, Forgotten: sender.Forgotten}})
+	} else if !link.closed {
+		link.PutUints(msg.DownSaved, w.operation, epoch)
+	}
+}
+
+// appendStep puts the record of a runner's step in the log, and reports whether the line can go on.
+func (link *downlink) appendStep(step, record []byte, w waiter) bool {
+	l := link.leader
+	if host, ok := ledger.StepHost(step); !ok || host != link.host {
+		return false
+	}
+	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
+	if _, rejection := l.append(record, w); rejection != nil && rejection.Kind != ledger.Superseded {
+		l.member.Env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)
+		return false
+	}
+	return true
+}
+
+// stepSaved counts a saved step, for flush to tell its runner of.
+func (link *downlink) stepSaved(w waiter) {
+	if w.epoch == link.epoch {
+		link.savedSteps++
+		link.untold += w.size
+	}
+}

@@ -1,0 +1,47 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
+
+// The leader refuses for one stretch of each shedPeriod. Refusing at random would let a
+// sender's later values overtake the refused ones far more often.
+const shedPeriod = time.Second
+
+// sheds reports whether the member's strain calls for refusing at this moment.
+func (link *downlink) sheds() bool {
+	// Bodies that share a host must not all pause together.
+	moment := (link.member.Now + time.Duration(link.member.Self.Boot)) % shedPeriod
+	return uint64(moment*msg.StrainLevels/shedPeriod) < link.strain
+}
+
+// bottleneck returns a member that a value from this line would have to wait for, and that sheds.
+// One that only keeps the log is waited for only if no majority can do without it.
+func (l *Leader) bottleneck(from *downlink) *downlink {
+	var holder *downlink
+	holders := l.saved.View.Holders
+	for _, link := range l.downlinks {
+		switch {
+		case !link.sheds():
+		case link == from || link.Local() || link.epoch != 0 && link.epoch == l.running:
+			return link
+		case holders.Votes(link.hello.Seat):
+			holder = link
+		}
+	}
+	if holder != nil && holders.Majority(l.keepsUp) {
+		return nil
+	}
+	return holder
+}
+
+func (l *Leader) keepsUp(seat uint64) bool {
+	for _, link := range l.downlinks {
+		if link.hello.Seat == seat {
+			return !link.sheds()
+		}
+	}
+	return false
+}

@@ -1,0 +1,113 @@
+// Package line is the ordered channel between a member and the leader.
+//
+// Nothing on a line is ever sent twice. A gap ends the line, and whoever used it starts again on the next.
+package line
+
+import (
+	"bytes"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// MessageBytes is the size past which a line starts another message.
+const MessageBytes = 256 << 10
+
+// Line is one end of an ordered channel between a member and the leader of one term. It gathers
+// a round's items into one message. Messages are numbered from 1, and number 0 hangs up.
+type Line struct {
+	Peer     *peers.Peer
+	Term, ID uint64
+
+	member *local.Member
+	peers  *peers.Set
+	// kind is that of the messages from this end.
+	kind uint64
+
+	numbering
+	// out is nil between messages, and otherwise borrowed.
+	out, scratch []byte
+
+	carrier
+}
+
+// New makes one end of a line, which sends messages of this kind.
+func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64) *Line {
+	return &Line{member: m, peers: set, Peer: to, kind: kind, Term: term, ID: id}
+}
+
+// Local reports whether this is the leader's line to itself.
+func (l *Line) Local() bool { return l.Peer == l.peers.Me }
+
+// Pending reports whether items are waiting for Flush.
+func (l *Line) Pending() bool { return l.out != nil }
+
+// numbering counts the messages of one lane.
+type numbering struct{ sent, received uint64 }
+
+// Put adds an item.
+func (l *Line) Put(kind, number uint64, payload []byte) {
+	l.begin(kind, number, len(payload))
+	l.out = append(l.out, payload...)
+}
+
+// begin starts an item whose payload, of this size, the caller appends to out.
+func (l *Line) begin(kind, number uint64, size int) {
+	if len(l.out) >= MessageBytes {
+		l.Flush()
+	}
+	if l.out == nil {
+		l.sent++
+		l.out = wire.AppendUints(l.peers.BeginMessage(wire.Borrow(), l.kind), l.Term, l.ID, l.sent)
+	}
+	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
+}
+
+// PutUints adds an item of numbers.
+func (l *Line) PutUints(kind, number uint64, fields ...uint64) {
+	l.scratch = wire.AppendUints(l.scratch[:0], fields...)
+	l.Put(kind, number, l.scratch)
+}
+
+// PutJSON adds an item of one value.
+func (l *Line) PutJSON(kind, number uint64, v any) { l.Put(kind, number, wire.MustJSON(v)) }
+
+// PutChunk sends a chunk after any leading fields, copying its values only once. It returns the
+// size of the payload.
+func (l *Line) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
+	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
+	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
+	l.out = append(append(l.out, l.scratch...), chunk.Values...)
+	return len(l.scratch) + len(chunk.Values)
+}
+
+// Flush sends what has been added.
+func (l *Line) Flush() {
+	message := l.out
+	if message == nil {
+		return
+	}
+	// The receiver keeps the message, so it gets a copy of just the right size unless that is dear.
+	if len(message) <= 2*MessageBytes {
+		message = bytes.Clone(l.out)
+		wire.GiveBack(l.out)
+	}
+	l.out = nil
+	l.peers.Send(l.Peer, message, wire.Ordinary)
+}
+
+// Accept reports whether a message is the next one, and whether the line can go on.
+func (n *numbering) Accept(number uint64) (next, intact bool) {
+	if number == n.received+1 {
+		n.received++
+		return true, true
+	}
+	return false, number != 0 && number <= n.received
+}
+
+// HangUp tells the other end that a line does not exist here.
+func HangUp(set *peers.Set, p *peers.Peer, kind, term, id uint64) {
+	set.Send(p, wire.AppendUints(set.Message(kind, 24), term, id, 0), wire.Ordinary)
+}

@@ -1,0 +1,39 @@
+package local
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Env is everything that a Member knows of the world. Whoever provides it calls the Member from
+// one goroutine at a time, its loop, and calls Poll after each batch of other calls.
+type Env interface {
+	// Now reads a clock that never goes back and that counts time spent suspended.
+	Now() time.Duration
+	// Wall reads the calendar clock, which may be wrong.
+	Wall() time.Time
+	Random() uint64
+	// Send passes a message to a peer without blocking; nobody modifies it afterwards. Between
+	// PeerUp and PeerDown, the messages of each lane arrive in order.
+	Send(to ident.Key, message []byte, lane wire.Lane)
+	// Unsent returns the bytes in a lane that the link to a peer has yet to take.
+	Unsent(to ident.Key, lane wire.Lane) int
+	// Doubt says that another member has given up on a peer. If that peer is silent here too,
+	// its session should end without the patience that a poor link is otherwise given.
+	Doubt(peer ident.Key)
+	// Go runs work off the loop, then runs then on it.
+	Go(work, then func())
+	runner.Spreader
+	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
+	Post(f func())
+	// Changed says that Member.View or Member.Program has changed.
+	Changed()
+	// Restart asks for this Member to be dropped and a new one made. If storage caused it, err
+	// is the storage's error. The Member does nothing more.
+	Restart(err error)
+	// Log records an event for the operator, with alternating keys and values.
+	Log(message string, attrs ...any)
+}

@@ -1,0 +1,86 @@
+// Package local holds the facts about the member that runs here, which its parts share: who it is, what
+// time it is, what it has saved, and the Env through which it reaches the world. It decides nothing.
+package local
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Member is what all parts of a member know of it. Only package body changes it, apart from the Round.
+type Member struct {
+	timing.Round
+	Env    Env
+	Key    ident.Key
+	Self   ledger.Host
+	Tuning Tuning
+	// Started is when this boot began.
+	Started time.Duration
+	// Replica is nil on a host that has no working disk.
+	Replica   *replica.Replica
+	Condition msg.Condition
+
+	// Leads is set while the member has a leader part.
+	Leads bool
+	// Each of these is final. A member is Halting from when it must restart until that is on disk.
+	Removed, Forked, Halting, Stopped bool
+
+	view    atomic.Pointer[ledger.View]
+	program atomic.Pointer[Program]
+}
+
+// Program is a deployed program as one member has built it.
+type Program struct {
+	*ledger.Graph
+	Instances []component.Instance
+}
+
+// View is the newest that this member knows. It may be read from any goroutine.
+func (m *Member) View() *ledger.View { return m.view.Load() }
+
+// SetView replaces the View.
+func (m *Member) SetView(view *ledger.View) { m.view.Store(view) }
+
+// Program is the deployed program as built here, or nil until it has arrived. It may be read from any goroutine.
+func (m *Member) Program() *Program { return m.program.Load() }
+
+// SetProgram replaces the Program.
+func (m *Member) SetProgram(program *Program) { m.program.Store(program) }
+
+// Draw returns a random number that is not 0, and that fits the 53 bits that readers of JSON keep.
+func (m *Member) Draw() uint64 { return m.Env.Random()>>16 | 1 }
+
+// Saved returns this member's own ledger, or nil if it has none.
+func (m *Member) Saved() *ledger.Ledger {
+	if m.Replica == nil {
+		return nil
+	}
+	return m.Replica.Ledger()
+}
+
+// Active reports whether the member takes part in the Body.
+func (m *Member) Active() bool { return !m.Removed && !m.Forked && !m.Halting && !m.Stopped }
+
+// Stalled reports whether the replica has waited too long for its disk to count.
+func (m *Member) Stalled() bool { return m.Replica.Stalled(m.Now) >= timing.StallTime }
+
+// Answer reports on this member's own ledger.
+func (m *Member) Answer(question query.Question) msg.Reply {
+	saved := m.Saved()
+	answer, err := question.Run(saved)
+	if err != nil {
+		return msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: err.Error()}}
+	}
+	if err = saved.Err(); err != nil {
+		return msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: err.Error()}}
+	}
+	return msg.Reply{Answer: answer}
+}

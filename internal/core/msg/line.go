@@ -1,0 +1,113 @@
+package msg
+
+import (
+	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/query"
+)
+
+// What a member sends up its line. Each item is its kind, a number and a payload.
+const (
+	UpHello    = iota + 1 // a hello, first and after each change
+	UpProgram             // asks for the deployed program
+	UpSubmit              // operation; a Command
+	UpAsk                 // operation; a Question
+	UpSend                // operation; a send record
+	UpResend              // the same, for values that may be in the log already
+	UpFollow              // subscription; a followRequest
+	UpCredit              // subscription; bytes
+	UpUnfollow            // subscription
+	UpStep                // epoch; a step record
+	UpOpen                // epoch; feed, stream, next, credit
+	UpRefill              // epoch; feed, bytes
+	UpClose               // epoch; feed
+	UpFetch               // epoch; component, keys
+	UpArrived             // bytes of values that have come down
+
+	UpOffer       // operation; its parcel and size, whether it is a repeat, a send record without its values
+	UpOfferStep   // epoch; the parcel and size of a step record
+	UpPiecesTaken // answers a message of pieces
+
+	UpTime   // asks for the time
+	UpStrain // its level
+)
+
+// What the leader sends down.
+const (
+	DownView       = iota + 1 // a View
+	DownProgram               // a program
+	DownTime                  // has the member ask for the time again
+	DownHealth                // why the leader cannot save, or nothing
+	DownReply                 // operation; a reply
+	DownSaved                 // operation; the epoch in which all its values were saved
+	DownChunk                 // subscription; a chunk
+	DownEnded                 // subscription; an Error
+	DownStart                 // epoch; where the member's components stand
+	DownFeed                  // epoch; feed, chunk
+	DownStepsSaved            // epoch; steps, log index
+	DownWatch                 // epoch; stream, whether watched
+	DownFetched               // epoch; component, keys and values
+	DownStartPiece            // epoch; the beginning of a long downStart
+	DownHold                  // epoch; the components whose timers must wait
+	DownPaused                // why each paused component waits, by name
+
+	DownWanted       // operation that was offered
+	DownPiecesTaken  // answers a message of pieces
+	DownParcelLanded // epoch, whose next step that was offered is in the log
+	DownParcelSaved  // epoch; the log index by which such a step is saved
+	DownParcel       // the number of the item whose payload a parcel is; its kind, the parcel's id
+
+	DownTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading, its setbacks
+)
+
+// Hello is what a leader needs to know to plan for a member.
+type Hello struct {
+	Condition Condition `json:"condition"`
+	Addrs     *[]string `json:"addrs,omitempty"`
+	// Stores says that the member has a working disk, and Seat which replica is sound on it.
+	Stores bool   `json:"stores,omitempty"`
+	Seat   uint64 `json:"seat,omitempty"`
+	// Shaky says that the member doubts its own links.
+	Shaky bool `json:"shaky,omitempty"`
+}
+
+// Reply answers an operation.
+type Reply struct {
+	Err     *Error        `json:"err,omitempty"`
+	Result  ledger.Result `json:"result,omitzero"`
+	Receipt *Receipt      `json:"receipt,omitempty"`
+	Answer  *query.Answer `json:"answer,omitempty"`
+	// Index is where the log stood.
+	Index uint64 `json:"index,omitempty"`
+}
+
+type FollowRequest struct {
+	Follow Follow `json:"follow"`
+	Credit int    `json:"credit"`
+}
+
+// Decode reads a JSON payload.
+func Decode[T any](payload []byte) (v T, ok bool) {
+	ok = json.Unmarshal(payload, &v) == nil
+	return v, ok
+}
+
+// Condition is what a host currently can and cannot do.
+type Condition struct {
+	// Addrs is where the host can be dialled. The Member keeps the log's record of it current.
+	Addrs []string `json:"-"`
+	// Extra holds capabilities that come with the binary, such as custom component kinds.
+	Extra []string `json:"extra,omitempty"`
+	// Withdrawn gives the reason for each offer that is not real at present.
+	Withdrawn map[string]string `json:"withdrawn,omitempty"`
+	// Unable gives the reason for each component, by name, that cannot run here at present.
+	Unable map[string]string `json:"unable,omitempty"`
+	// Capacity bounds the components placed here. Zero means no bound.
+	Capacity int `json:"capacity,omitempty"`
+	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
+	Leaving bool `json:"leaving,omitempty"`
+}
+
+// StrainLevels is the level of UpStrain at which a member wants all new values refused.
+const StrainLevels = 16

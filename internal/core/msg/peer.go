@@ -1,0 +1,115 @@
+// Package msg defines what members say to each other, and what clients ask of them.
+//
+// A message between two members (peer.go) may carry the items of a line to or from the leader (line.go).
+package msg
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+)
+
+// The kinds of message between members. Each starts with its kind, its sender's boot, and the
+// count of syncs that the sender has completed.
+const (
+	KindGreeting = iota + 1
+	KindView
+	KindReplica
+	KindToLeader
+	KindFromLeader
+	KindDoubt
+	KindInquiry
+	KindFinding
+	KindPiecesToLeader
+	KindPiecesFromLeader
+)
+
+// Presence is what a member announces whenever it changes.
+type Presence struct {
+	// Seat is set if the member's replica is sound. It takes Raft messages once Started, and
+	// counts toward a majority while Ready.
+	Seat    uint64 `json:"seat,omitempty"`
+	Started bool   `json:"started,omitempty"`
+	Ready   bool   `json:"ready,omitempty"`
+	// Filling says that it has no state yet, or is getting a copy.
+	Filling  bool     `json:"filling,omitempty"`
+	Priority Priority `json:"will,omitempty"`
+	Term     uint64   `json:"term,omitempty"`
+	// Lapsed says that the member has stopped waiting for a longer log; see package restart.
+	Lapsed bool `json:"lapsed,omitempty"`
+	// Leading is the term that the member leads, and Open says that it takes lines.
+	Leading uint64 `json:"leading,omitempty"`
+	Open    bool   `json:"open,omitempty"`
+	// Absent marks a member that takes no part in the Body.
+	Absent bool `json:"absent,omitempty"`
+	// Forked says that the member has stopped because the Body has two histories.
+	Forked bool `json:"forked,omitempty"`
+	// WallJumps makes a jump of the calendar clock a change.
+	WallJumps int `json:"wall_jumps,omitempty"`
+	// TimeTerm names the steady time that the member keeps, if any.
+	TimeTerm uint64 `json:"time_term,omitempty"`
+}
+
+// Greeting opens every session and is the roll call.
+type Greeting struct {
+	Presence
+	Number uint64 `json:"number"`
+	// Heard is the receiver's boot, if the sender has heard from it in this session.
+	Heard uint64 `json:"heard,omitempty"`
+	// Kept says that the sender and the members that it hears have saved the receiver's mark.
+	Kept bool `json:"kept,omitempty"`
+	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can
+	// be, if the sender keeps it, as told by the leader of the term Teller after so many Setbacks.
+	Wall     int64  `json:"wall"`
+	Time     int64  `json:"time,omitempty"`
+	Teller   uint64 `json:"teller,omitempty"`
+	Setbacks uint64 `json:"setbacks,omitempty"`
+
+	Chain     replica.Chain     `json:"chain,omitzero"`
+	Last      replica.Position  `json:"last,omitzero"`
+	Witnesses []replica.Witness `json:"witnesses,omitempty"`
+	// Logs are those of the members that the sender has asked about the receiver.
+	Logs []LogEnd `json:"logs,omitempty"`
+
+	// Height and Head are those of the sender's own data, and View the height that it knows of.
+	Height uint64     `json:"height"`
+	Head   ident.Hash `json:"head"`
+	View   uint64     `json:"view"`
+	// Diverges says that the receiver's history is not the sender's.
+	Diverges bool `json:"diverges,omitempty"`
+}
+
+// Priority is how much a holder would like to lead.
+type Priority int
+
+// The priorities, from the lowest.
+const (
+	Unwilling Priority = iota
+	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
+	// the one whose links are failing now must still have someone to hand over to.
+	Wary
+	Willing
+)
+
+// Inquiry asks about one boot of a replica.
+type Inquiry struct {
+	Key   ident.Key     `json:"key"`
+	Seat  uint64        `json:"seat"`
+	Chain replica.Chain `json:"chain"`
+}
+
+// Finding answers an inquiry. There is none while the answer is still open.
+type Finding struct {
+	Key  ident.Key `json:"key"`
+	Boot uint64    `json:"boot"`
+	// Against is a mark that the boot's chain does not cover. Without it, the sender hears no other
+	// boot of that member and has saved this one's mark, so it will refuse those from now on.
+	Against *replica.Witness `json:"against,omitempty"`
+	// Last is where the sender's log ends, since the boot may have lost a write that no mark shows.
+	Last replica.Position `json:"last,omitzero"`
+}
+
+// LogEnd is where the log in one seat ends.
+type LogEnd struct {
+	Seat uint64           `json:"seat"`
+	Last replica.Position `json:"last"`
+}

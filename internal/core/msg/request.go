@@ -1,0 +1,80 @@
+package msg
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Code classifies an Error.
+type Code string
+
+// The codes.
+const (
+	// Rejected means that the request is wrong, and had no effect.
+	Rejected Code = "rejected"
+	// Busy means that a limit was reached or the component is unplaced. It had no effect.
+	Busy Code = "busy"
+	// Closed means that the sender, reader, tenure or stream is superseded or gone.
+	Closed Code = "closed"
+	// Unavailable means that this member cannot reach a majority.
+	Unavailable Code = "unavailable"
+)
+
+// Error says why a request failed.
+type Error struct {
+	Code   Code   `json:"code"`
+	Reason string `json:"reason"`
+	// Unsure is set if an attempt went unanswered, so the request may yet take effect.
+	Unsure bool `json:"unsure,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Reason }
+
+// Batch is consecutive values of one sender. Numbers that a sender leaves out become lost once
+// a later one is saved.
+type Batch struct {
+	Sender uint64
+	// Type is the text of the inbox type in which the values are encoded.
+	Type  string
+	First uint64
+	// Values holds Count values, each appended with wire.AppendBytes.
+	Count  int
+	Values []byte
+	// Retry marks values whose earlier attempt went unanswered.
+	Retry bool
+}
+
+// Receipt is the outcome of a Batch. Without Err, each value is saved unless it is in Lost or
+// at most Forgotten. With Err, this attempt saved nothing, unless Err.Unsure.
+type Receipt struct {
+	Err       *Error
+	Epoch     uint64
+	Lost      []ledger.Range
+	Forgotten uint64
+	// Final is set with Closed for a source whose tenure has ended: its readings up to Final are
+	// decided as above, and the rest are lost.
+	Final *uint64
+}
+
+// Follow names a stream and a place in it.
+type Follow struct {
+	// Component's outbox is followed if Outbox is set, and otherwise the port named Port.
+	Component string
+	Port      string
+	Outbox    bool
+	// Reader is the outbox's reader or tenure, and the subscription fails with Closed once
+	// another takes over. With 0 it only watches.
+	Reader uint64
+	// Next is the first sequence number wanted, or 0 for the next value to be saved. Values
+	// that are no longer kept are passed over, which shows as a gap in the numbers.
+	Next uint64
+	// Type is the text of the type that the follower decodes. If a deploy changes it, the
+	// subscription fails with Closed. It is empty for the error stream.
+	Type string
+}
+
+// Subscription is a running Follow. Only a bounded number of bytes are delivered ahead of Done.
+type Subscription interface {
+	// Done says that a delivered chunk has been passed on; size is len(chunk.Values).
+	Done(size int)
+	Close()
+}

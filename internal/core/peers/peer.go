@@ -1,0 +1,70 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Peer is another member, as this one sees it.
+type Peer struct {
+	Key ident.Key
+	Up  bool
+	// Boot is the one heard in this session. Greeted is set once that boot has heard this one.
+	Boot      uint64
+	Greeted   bool
+	GreetedAt time.Duration
+	Greeting  msg.Greeting
+	// Seat is the one whose Raft messages are accepted from this peer, or 0.
+	Seat       uint64
+	WallOffset time.Duration
+	Diverges   bool
+	// MustGreet and ToldView are per session.
+	MustGreet, ToldView bool
+
+	// Within one boot, greetings and lines only count up, so replays are recognised.
+	LastBoot, LastGreeting, LastLine uint64
+
+	// KeptAt is the count of syncs at which this member has the peer's boot on disk, and ToldKept
+	// is set once the peer has heard so.
+	KeptAt   uint64
+	ToldKept bool
+	// TimeOffset follows the Body's steady time as the peer keeps it, if it does.
+	TimeOffset time.Duration
+
+	Inquest Inquest
+
+	PreVote []byte
+	Losses  int
+	LostAt  time.Duration
+	// Relapsed says that LostBoot had been lost before, and was only just back.
+	LostBoot uint64
+	Relapsed bool
+}
+
+// Inquest is what a member has learnt about a starting peer.
+type Inquest struct {
+	ClearedBy []ident.Key
+	Against   []replica.Witness
+	Logs      []msg.LogEnd
+	AskAt     time.Duration
+}
+
+// Present reports whether a peer is in touch and taking part.
+func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
+
+// Lose forgets everything that depended on messages to and from the peer arriving.
+func (p *Peer) Lose(now time.Duration) {
+	if p.Greeted {
+		if now-p.LostAt > timing.UnsteadyFor {
+			p.Losses = 0
+		}
+		p.Relapsed = p.Losses > 0 && p.Boot == p.LostBoot && now-p.GreetedAt < timing.SteadyTime
+		p.Losses, p.LostAt, p.LostBoot = p.Losses+1, now, p.Boot
+	}
+	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
+	p.KeptAt, p.ToldKept, p.Inquest = 0, false, Inquest{}
+}

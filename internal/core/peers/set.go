@@ -1,0 +1,111 @@
+// Package peers keeps who is in touch with this member, what each last announced, and the way to send to them.
+//
+// Nothing is sent once the member has stopped or its disk has failed, since what it read could be wrong.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Set is a member's peers, in the order in which it first met them.
+type Set struct {
+	All []*Peer
+	// Me is the member's own end of its line while it leads.
+	Me *Peer
+
+	member   *local.Member
+	loopback [][]byte
+}
+
+// NewSet returns an empty set.
+func NewSet(m *local.Member) *Set {
+	return &Set{member: m, Me: &Peer{Key: m.Key, Up: true, Boot: m.Self.Boot, Greeted: true}}
+}
+
+// Remove forgets a peer that is not a member.
+func (s *Set) Remove(p *Peer) {
+	s.All = slices.DeleteFunc(s.All, func(other *Peer) bool { return other == p })
+}
+
+// Up says that a session with another host is open.
+func (s *Set) Up(key ident.Key) {
+	p := s.ByKey(key)
+	if p == nil && key != s.member.Key {
+		p = &Peer{Key: key}
+		s.All = append(s.All, p)
+	}
+	if p != nil && !p.Up {
+		p.Up, p.MustGreet, p.ToldView = true, true, false
+	}
+	if p != nil && p.Boot == 0 {
+		p.MustGreet = true // it may have become a member only just now
+	}
+}
+
+// ByKey returns a peer, or nil.
+func (s *Set) ByKey(key ident.Key) *Peer {
+	for _, p := range s.All {
+		if p.Key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+// InSeat returns the peer whose Raft messages count for a seat, or nil.
+func (s *Set) InSeat(seat uint64) *Peer {
+	for _, p := range s.All {
+		if p.Seat == seat && seat != 0 {
+			return p
+		}
+	}
+	return nil
+}
+
+// Seated reports whether a majority of holders are in touch, with disks that nothing has ruled out.
+func (s *Set) Seated(holders ledger.Holders) bool {
+	return holders.Majority(func(seat uint64) bool {
+		return s.InSeat(seat) != nil || s.member.Replica != nil && s.member.Replica.Seat() == seat && s.member.Replica.Standing() == replica.Sound
+	})
+}
+
+// Leading returns the peer that claims to lead the highest term, if any.
+func (s *Set) Leading() (best *Peer) {
+	for _, p := range s.All {
+		if p.Present() && p.Greeting.Leading != 0 && (best == nil || p.Greeting.Leading > best.Greeting.Leading) {
+			best = p
+		}
+	}
+	return best
+}
+
+// Ready reports whether the replica in a seat can vote and write at present.
+func (s *Set) Ready(seat uint64) bool {
+	if seat == s.member.Replica.Seat() {
+		return !s.member.Stalled()
+	}
+	p := s.InSeat(seat)
+	return p != nil && p.Greeting.Ready
+}
+
+// Flaps reports whether a peer has been lost twice running without a restart, and is only just back.
+func (s *Set) Flaps(p *Peer) bool {
+	return p.Relapsed && p.Boot == p.LostBoot && s.member.Now-p.LostAt < timing.UnsteadyFor && !s.member.Due(p.GreetedAt+timing.SteadyTime)
+}
+
+// LastGreeted is when the newest of the present peers came.
+func (s *Set) LastGreeted() (latest time.Duration) {
+	for _, p := range s.All {
+		if p.Greeted {
+			latest = max(latest, p.GreetedAt)
+		}
+	}
+	return latest
+}

@@ -1,0 +1,55 @@
+// Package query reports on a Body's saved state, and changes nothing.
+package query
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Question selects the parts of an Answer.
+type Question struct {
+	History bool `json:"history,omitempty"`
+	Losses  bool `json:"losses,omitempty"`
+	Traffic bool `json:"traffic,omitempty"`
+	// Preview asks what deploying this program would change.
+	Preview *shape.Program `json:"preview,omitempty"`
+}
+
+// Answer is a report on saved state.
+type Answer struct {
+	// History holds the first record and the most recent ones; those between are folded away.
+	History []ledger.Link  `json:"history,omitempty"`
+	Losses  []ledger.Loss  `json:"losses,omitempty"`
+	Doubts  []ledger.Doubt `json:"doubts,omitempty"`
+	// Traffic is by component name. StoredBytes is state and backlog together.
+	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
+	StoredBytes int64                     `json:"stored_bytes,omitempty"`
+	Changes     []ledger.Change           `json:"changes,omitempty"`
+}
+
+const (
+	// doubtBytes bounds the values in one report.
+	doubtBytes = 4 << 20
+	// historyBytes keeps a history of large plans within one message.
+	historyBytes = 8 << 20
+)
+
+// Run answers from a ledger. The caller must then check the ledger's Err.
+func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
+	answer = &Answer{}
+	if q.History {
+		answer.History = ledger.Newest(saved.History(), historyBytes)
+	}
+	if q.Losses {
+		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
+	}
+	if q.Traffic {
+		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()
+	}
+	if q.Preview != nil {
+		answer.Changes, err = saved.Preview(q.Preview)
+	}
+	return answer, err
+}

@@ -1,0 +1,77 @@
+// Package reconfig chooses the next set of holders, as a pure function of how fit each replica is.
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Fitness orders seats by how much they are wanted as holders. A seat with no data yet beats one
+// that is gone for good: it can vote, so the Body outlives another loss during the copy. It must
+// be ready, and so on its disk, or a restart would lose it.
+type Fitness int
+
+// The degrees of fitness, from the best.
+const (
+	Serving  Fitness = iota // a holder that is ready
+	Napping                 // a holder that has only just gone quiet
+	Standby                 // a learner that is ready and caught up
+	Silent                  // a holder that has been quiet for a while
+	Gone                    // a holder that has been quiet for minutes
+	Unwanted                // a holder that is ready, but whose member stops storing
+	Behind                  // a learner that is ready, and still catching up
+	Useless                 // a holder that is neither wanted nor ready, as in a retired seat
+)
+
+// Seat is a replica that could hold.
+type Seat struct {
+	ID      uint64
+	Fitness Fitness
+	// DialOnly marks a member without an address. Two such cannot reach each other.
+	DialOnly bool
+}
+
+// ChooseVoters picks five, three or one of the seats, in order of id.
+func ChooseVoters(seats []Seat, current, storers int, leader uint64) []uint64 {
+	count := func(kinds ...Fitness) (n int) {
+		for _, s := range seats {
+			if slices.Contains(kinds, s.Fitness) {
+				n++
+			}
+		}
+		return n
+	}
+	size := current
+	switch ready := count(Serving, Standby); {
+	case ready >= 5:
+		size = 5
+	case storers < 3:
+		size = 1 // only after the owner has accepted it
+	case current == 5 && storers-count(Gone) < 5, current == 1 && ready >= 3:
+		size = 3
+	}
+	for i, s := range seats {
+		if s.Fitness == Napping && size < current {
+			seats[i].Fitness = Silent // a smaller set has no room for a holder that may not return
+		}
+	}
+	// A member that can be dialled goes before one that cannot, if both are fit to hold.
+	tier := func(s Seat) int {
+		switch {
+		case s.ID == leader && s.Fitness == Serving:
+			return 0
+		case s.Fitness <= Standby && !s.DialOnly:
+			return 1
+		}
+		return 2
+	}
+	slices.SortFunc(seats, func(a, b Seat) int {
+		return cmp.Or(tier(a)-tier(b), cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(a.ID, b.ID))
+	})
+	voters := make([]uint64, size)
+	for i := range voters {
+		voters[i] = seats[i].ID
+	}
+	slices.Sort(voters)
+	return voters
+}

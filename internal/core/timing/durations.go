@@ -1,0 +1,128 @@
+// Package timing holds the protocol's durations, and the round in which a member acts on them.
+//
+// A duration may decide how soon something happens, and never what the Body accepts.
+package timing
+
+import "time"
+
+// A member's rounds.
+const (
+	// IdlePoll is how often a member with nothing to do looks at its clocks.
+	IdlePoll = 10 * time.Second
+	// LocalTime bounds the trips between a leader and its own runner within one round. Everything
+	// that arrives from elsewhere waits for them.
+	LocalTime = 1500 * time.Microsecond
+)
+
+// Judging peers and disks.
+const (
+	// UnsteadyFor is how long a loss counts against a member.
+	UnsteadyFor = 30 * time.Second
+	// SteadyTime in touch shows that a member's links have stopped flapping.
+	SteadyTime = 2 * time.Second
+	// A replica whose oldest write is older than StallTime counts as absent.
+	StallTime = 2 * time.Second
+)
+
+// Restarts.
+const (
+	// RollCallWait is how long a majority waits for the remaining members' evidence.
+	RollCallWait = time.Second
+	// FloorFor bounds how long a longer log elsewhere can keep a replica out of elections.
+	FloorFor = 3 * time.Second
+	// InquiryInterval is how soon a question is asked again. An answer can change as a session ends.
+	InquiryInterval = 30 * time.Millisecond
+)
+
+// Elections.
+const (
+	// Holders campaign Stagger apart, so that votes rarely split. The busiest goes first, because
+	// values cross to and from a leader's own components for free.
+	Stagger = 30 * time.Millisecond
+	// A holder that would rather not lead gives the others this long first.
+	Reluctance = 300 * time.Millisecond
+	// FreshDoubt is how long a leader that was wedged would rather that any other holder led.
+	FreshDoubt = 5 * time.Second
+	// Each failed campaign doubles the wait, from FirstBackoff, to suit slow links and disks.
+	FirstBackoff = 60 * time.Millisecond
+	MaxBackoff   = time.Second
+	// WedgeTime without a commit makes the leader resign, if links to holders have broken meanwhile.
+	WedgeTime = time.Second
+)
+
+// Plans.
+const (
+	// LineWait is how long a plan waits for a member that is in touch but has no line yet.
+	LineWait = 250 * time.Millisecond
+	// A member that returns is planned for after ReturnDelay, doubled for each recent loss.
+	ReturnDelay    = 20 * time.Millisecond
+	MaxReturnDelay = 2 * time.Second
+	// A loss within LossSpread of the last, or of an election, is planned for after LossGather.
+	LossSpread = 500 * time.Millisecond
+	LossGather = 120 * time.Millisecond
+)
+
+// Changes of holders.
+const (
+	// A holder is swapped after SwapAfter of silence, and five become three after ShrinkAfter.
+	SwapAfter   = 10 * time.Second
+	ShrinkAfter = 5 * time.Minute
+	// RedialTime is what any holder gets after an election, in case the new leader was the one away.
+	RedialTime = time.Second
+	// The holders are reviewed every SeatsInterval while a standby is catching up, and every
+	// KeepInterval while the log grows.
+	SeatsInterval = 100 * time.Millisecond
+	KeepInterval  = time.Second
+)
+
+// Commits.
+const (
+	// HoldTime is the longest that an entry waits for steps that would share its commit, and
+	// RideTime the longest that it waits for values that may or may not come.
+	HoldTime = 50 * time.Millisecond
+	RideTime = 5 * time.Millisecond
+	// LingerTime is the longest that an unhurried command waits for another record's commit.
+	LingerTime = 2 * time.Second
+	// UnwatchDelay is how long a stream stays written for a tap that may be coming back.
+	UnwatchDelay = 30 * time.Second
+)
+
+// Refusals.
+const (
+	// StuckTime without a commit makes the leader refuse new values.
+	StuckTime = 2 * time.Second
+	// AdmissionInterval is how often a Body that is near its limit measures itself again.
+	AdmissionInterval = 250 * time.Millisecond
+	// Without a leader, the gateway holds work for ElectionPatience if a majority is in touch.
+	// Otherwise it gives up after MinorityPatience, or StartPatience while links are coming up.
+	ElectionPatience = 4 * time.Second
+	MinorityPatience = 250 * time.Millisecond
+	StartPatience    = 1500 * time.Millisecond
+)
+
+// Large values.
+const (
+	// PieceQueue is about how long a queue pieces may build in the network.
+	PieceQueue = 100 * time.Millisecond
+	// LagTime is how long saved pieces wait for the slower replicas' disks. At the pace of the majority
+	// those would fall ever further behind, and the next loss may make one of them needed.
+	// They wait as long for a busy state store, which would otherwise come to hold up every record.
+	LagTime = time.Second
+)
+
+// The Body's time.
+const (
+	// QuickTrip is the longest round trip whose answer is taken as the time.
+	QuickTrip = 400 * time.Millisecond
+	// ClockPatience is how long a new line waits for one, before it makes do with the best so far.
+	ClockPatience = 3 * time.Second
+	// ClockInterval is how often the Body's time is checked and passed on, against drift.
+	ClockInterval = 10 * time.Minute
+	// Calendar clocks within ClockTolerance of each other agree.
+	ClockTolerance = 2 * time.Second
+	// A time that is ahead by up to MaxEase runs slow for a while. It does not step back, which could
+	// bring a date round twice.
+	MaxEase = time.Minute
+	// LoneJumpDelay is how long the only calendar clock must insist before it is believed.
+	LoneJumpDelay = 10 * time.Minute
+)

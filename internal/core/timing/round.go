@@ -1,0 +1,32 @@
+package timing
+
+import (
+	"math"
+	"time"
+)
+
+// Never is a moment that does not come.
+const Never = time.Duration(math.MaxInt64)
+
+// Round is one turn of a member's work. Moments are readings of the host's steady clock.
+type Round struct {
+	// Now is when the round began, and Next when the following one is due.
+	Now, Next time.Duration
+}
+
+// Begin starts a round.
+func (r *Round) Begin(now time.Duration) { r.Now, r.Next = now, now+IdlePoll }
+
+// WakeAt asks for a round at a moment, or before.
+func (r *Round) WakeAt(at time.Duration) { r.Next = min(r.Next, at) }
+
+// Due reports whether a moment has come, and otherwise asks for a round then.
+func (r *Round) Due(at time.Duration) bool {
+	if r.Now < at {
+		r.WakeAt(at)
+	}
+	return r.Now >= at
+}
+
+// Offset returns what to add to the steady clock to get another, which read so many nanoseconds at now.
+func Offset(reading int64, now time.Duration) time.Duration { return time.Duration(reading) - now }

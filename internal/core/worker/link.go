@@ -1,0 +1,57 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// runnerLink is the Worker as its runner sees it.
+type runnerLink struct{ *Worker }
+
+func (l runnerLink) Now() time.Duration { return l.member.Env.Now() }
+
+func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
+	l.line.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
+}
+
+func (l runnerLink) Credit(feed uint64, bytes int) {
+	l.line.PutUints(msg.UpRefill, l.plan.Epoch, feed, uint64(bytes))
+}
+
+func (l runnerLink) Close(feed uint64) { l.line.PutUints(msg.UpClose, l.plan.Epoch, feed) }
+
+func (l runnerLink) Step(step *ledger.Step) int {
+	record := step.Append(l.record[:0])
+	if cap(record) <= 4*line.MessageBytes {
+		l.record = record
+	}
+	l.line.Put(msg.UpStep, step.Epoch, record)
+	return len(record)
+}
+
+func (l runnerLink) Read(c int, key string, floor uint64) ([]byte, bool) {
+	saved, plan := l.member.Saved(), l.plan
+	if saved == nil || saved.Index < floor || saved.View.Plan.Epoch != plan.Epoch || saved.Graph.Hash != plan.Program {
+		return nil, false
+	}
+	stored := saved.State(c, []byte(key))
+	return stored, saved.Err() == nil
+}
+
+func (l runnerLink) Fetch(c int, keys []string) {
+	payload := wire.AppendUints(nil, uint64(c))
+	for _, key := range keys {
+		payload = wire.AppendBytes(payload, key)
+	}
+	l.line.Put(msg.UpFetch, l.plan.Epoch, payload)
+}
+
+func (l runnerLink) Ship(spans []ledger.Span) {
+	shipper, id := l.runner, l.line.NewParcel()
+	l.line.PutUints(msg.UpOfferStep, l.plan.Epoch, id, uint64(ledger.Length(spans)))
+	l.line.Ship(id, spans, func() bool { return l.runner == shipper })
+}

@@ -1,0 +1,163 @@
+// Package worker joins a member's runner to its line.
+//
+// A runner lasts no longer than its epoch or its line. The next one starts again from the log.
+package worker
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Worker runs the components that are placed on this member.
+type Worker struct {
+	member *local.Member
+	clock  *bodytime.Clock
+	// line is the one that started the work.
+	line *line.Line
+	work
+	strain strain
+}
+
+// New returns a Worker that runs nothing.
+func New(m *local.Member, clock *bodytime.Clock) *Worker { return &Worker{member: m, clock: clock} }
+
+// Stop ends this member's part in the epoch.
+func (w *Worker) Stop() { w.work = work{} }
+
+// work is this member's part in one epoch. It lasts no longer than the line that started it.
+type work struct {
+	plan *ledger.Plan
+	// start waits for the program and the time, and watches and held, if not nil, with it.
+	start   []byte
+	watches []watch
+	held    []int
+	runner  *runner.Runner
+	record  []byte
+}
+
+type watch struct {
+	stream int
+	on     bool
+}
+
+// FollowPlan stops work that a newer view has ended.
+func (w *Worker) FollowPlan(view *ledger.View) {
+	if plan := w.plan; plan != nil && (view.Plan.Epoch != plan.Epoch || view.Program != plan.Program) {
+		w.work = work{}
+	}
+}
+
+// Start takes the leader's word on where this member's components stand.
+func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
+	if view := w.member.View(); view.Plan.Epoch == epoch && view.Plan.Program == view.Program {
+		w.line, w.work = from, work{plan: &view.Plan, start: start}
+		w.member.WakeAt(w.member.Now)
+	}
+}
+
+// Take handles an item about one epoch.
+func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
+	if w.plan == nil || w.plan.Epoch != epoch {
+		return true
+	}
+	if kind == msg.DownWatch {
+		w.watches = append(w.watches, watch{in.Small(), in.Bool()})
+		return true
+	}
+	if kind == msg.DownHold {
+		for w.held = []int{}; in.More(); {
+			w.held = append(w.held, in.Small())
+		}
+		w.member.WakeAt(w.member.Now)
+		return true
+	}
+	if w.runner == nil {
+		return false
+	}
+	switch kind {
+	case msg.DownFeed:
+		feed, chunk := in.Uint(), ledger.ReadChunk(in)
+		if err := w.runner.Feed(feed, chunk); err != nil {
+			w.member.Env.Log("ending the epoch", "reason", err.Error())
+			return false
+		}
+	case msg.DownStepsSaved:
+		w.runner.Saved(in.Uint(), in.Uint())
+	case msg.DownParcelLanded:
+		w.runner.Landed()
+	case msg.DownParcelSaved:
+		w.runner.Shipped(in.Uint())
+	case msg.DownFetched:
+		c := in.Small()
+		var keys, stored [][]byte
+		for in.More() {
+			keys, stored = append(keys, in.Bytes()), append(stored, in.Bytes())
+		}
+		if in.Err() == nil {
+			w.runner.Fetched(c, keys, stored)
+		}
+	}
+	return true
+}
+
+// Round gives the runner its turn, starting it first if it can be. An error must end the line.
+func (w *Worker) Round() (err error) {
+	if w.plan != nil && w.runner == nil {
+		err = w.startRunner()
+	}
+	if w.runner == nil {
+		w.strain.finishedAt = w.member.Now
+		return err
+	}
+	for _, watch := range w.watches {
+		w.runner.Watch(watch.stream, watch.on)
+	}
+	if w.held != nil {
+		w.runner.Hold(w.held)
+	}
+	w.watches, w.held = nil, nil
+	now := w.clock.Latest()
+	if w.runner.Round(now); !w.runner.Ready(now) {
+		w.strain.finishedAt = w.member.Now
+	}
+	return nil
+}
+
+func (w *Worker) startRunner() error {
+	program, tuning := w.member.Program(), w.member.Tuning
+	if program == nil || program.Hash != w.plan.Program || !w.clock.Checked() {
+		return nil
+	}
+	started, err := runner.New(runner.Config{
+		Link: runnerLink{w}, Spreader: w.member.Env,
+		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Host: w.member.Self,
+		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
+	}, w.start)
+	if err != nil {
+		return err
+	}
+	w.runner, w.start = started, nil
+	return nil
+}
+
+// Wake asks for a round when the runner next has something to do.
+func (w *Worker) Wake() {
+	r := w.runner
+	if r == nil {
+		return
+	}
+	now := w.clock.Latest()
+	if due, set := r.NextTimer(); r.Ready(now) {
+		w.member.WakeAt(w.member.Now)
+	} else if set {
+		w.member.WakeAt(w.member.Now + time.Duration(min(due, now+int64(timing.IdlePoll))-now))
+	}
+}

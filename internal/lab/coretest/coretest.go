@@ -1,0 +1,111 @@
+// Package coretest stands in for the world in tests of one part of the core.
+package coretest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// Env has a clock that moves only when told to, runs what is posted at once, and counts what is sent.
+type Env struct {
+	Clock time.Duration
+	// Backlog is what every link has yet to take.
+	Backlog int
+	SentTo  map[ident.Key]int
+}
+
+func (e *Env) Now() time.Duration                       { return e.Clock }
+func (e *Env) Wall() time.Time                          { return time.Unix(1_800_000_000, 0).Add(e.Clock) }
+func (*Env) Random() uint64                             { return 1 << 20 }
+func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane) { e.SentTo[to]++ }
+func (*Env) Ways(int, time.Duration) int                { return 1 }
+func (*Env) Spread(int, func(int))                      {}
+func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }
+func (*Env) Doubt(ident.Key)                            {}
+func (*Env) Go(_, _ func())                             {}
+func (*Env) Post(f func())                              { f() }
+func (*Env) Changed()                                   {}
+func (*Env) Restart(error)                              {}
+func (*Env) Log(string, ...any)                         {}
+
+// Member returns a member without a disk or peers.
+func Member() (*local.Member, *peers.Set, *Env) {
+	env := &Env{SentTo: map[ident.Key]int{}}
+	m := &local.Member{Env: env, Tuning: local.Tuning{}.WithDefaults()}
+	return m, peers.NewSet(m), env
+}
+
+// Looped takes the messages that a member has sent itself.
+func Looped(set *peers.Set) (messages [][]byte) {
+	set.Drain(func() bool { return true }, func(_ *peers.Peer, message []byte) { messages = append(messages, message) })
+	return messages
+}
+
+// log is that of a member which never restarts, and so reads back no entries.
+type log struct {
+	disk.Log
+	meta []byte
+}
+
+func (l *log) Load() ([]byte, []disk.Extent, error)  { return l.meta, nil, nil }
+func (l *log) Append(b disk.Batch, done func(error)) { l.meta = b.Meta; done(nil) }
+func (l *log) Trim(uint64)                           {}
+
+// Storage returns an empty disk for a member that never restarts.
+func Storage() disk.Storage { return disk.Storage{Log: &log{}, State: testkit.Memory{}} }
+
+// Holder returns the only holder of a new Body. Its replica has not started.
+func Holder(t *testing.T) (*local.Member, *peers.Set) {
+	m, set, env := Member()
+	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
+	storage, founder := Storage(), ledger.Member{Name: "a", Key: m.Key, Offers: []string{ledger.Storage}}
+	view, err := replica.Found(storage, ledger.Found{Nonce: 1, Founder: founder}, 1, nil)
+	testkit.Must(t, err)
+	m.SetView(view)
+	m.Self = ledger.Host{Member: view.Members[0].ID, Boot: 1}
+	m.Replica, err = replica.Open(replica.Config{Owner: owner{env: env}, Storage: storage, Boot: 1, Witnesses: &replica.Witnesses{}})
+	testkit.Must(t, err)
+	return m, set
+}
+
+type owner struct {
+	replica.Owner
+	env *Env
+}
+
+func (o owner) Now() time.Duration { return o.env.Clock }
+func (owner) Post(func())          {}
+
+// LedgerWithValues returns a ledger whose one input has been sent a value of each size.
+func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
+	saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply := func(record []byte) (result ledger.Result) {
+		saved.Apply(saved.Index+1, 1, wire.AppendBytes(ledger.BeginEntry(nil, 1, 0), record), func(r ledger.Result, rejection *ledger.Rejection) {
+			if result = r; rejection != nil {
+				t.Fatal(rejection)
+			}
+		})
+		return result
+	}
+	input := shape.Component{Name: "in", Kind: "input", Edge: shape.Input, Inbox: "bytes", Ports: []shape.Port{{Type: "bytes"}}}
+	apply(saved.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: &shape.Program{Components: []shape.Component{input}}}}))
+	sender := apply(saved.Encode(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in", Nonce: 1}})).Sender.ID
+	for i, size := range sizes {
+		values := wire.AppendBytes(nil, make([]byte, size))
+		apply(ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("bytes"), First: uint64(i + 1), Count: 1, Values: values}.Append(nil))
+	}
+	return saved
+}
