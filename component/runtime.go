@@ -96,7 +96,8 @@ type Source interface {
 	// Run offers readings, which have the inbox type, until ctx ends. It calls offer from one
 	// goroutine at a time, and offer blocks while too many readings are unsaved. Unless nil,
 	// settled is called later, in order, with whether that reading was saved.
-	// If Run fails, the host stops offering to run the component for a while.
+	// If Run fails, the host saves what was offered, and stops offering to run the component for
+	// a while. After a run of 10 s or more it first tries again, unless the error is from Failed.
 	Run(ctx context.Context, site Site, offer func(v Value, settled func(saved bool))) error
 }
 

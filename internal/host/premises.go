@@ -129,6 +129,7 @@ func (p Premises) Path(name string) (string, error) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(folders[0], path)
 	}
+	named := path
 	if path, err = resolve(path); err != nil {
 		return "", fmt.Errorf("cannot use %q: %w", name, err)
 	}
@@ -137,8 +138,11 @@ func (p Premises) Path(name string) (string, error) {
 	}
 	// Recovery from a survivor leaves the old Body's data there.
 	salvaged := filepath.Ext(path) == ".backup" && inside([]string{p.host}, path)
-	if salvaged || inside(own, path) || !inside(folders, path) {
-		return "", fmt.Errorf("cannot use %q: it is outside the folders that this host offers", name)
+	if salvaged || inside(own, path) {
+		return "", fmt.Errorf("cannot use %q: %w", name, errOutside)
+	}
+	if !inside(folders, path) && !listedIn(folders, named, path) {
+		return "", fmt.Errorf("cannot use %q: %w", name, whyOutside(folders, named))
 	}
 	return path, nil
 }

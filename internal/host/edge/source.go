@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -39,6 +40,10 @@ type source struct {
 	stopping   bool
 	// exhausted is set once the device has said that it has nothing more to give.
 	exhausted bool
+	// failure is why the device ended after it had run for ran. To withdraw ends the tenure, so
+	// that waits until its last readings are saved.
+	failure error
+	ran     time.Duration
 
 	watching bool
 	inTouch  time.Duration
@@ -48,6 +53,10 @@ type source struct {
 func (s *source) advance() {
 	if s.edges.stopped {
 		return
+	}
+	if failure := s.failure; failure != nil && len(s.unsaved) == 0 {
+		s.failure = nil
+		s.edges.sourceFailed(s.shape.Name, failure, s.ran)
 	}
 	switch {
 	case !s.wanted():
@@ -137,7 +146,10 @@ func (s *source) End(err error) {
 		s.exhausted = true
 	default:
 		s.log("a source failed", "reason", err)
-		s.edges.sourceFailed(s.shape.Name, err, s.edges.Env.Now()-s.started)
+		s.failure, s.ran = err, s.edges.Env.Now()-s.started
+		if errors.Is(err, component.ErrFailed) {
+			s.ran = 0 // it never worked, however long that took to find out
+		}
 	}
 	s.advance()
 }

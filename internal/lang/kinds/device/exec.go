@@ -102,11 +102,13 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	}
 	var stdout, stderr capped
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = strings.NewReader(order.Stdin), &stdout, &stderr, append(cmd.Env, env...)
-	if err := cmd.Start(); errors.Is(err, syscall.E2BIG) {
+	release, err := startTethered(cmd)
+	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {
 		return nil, component.NotDone(err)
 	}
+	defer release()
 	switch err := cmd.Wait(); {
 	case err == nil || errors.Is(err, exec.ErrWaitDelay): // it may leave a child running
 		answer := s.message(stdout.kept.Bytes())

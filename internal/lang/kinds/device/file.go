@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
 )
 
 // fileWriter writes one line for each value.
@@ -22,6 +24,8 @@ type fileWriter struct {
 	replace bool
 	// stamped wraps each line, which is JSON, in an object with its number, epoch and token.
 	stamped bool
+	// sheet is set for a file that a spreadsheet would open.
+	sheet bool
 }
 
 // oneLine keeps a value from passing for several.
@@ -31,6 +35,7 @@ func buildFile(b component.Builder) component.Processor {
 	b.Needs(needFiles)
 	from := b.From()
 	w := &fileWriter{name: fileName(b, "path"), replace: choice(b, "mode", "append", "append", "replace") == "replace", stamped: !b.Has("line")}
+	w.sheet = slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(w.name)))
 	line := asJSON(from)
 	if !w.stamped {
 		line = text(b, "line", from)
@@ -73,13 +78,16 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 	case !w.replace:
 		line = oneLine.Replace(line)
 	}
+	if w.sheet {
+		line = payload.Defuse(line)
+	}
 	file, err := w.open(site)
 	if err != nil {
 		return nil, component.NotDone(err)
 	}
 	defer file.Close()
 	_ = file.SetWriteDeadline(time.Now().Add(defaultTimeout)) // only pipes and devices can have one
-	if n, err := file.WriteString(line + "\n"); err != nil {
+	if n, err := w.write(file, line); err != nil {
 		switch {
 		case n > 0:
 			return nil, err
@@ -94,6 +102,39 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 		return nil, err
 	}
 	return nil, nil
+}
+
+// write writes a line, on a line of its own, and returns how much of it was written.
+func (w *fileWriter) write(file *os.File, line string) (int, error) {
+	// Another component's line is not torn just because it is being written. Whoever holds the
+	// lock for longer than a write takes is something else, and is not waited for.
+	lock := func(how int) error { return control(file, func(fd int) error { return unix.Flock(fd, how) }) }
+	for tries := 0; errors.Is(lock(unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) && tries < 100; tries++ {
+		time.Sleep(time.Millisecond)
+	}
+	defer func() { _ = lock(unix.LOCK_UN) }()
+	if isTorn(file) {
+		if _, err := file.WriteString("\n"); err != nil {
+			return 0, err
+		}
+	}
+	return file.WriteString(line + "\n")
+}
+
+// isTorn reports whether a plain file ends in mid-line, as a full disk or a power cut can leave it.
+func isTorn(file *os.File) bool {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return false
+	}
+	text, err := os.OpenFile(file.Name(), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer text.Close()
+	var last [1]byte
+	_, err = text.ReadAt(last[:], info.Size()-1) // an entry in /sys is shorter than it claims
+	return err == nil && last[0] != '\n'
 }
 
 // open opens the file afresh for each value, so that rotating or removing it needs no signal.

@@ -1,0 +1,126 @@
+package device_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// finish saves all the readings of a run that ends by itself, and returns why it did.
+func (s *run) finish() error {
+	err := receive(s.t, s.ended)
+	s.save(len(s.readings))
+	return err
+}
+
+func TestOnlyACleanExitEndsALine(t *testing.T) {
+	for ending, want := range map[string][]string{
+		"exit 0": {"1013.1", "10"}, "exit 1": {"1013.1"}, "kill -9 $$": {"1013.1"}, "exec >&-; sleep 60": {"1013.1"},
+	} {
+		r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "printf '1013.1\\n10'; %s"] ; type = float ; }`, ending)
+		mentions(t, r.start().finish(), "its output ended")
+		equal(t, r.emitted, want...)
+	}
+}
+
+func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
+	for _, instrument := range []string{`file = "pipe"`, `command = ["sh", "-c", "printf '1\\n21'; sleep 60"]`} {
+		r := newRig(t, `sensor "it" { ; %s ; }`, instrument)
+		must(t, syscall.Mkfifo(filepath.Join(r.folder, "pipe"), 0o600))
+		pipe, err := os.OpenFile(filepath.Join(r.folder, "pipe"), os.O_RDWR, 0)
+		must(t, err)
+		defer pipe.Close()
+		_, _ = pipe.WriteString("1\n21")
+		s := r.start()
+		s.save(1)
+		s.stop()
+		_ = s.finish()
+		equal(t, r.emitted, `"1"`)
+	}
+}
+
+func TestALongLineHoldsNothingUp(t *testing.T) {
+	r := newRig(t, `sensor "it" { command = ["sh", "-c", "head -c 3000000 /dev/zero; printf '\\na\\rb\\r\\n'"] }`)
+	_ = r.start().finish()
+	equal(t, r.emitted, "error", `"a\rb"`)
+}
+
+func TestAFailedReadingIsReportedAndADeadSensorGivenUp(t *testing.T) {
+	count := filepath.Join(t.TempDir(), "count")
+	r := newRig(t, `sensor "it" { ; every = "1ms" ; type = int ; secret_env = { KEY = "key" } ; command = ["sh", "-c", %q, %q] ; }`,
+		`echo >>$0; n=$(($(wc -l <$0))); case $n in 1|6) echo $n;; *) echo no answer $KEY >&2; exit 1;; esac`, count)
+	s := r.start()
+	s.save(1)
+	_, err := s.take()
+	mentions(t, err, "no answer")
+	if err := s.finish(); errors.Is(err, component.ErrFailed) {
+		t.Fatalf("a run that worked for a while ended with %v", err)
+	}
+	equal(t, r.emitted, "1", "error", "error", "error", "6", "error", "error", "error", "error", "error")
+
+	r.emitted = nil
+	if err := r.start().finish(); !errors.Is(err, component.ErrFailed) {
+		t.Fatalf("a run that never worked ended with %v", err)
+	}
+	equal(t, r.emitted, "error")
+}
+
+func TestSensorFollowsItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.start()
+	must(t, os.WriteFile(path, []byte("1\n9"), 0))
+	s.save(1)
+	must(t, syscall.Mkfifo(path+".new", 0o600))
+	must(t, os.Rename(path+".new", path))
+	go func() { _ = os.WriteFile(path, []byte("2\n"), 0) }()
+	s.save(1)
+	equal(t, r.emitted, "1", "2")
+	must(t, os.Remove(path))
+	mentions(t, receive(t, s.ended), "no such file")
+}
+
+func TestFileStartsALineAfterATornOne(t *testing.T) {
+	for before, want := range map[string][]string{"": {"a", "b"}, "x\n": {"x", "a", "b"}, "x\n{\"ep": {"x", `{"ep`, "a", "b"}} {
+		r := newRig(t, `file "it" { ; from = in ; path = "out" ; line = value ; }`)
+		must(t, os.WriteFile(filepath.Join(r.folder, "out"), []byte(before), 0o600))
+		must(t, r.act("a"))
+		must(t, r.act("b"))
+		equal(t, r.lines("out"), want...)
+	}
+}
+
+func TestComponentsThatShareAFileLeaveNoBlankLine(t *testing.T) {
+	folder, line := t.TempDir(), strings.Repeat("x", 20_000)
+	var writers sync.WaitGroup
+	var r *rig
+	for range 4 {
+		writer := newRig(t, `file "it" { ; from = in ; path = "out" ; line = value ; }`)
+		writer.folder, r = folder, writer
+		writers.Go(func() {
+			for range 50 {
+				_ = writer.act(line)
+			}
+		})
+	}
+	writers.Wait()
+	if got := len(r.lines("out")); got != 200 {
+		t.Fatalf("%d lines, want 200", got)
+	}
+}
+
+func TestNoFormulaReachesASpreadsheet(t *testing.T) {
+	for name, want := range map[string]string{"out.CSV": "-1,'=1+1", "out.txt": "-1,=1+1"} {
+		r := newRig(t, `file "it" { ; from = in ; path = %q ; line = "-1,${value}" ; }`, name)
+		must(t, r.act("=1+1"))
+		equal(t, r.lines(name), want)
+	}
+}

@@ -1,0 +1,16 @@
+package device
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const getTermios, setTermios = unix.TIOCGETA, unix.TIOCSETA
+
+func setSpeed(settings *unix.Termios, baud int) {
+	settings.Ispeed, settings.Ospeed = uint64(baud), uint64(baud)
+}
+
+// dieWithThread does nothing, since only Linux can.
+func dieWithThread(*syscall.SysProcAttr) {}
