@@ -13,6 +13,9 @@ type Storage struct {
 	Log     Log
 	State   State
 	Lineage Lineage
+	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
+	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared.
+	Reboot uint64
 }
 
 // Lineage changes, durably and before anything else is written, each time a store

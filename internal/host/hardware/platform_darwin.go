@@ -6,6 +6,12 @@ import (
 	"unsafe"
 )
 
+// BootID changes whenever the machine boots. It is empty if it cannot be read.
+func BootID() string {
+	id, _ := syscall.Sysctl("kern.bootsessionuuid")
+	return id
+}
+
 // platformUUID asks gethostuuid(2). The sysctl kern.uuid names the kernel's build, not the machine.
 func platformUUID() string {
 	var id [16]byte

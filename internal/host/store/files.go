@@ -66,11 +66,16 @@ func syncDir(files vfs.FS, dir string) error {
 
 // writeFile syncs the contents of a new file, but not its name.
 func writeFile(files vfs.FS, path string, contents []byte) error {
+	return fillFile(files, path, func(vfs.File) []byte { return contents })
+}
+
+// fillFile is writeFile for contents that depend on the file itself.
+func fillFile(files vfs.FS, path string, contents func(vfs.File) []byte) error {
 	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(contents); err == nil {
+	if _, err = file.Write(contents(file)); err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())

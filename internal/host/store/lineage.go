@@ -38,6 +38,43 @@ func identify(files vfs.FS, path string) (fileIdentity, error) {
 	return fileIdentity{Inode: stat.Ino, Changed: stat.Ctim.Nano()}, err
 }
 
+// birth is what a file keeps through a change of owner, mode or links, and no copy of it can have.
+// An inode's number alone is soon used again. It is zero where the filesystem keeps no such time.
+type birth struct {
+	Inode uint64
+	Time  int64
+}
+
+func birthOf(file vfs.File) birth {
+	var stat unix.Stat_t
+	if file.Fd() == vfs.InvalidFd || unix.Fstat(int(file.Fd()), &stat) != nil {
+		return birth{}
+	}
+	if born := birthTime(int(file.Fd())); born != 0 {
+		return birth{stat.Ino, born}
+	}
+	return birth{}
+}
+
+// judgeFiles says why the files may not be the latest originals, or nothing. A change of owner moves the
+// anchor's change time just as a copy written over it does, so then the marker or the seal must decide.
+func (s *Store) judgeFiles(anchor fileIdentity, current bool) (doubt string, err error) {
+	file, err := s.fs.Open(s.path(currentName, manifestName))
+	if err != nil {
+		return "", readFailure(err)
+	}
+	defer file.Close()
+	found, born := s.manifest, birthOf(file)
+	sealed := found.Seal != birth{} && born != birth{}
+	switch {
+	case anchor.Inode != found.Anchor.Inode, sealed && born != found.Seal && !current:
+		return "The stored files are not the originals: they were copied or restored", nil
+	case anchor == found.Anchor, current && anchor.Inode != 0, sealed && found.Floor == s.stamp():
+		return "", nil
+	}
+	return "The stored files were written over, or else given a new owner, mode, label or link after a stop that was not clean", nil
+}
+
 // settleLineage weighs the evidence against the files. The new lineage is durable before
 // the evidence is forgotten, so a crash can only cause the same doubt to be raised again.
 func (s *Store) settleLineage() error {
@@ -49,9 +86,17 @@ func (s *Store) settleLineage() error {
 	if s.marker, err = openMarker(s.opts.MarkerDir, s.dir, now.Store); err != nil {
 		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
 	}
-	if anchor != found.Anchor {
-		s.manifest.Anchor, s.manifest.Lineage.Copied = anchor, rand.Uint64()
-		s.notices = append(s.notices, "The stored files are not the originals: they were copied, restored, or given a new owner or mode")
+	current := s.marker.matches(now)
+	if !current {
+		s.manifest.Reboot = rand.Uint64()
+	}
+	doubt, err := s.judgeFiles(anchor, current)
+	if err != nil {
+		return err
+	}
+	if s.manifest.Anchor, s.manifest.Seal = anchor, (birth{}); doubt != "" {
+		s.manifest.Lineage.Copied = rand.Uint64()
+		s.notices = append(s.notices, doubt)
 	}
 	if part := s.recogniseMachine(); part != "" {
 		s.manifest.Lineage.Copied = rand.Uint64()

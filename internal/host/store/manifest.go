@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
@@ -23,7 +24,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type manifest struct {
 	Format  int
 	Lineage disk.Lineage
+	Reboot  uint64 `json:",omitempty"`
 	Anchor  fileIdentity
+	// Seal is the birth of the manifest's own file, from a clean Close until the next Open replaces it.
+	Seal birth `json:",omitzero"`
 	// Machine is what is known of the hardware that the files belong on.
 	Machine hardware.Signs `json:",omitempty"`
 	// Mount is where they were at the last start.
@@ -32,14 +36,18 @@ type manifest struct {
 	Floor stamp
 }
 
-func (m manifest) write(files vfs.FS, dir string) error {
-	line, err := json.Marshal(m)
-	if err != nil {
-		return err
+func (m manifest) write(files vfs.FS, dir string) error { return m.replace(files, dir, false) }
+
+func (m manifest) replace(files vfs.FS, dir string, sealed bool) error {
+	contents := func(file vfs.File) []byte {
+		if sealed {
+			m.Seal = birthOf(file)
+		}
+		return withChecksum(wire.MustJSON(m))
 	}
 	path := files.PathJoin(dir, manifestName)
 	return inOrder(
-		func() error { return writeFile(files, path+".new", withChecksum(line)) },
+		func() error { return fillFile(files, path+".new", contents) },
 		func() error { return files.Rename(path+".new", path) },
 		func() error { return syncDir(files, dir) },
 	)

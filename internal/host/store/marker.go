@@ -2,7 +2,10 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"hash/crc64"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -10,11 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
 const (
-	// markerCounts is the length of the two counts that start a marker. The folder's path follows.
-	markerCounts = 16
+	// markerCounts is the length of the two counts and the boot that start a marker. The folder's path follows.
+	markerCounts = 24
 	// markerLimit is how many markers may gather before those of vanished stores are removed.
 	// They are not removed sooner, as a store is also absent while its disk is being rolled back.
 	markerLimit = 4096
@@ -24,8 +29,10 @@ const (
 // where a restored disk does not take them back. It outlives the process but not the
 // machine's boot. A nil marker knows nothing.
 type marker struct {
-	memory     []byte
-	log, state *atomic.Uint64
+	dir, folder string
+	memory      []byte
+	// boot is a digest of the boot id, since a temporary folder can outlast a boot and be in an image.
+	log, state, boot *atomic.Uint64
 	// shared says that another store had it open, which can only be this one's original or image.
 	shared bool
 }
@@ -65,8 +72,8 @@ func openMarker(dir, folder string, store uint64) (*marker, error) {
 	}
 	sweepMarkers(dir, markerLimit)
 	shared := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil // the mapping keeps the lock
-	counts := (*[2]atomic.Uint64)(unsafe.Pointer(&memory[0]))
-	return &marker{memory: memory, log: &counts[0], state: &counts[1], shared: shared}, nil
+	counts := (*[3]atomic.Uint64)(unsafe.Pointer(&memory[0]))
+	return &marker{dir: dir, folder: folder, memory: memory, log: &counts[0], state: &counts[1], boot: &counts[2], shared: shared}, nil
 }
 
 // makePrivateDir refuses a folder that another user could have prepared.
@@ -114,10 +121,33 @@ func (m *marker) read() stamp {
 // handedDown reports whether the counts are of an earlier run that has ended.
 func (m *marker) handedDown() bool { return m.read() != stamp{} && !m.shared }
 
+// matches reports whether the files are as a run in this boot left them. That run may have died
+// between a sync and its count. Files that are further on have been in use somewhere else.
+func (m *marker) matches(files stamp) bool {
+	seen, boot := m.read(), thisBoot()
+	return m != nil && !m.shared && boot != 0 && m.boot.Load() == boot && files.Log-seen.Log <= 1 && files.State-seen.State <= 1
+}
+
+func thisBoot() uint64 { return crc64.Checksum([]byte(hardware.BootID()), crc64.MakeTable(crc64.ECMA)) }
+
 func (m *marker) reset(to stamp) {
 	if m != nil {
 		m.log.Store(to.Log)
 		m.state.Store(to.State)
+		m.boot.Store(thisBoot())
+	}
+}
+
+// renew writes the marker again if its file is gone. By default logind empties a user's share
+// of /dev/shm at their last logout.
+func (m *marker) renew(last stamp) {
+	if m == nil {
+		return
+	}
+	if _, err := os.Stat(filepath.Join(m.dir, markerName(m.folder, last.Store))); errors.Is(err, fs.ErrNotExist) {
+		again, _ := openMarker(m.dir, m.folder, last.Store) // without one, the next start only counts as a reboot
+		again.reset(last)
+		again.close()
 	}
 }
 

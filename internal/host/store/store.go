@@ -69,6 +69,7 @@ func (s *Store) Share(id uint64) disk.Storage {
 		Log:     &logShare{store: s, id: id},
 		State:   &stateShare{reader{store: s, from: s.state.DB, id: id}},
 		Lineage: s.manifest.Lineage,
+		Reboot:  s.manifest.Reboot,
 	}
 }
 
@@ -140,14 +141,15 @@ func (s *Store) stop() error {
 		_ = snapshot.fixed.Close()
 	}
 	err := s.closeEngines()
+	s.marker.renew(s.stamp())
 	s.marker.close()
 	if s.Err() != nil {
 		return nil // already reported, and the reason why closing may fail
 	}
-	if now := s.stamp(); err == nil && now != s.manifest.Floor {
+	if err == nil {
 		last := s.manifest
-		last.Floor = now
-		err = last.write(s.fs, s.path(currentName))
+		last.Floor = s.stamp()
+		err = last.replace(s.fs, s.path(currentName), true)
 	}
 	return err
 }
