@@ -35,24 +35,27 @@ func (a *app) invite() *cobra.Command {
 		}),
 	}
 	cmd.Flags().DurationVar(&ttl, "ttl", 15*time.Minute, "how long the code lasts")
+	cmd.AddCommand(a.inviteCommands()...)
 	return cmd
 }
 
 func (a *app) remove() *cobra.Command {
-	var shrink bool
+	var shrink, keep bool
 	cmd := &cobra.Command{
-		Use: "remove NAME", Short: "Retire a member, and wait until it has left", Args: takes(1, 1),
+		Use: "remove NAME", Short: "Retire a member, and end the tokens and invites that it issued", Args: takes(1, 1),
 		ValidArgsFunction: a.completeMembers(),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			if err := c.Remove(ctx, args[0], shrink); err != nil {
+			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, KeepTokens: keep})
+			if err != nil {
 				if strings.Contains(err.Error(), "accept the shrink") {
 					return fmt.Errorf("%w with --shrink", err)
 				}
 				return err
 			}
-			return a.say(map[string]string{"removed": args[0]}, "Removed %s.", args[0])
+			return a.sayEnded("removed", "Removed", args[0], ended)
 		}),
 	}
+	keepTokensFlag(cmd, &keep)
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "accept that fewer than three holders remain, so that the Body survives no loss")
 	return cmd
 }
@@ -121,6 +124,7 @@ func showTokenUse(token *protocol.Token, homeKey string) {
 
 func (a *app) tokens() *cobra.Command {
 	var role string
+	var keep bool
 	issue := &cobra.Command{
 		Use: "issue NAME", Aliases: []string{"create", "add"}, Short: "Make a token; it is shown only now", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
@@ -140,16 +144,18 @@ func (a *app) tokens() *cobra.Command {
 	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv) or owner (everything)")
 	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("watch", "use", "owner"))
 	revoke := &cobra.Command{
-		Use: "revoke NAME", Short: "End a token and its open streams", Args: takes(1, 1),
+		Use: "revoke NAME", Short: "End a token, its open streams, and all that it issued", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			if err := c.RevokeToken(ctx, args[0]); err != nil {
+			ended, err := c.Revoke(ctx, protocol.Revocation{Name: args[0], KeepTokens: keep})
+			if err != nil {
 				return err
 			}
-			return a.say(map[string]string{"revoked": args[0]}, "Revoked %s.", args[0])
+			return a.sayEnded("revoked", "Revoked", args[0], ended)
 		}),
 	}
+	keepTokensFlag(revoke, &keep)
 	show := &cobra.Command{
-		Use: "list", Short: "List the tokens' names and roles", Args: takes(0, 0),
+		Use: "list", Short: "List the tokens' names, roles and issuers", Args: takes(0, 0),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			tokens, err := c.Tokens(ctx)
 			if err != nil {
@@ -157,7 +163,7 @@ func (a *app) tokens() *cobra.Command {
 			}
 			return a.print(map[string]any{"tokens": tokens}, func(p *page) {
 				for _, token := range tokens {
-					p.line("%s\t%s", token.Name, token.Role)
+					p.line("%s\t%s\tby %s", token.Name, token.Role, token.Issuer)
 				}
 			})
 		}),

@@ -52,6 +52,10 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 	secured := tls.Client(conn, transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == t.key }))
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
+		if errors.Is(err, transport.ErrWrongKey) && t.key == c.home.key && c.options.Token != "" && c.options.Key == "" {
+			return nil, protocol.Errorf(body.Unavailable, "the host at %s did not issue this token, so it must be named by its key: "+
+				"give --key, as `bodyline status --json` lists it for that member", t.addr)
+		}
 		return nil, fmt.Errorf("%s: %w", t.addr, err)
 	}
 	return abrupt{secured}, nil

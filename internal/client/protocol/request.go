@@ -33,8 +33,11 @@ type InviteRequest struct {
 
 // Invitation lets one host join, until it expires.
 type Invitation struct {
-	Code    string    `json:"code"`
+	ID string `json:"id"`
+	// Code is shown only when the invite is made.
+	Code    string    `json:"code,omitempty"`
 	Expires time.Time `json:"expires"`
+	Issuer  string    `json:"issuer,omitempty"`
 }
 
 // Application is what a joiner shows the inviter. Its key comes from its TLS certificate.
@@ -65,12 +68,16 @@ type Membership struct {
 	Ancestor string   `json:"ancestor,omitempty"`
 	Name     string   `json:"name"`
 	Offers   []string `json:"offers"`
+	// Held is set from a recovery until the release.
+	Held bool `json:"held,omitempty"`
 }
 
 // Removal retires a member. Shrink accepts that fewer than three holders remain.
 type Removal struct {
 	Name   string `json:"name"`
 	Shrink bool   `json:"shrink,omitempty"`
+	// KeepTokens passes the tokens and invites that the member issued to whoever asks. Otherwise they end.
+	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 
 // Offer replaces a member's offers. Without a Name, it is about the host that answers.
@@ -85,6 +92,8 @@ type Token struct {
 	Role  Role      `json:"role,omitempty"`
 	Token string    `json:"token,omitempty"`
 	Hosts []Contact `json:"hosts,omitempty"`
+	// Issuer is "member NAME", "token NAME" or "unknown". The token ends with it.
+	Issuer string `json:"issuer,omitempty"`
 }
 
 // Settlement decides values in doubt.

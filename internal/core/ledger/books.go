@@ -75,6 +75,8 @@ type Flow struct {
 	Claimed uint64 `json:"c,omitempty"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
+	// Doubtful is the last action that the Body's ancestor may have done.
+	Doubtful uint64 `json:"d,omitempty"`
 }
 
 // shelf takes the bulk that accepted records carry.

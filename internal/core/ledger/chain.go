@@ -20,7 +20,7 @@ const keptNonces = 64
 func (c *Command) Continues() bool {
 	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
 		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil ||
-		c.Dismiss != nil
+		c.Dismiss != nil || c.End != nil || c.Release != nil
 }
 
 // LeaderOnly reports whether a command is one that no member may ask for.
@@ -69,6 +69,10 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 		rejection = next.grant(c.Grant)
 	case c.Revoke != nil:
 		next.Tokens = slices.DeleteFunc(slices.Clone(next.Tokens), func(t Token) bool { return t.Name == *c.Revoke })
+	case c.End != nil:
+		rejection = next.end(Issuer{Token: c.End.Secret}, c.End)
+	case c.Release != nil:
+		b.release(&next)
 	case c.Settings != nil:
 		next.Settings = *c.Settings
 	case c.Deploy != nil:

@@ -30,11 +30,14 @@ type Command struct {
 	Update   *Update   `json:"update,omitempty"`
 	Retire   *Retire   `json:"retire,omitempty"`
 	Grant    *Token    `json:"grant,omitempty"`
-	Revoke   *string   `json:"revoke,omitempty"`
+	End      *Ending   `json:"end,omitempty"`
+	Release  *struct{} `json:"release,omitempty"`
 	Settings *Settings `json:"settings,omitempty"`
 	Deploy   *Deploy   `json:"deploy,omitempty"`
 	Settle   *Settle   `json:"settle,omitempty"`
 	Dismiss  *Dismiss  `json:"dismiss,omitempty"`
+	// Revoke is End as format 1 wrote it, by name.
+	Revoke *string `json:"revoke,omitempty"`
 	// Lost is Counted as format 1 wrote it, in the chain.
 	Lost *LossReport `json:"lost,omitempty"`
 
@@ -57,6 +60,7 @@ type Found struct {
 	Ancestor ident.Body `json:"ancestor,omitzero"`
 	// AncestorHead is where the ancestor's chain stood.
 	AncestorHead ident.Hash `json:"ancestor_head,omitzero"`
+	Held         bool       `json:"held,omitempty"`
 }
 
 // Reseat changes the holders, and may give one member a new seat among the learners.
@@ -88,6 +92,8 @@ type Retire struct {
 	Name string `json:"name"`
 	// KeepThree refuses the removal if it would leave too few members for three holders.
 	KeepThree bool `json:"keep_three,omitempty"`
+	// Ending says what becomes of all that the member issued.
+	Ending *Ending `json:"ending,omitempty"`
 }
 
 // Deploy replaces the program. It is refused if it would discard saved data of a component

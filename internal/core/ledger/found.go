@@ -47,7 +47,7 @@ func (l *Ledger) doubtQueuedActions() {
 	room := inheritedDoubtBytes
 	for c := range l.Graph.Components {
 		component := &l.Graph.Components[c]
-		if component.Edge != shape.Effect || component.Repeatable {
+		if component.Edge != shape.Effect {
 			continue
 		}
 		outbox := l.Graph.Nodes[c].Outbox

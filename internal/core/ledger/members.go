@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,7 +26,7 @@ func (v *View) found(found *Found) *Rejection {
 	if v.Height != 1 {
 		return reject(Invalid, "the Body is already founded")
 	}
-	v.Body, v.Ancestor = v.Head, found.Ancestor
+	v.Body, v.Ancestor, v.Held = v.Head, found.Ancestor, found.Held
 	if rejection := v.admit(found.Founder); rejection != nil {
 		return rejection
 	}
@@ -68,6 +69,9 @@ func checkNames(names []string) *Rejection {
 }
 
 func (v *View) invite(invite *Invite, now int64) *Rejection {
+	if rejection := v.checkIssuer(invite.Issuer); rejection != nil {
+		return rejection
+	}
 	v.Invites = slices.DeleteFunc(slices.Clone(v.Invites), func(i Invite) bool {
 		return i.Expires < now || i.Secret == invite.Secret
 	})
@@ -89,8 +93,12 @@ func (v *View) join(join *Join, now int64) *Rejection {
 	if i < 0 || v.Invites[i].Expires < now {
 		return reject(Invalid, "the invite is used, expired or not from this Body")
 	}
+	if rejection := v.admit(join.Member); rejection != nil {
+		return rejection
+	}
+	v.Members[len(v.Members)-1].Inviter = v.Invites[i].Issuer
 	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
-	return v.admit(join.Member)
+	return nil
 }
 
 func (v *View) update(update *Update) *Rejection {
@@ -123,7 +131,10 @@ func (v *View) retire(retire *Retire) *Rejection {
 		return rejection
 	}
 	member.Retiring = true
-	return nil
+	if retire.Ending == nil {
+		return nil
+	}
+	return v.end(Issuer{Member: member.ID}, retire.Ending)
 }
 
 // Storers counts the members that are meant to keep the log.
@@ -148,7 +159,7 @@ func (v *View) remove(id MemberID) *Rejection {
 }
 
 func (v *View) grant(token *Token) *Rejection {
-	if rejection := checkNames([]string{token.Name}); rejection != nil {
+	if rejection := cmp.Or(checkNames([]string{token.Name}), v.checkIssuer(token.Issuer)); rejection != nil {
 		return rejection
 	}
 	switch {

@@ -49,6 +49,8 @@ func (b *Books) claim(claim *Claim) (Result, *Rejection) {
 	}
 	flow := &b.Flows[stream]
 	switch {
+	case b.View.Held:
+		return Result{}, errHeld
 	case !b.isEffect(stream) || claim.Seq > flow.Head || claim.Seq > flow.Acked+MaxClaim:
 		return Result{}, reject(Invalid, "%s cannot claim up to %d", claim.Component, claim.Seq)
 	case claim.Seq > flow.Claimed && len(b.Doubts) >= maxDoubts:
@@ -113,6 +115,9 @@ func (b *Books) settle(settle *Settle) *Rejection {
 	}
 	if !slices.Contains([]Verdict{Done, NotDone, Retry, Drop}, settle.Verdict) {
 		return reject(Invalid, "%q is not a verdict", settle.Verdict)
+	}
+	if b.View.Held && settle.Verdict == Retry { // the release would put it in doubt again
+		return errHeld
 	}
 	if rejection := b.giveUp(stream, settle); rejection != nil {
 		return rejection

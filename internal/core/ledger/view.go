@@ -13,6 +13,8 @@ type View struct {
 	Ancestor ident.Body `json:"ancestor,omitzero"`
 	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
 	Inherited uint64 `json:"inherited,omitempty"`
+	// Held is set from a recovery until its owner releases the sources and effects.
+	Held bool `json:"held,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.
 	Height uint64     `json:"height"`
 	Head   ident.Hash `json:"head"`
@@ -54,6 +56,8 @@ type Member struct {
 	SeatBoot uint64 `json:"seat_boot,omitempty"`
 	// Declines marks a member whose host does not want to keep the log.
 	Declines bool `json:"declines,omitempty"`
+	// Inviter made the invite by which the member joined.
+	Inviter Issuer `json:"inviter,omitzero"`
 	// Retiring marks a member that is removed as soon as its seat has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
 }
@@ -72,7 +76,8 @@ type Holders struct {
 type Invite struct {
 	Secret ident.Hash `json:"secret"`
 	// Expires is in the Body's time, as Unix nanoseconds.
-	Expires int64 `json:"expires"`
+	Expires int64  `json:"expires"`
+	Issuer  Issuer `json:"issuer,omitzero"`
 }
 
 // Token lets a client in. Secret is the hash of the token's secret.
@@ -80,7 +85,8 @@ type Token struct {
 	Name   string     `json:"name"`
 	Secret ident.Hash `json:"secret"`
 	// Role is interpreted by the API.
-	Role string `json:"role,omitempty"`
+	Role   string `json:"role,omitempty"`
+	Issuer Issuer `json:"issuer,omitzero"`
 }
 
 // Settings are the owner's choices for the whole Body.
@@ -134,6 +140,8 @@ type Tenure struct {
 	Host Host   `json:"host"`
 	// Wait is set if an earlier tenure left claims unconfirmed, so its lease must run out first.
 	Wait bool `json:"wait,omitempty"`
+	// Doubtful is that of the effect's Flow.
+	Doubtful uint64 `json:"doubtful,omitempty"`
 }
 
 // HostOf returns where component c is placed.

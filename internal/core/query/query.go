@@ -13,6 +13,7 @@ type Question struct {
 	History bool `json:"history,omitempty"`
 	Losses  bool `json:"losses,omitempty"`
 	Traffic bool `json:"traffic,omitempty"`
+	Pending bool `json:"pending,omitempty"`
 	// Preview asks what deploying this program would change.
 	Preview *shape.Program `json:"preview,omitempty"`
 }
@@ -20,9 +21,10 @@ type Question struct {
 // Answer is a report on saved state.
 type Answer struct {
 	// History holds the first record and the most recent ones; those between are folded away.
-	History []ledger.Link  `json:"history,omitempty"`
-	Losses  []ledger.Loss  `json:"losses,omitempty"`
-	Doubts  []ledger.Doubt `json:"doubts,omitempty"`
+	History []ledger.Link             `json:"history,omitempty"`
+	Losses  []ledger.Loss             `json:"losses,omitempty"`
+	Doubts  []ledger.Doubt            `json:"doubts,omitempty"`
+	Pending map[string]ledger.Pending `json:"pending,omitempty"`
 	// Traffic is by component name. StoredBytes is state and backlog together.
 	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
@@ -44,6 +46,9 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Losses {
 		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
+	}
+	if q.Pending {
+		answer.Pending = saved.Pending()
 	}
 	if q.Traffic {
 		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()

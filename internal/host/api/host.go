@@ -63,7 +63,7 @@ func Memberships(h *host.Host) []*protocol.Membership {
 
 // Membership describes the place in a Body of the host with this key. A removed host has no name.
 func Membership(view *ledger.View, key ident.Key) *protocol.Membership {
-	membership := &protocol.Membership{Body: view.Body.String(), Offers: []string{}}
+	membership := &protocol.Membership{Body: view.Body.String(), Offers: []string{}, Held: view.Held}
 	if !view.Ancestor.IsZero() {
 		membership.Ancestor = view.Ancestor.String()
 	}

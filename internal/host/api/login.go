@@ -52,8 +52,14 @@ func (p *passes) add(added pass) (secret string, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.open, func(_ ident.Hash, old pass) bool { return time.Now().After(old.expires) })
-	if len(p.open) >= maxPasses {
-		return "", protocol.Errorf(body.Busy, "a host has at most %d unused links", maxPasses)
+	ours := 0
+	for _, other := range p.open {
+		if other.issuer.Body == added.issuer.Body {
+			ours++
+		}
+	}
+	if ours >= maxPasses {
+		return "", protocol.Errorf(body.Busy, "a Body has at most %d unused links on a host", maxPasses)
 	}
 	if p.open == nil {
 		p.open = map[ident.Hash]pass{}
@@ -85,6 +91,9 @@ func (p *passes) drop(secret string) {
 }
 
 func (s *Server) routeLogin() {
+	s.Handle("GET /v1/invites", protocol.Owner, invites)
+	s.Handle("POST /v1/invites/revoke", protocol.Owner, revokeInvite)
+	s.Handle("POST /v1/release", protocol.Owner, release)
 	s.Handle("POST /v1/page/link", protocol.Owner, s.link)
 	s.Mux.HandleFunc("POST /v1/page/login", func(w http.ResponseWriter, r *http.Request) {
 		token, err := s.login(r)
@@ -155,7 +164,7 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t ledger.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
-		if err := revoke(ctx, b, oldest.Name); err != nil {
+		if err := revoke(ctx, b, ledger.Ending{Secret: oldest.Secret}); err != nil {
 			return protocol.Token{}, err
 		}
 	}
@@ -167,7 +176,7 @@ func (s *Server) logout(r *Request) (any, error) {
 	s.passes.drop(bearerOf(r.Request))
 	for _, token := range r.Body.View().Tokens {
 		if token.Secret == r.Grant.token && strings.HasPrefix(token.Name, browserPrefix) {
-			return done, revoke(r.Context(), r.Body, token.Name)
+			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: token.Secret})
 		}
 	}
 	return done, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -36,13 +35,13 @@ func (s *Server) invite(r *Request) (any, error) {
 	if len(invite.Addrs) == 0 {
 		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
 	}
-	now, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(time.Time, *body.Error)) { done(m.Time(), nil) })
+	now, err := bodyTime(r.Context(), r.Body)
 	if err != nil {
 		return nil, err
 	}
-	record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: now.Add(ttl).UnixNano()}
+	record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: now.Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
 	err = save(r.Context(), r.Body, ledger.Command{Invite: &record}, func(v *ledger.View) bool { return slices.Contains(v.Invites, record) })
-	return protocol.Invitation{Code: invite.Code(), Expires: now.Add(ttl).UTC()}, err
+	return protocol.Invitation{ID: record.Secret.Short(), Issuer: issuerName(r.Body.View(), record.Issuer), Code: invite.Code(), Expires: now.Add(ttl).UTC()}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.
@@ -87,10 +86,17 @@ func remove(r *Request) (any, error) {
 	if err := r.Decode(&removal); err != nil {
 		return nil, err
 	}
-	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink}}); err != nil {
+	view := r.Body.View()
+	member := view.MemberByName(removal.Name)
+	if member == nil {
+		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
+	}
+	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer()}
+	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
+	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
-	return done, awaitRemoval(r, removal.Name)
+	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
@@ -133,52 +139,4 @@ func vouch(r *Request) (any, error) {
 			finish(done, nil)
 		}
 	})
-}
-
-func tokens(r *Request) (any, error) {
-	list := []protocol.Token{}
-	for _, token := range r.Body.View().Tokens {
-		list = append(list, protocol.Token{Name: token.Name, Role: protocol.Role(token.Role)})
-	}
-	return list, nil
-}
-
-func issueToken(r *Request) (any, error) {
-	var token protocol.Token
-	if err := r.Decode(&token); err != nil {
-		return nil, err
-	}
-	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) {
-		return nil, protocol.Errorf(body.Rejected, "a role is watch, use or owner, not %q", token.Role)
-	}
-	return r.Grant.issue(r.Context(), token)
-}
-
-// issue saves a token with the given name and role, and fills in the rest.
-func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
-	bearer := protocol.Bearer{Issuer: g.here, Secret: protocol.NewSecret()}
-	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role)}
-	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
-	token.Token, token.Hosts = bearer.Token(), protocol.Contacts(g.Body.View())
-	return token, err
-}
-
-func revokeToken(r *Request) (any, error) {
-	var token protocol.Token
-	if err := r.Decode(&token); err != nil {
-		return nil, err
-	}
-	// A slip in the name must not pass for a revocation.
-	if !hasToken(r.Body.View(), token.Name) {
-		return nil, protocol.Errorf(body.Rejected, "no token is named %q", token.Name)
-	}
-	return done, revoke(r.Context(), r.Body, token.Name)
-}
-
-func revoke(ctx context.Context, b *host.Body, name string) error {
-	return save(ctx, b, ledger.Command{Revoke: &name}, func(v *ledger.View) bool { return !hasToken(v, name) })
-}
-
-func hasToken(view *ledger.View, name string) bool {
-	return slices.ContainsFunc(view.Tokens, func(t ledger.Token) bool { return t.Name == name })
 }

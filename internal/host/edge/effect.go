@@ -275,7 +275,7 @@ func (f *effect) act() {
 	}
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
-		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited,
+		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
 		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.expires))

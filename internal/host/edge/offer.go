@@ -40,7 +40,7 @@ type offer struct {
 // reviewOffers starts probing each source and effect that could be placed here, and forgets the rest.
 func (e *Edges) reviewOffers() {
 	self := e.view.Member(e.Member.Self().Member)
-	if self == nil {
+	if self == nil || e.view.Held { // even a probe reaches the world
 		return
 	}
 	lacks := func(need string) bool { return !slices.Contains(self.Offers, need) && !slices.Contains(e.Extra, need) }

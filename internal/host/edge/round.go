@@ -29,6 +29,8 @@ type round struct {
 	renewed atomic.Int64
 	// inherited is the last epoch of the Body that this one was recovered from, or 0.
 	epoch, inherited uint64
+	// doubtful is the last value that was handed before this Body's release.
+	doubtful uint64
 	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
 	began     time.Duration
 	bodyTime  time.Time
@@ -79,7 +81,7 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	if err != nil {
 		return r.failed(t, ledger.NotDone, err), true
 	}
-	if r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
+	if t.seq <= r.doubtful || r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
 		return r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")), true
 	}
 	action := component.Action{

@@ -26,7 +26,7 @@ func (t *tenure) id() uint64 { return t.ID }
 
 // wanted reports whether the device should take on new work.
 func (t *tenure) wanted() bool {
-	return !t.ended && !t.edges.draining && t.edges.able(t.shape.Name)
+	return !t.ended && !t.edges.draining && !t.edges.view.Held && t.edges.able(t.shape.Name)
 }
 
 // report submits a command until the ledger has judged it. Unless nil, then is called next.

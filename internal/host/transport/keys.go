@@ -98,7 +98,7 @@ func ClientConfig(certificate *tls.Certificate, trust func(ident.Key) bool) *tls
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if key, ok := KeyOf(&state); !ok || !trust(key) {
-				return fmt.Errorf("the host at this address has key %s, which is not the one expected", key.Short())
+				return fmt.Errorf("the host at this address has key %s, which is %w", key.Short(), ErrWrongKey)
 			}
 			return nil
 		},
@@ -125,3 +125,6 @@ func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls
 		},
 	}
 }
+
+// ErrWrongKey means that a host other than the trusted one answered.
+var ErrWrongKey = errors.New("not the one expected")

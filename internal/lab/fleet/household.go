@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
@@ -166,6 +167,7 @@ func (h *household) replace(ctx context.Context, o outage) error {
 		if err != nil || !slices.ContainsFunc(status.Members, func(m bodyline.MemberStatus) bool { return m.Name == old }) {
 			return err
 		}
-		return h.client.Remove(ctx, old, false)
+		_, err = h.client.Retire(ctx, protocol.Removal{Name: old, KeepTokens: true})
+		return err
 	})
 }

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+func keepTokensFlag(cmd *cobra.Command, keep *bool) {
+	cmd.Flags().BoolVar(keep, "keep-tokens", false, "take over the tokens and invites that it issued, instead of ending them; not if it was stolen")
+}
+
+// sayEnded reports a removal or revocation. verb is its key in JSON, and sentence opens the text.
+func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error {
+	return a.print(map[string]any{verb: name, "ended": ended}, func(p *page) {
+		p.line("%s %s.", sentence, name)
+		if len(ended.Tokens) > 0 {
+			p.line("These tokens ended with it: %s.", list(ended.Tokens))
+		}
+		if len(ended.Invites) > 0 {
+			p.line("These invites ended with it: %s.", list(ended.Invites))
+		}
+		if len(ended.Admitted) > 0 {
+			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))
+		}
+	})
+}
+
+func (a *app) inviteCommands() []*cobra.Command {
+	return []*cobra.Command{{
+		Use: "list", Short: "List the open invites, and who made them", Args: takes(0, 0),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+			invites, err := c.Invites(ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"invites": invites}, func(p *page) {
+				for _, invite := range invites {
+					p.line("%s\tuntil %s\tby %s", invite.ID, invite.Expires.Local().Format(time.DateTime), invite.Issuer)
+				}
+			})
+		}),
+	}, {
+		Use: "revoke ID", Short: "End an invite", Args: takes(1, 1),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.RevokeInvite(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.say(map[string]string{"revoked": args[0]}, "Revoked %s.", args[0])
+		}),
+	}}
+}
+
+const heldAdvice = "no source reads and no effect acts; once the old Body has stopped for good, run `bodyline release`"
+
+func (a *app) release() *cobra.Command {
+	var yes bool
+	var request protocol.ReleaseRequest
+	cmd := &cobra.Command{
+		Use: "release", Short: "Let a recovered Body's sources and effects work", Args: takes(0, 0),
+		Long: "A recovered Body is held, so that it acts neither twice nor beside the old one. Release puts the\n" +
+			"actions that have gathered in doubt, for `bodyline settle`, and performs only later ones.",
+		RunE: a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			const warning = "If the old Body still runs, both will act"
+			if !yes && !confirm(ctx, warning+". Has it stopped for good?") {
+				return errors.New("nothing was changed. " + warning + "; confirm that it has stopped for good with --yes")
+			}
+			ctx, cancel := a.bounded(ctx)
+			defer cancel()
+			released, err := c.Release(ctx, request)
+			if failure, _ := errors.AsType[*protocol.Error](err); failure != nil && failure.Code == protocol.Unconfirmed {
+				return fmt.Errorf("%w with --with-timers", err)
+			} else if err != nil {
+				return err
+			}
+			return a.say(released, "Released, with %s in doubt; `bodyline losses` lists them.", counted(int(released.InDoubt), "action", "actions"))
+		}),
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body has stopped for good")
+	cmd.Flags().BoolVar(&request.WithTimers, "with-timers", false, "let timers that were set since the recovery lead to actions")
+	return cmd
+}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// issuer is who the ledger takes the credential for. If that is nobody any more, it is a token that
+// the ledger will not find.
+func (g Grant) issuer() ledger.Issuer {
+	if member := g.Body.View().MemberByKey(g.key); member != nil && g.token.IsZero() {
+		return ledger.Issuer{Member: member.ID}
+	}
+	return ledger.Issuer{Token: cmp.Or(g.token, g.key)}
+}
+
+func issuerName(view *ledger.View, issuer ledger.Issuer) string {
+	if issuer.Member != 0 {
+		return "member " + view.NameOf(issuer.Member)
+	}
+	for _, token := range view.Tokens {
+		if token.Secret == issuer.Token {
+			return "token " + token.Name
+		}
+	}
+	return "unknown"
+}
+
+func tokens(r *Request) (any, error) {
+	view, list := r.Body.View(), []protocol.Token{}
+	for _, token := range view.Tokens {
+		list = append(list, protocol.Token{Name: token.Name, Role: protocol.Role(token.Role), Issuer: issuerName(view, token.Issuer)})
+	}
+	return list, nil
+}
+
+func invites(r *Request) (any, error) {
+	now, err := bodyTime(r.Context(), r.Body)
+	view, list := r.Body.View(), []protocol.Invitation{}
+	for _, invite := range view.Invites {
+		if expires := time.Unix(0, invite.Expires).UTC(); !expires.Before(now) {
+			list = append(list, protocol.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer)})
+		}
+	}
+	return list, err
+}
+
+func issueToken(r *Request) (any, error) {
+	var token protocol.Token
+	if err := r.Decode(&token); err != nil {
+		return nil, err
+	}
+	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) {
+		return nil, protocol.Errorf(body.Rejected, "a role is watch, use or owner, not %q", token.Role)
+	}
+	return r.Grant.issue(r.Context(), token)
+}
+
+// issue saves a token with the given name and role, and fills in the rest.
+func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
+	bearer := protocol.Bearer{Issuer: g.here, Secret: protocol.NewSecret()}
+	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.issuer()}
+	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+	view := g.Body.View()
+	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(view), issuerName(view, record.Issuer)
+	return token, err
+}
+
+func revokeToken(r *Request) (any, error) {
+	var request protocol.Revocation
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	view := r.Body.View()
+	// A slip in the name must not pass for a revocation.
+	i := slices.IndexFunc(view.Tokens, func(t ledger.Token) bool { return t.Name == request.Name })
+	if i < 0 {
+		return nil, protocol.Errorf(body.Rejected, "no token is named %q", request.Name)
+	}
+	token := view.Tokens[i]
+	ending := ledger.Ending{
+		Secret: token.Secret, Unnamed: token.Issuer == ledger.Issuer{} && token.Role == string(protocol.Owner),
+		Keep: request.KeepTokens, Heir: r.Grant.issuer(),
+	}
+	return ended(view, ledger.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
+}
+
+func revokeInvite(r *Request) (any, error) {
+	var request protocol.Invitation
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	for _, invite := range r.Body.View().Invites {
+		if invite.Secret.Short() == request.ID {
+			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: invite.Secret})
+		}
+	}
+	return nil, protocol.Errorf(body.Rejected, "no open invite has the id %q", request.ID)
+}
+
+func revoke(ctx context.Context, b *host.Body, ending ledger.Ending) error {
+	return save(ctx, b, ledger.Command{End: &ending}, func(v *ledger.View) bool {
+		return !slices.ContainsFunc(v.Tokens, func(t ledger.Token) bool { return t.Secret == ending.Secret }) &&
+			!slices.ContainsFunc(v.Invites, func(i ledger.Invite) bool { return i.Secret == ending.Secret })
+	})
+}
+
+// ended says what goes with root, and which members it has let in.
+func ended(view *ledger.View, root ledger.Issuer, ending ledger.Ending) protocol.Ended {
+	report := protocol.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
+	if ending.Keep {
+		return report
+	}
+	line := view.Line(root, ending.Unnamed)
+	for _, token := range view.Tokens {
+		if slices.Contains(line, token.Issuer) && token.Secret != root.Token {
+			report.Tokens = append(report.Tokens, token.Name)
+		}
+	}
+	for _, invite := range view.Invites {
+		if slices.Contains(line, invite.Issuer) {
+			report.Invites = append(report.Invites, invite.Secret.Short())
+		}
+	}
+	for _, member := range view.Members {
+		if member.Inviter != (ledger.Issuer{}) && slices.Contains(line, member.Inviter) {
+			report.Admitted = append(report.Admitted, member.Name)
+		}
+	}
+	return report
+}

@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// release lets a recovered Body's sources and effects work. Whatever is due by now must first have
+// reached its effect's outbox, or it would pass for new.
+func release(r *Request) (any, error) {
+	var request protocol.ReleaseRequest
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	if !r.Body.View().Held {
+		return nil, protocol.Errorf(body.Rejected, "the Body is not held")
+	}
+	// The barrier shows that this member has a leader, and so the Body's time.
+	if _, err := submit(r.Context(), r.Body, ledger.Command{Barrier: &struct{}{}}); err != nil {
+		return nil, err
+	}
+	now, err := bodyTime(r.Context(), r.Body)
+	if err != nil {
+		return nil, err
+	}
+	var found backlog
+	for deadline := time.Now().Add(catchUp); ; time.Sleep(50 * time.Millisecond) {
+		if found, err = backlogOf(r.Context(), r.Body, now); err != nil {
+			return nil, err
+		} else if found.behind == "" {
+			break
+		} else if time.Now().After(deadline) {
+			return nil, protocol.Errorf(body.Busy, "the Body is still held, because %s", found.behind)
+		}
+	}
+	if len(found.timed) > 0 && !request.WithTimers {
+		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because %s set timers since the recovery, and the old Body may have "+
+			"done what they lead to; wait until they have run out, or let them act", strings.Join(found.timed, ", "))
+	}
+	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, ledger.Command{Release: &struct{}{}}, func(v *ledger.View) bool { return !v.Held })
+}
+
+func bodyTime(ctx context.Context, b *host.Body) (time.Time, error) {
+	return onLoop(ctx, b, func(m *body.Member, done func(time.Time, *body.Error)) { done(m.Time(), nil) })
+}
+
+// backlog is what lies on the way to a held Body's effects.
+type backlog struct {
+	// behind says which component has yet to handle something, if any has.
+	behind string
+	// timed names those whose values have set timers since the recovery.
+	timed   []string
+	actions uint64
+}
+
+func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog, err error) {
+	program, err := deployed(ctx, b)
+	if err != nil {
+		return found, err
+	}
+	answer, err := ask(ctx, b, body.Question{Traffic: true, Losses: true, Pending: true})
+	if err != nil {
+		return found, err
+	}
+	found.actions = uint64(len(answer.Doubts))
+	seen := make([]bool, len(program.Components))
+	visit := func(c int) bool {
+		if seen[c] {
+			return false
+		}
+		seen[c] = true
+		component := &program.Components[c]
+		timers := answer.Pending[component.Name]
+		if answer.Traffic[component.Name].Waiting > 0 || timers.Due != 0 && timers.Due <= now.UnixNano() {
+			found.behind = component.Name + " has yet to catch up; try again"
+			if reason := b.View().Plan.Reason(c); reason != "" {
+				found.behind = fmt.Sprintf("%s cannot catch up: %s", component.Name, reason)
+			}
+		}
+		if timers.Fresh > 0 && len(component.From) > 0 {
+			found.timed = append(found.timed, component.Name)
+		}
+		return true
+	}
+	for c := range program.Components {
+		if component := &program.Components[c]; component.Edge == shape.Effect {
+			found.actions += answer.Traffic[component.Name].Unacknowledged
+			program.Upstream(c, visit)
+		}
+	}
+	return found, nil
+}
