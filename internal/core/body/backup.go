@@ -28,8 +28,8 @@ func (m *Member) Backup(done func(Image, *Error)) {
 		switch {
 		case err != nil:
 			done(nil, err)
-		case m.local.Saved() == nil:
-			done(nil, &Error{Code: Rejected, Reason: "this host has no copy of the Body; ask one that offers storage"})
+		case m.local.Saved() == nil || m.View().Member(m.local.Self.Member) != nil && m.View().Member(m.local.Self.Member).Seat == 0:
+			done(nil, &Error{Code: Rejected, Reason: "this host has no copy of the Body; ask a holder"})
 		default:
 			m.backups = append(m.backups, &backup{index: index, done: done})
 		}

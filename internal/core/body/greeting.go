@@ -49,7 +49,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 }
 
 func (m *Member) presence() msg.Presence {
-	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked}
+	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk()}
 	m.clock.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()

@@ -2,6 +2,7 @@ package body
 
 import (
 	"errors"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/leader"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -13,8 +14,10 @@ func (m *Member) pollElection() {
 	if r == nil || !r.Started() || !m.local.Active() {
 		return
 	}
-	if waited := r.Stalled(m.local.Now); waited > 0 && waited < timing.StallTime {
-		m.local.WakeAt(m.local.Now + timing.StallTime - waited)
+	for _, waited := range []time.Duration{r.Stalled(m.local.Now), r.Clogged(m.local.Now)} {
+		if waited > 0 && waited < timing.StallTime {
+			m.local.WakeAt(m.local.Now + timing.StallTime - waited)
+		}
 	}
 	if m.leader != nil && m.leader.ShouldResign() {
 		m.leader.Resign()

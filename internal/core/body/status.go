@@ -2,10 +2,10 @@ package body
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -27,6 +27,8 @@ type Status struct {
 	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
 	// untrusted, stalled, or still without the state.
 	Unfit []ledger.MemberID
+	// Disks says what is wrong with the disks of those of Up.
+	Disks map[ledger.MemberID]msg.Disk
 	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it.
 	Disk      string
 	Vouchable bool
@@ -42,10 +44,14 @@ type Status struct {
 func (m *Member) Status() Status {
 	view := m.View()
 	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
+	s.Disks = map[ledger.MemberID]msg.Disk{}
 	for _, member := range view.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
+			if disk := m.diskOf(p); disk != "" {
+				s.Disks[member.ID] = disk
+			}
 			if member.Seat != 0 && !m.fit(p, member.Seat) {
 				s.Unfit = append(s.Unfit, member.ID)
 			}
@@ -58,7 +64,8 @@ func (m *Member) Status() Status {
 		s.Reason = m.whyNoLeader()
 	}
 	s.Majority, s.Paused = s.Reason == "", m.uplink.paused
-	if r := m.local.Replica; r != nil {
+	// What is left of a seat that was handed back is of no concern, whatever has happened to it.
+	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Seat != 0 || self.Stores() || !view.Retired(r.Seat())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
@@ -73,6 +80,29 @@ func (m *Member) fit(p *peers.Peer, seat uint64) bool {
 		return m.announced.Seat == seat && m.announced.Ready && !m.announced.Filling
 	}
 	return p.Seat == seat && p.Greeting.Ready && !p.Greeting.Filling
+}
+
+// disk is what this member announces of its disk.
+func (m *Member) disk() msg.Disk {
+	switch r, full := m.local.Replica, m.local.Condition.Full; {
+	case r == nil && full:
+		return msg.DiskFull
+	case r == nil && m.config.NoStorage != "":
+		return msg.DiskBroken
+	case full:
+		return msg.DiskNearlyFull
+	case r != nil && m.local.Clogged():
+		return msg.DiskClogged
+	}
+	return ""
+}
+
+// diskOf is what a peer, or this member if that is nil, says of its disk.
+func (m *Member) diskOf(p *peers.Peer) msg.Disk {
+	if p == nil {
+		return m.disk()
+	}
+	return p.Greeting.Disk
 }
 
 func (m *Member) diskTrouble() string {
@@ -111,16 +141,16 @@ func (m *Member) whyNoLeader() string {
 // missingHolders says what is wrong with each holder that cannot vote.
 func (m *Member) missingHolders() (missing []string) {
 	view := m.View()
-	seats := slices.Concat(view.Holders.Voters, view.Needed().Outgoing)
-	slices.Sort(seats)
-	for _, seat := range slices.Compact(seats) {
-		member := view.MemberBySeat(seat)
+	for _, holder := range view.Roster().All() {
+		seat, member := holder.Seat, view.MemberBySeat(holder.Seat)
 		if member == nil {
-			missing = append(missing, "a holder's disk was retired")
+			missing = append(missing, holder.Name+" has lost its data")
 			continue
 		}
 		var trouble string
 		switch p := m.peers.ByKey(member.Key); {
+		case (member.ID == m.local.Self.Member || p != nil) && (m.diskOf(p) == msg.DiskFull || m.diskOf(p) == msg.DiskBroken):
+			trouble = "has a disk that is " + string(m.diskOf(p))
 		case member.ID == m.local.Self.Member && (m.local.Replica == nil || m.local.Replica.Seat() != seat):
 			trouble = "has lost its data"
 		case member.ID == m.local.Self.Member && m.diskTrouble() != "":

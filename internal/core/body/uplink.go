@@ -23,6 +23,7 @@ type uplink struct {
 	stale   bool
 	said    []byte
 	stalled bool
+	shaky   bool
 	// strain is the level that the leader was last told.
 	strain uint64
 	// asked is the program that has been asked for on this line.
@@ -79,8 +80,8 @@ func (m *Member) pollUplink() {
 		m.clock.LineOpened()
 		m.gateway.LineOpened(u.line)
 	}
-	if stalled := m.local.Replica != nil && m.local.Stalled(); u.stale || stalled != u.stalled {
-		u.stale, u.stalled = false, stalled
+	if stalled, shaky := m.local.Replica != nil && m.local.Stalled(), m.election.Shaky(); u.stale || stalled != u.stalled || shaky != u.shaky {
+		u.stale, u.stalled, u.shaky = false, stalled, shaky
 		if text := wire.MustJSON(m.hello()); !bytes.Equal(text, u.said) {
 			u.said = text
 			u.line.Put(msg.UpHello, 0, text)

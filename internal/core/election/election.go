@@ -21,8 +21,6 @@ type Election struct {
 	member *local.Member
 	peers  *peers.Set
 	campaign
-	// shakyUntil is how long the member distrusts its own links, after they wedged it as leader.
-	shakyUntil time.Duration
 }
 
 // campaign is the state of a holder that has no leader.
@@ -41,10 +39,10 @@ func New(m *local.Member, set *peers.Set) *Election { return &Election{member: m
 func (e *Election) Reset() { e.campaign = campaign{} }
 
 // Wedged says that this member's links let it down as leader.
-func (e *Election) Wedged() { e.shakyUntil = e.member.Now + timing.UnsteadyFor }
+func (e *Election) Wedged() { e.peers.Me.Stumble(e.member.Now) }
 
 // Shaky reports whether the member doubts its own links.
-func (e *Election) Shaky() bool { return e.member.Now < e.shakyUntil }
+func (e *Election) Shaky() bool { return e.peers.Me.Shakiness(e.member.Now) > 0 }
 
 // Led reports whether this replica has a leader that it could follow, or is one.
 func (e *Election) Led() bool {
@@ -55,13 +53,15 @@ func (e *Election) Led() bool {
 // Priority is how much this member would like to lead.
 func (e *Election) Priority() msg.Priority {
 	saved, member := e.member.Saved(), e.member.View().Member(e.member.Self.Member)
-	fit := saved != nil && member != nil && member.Stores() && !e.member.Condition.Leaving &&
+	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving && !e.member.Clogged() &&
 		slices.Contains(saved.View.Holders.Voters, e.member.Replica.Seat()) && (len(member.Addrs) > 0 || !dialable(saved.View))
-	switch doubt := e.shakyUntil - e.member.Now; {
-	case !fit || doubt > timing.UnsteadyFor-timing.FreshDoubt:
+	switch {
+	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
-	case doubt > 0:
+	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full:
 		return msg.Wary
+	case !member.Stores():
+		return msg.Modest
 	}
 	return msg.Willing
 }
@@ -157,7 +157,7 @@ func (e *Election) Voted(granted bool) {
 	case !e.running:
 	case granted:
 		e.postpone()
-	case !e.tried && e.Priority() == msg.Willing:
+	case !e.tried && e.Priority() >= msg.Modest:
 		e.due = min(e.due, e.member.Now)
 	}
 }

@@ -18,9 +18,9 @@ func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 	holders := ledger.Holders{Voters: []uint64{m.Replica.Seat(), seat}}
 	// turn returns this member's wait beside another holder, given how long ago each was wedged.
 	turn := func(own, other time.Duration) time.Duration {
-		e.shakyUntil = m.Now - other + timing.UnsteadyFor
+		set.Me.Stumble(m.Now - other)
 		set.All = []*peers.Peer{{Seat: seat, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority()}}}}
-		e.shakyUntil = m.Now - own + timing.UnsteadyFor
+		set.Me.Stumble(m.Now - own)
 		return e.turn(holders)
 	}
 	for _, ago := range [][2]time.Duration{{0, timing.FreshDoubt}, {timing.FreshDoubt, timing.UnsteadyFor}} {

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -20,6 +21,8 @@ type downlink struct {
 	hello  msg.Hello
 	// greeted is set once the hello has come, and planned once a plan has counted on this line.
 	greeted, planned, closed bool
+	// plannedRank is the rank that the plan was last held against.
+	plannedRank planner.Rank
 
 	// epoch is the one whose start was sent here. Its runner has not heard of the last untold
 	// bytes of its saved steps.

@@ -94,6 +94,7 @@ func (l *Leader) Poll() {
 	l.pollHealth()
 	l.pollLingering()
 	l.pollAdmission()
+	l.pollRanks()
 	l.pollPlan()
 	l.pollSeats()
 	l.pollParcels()

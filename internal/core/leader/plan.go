@@ -4,20 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/runner"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// makePlan places the tip's program on the members that have lines.
-func (l *Leader) makePlan() (*ledger.Plan, []*downlink) {
+// makePlan places the tip's program on the members that have lines, for an epoch with these holders.
+func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*downlink) {
 	m, view, graph := l.member, l.tip.View, l.tip.Graph
 	plan := &ledger.Plan{
-		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program,
+		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders),
 	}
 	if r := l.clock.Retiming(l.tip); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r
@@ -97,33 +95,6 @@ func (l *Leader) previous(links []*downlink) []int {
 	return previous
 }
 
-// justLost reports whether the member's trouble is so recent that its work should move anyway.
-func (link *downlink) justLost() bool {
-	return link.troubledWithin(timing.MaxReturnDelay)
-}
-
-// troubledWithin reports whether the member doubts its own links, or was lost less than span ago.
-func (link *downlink) troubledWithin(span time.Duration) bool {
-	return link.hello.Shaky || link.Peer.Losses > 0 && link.member.Now-link.Peer.LostAt < span
-}
-
-func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
-	condition := link.hello.Condition
-	withdrawn := map[string]string{}
-	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
-		reason, is := condition.Withdrawn[offer]
-		if is {
-			withdrawn[offer] = reason
-		}
-		return is
-	})
-	return planner.Candidate{
-		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
-		Leader: link.Local(), Replica: link.hello.Seat != 0, Leaving: condition.Leaving,
-		Unsteady: link.troubledWithin(timing.UnsteadyFor),
-	}
-}
-
 // start lets the hosts act on a plan that has been saved, unless another is already on its way.
 func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
 	l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
@@ -135,7 +106,7 @@ func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
 	for i, link := range links {
 		if !link.closed && slices.Contains(plan.Placement, byte(i+1)) {
 			link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
-			link.putStart(runner.AppendStart(nil, l.saved, link.host, link.hello.Seat == 0))
+			link.putStart(runner.AppendStart(nil, l.saved, link.host, !link.seated()))
 		}
 	}
 }

@@ -18,12 +18,14 @@ func (link *downlink) relay(source *downlink, crates ...*line.Crate) {
 // enlist begins to relay pieces to a member that keeps the log. One that is still catching up gets
 // them too, so that what it lacks does not grow.
 func (link *downlink) enlist() {
-	if link.hello.Seat == link.stocked || link.Local() || link.stocked == 0 && link.spared() {
+	if !link.seated() && link.stocked != 0 {
+		link.member.Replica.NotSupplying(link.stocked)
+		link.stocked = 0
+	}
+	if !link.seated() || link.hello.Seat == link.stocked || link.Local() || link.stocked == 0 && link.spared() {
 		return
 	}
-	if link.stocked = link.hello.Seat; link.stocked == 0 {
-		return
-	}
+	link.stocked = link.hello.Seat
 	link.member.Replica.Supplying(link.stocked)
 	for _, source := range link.leader.downlinks {
 		for _, p := range source.inbound {

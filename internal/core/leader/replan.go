@@ -49,20 +49,28 @@ func (l *Leader) replanForLoss(cause string) {
 
 // welcome takes a member's hello.
 func (l *Leader) welcome(link *downlink, h msg.Hello) {
-	before, greeted := link.hello, link.greeted
+	member := l.tip.View.Member(link.host.Member)
+	if member == nil {
+		return
+	}
+	before, greeted := link.abilities(member), link.greeted
 	link.hello, link.greeted, l.seatsDue = h, true, 0
 	switch {
 	case !greeted && l.tip.View.Plan.Term != l.term && slices.Contains(l.tip.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.
 	case !greeted:
 		l.Replan(link.name()+" is up", min(timing.ReturnDelay<<min(link.Peer.Losses, 16), timing.MaxReturnDelay))
-	case h.Condition.Leaving && !before.Condition.Leaving:
+	case h.Condition.Leaving && !before.Leaving:
 		l.Replan(link.name()+" is leaving", 0)
-	case !reflect.DeepEqual(h.Condition, before.Condition):
+	case !reflect.DeepEqual(link.abilities(member), before):
 		l.Replan(link.name()+" changed what it can run", 0)
 	}
-	if member := l.tip.View.Member(link.host.Member); member != nil && h.Addrs != nil && !slices.Equal(*h.Addrs, member.Addrs) {
-		l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, Addrs: h.Addrs}}, nil)
+	if h.Addrs != nil && (!slices.Equal(*h.Addrs, member.Addrs) || h.Condition.Declines != member.Declines) {
+		update := &ledger.Update{Name: member.Name, Addrs: h.Addrs}
+		if h.Condition.Declines != member.Declines {
+			update.Declines = &h.Condition.Declines
+		}
+		l.decide(ledger.Command{Update: update}, nil)
 	}
 }
 
@@ -107,19 +115,28 @@ func (l *Leader) awaitsLines() bool {
 	})
 }
 
-// pollPlan appends a plan once one is due, and the members in touch have had time to open lines.
+// mayPlan reports whether the last plan is saved, and the members in touch have had time to open lines.
+func (l *Leader) mayPlan() bool {
+	return l.tip.View.Plan.Epoch == l.saved.View.Plan.Epoch && l.downlink(l.peers.Me) != nil && !l.awaitsLines()
+}
+
 func (l *Leader) pollPlan() {
-	m := l.member
-	if l.planDue == timing.Never || !m.Due(l.planDue) || l.tip.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.downlink(l.peers.Me) == nil {
-		return
+	if l.planDue != timing.Never && l.member.Due(l.planDue) && l.mayPlan() {
+		l.openEpoch(nil, l.tip.View.Needed(), func() {})
 	}
-	if l.awaitsLines() {
-		return
-	}
-	plan, links := l.makePlan()
+}
+
+// openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
+func (l *Leader) openEpoch(change *ledger.Reseat, holders ledger.Holders, then func()) {
+	plan, links := l.makePlan(holders)
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.tip.Graph
 	for _, link := range l.downlinks {
-		link.planned = slices.Contains(links, link)
+		if link.planned = slices.Contains(links, link); link.planned {
+			link.plannedRank = link.rank(l.tip.View.Member(link.host.Member))
+		}
 	}
-	l.decide(ledger.Command{Plan: plan}, func(ledger.Result) { l.start(plan, links) })
+	l.decide(ledger.Command{Plan: plan, Reseat: change}, func(ledger.Result) {
+		l.start(plan, links)
+		then()
+	})
 }

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -20,6 +21,8 @@ type reseater struct {
 	reviewedAt    time.Duration
 	// filling has the holders that are new, and have yet to get the state.
 	filling []uint64
+	// standIns are the members without storage that should have seats.
+	standIns []ledger.MemberID
 }
 
 func (l *Leader) pollSeats() {
@@ -51,34 +54,40 @@ func (l *Leader) pollSeats() {
 func (l *Leader) review() (seats []reconfig.Seat) {
 	m, view := l.member, l.tip.View
 	absent := map[uint64]time.Duration{}
-	l.keepFrom, l.filling = l.saved.Index, nil
+	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners) {
+		if !l.peers.Ready(id) {
+			absent[id] = l.absentSince(id, view.MemberBySeat(id))
+		}
+	}
+	l.absent, l.keepFrom, l.filling = absent, l.saved.Index, nil
+	l.chooseStandIns()
 	m.Replica.Progress(func(id, match uint64, flowing bool) {
 		member := view.MemberBySeat(id)
-		wanted, votes, ready := member != nil && member.Stores(), view.Holders.Votes(id), l.peers.Ready(id)
+		wanted, votes, ready := l.wants(member), view.Holders.Votes(id), l.peers.Ready(id)
+		mayHold := member != nil && member.MayHold()
 		seat := func(fitness reconfig.Fitness) reconfig.Seat {
-			return reconfig.Seat{ID: id, Fitness: fitness, DialOnly: member != nil && len(member.Addrs) == 0}
+			return reconfig.Seat{ID: id, Fitness: fitness, DialOnly: member != nil && len(member.Addrs) == 0, StandIn: mayHold && !member.Stores()}
 		}
 		if wanted && !ready {
 			l.keepFrom = min(l.keepFrom, max(match, m.Replica.WorthReplaying()))
 		} else if wanted {
 			l.keepFrom = min(l.keepFrom, match)
 		}
-		if !ready {
-			absent[id] = l.absentSince(id, member)
-		}
 		if wanted && ready && votes && match == 0 && l.newcomer(member) {
 			l.filling, l.seatsDue = append(l.filling, id), min(l.seatsDue, m.Now+timing.SeatsInterval)
 		}
 		switch quiet := m.Now - absent[id]; {
-		case !votes && (!wanted || !ready || l.leaving(member)):
+		case !votes && (!wanted || !ready || l.leaving(member) || l.full(member)):
 		case !votes && flowing && match >= l.reviewedIndex && match > 0:
 			seats = append(seats, seat(reconfig.Standby))
 		case !votes:
 			seats, l.seatsDue = append(seats, seat(reconfig.Behind)), min(l.seatsDue, m.Now+timing.SeatsInterval)
-		case !wanted && !ready:
+		case !mayHold && !ready:
 			seats = append(seats, seat(reconfig.Useless))
-		case !wanted:
+		case !mayHold:
 			seats = append(seats, seat(reconfig.Unwanted))
+		case ready && (!wanted || l.full(member)):
+			seats = append(seats, seat(reconfig.Relieved))
 		case ready:
 			seats = append(seats, seat(reconfig.Serving))
 		case quiet < timing.SwapAfter:
@@ -89,7 +98,7 @@ func (l *Leader) review() (seats []reconfig.Seat) {
 			seats = append(seats, seat(reconfig.Gone))
 		}
 	})
-	l.absent, l.reviewedIndex, l.reviewedAt = absent, l.saved.Index, m.Now
+	l.reviewedIndex, l.reviewedAt = l.saved.Index, m.Now
 	return seats
 }
 
@@ -113,17 +122,11 @@ func (l *Leader) newcomer(member *ledger.Member) bool {
 	return p != nil && p.Present() && p.Boot == member.SeatBoot
 }
 
-func (l *Leader) leaving(member *ledger.Member) bool {
-	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
-		return link.host.Member == member.ID && link.hello.Condition.Leaving
-	})
-}
-
 // seatNewcomer gives a new seat to a member that has a disk but no sound replica.
 func (l *Leader) seatNewcomer(view *ledger.View) bool {
 	for _, link := range l.downlinks {
 		member := view.Member(link.host.Member)
-		if member == nil || !member.Stores() || !link.hello.Stores || link.hello.Condition.Withdrawn[ledger.Storage] != "" ||
+		if !l.wants(member) || !link.hasDisk() ||
 			member.Seat != 0 && (member.Seat == link.hello.Seat || member.SeatBoot == link.host.Boot) {
 			continue
 		}
@@ -136,17 +139,19 @@ func (l *Leader) seatNewcomer(view *ledger.View) bool {
 }
 
 func (l *Leader) swapHolders(view *ledger.View, seats []reconfig.Seat) bool {
-	voters := reconfig.ChooseVoters(seats, len(view.Holders.Voters), view.Storers(), l.member.Replica.Seat())
+	voters := reconfig.ChooseVoters(seats, len(view.Holders.Voters), view.Storers(), view.Eligible(), l.member.Replica.Seat())
 	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
 	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.canSave) {
 		return false
 	}
 	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {
-		if member := view.MemberBySeat(id); member != nil && member.Stores() && !slices.Contains(voters, id) {
+		if l.wants(view.MemberBySeat(id)) && !slices.Contains(voters, id) {
 			next.Learners = append(next.Learners, id)
 		}
 	}
-	l.reseat(&ledger.Reseat{Holders: next})
+	if l.mayOpenEpoch() {
+		l.reseat(&ledger.Reseat{Holders: next})
+	}
 	return true
 }
 
@@ -157,10 +162,7 @@ func (l *Leader) canSave(seat uint64) bool {
 
 func (l *Leader) dropLearner(view *ledger.View) bool {
 	learners := view.Holders.Learners
-	i := slices.IndexFunc(learners, func(id uint64) bool {
-		member := view.MemberBySeat(id)
-		return member == nil || !member.Stores()
-	})
+	i := slices.IndexFunc(learners, func(id uint64) bool { return !l.wants(view.MemberBySeat(id)) })
 	if i >= 0 {
 		l.reseat(&ledger.Reseat{Holders: ledger.Holders{Voters: view.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
 	}
@@ -175,31 +177,51 @@ func (l *Leader) removeRetired(view *ledger.View) {
 	}
 }
 
-// reseat proposes a change of holders, in an entry of its own.
+// reseat proposes a change of holders, in an entry of its own. One that changes who votes opens an epoch.
 func (l *Leader) reseat(reseat *ledger.Reseat) {
 	l.endLingering()
 	l.propose()
 	l.reseating = true
-	l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) {
-		// Followers use a configuration only once they know it is committed. One more saved entry
-		// makes sure that a majority does, before the next change or the removal of a member.
+	// Followers use a configuration only once they know it is committed. One more saved entry
+	// makes sure that a majority does, before the next change or the removal of a member.
+	confirm := func() {
 		if len(l.tip.View.Parting) > 0 {
-			l.confirmSwap()
+			l.reseated() // confirmSwap is that entry
 		} else {
 			l.confirm(l.reseated)
 		}
-	})
+	}
+	if len(reseat.Holders.Outgoing) > 0 {
+		roster := l.tip.View.Name(reseat.Holders)
+		l.Replan("the holders are changing from "+names(roster.Outgoing)+" to "+names(roster.Holders), 0)
+		l.openEpoch(reseat, reseat.Holders, confirm)
+	} else {
+		l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) { confirm() })
+	}
 	if entry := l.takeEntry(); !l.broken && !l.member.Replica.ProposeReseat(entry, reseat.Holders) {
 		l.fail("Raft dropped a change of holders")
 	}
 }
 
-// confirmSwap follows the end of a joint state, once that is applied, with the record that lets
-// every member report the swap as done.
+// confirmSwap follows the end of a joint state, once that is applied, with the epoch of the new holders alone.
 func (l *Leader) confirmSwap() {
-	l.reseating = true
-	l.decide(ledger.Command{Reseat: &ledger.Reseat{Holders: l.tip.View.Holders, Confirms: true}}, func(ledger.Result) { l.reseated() })
+	if holders := l.tip.View.Holders; l.mayOpenEpoch() {
+		l.reseating = true
+		l.Replan("the holders are now "+names(l.tip.View.Roster().Holders), 0)
+		l.openEpoch(&ledger.Reseat{Holders: holders, Confirms: true}, holders, l.reseated)
+	}
 }
+
+// mayOpenEpoch is mayPlan for a change of holders, which is reviewed again if it must wait.
+func (l *Leader) mayOpenEpoch() bool {
+	may := l.mayPlan()
+	if !may {
+		l.seatsDue = min(l.seatsDue, l.member.Now+timing.SeatsInterval)
+	}
+	return may
+}
+
+func names(holders []ledger.Holder) string { return strings.Join(ledger.Names(holders), ", ") }
 
 func (l *Leader) reseated() {
 	l.reseating, l.seatsDue = false, 0

@@ -21,24 +21,31 @@ func (l *Leader) ShouldResign() bool {
 	if l.broken || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) {
 		return true
 	}
-	if l.tip == nil {
+	if l.tip == nil && !m.Clogged() {
 		return false
 	}
-	if priority := l.election.Priority(); priority < msg.Willing {
-		return l.hasSuccessor(priority+1, 0)
+	priority := l.election.Priority()
+	// A leader that only stands in is doing no harm, so it waits until the better holder has settled.
+	better := func(p *peers.Peer) bool {
+		return p.Greeting.Priority > priority && (priority < msg.Modest || m.Due(p.SettledAt()))
+	}
+	if priority < msg.Willing && l.hasSuccessor(better) {
+		return true
 	}
 	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
 	deployed := l.deployed && l.running != 0
 	l.deployed = l.deployed && !deployed
-	return deployed && l.hasSuccessor(msg.Willing, 2*l.election.Load(m.Key)+1)
+	return deployed && l.hasSuccessor(func(p *peers.Peer) bool {
+		return p.Greeting.Priority >= max(priority, msg.Modest) && l.election.Load(p.Key) > 2*l.election.Load(m.Key)
+	})
 }
 
-// hasSuccessor reports whether another holder, with at least this priority and this many components, could lead now.
-func (l *Leader) hasSuccessor(priority msg.Priority, load int) (found bool) {
+// hasSuccessor reports whether a suitable holder could lead now.
+func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 	m := l.member
 	m.Replica.Progress(func(seat, match uint64, flowing bool) {
 		p := l.peers.InSeat(seat)
-		found = found || p != nil && p.Greeting.Priority >= priority && p.Greeting.Ready && flowing && l.election.Load(p.Key) >= load &&
+		found = found || p != nil && p.Greeting.Ready && flowing && suitable(p) &&
 			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
 	})
 	return found

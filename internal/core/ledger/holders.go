@@ -18,13 +18,19 @@ type Roster struct {
 	Outgoing []Holder `json:"outgoing,omitempty"`
 }
 
+// All lists each holder of either set once.
+func (r Roster) All() []Holder {
+	parting := slices.DeleteFunc(slices.Clone(r.Outgoing), func(h Holder) bool { return slices.Contains(r.Holders, h) })
+	return slices.Concat(r.Holders, parting)
+}
+
 // Roster returns the holders of the current epoch.
 func (v *View) Roster() Roster { return v.Name(v.Needed()) }
 
 // Name lists holders in the order in which their members joined. A seat whose disk was wiped
 // votes until it is swapped out, and keeps the name that the last plan gave it.
 func (v *View) Name(holders Holders) Roster {
-	planned := slices.Concat(v.Plan.Roster.Holders, v.Plan.Roster.Outgoing)
+	planned := v.Plan.Roster.All()
 	name := func(seats []uint64) (named []Holder) {
 		for _, seat := range seats {
 			holder := Holder{Seat: seat, Name: "a lost disk"}

@@ -72,6 +72,10 @@ func (m *Member) Active() bool { return !m.Removed && !m.Forked && !m.Halting &&
 // Stalled reports whether the replica has waited too long for its disk to count.
 func (m *Member) Stalled() bool { return m.Replica.Stalled(m.Now) >= timing.StallTime }
 
+// Clogged reports whether the replica has waited too long for its state store to apply anything.
+// It still votes and saves the log, but is no use as a leader.
+func (m *Member) Clogged() bool { return m.Replica.Clogged(m.Now) >= timing.StallTime }
+
 // Answer reports on this member's own ledger.
 func (m *Member) Answer(question query.Question) msg.Reply {
 	saved := m.Saved()

@@ -105,6 +105,10 @@ type Condition struct {
 	Unable map[string]string `json:"unable,omitempty"`
 	// Capacity bounds the components placed here. Zero means no bound.
 	Capacity int `json:"capacity,omitempty"`
+	// Declines says that the host does not want to keep the log. The log records that too.
+	Declines bool `json:"declines,omitempty"`
+	// Full says that the host's disk is too full for new work.
+	Full bool `json:"full,omitempty"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 }

@@ -39,6 +39,7 @@ type Presence struct {
 	// Leading is the term that the member leads, and Open says that it takes lines.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
+	Disk    Disk   `json:"disk,omitempty"`
 	// Absent marks a member that takes no part in the Body.
 	Absent bool `json:"absent,omitempty"`
 	// Forked says that the member has stopped because the Body has two histories.
@@ -86,8 +87,22 @@ const (
 	Unwilling Priority = iota
 	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
 	// the one whose links are failing now must still have someone to hand over to.
+	// So is one whose disk is slow or nearly full.
 	Wary
+	// A modest holder only stands in for one that offers storage.
+	Modest
 	Willing
+)
+
+// Disk says what is wrong with a member's disk, or is empty.
+type Disk string
+
+// What can be wrong. A disk that is only nearly full, or is clogged, still takes the log.
+const (
+	DiskNearlyFull Disk = "nearly full"
+	DiskFull       Disk = "full"
+	DiskBroken     Disk = "not working"
+	DiskClogged    Disk = "not keeping up"
 )
 
 // Inquiry asks about one boot of a replica.

@@ -59,11 +59,9 @@ func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 // Lose forgets everything that depended on messages to and from the peer arriving.
 func (p *Peer) Lose(now time.Duration) {
 	if p.Greeted {
-		if now-p.LostAt > timing.UnsteadyFor {
-			p.Losses = 0
-		}
-		p.Relapsed = p.Losses > 0 && p.Boot == p.LostBoot && now-p.GreetedAt < timing.SteadyTime
-		p.Losses, p.LostAt, p.LostBoot = p.Losses+1, now, p.Boot
+		p.Relapsed = p.Shakiness(now) > 0 && p.Boot == p.LostBoot && now-p.GreetedAt < timing.SteadyTime
+		p.Stumble(now)
+		p.LostBoot = p.Boot
 	}
 	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
 	p.KeptAt, p.ToldKept, p.Inquest = 0, false, Inquest{}

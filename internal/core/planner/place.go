@@ -9,14 +9,15 @@ import (
 //
 //  1. A component goes only where its needs are met and there is room.
 //  2. As many components as possible are placed.
-//  3. An unsteady candidate gets only what the steady ones cannot take.
+//  3. A candidate gets only what those of a better rank cannot take.
 //  4. A component stays where it was.
 //  5. What must be placed anew crosses between hosts as seldom as it can, then keeps state on
 //     replicas, then sits on the leader.
 func Place(in Input) Placement {
 	p := newPlacer(in)
-	p.keep(p.steady)
-	p.keep(^p.steady)
+	for _, hosts := range p.ranked {
+		p.keep(hosts)
+	}
 	for c := range in.Components {
 		if p.on[c] == Refused && p.able[c] != 0 && !p.visited[c] {
 			p.placeGroup(c)
@@ -45,7 +46,7 @@ func (s set) each(yield func(host int) bool) {
 type placer struct {
 	Input
 	able       []set // by component: where it could run, given room
-	steady     set
+	ranked     [ranks]set
 	open       set // candidates with room
 	load       []int
 	on         []int
@@ -73,9 +74,7 @@ func newPlacer(in Input) *placer {
 			continue
 		}
 		p.open |= 1 << host
-		if !candidate.Unsteady {
-			p.steady |= 1 << host
-		}
+		p.ranked[candidate.Rank] |= 1 << host
 		for _, offer := range candidate.Offers {
 			offering[offer] |= 1 << host
 		}
@@ -118,10 +117,12 @@ func (p *placer) previous(c int) int {
 func (p *placer) choices(c int) set { return p.steadiest(p.able[c] & p.open) }
 
 func (p *placer) steadiest(hosts set) set {
-	if hosts&p.steady != 0 {
-		return hosts & p.steady
+	for _, peers := range p.ranked {
+		if hosts&peers != 0 {
+			return hosts & peers
+		}
 	}
-	return hosts
+	return 0
 }
 
 func (p *placer) put(c, host int) {

@@ -42,7 +42,7 @@ func generate(r *rand.Rand, components, candidates int, rough bool) Input {
 		candidate := Candidate{Name: fmt.Sprint("h", host), Offers: some(r, 2), Leader: host == 1, Replica: r.IntN(2) == 0}
 		if rough {
 			candidate.Capacity = r.IntN(2 + components/2)
-			candidate.Unsteady, candidate.Leaving = r.IntN(4) == 0, r.IntN(8) == 0
+			candidate.Rank, candidate.Leaving = Rank(max(0, r.IntN(8)-4)), r.IntN(8) == 0
 			candidate.Unable = map[string]string{fmt.Sprint("c", r.IntN(components)): "no device"}
 		}
 		in.Candidates = append(in.Candidates, candidate)
@@ -141,7 +141,7 @@ func TestPlacementsAreLegalAndSettled(t *testing.T) {
 			}
 			for host, candidate := range in.Candidates {
 				room := fits(in, c, host) && (candidate.Capacity == 0 || load[host] < candidate.Capacity)
-				if room && (on == Refused || in.Candidates[on].Unsteady && !candidate.Unsteady) {
+				if room && (on == Refused || in.Candidates[on].Rank > candidate.Rank) {
 					t.Fatalf("seed %d: component %d is on %d, though %d has room", seed, c, on, host)
 				}
 			}

@@ -16,12 +16,23 @@ type Candidate struct {
 	Leader bool
 	// Replica marks a member that has every component's state on its own disk.
 	Replica bool
-	// Unsteady marks a member that came back only just now, or keeps dropping out.
-	// It gets only what no steady member can run.
-	Unsteady bool
+	// A candidate gets only what none of a better Rank can run.
+	Rank Rank
 	// Leaving marks a member that is about to stop. It gets nothing.
 	Leaving bool
 }
+
+// Rank orders candidates by how likely they are to stay, best first.
+type Rank int
+
+// The ranks.
+const (
+	Steady   Rank = iota
+	JustBack      // it was lost a moment ago, as in a restart
+	Roaming       // it only dials out and offers no storage, as a phone does
+	Flapping      // it keeps dropping out
+	ranks
+)
 
 // Refused stands for no candidate.
 const Refused = -1

@@ -16,9 +16,10 @@ const (
 	Serving  Fitness = iota // a holder that is ready
 	Napping                 // a holder that has only just gone quiet
 	Standby                 // a learner that is ready and caught up
+	Relieved                // a holder that is ready, but short of room or standing in for a better member
 	Silent                  // a holder that has been quiet for a while
 	Gone                    // a holder that has been quiet for minutes
-	Unwanted                // a holder that is ready, but whose member stops storing
+	Unwanted                // a holder that is ready, but whose member retires or declines
 	Behind                  // a learner that is ready, and still catching up
 	Useless                 // a holder that is neither wanted nor ready, as in a retired seat
 )
@@ -29,25 +30,28 @@ type Seat struct {
 	Fitness Fitness
 	// DialOnly marks a member without an address. Two such cannot reach each other.
 	DialOnly bool
+	// StandIn marks a member that offers no storage. It never counts toward five holders.
+	StandIn bool
 }
 
-// ChooseVoters picks five, three or one of the seats, in order of id.
-func ChooseVoters(seats []Seat, current, storers int, leader uint64) []uint64 {
-	count := func(kinds ...Fitness) (n int) {
+// ChooseVoters picks five, three or one of the seats, in order of id. Of the members, eligible
+// could be asked to hold, and storers of those offer storage.
+func ChooseVoters(seats []Seat, current, storers, eligible int, leader uint64) []uint64 {
+	count := func(standIns bool, kinds ...Fitness) (n int) {
 		for _, s := range seats {
-			if slices.Contains(kinds, s.Fitness) {
+			if slices.Contains(kinds, s.Fitness) && (standIns || !s.StandIn) {
 				n++
 			}
 		}
 		return n
 	}
 	size := current
-	switch ready := count(Serving, Standby); {
-	case ready >= 5:
+	switch {
+	case count(false, Serving, Standby) >= 5:
 		size = 5
-	case storers < 3:
-		size = 1 // only after the owner has accepted it
-	case current == 5 && storers-count(Gone) < 5, current == 1 && ready >= 3:
+	case eligible < 3:
+		size = 1 // only after a shrink that the owner accepted, or once a host declines
+	case current == 5 && storers-count(false, Gone) < 5, current == 1 && count(true, Serving, Standby) >= 3:
 		size = 3
 	}
 	for i, s := range seats {

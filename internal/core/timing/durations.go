@@ -64,7 +64,8 @@ const (
 
 // Changes of holders.
 const (
-	// A holder is swapped after SwapAfter of silence, and five become three after ShrinkAfter.
+	// A holder is swapped after SwapAfter of silence, if there is a standby. After ShrinkAfter
+	// five become three, or a member without storage stands in, which costs a copy of the state.
 	SwapAfter   = 10 * time.Second
 	ShrinkAfter = 5 * time.Minute
 	// RedialTime is what any holder gets after an election, in case the new leader was the one away.

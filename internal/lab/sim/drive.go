@@ -38,6 +38,8 @@ type drive struct {
 
 	slow                   int
 	stalled, full, damaged bool
+	// stateStalled stalls the state store alone.
+	stateStalled bool
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
 	blocked []func()

@@ -52,6 +52,8 @@ type machine struct {
 	down, asleep, shaky int
 	// retiring is set once the owner has asked it to leave the Body, and gone once it has.
 	retiring, gone bool
+	// declines is set if its host does not want to hold.
+	declines bool
 	// cloned is set while another machine has the same key.
 	cloned bool
 	// queueing is how long the host says that work waits for it.
@@ -111,7 +113,7 @@ func (m *machine) start() {
 		m.drive.recognise(m.signs())
 		config.Storage = m.drive.storage()
 	}
-	m.process = p
+	m.process, p.condition = p, body.Condition{Declines: m.declines, Full: p.diskless}
 	m.trace(m.name, "starts")
 	var err error
 	if p.member, err = body.New(config, p); err != nil {
@@ -251,7 +253,7 @@ func (p *process) Go(work, then func()) {
 			uses := p.drive.uses
 			work()
 			finish := func() { p.after(p.about(ms/2), func() { p.Post(then) }) }
-			if p.drive.stalled && p.drive.uses != uses {
+			if (p.drive.stalled || p.drive.stateStalled) && p.drive.uses != uses {
 				p.drive.blocked = append(p.drive.blocked, finish)
 			} else {
 				finish()

@@ -21,12 +21,16 @@ const settleLimit = 60 * time.Second
 func (w *world) tell(s story) {
 	w.drawHabits()
 	w.withDevices = w.withDevices || slices.ContainsFunc(timeStories, func(other story) bool { return other.name == s.name })
-	w.drawProgram()
+	offers := w.drawOffers(s.hosts, s.storers)
+	w.drawProgram(slices.Contains(offers[0], ledger.Storage))
 	w.checker = history.New(w.workload)
 	w.every(50*ms, w.tendNetwork)
 	w.every(400*ms, w.survey)
 
-	w.build(w.drawOffers(s.hosts, s.storers))
+	w.build(offers)
+	if s.storers == 0 && w.oneIn(8) {
+		w.decline(pick(&w.timeline, w.machines...))
+	}
 	w.startClients()
 	w.wait(w.between(200*ms, time.Second))
 	if s.play(w); !w.outsidePromises {
@@ -40,11 +44,10 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 		hosts = pick(&w.timeline, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8)
 	}
 	if storers == 0 {
-		storers = pick(&w.timeline, 3, 3, hosts, hosts, 1+w.random.IntN(hosts))
+		storers = pick(&w.timeline, 3, 3, hosts, hosts, w.random.IntN(hosts+1), w.random.IntN(3))
 	}
-	w.scarce = storers < 3
 	offers := make([][]string, hosts)
-	for i := range storers {
+	for i := range max(storers, 0) {
 		offers[i] = []string{ledger.Storage}
 	}
 	for _, capability := range append([]string{"display", "sensor"}, workload.CustomCapabilities...) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -33,11 +34,15 @@ func (w *world) drawHabits() {
 	w.trace("the run", w.result.Story, w.habits)
 }
 
-func (w *world) drawProgram() {
+func (w *world) drawProgram(withStorage bool) {
 	if strings.HasPrefix(w.result.Story, bulkStory) {
 		w.drawBulkProgram()
 	} else {
 		w.drawWorkload()
+	}
+	for i := range w.workload.Components {
+		c := &w.workload.Components[i]
+		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != ledger.Storage })
 	}
 	w.kinds = kinds.Builtin()
 	w.must(w.kinds.Add(w.deviceKinds()...))

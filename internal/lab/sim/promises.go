@@ -28,6 +28,7 @@ func (w *world) observe(p *process) {
 	claim := history.Claim{
 		Host: p.name, Boot: status.Self.Boot, Body: view.Body.String(), Majority: status.Majority,
 		Height: view.Height, Head: view.Head.String(), Epoch: view.Plan.Epoch,
+		Holders: ledger.Names(view.Roster().Holders), Outgoing: ledger.Names(view.Roster().Outgoing),
 	}
 	if view != p.shown && program != nil && program.Hash == view.Plan.Program {
 		p.shown = view
@@ -185,12 +186,20 @@ func (w *world) canDecide(side []*machine) bool {
 	return holders.Majority(intact)
 }
 
+// seatedAsDue reports whether a member has a seat if it offers storage, and otherwise only as a holder that is needed.
+func seatedAsDue(view *ledger.View, member *ledger.Member) bool {
+	if member.Stores() {
+		return member.Seat != 0 && (view.Holders.Votes(member.Seat) || view.Storers() > len(view.Holders.Voters))
+	}
+	return member.Seat == 0 || view.Holders.Votes(member.Seat) && !member.Declines && view.Storers() < len(view.Holders.Voters)
+}
+
 // settled reports whether every member is up to date and seated as the design says.
 func (w *world) settled() bool {
 	view := w.newest
 	for _, member := range view.Members {
 		m := w.machine(member.Name)
-		if member.Retiring || !m.running() || member.Stores() != (member.Seat != 0) {
+		if member.Retiring || !m.running() || member.Declines != m.declines || !seatedAsDue(view, &member) {
 			return false
 		}
 		status := m.process.member.Status()
@@ -203,7 +212,7 @@ func (w *world) settled() bool {
 		return false
 	}
 	wanted := 3
-	if view.Storers() < 3 {
+	if view.Eligible() < 3 {
 		wanted = 1
 	}
 	return len(view.Needed().Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program

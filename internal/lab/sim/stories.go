@@ -12,7 +12,7 @@ import (
 // story is a script of faults. The seed still draws the program, the victims and all timing.
 type story struct {
 	name string
-	// hosts and storers size the Body. Zero leaves it to the seed.
+	// hosts and storers size the Body. Zero leaves it to the seed, and noStorers means none.
 	hosts, storers int
 	play           func(*world)
 }
@@ -43,7 +43,7 @@ func (w *world) chooseStory() story {
 	return chosen
 }
 
-var stories = append([]story{
+var stories = slices.Concat([]story{
 	{"chaos", 0, 0, (*world).chaos},
 	{"churn", 0, 0, (*world).churn},
 	{"calm", 0, 0, (*world).calm},
@@ -110,7 +110,7 @@ var stories = append([]story{
 	{"image-past-a-cut", 3, 3, (*world).imagePastACut},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}, timeStories...)
+}, timeStories, choiceStories)
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {

@@ -209,6 +209,7 @@ func (w *world) strandedOutputs() (names []string) {
 // heirRestarts replaces the only holder, and restarts its heir just as the joint state ends. The
 // heir may wake still needing the vote of the founder, whose log is longer.
 func (w *world) heirRestarts() {
+	w.decline(w.machines[1:]...)
 	heir := w.replace(w.leader())
 	heir.drive.typical = 8 * ms
 	w.watchFor(settleLimit, w.joint)
@@ -220,6 +221,7 @@ func (w *world) heirRestarts() {
 // unknownHeir replaces the only holder while one member is cut off from it, so that only a third
 // can tell that member of the heir.
 func (w *world) unknownHeir() {
+	w.decline(w.machines[1:]...)
 	founder := w.leader()
 	w.bring("split", w.impairBothWays([]*machine{founder}, w.machines[1:2], cutting))
 	w.wait(3 * time.Second)

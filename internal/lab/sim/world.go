@@ -80,7 +80,7 @@ type world struct {
 	harmed bool
 	// outsidePromises is set by the one story that forks a Body, and which then does its own checking.
 	outsidePromises bool
-	// scarce is set if too few members offer storage for the Body to survive the loss of a disk.
+	// scarce is set if a member declines to hold, so that too few may be left for three holders.
 	scarce bool
 	// chores counts the joins, retirements and deploys that are under way.
 	chores int

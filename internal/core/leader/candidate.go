@@ -1,0 +1,89 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// candidate describes a member to the planner.
+func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
+	c := link.abilities(member)
+	c.Leader, c.Replica, c.Rank = link.Local(), link.seated(), link.rank(member)
+	return c
+}
+
+// abilities is the part of a candidate whose every change needs a new plan.
+func (link *downlink) abilities(member *ledger.Member) planner.Candidate {
+	condition := link.hello.Condition
+	withdrawn := map[string]string{}
+	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
+		reason, is := condition.Withdrawn[offer]
+		if is {
+			withdrawn[offer] = reason
+		}
+		return is
+	})
+	return planner.Candidate{
+		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
+		Leaving: condition.Leaving,
+	}
+}
+
+// seated reports whether the member has a replica that is kept up to date. One that has handed its seat back is not.
+func (link *downlink) seated() bool { return !link.leader.tip.View.Retired(link.hello.Seat) }
+
+func (link *downlink) rank(member *ledger.Member) planner.Rank {
+	switch now := link.member.Now; {
+	case link.Peer.Flapping(now):
+		return planner.Flapping
+	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, ledger.Storage):
+		return planner.Roaming
+	case link.hello.Shaky || link.Peer.Shakiness(now) > 0:
+		return planner.JustBack
+	}
+	return planner.Steady
+}
+
+// justLost reports whether the member's trouble is so recent that its work should move anyway.
+func (link *downlink) justLost() bool {
+	return link.hello.Shaky || link.Peer.Losses > 0 && link.member.Now-link.Peer.LostAt < timing.MaxReturnDelay
+}
+
+// pollRanks brings work back from a last resort once a better member is there. A member that comes
+// up gets a plan anyway, so this only watches for one whose rank rises afterwards. Work on a member
+// that had merely just restarted stays: that one is about to be as steady as any.
+func (l *Leader) pollRanks() {
+	view := l.tip.View
+	for _, link := range l.downlinks {
+		if link.plannedRank < planner.Roaming || !link.planned || l.planDue != timing.Never {
+			continue
+		}
+		if link.plannedRank == planner.Flapping && !l.member.Due(link.Peer.CalmAt()) {
+			continue
+		}
+		member, was := view.Member(link.host.Member), link.plannedRank
+		if member == nil {
+			continue
+		}
+		if link.plannedRank = link.rank(member); link.plannedRank < was && l.wouldRelieve() {
+			l.Replan(member.Name+" is steady again", 0)
+		}
+	}
+}
+
+// wouldRelieve reports whether a new plan would take a component off a last resort.
+func (l *Leader) wouldRelieve() bool {
+	view := l.tip.View
+	next, links := l.makePlan(view.Needed())
+	for c := range next.Placement {
+		from, _ := view.Plan.HostOf(c)
+		to, _ := next.HostOf(c)
+		if from != to && slices.ContainsFunc(links, func(link *downlink) bool { return link.host == from && link.plannedRank >= planner.Roaming }) {
+			return true
+		}
+	}
+	return false
+}

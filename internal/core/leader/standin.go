@@ -1,0 +1,74 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/reconfig"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// wants reports whether a member, which may be nil, should have a seat.
+func (l *Leader) wants(member *ledger.Member) bool {
+	return member != nil && (member.Stores() || slices.Contains(l.standIns, member.ID))
+}
+
+// chooseStandIns decides which members without storage should have seats, and when to think again.
+func (l *Leader) chooseStandIns() {
+	view, now := l.tip.View, l.member.Now
+	passed := func(moment time.Duration) bool {
+		if now < moment {
+			l.seatsDue = min(l.seatsDue, moment)
+		}
+		return now >= moment
+	}
+	var able []reconfig.Member
+	for i := range view.Members {
+		member := &view.Members[i]
+		link, votes := l.lineOf(member), slices.Contains(view.Holders.Voters, member.Seat)
+		patience := timing.SwapAfter
+		if votes {
+			patience = timing.ShrinkAfter
+		}
+		since, away := l.absent[member.Seat]
+		kept := member.Seat != 0 && (!away || !passed(since+patience))
+		here := link != nil && link.hasDisk() && !link.hello.Condition.Leaving
+		if !member.MayHold() || l.full(member) || !kept && !here {
+			continue
+		}
+		candidate := reconfig.Member{
+			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, Seated: member.Seat != 0, Votes: votes, Away: !here,
+		}
+		if here {
+			candidate.Settled, candidate.Flaps = passed(link.Peer.SettledAt()), link.Peer.Flapping(now)
+		}
+		able = append(able, candidate)
+	}
+	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), view.Eligible())
+}
+
+// lineOf returns a member's line once its hello has come, or nil.
+func (l *Leader) lineOf(member *ledger.Member) *downlink {
+	for _, link := range l.downlinks {
+		if link.host.Member == member.ID && link.greeted {
+			return link
+		}
+	}
+	return nil
+}
+
+func (l *Leader) leaving(member *ledger.Member) bool {
+	link := l.lineOf(member)
+	return link != nil && link.hello.Condition.Leaving
+}
+
+func (l *Leader) full(member *ledger.Member) bool {
+	link := l.lineOf(member)
+	return link != nil && link.hello.Condition.Full
+}
+
+// hasDisk reports whether the member could take a new seat.
+func (link *downlink) hasDisk() bool {
+	return link.hello.Stores && link.hello.Condition.Withdrawn[ledger.Storage] == ""
+}

@@ -1,0 +1,62 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// Member is one that could hold: it has a working disk with room, or has a seat and may soon be back.
+type Member struct {
+	ID ledger.MemberID
+	// Stores marks a member that offers storage, and so keeps a seat whether or not it is needed.
+	Stores, DialOnly bool
+	// Seated members have a replica, and those that Vote are holders.
+	Seated, Votes bool
+	// Away marks one that is out of touch, and Settled one that has been in touch for a good while.
+	Away, Settled bool
+	// Flaps marks one that keeps dropping out.
+	Flaps bool
+}
+
+// StandIns picks the members without storage that should have seats, so that there are three
+// holders, or one if three are out of reach. voters and eligible count the holders, and the members
+// that could be asked whatever their state.
+//
+// A holder gives way only to a member of a better kind that has settled, so two that are alike never trade places.
+func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID) {
+	size := 1
+	if len(members) >= 3 || voters >= 3 && eligible >= 3 {
+		size = 3
+	}
+	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
+		return cmp.Or(
+			first(a.Votes || a.Settled, b.Votes || b.Settled),
+			first(a.Stores, b.Stores),
+			first(!a.DialOnly, !b.DialOnly),
+			first(!a.Flaps, !b.Flaps),
+			first(a.Votes, b.Votes),
+			first(!a.Away, !b.Away),
+			first(a.Seated, b.Seated),
+			cmp.Compare(a.ID, b.ID),
+		)
+	})
+	for _, m := range members[:min(size, len(members))] {
+		if !m.Stores {
+			chosen = append(chosen, m.ID)
+		}
+	}
+	return chosen
+}
+
+// first orders true before false.
+func first(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+const noStorers = -1
+
+// choiceStories are about who is chosen to hold, to lead and to work.
+var choiceStories = []story{
+	{"no-storage", 0, noStorers, (*world).loseAnyOne},
+	{"one-storage", 0, 1, (*world).loseAnyOne},
+	{"two-storage", 0, 2, (*world).loseAnyOne},
+	{"hand-back", 5, 3, (*world).handBack},
+	{"full-disk-shows", 3, 3, (*world).fullDiskShows},
+	{"work-returns", 4, 3, (*world).workReturns},
+	{"lead-leaves-slow-disk", 0, 3, (*world).leadLeavesSlowDisk},
+	{"all-disks-slow", 0, 3, (*world).allDisksSlow},
+	{bulkStory + "-state-stall", 5, 5, (*world).stateStall},
+}
+
+// amend changes what a machine's host says of itself, until it restarts.
+func (m *machine) amend(change func(*msg.Condition)) {
+	p := m.process
+	p.do(func() {
+		change(&p.condition)
+		p.member.SetCondition(p.condition)
+	})
+}
+
+func (w *world) decline(machines ...*machine) {
+	for _, m := range machines {
+		m.declines, w.scarce = true, true
+		m.amend(func(c *msg.Condition) { c.Declines = true })
+	}
+	w.settle()
+}
+
+// loseAnyOne destroys the founder with its disk, and then wipes another holder.
+func (w *world) loseAnyOne() {
+	founder := w.machines[0]
+	w.flurry()
+	w.powerCut(founder)
+	w.wait(history.RecoveryLimit + time.Second)
+	w.recover()
+	w.replace(founder)
+	w.settle()
+	w.takeBackups()
+	w.outlast(w.emptyDisk(pick(&w.timeline, w.holders()...)))
+}
+
+// handBack has a member without storage stand in for one that is long away, and not for one that naps.
+// The seat goes back only once its owner has settled.
+func (w *world) handBack() {
+	away := w.follower()
+	holds := func() bool { return slices.Contains(w.holders(), away) }
+	on := w.powerCut(away)
+	if w.rest(timing.ShrinkAfter - 10*time.Second); len(w.newest.Holders.Learners) > 0 || !holds() {
+		w.fail("%s was replaced during a nap", away.name)
+	}
+	w.await("a stand-in", settleLimit, func() bool { return !holds() && len(w.newest.Needed().Outgoing) == 0 })
+	w.wait(time.Second)
+	on()
+	if w.wait(timing.UnsteadyFor / 2); holds() {
+		w.fail("%s had its seat back before it had settled", away.name)
+	}
+	w.await("the seat to go back", settleLimit, holds)
+}
+
+// fullDiskShows has every member tell of a disk that fills, and blame it when that costs the majority.
+func (w *world) fullDiskShows() {
+	full := w.follower()
+	id := full.process.member.Self().Member
+	shown := func(disk msg.Disk) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(filter(w.machines, (*machine).running), func(m *machine) bool { return m.process.member.Status().Disks[id] != disk })
+		}
+	}
+	full.amend(func(c *msg.Condition) { c.Full = true })
+	w.await("the news of a disk that is nearly full", time.Second, shown(msg.DiskNearlyFull))
+	free := w.fillDisk(full)
+	w.await("the news of a full disk", settleLimit, shown(msg.DiskFull))
+	others := without(w.machines, full)
+	on := w.kill(others[0])
+	w.wait(history.RecoveryLimit)
+	if s := others[1].process.member.Status(); !strings.Contains(s.Reason, full.name+" has a disk that is full") {
+		w.fail("the reason is %q", s.Reason)
+	}
+	free()
+	w.outlast(on)
+}
+
+// workReturns restarts every member that offers storage until all of them flap, so that work moves
+// to the one that only dials out. It must come back by itself, and then stay.
+func (w *world) workReturns() {
+	servers, phone := w.machines[:3], w.machines[3]
+	stray := func() bool {
+		program := phone.process.member.Program()
+		for c, component := range program.Components {
+			on, _ := w.newest.Plan.HostOf(c)
+			if on == phone.process.member.Self() && slices.ContainsFunc(servers, func(m *machine) bool {
+				return len(filter(component.Needs, func(need string) bool { return !slices.Contains(m.offers, need) })) == 0
+			}) {
+				return true
+			}
+		}
+		return false
+	}
+	if stray() {
+		w.fail("the first plan puts work on %s that others could do", phone.name)
+	}
+	for range 4 {
+		for _, m := range servers {
+			w.endure(time.Second, w.kill(m))
+		}
+	}
+	w.wait(timing.UnsteadyFor + time.Second)
+	if stray() {
+		w.fail("work stays on %s", phone.name)
+	}
+	w.calm()
+}
+
+// leadLeavesSlowDisk requires that the lead moves once, and does not come back.
+func (w *world) leadLeavesSlowDisk() {
+	slow := w.leader()
+	typical := slow.drive.typical
+	slow.drive.typical = pick(&w.timeline, 150*ms, 400*ms, 800*ms)
+	for _, m := range without(w.machines, slow) {
+		m.drive.typical = min(m.drive.typical, 2*ms)
+	}
+	w.await("the lead to move", 15*time.Second, func() bool { return w.leader() != slow })
+	w.deploy()
+	for range 40 {
+		if w.wait(time.Second); w.leader() == slow {
+			w.fail("the lead went back to %s", slow.name)
+		}
+	}
+	slow.drive.typical = typical
+}
+
+// allDisksSlow requires that the lead stays where no other would do better.
+func (w *world) allDisksSlow() {
+	term := w.newest.Plan.Term
+	var heals []heal
+	for _, m := range w.machines {
+		heals = append(heals, w.slowDisk(m))
+	}
+	if w.wait(30 * time.Second); w.newest.Plan.Term != term {
+		w.fail("the lead moved among disks that are alike")
+	}
+	all(heals...)()
+}
+
+// stateStall blocks the leader's state store but not its log, under enough load that applying must stop.
+func (w *world) stateStall() {
+	stalled := w.leader()
+	id, d := stalled.process.member.Self().Member, stalled.drive
+	d.stateStalled, w.batchBytes = true, 4*bulkBytes
+	w.await("the state store to clog", 5*settleLimit, func() bool {
+		w.flood()
+		w.checker.Excuse() // the floods, not the stall, are what holds values up
+		w.wait(500 * ms)
+		return stalled.process.member.Status().Disks[id] == msg.DiskClogged
+	})
+	saved := w.checker.Summary().Saved
+	w.await("another leader to save values", history.RecoveryLimit-timing.StallTime, func() bool {
+		return w.leader() != stalled && w.checker.Summary().Saved > saved
+	})
+	w.draining = true
+	w.review()
+	for d.stateStalled = false; len(d.blocked) > 0; d.blocked = d.blocked[1:] {
+		d.blocked[0]()
+	}
+	w.await("the backlog to drain", 5*settleLimit, func() bool { return w.checker.Outstanding() == 0 })
+	w.rest(0)
+}
