@@ -48,6 +48,10 @@ type (
 	Status = protocol.Status
 	// MemberStatus describes one member.
 	MemberStatus = protocol.MemberStatus
+	// Trouble is one thing about a Body that its owner should see.
+	Trouble = protocol.Trouble
+	// Dismissal lists the troubles that were dismissed.
+	Dismissal = protocol.Dismissal
 	// Progress says how far a copy of the state has come.
 	Progress = protocol.Progress
 	// Plan says where the components run, and why.

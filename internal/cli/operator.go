@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,7 +66,7 @@ func (k *cluster) showLink(ctx context.Context, p *page, status *protocol.Status
 
 func (a *app) health() *cobra.Command {
 	return &cobra.Command{
-		Use: "health", Short: "Check this host, and list its Bodies that lack a majority or have refused components", Args: takes(0, 0),
+		Use: "health", Short: "Check this host, and list its Bodies that are in trouble", Args: takes(0, 0),
 		Long: "Health exits 0 only if the host is running and healthy, and none of its Bodies is listed.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			survey, err := c.Survey(ctx)
@@ -104,22 +101,8 @@ func showSurvey(p *page, s *protocol.Survey) {
 	if len(s.Troubled) > 0 {
 		p.line("\nBODY\tPROGRAM\tTROUBLE")
 	}
-	for _, t := range s.Troubled {
-		row := func(format string, args ...any) {
-			p.line("%.12s\t%s\t%s", t.Body, cmp.Or(t.Program, "-"), fmt.Sprintf(format, args...))
-		}
-		if !t.Majority {
-			row("no majority: %s", strings.TrimPrefix(t.Reason, "no majority of holders is reachable: "))
-		}
-		if t.Advice != "" {
-			p.line("\t\t%s", t.Advice)
-		}
-		for _, reason := range slices.Sorted(maps.Keys(t.Refused)) {
-			row("%d refused: %s", t.Refused[reason], reason)
-		}
-		if t.Disk != "" {
-			row("this host's disk: %s", t.Disk)
-		}
+	for _, b := range s.Troubled {
+		p.troubles(b.Troubles, func(protocol.Trouble) []any { return []any{fmt.Sprintf("%.12s", b.Body), cmp.Or(b.Program, "-")} })
 	}
 }
 

@@ -25,9 +25,9 @@ import (
 
 func (a *app) settle() *cobra.Command {
 	return &cobra.Command{
-		Use: "settle COMPONENT NUMBER[-NUMBER] done|retry|drop", Short: "Decide values that an effect left in doubt", Args: takes(3, 3),
+		Use: "settle COMPONENT NUMBER[-NUMBER] done|retry|drop", Short: "Decide values that an effect left in doubt, or is stuck on", Args: takes(3, 3),
 		Long: "Say done if the action happened, retry to have it performed again, or drop to give it up.\n" +
-			"`bodyline losses` lists the values in doubt.",
+			"`bodyline losses` lists the values in doubt, and `bodyline status` those that are stuck.",
 		ValidArgsFunction: a.completeComponents(""),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			settlement, err := parseSettlement(args[0], args[1], ledger.Verdict(args[2]))

@@ -108,17 +108,11 @@ func showStatus(p *page, s *protocol.Status) {
 		}
 		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
 	}
-	p.reasons("REFUSED", s.Refused)
-	p.reasons("PAUSED", s.Paused)
-}
-
-// reasons adds a table of components and why they are as its title says, if there are any.
-func (p *page) reasons(title string, reasons map[string]string) {
-	if len(reasons) > 0 {
-		p.line("\n%s\tREASON", title)
-	}
-	for _, name := range slices.Sorted(maps.Keys(reasons)) {
-		p.line("%s\t%s", name, reasons[name])
+	// The lines above have the majority and the disk.
+	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t protocol.Trouble) bool { return t.Kind == protocol.NoMajority || t.Kind == protocol.BadDisk })
+	if len(rest) > 0 {
+		p.line("\nTROUBLE\tWHAT")
+		p.troubles(rest, func(t protocol.Trouble) []any { return []any{t.Kind} })
 	}
 }
 
@@ -146,37 +140,12 @@ func (a *app) history() *cobra.Command {
 	})
 }
 
-func (a *app) losses() *cobra.Command {
-	return report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *protocol.Losses) {
-		if len(losses.Losses)+len(losses.Doubts) == 0 {
-			p.line("Nothing is lost or in doubt.")
-		}
-		for _, l := range losses.Losses {
-			which := fmt.Sprintf("any readings from %d on", l.First)
-			if l.Exact {
-				which = fmt.Sprintf("readings %d to %d", l.First, l.Last)
-			}
-			p.line("lost\t%s\t%s\ttaken on %s before epoch %d, %s", l.Component, which, l.Host, l.Epoch, l.Time.Local().Format(time.DateTime))
-		}
-		for _, d := range losses.Doubts {
-			state := "in doubt"
-			if d.NotDone {
-				state = "not done"
-			}
-			p.line("%s\t%s\tvalue %d\tclaimed by %s in epoch %d: %.200s", state, d.Component, d.Seq, d.Host, d.Epoch, d.Value)
-		}
-		if len(losses.Doubts) > 0 {
-			p.line("Decide each with `bodyline settle COMPONENT NUMBER done|retry|drop`.")
-		}
-	})
-}
-
 func (a *app) traffic() *cobra.Command {
 	return report(a, "traffic", "Count what has passed through each component", (*client.Client).Traffic, func(p *page, traffic *protocol.Traffic) {
-		p.line("COMPONENT\tIN\tOUT\tWAITING\tUNACKNOWLEDGED\tSTATE\tTIMERS")
+		p.line("COMPONENT\tIN\tOUT\tFAILED\tWAITING\tUNACKNOWLEDGED\tSTATE\tTIMERS")
 		for _, name := range slices.Sorted(maps.Keys(traffic.Components)) {
 			f := traffic.Components[name]
-			p.line("%s\t%d\t%d\t%d\t%d\t%s\t%d", name, f.In, f.Out, f.Waiting, f.Unacknowledged, size(f.StateBytes), f.Timers)
+			p.line("%s\t%d\t%d\t%d\t%d\t%d\t%s\t%d", name, f.In, f.Out, f.Failed, f.Waiting, f.Unacknowledged, size(f.StateBytes), f.Timers)
 		}
 		p.line("State and backlog take %s.", size(traffic.StoredBytes))
 	})

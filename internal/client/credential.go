@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,12 +20,18 @@ func (c *Client) useToken() error {
 	if c.options.Addr == "" || c.options.Token == "" {
 		return errors.New("an address and a token go together: give both")
 	}
-	bearer, err := protocol.ParseBearer(c.options.Token)
-	if err != nil {
-		return err
+	c.home.addr = strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/")
+	if key, monitors := host.ParseMonitorToken(c.options.Token); monitors {
+		if c.options.Key = cmp.Or(c.options.Key, key); c.options.Key == "" {
+			return errors.New("this monitor token does not name its host; give --key, or make another with `bodyline metrics --new-token`")
+		}
+	} else {
+		bearer, err := protocol.ParseBearer(c.options.Token)
+		if err != nil {
+			return err
+		}
+		c.options.Token, c.home.key = bearer.Token(), bearer.Issuer
 	}
-	c.options.Token = bearer.Token()
-	c.home = target{addr: strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/"), key: bearer.Issuer}
 	if _, _, err := net.SplitHostPort(c.home.addr); err != nil {
 		return fmt.Errorf("the host's address must be host:port: %w", err)
 	}

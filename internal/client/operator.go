@@ -13,6 +13,11 @@ func (c *Client) PageLink(ctx context.Context, role protocol.Role) (*protocol.Pa
 	return fetch[protocol.PageLink](ctx, c, http.MethodPost, "/v1/page/link", protocol.LinkRequest{Role: role})
 }
 
+// Dismiss clears the failed values and losses of one component or, if that is empty, all of them.
+func (c *Client) Dismiss(ctx context.Context, component string) (*protocol.Dismissal, error) {
+	return fetch[protocol.Dismissal](ctx, c, http.MethodPost, "/v1/dismiss", protocol.Dismiss{Component: component})
+}
+
 // Survey reports on the running host in Options.Dir, and lists its Bodies that are in trouble.
 func (c *Client) Survey(ctx context.Context) (*protocol.Survey, error) {
 	survey := new(protocol.Survey)

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
+
+const monitorPrefix = "blm1_"
 
 // monitor is what a host keeps of the token that reads its metrics.
 type monitor struct {
@@ -18,8 +21,18 @@ func monitorPath(dir string) string { return filepath.Join(dir, identityFolder, 
 
 // NewMonitorToken replaces the token that reads the metrics of the host in dir.
 func NewMonitorToken(dir string) (string, error) {
-	token := "blm1_" + rand.Text()
+	identity, err := Inspect(dir)
+	if err != nil {
+		return "", err
+	}
+	token := monitorPrefix + rand.Text() + "." + identity.Key.String()
 	return token, writeJSON(monitorPath(dir), monitor{ident.Sum([]byte(token))})
+}
+
+// ParseMonitorToken reports whether token has the form of one, and gives the key of its host if it names that.
+func ParseMonitorToken(token string) (key string, ok bool) {
+	_, key, _ = strings.Cut(token, ".")
+	return key, strings.HasPrefix(token, monitorPrefix)
 }
 
 // RevokeMonitorToken leaves the metrics to the host's own key.

@@ -34,14 +34,14 @@ type Survey struct {
 	Components int    `json:"components"`
 	Epochs     uint64 `json:"epochs"`
 
-	Troubled []Trouble `json:"troubled"`
+	Troubled []TroubledBody `json:"troubled"`
 }
 
-// Trouble describes a Body that lacks a majority, has refused components, or distrusts this
-// host's disk.
-type Trouble struct {
-	Body    string `json:"body"`
-	Program string `json:"program,omitempty"`
+// TroubledBody is one that needs attention.
+type TroubledBody struct {
+	Body     string    `json:"body"`
+	Program  string    `json:"program,omitempty"`
+	Troubles []Trouble `json:"troubles"`
 	// Without a Majority, Reason says why and Advice what to do.
 	Majority bool   `json:"majority"`
 	Reason   string `json:"reason,omitempty"`

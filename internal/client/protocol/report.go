@@ -28,6 +28,8 @@ type Status struct {
 	Refused   map[string]string `json:"refused"`
 	// Paused gives the reason for each clock or loop that waits for the Body to have room.
 	Paused map[string]string `json:"paused,omitempty"`
+	// Troubles lists all that needs the owner's attention.
+	Troubles []Trouble `json:"troubles"`
 	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
 	Survives int    `json:"survives"`
 	Advice   string `json:"advice,omitempty"`
@@ -103,6 +105,8 @@ type Losses struct {
 	// Cleared holds the reports whose host has since said that no reading was lost.
 	Cleared []Loss  `json:"cleared,omitempty"`
 	Doubts  []Doubt `json:"doubts"`
+	// DroppedFailures counts the failed values that the error stream let go unread.
+	DroppedFailures uint64 `json:"dropped_failures,omitempty"`
 }
 
 // Loss says that a source's readings from First on are lost: up to Last, if its host has said so.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -89,6 +90,8 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "deploy", "program " + c.Deploy.Hash.Short()
 	case c.Lost != nil:
 		return "loss", fmt.Sprintf("a source's last reading was number %d", c.Lost.Last)
+	case c.Dismiss != nil:
+		return "dismiss", "failed values and losses of " + cmp.Or(c.Dismiss.Component, "every component")
 	case c.Settle != nil:
 		return "settle", fmt.Sprintf("%s %d to %d: %s", c.Settle.Component, c.Settle.First, c.Settle.Last, c.Settle.Verdict)
 	}
@@ -103,8 +106,11 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 	}
 	report := &protocol.Losses{Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
 	for _, l := range answer.Losses {
+		if l.Dismissed {
+			continue
+		}
 		list := &report.Losses
-		if l.Exact && l.Last < l.First {
+		if l.Exact && !l.Certain() {
 			list = &report.Cleared
 		}
 		*list = append(*list, protocol.Loss{

@@ -98,6 +98,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/tokens", protocol.Owner, issueToken)
 	s.Handle("POST /v1/tokens/revoke", protocol.Owner, revokeToken)
 	s.Handle("POST /v1/settle", protocol.Owner, settle)
+	s.Handle("POST /v1/dismiss", protocol.Owner, dismiss)
 	s.Handle("POST /v1/settings", protocol.Owner, set)
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)

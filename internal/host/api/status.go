@@ -61,6 +61,7 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 		}
 	}
 	report.Survives, report.Advice = margin(s)
+	report.Troubles = troubles(s, program)
 	report.Settled = settled(s) && (planned || view.Program.IsZero())
 	return report
 }

@@ -56,7 +56,7 @@ func survey(h *host.Host) *protocol.Survey {
 	asking.Wait()
 
 	health := h.Health()
-	report := &protocol.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []protocol.Trouble{}}
+	report := &protocol.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []protocol.TroubledBody{}}
 	for i, status := range statuses {
 		if !status.Removed {
 			tally(report, status, bodies[i].Program())
@@ -68,7 +68,7 @@ func survey(h *host.Host) *protocol.Survey {
 
 func tally(report *protocol.Survey, s body.Status, program *body.Program) {
 	plan := &s.View.Plan
-	survives, advice := margin(s)
+	survives, _ := margin(s)
 	report.Bodies++
 	report.Epochs += plan.Epoch
 	if s.Majority && s.Leader == s.Self.Member {
@@ -89,15 +89,16 @@ func tally(report *protocol.Survey, s body.Status, program *body.Program) {
 	if strings.HasSuffix(s.Disk, "stalled") {
 		report.Storage = cmp.Or(report.Storage, "the disk has stalled")
 	}
-	if s.Majority && len(plan.Refusals) == 0 && s.Disk == "" {
+	list := troubles(s, program)
+	if len(list) == 0 {
 		return
 	}
-	trouble := protocol.Trouble{Body: s.View.Body.String(), Majority: s.Majority, Reason: s.Reason, Disk: s.Disk, Refused: map[string]int{}}
+	trouble := protocol.TroubledBody{Body: s.View.Body.String(), Troubles: list, Majority: s.Majority, Reason: s.Reason, Disk: s.Disk, Refused: map[string]int{}}
 	if program != nil {
 		trouble.Program = program.Name
 	}
-	if !s.Majority && len(s.Up) > 0 && !s.Vouchable {
-		trouble.Advice = advice
+	if !s.Majority {
+		trouble.Advice = list[0].Advice
 	}
 	for _, refusal := range plan.Refusals {
 		trouble.Refused[refusal.Reason] += len(refusal.Components)
@@ -109,13 +110,15 @@ func memberStatus(ctx context.Context, b *host.Body) (body.Status, error) {
 	return onLoop(ctx, b, func(m *body.Member, done func(body.Status, *body.Error)) { done(m.Status(), nil) })
 }
 
-// Outline is Status without all that depends on the program, so its cost does not grow with it.
+// Outline is Status without a line for each component, so its cost does not grow with it.
 func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	status, err := memberStatus(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	return describe(status, nil), nil
+	outline := describe(status, nil)
+	outline.Troubles = troubles(status, b.Program())
+	return outline, nil
 }
 
 // HandleMonitor adds a route that only reads about the host, for its own key or its monitor token.

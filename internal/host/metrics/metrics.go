@@ -1,14 +1,16 @@
 // Package metrics serves a host's Prometheus metrics.
 //
-// No series names a Body, a peer or a component, so a host has the same series whatever it runs.
-// They say that something is wrong, and the host's survey says where.
+// Only a Body that is in trouble has series of its own, so a healthy host has the same few
+// whatever it runs.
 package metrics
 
 import (
 	"io"
 	"runtime"
 
-	exposition "github.com/VictoriaMetrics/metrics"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/common/expfmt"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -18,49 +20,65 @@ import (
 
 // Mount adds GET /metrics to a host's API.
 func Mount(server *api.Server, h *host.Host) {
-	exposition.ExposeMetadata(true)
 	server.HandleMonitor("GET /metrics", func(r *api.Request) (any, error) {
-		r.Writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		write(r.Writer, server.Survey(), h.StoreStats())
-		return nil, nil
+		r.Writer.Header().Set("Content-Type", string(expfmt.FmtText))
+		return nil, write(r.Writer, server.Survey(), h.StoreStats())
 	})
 }
 
-// write registers nothing, so a host keeps nothing between scrapes. docs/operations.md explains each series.
-func write(w io.Writer, survey *protocol.Survey, disk store.Stats) {
-	gauge := func(name string, value int) { exposition.WriteGaugeUint64(w, name, uint64(value)) }
-	var stranded, refusing, refused, distrusting int
-	for _, trouble := range survey.Troubled {
-		stranded += oneIf(!trouble.Majority)
-		refusing += oneIf(len(trouble.Refused) > 0)
-		distrusting += oneIf(trouble.Disk != "")
-		for _, count := range trouble.Refused {
-			refused += count
+// write has a registry of its own, so a host keeps nothing between scrapes.
+func write(w io.Writer, survey *protocol.Survey, disk store.Stats) error {
+	registry := prometheus.NewRegistry()
+	gauge := func(name string, value int64, help string) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value) }))
+	}
+	counter := func(name string, value uint64, help string) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value) }))
+	}
+	troubles := prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "bodyline_trouble",
+		Help: "Values, readings or components that need attention, by Body and kind of trouble. Absent while there is none.",
+	}, []string{"body", "program", "kind"})
+	registry.MustRegister(troubles, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	bodiesWith, counts := map[protocol.TroubleKind]int64{}, map[protocol.TroubleKind]int64{}
+	for _, b := range survey.Troubled {
+		seen := map[protocol.TroubleKind]bool{}
+		for _, t := range b.Troubles {
+			troubles.WithLabelValues(b.Body, b.Program, string(t.Kind)).Add(float64(t.Count))
+			counts[t.Kind] += int64(t.Count)
+			bodiesWith[t.Kind] += oneIf(!seen[t.Kind])
+			seen[t.Kind] = true
 		}
 	}
-	gauge("bodyline_healthy", oneIf(survey.Healthy))
-	gauge("bodyline_bodies", survey.Bodies)
-	gauge("bodyline_bodies_leading", survey.Leading)
-	gauge("bodyline_bodies_without_majority", stranded)
-	gauge("bodyline_bodies_with_refusals", refusing)
-	gauge("bodyline_bodies_fragile", survey.Fragile)
-	gauge("bodyline_bodies_without_disk", distrusting)
-	gauge("bodyline_bodies_copying", survey.Copying)
-	gauge("bodyline_bodies_stuck", survey.Stuck)
-	gauge("bodyline_components_placed", survey.Components)
-	gauge("bodyline_components_refused", refused)
-	gauge("bodyline_peers", survey.Peers)
-	gauge("bodyline_peers_up", survey.PeersUp)
-	gauge("go_goroutines", runtime.NumGoroutine())
-	exposition.WriteGaugeUint64(w, "bodyline_epochs", survey.Epochs)
-	exposition.WriteGaugeUint64(w, "bodyline_store_bytes", uint64(disk.Size))
-	exposition.WriteCounterUint64(w, "bodyline_store_syncs_total", disk.Syncs)
-	exposition.WriteCounterUint64(w, "bodyline_store_written_bytes_total", disk.BytesWritten)
-	exposition.WriteProcMetrics(w)
-	exposition.WriteFDMetrics(w)
+	gauge("bodyline_healthy", oneIf(survey.Healthy), "1 if the host's store works and none of its loops is stuck.")
+	gauge("bodyline_bodies", int64(survey.Bodies), "Bodies that the host belongs to.")
+	gauge("bodyline_bodies_troubled", int64(len(survey.Troubled)), "Bodies that need attention. bodyline_trouble says which, and why.")
+	gauge("bodyline_bodies_leading", int64(survey.Leading), "Bodies that the host leads.")
+	gauge("bodyline_bodies_without_majority", bodiesWith[protocol.NoMajority], "Bodies in which the host cannot get work saved.")
+	gauge("bodyline_bodies_with_refusals", bodiesWith[protocol.NotRunning], "Bodies with components that no live member can run.")
+	gauge("bodyline_bodies_fragile", int64(survey.Fragile), "Bodies with a majority that survive no further loss.")
+	gauge("bodyline_bodies_without_disk", bodiesWith[protocol.BadDisk], "Bodies for which the host's copy of the log is out of use.")
+	gauge("bodyline_bodies_copying", int64(survey.Copying), "Bodies whose state the host is fetching.")
+	gauge("bodyline_bodies_stuck", int64(survey.Stuck), "Bodies on a loop that has stopped turning.")
+	gauge("bodyline_components_placed", int64(survey.Components), "Components placed on the host.")
+	gauge("bodyline_components_refused", counts[protocol.NotRunning], "Components that no live member can run.")
+	gauge("bodyline_peers", int64(survey.Peers), "Hosts that share a Body with this one.")
+	gauge("bodyline_peers_up", int64(survey.PeersUp), "Peers that are connected.")
+	gauge("bodyline_epochs", int64(survey.Epochs), "The sum of the Bodies' epochs. It rises by one for each plan.")
+	gauge("bodyline_store_bytes", disk.Size, "The size of the host's store on disk.")
+	gauge("go_goroutines", int64(runtime.NumGoroutine()), "Goroutines that exist.")
+	counter("bodyline_store_syncs_total", disk.Syncs, "Syncs of the store's log.")
+	counter("bodyline_store_written_bytes_total", disk.BytesWritten, "Bytes that the store has written.")
+
+	families, err := registry.Gather()
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(w, family) // The scraper may have gone.
+	}
+	return err
 }
 
-func oneIf(condition bool) int {
+func oneIf(condition bool) int64 {
 	if condition {
 		return 1
 	}

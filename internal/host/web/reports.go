@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
 
-// reports holds the newest of the chain's records, the losses and the doubts.
+// reports holds the newest of the chain's records, the possible losses and the doubts.
 type reports struct {
 	Events []event         `json:"events"`
 	Losses []protocol.Loss `json:"losses"`
@@ -44,6 +44,8 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 		return
 	}
 	r.lossesStale = time.Now().Add(lossesLife)
+	// The certain ones are among the troubles.
+	losses.Losses = slices.DeleteFunc(losses.Losses, func(l protocol.Loss) bool { return l.Exact })
 	r.AllLosses, r.AllDoubts = len(losses.Losses), len(losses.Doubts)
 	r.Losses, r.Doubts = slices.Clone(losses.Losses[max(0, r.AllLosses-listed):]), nil
 	slices.Reverse(r.Losses)

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
@@ -84,6 +85,7 @@ type pulse struct {
 // counts has a number for each component.
 type counts struct {
 	Handled        []uint64 `json:"handled"`
+	Failed         []uint64 `json:"failed"`
 	Waiting        []uint64 `json:"waiting"`
 	Unacknowledged []uint64 `json:"unacknowledged"`
 	StoredBytes    int64    `json:"stored_bytes"`
@@ -165,11 +167,18 @@ func (s *scene) arrange(view *ledger.View, program *body.Program) (err error) {
 
 func count(program *body.Program, traffic *protocol.Traffic) *counts {
 	n := len(program.Components)
-	c := &counts{Handled: make([]uint64, n), Waiting: make([]uint64, n), Unacknowledged: make([]uint64, n), StoredBytes: traffic.StoredBytes}
+	c := &counts{Handled: make([]uint64, n), Failed: make([]uint64, n), Waiting: make([]uint64, n), Unacknowledged: make([]uint64, n), StoredBytes: traffic.StoredBytes}
 	for i := range n {
 		flow := traffic.Components[program.Components[i].Name]
 		// A clock consumes nothing, and a filter may emit nothing.
-		c.Handled[i], c.Waiting[i], c.Unacknowledged[i] = max(flow.In, flow.Out), flow.Waiting, flow.Unacknowledged
+		taken := max(flow.In, flow.Out)
+		if program.Components[i].Edge == shape.Effect {
+			// What is in an effect's outbox has yet to be done.
+			taken -= min(taken, flow.Unacknowledged)
+			flow.Waiting, flow.Unacknowledged = flow.Waiting+flow.Unacknowledged, 0
+		}
+		c.Handled[i], c.Failed[i] = taken-min(taken, flow.Failed), flow.Failed
+		c.Waiting[i], c.Unacknowledged[i] = flow.Waiting, flow.Unacknowledged
 	}
 	return c
 }

@@ -46,7 +46,9 @@ export const compact = (n) => compactFormat.format(n);
 export const counted = (n, one, many = one + "s") => `${n.toLocaleString("en")} ${n === 1 ? one : many}`;
 
 export function perSecond(rate) {
-  return rate >= 0.95 ? `${compact(rate < 10 ? rate : Math.round(rate))}/s` : `${Math.max(1, Math.round(rate * 60))}/min`;
+  const [seconds, unit] = [[1, "s"], [60, "min"], [3600, "h"]].find(([seconds]) => rate * seconds >= 0.95) ?? [86400, "day"];
+  const n = rate * seconds;
+  return `${compact(n < 10 ? n : Math.round(n))}/${unit}`;
 }
 
 export function bytes(n) {

@@ -2,30 +2,36 @@
 // wires short however large the program, and on a phone a row's hosts stack instead.
 
 import { button, byId, bytes, compact, counted, el, perSecond, redraw, setText, tint } from "./dom.js";
+import { Rates } from "./rates.js";
 
 const pageSize = 400;
-// Rates are averaged over about this many milliseconds.
-const rateWindow = 6000;
 // A row with more wires than this shows them faintly, until a component is picked.
 const tangle = 40;
 
 const graph = byId("graph");
 let layout = null;
-let members = [];
+let status = null;
 let limit = pageSize;
 let picked = null;
 // chips has the elements that are on show, by component number.
 let chips = new Map();
 let rows = [];
-let samples = [];
+let latest = null;
+let rates = new Rates();
 
-export function showGraph(current, currentMembers) {
+export function showGraph(current, currentStatus) {
   if (current.version !== layout?.version) {
-    if (program(current.version) !== program(layout?.version)) [samples, picked] = [[], null];
+    if (program(current.version) !== program(layout?.version)) [latest, rates, picked] = [null, new Rates(), null];
     layout = { ...current, flows: flows(current.components) };
   }
-  members = currentMembers;
+  status = currentStatus;
   draw();
+}
+
+// halted says why a host is not running what the last plan gave it, if it is not.
+function halted(host) {
+  if (!status.members.some((member) => member.name === host && member.up)) return "away";
+  return status.majority ? "" : "stopped";
 }
 
 const program = (version) => version?.split("-")[1];
@@ -79,7 +85,7 @@ function columns(shown) {
 
 function draw() {
   const query = byId("search").value.trim().toLowerCase();
-  redraw(graph, [layout.version, query, limit, members.map((member) => member.name)], () => {
+  redraw(graph, [layout.version, query, limit, status.members.map(({ name }) => [name, halted(name)])], () => {
     const matches = (c) => ["name", "kind", "host"].some((key) => layout.components[c][key]?.toLowerCase().includes(query));
     const { shown, left } = select(matches);
     const hosts = columns(shown);
@@ -97,8 +103,10 @@ function draw() {
 }
 
 function lane(host, ...content) {
-  const element = el(host ? "div.lane" : "div.lane.refused", el("h3", el("span.dot"), el("bdi", host || "Not running")), content);
-  return tint(element, members, host);
+  const why = host && halted(host);
+  const element = el(host ? "div.lane" : "div.lane.refused", el("h3", el("span.dot"), el("bdi", host || "Not running"), why && ` (${why})`), content);
+  element.classList.toggle("stopped", Boolean(why));
+  return tint(element, status.members, host);
 }
 
 function row(flow, hosts) {
@@ -166,30 +174,29 @@ function curve(a, b, origin, blocked) {
 }
 
 export function showTraffic({ layout: version, time, counts }) {
-  if (!counts || program(version) !== program(layout.version)) samples = [];
-  else if (time !== samples.at(-1)?.time) samples.push({ time, ...counts });
-  while (samples.length > 2 && (time - samples[1].time >= rateWindow || samples[0].time > time)) samples.shift();
-  const latest = samples.at(-1);
+  if (!counts || program(version) !== program(layout.version)) [latest, rates] = [null, new Rates()];
+  else if (time !== latest?.time) {
+    latest = { time, ...counts };
+    rates.add(time, counts.handled);
+  }
   const waiting = latest?.waiting.reduce((sum, n) => sum + n, 0);
   const facts = [counted(layout.components.length, "component"), latest && `${compact(waiting)} waiting`, latest && `${bytes(latest.stored_bytes)} stored`];
   setText(byId("graph-summary"), facts.filter(Boolean).join(" · "));
   paint();
 }
 
-function rateOf(c) {
-  const [first, last] = [samples[0], samples.at(-1)];
-  return first === last ? 0 : Math.max(0, ((last.handled[c] - first.handled[c]) * 1000) / (last.time - first.time));
-}
+const rateOf = (c) => (status.majority ? rates.of(c) : 0);
 
 const readers = (source) => layout.components.flatMap((component, c) => (component.from?.includes(source) ? [c] : []));
 
 function paint() {
-  const latest = samples.at(-1);
+  const troubled = new Set(status?.troubles.map((t) => t.component));
   const near = new Set(picked === null ? [] : [...(layout.components[picked].from ?? []), ...readers(picked)]);
   chips.forEach((chip, c) => {
     const rate = rateOf(c);
     setText(chip.rate, rate ? perSecond(rate) : "");
     setText(chip.backlog, latest?.waiting[c] ? `${compact(latest.waiting[c])} waiting` : "");
+    chip.element.classList.toggle("troubled", troubled.has(layout.components[c].name));
     chip.element.classList.toggle("picked", c === picked);
     chip.element.classList.toggle("near", near.has(c));
     for (const { path, to } of chip.wires) {
@@ -197,7 +204,7 @@ function paint() {
       path.classList.toggle("picked", c === picked || to === picked);
     }
   });
-  describe(latest);
+  describe();
 }
 
 function pick(c) {
@@ -205,7 +212,7 @@ function pick(c) {
   paint();
 }
 
-function describe(latest) {
+function describe() {
   const detail = byId("detail");
   detail.hidden = picked === null;
   if (picked === null) return;
@@ -214,12 +221,13 @@ function describe(latest) {
   const names = (list) => list.slice(0, 12).map((c) => layout.components[c].name).join(", ") + (list.length > 12 ? ", …" : "");
   const facts = [
     ["Kind", kind],
-    ["Runs on", host],
+    [host && halted(host) ? "Last ran on" : "Runs on", host],
     ["Refused", layout.refusals?.find((refusal) => refusal.components.includes(picked))?.reason],
     ["Needs", needs.join(", ")],
     ["Reads", names(from)],
     ["Read by", names(readers(picked))],
     ["Handled", number(latest?.handled[picked])],
+    ["Failed", number(latest?.failed[picked] || undefined)],
     ["Rate", rateOf(picked) ? perSecond(rateOf(picked)) : "quiet"],
     ["Waiting", number(latest?.waiting[picked])],
     ["Kept for a reader", number(latest?.unacknowledged[picked] || undefined)],

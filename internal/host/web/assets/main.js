@@ -26,10 +26,10 @@ async function poll() {
   byId("main").classList.remove("stale");
   showVerdict(layout, pulse);
   showMembers(layout, pulse.status);
-  showAttention(layout, pulse);
+  showAttention(pulse);
   showDisplays(pulse.displays);
   showInputs(layout, !watching);
-  showGraph(layout, pulse.status.members);
+  showGraph(layout, pulse.status);
   showTraffic(pulse);
   showTimeline(pulse.events ?? []);
 }

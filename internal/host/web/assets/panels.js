@@ -16,34 +16,51 @@ function announce(mood, headline, detail, facts = null, extras = () => []) {
   ]);
 }
 
-export function showVerdict(layout, { status, all_doubts: doubts }) {
-  const refused = (layout.refusals ?? []).reduce((sum, refusal) => sum + refusal.components.length, 0);
+// headlines has one for each kind of trouble, the gravest first.
+const headlines = {
+  full: () => "The Body is full, and refuses new values",
+  stuck: (n) => `${counted(n, "effect is", "effects are")} stuck`,
+  refused: (n) => `${counted(n, "component is", "components are")} not running`,
+  overloaded: () => "The Body is overloaded, and refuses some new values",
+  paused: (n) => `${counted(n, "component is", "components are")} paused`,
+  doubt: (n) => `${counted(n, "action is", "actions are")} in doubt`,
+  lost: (n) => `${counted(n, "reading was", "readings were")} lost`,
+  failed: (n) => `${counted(n, "value has", "values have")} failed`,
+  disk: () => "This host's disk is not in use",
+};
+
+function headline(troubles) {
+  const kind = Object.keys(headlines).find((kind) => troubles.some((t) => t.kind === kind));
+  return kind ? headlines[kind](troubles.reduce((sum, t) => sum + (t.kind === kind ? t.count : 0), 0)) : "Something needs attention";
+}
+
+export function showVerdict(layout, { status }) {
   const away = status.members.filter((member) => !member.up).map((member) => member.name);
   const margin = status.survives
     ? `Any ${status.survives} of the ${status.holders.length} holders can be lost, and nothing saved goes with ${status.survives === 1 ? "it" : "them"}.`
     : `The Body survives no loss. ${sentence(status.advice)}`;
   if (!status.majority) announce("bad", "No majority, so new work is refused", `${sentence(status.reason)} ${sentence(status.advice)}`);
-  else if (refused) announce("warn", `${counted(refused, "component is", "components are")} not running`, margin);
-  else if (doubts) announce("warn", `${counted(doubts, "action is", "actions are")} in doubt`, margin);
+  else if (status.troubles.length) announce(status.troubles.some((t) => ["full", "stuck"].includes(t.kind)) ? "bad" : "warn", headline(status.troubles), margin);
   else if (away.length) announce(status.survives ? "good" : "warn", `Carrying on without ${away.join(", ")}`, margin);
   else if (!layout.components.length) announce("good", "Ready for a program", `Give it one with \`bodyline deploy\`. ${margin}`);
   else announce(status.survives ? "good" : "warn", "Everything is running", margin);
 }
 
+// showSilence offers the members that were up when last heard of. The policy lets the page ask no other host.
 export function showSilence(status, heard) {
   if (!status) return announce("bad", "This host is not answering", "Still trying.");
-  const others = status.members.filter((member) => member.name !== status.host && member.addrs.length);
-  const detail = `This is what it knew at ${when(heard)}. The Body may well be carrying on without it.`;
-  announce("bad", `${status.host} is not answering`, detail, others, () =>
+  const others = status.members.filter((member) => member.name !== status.host && member.up && member.addrs.length);
+  const hope = others.length ? "The Body may well be carrying on without it." : "No other member that can be dialled was in reach then.";
+  announce("bad", `${status.host} is not answering`, `This is what it knew at ${when(heard)}. ${hope}`, others, () =>
     el("p.actions", others.map((member) => button(`Continue on ${member.name}`, () => continueAt(member.addrs[0])))),
   );
 }
 
-export function showMembers(layout, { members, leader }) {
-  redraw(byId("members"), [layout.version, members, leader], () =>
+export function showMembers(layout, { members, leader, majority }) {
+  redraw(byId("members"), [layout.version, members, leader, majority], () =>
     members.map((member) => {
       const runs = layout.components.filter((component) => component.host === member.name).length;
-      const state = member.up ? (runs ? `runs ${counted(runs, "component")}` : "ready") : "away";
+      const state = !member.up ? "away" : !majority ? "waiting for a majority" : runs ? `runs ${counted(runs, "component")}` : "ready";
       const badges = [member.name === leader && "leader", member.role !== "member" && member.role, member.retiring && "retiring"];
       const card = el(
         member.up ? "article.card.member" : "article.card.member.away",
@@ -57,39 +74,33 @@ export function showMembers(layout, { members, leader }) {
   );
 }
 
-function some(names, most = 8) {
-  return names.slice(0, most).join(", ") + (names.length > most ? ` and ${names.length - most} more` : "");
-}
-
-export function showAttention(layout, { status, losses, doubts, all_losses: allLosses, all_doubts: allDoubts }) {
+export function showAttention({ status, losses, doubts, all_losses: allLosses, all_doubts: allDoubts }) {
   const note = (label, ...text) => el("li", el("span.badge", label), el("p", ...text));
-  const rest = (label, listed, all) => all > (listed?.length ?? 0) && note(label, `and ${all - listed.length} more; see `, el("code", "bodyline losses"));
-  redraw(byId("attention"), [layout.version, status.disk, status.copy, losses, doubts, allLosses, allDoubts], () => {
-    const urgent = [
-      status.disk && note("disk", `${status.host}: ${status.disk}`),
+  const folded = (summary, notes, all) =>
+    el("details.card", el("summary", summary), el("ul.notes", notes, all > notes.length && note("more", `and ${all - notes.length} more; see `, el("code", "bodyline losses --all"))));
+  // The banner has the majority.
+  const troubles = status.troubles.filter((t) => t.kind !== "no-majority");
+  redraw(byId("troubles"), [troubles, status.copy], () =>
+    [
+      ...troubles.map((t) => note(t.kind, el("bdi", t.summary), el("span.quiet", withCommands(sentence(t.advice))))),
       status.copy && note("copying", `${status.host} has about ${Math.min(99, Math.floor((100 * status.copy.bytes) / status.copy.total))}% of the Body's state.`),
-      ...(layout.refusals ?? []).map(({ reason, components }) =>
-        note("refused", el("b", sentence(reason)), " ", some(components.map((c) => layout.components[c].name))),
+    ],
+  );
+  redraw(byId("records"), [losses, doubts, allLosses, allDoubts], () => {
+    const doubtful = (doubts ?? []).map((d) =>
+      note(
+        d.not_done ? "not done" : "in doubt",
+        el("b", d.component),
+        ` on ${d.host} ${d.not_done ? "never" : "may or may not have"} acted on value ${d.seq}. Decide with `,
+        el("code", `bodyline settle ${d.component} ${d.seq} done`),
+        ", retry or drop.",
+        el("bdi.quiet", d.text),
       ),
-      ...(doubts ?? []).map((d) =>
-        note(
-          d.not_done ? "not done" : "in doubt",
-          el("b", d.component),
-          ` on ${d.host} ${d.not_done ? "never" : "may or may not have"} acted on value ${d.seq}. Decide with `,
-          el("code", `bodyline settle ${d.component} ${d.seq} done`),
-          ", retry or drop.",
-          el("bdi.quiet", d.text),
-        ),
-      ),
-      rest("in doubt", doubts, allDoubts),
-    ].filter(Boolean);
-    const lost = (losses ?? []).map((l) =>
-      note("lost", el("b", l.component), `: ${l.exact ? `readings ${l.first} to ${l.last}` : `any readings from ${l.first} on`}, taken on ${l.host} before ${when(l.time)}`),
     );
-    const summary = el("summary", `${counted(allLosses, "report")} of readings that may be lost`);
+    const possible = (losses ?? []).map((l) => note("possible", el("b", l.component), `: any readings from ${l.first} on, taken on ${l.host} before ${when(l.time)}`));
     return [
-      urgent.length && el("ul.card.notes", urgent),
-      lost.length && el("details.card", summary, el("ul.notes", lost, rest("lost", losses, allLosses))),
+      doubtful.length && folded(`The ${counted(allDoubts, "value")} in doubt`, doubtful, allDoubts),
+      possible.length && folded(`${counted(allLosses, "stop")} of a source, with no reading known to be lost`, possible, allLosses),
     ];
   });
 }

@@ -69,9 +69,23 @@ async function send() {
 
 const outcomes = { saved: "Saved", refused: "Refused", lost: "Lost", unknown: "It may or may not have been saved" };
 
+// The host often answers between the halves of a double click, so disabling the button is not
+// enough. The same value again within this many milliseconds is taken for a bounce.
+const bounce = 500;
+let last = { what: null, at: 0 };
+
+function bounced(at) {
+  const [before, what] = [last, JSON.stringify([input.value, read()])];
+  last = { what, at };
+  return what === before.what && at - before.at < bounce;
+}
+
 input.onchange = showForm;
+// The system may allow a double click longer than that.
+byId("submit").onclick = (event) => event.detail < 2;
 byId("send").onsubmit = async (event) => {
   event.preventDefault();
+  if (bounced(event.timeStamp)) return;
   const [submit, report] = [byId("submit"), byId("outcome")];
   submit.disabled = true;
   report.className = "";

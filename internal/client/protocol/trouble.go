@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// TroubleKind says what sort of attention a Trouble needs.
+type TroubleKind = ledger.TroubleKind
+
+// The kinds that each member works out for itself. The ledger names the others.
+const (
+	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
+	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
+	NotRunning TroubleKind = "refused"     // no live member can run some components
+)
+
+// Trouble is one thing about a Body that its owner should see. Status, health, the metrics and
+// the page all show the same list of them.
+type Trouble struct {
+	Kind TroubleKind `json:"kind"`
+	// Component is empty if the Trouble is not of just one.
+	Component string `json:"component,omitempty"`
+	// Count is how many values, readings or components it concerns.
+	Count uint64 `json:"count"`
+	// Seq is the value that is stuck, or the first in doubt.
+	Seq   uint64    `json:"seq,omitempty"`
+	Since time.Time `json:"since,omitzero"`
+	// Summary says what is wrong, in one line, and Advice what to do about it.
+	Summary string `json:"summary"`
+	Advice  string `json:"advice,omitempty"`
+}
+
+// Dismiss names the component whose failed values and losses the owner has seen, or none for all.
+type Dismiss = ledger.Dismiss
+
+// Dismissal lists what a Dismiss cleared.
+type Dismissal struct {
+	Dismissed []Trouble `json:"dismissed"`
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+const (
+	// listedRefusals bounds the reasons that are listed, and namedRefused the components named for each.
+	listedRefusals = 32
+	namedRefused   = 8
+)
+
+// troubles lists all that a Body's owner should see, the gravest first. program may be nil.
+func troubles(s body.Status, program *body.Program) []protocol.Trouble {
+	list := []protocol.Trouble{}
+	if !s.Majority {
+		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
+		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}
+		if len(s.Up) > 0 && !s.Vouchable {
+			_, lack.Advice = margin(s)
+		}
+		list = append(list, lack)
+	}
+	if s.Disk != "" {
+		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
+	}
+	return slices.Concat(list, notRunning(&s.View.Plan, program), explainAll(leadersTroubles(s)))
+}
+
+func leadersTroubles(s body.Status) (list []ledger.Trouble) {
+	for name, reason := range s.Paused {
+		list = append(list, ledger.Trouble{Kind: ledger.Paused, Component: name, Count: 1, Cause: reason})
+	}
+	return list
+}
+
+func notRunning(plan *ledger.Plan, program *body.Program) (list []protocol.Trouble) {
+	for _, refusal := range plan.Refusals {
+		count := len(refusal.Components)
+		if len(list) > listedRefusals {
+			rest := &list[listedRefusals]
+			rest.Component, rest.Count = "", rest.Count+uint64(count)
+			rest.Summary = fmt.Sprintf("%d refused for other reasons; `bodyline plan` has them", rest.Count)
+			continue
+		}
+		t := protocol.Trouble{Kind: protocol.NotRunning, Count: uint64(count), Summary: fmt.Sprintf("%d refused: %s", count, oneLine(refusal.Reason))}
+		if program != nil && program.Hash == plan.Program {
+			var names []string
+			for _, c := range refusal.Components[:min(count, namedRefused)] {
+				names = append(names, program.Components[c].Name)
+			}
+			if count > namedRefused {
+				names = append(names, "…")
+			}
+			if t.Summary += " (" + strings.Join(names, ", ") + ")"; count == 1 {
+				t.Component = names[0]
+			}
+		}
+		list = append(list, t)
+	}
+	return list
+}
+
+func explainAll(found []ledger.Trouble) []protocol.Trouble {
+	list := make([]protocol.Trouble, len(found))
+	for i, t := range found {
+		list[i] = protocol.Trouble{Kind: t.Kind, Component: t.Component, Count: t.Count, Seq: t.Seq}
+		if t.Since != 0 {
+			list[i].Since = time.Unix(0, t.Since).UTC()
+		}
+		list[i].Summary, list[i].Advice = inWords(t)
+	}
+	return list
+}
+
+func inWords(t ledger.Trouble) (summary, advice string) {
+	who, cause := cmp.Or(t.Component, "other components"), oneLine(t.Cause)
+	some := func(noun string) string { return english.Plural(int(t.Count), noun, "") }
+	const dismiss = "`bodyline dismiss` clears this"
+	switch t.Kind {
+	case ledger.Stuck:
+		if t.Component == "" {
+			return some("more effect") + " stuck", ""
+		}
+		return fmt.Sprintf("%s is stuck on value %d, and later values wait: %s", who, t.Seq, cause),
+			fmt.Sprintf("mend the cause, or give the value up with `bodyline settle %s %d drop`", who, t.Seq)
+	case ledger.InDoubt:
+		return fmt.Sprintf("%s may or may not have acted on %s", who, some("value")), "`bodyline losses` lists them, and `bodyline settle` decides them"
+	case ledger.Lost:
+		return fmt.Sprintf("%s lost %s, %s", who, some("reading"), cause), "`bodyline losses` says which; " + dismiss
+	case ledger.Failed:
+		return fmt.Sprintf("%s failed on %s, most recently: %s", who, some("value"), cause), "`bodyline recv errors` has them; " + dismiss
+	case ledger.Dropped:
+		return fmt.Sprintf("the error stream was full, and dropped %s unread", some("failed value")), dismiss
+	case ledger.AtLimit:
+		return fmt.Sprintf("%s refuses new values: %s", who, cause), "`bodyline traffic` shows what waits; read it, or raise `bodyline set limit`"
+	case ledger.Paused:
+		return fmt.Sprintf("%s is paused: %s", who, cause), ""
+	case ledger.Overloaded:
+		return "a share of new values is refused: " + cause, "give that host more CPU or fewer Bodies"
+	}
+	return cause, ""
+}
+
+// oneLine flattens a cause, which may be any text from a device or a command.
+func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+func dismiss(r *Request) (any, error) {
+	var request protocol.Dismiss
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	height := r.Body.View().Height
+	result, err := submit(r.Context(), r.Body, ledger.Command{Dismiss: &request})
+	if err != nil {
+		return nil, err
+	}
+	// Whatever the caller asks this host next should no longer list them.
+	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+	defer cancel()
+	_ = until(ctx, r.Body, func() bool { return r.Body.View().Height > height })
+	return protocol.Dismissal{Dismissed: explainAll(result.Dismissed)}, nil
+}
