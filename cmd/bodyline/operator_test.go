@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/hearthnet/bodyline"
@@ -16,17 +17,27 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-// scrape parses a host's metrics as Prometheus would.
+// scrape parses a host's metrics as Prometheus would. A series' key is its name and the values of its labels.
 func scrape(t *testing.T, dir string) map[string]float64 {
 	t.Helper()
-	families, err := new(expfmt.TextParser).TextToMetricFamilies(strings.NewReader(succeed(t, "metrics", "--dir", dir)))
+	text := succeed(t, "metrics", "--dir", dir)
+	if problems, err := promlint.New(strings.NewReader(text)).Lint(); len(problems) > 0 || err != nil {
+		t.Fatalf("promtool would say: %v %v", problems, err)
+	}
+	families, err := new(expfmt.TextParser).TextToMetricFamilies(strings.NewReader(text))
 	must(t, err)
 	values := map[string]float64{}
 	for name, family := range families {
-		if len(family.Metric) != 1 {
+		if len(family.Metric) != 1 && name != "bodyline_trouble" {
 			t.Fatalf("%s has %d series", name, len(family.Metric))
 		}
-		values[name] = family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
+		for _, series := range family.Metric {
+			key := name
+			for _, label := range series.Label {
+				key += " " + label.GetValue()
+			}
+			values[key] = series.GetGauge().GetValue() + series.GetCounter().GetValue()
+		}
 	}
 	return values
 }
@@ -63,15 +74,17 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 
 	k.signal(syscall.SIGKILL, "host2")
 	awaitHealth(t, dir, 1, "1 refused: no live member offers display")
+	eventually(t, "the metrics name the Body", func() bool { return scrape(t, dir)["bodyline_trouble "+k.Body+" refused sums"] == 1 })
 	if m := scrape(t, dir); m["bodyline_bodies_with_refusals"] != 1 || m["bodyline_components_refused"] != 1 || m["bodyline_peers_up"] != 1 {
 		t.Errorf("with a refusal: %v", m)
 	}
 	k.signal(syscall.SIGKILL, "host3")
 	awaitHealth(t, dir, 1, "bring back host2 or host3")
 	survey := decode[protocol.Survey](t, expect(t, 1, "1 of 6 Bodies", "", "health", "--json", "--dir", dir))[0]
-	if len(survey.Troubled) != 1 || survey.Troubled[0].Body != k.Body || survey.Troubled[0].Majority || scrape(t, dir)["bodyline_bodies_without_majority"] != 1 {
+	if len(survey.Troubled) != 1 || survey.Troubled[0].Body != k.Body || survey.Troubled[0].Majority {
 		t.Errorf("without a majority: %+v", survey)
 	}
+	eventually(t, "the metrics follow", func() bool { return scrape(t, dir)["bodyline_bodies_without_majority"] == 1 })
 	// Restarting this host would not help, so it is not called unhealthy.
 	c.expect("GET /healthz", "", 200, "true")
 	expect(t, 1, "", "", "health", "--dir", k.dir("host2"))
@@ -100,6 +113,9 @@ func TestMetricsTakeTheirOwnToken(t *testing.T) {
 	for _, route := range []string{"GET /v1/status", "GET /v1/page/pulse", "GET /v1/host/secrets"} {
 		scraper.expect(route, "", 401, "denied")
 	}
+	addr := await(t, dir, "a status", settled).Members[0].Addrs[0]
+	expect(t, 0, "0 need attention", "", "health", "--addr", addr, "--token", scraper.token)
+	expect(t, 0, "bodyline_healthy 1", "", "metrics", "--addr", addr, "--token", scraper.token)
 	succeed(t, "metrics", "--revoke-token", "--dir", dir)
 	scraper.expect("GET /metrics", "", 401, "denied")
 }

@@ -53,7 +53,7 @@ func TestThePageThroughTheLossOfHosts(t *testing.T) {
 	b.await(fmt.Sprintf("!document.querySelector('.chip[title=averages]').parentNode.textContent.includes(%q)", first))
 	b.send("readings", "room", "Kitchen", "degrees", "22.5")
 	b.sees(".tile .value", "Kitchen is 22.0 °C")
-	runHost(t, k.dir(first))
+	restarted := runHost(t, k.dir(first))
 	b.sees("#verdict", "Everything is running")
 
 	// Without the page's own host, the sign-in carries over to another.
@@ -75,9 +75,16 @@ func TestThePageThroughTheLossOfHosts(t *testing.T) {
 	b.open(link(t, k.dir(first)))
 	b.sees("#subtitle", "seen from "+first)
 	b.sees("#verdict", "Bring back")
+	b.await("document.querySelector('.chip') && !document.querySelector('.lane:not(.stopped, .refused) .chip')")
+	b.sees(".lane h3", "(away)")
 	b.await("document.getElementById('send-part').hidden")
 	b.scheme("dark")
 	b.look("minority")
+	k.signal(syscall.SIGKILL, "host5")
+	b.sees(".member.away", "host5")
+	must(t, restarted.cmd.Process.Kill())
+	b.sees("#verdict", "No other member")
+	b.await("!document.querySelector('#verdict button')")
 }
 
 func TestThePageShowsMarkupAsText(t *testing.T) {
@@ -141,6 +148,46 @@ sensor "tick" {
 	b.click("#sign-out")
 	b.sees("#signed-out", "You have signed out")
 	eventually(t, "the token revoked", func() bool { return !strings.Contains(succeed(t, "token", "list", "--dir", dir), "browser:") })
+}
+
+func TestThePageSendsOnceForADoubleClickAndMeasuresSlowRates(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	dir, _ := alone(t)
+	b.open(link(t, dir))
+	b.sees("#verdict", "Everything is running")
+	b.send("numbers", "value", "1")
+	b.sees("#outcome", "Saved")
+	b.eval("document.getElementById('submit').dispatchEvent(new MouseEvent('click', {detail: 2, cancelable: true}))")
+	// Two taps 200 ms apart, by the clock of their events, with the first answered in between.
+	b.eval(`(async () => {
+		const [form, outcome] = ["send", "outcome"].map((id) => document.getElementById(id));
+		document.getElementsByName("field.value")[0].value = 2;
+		for (const timeStamp of [0, 200]) {
+			form.onsubmit({ preventDefault() {}, timeStamp });
+			while (outcome.textContent !== "Saved") await new Promise((resolve) => setTimeout(resolve));
+		}
+		window.tapped = true;
+	})()`)
+	b.await("window.tapped")
+	b.send("numbers", "value", "3")
+	receiveSums(t, dir, 1, 3)
+
+	// One value in each period, polled every 900 ms for twenty periods, and then none.
+	b.eval(`Promise.all([import("/page/rates.js"), import("/page/dom.js")]).then(([{ Rates }, { perSecond }]) => {
+		window.shown = [0.01, 2, 10, 30, 600].map((seconds) => {
+			const [rates, end] = [new Rates(), Math.max(20_000 * seconds, 20_000)];
+			let time = 0;
+			for (; time < end; time += 900) rates.add(time, [Math.floor(time / seconds / 1000)]);
+			const steady = perSecond(rates.of(0));
+			rates.add(time + end, [Math.floor((time - 900) / seconds / 1000)]);
+			return steady + " " + rates.of(0);
+		});
+	})`)
+	b.await("window.shown")
+	if got, want := b.eval("shown"), "100/s 0,30/min 0,6/min 0,2/min 0,6/h 0"; got != want {
+		t.Errorf("the rates are %s, want %s", got, want)
+	}
 }
 
 func TestThePageAtTwoHundredComponents(t *testing.T) {

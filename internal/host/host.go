@@ -297,15 +297,24 @@ type Health struct {
 // Health reports on the host without waiting for any loop.
 func (h *Host) Health() Health {
 	health := Health{Storage: h.storage.trouble()}
-	for _, link := range h.Links() {
-		health.Peers++
-		if link.Up {
-			health.PeersUp++
-		}
-	}
+	// Removed members have links too, so that they can be told.
+	peers := map[ident.Key]bool{}
 	for _, b := range h.unsortedBodies() {
 		if b.worker.stuck.Load() {
 			health.Stuck++
+		}
+		if view := b.View(); view.MemberByKey(h.Key()) != nil {
+			for i := range view.Members {
+				peers[view.Members[i].Key] = true
+			}
+		}
+	}
+	for _, link := range h.Links() {
+		if peers[link.Key] {
+			health.Peers++
+			if link.Up {
+				health.PeersUp++
+			}
 		}
 	}
 	return health

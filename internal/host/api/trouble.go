@@ -2,11 +2,11 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -114,21 +114,15 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 }
 
 // oneLine flattens a cause, which may be any text from a device or a command.
-func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }), " ")
+}
 
 func dismiss(r *Request) (any, error) {
 	var request protocol.Dismiss
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	height := r.Body.View().Height
 	result, err := submit(r.Context(), r.Body, ledger.Command{Dismiss: &request})
-	if err != nil {
-		return nil, err
-	}
-	// Whatever the caller asks this host next should no longer list them.
-	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
-	defer cancel()
-	_ = until(ctx, r.Body, func() bool { return r.Body.View().Height > height })
-	return protocol.Dismissal{Dismissed: explainAll(result.Dismissed)}, nil
+	return protocol.Dismissal{Dismissed: explainAll(result.Dismissed)}, err
 }
