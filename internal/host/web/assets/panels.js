@@ -99,7 +99,7 @@ export function showAttention({ status, losses, doubts, all_losses: allLosses, a
     );
     const possible = (losses ?? []).map((l) => note("possible", el("b", l.component), `: any readings from ${l.first} on, taken on ${l.host} before ${when(l.time)}`));
     return [
-      doubtful.length && folded(`The ${counted(allDoubts, "value")} in doubt`, doubtful, allDoubts),
+      doubtful.length && Object.assign(folded(`The ${counted(allDoubts, "value")} in doubt`, doubtful, allDoubts), { open: true }),
       possible.length && folded(`${counted(allLosses, "stop")} of a source, with no reading known to be lost`, possible, allLosses),
     ];
   });
