@@ -25,10 +25,11 @@ const (
 
 // intake bounds the memory that a host gives to large values on their way in. Clients take turns
 // in order of arrival. Those that wait are not read, so their values stay with them.
-type intake struct{ frames, lines *semaphore.Weighted }
+// Programs, whose checking costs the most, are checked one at a time.
+type intake struct{ frames, lines, programs *semaphore.Weighted }
 
 func newIntake() intake {
-	return intake{semaphore.NewWeighted(frameRoom), semaphore.NewWeighted(largeLines)}
+	return intake{semaphore.NewWeighted(frameRoom), semaphore.NewWeighted(largeLines), semaphore.NewWeighted(1)}
 }
 
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.

@@ -21,14 +21,33 @@ const (
 	minLimitBytes  = 1 << 20
 )
 
+func (s *Server) compile(ctx context.Context, request protocol.DeployRequest) (*shape.Program, error) {
+	if err := s.intake.programs.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.intake.programs.Release(1)
+	checked, err := program.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+	}
+	return checked, nil
+}
+
 func (s *Server) deploy(r *Request) (any, error) {
+	if r.ContentLength < 0 || r.ContentLength > protocol.LargeBytes {
+		done, err := takeTurn(r.Context(), r.intake.lines, 1, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
 	var request protocol.DeployRequest
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
 		return nil, err
 	}
-	checked, err := program.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
+	checked, err := s.compile(r.Context(), request)
 	if err != nil {
-		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+		return nil, err
 	}
 	if request.DryRun {
 		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked})

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -32,12 +33,15 @@ type Env struct {
 	Constant func(at hcl.Range, family, name string) (value.Value, *value.Type)
 	// Trace, if set, receives a description of the expression that ignores layout and comments.
 	Trace io.Writer
+	// Budget pays for the compiling. All the expressions of one file share it.
+	Budget *Budget
 }
 
 // Compile checks e and compiles it. Its results have type want, or an inferred one if want is nil.
 func Compile(e hcl.Expression, want *value.Type, env Env) (compiled *Expr, mistake *Mistake) {
 	c := &checker{Env: env}
-	c.Vars = slices.Clip(c.Vars)
+	c.Vars, c.Budget = slices.Clip(c.Vars), cmp.Or(env.Budget, new(Budget))
+	defer func(depth int) { c.Budget.depth = depth }(c.Budget.depth)
 	mistake = Catch(func() {
 		c.declare(e.Range())
 		n := c.check(e, want)
@@ -70,6 +74,7 @@ type node struct {
 	constant bool
 	place    *place // if run only reads one
 	at       hcl.Range
+	budget   *Budget // nil for a constant that the checker made up
 }
 
 func constant(v value.Value, of *value.Type) node {
@@ -110,11 +115,16 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 	if c.nesting++; c.nesting > maxNesting {
 		reject(e.Range(), "an expression may be nested %d deep at most", maxNesting)
 	}
+	if c.Budget.depth++; c.Budget.depth > maxDepth {
+		reject(e.Range(), "an expression, with the constants that it is computed from, may be nested %d deep at most", maxDepth)
+	}
 	outer := c.outmost
 	c.outmost = math.MaxInt
 	c.nodes++
 	n := c.build(e, want)
-	n.at = e.Range()
+	n.at, n.budget = e.Range(), c.Budget
+	c.Budget.Hold(n.at, nodeBytes)
+	c.Budget.Spend(n.at, nodeSteps+n.of.Length())
 	if err := n.of.WithinLimits(); err != nil {
 		reject(n.at, "%v", err)
 	}
@@ -123,7 +133,7 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 	}
 	c.trace(";")
 	c.outmost = min(c.outmost, outer)
-	c.nesting--
+	c.nesting, c.Budget.depth = c.nesting-1, c.Budget.depth-1
 	if want == nil {
 		return n
 	}
@@ -133,7 +143,7 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 // fold computes a node that reads no variable. If that fails under a condition, the condition
 // may be there to prevent it, so the failure is left for later.
 func (c *checker) fold(n node) node {
-	v, err := (&Expr{root: n.operand()}).Eval(time.Time{})
+	v, err := c.Budget.compute(n.at, n.operand())
 	if err == nil {
 		n.run, n.constant = constant(v, n.of).run, true
 	} else if c.guards == 0 {
@@ -152,12 +162,15 @@ func convert(n node, to *value.Type) node {
 
 func tryConvert(n node, to *value.Type) (node, error) {
 	conversion, err := converter{parseText: n.constant}.between(n.of, to)
+	if conversion != nil && n.budget != nil && to.Length() > nodeBytes {
+		n.budget.Hold(n.at, int64(to.Length())) // a conversion has a part for each of the type's
+	}
 	from := n.operand()
 	switch n.of = to; {
 	case conversion == nil:
 	case n.constant:
 		var v value.Value
-		v, err = (&Expr{root: operand{run: func(f *frame) value.Value { return conversion(from.get(f)) }}}).Eval(time.Time{})
+		v, err = n.budget.compute(n.at, operand{run: func(f *frame) value.Value { return conversion(from.get(f)) }})
 		n.run = constant(v, to).run
 	case to == value.FloatType:
 		n = n.computed(func(f *frame) value.Value { return value.Float(from.get(f).Float()) })
@@ -178,6 +191,9 @@ func common(nodes ...node) *value.Type {
 			}
 			if _, err := tryConvert(n, of); texts && err == nil {
 				continue
+			}
+			if n.budget != nil && of != n.of {
+				n.budget.Spend(n.at, of.Length())
 			}
 			wider, ok := Unify(of, n.of)
 			if !ok {
@@ -246,6 +262,7 @@ func (c *checker) literal(v cty.Value, at hcl.Range, sign string) node {
 		c.trace(v.True())
 		return constant(value.Bool(v.True()), value.BoolType)
 	case v.Type() == cty.String:
+		c.Budget.Spend(at, len(textOf(v)))
 		c.trace(strconv.Quote(textOf(v)))
 		return constant(value.String(textOf(v)), value.StringType)
 	}

@@ -3,6 +3,7 @@ package expr
 import (
 	"encoding/base64"
 	"regexp"
+	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
 
@@ -110,10 +111,7 @@ func pattern(result typ, use func(*regexp.Regexp, string) val) function {
 			reject(c.args[0].at, "a pattern must be a constant, and comes before the text")
 		}
 		source, subject := convert(c.args[0], tString).run(nil).Text(), convert(c.args[1], tString).run
-		compiled, err := regexp.Compile(source)
-		if err != nil {
-			reject(c.args[0].at, "%v", err)
-		}
+		compiled := compilePattern(c.args[0], source)
 		return node{of: result, run: func(f *frame) val {
 			text := subject(f)
 			for range 1 + len(source)/8 { // matching costs the text's length times the pattern's
@@ -122,4 +120,16 @@ func pattern(result typ, use func(*regexp.Regexp, string) val) function {
 			return use(compiled, text.Text())
 		}}
 	}
+}
+
+func compilePattern(written node, source string) *regexp.Regexp {
+	if len(source) > maxPatternBytes {
+		reject(written.at, "a pattern may have %d KiB at most", maxPatternBytes>>10)
+	}
+	parsed, err := syntax.Parse(source, syntax.Perl)
+	if err != nil {
+		reject(written.at, "%v", err)
+	}
+	written.budget.Hold(written.at, patternBytes(parsed))
+	return regexp.MustCompile(source)
 }

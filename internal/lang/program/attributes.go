@@ -83,6 +83,7 @@ func (b *builder) Has(attribute string) bool {
 
 func (b *builder) Constant(attribute string, want *value.Type) value.Value {
 	v, _ := b.tracedConstant(b.require(attribute), want, b.config)
+	b.budget.Keep(b.d.block.DefRange(), v) // a kind may well copy it
 	return v
 }
 
@@ -108,6 +109,7 @@ func (b *builder) Entries(attribute string) (names []string) {
 	if !ok {
 		b.Fail(attribute, "expected %s = { name = ..., ... }", attribute)
 	}
+	b.holdEntries(object.Range(), len(object.Items))
 	if b.entries == nil {
 		b.entries = map[string]map[string]hclsyntax.Expression{}
 	}
@@ -137,7 +139,7 @@ func (b *builder) File(attribute string) []byte {
 		}
 		b.files[name] = data
 	}
-	if b.config != nil {
+	if b.budget.Spend(b.d.block.DefRange(), len(b.files[name])/8); b.config != nil {
 		_, _ = b.config.Write(b.files[name]) // a hash never fails
 	}
 	return b.files[name]

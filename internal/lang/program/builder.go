@@ -42,6 +42,7 @@ func (o *outline) build(d *declaration) {
 	if !known {
 		reject(d.block.TypeRange, "unknown kind %q%s", d.Kind, expr.Suggest(d.Kind, append(append(o.kinds.Names(), "type", "group", "const"), keysOf(o.groups)...)))
 	}
+	o.holdEntries(d.block.TypeRange, len(d.block.Body.Attributes))
 	flat(d.block)
 	b := &builder{outline: o, d: d, kind: kind}
 	if o.fingerprints {
@@ -104,6 +105,7 @@ func (b *builder) note(parts ...any) {
 }
 
 func (b *builder) share(t *value.Type) (*value.Type, string) {
+	b.budget.Hold(b.d.block.DefRange(), int64(t.Length())) // the shape spells it out each time
 	shared, text, err := b.catalogue.add(t)
 	if err != nil {
 		b.Fail("", "%v", err)
@@ -154,11 +156,12 @@ func (b *builder) Port(name string, t *value.Type) int {
 	} else {
 		mustBeName(name, b.d.block.DefRange())
 	}
-	if slices.ContainsFunc(b.d.Ports, func(p shape.Port) bool { return p.Name == name }) {
+	if _, taken := b.d.portNumbers[name]; taken {
 		b.Fail("", "%s has two ports named %q", b.d.Name, name)
 	}
 	t, text := b.share(t)
-	b.d.Ports, b.instance.Ports = append(b.d.Ports, shape.Port{Name: name, Type: text}), append(b.instance.Ports, t)
+	b.d.addPort(shape.Port{Name: name, Type: text})
+	b.instance.Ports = append(b.instance.Ports, t)
 	return number
 }
 

@@ -14,6 +14,10 @@ func (o *outline) ensure(d *declaration) {
 	if d.progress != unbuilt {
 		return
 	}
+	if o.hopeless() {
+		d.progress = failed
+		return
+	}
 	d.progress, o.building = underway, append(o.building, d)
 	mistake := expr.Catch(func() { o.build(d) })
 	d.progress, o.building = built, o.building[:len(o.building)-1]
@@ -40,11 +44,11 @@ func (o *outline) port(l link) (int, *value.Type) {
 		}
 		reject(l.at, "the connections form a loop (%s → %.200s); a loop must pass through a delay that states its type", l.from.Name, strings.Join(loop, " → "))
 	}
+	if number, found := l.from.portNumbers[l.port]; found {
+		return number, o.catalogue.byText[l.from.Ports[number].Type]
+	}
 	var choices []string
-	for number, port := range l.from.Ports {
-		if port.Name == l.port {
-			return number, o.catalogue.byText[port.Type]
-		}
+	for _, port := range l.from.Ports {
 		choices = append(choices, link{from: l.from, port: port.Name}.String())
 	}
 	if len(choices) == 0 {

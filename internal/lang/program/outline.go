@@ -41,6 +41,10 @@ type outline struct {
 	catalogue  catalogue
 	files      map[string][]byte
 	mistakes   Mistakes
+
+	budget     expr.Budget
+	compiled   map[any]bool
+	codeWeight int64
 }
 
 // declaration is one component: its block, and what building it has shown.
@@ -50,9 +54,18 @@ type declaration struct {
 	scope    *scope
 	progress progress
 	links    []link
-	instance component.Instance
+	// portNumbers indexes Ports by name.
+	portNumbers map[string]int
+	instance    component.Instance
 	// feedback is set if the links are not followed while building, because they may form a loop.
 	feedback bool
+}
+
+func (d *declaration) addPort(port shape.Port) {
+	if d.portNumbers == nil {
+		d.portNumbers = map[string]int{}
+	}
+	d.portNumbers[port.Name], d.Ports = len(d.Ports), append(d.Ports, port)
 }
 
 type progress uint8
@@ -66,6 +79,9 @@ const (
 
 // attempt runs one check, and keeps its mistake so that the others can still run.
 func (o *outline) attempt(check func()) {
+	if o.hopeless() {
+		return
+	}
 	if mistake := expr.Catch(check); mistake != nil && mistake != errElsewhere {
 		o.mistakes = append(o.mistakes, mistake)
 	}
@@ -75,7 +91,7 @@ func (o *outline) attempt(check func()) {
 var errElsewhere = &expr.Mistake{}
 
 func (o *outline) read(body *hclsyntax.Body) {
-	o.top = newScope(nil, "")
+	o.top, o.compiled = newScope(nil, ""), map[any]bool{}
 	o.consts, o.types, o.groups = map[string]*binding{}, map[string]*namedType{}, map[string]*hclsyntax.Block{}
 	var uses []*hclsyntax.Block
 	for _, block := range body.Blocks {
@@ -178,6 +194,7 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 		reject(use.TypeRange, "groups are nested more than %d deep; does %q use itself?", maxGroupDepth, use.Type)
 	}
 	o.uses++
+	o.holdEntries(use.TypeRange, len(group.Body.Blocks)+len(group.Body.Attributes)+len(use.Body.Attributes))
 	outer.groups[name] = inner
 	inner.params["name"] = &binding{v: value.String(name), of: value.StringType}
 	for _, attribute := range Attributes(group.Body) {
@@ -198,15 +215,16 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 
 func bindParams(group, use *hclsyntax.Block, outer, inner *scope) {
 	var names []string
+	declared := map[string]bool{}
 	params := slices.DeleteFunc(slices.Clone(group.Body.Blocks), func(block *hclsyntax.Block) bool { return block.Type != "param" })
 	for _, param := range params {
-		if slices.Contains(names, labelOf(param)) {
+		if declared[labelOf(param)] {
 			reject(param.LabelRanges[0], "the parameter %q is already defined", param.Labels[0])
 		}
-		names = append(names, param.Labels[0])
+		names, declared[param.Labels[0]] = append(names, param.Labels[0]), true
 	}
 	for _, given := range flat(use) {
-		if !slices.Contains(names, given.Name) {
+		if !declared[given.Name] {
 			reject(given.NameRange, "the group %q has no parameter %q%s", use.Type, given.Name, expr.Suggest(given.Name, names))
 		}
 		inner.params[given.Name] = &binding{term: term{given.Expr, outer}}

@@ -147,8 +147,8 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 		if d == nil {
 			return nil, fmt.Errorf("its text has no component %q", deployed.Name)
 		}
-		d.Ports = deployed.Ports
-		for _, port := range d.Ports {
+		for _, port := range deployed.Ports {
+			d.addPort(port)
 			if _, err := o.catalogue.parse(port.Type); err != nil {
 				return nil, err
 			}

@@ -98,7 +98,7 @@ func dotted(e hclsyntax.Expression) []string {
 }
 
 func (o *outline) compile(t term, want *value.Type, env expr.Env) *expr.Expr {
-	env.Source, env.Zone = o.source, cmp.Or(o.zone, time.UTC)
+	env.Source, env.Zone, env.Budget = o.source, cmp.Or(o.zone, time.UTC), &o.budget
 	env.Constant = func(at hcl.Range, family, name string) (value.Value, *value.Type) {
 		bound := o.lookup(t.scope, at, family, name)
 		if bound.computing {
@@ -174,5 +174,6 @@ func (o *outline) resolve(links []link, t term, detours int) []link {
 		names := slices.Compact(slices.Sorted(slices.Values(append(in.names(), t.scope.names()...))))
 		reject(t.Range(), "unknown component %q%s", path[0], expr.Suggest(path[0], names))
 	}
+	o.budget.Hold(t.Range(), linkBytes)
 	return append(links, link{from: in.components[path[0]], port: strings.Join(path[1:], "."), at: t.Range()})
 }

@@ -68,6 +68,9 @@ func Parse(filename string, src []byte) (*hclsyntax.Body, []byte, error) {
 	if !bytes.Contains(src, []byte("\n")) { // the lines may end in a bare CR
 		src = bytes.ReplaceAll(src, []byte("\r"), []byte("\n"))
 	}
+	if words(src) > maxWords {
+		return nil, nil, Mistakes{expr.Mistakef(startOf(filename), "the file has more than the limit of %d words, numbers and signs", maxWords)}
+	}
 	tokens, diagnostics := hclsyntax.LexConfig(src, filename, hcl.InitialPos)
 	if diagnostics.HasErrors() {
 		return nil, nil, cmp.Or(strayCharacter(tokens), error(syntaxMistake(filename, diagnostics)))

@@ -26,6 +26,7 @@ func (o *outline) typeOf(t term, depth int) *value.Type {
 	if t = o.follow(t); depth > value.MaxTypeDepth {
 		reject(t.Range(), "a type may be nested %d deep at most", value.MaxTypeDepth)
 	}
+	o.budget.Spend(t.Range(), 100)
 	var of *value.Type
 	switch e := t.Expression.(type) {
 	case *hclsyntax.ObjectConsExpr:

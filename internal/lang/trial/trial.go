@@ -102,6 +102,7 @@ func (c *trialCase) run(m *machine) *expr.Mistake {
 
 // script reads a file of cases. It gives up by panicking with an *expr.Mistake.
 type script struct {
+	budget           expr.Budget
 	program          *shape.Program
 	source           []byte
 	inboxes, streams map[string]target
@@ -158,7 +159,7 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 }
 
 func (s *script) compile(e hcl.Expression, want *value.Type) *expr.Expr {
-	compiled, mistake := expr.Compile(e, want, expr.Env{Source: s.source, Zone: time.UTC, Timeless: true})
+	compiled, mistake := expr.Compile(e, want, expr.Env{Source: s.source, Zone: time.UTC, Timeless: true, Budget: &s.budget})
 	if mistake != nil {
 		panic(mistake)
 	}

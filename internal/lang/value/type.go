@@ -11,8 +11,9 @@ import (
 
 // Limits on a type. They bound every recursion over types and values.
 const (
-	MaxTypeDepth = 32
-	MaxTypeParts = 4096
+	MaxTypeDepth  = 32
+	MaxTypeParts  = 4096
+	maxTypeLength = 1 << 20
 )
 
 // Type describes the values on a connection. Types are immutable and match by structure.
@@ -20,6 +21,7 @@ type Type struct {
 	kind    Kind
 	depth   uint16
 	parts   int32
+	length  int32
 	elem    *Type
 	fields  []Field
 	members []string
@@ -77,7 +79,11 @@ func wrap(kind Kind, elem *Type) *Type {
 
 // EnumOf returns the type of the given strings, whose order does not matter.
 func EnumOf(members ...string) *Type {
-	return &Type{kind: KindEnum, members: slices.Compact(slices.Sorted(slices.Values(members)))}
+	t := &Type{kind: KindEnum, members: slices.Compact(slices.Sorted(slices.Values(members)))}
+	for _, member := range t.members {
+		t.lengthen(len(member))
+	}
+	return t
 }
 
 // RecordOf returns the type of records with these fields, whose names must differ.
@@ -87,6 +93,7 @@ func RecordOf(fields ...Field) *Type {
 	slices.SortFunc(t.fields, func(a, b Field) int { return strings.Compare(a.Name, b.Name) })
 	for _, field := range fields {
 		t.count(field.Type)
+		t.lengthen(len(field.Name))
 	}
 	return t
 }
@@ -94,7 +101,16 @@ func RecordOf(fields ...Field) *Type {
 func (t *Type) count(part *Type) {
 	t.depth = max(t.depth, min(part.depth, MaxTypeDepth)+1)
 	t.parts = min(t.parts+part.parts, MaxTypeParts) + 1
+	t.lengthen(part.Length())
 }
+
+func (t *Type) lengthen(bytes int) {
+	const punctuation = 4
+	t.length = int32(min(t.Length()+min(bytes, maxTypeLength), maxTypeLength) + punctuation)
+}
+
+// Length is about that of the type's text, in constant time.
+func (t *Type) Length() int { return int(t.length) }
 
 // WithinLimits returns an error if the type is too deep or too large to use.
 func (t *Type) WithinLimits() error {
@@ -103,6 +119,8 @@ func (t *Type) WithinLimits() error {
 		return fmt.Errorf("a type may be nested %d deep at most", MaxTypeDepth)
 	case t.parts > MaxTypeParts:
 		return fmt.Errorf("a type may have %d parts at most", MaxTypeParts)
+	case t.length > maxTypeLength:
+		return fmt.Errorf("a type, written out, may have %d MiB at most", maxTypeLength>>20)
 	}
 	return nil
 }

@@ -30,8 +30,8 @@ type moduleKey struct {
 
 var modules sync.Map // moduleKey to weak.Pointer[module]
 
-func load(code []byte, mib uint32) (*module, error) {
-	key := moduleKey{sha256.Sum256(code), mib}
+// load takes code that has been weighed.
+func load(code []byte, key moduleKey) (*module, error) {
 	if known, ok := modules.Load(key); ok {
 		if m := known.(weak.Pointer[module]).Value(); m != nil {
 			return m, nil
@@ -39,7 +39,7 @@ func load(code []byte, mib uint32) (*module, error) {
 	}
 	ctx := context.Background()
 	// Without CloseOnContextDone a guest that spins cannot be stopped, and stalls the collector.
-	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCloseOnContextDone(true).WithMemoryLimitPages(mib*pagesPerMiB))
+	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCloseOnContextDone(true).WithMemoryLimitPages(key.mib*pagesPerMiB))
 	m := &module{runtime: engine}
 	shared := weak.Make(m)
 	runtime.AddCleanup(m, func(engine wazero.Runtime) {

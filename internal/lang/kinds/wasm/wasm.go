@@ -4,6 +4,7 @@ package wasm
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -47,6 +48,11 @@ func (s *sandbox) close() {
 	}
 }
 
+// codeBudget is the part of a program's Builder that bounds all of its modules together.
+type codeBudget interface {
+	Compiles(attribute string, key any, weight int64)
+}
+
 // Build builds a wasm block.
 func Build(b component.Builder) component.Processor {
 	p := &processor{in: b.From(), out: b.Type("type"), timeout: component.Optional(b, "timeout", defaultTimeout), sandbox: new(sandbox)}
@@ -62,8 +68,14 @@ func Build(b component.Builder) component.Processor {
 		b.State(p.state)
 	}
 	b.Port("", p.out)
-	var err error
-	if p.module, err = load(b.File("module"), uint32(mib)); err != nil {
+	code := b.File("module")
+	weight, err := weigh(code)
+	if err != nil {
+		b.Fail("module", "%v", err)
+	}
+	key := moduleKey{sha256.Sum256(code), uint32(mib)}
+	b.(codeBudget).Compiles("module", key, weight)
+	if p.module, err = load(code, key); err != nil {
 		b.Fail("module", "%v", err)
 	}
 	runtime.AddCleanup(p, (*sandbox).close, p.sandbox)
