@@ -27,6 +27,9 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	for _, link := range l.History() {
 		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
 	}
+	for _, term := range l.all(folder{kind: termKeys}) {
+		l.put(folder{kind: termKeys}, term.Key, nil)
+	}
 	found.Ancestor, found.AncestorHead = old.Body, old.Head
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &View{Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}

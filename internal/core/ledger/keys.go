@@ -14,6 +14,7 @@ const (
 	booksKeys   = 'b'
 	programKeys = 'p'
 	historyKeys = 'h' // by height
+	termKeys    = 'e' // by ended term
 	stateKeys   = 's' // by account, then key
 	timerKeys   = 't' // by account, then name
 	chunkKeys   = 'c' // by flow, then last sequence number

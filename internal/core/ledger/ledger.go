@@ -29,6 +29,9 @@ type Ledger struct {
 
 // Apply applies one committed entry, and calls each with the verdict on each of its records.
 func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejection)) {
+	if term != l.Term {
+		l.endTerm()
+	}
 	l.Index, l.Term = index, term
 	if len(data) == 0 {
 		return

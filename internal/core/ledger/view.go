@@ -93,8 +93,10 @@ type Token struct {
 type Settings struct {
 	// LimitBytes bounds state and backlog together. Zero means DefaultLimitBytes.
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
-	// StrictRollCall makes a restarted holder wait for every other holder.
+	// StrictRollCall makes a rebooted holder wait for holders that are recorded as away too, and
+	// TrustReboots makes it wait for none. At most one is set.
 	StrictRollCall bool `json:"strict_roll_call,omitempty"`
+	TrustReboots   bool `json:"trust_reboots,omitempty"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.
@@ -112,6 +114,8 @@ type Plan struct {
 	Hosts []Host `json:"hosts"`
 	// Roster names the holders, which stay the same throughout an epoch.
 	Roster Roster `json:"roster,omitzero"`
+	// Away has the seats of the holders that could not vote or write. A rebooted holder does not wait for them.
+	Away []uint64 `json:"away,omitempty"`
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`
 	Refusals  []Refusal `json:"refusals,omitempty"`

@@ -81,16 +81,32 @@ func (w *Witnesses) Against(seat uint64, chain Chain) (Witness, bool) {
 // Accept puts the mark of a boot that nothing is against in place of the seat's other boots'.
 // It reports whether the boot is new here.
 func (w *Witnesses) Accept(seat uint64, mark Mark) (fresh bool) {
-	fresh = w.Learn(Witness{seat, mark})
 	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.Seat == seat && seen.Boot != mark.Boot })
+	fresh = w.Learn(Witness{seat, mark})
 	w.Note(seat, mark)
 	return fresh
 }
 
 // Learn keeps the mark of a boot that is new here, beside any others, and reports whether it was.
+// Of a seat that is only ever heard of, it keeps the latest boots.
 func (w *Witnesses) Learn(witness Witness) (fresh bool) {
-	if slices.ContainsFunc(w.Seen, func(seen Witness) bool { return seen.Seat == witness.Seat && seen.Boot == witness.Boot }) {
-		return false
+	boots, oldest := 0, -1
+	for i, seen := range w.Seen {
+		if seen.Seat != witness.Seat {
+			continue
+		}
+		if seen.Boot == witness.Boot {
+			return false
+		}
+		if boots++; oldest < 0 || seen.Count < w.Seen[oldest].Count {
+			oldest = i
+		}
+	}
+	if boots >= keptBoots {
+		if witness.Count <= w.Seen[oldest].Count {
+			return false
+		}
+		w.Seen = slices.Delete(w.Seen, oldest, oldest+1)
 	}
 	w.Seen, w.changed = append(w.Seen, witness), true
 	return true
@@ -132,7 +148,9 @@ type meta struct {
 	hasState bool
 	standing Standing
 	lineage  disk.Lineage
-	chain    Chain
+	// reboot is the last disk.Storage.Reboot after which the replica was shown to lack nothing.
+	reboot uint64
+	chain  Chain
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
@@ -146,7 +164,7 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	for _, seen := range witnesses.Seen {
 		dst = wire.AppendUints(dst, seen.Seat, seen.Boot, seen.Count)
 	}
-	return dst
+	return wire.AppendUints(dst, m.reboot)
 }
 
 func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
@@ -154,7 +172,8 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 		return meta{}, nil
 	}
 	r := wire.NewReader(stored)
-	if format := r.Uint(); format > ledger.FormatVersion {
+	format := r.Uint()
+	if format > ledger.FormatVersion {
 		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, ledger.FormatVersion)
 	}
 	m := meta{
@@ -166,6 +185,9 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	for range r.Count() {
 		witnesses.Seen = append(witnesses.Seen, Witness{Seat: r.Uint(), Mark: Mark{Boot: r.Uint(), Count: r.Uint()}})
+	}
+	if format > 1 {
+		m.reboot = r.Uint()
 	}
 	if r.Err() != nil {
 		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)

@@ -26,7 +26,7 @@ func Found(storage disk.Storage, found ledger.Found, now int64, ancestor func(vi
 	if err := first.BeginCheckpoint().Write(storage.State); err != nil {
 		return nil, err
 	}
-	m := meta{seat: ledger.FirstSeat, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage}
+	m := meta{seat: ledger.FirstSeat, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
 	done := make(chan error, 1)
 	storage.Log.Append(disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true}, func(err error) { done <- err })
 	if _, _, err := storage.Log.Load(); err != nil { // waits for the append

@@ -139,6 +139,18 @@ func (r *Replica) Standing() Standing {
 	return r.meta.standing
 }
 
+// Rebooted reports whether the replica is Sound as far as it can tell, but may be an image of
+// itself. That lasts through restarts, until Clear.
+func (r *Replica) Rebooted() bool {
+	return r.meta.seat != 0 && r.Standing() == Sound && r.meta.reboot != r.Storage.Reboot
+}
+
+// Clear says that the disk lacks nothing that it had before its machine rebooted.
+func (r *Replica) Clear() {
+	r.meta.reboot, r.floor = r.Storage.Reboot, Position{}
+	r.write(disk.Batch{}, nil)
+}
+
 // Synced is the count that may be announced: that of the last completed write of this boot.
 func (r *Replica) Synced() uint64 { return r.synced }
 
@@ -183,7 +195,7 @@ func (r *Replica) Condemn(standing Standing, then func()) {
 
 // Vouch accepts copied files as this replica's own, from the next start on.
 func (r *Replica) Vouch(then func()) {
-	r.meta.lineage.Copied = r.Storage.Lineage.Copied
+	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.Storage.Reboot
 	r.write(disk.Batch{}, then)
 }
 
@@ -191,7 +203,7 @@ func (r *Replica) Vouch(then func()) {
 func (r *Replica) Take(seat uint64) {
 	r.halt()
 	count := r.meta.chain.Last().Count
-	r.meta = meta{seat: seat, area: r.meta.area, lineage: r.Storage.Lineage, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
+	r.meta = meta{seat: seat, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.synced, r.checkpoint, r.copied = 0, Position{}, false
 	r.log.reset(Position{})
 	r.write(disk.Batch{Reset: true}, nil)
