@@ -4,6 +4,7 @@ import "testing"
 
 func TestAPlaceInAnotherHistoryIsContradicted(t *testing.T) {
 	r := newRig(t)
+	r.View.Plan.Leader = r.host.Member
 	ended := r.Place()
 	r.Apply(r.Index+1, 5, nil, nil)
 	if err := r.BeginCheckpoint().Write(r.disk); err != nil || ended.Leader != r.host.Boot {
