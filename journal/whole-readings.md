@@ -29,8 +29,10 @@ not enough, for two reasons found by reading the caller:
   a dead sensor would never be refused. A run with no good reading now ends with `component.Failed`, which is no hiccup.
 - Each new run would get five more tries, and a dead sensor would look placed most of the time. The count outlives the run.
 
-The cause travels in the existing message, as an oversize one with a text. A new field would change the type of the inbox, and every
+The cause travels in the existing message, marked by `oversize: false` (at first by `true`, which misled in the error stream). A new field would change the type of the inbox, and every
 stored program with a device would be refused on loading.
+
+The same command on one host process now gives 46 readings in about a minute, with no new plan.
 
 Withdrawing ends the tenure, and with it whatever is unsaved. So a source of any kind now withdraws only after its readings are decided.
 
@@ -38,7 +40,7 @@ Withdrawing ends the tenure, and with it whatever is unsaved. So a source of any
 
 | Option | Why not |
 |---|---|
-| `Pdeathsig` alone | Kills only the first process, and only on Linux. A subshell or a pipeline goes on and acts. |
+| `Pdeathsig` alone | Kills only the first process, and only on Linux. With it alone, a background child outlived the host in `TestACommandAndItsChildrenDieWithTheirHost`. |
 | A cgroup or a PID namespace | Needs rights that a phone, a Mac or a plain user lacks. |
 | A guard process that leads each command's group | A second fork for every action, and `timeout` or `setsid` leaves its group. |
 | The host's own binary as the guard | A Go runtime for each host, and an embedding program would need a hook in `main`. |

@@ -40,17 +40,17 @@ func buildSensor(b component.Builder) component.Processor {
 	r := newReader(b)
 	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
 		m := messages.Decode(v)
-		if orZero(m.Oversize) && m.Payload != "" {
+		if m.Oversize != nil && !*m.Oversize {
 			return errors.New(m.Payload)
 		}
 		return r.read(ctx, m)
 	})
 }
 
-// failedReading stands in for a payload as an oversize one does, with the cause as its text. A
-// field of its own would change the type of every deployed device's inbox.
+// failedReading has the cause as its text, and is the only message whose Oversize is false rather
+// than absent. A field of its own would change the type of every deployed device's inbox.
 func failedReading(cause error) message {
-	return message{Oversize: new(true), Payload: "cannot take a reading: " + strings.ToValidUTF8(cause.Error(), "\ufffd")}
+	return message{Oversize: new(false), Payload: "cannot take a reading: " + strings.ToValidUTF8(cause.Error(), "\ufffd")}
 }
 
 // sensor samples an instrument at intervals or, if every is zero, follows its lines.
