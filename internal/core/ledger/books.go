@@ -61,6 +61,8 @@ type Account struct {
 	Failed uint64 `json:"f,omitempty"`
 	// Begun is set once the component has taken a step since it was last edited.
 	Begun bool `json:"g,omitempty"`
+	// Bookmark is what a source keeps from one tenure to the next.
+	Bookmark string `json:"k,omitempty"`
 }
 
 // Flow is one stream's progress. Its values are numbered from 1.
@@ -180,6 +182,8 @@ func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
 		return Result{}, nil
 	case c.OpenReader != nil:
 		return b.openReader(c.OpenReader)
+	case c.Bookmark != nil:
+		return b.bookmark(c.Bookmark)
 	case c.Claim != nil:
 		return b.claim(c.Claim)
 	case c.Ack != nil:

@@ -45,6 +45,7 @@ type Command struct {
 	OpenSender  *OpenSender `json:"open_sender,omitempty"`
 	CloseSender *uint64     `json:"close_sender,omitempty"`
 	OpenReader  *OpenReader `json:"open_reader,omitempty"`
+	Bookmark    *Bookmark   `json:"bookmark,omitempty"`
 	Claim       *Claim      `json:"claim,omitempty"`
 	Ack         *Ack        `json:"ack,omitempty"`
 	Counted     *LossReport `json:"counted,omitempty"`
@@ -175,6 +176,8 @@ type Result struct {
 	Sender *Sender `json:"sender,omitempty"`
 	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
 	Cursor uint64 `json:"cursor,omitempty"`
+	// Bookmark answers a Bookmark that has no Text.
+	Bookmark string `json:"bookmark,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
 	// Dismissed answers Dismiss.

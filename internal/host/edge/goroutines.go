@@ -45,7 +45,7 @@ func (post Goroutines) Read(instance *component.Instance, site component.Site, f
 		time.AfterFunc(stopGrace, func() { p.end(context.Cause(ctx)) })
 	})
 	go func() {
-		err := shielded(func() error { return instance.Source.Run(ctx, site, p.offer) })
+		err := shielded(func() error { return instance.Source.Run(ctx, post.withBookmarks(site, feed), p.offer) })
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}

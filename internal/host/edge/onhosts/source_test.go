@@ -161,8 +161,8 @@ mqtt_out "lamp" {
 	h.awaitRefusal("button", broker.URL)
 	time.Sleep(time.Second) // for the command to expire
 	broker.Restart()
-	if failure := h.recv("errors", 1)[0]; !strings.Contains(failure, "expired") {
-		t.Fatalf("the error stream has %s", failure)
+	if failures := fmt.Sprint(h.recv("errors", 2)); !strings.Contains(failures, "expired") || !strings.Contains(failures, "no longer has this input's session") {
+		t.Fatalf("the error stream has %s", failures)
 	}
 	h.eventually("the input has subscribed again", func() bool {
 		broker.Publish("button", "1", false)

@@ -24,7 +24,8 @@ type message struct {
 	Retained  *bool
 	Packet    *int
 	Duplicate *bool
-	// Request is the binary form of the value that this answers, if the program uses it.
+	// Request is the binary form of the value that this answers, if the program uses it. In
+	// mqtt_in it makes the message a notice.
 	Request *[]byte
 }
 

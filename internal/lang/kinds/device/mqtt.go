@@ -1,36 +1,27 @@
 package device
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
-	"strings"
 	"sync"
 	"time"
-	"unicode"
-
-	paho "github.com/eclipse/paho.mqtt.golang"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 )
 
-const (
-	keepAlive = 15 * time.Second
-	// clientIDBytes is as long a client identifier as every broker must accept.
-	clientIDBytes = 23
-	maxTopicBytes = 1<<16 - 1
-	// partingMillis is how long a client may take to say goodbye.
-	partingMillis = 100
-)
+// clientIDBytes is as long a client identifier as every broker must accept.
+const clientIDBytes = 23
 
-// broker is an MQTT 3.1.1 server.
+// broker is an MQTT server.
 type broker struct {
-	url, username, passwordSecret string
-	qos                           byte
+	url                      *url.URL
+	username, passwordSecret string
+	qos                      byte
 }
 
 func newBroker(b component.Builder) broker {
@@ -48,63 +39,45 @@ func newBroker(b component.Builder) broker {
 	if b.Has("password_secret") && !b.Has("username") {
 		b.Fail("password_secret", "a password needs a username")
 	}
-	port := cmp.Or(u.Port(), map[string]string{"mqtt": "1883", "mqtts": "8883"}[u.Scheme])
 	return broker{
-		url: u.Scheme + "://" + net.JoinHostPort(u.Hostname(), port), qos: byte(qos),
+		url: &url.URL{Scheme: u.Scheme, Host: addressOf(u)}, qos: byte(qos),
 		username: component.Optional(b, "username", ""), passwordSecret: component.Optional(b, "password_secret", ""),
 	}
 }
 
 // guest returns the options of a client that leaves nothing on the broker and evicts nobody.
-func guest() *paho.ClientOptions {
-	return paho.NewClientOptions().SetClientID(("bodyline" + rand.Text())[:clientIDBytes])
-}
+func guest() mqtt.Options { return mqtt.Options{ID: ("bodyline" + rand.Text())[:clientIDBytes]} }
 
-// connect dials once. A client never redials by itself, because by then another host may have
-// taken its place.
-func (m broker) connect(ctx context.Context, site component.Site, options *paho.ClientOptions) (paho.Client, error) {
+func (m broker) connect(ctx context.Context, site component.Site, options mqtt.Options) (client *mqtt.Client, err error) {
 	s := &secrets{site: site}
-	if m.passwordSecret != "" {
-		password, err := s.get(m.passwordSecret)
-		if err != nil {
+	if options.Username = m.username; m.passwordSecret != "" {
+		if options.Password, err = s.get(m.passwordSecret); err != nil {
 			return nil, err
 		}
-		options.SetPassword(password)
 	}
-	options.SetCustomOpenConnectionFn(func(u *url.URL, _ paho.ClientOptions) (net.Conn, error) { return reach(ctx, site, u) })
-	client := paho.NewClient(options.AddBroker(m.url).SetUsername(m.username).SetProtocolVersion(4).
-		SetAutoReconnect(false).SetKeepAlive(keepAlive).SetConnectTimeout(dialTimeout).SetWriteTimeout(defaultTimeout))
-	if err := await(ctx, client.Connect()); err != nil {
-		client.Disconnect(0)
+	options.Dial = func(ctx context.Context) (net.Conn, error) { return reach(ctx, site, m.url) }
+	if client, err = mqtt.Connect(ctx, options); err != nil {
 		return nil, s.clean(fmt.Errorf("%s: %w", m.url, err))
 	}
 	return client, nil
 }
 
-func await(ctx context.Context, token paho.Token) error {
-	select {
-	case <-token.Done():
-		return token.Error()
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(defaultTimeout):
-		return fmt.Errorf("the broker did not answer within %v", defaultTimeout)
-	}
-}
-
-func (m broker) Probe(site component.Site) error {
-	client, err := m.connect(context.Background(), site, guest())
+// visit connects and leaves, which ends any session of that client.
+func (m broker) visit(ctx context.Context, site component.Site, options mqtt.Options) error {
+	client, err := m.connect(ctx, site, options)
 	if err == nil {
-		client.Disconnect(partingMillis)
+		client.Close()
 	}
 	return err
 }
+
+func (m broker) Probe(site component.Site) error { return m.visit(context.Background(), site, guest()) }
 
 // publisher publishes one message for each value, on a connection that it keeps between them.
 type publisher struct {
 	broker
 	retain bool
-	// idle holds a paho.Client for each place, except while an action is using it.
+	// idle holds an *mqtt.Client for each place, except while an action is using it.
 	idle sync.Map
 }
 
@@ -115,52 +88,50 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
 	oneOf(b, "topic")
 	topic, payload := text(b, "topic", from), text(b, "payload", from)
-	return (&effect[publication]{actor: p, prepare: func(now time.Time, v component.Value) (order publication, err error) {
+	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
+	return (&effect[publication]{actor: p, repeatable: p.retain, prepare: func(now time.Time, v component.Value) (order publication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
 		}
-		if !validTopic(order.Topic) || strings.ContainsAny(order.Topic, "+#") {
-			return order, fmt.Errorf("cannot publish to %.80q: a topic is not empty, and has no +, # or control character", order.Topic)
+		if !mqtt.ValidTopic(order.Topic) {
+			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
 		}
 		order.Payload, err = payload(now, v)
 		return order, err
 	}}).declare(b)
 }
 
-// validTopic refuses what makes a broker hang up.
-func validTopic(topic string) bool {
-	return topic != "" && len(topic) <= maxTopicBytes && !strings.ContainsFunc(topic, unicode.IsControl)
-}
-
-func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (*message, error) {
+func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (_ *message, err error) {
 	kept, _ := p.idle.LoadAndDelete(place(site))
-	client, _ := kept.(paho.Client)
-	if client == nil || !client.IsConnectionOpen() {
-		var err error
+	client, _ := kept.(*mqtt.Client)
+	if client == nil || client.Err() != nil {
 		if client, err = p.connect(ctx, site, guest()); err != nil {
 			return nil, component.NotDone(err)
 		}
 	}
 	if err := action.Lease(); err != nil { // Connecting can outlast it.
-		client.Disconnect(0)
+		client.Close()
 		return nil, err
 	}
-	err := await(ctx, client.Publish(order.Topic, p.qos, p.retain, order.Payload))
+	err = client.Publish(ctx, mqtt.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
 	if err == nil {
 		hangUp(p.idle.Swap(place(site), client))
 		return nil, nil
 	}
-	client.Disconnect(0)
-	if errors.Is(err, paho.ErrNotConnected) {
+	client.Close()
+	switch err = fmt.Errorf("%s: %w", p.url, err); {
+	case errors.Is(err, mqtt.ErrRejected):
+		return nil, component.Failed(err)
+	case errors.Is(err, mqtt.ErrNotNow):
 		return nil, component.NotDone(err)
 	}
-	return nil, fmt.Errorf("%s: %w", p.url, err)
+	return nil, err
 }
 
 func (p *publisher) Release(site component.Site) { hangUp(p.idle.LoadAndDelete(place(site))) }
 
 func hangUp(client any, found bool) {
 	if found {
-		client.(paho.Client).Disconnect(partingMillis)
+		client.(*mqtt.Client).Close()
 	}
 }

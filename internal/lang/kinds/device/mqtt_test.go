@@ -1,7 +1,14 @@
 package device_test
 
 import (
+	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
@@ -13,8 +20,55 @@ func subscribed(t *testing.T, attributes string) (*testbroker.Broker, *run) {
 	broker := testbroker.Start(t)
 	broker.Publish("home/hall", "0", true)
 	s := newRig(t, `mqtt_in "it" { ; broker = %q ; topic = "home/#" ; %s ; }`, broker.URL, attributes).start()
-	s.save(1)
+	s.save(2) // the notice of a new session comes first
 	return broker, s
+}
+
+func (r *rig) Report(cause string) { r.emitted = append(r.emitted, "error: "+cause) }
+func (r *rig) Delete(key string)   { delete(r.state, key) }
+
+// bookmarks holds the bookmark of each rig's Body, which is its test.
+var bookmarks sync.Map
+
+func (r *rig) Bookmark(context.Context) (string, error) {
+	mark, _ := bookmarks.LoadOrStore(r.t, "")
+	return mark.(string), nil
+}
+
+func (r *rig) SetBookmark(_ context.Context, text string) error {
+	bookmarks.Store(r.t, text)
+	return nil
+}
+
+// inBothVersions runs a test against a broker of today, and one that knows only 3.1.1.
+func inBothVersions(t *testing.T, test func(t *testing.T, broker *testbroker.Broker, url string), settings ...string) {
+	for _, version := range []string{"5", "3.1.1"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			broker := testbroker.Start(t, settings...)
+			if version == "5" {
+				test(t, broker, broker.URL)
+			} else {
+				test(t, broker, broker.Old())
+			}
+		})
+	}
+}
+
+// listen starts an input on a and whatever other topics, and waits for a retained 0 there.
+func listen(t *testing.T, broker *testbroker.Broker, url, others string) *run {
+	broker.Publish("a", "0", true)
+	s := newRig(t, `mqtt_in "it" { ; broker = %q ; topics = ["a", %s] ; type = int ; }`, url, others).start()
+	s.saveUntil("0")
+	return s
+}
+
+// numbers lists those from first to last.
+func numbers(first, last int) (list []string) {
+	for n := first; n <= last; n++ {
+		list = append(list, strconv.Itoa(n))
+	}
+	return list
 }
 
 // saveUntil saves readings until one emits last.
@@ -31,6 +85,9 @@ func TestMQTTInReadsPayloadsAndTopics(t *testing.T) {
 		broker.Publish("home/Küche", payload, false)
 	}
 	s.save(4)
+	for i := range s.emitted {
+		s.emitted[i], _, _ = strings.Cut(s.emitted[i], ":")
+	}
 	equal(t, s.emitted, `"home/hall 0"`, "error", "error", `"home/Küche 21.5"`)
 }
 
@@ -42,7 +99,7 @@ func TestMQTTInLosesAndRepeatsNothingInAMove(t *testing.T) {
 	broker.Publish("home/hall", "2", false)
 	receive(t, s.readings).settled(false)
 	s.stop()
-	broker.Publish("home/hall", "2", false)
+	broker.Publish("home/hall", "2", true)
 
 	s = s.start()
 	s.saveUntil("2")
@@ -86,4 +143,187 @@ func TestMQTTOut(t *testing.T) {
 	published = broker.Subscribe("#")
 	must(t, r.act("attic"))
 	equal(t, []string{receive(t, published)}, `lamp/attic {"on":true}`)
+}
+
+func TestANewSessionsMessagesAreNoRepeats(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		for range 4 {
+			broker.Publish("a", "7", false)
+		}
+		s.save(4)
+		s.stop()
+		broker.Restart()
+		broker.Publish("a", "1", true)
+		s = s.start()
+		s.saveUntil("1")
+		for range 3 { // sent to a host that never saves them
+			broker.Publish("a", "7", false)
+			receive(t, s.readings)
+		}
+		s.stop()
+		broker.Publish("a", "2", true)
+		s = s.start()
+		s.saveUntil("2")
+		mentions(t, errors.New(s.emitted[5]), "no longer has this input's session")
+		equal(t, s.emitted[6:], "1", "7", "7", "7", "2")
+	})
+}
+
+func TestWhatTheBrokerDropsIsCounted(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, `"b"`)
+		s.stop()
+		broker.Publish("a", "", true) // with nothing retained, no later message shows the gap
+		broker.Burst("b", 1, 3000)
+		s = s.start()
+		for !strings.Contains(s.emitted[len(s.emitted)-1], "are lost") {
+			s.save(1)
+		}
+		came := s.emitted[2 : len(s.emitted)-1] // after 0, and the empty message that cannot be read
+		equal(t, came, numbers(1, len(came))...)
+		mentions(t, errors.New(s.emitted[len(s.emitted)-1]), "error: "+strconv.Itoa(3000-len(came))+" messages are lost")
+	}, "max_queued_messages 1000")
+}
+
+func TestABurstFitsTheWindow(t *testing.T) {
+	broker := testbroker.Start(t, "max_queued_messages 1000")
+	s := listen(t, broker, broker.URL, "")
+	broker.Burst("a", 1, 5000)
+	s.save(5000)
+	equal(t, s.emitted, numbers(0, 5000)...)
+}
+
+func TestManyUnacknowledgedMessagesComeOnce(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		broker.Burst("a", 1, 3000)
+		for range 3000 {
+			_, err := s.take()
+			must(t, err)
+		}
+		s.stop()
+		broker.Publish("a", "3001", true)
+		s = s.start()
+		s.saveUntil("3001")
+		equal(t, s.emitted, numbers(0, 3001)...)
+	}, "max_inflight_messages 0")
+}
+
+func TestOverlappingFiltersBringAMessageOnceAndNoAlarm(t *testing.T) {
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
+	broker.Burst("a", 1, 100)
+	broker.Burst("b/c", 101, 110)
+	s.saveUntil("110")
+	equal(t, s.emitted, numbers(0, 110)...)
+}
+
+func TestOnlyAGapInCountedPacketsIsALoss(t *testing.T) {
+	count := func(first, last int) (packets []int) {
+		for n := first; n <= last; n++ {
+			packets = append(packets, (n-1)%65535+1)
+		}
+		return packets
+	}
+	for name, c := range map[string]struct {
+		packets []int
+		lost    string
+	}{
+		"the numbers wrap":         {count(65400, 65700), ""},
+		"a gap as they wrap":       {append(count(65400, 65533), 2), "3"},
+		"the lowest free number":   {append(count(1, 100), 1, 2, 5, 1, 9), ""},
+		"numbers at random":        {[]int{5, 900, 40000, 12, 13, 500}, ""},
+		"a counter shared by many": {append(count(1, 20), count(25, 50)...), ""},
+	} {
+		r := newRig(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "a" ; type = int ; }`)
+		for _, packet := range c.packets {
+			v, err := r.Inbox.ParseJSON([]byte(`{"payload":"unreadable","packet":` + strconv.Itoa(packet) + `}`))
+			must(t, err)
+			must(t, r.Processor.Process(r, component.Inbox, v))
+		}
+		lost := ""
+		for _, report := range r.emitted {
+			if number, _, ok := strings.Cut(report, " messages are lost"); ok {
+				lost += strings.TrimPrefix(number, "error: ")
+			}
+		}
+		if lost != c.lost {
+			t.Errorf("%s: %q were reported lost, want %q", name, lost, c.lost)
+		}
+	}
+}
+
+func TestARetainedMessageCountsIfItChanged(t *testing.T) {
+	for mode, want := range map[string][]string{"changed": {"0", "1", "0"}, "first": {"0", "1"}, "always": {"0", "0", "1", "0"}} {
+		t.Run(mode, func(t *testing.T) {
+			broker, s := subscribed(t, `type = int ; qos = 0 ; retained = "`+mode+`"`)
+			s.stop()
+			s = s.start()
+			s.save(1)
+			broker.Publish("home/hall", "1", true)
+			s.save(1)
+			s.stop()
+			broker.Publish("home/hall", "0", true)
+			s = s.start()
+			s.save(1)
+			equal(t, s.emitted, want...)
+		})
+	}
+}
+
+func TestAnOversizeMessageHoldsNothingUp(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		broker.Publish("a", strings.Repeat("1", 3<<20), false)
+		broker.Publish("a", "1", false)
+		s.saveUntil("1")
+		equal(t, s.emitted, "0", "error: the payload is larger than the limit of 1048576 bytes", "1")
+	})
+}
+
+func TestNoTopicWedgesAnOutput(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = value ; payload = "x" ; }`, url)
+		for _, topic := range []string{"a\uffff", "\ufdd0", "\U0001fffe", "a\u0085", strings.Repeat("a/", 200)} {
+			mentions(t, r.act(topic), "cannot publish")
+		}
+		published := broker.Subscribe("#")
+		for _, topic := range []string{"Küche/\U0001f4a1\ufffd", strings.Repeat("a/", 199)} {
+			must(t, r.act(topic))
+			equal(t, []string{receive(t, published)}, topic+" x")
+		}
+	})
+}
+
+func TestWhatTheBrokerRejectsHasFailed(t *testing.T) {
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite open/#\n"), 0o600))
+	const block = `mqtt_out "it" { ; from = in ; broker = %q ; topic = value ; retain = %v ; }`
+	broker := testbroker.Start(t, "acl_file "+acl, "max_packet_size 500", "message_size_limit 100", "retain_available false")
+	r := newRig(t, block, broker.URL, false)
+	mentions(t, r.expect("closed", "failed"), "not authorised")
+	mentions(t, r.expect("open/"+strings.Repeat("a", 100), "failed"), "too large")
+	mentions(t, r.expect("open/"+strings.Repeat("a", 500), "failed"), "limit is 500")
+	must(t, r.act("open/door"))
+	mentions(t, newRig(t, block, broker.URL, true).expect("open/door", "failed"), "retain is not supported")
+}
+
+func TestARefusedLoginSaysWhy(t *testing.T) {
+	passwords := filepath.Join(t.TempDir(), "passwords")
+	must(t, os.WriteFile(passwords, nil, 0o600))
+	inBothVersions(t, func(t *testing.T, _ *testbroker.Broker, url string) {
+		r := newRig(t, `mqtt_in "it" { ; broker = %q ; topic = "a" ; username = "me" ; password_secret = "key" ; }`, url)
+		mentions(t, r.probe(), "refused the connection: not authorised")
+	}, "password_file "+passwords)
+}
+
+func TestOnlyARetainedOutputIsRepeatableByDefault(t *testing.T) {
+	var got []bool
+	for _, attributes := range []string{"qos = 1", "retain = true", "retain = true ; repeatable = false"} {
+		got = append(got, newRig(t, `mqtt_out "it" { ; from = in ; broker = "mqtt://hub.example" ; topic = "a" ; %s ; }`, attributes).shape.Repeatable)
+	}
+	if !slices.Equal(got, []bool{false, true, false}) {
+		t.Fatal(got)
+	}
 }

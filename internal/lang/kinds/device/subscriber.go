@@ -3,23 +3,27 @@ package device
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"hash/fnv"
-	"strconv"
-	"strings"
-
-	paho "github.com/eclipse/paho.mqtt.golang"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 const (
-	// recentPackets is how many saved messages are remembered, in case the broker never heard
-	// that they were. It is well above the number that brokers leave unacknowledged.
-	recentPackets = 256
-	// subscriptionRefused is a broker's answer to a filter that the client may not read.
-	subscriptionRefused = 0x80
+	// window is how many messages may be unacknowledged. A burst that fits waits in the
+	// connection, and not in the broker's queue, which overflows.
+	window = 4096
+	// sessionLife is how long a broker keeps the session of an input that is away, or gone.
+	sessionLife = 7 * 24 * time.Hour
+	// A burst is over after a lull. Mosquitto always has a retained message on tailTopic.
+	lull      = time.Second
+	tailTopic = "$SYS/broker/version"
 )
 
 // subscriber takes messages from a broker. Every host uses the same session, so the broker keeps
@@ -27,23 +31,26 @@ const (
 type subscriber struct {
 	broker
 	filters []string
-	// retained says which retained messages count: "first", "ignore" or "always".
+	// overlapping is set if a topic can match two of the filters.
+	overlapping bool
+	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *reader
 }
 
 func buildMQTTIn(b component.Builder) component.Processor {
-	s := &subscriber{broker: newBroker(b), retained: choice(b, "retained", "first", "first", "ignore", "always")}
+	s := &subscriber{broker: newBroker(b), retained: choice(b, "retained", "changed", "changed", "first", "ignore", "always")}
 	attribute := oneOf(b, "topic", "topics")
 	if attribute == "topic" {
 		s.filters = []string{component.Required[string](b, attribute)}
-	} else if s.filters = component.Required[[]string](b, attribute); len(s.filters) == 0 {
+	} else if s.filters = union(component.Required[[]string](b, attribute)); len(s.filters) == 0 {
 		b.Fail(attribute, "name at least one topic")
 	}
-	for _, filter := range s.filters {
-		if !validFilter(filter) {
+	for i, filter := range s.filters {
+		if !mqtt.ValidFilter(filter) {
 			b.Fail(attribute, "%q is not a topic filter: + stands for one whole level, and # for all that remain", filter)
 		}
+		s.overlapping = s.overlapping || matches(s.filters[:i], filter)
 	}
 	b.Source(s, messages.Type())
 	b.State(value.IntType)
@@ -51,98 +58,149 @@ func buildMQTTIn(b component.Builder) component.Processor {
 	return s
 }
 
-func validFilter(filter string) bool {
-	levels := strings.Split(filter, "/")
-	for i, level := range levels {
-		if strings.ContainsAny(level, "+#") && level != "+" && (level != "#" || i < len(levels)-1) {
-			return false
-		}
-	}
-	return validTopic(filter)
+func matches(filters []string, topic string) bool {
+	return slices.ContainsFunc(filters, func(filter string) bool { return mqtt.Overlap(filter, topic) })
 }
 
-// session names the broker's session. Other topics make another, so no old subscription lingers.
-func (s *subscriber) session(site component.Site) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", site.Body(), site.Component(), s.filters))
-	return fmt.Sprintf("bodyline%x", sum)[:clientIDBytes]
+func union(lists ...[]string) []string {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// session is an input's bookmark: the broker that has a session for it, and all the filters that
+// the session may have. An input that a deploy has put back has none.
+type session struct {
+	Broker  string
+	Filters []string
+}
+
+// listening is one run of a subscriber.
+type listening struct {
+	*subscriber
+	ctx   context.Context
+	offer func(component.Value, func(bool))
+	// unsettled has an entry for each numbered message on its way to be saved.
+	unsettled chan struct{}
+	// burst counts the numbered messages since the last lull, and quiet marks the next.
+	burst atomic.Int64
+	quiet *time.Timer
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
-	ctx, lost := context.WithCancelCause(ctx)
-	defer lost(nil)
-	options := paho.NewClientOptions().SetClientID(s.session(site)).SetCleanSession(false).SetAutoAckDisabled(true)
-	options.SetConnectionLostHandler(func(_ paho.Client, err error) { lost(fmt.Errorf("%s: the connection was lost: %w", s.url, err)) })
-	options.SetDefaultPublishHandler(func(_ paho.Client, received paho.Message) {
-		m := newMessage(received.Payload())
-		m.Topic, m.Retained = new(received.Topic()), new(received.Retained())
-		if received.Qos() > 0 {
-			m.Packet, m.Duplicate = new(int(received.MessageID())), new(received.Duplicate())
-		}
-		offer(m.value(), func(saved bool) {
-			if saved {
-				received.Ack()
-			}
-		})
-	})
-	client, err := s.connect(ctx, site, options)
+	marks, ok := site.(component.Bookmarks)
+	if !ok {
+		return errors.New("mqtt_in runs only in a Body")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := &listening{subscriber: s, ctx: ctx, offer: offer, unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull)}
+	client, had, err := l.resume(site, marks)
 	if err != nil {
 		return err
 	}
-	defer client.Disconnect(partingMillis)
+	defer client.Close()
+	if err = l.subscribe(client, marks, had); err == nil {
+		err = l.stay(client)
+	}
+	return fmt.Errorf("%s: %w", s.url, err)
+}
 
-	// The broker may have forgotten the session, so subscribe every time.
-	filters := map[string]byte{}
-	for _, filter := range s.filters {
-		filters[filter] = s.qos
+// resume connects, and returns the filters that the session may have.
+func (l *listening) resume(site component.Site, marks component.Bookmarks) (*mqtt.Client, []string, error) {
+	mark, err := marks.Bookmark(l.ctx)
+	if err != nil {
+		return nil, nil, err
 	}
-	token := client.SubscribeMultiple(filters, nil)
-	if err := await(ctx, token); err != nil {
-		return fmt.Errorf("%s: cannot subscribe: %w", s.url, err)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q", site.Body(), site.Component()))
+	// In version 5, Mosquitto sends a message once for each filter that it matches.
+	options := mqtt.Options{ID: fmt.Sprintf("bodyline%x", sum)[:clientIDBytes], Old: l.overlapping}
+	var had session
+	news := sessionLost
+	if json.Unmarshal([]byte(mark), &had) != nil || had.Broker != l.url.String() {
+		// Any session by this name was left by an earlier input, and holds what is not meant for this one.
+		if err := l.visit(l.ctx, site, options); err != nil {
+			return nil, nil, err
+		}
+		had, news = session{}, sessionBegun
 	}
-	for filter, granted := range token.(*paho.SubscribeToken).Result() {
-		if granted == subscriptionRefused {
-			return fmt.Errorf("%s refused the subscription to %q", s.url, filter)
+	options.Session, options.Window, options.Receive, options.MaxPayload = sessionLife, window, l.receive, maxPayload
+	client, err := l.connect(l.ctx, site, options)
+	if err == nil && (news == sessionBegun || !client.Resumed) {
+		l.offer(notice(news).value(), nil)
+	}
+	return client, had.Filters, err
+}
+
+// subscribe gives the session this input's filters and no others. Those that stay miss nothing.
+func (l *listening) subscribe(client *mqtt.Client, marks component.Bookmarks, had []string) error {
+	remember := func(filters []string) error {
+		if slices.Equal(had, filters) {
+			return nil
+		}
+		had = filters
+		mark, _ := json.Marshal(session{l.url.String(), filters})
+		return marks.SetBookmark(l.ctx, string(mark))
+	}
+	if err := remember(union(had, l.filters)); err != nil {
+		return err
+	}
+	dropped := slices.DeleteFunc(slices.Clone(had), func(filter string) bool { return slices.Contains(l.filters, filter) })
+	if len(dropped) > 0 {
+		if err := client.Unsubscribe(l.ctx, dropped...); err != nil {
+			return err
 		}
 	}
-	<-ctx.Done()
-	return context.Cause(ctx)
+	// Renewing a subscription brings the retained messages, with any that changed meanwhile.
+	if err := client.Subscribe(l.ctx, l.qos, l.filters...); err != nil {
+		return err
+	}
+	return remember(l.filters)
 }
 
-func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
-	m := messages.Decode(v)
-	if s.redelivered(ctx, m) || s.replayed(ctx, m) {
-		return nil
-	}
-	return s.reader.read(ctx, m, value.String(orZero(m.Topic)))
-}
-
-// redelivered reports whether m was saved before, by a host that did not live to acknowledge it.
-func (s *subscriber) redelivered(ctx component.Context, m message) bool {
-	if m.Packet == nil {
-		return false
-	}
-	hash := fnv.New64a()
-	_, _ = fmt.Fprintf(hash, "%d %q %s", *m.Packet, orZero(m.Topic), m.data())
-	key, fingerprint := "packet "+strconv.Itoa(*m.Packet%recentPackets), value.Int(int64(hash.Sum64()))
-	if orZero(m.Duplicate) {
-		if saved, ok := ctx.Load(key); ok && saved.Equal(fingerprint) {
-			return true
+// stay waits for the connection's end. What a broker has dropped shows only in the number of the
+// next message, which may be long in coming, so after each burst it asks for one.
+func (l *listening) stay(client *mqtt.Client) error {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return l.ctx.Err()
+		case <-client.Done():
+			return client.Err()
+		case <-l.quiet.C:
+		}
+		if len(l.unsettled) > 0 {
+			l.quiet.Reset(lull)
+		} else if l.burst.Swap(0) >= countedRun && !matches(l.filters, tailTopic) {
+			// A broker may refuse, and the report then waits for the next message.
+			_ = client.Subscribe(l.ctx, 1, tailTopic)
+			_ = client.Unsubscribe(l.ctx, tailTopic)
 		}
 	}
-	ctx.Store(key, fingerprint)
-	return false
 }
 
-// replayed reports whether m is a retained message that must not count. The broker sends those
-// at each subscription, so by default one counts only if nothing was ever heard on its topic.
-func (s *subscriber) replayed(ctx component.Context, m message) bool {
-	if s.retained != "first" {
-		return s.retained == "ignore" && orZero(m.Retained)
+func (l *listening) receive(received *mqtt.Message, ack func()) {
+	m := notice(strayMessage)
+	if matches(l.filters, received.Topic) {
+		m = newMessage(received.Payload)
+		m.Topic, m.Retained = &received.Topic, &received.Retain
 	}
-	key := fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(orZero(m.Topic))))
-	_, heard := ctx.Load(key)
-	if !heard {
-		ctx.Store(key, value.Int(0))
+	if received.QoS == 0 {
+		l.offer(m.value(), nil)
+		return
 	}
-	return heard && orZero(m.Retained)
+	select {
+	case l.unsettled <- struct{}{}: // a broker of version 3.1.1 knows nothing of the window
+	case <-l.ctx.Done():
+		return
+	}
+	l.burst.Add(1)
+	l.quiet.Reset(lull)
+	m.Packet, m.Duplicate = new(int(received.PacketID)), &received.Duplicate
+	l.offer(m.value(), func(saved bool) {
+		if saved {
+			ack()
+		}
+		<-l.unsettled
+	})
 }

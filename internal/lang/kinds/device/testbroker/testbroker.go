@@ -6,10 +6,13 @@ package testbroker
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,8 +31,9 @@ type Broker struct {
 	client  paho.Client
 }
 
-// Start starts a broker, or skips the test if Mosquitto is not installed.
-func Start(t testing.TB) *Broker {
+// Start starts a broker, or skips the test if Mosquitto is not installed. The settings are lines
+// of its configuration. By default it queues without limit.
+func Start(t testing.TB, settings ...string) *Broker {
 	t.Helper()
 	program, err := exec.LookPath("mosquitto")
 	if err != nil {
@@ -45,7 +49,7 @@ func Start(t testing.TB) *Broker {
 	port := listener.Addr().(*net.TCPAddr).Port
 	_ = listener.Close()
 	b := &Broker{URL: fmt.Sprint("mqtt://127.0.0.1:", port), t: t, program: program, config: filepath.Join(t.TempDir(), "mosquitto.conf")}
-	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\n", port)
+	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\nuser root\n%s\n", port, strings.Join(settings, "\n"))
 	if err := os.WriteFile(b.config, config, 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +64,13 @@ func (b *Broker) Stop() {
 		_ = b.process.Process.Kill()
 		_ = b.process.Wait()
 		b.process = nil
+	}
+}
+
+// Freeze stops the broker's process, so that its connections stay open and silent.
+func (b *Broker) Freeze() {
+	if err := b.process.Process.Signal(syscall.SIGSTOP); err != nil {
+		b.t.Fatal(err)
 	}
 }
 
@@ -103,6 +114,54 @@ func (b *Broker) Evictions() int {
 func (b *Broker) Publish(topic, payload string, retain bool) {
 	b.t.Helper()
 	b.await(b.client.Publish(topic, 1, retain, payload))
+}
+
+// Burst publishes the numbers from first to last with QoS 1, as fast as the broker takes them.
+func (b *Broker) Burst(topic string, first, last int) {
+	b.t.Helper()
+	var token paho.Token
+	for n := first; n <= last; n++ {
+		token = b.client.Publish(topic, 1, false, fmt.Sprint(n))
+	}
+	b.await(token)
+}
+
+// Old returns a URL at which the broker refuses every version but 3.1.1, as an old one does.
+func (b *Broker) Old() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go b.relayOld(client)
+		}
+	}()
+	return "mqtt://" + listener.Addr().String()
+}
+
+func (b *Broker) relayOld(client net.Conn) {
+	defer client.Close()
+	hello := make([]byte, 1024)
+	size, _ := client.Read(hello)
+	if !bytes.Contains(hello[:size], []byte("MQTT\x04")) {
+		_, _ = client.Write([]byte{0x20, 2, 0, 1})
+		return
+	}
+	server, err := net.Dial("tcp", strings.TrimPrefix(b.URL, "mqtt://"))
+	if err != nil {
+		return
+	}
+	go func() {
+		defer server.Close()
+		_, _ = io.Copy(server, io.MultiReader(bytes.NewReader(hello[:size]), client))
+	}()
+	_, _ = io.Copy(client, server)
 }
 
 // Subscribe returns the messages that match filter, each as its topic, a space and its payload.

@@ -1,0 +1,63 @@
+package edge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// bookmarks implements component.Bookmarks, for a source that runs off the loop.
+type bookmarks struct {
+	tenancy
+	post   Goroutines
+	source *source
+}
+
+// withBookmarks returns the site at which a source is to run.
+func (post Goroutines) withBookmarks(site component.Site, feed Feed) component.Site {
+	if s, ok := feed.(*source); ok {
+		return bookmarks{site.(tenancy), post, s}
+	}
+	return site
+}
+
+func (b bookmarks) Bookmark(ctx context.Context) (string, error) { return b.ask(ctx, nil) }
+
+func (b bookmarks) SetBookmark(ctx context.Context, text string) error {
+	_, err := b.ask(ctx, &text)
+	return err
+}
+
+func (b bookmarks) ask(ctx context.Context, text *string) (string, error) {
+	s, answered := b.source, make(chan struct{})
+	var result ledger.Result
+	var refusal *body.Error
+	var retry backoff
+	var submit func()
+	submit = func() {
+		if s.edges.stopped || ctx.Err() != nil {
+			return
+		}
+		s.edges.Member.Submit(ledger.Command{Bookmark: &ledger.Bookmark{Component: s.shape.Name, Tenure: s.ID, Text: text}}, func(r ledger.Result, err *body.Error) {
+			if err != nil && passing(err) {
+				s.edges.after(retry.next(requestRetry), submit)
+				return
+			}
+			result, refusal = r, err
+			close(answered)
+		})
+	}
+	b.post(submit)
+	select {
+	case <-ctx.Done():
+		return "", ctx.Err()
+	case <-answered:
+	}
+	if refusal != nil {
+		return "", errors.New(refusal.Reason)
+	}
+	return result.Bookmark, nil
+}

@@ -1,0 +1,132 @@
+package mqtt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// refused is the lowest reason code that means no.
+const refused = 0x80
+
+// Refusal is the reason code with which a broker said no, or hung up.
+type Refusal byte
+
+// lasting names the refusals that the same message would meet again, and passing some others.
+var (
+	lasting = map[Refusal]string{
+		0x81: "malformed packet", 0x82: "protocol error", 0x87: "not authorised", 0x8F: "invalid topic filter", 0x90: "invalid topic",
+		0x95: "message too large", 0x99: "invalid payload", 0x9A: "retain is not supported", 0x9B: "this qos is not supported",
+	}
+	passing = map[Refusal]string{
+		0x85: "invalid client identifier", 0x86: "bad username or password", 0x88: "server unavailable", 0x89: "server busy",
+		0x8A: "banned", 0x8B: "server shutting down", 0x8D: "keep-alive timed out", 0x8E: "session taken over", 0x97: "quota exceeded",
+	}
+)
+
+func (r Refusal) Error() string {
+	if name := lasting[r] + passing[r]; name != "" {
+		return name
+	}
+	return fmt.Sprintf("reason code %#x", byte(r))
+}
+
+// These say what is certain after Publish has failed. After any other error it may have published.
+var (
+	ErrRejected = errors.New("the broker rejected the message")
+	ErrNotNow   = errors.New("the broker cannot take the message now")
+)
+
+// Publish returns once the broker has taken a message, or for QoS 0 once it is sent.
+func (c *Client) Publish(ctx context.Context, m Message) error {
+	m.PacketID = c.nextID()
+	frame, err := c.dialect.encode(&m)
+	switch limits := c.limits; {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	case limits.MaximumPacketSize != nil && uint64(len(frame)) > uint64(*limits.MaximumPacketSize):
+		return fmt.Errorf("%w: it has %d bytes, and the broker's limit is %d", ErrRejected, len(frame), *limits.MaximumPacketSize)
+	case m.Retain && limits.RetainAvailable != nil && *limits.RetainAvailable == 0:
+		return fmt.Errorf("%w: %w", ErrRejected, Refusal(packets.DisconnectRetainNotSupported))
+	case limits.MaximumQOS != nil && m.QoS > *limits.MaximumQOS:
+		return fmt.Errorf("%w: %w", ErrRejected, Refusal(packets.DisconnectQoSNotSupported))
+	case c.Err() != nil:
+		return fmt.Errorf("%w: %w", ErrNotNow, c.Err())
+	case m.QoS == 0:
+		return c.writeFrame(frame)
+	}
+	taken, err := ask[*packets.Puback](ctx, c, frame)
+	if why := Refusal(0); errors.As(err, &why) && lasting[why] != "" {
+		return fmt.Errorf("%w: %w", ErrRejected, why)
+	}
+	switch {
+	case err != nil || taken.ReasonCode < refused:
+		return err
+	case taken.ReasonCode == packets.PubackQuotaExceeded:
+		return fmt.Errorf("%w: %w", ErrNotNow, Refusal(taken.ReasonCode))
+	}
+	return fmt.Errorf("%w: %w", ErrRejected, Refusal(taken.ReasonCode))
+}
+
+// Subscribe adds subscriptions or renews them, and so asks for their retained messages.
+func (c *Client) Subscribe(ctx context.Context, qos byte, filters ...string) error {
+	request := &packets.Subscribe{PacketID: c.nextID()}
+	for _, filter := range filters {
+		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: filter, QoS: qos})
+	}
+	frame, err := c.dialect.encode(request)
+	if err != nil {
+		return err
+	}
+	granted, err := ask[*packets.Suback](ctx, c, frame)
+	if err != nil {
+		return fmt.Errorf("cannot subscribe: %w", err)
+	}
+	for i, code := range granted.Reasons[:min(len(granted.Reasons), len(filters))] {
+		if code >= refused {
+			return fmt.Errorf("the broker refused the subscription to %q: %w", filters[i], Refusal(code))
+		}
+	}
+	return nil
+}
+
+// Unsubscribe ends subscriptions, if the session has them.
+func (c *Client) Unsubscribe(ctx context.Context, filters ...string) error {
+	frame, err := c.dialect.encode(&packets.Unsubscribe{PacketID: c.nextID(), Topics: filters})
+	if err == nil {
+		_, err = ask[*packets.Unsuback](ctx, c, frame)
+	}
+	return err
+}
+
+func (c *Client) nextID() uint16 {
+	c.lastID = c.lastID%math.MaxUint16 + 1
+	return c.lastID
+}
+
+// ask sends the request numbered lastID, and ends the connection unless its answer comes.
+func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (answer Answer, err error) {
+	defer time.AfterFunc(patience, func() { c.end(errSilent) }).Stop()
+	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
+	_ = c.writeFrame(frame) // a failure ends the connection
+	var packet *packets.ControlPacket
+	select {
+	case packet = <-c.answers:
+	case <-c.Done():
+		select {
+		case packet = <-c.answers: // it answered, and then hung up
+		default:
+			return answer, c.Err()
+		}
+	}
+	answer, ok := packet.Content.(Answer)
+	if !ok || packet.PacketID() != c.lastID {
+		c.end(errors.New("the broker answered what was not asked"))
+		return answer, c.Err()
+	}
+	return answer, nil
+}
