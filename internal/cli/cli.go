@@ -49,7 +49,7 @@ type app struct {
 func Main(kinds ...component.Kind) int {
 	registry, err := node.Registry(kinds...)
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "bodyline:", err)
+		fmt.Fprintln(stderr, "bodyline:", err)
 		return exitFailure
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -64,15 +64,15 @@ func Main(kinds ...component.Kind) int {
 	case err == nil:
 		return 0
 	case failure != nil && failure.Code == protocol.Invalid:
-		fmt.Fprintln(os.Stderr, err) // Editors look for file:line:column at the start.
+		fmt.Fprintln(stderr, err) // Editors look for file:line:column at the start.
 		return exitUsage
 	case misused || !a.began:
-		fmt.Fprintf(os.Stderr, "bodyline: %v\nSee `%s --help`.\n", err, command.CommandPath())
+		fmt.Fprintf(stderr, "bodyline: %v\nSee `%s --help`.\n", err, command.CommandPath())
 		return exitUsage
 	case failure != nil && failure.Unsure:
-		fmt.Fprintf(os.Stderr, "bodyline: %v (it may still take effect)\n", err)
+		fmt.Fprintf(stderr, "bodyline: %v (it may still take effect)\n", err)
 	default:
-		fmt.Fprintln(os.Stderr, "bodyline:", err)
+		fmt.Fprintln(stderr, "bodyline:", err)
 	}
 	return exitFailure
 }
@@ -216,7 +216,7 @@ func (a *app) bounded(ctx context.Context) (context.Context, context.CancelFunc)
 // print writes result as JSON or, without --json, what text writes. Tabs there make columns.
 func (a *app) print(result any, text func(*page)) error {
 	if a.json {
-		encoder := json.NewEncoder(os.Stdout)
+		encoder := json.NewEncoder(stdout)
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(result)
 	}
@@ -233,7 +233,9 @@ func (a *app) say(result any, format string, args ...any) error {
 // page gathers text for people. A failed write shows at Flush.
 type page struct{ *tabwriter.Writer }
 
-func (p *page) line(format string, args ...any) { _, _ = fmt.Fprintf(p, format+"\n", args...) }
+func (p *page) line(format string, args ...any) {
+	_, _ = fmt.Fprintf(printable{p}, format+"\n", args...)
+}
 
 func list(names []string) string { return cmp.Or(strings.Join(names, ", "), "none") }
 
@@ -249,7 +251,7 @@ func confirm(ctx context.Context, question string) bool {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return false
 	}
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	fmt.Fprintf(stderr, "%s [y/N] ", question)
 	answers := make(chan string, 1)
 	go func() {
 		answer, _ := bufio.NewReader(io.LimitReader(os.Stdin, 1024)).ReadString('\n')

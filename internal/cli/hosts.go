@@ -179,7 +179,7 @@ func (a *app) run() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			options.Dir, options.Registry, options.Logger = a.folderGiven(), a.registry, slog.New(slog.NewTextHandler(os.Stderr, nil))
+			options.Dir, options.Registry, options.Logger = a.folderGiven(), a.registry, slog.New(slog.NewTextHandler(stderr, nil))
 			if err := host.CheckAddresses(options.Listen, options.Advertise); err != nil {
 				return usageError{err}
 			}

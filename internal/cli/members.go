@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +28,7 @@ func (a *app) invite() *cobra.Command {
 				return err
 			}
 			if !a.json {
-				fmt.Fprintf(os.Stderr, "Within %v, run `bodyline join CODE` on the new device. The code works once:\n", ttl)
+				fmt.Fprintf(stderr, "Within %v, run `bodyline join CODE` on the new device. The code works once:\n", ttl)
 			}
 			return a.say(invitation, "%s", invitation.Code)
 		}),
@@ -116,7 +115,7 @@ func showTokenUse(token *protocol.Token, homeKey string) {
 		return
 	}
 	h := hosts[max(0, slices.IndexFunc(hosts, func(h protocol.Contact) bool { return h.Key.String() == homeKey }))]
-	fmt.Fprintf(os.Stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
+	fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
 		"  bodyline status --addr %s --key %s\n"+
 		"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s\n",
 		shellWord(h.Addrs[0]), h.Key, h.Pin, shellWord("https://"+h.Addrs[0]+"/v1/status"))

@@ -1,11 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,7 +108,14 @@ func showSurvey(p *page, s *protocol.Survey) {
 
 func (a *app) metrics() *cobra.Command {
 	var issue, revoke bool
-	show := a.briefly(func(ctx context.Context, c *client.Client, _ []string) error { return c.Metrics(ctx, os.Stdout) })
+	show := a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+		var text bytes.Buffer
+		if err := c.Metrics(ctx, &text); err != nil {
+			return err
+		}
+		_, err := text.WriteTo(stdout)
+		return err
+	})
 	cmd := &cobra.Command{
 		Use: "metrics", Short: "Print this host's Prometheus metrics, or make a token for a scraper", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -125,9 +125,9 @@ func readSecret(name string) (string, error) {
 	var text []byte
 	var err error
 	if fd := int(os.Stdin.Fd()); term.IsTerminal(fd) {
-		fmt.Fprintf(os.Stderr, "Value of %s: ", name)
+		fmt.Fprintf(stderr, "Value of %s: ", name)
 		text, err = term.ReadPassword(fd)
-		fmt.Fprintln(os.Stderr)
+		fmt.Fprintln(stderr)
 	} else {
 		text, err = io.ReadAll(io.LimitReader(os.Stdin, maxSecretBytes+1))
 	}
