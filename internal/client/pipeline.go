@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -16,40 +16,23 @@ import (
 
 // pipeline holds a sender's values from Send to their outcomes. Everything here needs Client.mu.
 //
-// Two rules keep outcomes true. A batch is refused only while it is not in doubt, that is, while
-// every attempt at it has been answered "no effect"; once in doubt, only a receipt decides it.
-// And since saving a value makes the unsaved ones before it lost, nothing new is sent while a
-// batch is in doubt or has to be sent again.
-//
-// A patient sender, one that waits for room, also waits out an overloaded Body. It keeps only a
-// trickle in flight, or one larger batch, so that a later batch seldom overtakes a turned-away one.
+// A batch is refused only while it is not in doubt, that is, while every attempt at it has been
+// answered "no effect"; once in doubt, only a receipt decides it. Each batch names the undecided
+// value that it follows, so none overtakes another, and those that were turned away go again in order.
 type pipeline struct {
 	queue []*batch
 	// lastBytes is the size of the newest batch, and so a guess at that of the next.
 	lastBytes int
 	// sent counts the batches at the head of the queue that transmit has dealt with.
 	sent int
-	// flying counts the batches that await a receipt, and flyingBytes their weight.
-	flying, flyingBytes int
+	// flying counts the batches that await a receipt.
+	flying int
 	// rewind is set when a batch before sent must go again. That waits until none is flying.
 	rewind bool
-	// doubts counts the undecided batches that are in doubt.
-	doubts int
 	// notBefore delays the next attempt, and asking is set while a call is out.
 	notBefore time.Time
 	asking    bool
-	// waryUntil is set for a while after the Body was overloaded. Until then, one batch flies at a time.
-	waryUntil time.Time
 }
-
-const (
-	trickleBytes = 64 << 10
-	wariness     = 2 * time.Second
-	// overloaded starts the reason for a refusal that a little waiting cures, unlike a limit's.
-	overloaded = "overloaded"
-)
-
-func (s *Sender) patient() bool { return !s.options.RefuseWhenFull }
 
 // batch is consecutive values that are sent and decided together.
 type batch struct {
@@ -164,11 +147,7 @@ func (s *Sender) transmit(l *link) {
 		s.reopen(l)
 		return
 	}
-	end := len(s.queue)
-	for s.doubts > 0 && (s.queue[end-1].done || !s.queue[end-1].doubt) {
-		end--
-	}
-	for ; s.sent < end; s.sent++ {
+	for ; s.sent < len(s.queue); s.sent++ {
 		switch b := s.queue[s.sent]; {
 		case b.done:
 		case b.doubt && b.under != s.id:
@@ -176,8 +155,6 @@ func (s *Sender) transmit(l *link) {
 			s.giveUp(b, "the Body no longer knows this sender")
 		case b.typ != s.typ:
 			s.giveUp(b, "a deploy changed the type of "+s.input)
-		case s.patient() && s.flying > 0 && (s.flyingBytes+b.weight > trickleBytes || !s.waryUntil.IsZero()):
-			return
 		default:
 			s.launch(l, b)
 		}
@@ -186,11 +163,21 @@ func (s *Sender) transmit(l *link) {
 
 func (s *Sender) launch(l *link, b *batch) {
 	b.sealed, b.attempt, b.under = true, l.nextID(), s.id
-	s.flying, s.flyingBytes = s.flying+1, s.flyingBytes+b.weight
+	s.flying++
 	l.batches[b.attempt] = b
 	l.out.Batch(b.attempt, body.Batch{
-		Sender: s.id, Type: b.typ.String(), First: b.first, Count: b.count, Values: b.values, Retry: b.doubt,
+		Sender: s.id, Type: b.typ.String(), After: s.lastUndecided(), First: b.first, Count: b.count, Values: b.values, Retry: b.doubt,
 	})
+}
+
+// lastUndecided is the last value that has been sent and may yet be saved, or 0.
+func (s *Sender) lastUndecided() uint64 {
+	for _, b := range slices.Backward(s.queue[:s.sent]) {
+		if !b.done {
+			return b.first + uint64(b.count) - 1
+		}
+	}
+	return 0
 }
 
 // reopen holds back the values while it gets a new id, and with it the input's present type.
@@ -204,7 +191,7 @@ func (s *Sender) reopen(l *link) {
 				s.end(verdict{fate: Refused, reason: err.Error()})
 			}
 		case reply.Err.Code == body.Busy:
-			s.pause()
+			s.pause(reply.Err)
 		case reply.Err.Code != body.Unavailable:
 			s.end(verdict{fate: Refused, reason: reply.Err.Reason})
 		}
@@ -212,7 +199,9 @@ func (s *Sender) reopen(l *link) {
 	})
 }
 
-func (s *Sender) pause() { s.notBefore = time.Now().Add(tick / 2) }
+func (s *Sender) pause(refusal *protocol.Error) {
+	s.notBefore = time.Now().Add(cmp.Or(refusal.RetryAfter, tick/2))
+}
 
 // answer takes the receipt for an attempt.
 func (s *Sender) answer(b *batch, receipt body.Receipt) {
@@ -228,16 +217,16 @@ func (s *Sender) answer(b *batch, receipt body.Receipt) {
 }
 
 func (s *Sender) failed(b *batch, err *protocol.Error) {
-	b.obstacle = err.Reason
-	if err.Unsure {
-		s.suspect(b)
+	if err.Code != body.Early || b.obstacle == "" {
+		b.obstacle = err.Reason
 	}
+	b.doubt = b.doubt || err.Unsure
 	switch {
-	case err.Code == body.Unavailable:
+	case err.Code == body.Unavailable || err.Code == body.Early:
 		s.rewind = true
-	case err.Code == body.Busy && (b.doubt || s.patient() && strings.HasPrefix(err.Reason, overloaded)):
-		s.rewind, s.waryUntil = true, time.Now().Add(wariness)
-		s.pause()
+	case b.doubt && (err.Code == body.Busy || err.Code == body.Overloaded), err.Code == body.Overloaded && !s.options.RefuseWhenFull:
+		s.rewind = true
+		s.pause(err)
 	case err.Code == body.Closed && s.options.Name != "":
 		// Whoever has the name now may be sending these same values.
 		s.end(verdict{fate: Unknown, reason: err.Reason})
@@ -251,14 +240,7 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 // land notes that a batch's attempt is over.
 func (s *Sender) land(b *batch) {
 	b.attempt = 0
-	s.flying, s.flyingBytes = s.flying-1, s.flyingBytes-b.weight
-}
-
-func (s *Sender) suspect(b *batch) {
-	if !b.doubt {
-		b.doubt = true
-		s.doubts++
-	}
+	s.flying--
 }
 
 // abandon stops waiting for the receipt of a batch that is flying.
@@ -270,7 +252,7 @@ func (s *Sender) abandon(b *batch) {
 		delete(l.batches, b.attempt)
 	}
 	s.land(b)
-	s.suspect(b)
+	b.doubt = true
 }
 
 func (s *Sender) decide(b *batch, v verdict) {
@@ -278,9 +260,6 @@ func (s *Sender) decide(b *batch, v verdict) {
 		return
 	}
 	b.done, b.sealed, b.verdict, b.values = true, true, v, nil
-	if b.doubt {
-		s.doubts--
-	}
 }
 
 // giveUp decides a batch without a receipt.
@@ -302,7 +281,7 @@ func (s *Sender) end(v verdict) {
 	s.releaseUnchecked()
 	for _, b := range s.queue {
 		if v.fate == Unknown && !b.done {
-			s.suspect(b)
+			b.doubt = true
 		}
 		s.giveUp(b, v.reason)
 	}
@@ -337,13 +316,10 @@ func (s *Sender) tend(now time.Time) bool {
 	if now.After(s.notBefore) {
 		s.notBefore = time.Time{}
 	}
-	if now.After(s.waryUntil) {
-		s.waryUntil = time.Time{}
-	}
 	if s.sent < len(s.queue) || s.rewind && len(s.queue) > 0 {
 		s.client.schedule(s)
 	}
-	return len(s.queue) > 0 || s.held > 0 || !s.notBefore.IsZero() || !s.waryUntil.IsZero()
+	return len(s.queue) > 0 || s.held > 0 || !s.notBefore.IsZero()
 }
 
 func (s *Sender) overdue(b *batch) string {

@@ -76,13 +76,13 @@ func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 
 		one, two := next.expectBatch(7, 1, 1, true), next.expectBatch(7, 2, 1, true)
 		sender.Send(3)
+		three := next.expectAfter(2, 3)
 		next.refuse(one, body.Busy, false)
 		next.refuse(two, body.Busy, false)
+		next.refuse(three, body.Early, false)
 		sender.expect()
 		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []ledger.Range{{First: 1, Last: 1}}})
-		two = next.expectBatch(7, 2, 1, true)
-		next.expectNothing() // Saving 3 now could lose 2.
-		next.receipt(two, body.Receipt{})
+		next.receipt(next.expectBatch(7, 2, 1, true), body.Receipt{})
 		next.receipt(next.expectBatch(7, 3, 1, false), body.Receipt{})
 		sender.expect("1 lost", "2 saved", "3 saved")
 	})
@@ -252,17 +252,49 @@ func TestLinesWithoutASenderAreRefusedUnlessItIsNamed(t *testing.T) {
 	}
 }
 
-func TestAPatientSenderWaitsOutOverload(t *testing.T) {
+// expectAfter takes the next frame, which must be a batch from first on that follows after.
+func (a *actor) expectAfter(after, first uint64) (attempt uint64) {
+	a.Helper()
+	frame := a.expect(protocol.KindSend)
+	if b, _, err := protocol.ReadBatch(frame.Payload); err != nil || b.After != after || b.First != first {
+		a.Fatalf("got value %d after %d, want %d after %d: %v", b.First, b.After, first, after, err)
+	}
+	return frame.ID
+}
+
+func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
 		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
 		sender.Send(1)
-		h.receipt(h.expectBatch(7, 1, 1, false), body.Receipt{Err: &body.Error{Code: body.Busy, Reason: "overloaded: for now"}})
+		one := h.expectAfter(0, 1)
+		sender.Send("bad")
+		sender.Send(3)
+		three := h.expectAfter(1, 3)
+		refused := time.Now()
+		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}})
+		h.refuse(three, body.Early, false)
+		one = h.expectAfter(0, 1)
+		if waited := time.Since(refused); waited < time.Second {
+			t.Errorf("it came back after %v", waited)
+		}
+		h.receipt(one, body.Receipt{})
+		h.receipt(h.expectBatch(7, 3, 1, false), body.Receipt{})
+		sender.expect("1 saved", "2 refused", "3 saved")
+	})
+}
+
+func TestAValueThatWasGivenUpHoldsBackNoOther(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{RefuseWhenFull: true}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		one := h.expectAfter(0, 1)
 		sender.Send(2)
-		again := h.expectBatch(7, 1, 1, false)
-		h.expectNothing()
-		h.receipt(again, body.Receipt{})
-		h.receipt(h.expectBatch(7, 2, 1, false), body.Receipt{})
-		sender.expect("1 saved", "2 saved")
+		two := h.expectAfter(1, 2)
+		h.refuse(one, body.Overloaded, false)
+		h.refuse(two, body.Early, false)
+		h.receipt(h.expectAfter(0, 2), body.Receipt{})
+		sender.expect("1 refused", "2 saved")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -161,7 +162,7 @@ func (b *Buffer) JSON(kind Kind, id uint64, message any) {
 // Batch adds a KindSend frame.
 func (b *Buffer) Batch(id uint64, batch body.Batch) {
 	start := b.begin(KindSend, id)
-	b.tail = wire.AppendUints(b.tail, batch.Sender, batch.First, uint64(batch.Count))
+	b.tail = wire.AppendUints(b.tail, batch.Sender, batch.After, batch.First, uint64(batch.Count))
 	b.tail = wire.AppendBytes(wire.AppendBool(b.tail, batch.Retry), batch.Type)
 	b.end(start, batch.Values)
 }
@@ -169,7 +170,7 @@ func (b *Buffer) Batch(id uint64, batch body.Batch) {
 // ReadBatch decodes a KindSend frame. The type's text comes apart, to spare a copy of it.
 func ReadBatch(payload []byte) (batch body.Batch, typeText []byte, err error) {
 	r := wire.NewReader(payload)
-	batch = body.Batch{Sender: r.Uint(), First: r.Uint(), Count: r.Small(), Retry: r.Bool()}
+	batch = body.Batch{Sender: r.Uint(), After: r.Uint(), First: r.Uint(), Count: r.Small(), Retry: r.Bool()}
 	typeText, batch.Values = r.Bytes(), r.Rest()
 	return batch, typeText, r.Err()
 }
@@ -183,6 +184,7 @@ func (b *Buffer) Receipt(id uint64, receipt body.Receipt) {
 	}
 	if err := receipt.Err; err != nil {
 		b.tail = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(b.tail, string(err.Code)), err.Reason), err.Unsure)
+		b.tail = wire.AppendInt(b.tail, int64(err.RetryAfter))
 	}
 	b.end(start, nil)
 }
@@ -195,7 +197,7 @@ func ReadReceipt(payload []byte) (body.Receipt, error) {
 		receipt.Lost = append(receipt.Lost, ledger.Range{First: r.Uint(), Last: r.Uint()})
 	}
 	if r.More() {
-		receipt.Err = &Error{Code: body.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool()}
+		receipt.Err = &Error{Code: body.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
 	}
 	return receipt, r.Err()
 }

@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	testBatch   = body.Batch{Sender: 1, Type: "int", First: 2, Count: 1, Retry: true, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true}}
+	testBatch   = body.Batch{Sender: 1, Type: "int", After: 1, First: 2, Count: 1, Retry: true, Values: wire.AppendBytes(nil, "v")}
+	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
 func written(t testing.TB, chunk ledger.Chunk) []byte {

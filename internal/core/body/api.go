@@ -33,6 +33,8 @@ type (
 const (
 	Rejected    = msg.Rejected
 	Busy        = msg.Busy
+	Overloaded  = msg.Overloaded
+	Early       = msg.Early
 	Closed      = msg.Closed
 	Unavailable = msg.Unavailable
 )

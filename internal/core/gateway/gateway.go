@@ -47,8 +47,6 @@ type Gateway struct {
 	sent   map[uint64]*operation
 	// sentBytes is the size of the sent operations without their bulk, and heldBytes the weight of all.
 	sentBytes, heldBytes int
-	// large holds the senders that have large sends unanswered.
-	large map[uint64]*largeSends
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -70,7 +68,6 @@ type operation struct {
 	id, kind uint64
 	payload  []byte
 	// A large send's values are in bulk, not payload.
-	sender uint64
 	bulk   []byte
 	parcel uint64
 	// unsure is set once an attempt has gone unanswered.
@@ -93,8 +90,8 @@ func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
 
 // Send saves a batch of one sender's values, which nobody modifies afterwards.
 func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
-	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), First: batch.First, Count: batch.Count, Values: batch.Values}
-	op := &operation{kind: msg.UpSend, sender: batch.Sender}
+	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), After: batch.After, First: batch.First, Count: batch.Count, Values: batch.Values}
+	op := &operation{kind: msg.UpSend}
 	if batch.Retry {
 		op.kind = msg.UpResend
 	}
@@ -129,7 +126,7 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: reason}}) })
 	case op.isSend() && g.heldBytes >= heldRooms*g.member.Tuning.UnsavedBytes:
 		g.member.Env.Post(func() {
-			done(msg.Reply{Err: &msg.Error{Code: msg.Busy, Reason: "overloaded: too much waits on this host for the leader"}})
+			done(msg.Reply{Err: msg.Overload("too much waits on this host for the leader", timing.OverloadRetry)})
 		})
 	default:
 		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+g.weight(op)
@@ -171,9 +168,6 @@ func (g *Gateway) Poll() {
 }
 
 func (g *Gateway) launch(op *operation) {
-	if g.mustWait(op) {
-		return
-	}
 	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
 	if op.bulk != nil {
 		g.offer(op)
@@ -200,7 +194,6 @@ func (g *Gateway) Answer(id uint64, r msg.Reply) bool {
 	if op != nil {
 		delete(g.sent, id)
 		g.sentBytes -= len(op.payload)
-		g.release(op)
 		g.finish(op, r)
 	}
 	return op != nil
@@ -224,7 +217,6 @@ func (g *Gateway) LineLost(welcomed bool) {
 	clear(g.sent)
 	g.sentBytes = 0
 	for _, op := range unanswered {
-		g.release(op)
 		op.unsure = op.kind != msg.UpAsk
 		if op.kind == msg.UpSend {
 			op.kind = msg.UpResend

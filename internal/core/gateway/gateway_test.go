@@ -49,7 +49,7 @@ func sendLarge(g *Gateway, first uint64, pieces int) {
 	g.Send(msg.Batch{Sender: 1, First: first, Count: 1, Values: make([]byte, pieces*g.member.Tuning.PieceBytes)}, func(msg.Receipt) {})
 }
 
-func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
+func TestNoSendWaitsBehindALargeOne(t *testing.T) {
 	g := connected()
 	expect := func(when string, want ...[2]uint64) {
 		t.Helper()
@@ -62,11 +62,11 @@ func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
 	g.Send(msg.Batch{Sender: 1, First: 3, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
 	sendLarge(g, 4, 3)
 	g.Send(msg.Batch{Sender: 2, First: 1, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
-	expect("at first", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpSend, 5})
+	expect("at first", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpSend, 3}, [2]uint64{msg.UpOffer, 4}, [2]uint64{msg.UpSend, 5})
 	up := g.line
 	g.LineLost(true)
 	g.LineOpened(up)
-	expect("on a new line", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpResend, 5})
+	expect("on a new line", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpResend, 3}, [2]uint64{msg.UpOffer, 4}, [2]uint64{msg.UpResend, 5})
 	g.TakeUp(1)
 	expect("once the leader wants one", slices.Repeat([][2]uint64{piece}, flight.Narrowest)...)
 	expect("with no answer")
@@ -74,10 +74,6 @@ func TestOnlyItsOwnSenderWaitsBehindALargeSend(t *testing.T) {
 		g.line.PiecesTaken()
 	}
 	expect("with the answers", piece, piece)
-	g.Answer(1, msg.Reply{})
-	expect("while the second is unanswered")
-	g.Answer(2, msg.Reply{})
-	expect("after that", [2]uint64{msg.UpSend, 3}, [2]uint64{msg.UpOffer, 4})
 }
 
 func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
@@ -99,7 +95,7 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	values, refused := make([]byte, size), 0
 	send := func() {
 		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: values}, func(r msg.Receipt) {
-			if r.Err != nil && r.Err.Code == msg.Busy {
+			if r.Err != nil && r.Err.Code == msg.Overloaded && r.Err.RetryAfter > 0 {
 				refused++
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -16,8 +17,7 @@ const (
 	lagValues = 32 << 10
 	lagBytes  = 64 << 20
 	// A sender within its share of the room for unsaved records is not what overloads the Body,
-	// and is taken until there is trickleRoom times too much. The room has at least trickleShare
-	// shares, each as large as what a waiting client keeps in flight.
+	// and is taken until there is trickleRoom times too much. The room has at least trickleShare shares.
 	trickleShare = 128
 	trickleRoom  = 16
 )
@@ -59,35 +59,49 @@ func (l *Leader) overloaded(send ledger.Send, again bool) bool {
 	return l.unsavedBytes >= room || l.member.Replica.Congested()
 }
 
-// refuse returns why a send cannot be taken now, or nothing.
-func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) string {
+// refuse returns why a send cannot be taken now, or nil.
+func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error {
 	sender := l.tip.Senders[send.Sender]
 	if sender == nil || send.Last() <= sender.Cursor {
-		return "" // it adds nothing, and the log has the answer
+		return nil // it adds nothing, and the log has the answer
 	}
 	c, known := l.tip.Graph.Index(sender.Input)
+	if !known {
+		return nil
+	}
+	if refusal := l.obstacle(from, send, sender, c, again); refusal != nil {
+		return refusal
+	}
+	// The log would reject it too, but only after a large value had travelled.
+	if gap := send.Gap(max(sender.Cursor, from.lastInbound(send.Sender))); gap != nil {
+		return errorOf(gap)
+	}
+	return nil
+}
+
+// obstacle returns why component c has no room or time for a send, or nil.
+func (l *Leader) obstacle(from *downlink, send ledger.Send, sender *ledger.Sender, c int, again bool) *msg.Error {
+	busy := func(reason string) *msg.Error { return &msg.Error{Code: msg.Busy, Reason: reason} }
 	switch {
-	case !known:
-		return ""
 	case l.health != "" && !again:
-		return l.health
+		return busy(l.health)
 	case l.overloaded(send, again):
-		return "overloaded: the holders' disks are not keeping up"
+		return msg.Overload("the holders' disks are not keeping up", timing.OverloadRetry)
 	case l.blocked[sender.Input] != "":
-		return l.blocked[sender.Input]
+		return busy(l.blocked[sender.Input])
 	case sender.Source || again || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash:
-		return ""
+		return nil
 	}
 	if _, placed := l.tip.View.Plan.HostOf(c); !placed && l.planDue == timing.Never {
-		return fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(c))
+		return busy(fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(c)))
 	}
 	if l.lags(c) {
-		return "overloaded: the host of " + sender.Input + " is not keeping up"
+		return msg.Overload("the host of "+sender.Input+" is not keeping up", timing.OverloadRetry)
 	}
 	if link := l.bottleneck(from); link != nil {
-		return "overloaded: the host of " + link.name() + " has more work than time"
+		return msg.Overload("the host of "+link.name()+" has more work than time", link.shedsFor())
 	}
-	return ""
+	return nil
 }
 
 // lags reports whether an input's host has fallen far behind what is sent to it. An input only

@@ -66,6 +66,16 @@ func (link *downlink) expect(p *inbound) {
 	link.inbound = append(link.inbound, p)
 }
 
+// lastInbound is the last of a sender's values that are on their way as parcels, or 0.
+func (link *downlink) lastInbound(sender uint64) (last uint64) {
+	for _, p := range link.inbound {
+		if p.operation != 0 && p.header.Sender == sender {
+			last = max(last, p.header.Last())
+		}
+	}
+	return last
+}
+
 // addsNothing reports whether the answer to a send does not depend on its values.
 func (l *Leader) addsNothing(send ledger.Send) bool {
 	sender := l.tip.Senders[send.Sender]

@@ -100,7 +100,7 @@ func (link *downlink) reply(operation uint64, r msg.Reply) {
 }
 
 func errorOf(rejection *ledger.Rejection) *msg.Error {
-	codes := [...]msg.Code{ledger.Invalid: msg.Rejected, ledger.Superseded: msg.Closed, ledger.Full: msg.Busy}
+	codes := [...]msg.Code{ledger.Invalid: msg.Rejected, ledger.Superseded: msg.Closed, ledger.Full: msg.Busy, ledger.Early: msg.Early}
 	return &msg.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
@@ -136,11 +136,11 @@ func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool
 
 // admits reports whether a send can be taken now, and otherwise answers it with why not.
 func (link *downlink) admits(operation uint64, send ledger.Send, again bool) bool {
-	reason := link.leader.refuse(link, send, again)
-	if reason != "" {
-		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Busy, Reason: reason}})
+	refusal := link.leader.refuse(link, send, again)
+	if refusal != nil {
+		link.reply(operation, msg.Reply{Err: refusal})
 	}
-	return reason == ""
+	return refusal == nil
 }
 
 // appendSend puts the record of a send in the log, to be answered by sendSaved.

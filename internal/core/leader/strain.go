@@ -6,16 +6,17 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 )
 
-// The leader refuses for one stretch of each shedPeriod. Refusing at random would let a
-// sender's later values overtake the refused ones far more often.
+// The leader refuses for one stretch of each shedPeriod, and so can say when to come back.
 const shedPeriod = time.Second
 
-// sheds reports whether the member's strain calls for refusing at this moment.
-func (link *downlink) sheds() bool {
+// shedsFor is how much longer the member's strain calls for refusing, if that is more than zero.
+func (link *downlink) shedsFor() time.Duration {
 	// Bodies that share a host must not all pause together.
-	moment := (link.member.Now + time.Duration(link.member.Self.Boot)) % shedPeriod
-	return uint64(moment*msg.StrainLevels/shedPeriod) < link.strain
+	moment := (link.member.Now + time.Duration(link.member.Self.Boot%uint64(shedPeriod))) % shedPeriod
+	return shedPeriod*time.Duration(min(link.strain, msg.StrainLevels))/msg.StrainLevels - moment
 }
+
+func (link *downlink) sheds() bool { return link.shedsFor() > 0 }
 
 // bottleneck returns a member that a value from this line would have to wait for, and that sheds.
 // One that only keeps the log is waited for only if no majority can do without it.

@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -13,6 +15,10 @@ const (
 	Rejected Code = "rejected"
 	// Busy means that a limit was reached or the component is unplaced. It had no effect.
 	Busy Code = "busy"
+	// Overloaded means that there is no time or room for a send just now. It had no effect.
+	Overloaded Code = "overloaded"
+	// Early means that the value which a send follows is not in the log. It had no effect.
+	Early Code = "early"
 	// Closed means that the sender, reader, tenure or stream is superseded or gone.
 	Closed Code = "closed"
 	// Unavailable means that this member cannot reach a majority.
@@ -25,17 +31,25 @@ type Error struct {
 	Reason string `json:"reason"`
 	// Unsure is set if an attempt went unanswered, so the request may yet take effect.
 	Unsure bool `json:"unsure,omitempty"`
+	// RetryAfter comes with Overloaded, and says when another attempt may do better.
+	RetryAfter time.Duration `json:"retry_after,omitempty"`
+}
+
+// Overload refuses a send for now.
+func Overload(reason string, retryAfter time.Duration) *Error {
+	return &Error{Code: Overloaded, Reason: "overloaded: " + reason, RetryAfter: retryAfter}
 }
 
 func (e *Error) Error() string { return e.Reason }
 
-// Batch is consecutive values of one sender. Numbers that a sender leaves out become lost once
-// a later one is saved.
+// Batch is consecutive values of one sender.
 type Batch struct {
 	Sender uint64
 	// Type is the text of the inbox type in which the values are encoded.
-	Type  string
-	First uint64
+	Type string
+	// After is the last earlier value that the sender has neither given up nor seen saved, or 0.
+	// The batch is Early until that one is in the log. Values that were given up then become lost.
+	After, First uint64
 	// Values holds Count values, each appended with wire.AppendBytes.
 	Count  int
 	Values []byte

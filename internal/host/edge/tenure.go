@@ -57,7 +57,9 @@ func (t *tenure) log(message string, attrs ...any) {
 }
 
 // passing reports whether the same request may succeed later.
-func passing(err *body.Error) bool { return err.Code == body.Busy || err.Code == body.Unavailable }
+func passing(err *body.Error) bool {
+	return err.Code == body.Busy || err.Code == body.Overloaded || err.Code == body.Unavailable
+}
 
 // pauses are the first and the longest wait between attempts.
 type pauses struct{ first, longest time.Duration }

@@ -102,6 +102,9 @@ func (s *sender) flush() {
 func (s *sender) attempt(b *batch, via *process) {
 	attempt := b.Batch
 	attempt.Retry = b.attempts > 0
+	if i := slices.Index(s.open, b); i > 0 {
+		attempt.After = s.open[i-1].First + uint64(s.open[i-1].Count) - 1
+	}
 	b.attempts, b.via = b.attempts+1, via
 	via.do(func() {
 		via.member.Send(attempt, func(receipt body.Receipt) { s.received(b, via, receipt) })
@@ -111,21 +114,17 @@ func (s *sender) attempt(b *batch, via *process) {
 func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 	first, last := int64(b.First), int64(b.First)+int64(b.Count)-1
 	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
-	if receipt.Err != nil && receipt.Err.Code == body.Busy {
+	if receipt.Err != nil && (receipt.Err.Code == body.Busy || receipt.Err.Code == body.Overloaded) {
 		s.refusals++
 		if strings.HasSuffix(receipt.Err.Reason, "more work than time") {
 			s.shed++
 		}
 	}
 	switch err := receipt.Err; {
+	case len(receipt.Lost) > 0:
+		s.fail("%v of %v were overtaken, though they were never given up", receipt.Lost, s.record)
 	case err == nil:
-		for n := first; n <= last; n++ {
-			outcome := history.Saved
-			if slices.ContainsFunc(receipt.Lost, func(r ledger.Range) bool { return int64(r.First) <= n && n <= int64(r.Last) }) {
-				outcome = history.Lost
-			}
-			s.record.Told(n, n, outcome)
-		}
+		s.record.Told(first, last, history.Saved)
 		s.moved = s.now
 	case err.Code == body.Rejected || err.Code == body.Closed:
 		s.fail("%s turned %v away: %v", via.name, s.record, err)
