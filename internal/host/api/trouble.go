@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -35,7 +34,7 @@ func troubles(s body.Status, program *body.Program) []protocol.Trouble {
 	if s.Disk != "" {
 		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
-	return slices.Concat(list, notRunning(&s.View.Plan, program), explainAll(leadersTroubles(s)))
+	return append(append(list, notRunning(&s.View.Plan, program)...), explainAll(leadersTroubles(s))...)
 }
 
 func leadersTroubles(s body.Status) (list []ledger.Trouble) {
