@@ -55,10 +55,4 @@ All hosts share one client identifier, so that the broker keeps messages during 
 redials evicts its successor. The client therefore never reconnects by itself, and a source starts only after a barrier has
 been saved and the tenure is still in the view. A pause between that barrier and the dial can still evict the successor once;
 it then starts again.
-
-A host can die between saving a message and acknowledging it. The broker sends it again with the same packet number and a
-duplicate flag, so the component keeps fingerprints of the last 256 in its state.
-
-Retained messages come at every subscription. Dropping one that equals the last payload is not enough: after a retained A and
-a live B, each move would repeat A. MQTT 3.1.1 does not say whether a live message was retained, so by default a retained one
-counts only on a topic never heard before. The cost is that a QoS 0 change during a move is not caught up.
+Sessions, repeats and losses are in [mqtt.md](mqtt.md).

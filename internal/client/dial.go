@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/mdns"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -62,7 +63,7 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 }
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := mdns.Dial(ctx, new(net.Dialer), addr)
 	if err != nil {
 		return nil, err
 	}

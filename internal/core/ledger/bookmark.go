@@ -13,7 +13,7 @@ type Bookmark struct {
 func (b *Books) bookmark(mark *Bookmark) (Result, *Rejection) {
 	c, known := b.Graph.Index(mark.Component)
 	if tenure, held := b.View.Tenures[mark.Component]; !known || !held || tenure.ID != mark.Tenure {
-		return Result{}, reject(Invalid, "tenure %d of %s is over", mark.Tenure, mark.Component)
+		return Result{}, reject(Superseded, "tenure %d of %s is over", mark.Tenure, mark.Component)
 	}
 	if mark.Text == nil {
 		return Result{Bookmark: b.Accounts[c].Bookmark}, nil

@@ -46,6 +46,10 @@ func (b bookmarks) ask(ctx context.Context, text *string) (string, error) {
 				s.edges.after(retry.next(requestRetry), submit)
 				return
 			}
+			if err != nil && err.Code == body.Closed { // which is no fault of the device
+				s.end()
+				s.advance()
+			}
 			result, refusal = r, err
 			close(answered)
 		})

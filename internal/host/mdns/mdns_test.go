@@ -1,6 +1,6 @@
 package mdns
 
-// These tests open no socket. Those that do are in cmd/bodyline, inside network namespaces.
+// These tests open no socket. Those that do run inside network namespaces.
 
 import (
 	"net/netip"

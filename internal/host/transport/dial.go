@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
 const (
@@ -179,7 +180,7 @@ func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol s
 	}
 	defer leave()
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	conn, err := mdns.Dial(ctx, &dialer, addr)
 	if err != nil {
 		return nil, nil, err
 	}

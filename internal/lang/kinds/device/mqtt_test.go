@@ -315,6 +315,8 @@ func TestARefusedLoginSaysWhy(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, _ *testbroker.Broker, url string) {
 		r := newRig(t, `mqtt_in "it" { ; broker = %q ; topic = "a" ; username = "me" ; password_secret = "key" ; }`, url)
 		mentions(t, r.probe(), "refused the connection: not authorised")
+		r = newRig(t, `const { hub = { url = %q, username = "me", password_secret = "key" } } ; mqtt_in "it" { ; broker = const.hub ; topic = "a" ; }`, url)
+		mentions(t, r.probe(), "refused the connection: not authorised")
 	}, "password_file "+passwords)
 }
 
@@ -325,5 +327,19 @@ func TestOnlyARetainedOutputIsRepeatableByDefault(t *testing.T) {
 	}
 	if !slices.Equal(got, []bool{false, true, false}) {
 		t.Fatal(got)
+	}
+}
+
+func TestTheOutputsOfOneBodyShareAConnection(t *testing.T) {
+	broker := testbroker.Start(t)
+	publish := func(t *testing.T) {
+		for topic := range 3 {
+			must(t, newRig(t, `mqtt_out "it" { ; from = in ; broker = { url = %q } ; topic = "%d" ; }`, broker.URL, topic).act("on"))
+		}
+	}
+	t.Run("one Body", publish)
+	t.Run("another", publish)
+	if count := broker.Connections(); count != 2 {
+		t.Fatalf("two Bodies made %d connections", count)
 	}
 }

@@ -103,11 +103,18 @@ func (b *Broker) Restart() {
 
 // Evictions counts the clients that were cut off because another came with the same identifier.
 func (b *Broker) Evictions() int {
+	return b.logged("already connected") + b.logged("session taken over")
+}
+
+// Connections counts those that Bodyline has made.
+func (b *Broker) Connections() int { return b.logged(" as bodyline") }
+
+func (b *Broker) logged(words string) int {
 	log, err := os.ReadFile(b.config + ".log")
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	return bytes.Count(log, []byte("already connected")) + bytes.Count(log, []byte("session taken over"))
+	return bytes.Count(log, []byte(words))
 }
 
 // Publish publishes with QoS 1, and returns once the broker has the message.

@@ -1,0 +1,110 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
+)
+
+// publisher publishes one message for each value.
+type publisher struct {
+	broker
+	retain bool
+}
+
+// publication is one message to publish.
+type publication struct{ Topic, Payload string }
+
+func buildMQTTOut(b component.Builder) component.Processor {
+	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
+	oneOf(b, "topic")
+	topic, payload := text(b, "topic", from), text(b, "payload", from)
+	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
+	return (&effect[publication]{actor: p, repeatable: p.retain, prepare: func(now time.Time, v component.Value) (order publication, err error) {
+		if order.Topic, err = topic(now, v); err != nil {
+			return order, err
+		}
+		if !mqtt.ValidTopic(order.Topic) {
+			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
+		}
+		order.Payload, err = payload(now, v)
+		return order, err
+	}}).declare(b)
+}
+
+func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (_ *message, err error) {
+	client := idle.take(p.account(site))
+	if client == nil {
+		if client, err = p.connect(ctx, site, guest()); err != nil {
+			return nil, component.NotDone(err)
+		}
+	}
+	if err := action.Lease(); err != nil { // Connecting can outlast it.
+		client.Close()
+		return nil, err
+	}
+	err = client.Publish(ctx, mqtt.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
+	if err == nil {
+		idle.put(p.account(site), client)
+		return nil, nil
+	}
+	client.Close()
+	switch err = fmt.Errorf("%s: %w", p.url, err); {
+	case errors.Is(err, mqtt.ErrRejected):
+		return nil, component.Failed(err)
+	case errors.Is(err, mqtt.ErrNotNow):
+		return nil, component.NotDone(err)
+	}
+	return nil, err
+}
+
+// Release closes connections that other outputs may share. They dial again when they need to.
+func (p *publisher) Release(site component.Site) {
+	for client := idle.take(p.account(site)); client != nil; client = idle.take(p.account(site)) {
+		client.Close()
+	}
+}
+
+// account is one Body's login at one broker, from one host.
+type account struct {
+	place                         [2]string
+	url, username, passwordSecret string
+}
+
+func (m broker) account(site component.Site) account {
+	return account{place(site), m.url.String(), m.username, m.passwordSecret}
+}
+
+// pool holds connections between actions. The outputs of an account share them, and so have only
+// as many as have published at once.
+type pool struct {
+	mu      sync.Mutex
+	clients map[account][]*mqtt.Client
+}
+
+var idle = pool{clients: map[account][]*mqtt.Client{}}
+
+func (p *pool) put(a account, client *mqtt.Client) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.clients[a] = append(p.clients[a], client)
+}
+
+// take returns a connection that has not ended, or nil.
+func (p *pool) take(a account) *mqtt.Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	open := slices.DeleteFunc(p.clients[a], func(c *mqtt.Client) bool { return c.Err() != nil })
+	if len(open) == 0 {
+		delete(p.clients, a)
+		return nil
+	}
+	p.clients[a] = open[:len(open)-1]
+	return open[len(open)-1]
+}
