@@ -29,6 +29,9 @@ type pipeline struct {
 	flying int
 	// rewind is set when a batch before sent must go again. That waits until none is flying.
 	rewind bool
+	// reach is how many batches may fly, if not 0. An overload sets it to one, since whatever follows
+	// a refused batch travels for nothing. It then grows by one for each round trip.
+	reach float64
 	// notBefore delays the next attempt, and asking is set while a call is out.
 	notBefore time.Time
 	asking    bool
@@ -155,6 +158,8 @@ func (s *Sender) transmit(l *link) {
 			s.giveUp(b, "the Body no longer knows this sender")
 		case b.typ != s.typ:
 			s.giveUp(b, "a deploy changed the type of "+s.input)
+		case s.reach > 0 && s.flying >= int(s.reach):
+			return
 		default:
 			s.launch(l, b)
 		}
@@ -208,6 +213,9 @@ func (s *Sender) answer(b *batch, receipt body.Receipt) {
 	s.land(b)
 	if err := receipt.Err; err == nil {
 		s.decide(b, verdict{epoch: receipt.Epoch, lost: receipt.Lost, forgotten: receipt.Forgotten})
+		if s.reach > 0 {
+			s.reach += 1 / s.reach
+		}
 	} else {
 		s.failed(b, err)
 	}
@@ -225,7 +233,7 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 	case err.Code == body.Unavailable || err.Code == body.Early:
 		s.rewind = true
 	case b.doubt && (err.Code == body.Busy || err.Code == body.Overloaded), err.Code == body.Overloaded && !s.options.RefuseWhenFull:
-		s.rewind = true
+		s.rewind, s.reach = true, 1
 		s.pause(err)
 	case err.Code == body.Closed && s.options.Name != "":
 		// Whoever has the name now may be sending these same values.

@@ -82,8 +82,9 @@ func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 		next.refuse(three, body.Early, false)
 		sender.expect()
 		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []ledger.Range{{First: 1, Last: 1}}})
-		next.receipt(next.expectBatch(7, 2, 1, true), body.Receipt{})
-		next.receipt(next.expectBatch(7, 3, 1, false), body.Receipt{})
+		two, three = next.expectBatch(7, 2, 1, true), next.expectAfter(2, 3)
+		next.receipt(two, body.Receipt{})
+		next.receipt(three, body.Receipt{})
 		sender.expect("1 lost", "2 saved", "3 saved")
 	})
 }
@@ -278,6 +279,7 @@ func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 		if waited := time.Since(refused); waited < time.Second {
 			t.Errorf("it came back after %v", waited)
 		}
+		h.expectNothing()
 		h.receipt(one, body.Receipt{})
 		h.receipt(h.expectBatch(7, 3, 1, false), body.Receipt{})
 		sender.expect("1 saved", "2 refused", "3 saved")
