@@ -21,6 +21,8 @@ type HostOptions struct {
 	// Advertise lists where other members can dial this host. It is remembered, and by default
 	// follows from Listen.
 	Advertise []string
+	// Hold, if false, declines to keep the log of any Body, to spare the disk. It is remembered.
+	Hold *bool
 	// MDNS lets the host find moved members, and be found, by multicast on its local networks.
 	MDNS bool
 	// Kinds are kinds of component beyond the built-in ones.
@@ -41,7 +43,7 @@ func StartHost(options HostOptions) (*Host, error) {
 		return nil, err
 	}
 	n, err := node.Start(host.Options{
-		Dir: options.Dir, Listen: options.Listen, Advertise: options.Advertise, MDNS: options.MDNS,
+		Dir: options.Dir, Listen: options.Listen, Advertise: options.Advertise, Hold: options.Hold, MDNS: options.MDNS,
 		Registry: registry, Capacity: options.Capacity, Logger: options.Logger,
 	})
 	if err != nil {
@@ -50,7 +52,7 @@ func StartHost(options HostOptions) (*Host, error) {
 	return &Host{n}, nil
 }
 
-// Found starts a new Body with this host as its only member, which must offer storage.
+// Found starts a new Body with this host as its only member.
 func (h *Host) Found(name string, offers ...string) (*Membership, error) {
 	return api.Found(h.node.Host, Enrolment{Name: name, Offers: offers})
 }

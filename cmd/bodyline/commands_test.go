@@ -24,7 +24,6 @@ func TestMistakesChangeNothing(t *testing.T) {
 		{2, "usage: bodyline send INPUT", []string{"send"}},
 		{2, "--timeout", []string{"send", "a", "--timeout", "0"}},
 		{2, "takes one of", []string{"token", "mint"}},
-		{2, "must offer storage", []string{"init", "--offer", "display"}},
 		{2, "cannot listen", []string{"init", "--listen", "7447"}},
 		{2, "no invite code", []string{"join", "hello"}},
 		{2, "cut short", []string{"join", "bli1_AAAAAAAAAA"}},

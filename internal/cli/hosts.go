@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,11 @@ import (
 func addressFlags(cmd *cobra.Command, options *host.Options) {
 	cmd.Flags().StringVar(&options.Listen, "listen", "", "`host:port` to listen on, or none to only dial out; remembered (default :7447)")
 	cmd.Flags().StringSliceVar(&options.Advertise, "advertise", nil, "`addresses` at which other members can dial this host; remembered")
+	cmd.Flags().BoolFunc("hold", "let Bodies keep their data here; --hold=false spares a board's flash; remembered (default true)", func(text string) error {
+		hold, err := strconv.ParseBool(text)
+		options.Hold = &hold
+		return err
+	})
 }
 
 // enrolling is what init, join and recover share.
@@ -40,13 +46,10 @@ func (e *enrolling) flags(cmd *cobra.Command) {
 }
 
 // settle fills in the defaults, and finds mistakes before anything is written.
-func (e *enrolling) settle(founding bool) error {
+func (e *enrolling) settle() error {
 	machine, _ := os.Hostname()
 	machine, _, _ = strings.Cut(machine, ".")
 	e.Name, e.Offers = cmp.Or(e.Name, machine, "host"), tidy(e.Offers)
-	if founding && !slices.Contains(e.Offers, ledger.Storage) {
-		return usagef("the first member of a Body must offer storage; add it to --offer")
-	}
 	if err := host.CheckAddresses(e.options.Listen, e.options.Advertise); err != nil {
 		return usageError{err}
 	}
@@ -77,8 +80,8 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 		err = errors.Join(err, h.Abort())
 		next = "\nStart the host with: bodyline run" + a.dirFlag()
 	case !errors.Is(err, host.ErrLocked):
-	case e.options.Listen != "" || e.options.Advertise != nil:
-		err = fmt.Errorf("the host in %s is running; stop it to change --listen or --advertise", dir)
+	case e.options.Listen != "" || e.options.Advertise != nil || e.options.Hold != nil:
+		err = fmt.Errorf("the host in %s is running; stop it to change --listen, --advertise or --hold", dir)
 	default:
 		var c *client.Client
 		if c, err = client.Connect(client.Options{Dir: dir}); err == nil {
@@ -122,7 +125,7 @@ func (a *app) found() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Found a Body with this host as its first member", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := e.settle(true); err != nil {
+			if err := e.settle(); err != nil {
 				return err
 			}
 			if identity, err := client.Inspect(a.folderGiven()); err == nil && !another {
@@ -153,7 +156,7 @@ func (a *app) join() *cobra.Command {
 			if _, err := protocol.ParseInvite(e.Code); err != nil {
 				return usageError{err}
 			}
-			if err := e.settle(false); err != nil {
+			if err := e.settle(); err != nil {
 				return err
 			}
 			ctx, cancel := a.bounded(cmd.Context())

@@ -119,7 +119,7 @@ func (a *app) recover() *cobra.Command {
 			if len(args) == 0 {
 				return a.recoverSurvivor(cmd, &e, yes)
 			}
-			if err := e.settle(true); err != nil {
+			if err := e.settle(); err != nil {
 				return err
 			}
 			path, err := filepath.Abs(args[0])
@@ -164,7 +164,7 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error 
 			e.Offers = append(e.Offers, self.Offers...)
 		}
 	}
-	if err := e.settle(true); err != nil {
+	if err := e.settle(); err != nil {
 		return err
 	}
 	if host.Running(dir) {

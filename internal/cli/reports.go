@@ -76,6 +76,9 @@ func showStatus(p *page, s *protocol.Status) {
 	} else {
 		p.line("Majority\tNO: %s", s.Reason)
 	}
+	if len(s.Outgoing) > 0 {
+		p.line("Holders\tchanging from %s to %s", list(s.Outgoing), list(s.Holders))
+	}
 	switch {
 	case s.Survives == 1:
 		p.line("Survives\tthe loss of 1 more holder")
@@ -105,6 +108,15 @@ func showStatus(p *page, s *protocol.Status) {
 		}
 		if m.Retiring {
 			state += ", retiring"
+		}
+		if m.Disk != "" {
+			state += ", disk " + m.Disk
+		}
+		if m.Declines {
+			m.Role += ", declines to hold"
+		}
+		if !m.Up && !s.Majority {
+			runs[m.Name] = 0 // the plan still names it, because nobody can make another
 		}
 		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
 	}

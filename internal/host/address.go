@@ -25,6 +25,8 @@ type settings struct {
 	Format    int      `json:"format"`
 	Listen    string   `json:"listen,omitempty"`
 	Advertise []string `json:"advertise,omitempty"`
+	// Declines is set on a host that does not want to be a holder.
+	Declines bool `json:"declines,omitempty"`
 	// Bound is the address that Listen last came to.
 	Bound netip.AddrPort `json:"bound"`
 }
@@ -61,10 +63,13 @@ func withPort(addr string, port uint16) string {
 }
 
 // with returns the settings as changed by the options that were given.
-func (s settings) with(listen string, advertise []string) settings {
-	s.Listen = cmp.Or(listen, s.Listen)
-	if advertise != nil {
-		s.Advertise = advertise
+func (s settings) with(options Options) settings {
+	s.Listen = cmp.Or(options.Listen, s.Listen)
+	if options.Advertise != nil {
+		s.Advertise = options.Advertise
+	}
+	if options.Hold != nil {
+		s.Declines = !*options.Hold
 	}
 	return s
 }

@@ -54,11 +54,13 @@ func (l *Life) declare() {
 	found := h.surroundings.Load()
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
-		Unable: l.unable, Leaving: l.leaving, Withdrawn: l.forbidden(),
+		Unable: l.unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
 	}
 	switch {
 	case l.mount == nil:
+		condition.Full = false
 	case l.mount.store == nil:
+		condition.Full = h.storage.noRoom() != "" // the survey may be from before the store failed
 		condition.Withdrawn[ledger.Storage] = l.mount.reason
 	case found.noRoom != "":
 		condition.Withdrawn[ledger.Storage] = found.noRoom

@@ -38,6 +38,9 @@ type Options struct {
 	// Advertise lists where peers can dial this host, as host or host:port, or is just None.
 	// It is remembered, and nil leaves it so. If it is empty, the addresses follow from Listen.
 	Advertise []string
+	// Hold, if false, declines to keep any Body's log, as for a board whose flash must be spared.
+	// It is remembered, and nil leaves it so.
+	Hold *bool
 	// MDNS lets the host find moved members, and be found, by multicast on its local networks.
 	// A host that listens on loopback, or runs under lab conditions, never does.
 	MDNS bool
@@ -133,7 +136,7 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 	if err := h.identity.furnish(memberships); err != nil {
 		return nil, nil, err
 	}
-	settings := h.identity.settings.with(h.options.Listen, h.options.Advertise)
+	settings := h.identity.settings.with(h.options)
 	if listener, err = settings.bind(); err != nil {
 		return nil, nil, err
 	}

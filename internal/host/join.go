@@ -20,9 +20,6 @@ func (h *Host) Init(name string, offers []string) (*Body, error) { return h.Reco
 
 // Recover founds a new Body from an image of another, which it names as its ancestor.
 func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body, error) {
-	if !slices.Contains(offers, ledger.Storage) {
-		return nil, fmt.Errorf("the first member of a Body must offer %s", ledger.Storage)
-	}
 	store, err := h.storage.working(h.ctx)
 	if err != nil {
 		return nil, err
@@ -96,8 +93,8 @@ func (h *Host) Salvage(id ident.Body) (body.Image, error) {
 		return nil, errNotJoined(id)
 	case h.hasStarted():
 		return nil, errors.New("a running host cannot be salvaged; stop it first")
-	case !h.keepsLog(b.View()):
-		return nil, fmt.Errorf("this host does not offer %s to Body %s, so it has none of its data", ledger.Storage, id.Short())
+	case !h.hasCopy(b.View()):
+		return nil, fmt.Errorf("this host is neither a holder nor a standby of Body %s, so it has none of its data", id.Short())
 	}
 	store, err := h.storage.working(h.ctx)
 	if err != nil {
@@ -157,9 +154,13 @@ func (h *Host) hasStarted() bool {
 	return h.started
 }
 
-// keepsLog reports whether this host's member needs storage: it offers that, or has yet to hand
-// over the seat that it had.
+// keepsLog reports whether this host's member needs storage, because it has a copy or may be asked to keep one.
 func (h *Host) keepsLog(view *ledger.View) bool {
+	return h.hasCopy(view) || !h.identity.settings.Declines && view.MemberByKey(h.Key()) != nil
+}
+
+// hasCopy reports whether this host's member offers storage or has a seat.
+func (h *Host) hasCopy(view *ledger.View) bool {
 	self := view.MemberByKey(h.Key())
 	return self != nil && (self.Seat != 0 || slices.Contains(self.Offers, ledger.Storage))
 }

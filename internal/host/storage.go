@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ type storage struct {
 	closeError    error
 	current       atomic.Pointer[mount]
 	// problem is the latest reason for having no store. A mount keeps its first.
-	problem atomic.Pointer[string]
+	problem atomic.Pointer[error]
 }
 
 // mount is a period with one open store, or with none. Its members restart when it is gone.
@@ -65,7 +66,7 @@ func (s *storage) working(ctx context.Context) (*store.Store, error) {
 	case m == nil:
 		return nil, ErrStopped
 	case m.store == nil:
-		return nil, errors.New(*s.problem.Load())
+		return nil, *s.problem.Load()
 	}
 	return m.store, nil
 }
@@ -105,8 +106,9 @@ func (s *storage) use(opened *store.Store) {
 
 // fail lets the members carry on without storage.
 func (s *storage) fail(err error) {
-	reason := "storage is not working: " + err.Error()
-	if last := s.problem.Swap(&reason); last == nil || *last != reason {
+	problem := fmt.Errorf("storage is not working: %w", err)
+	reason := problem.Error()
+	if last := s.problem.Swap(&problem); last == nil || (*last).Error() != reason {
 		s.options.Logger.Error("storage is not working", "error", err)
 	}
 	if m := s.current.Load(); m == nil || m.store != nil {
@@ -132,12 +134,18 @@ func (s *storage) close(limit time.Duration) error {
 	return s.closeError
 }
 
-// noRoom says why an open store can take no new work, or is empty.
+// noRoom says why the disk is too full for new work, or for the store to open, or is empty.
 func (s *storage) noRoom() string {
-	if m := s.peek(); m != nil && m.store != nil {
-		if err := m.store.Room(); errors.Is(err, store.ErrNoRoom) {
-			return err.Error()
-		}
+	var err error
+	switch m := s.peek(); {
+	case m == nil:
+	case m.store == nil:
+		err = *s.problem.Load()
+	default:
+		err = m.store.Room()
+	}
+	if errors.Is(err, store.ErrNoRoom) {
+		return err.Error()
 	}
 	return ""
 }
@@ -147,7 +155,7 @@ func (s *storage) trouble() string {
 	case m == nil:
 		return ""
 	case m.store == nil:
-		return *s.problem.Load()
+		return (*s.problem.Load()).Error()
 	default:
 		return s.noRoom()
 	}

@@ -17,10 +17,12 @@ type Status struct {
 	Program string `json:"program,omitempty"`
 	Epoch   uint64 `json:"epoch"`
 	// Majority says whether this host can get work saved. If not, Reason says why.
-	Majority bool           `json:"majority"`
-	Reason   string         `json:"reason,omitempty"`
-	Leader   string         `json:"leader"`
+	Majority bool   `json:"majority"`
+	Reason   string `json:"reason,omitempty"`
+	Leader   string `json:"leader"`
+	// Holders are those of this epoch. During a change, a majority of Outgoing must agree too.
 	Holders  []string       `json:"holders"`
+	Outgoing []string       `json:"outgoing_holders,omitempty"`
 	Standbys []string       `json:"standbys"`
 	Members  []MemberStatus `json:"members"`
 	// Placement gives the host of each placed component, and Refused the reason for the others.
@@ -59,6 +61,10 @@ type MemberStatus struct {
 	// Role is "holder", "standby" or "member".
 	Role     string `json:"role"`
 	Retiring bool   `json:"retiring,omitempty"`
+	// Declines marks a member whose host does not want to hold.
+	Declines bool `json:"declines,omitempty"`
+	// Disk says what is wrong with the member's disk, such as "nearly full".
+	Disk string `json:"disk,omitempty"`
 }
 
 // Plan says where the components run, and why.

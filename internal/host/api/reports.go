@@ -76,6 +76,10 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "join", admitted(c.Join.Member)
 	case c.Update != nil && c.Update.Offers != nil:
 		return "update", fmt.Sprintf("%s offers [%s]", c.Update.Name, strings.Join(*c.Update.Offers, ", "))
+	case c.Update != nil && c.Update.Declines != nil && *c.Update.Declines:
+		return "update", c.Update.Name + " declines to hold"
+	case c.Update != nil && c.Update.Declines != nil:
+		return "update", c.Update.Name + " is willing to hold"
 	case c.Update != nil:
 		return "update", c.Update.Name + " has new addresses"
 	case c.Retire != nil:

@@ -1,8 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -22,12 +22,12 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 }
 
 func describe(s body.Status, program *body.Program) *protocol.Status {
-	view := s.View
+	view, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	report := &protocol.Status{
 		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),
-		Holders: []string{}, Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
+		Holders: ledger.Names(roster.Holders), Outgoing: ledger.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
 		Paused: s.Paused, Disk: s.Disk, Vouchable: s.Vouchable,
 	}
 	if !view.Ancestor.IsZero() {
@@ -39,10 +39,12 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 	for _, m := range view.Members {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
-			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring,
+			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
 		}
-		if view.Needed().Votes(m.Seat) {
-			member.Role, report.Holders = "holder", append(report.Holders, m.Name)
+		if slices.ContainsFunc(roster.All(), func(h ledger.Holder) bool { return h.Member == m.ID }) {
+			if member.Role = "holder"; !view.Needed().Votes(m.Seat) {
+				member.Disk = cmp.Or(member.Disk, "being refilled")
+			}
 		} else if m.Seat != 0 {
 			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
 		}
@@ -97,83 +99,6 @@ func refusals(plan *ledger.Plan) map[int]string {
 		}
 	}
 	return reasons
-}
-
-// margin counts the holders that can yet be lost, and says how to get one if there is none.
-func margin(s body.Status) (survives int, advice string) {
-	view := s.View
-	var away, unfit []string
-	spare := func(seats []uint64) int {
-		up := 0
-		for _, seat := range seats {
-			switch member := view.MemberBySeat(seat); {
-			case member == nil:
-			case !slices.Contains(s.Up, member.ID):
-				away = append(away, member.Name)
-			case slices.Contains(s.Unfit, member.ID):
-				unfit = append(unfit, member.Name)
-			default:
-				up++
-			}
-		}
-		return up - (len(seats)/2 + 1)
-	}
-	survives = spare(view.Holders.Voters)
-	if outgoing := view.Needed().Outgoing; len(outgoing) > 0 {
-		survives = min(survives, spare(outgoing))
-	}
-	// Seats are in no order that a person would know.
-	away, unfit = slices.Compact(slices.Sorted(slices.Values(away))), slices.Compact(slices.Sorted(slices.Values(unfit)))
-	// Holders that only dial out make no majority among themselves.
-	dialable := 0
-	for _, m := range view.Members {
-		if len(m.Addrs) > 0 && view.Holders.Votes(m.Seat) && slices.Contains(s.Up, m.ID) {
-			dialable++
-		}
-	}
-	switch missing := 3 - view.Storers(); {
-	case s.Removed || s.Forked:
-		return 0, ""
-	case survives > 0 && dialable == 1:
-		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
-	case survives > 0 && dialable > 1:
-		return min(survives, dialable-1), ""
-	case survives > 0:
-		return survives, ""
-	case len(unfit) > 0 && (len(away) == 0 || s.Majority):
-		return 0, fmt.Sprintf("wait until the state is whole and working on %s; `bodyline status` there says more", strings.Join(unfit, " and "))
-	case survives < 0 && len(away) > 0:
-		return 0, fmt.Sprintf("bring back %s; if they are gone for good, `bodyline recover` founds a new Body from a survivor", strings.Join(away, " or "))
-	case len(away) > 0:
-		return 0, fmt.Sprintf("bring back %s, or add a member that offers storage", strings.Join(away, " or "))
-	case missing == 1:
-		return 0, "add 1 more member that offers storage"
-	case missing > 1:
-		return 0, fmt.Sprintf("add %d more members that offer storage", missing)
-	}
-	return 0, "wait for the members that offer storage to catch up and become holders"
-}
-
-func settled(s body.Status) bool {
-	view := s.View
-	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Needed().Outgoing) > 0 {
-		return false
-	}
-	storers := 0
-	for _, m := range view.Members {
-		up := slices.Contains(s.Up, m.ID)
-		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
-			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
-		})
-		if up != planned || m.Retiring || up && m.Stores() && m.Seat == 0 || view.Holders.Votes(m.Seat) && slices.Contains(s.Unfit, m.ID) {
-			return false
-		}
-		if up && m.Stores() {
-			storers++
-		}
-	}
-	// Holders come in ones, threes and fives.
-	return len(view.Holders.Voters) >= min((storers-1)|1, 5)
 }
 
 // Plan reports where a Body's components run, and why.

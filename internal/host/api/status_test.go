@@ -24,3 +24,31 @@ func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
 		t.Errorf("with one holder still copying, %d losses are survived, and the advice is %q", survives, advice)
 	}
 }
+
+// household is a Body of five holders that a's host sees without a majority.
+func household() body.Status {
+	view := &ledger.View{Holders: ledger.Holders{Voters: []uint64{1, 2, 3, 4, 5}}}
+	for i, name := range []string{"a", "b", "c", "d", "e"} {
+		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(i + 1), Name: name, Seat: uint64(i + 1), Addrs: []string{name}})
+	}
+	view.Plan.Roster = view.Roster()
+	return body.Status{View: view, Up: []ledger.MemberID{1}}
+}
+
+func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
+	s := household()
+	for _, want := range []string{"bring back 2 of b, c, d and e;", "bring back c, d or e;"} {
+		if _, advice := margin(s); !strings.HasPrefix(advice, want) {
+			t.Errorf("with %d up, the advice is %q", len(s.Up), advice)
+		}
+		s.Up = append(s.Up, 2)
+	}
+}
+
+func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
+	s := household()
+	s.View.Members[1].Seat, s.View.Holders.Learners = 9, []uint64{9}
+	if report := describe(s, nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
+		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
+	}
+}

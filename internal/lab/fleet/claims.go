@@ -36,6 +36,7 @@ func (h *household) ask(ctx context.Context, s *site, at time.Duration) (*bodyli
 	claim := history.Claim{
 		Host: status.Host, Boot: uint64(count(s.outages, func(o outage) bool { return o.how < paused && o.to <= at })),
 		Body: status.Body, Majority: status.Majority, Epoch: status.Epoch, Placement: status.Placement, Refused: status.Refused,
+		Holders: status.Holders, Outgoing: status.Outgoing,
 	}
 	// A refusal is true or false of the members that its plan was made for.
 	if len(status.Refused) > 0 {

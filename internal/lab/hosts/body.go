@@ -226,7 +226,7 @@ func Flaw(s *bodyline.Status, epoch uint64, members, storing int) string {
 		return "is copying the state"
 	case len(s.Members) != members:
 		return fmt.Sprintf("knows %d members, not %d", len(s.Members), members)
-	case len(s.Holders)+len(s.Standbys) != storing || len(s.Holders) < 3 && storing >= 3:
+	case len(s.Holders)+len(s.Standbys) != max(storing, min((members-1)|1, 3)) || len(s.Holders) < 3 && members >= 3:
 		return fmt.Sprintf("knows holders %v and standbys %v, of %d with storage", s.Holders, s.Standbys, storing)
 	case s.Disk != "" && (slices.Contains(s.Holders, s.Host) || slices.Contains(s.Standbys, s.Host)):
 		return "does not use its disk: " + s.Disk

@@ -40,6 +40,7 @@ func (w *Witness) Ask(ctx context.Context) (*bodyline.Status, error) {
 	claim := history.Claim{
 		Host: status.Host, Boot: boot, Body: status.Body, Majority: status.Majority,
 		Epoch: status.Epoch, Placement: status.Placement, Refused: status.Refused,
+		Holders: status.Holders, Outgoing: status.Outgoing,
 	}
 	if now := w.Boot(); now != boot {
 		claim.Boot = ^now // either boot may have answered

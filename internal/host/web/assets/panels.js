@@ -61,7 +61,7 @@ export function showMembers(layout, { members, leader, majority }) {
     members.map((member) => {
       const runs = layout.components.filter((component) => component.host === member.name).length;
       const state = !member.up ? "away" : !majority ? "waiting for a majority" : runs ? `runs ${counted(runs, "component")}` : "ready";
-      const badges = [member.name === leader && "leader", member.role !== "member" && member.role, member.retiring && "retiring"];
+      const badges = [member.name === leader && "leader", member.role !== "member" && member.role, member.retiring && "retiring", member.disk && `disk ${member.disk}`];
       const card = el(
         member.up ? "article.card.member" : "article.card.member.away",
         el("h3", el("span.dot"), el("bdi", member.name)),

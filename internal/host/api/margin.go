@@ -1,0 +1,148 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
+
+// headcount sorts one set of holders by what can be expected of them.
+type headcount struct {
+	// spare is how many sound holders there are beyond a majority, and voting the same for all that can vote.
+	spare, voting     int
+	away, full, unfit []string
+}
+
+func count(s body.Status, holders []ledger.Holder) headcount {
+	t := headcount{spare: -(len(holders)/2 + 1)}
+	t.voting = t.spare
+	for _, h := range holders {
+		switch member, disk := s.View.MemberBySeat(h.Seat), s.Disks[h.Member]; {
+		case member == nil:
+			t.unfit = append(t.unfit, h.Name)
+		case !slices.Contains(s.Up, member.ID):
+			t.away = append(t.away, h.Name)
+		case disk == msg.DiskFull:
+			t.full = append(t.full, h.Name)
+		case disk == msg.DiskNearlyFull:
+			t.full, t.voting = append(t.full, h.Name), t.voting+1
+		case slices.Contains(s.Unfit, member.ID):
+			t.unfit = append(t.unfit, h.Name)
+		default:
+			t.spare, t.voting = t.spare+1, t.voting+1
+		}
+	}
+	return t
+}
+
+// margin counts the holders that can yet be lost, and says how to get one if there is none.
+func margin(s body.Status) (survives int, advice string) {
+	view, roster := s.View, s.View.Roster()
+	t := count(s, roster.Holders)
+	if outgoing := count(s, roster.Outgoing); len(roster.Outgoing) > 0 && outgoing.spare < t.spare {
+		t = outgoing
+	}
+	// Holders that only dial out make no majority among themselves.
+	dialable := 0
+	for _, m := range view.Members {
+		if len(m.Addrs) > 0 && view.Holders.Votes(m.Seat) && slices.Contains(s.Up, m.ID) {
+			dialable++
+		}
+	}
+	switch {
+	case s.Removed || s.Forked:
+		return 0, ""
+	case t.spare > 0 && dialable == 1:
+		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
+	case t.spare > 0 && dialable > 1:
+		return min(t.spare, dialable-1), ""
+	case t.spare > 0:
+		return t.spare, ""
+	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
+		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
+	case len(t.unfit) > 0 && (len(t.away) == 0 || s.Majority):
+		return 0, fmt.Sprintf("wait until the state is whole and working on %s; `bodyline status` there says more", english.WordSeries(t.unfit, "and"))
+	case t.voting < 0 && len(t.away) > 0:
+		return 0, fmt.Sprintf("bring back %s; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
+	case len(t.away) > 0:
+		return 0, fmt.Sprintf("bring back %s, or add a member", english.WordSeries(t.away, "or"))
+	}
+	return 0, moreHolders(s)
+}
+
+// someOf says that n of the names are needed.
+func someOf(names []string, n int) string {
+	switch {
+	case n >= len(names):
+		return english.WordSeries(names, "and")
+	case n == 1:
+		return english.WordSeries(names, "or")
+	}
+	return fmt.Sprintf("%d of %s", n, english.WordSeries(names, "and"))
+}
+
+// moreHolders says why a Body whose holders are all well has fewer than three.
+func moreHolders(s body.Status) string {
+	var declining, away, ailing []string
+	for _, m := range s.View.Members {
+		switch {
+		case m.Retiring:
+		case m.Declines:
+			declining = append(declining, m.Name)
+		case !slices.Contains(s.Up, m.ID):
+			away = append(away, m.Name)
+		case s.Disks[m.ID] != "":
+			ailing = append(ailing, m.Name)
+		}
+	}
+	missing := 3 - s.View.Eligible()
+	add := "add " + english.Plural(missing, "more member", "")
+	switch short := missing + len(away) + len(ailing); {
+	case missing > 0 && len(declining) >= missing:
+		return fmt.Sprintf("%s declined to hold; %s, or run %s with --hold", english.WordSeries(declining, "and"), add, someOf(declining, missing))
+	case missing > 0:
+		return add
+	case short > 0 && len(away) > 0:
+		return "bring back " + someOf(away, short)
+	case short > 0:
+		return "mend the disk of " + someOf(ailing, short)
+	}
+	return "wait for more members to catch up and become holders"
+}
+
+// settled reports whether the plan covers every member that is up, and no change of holders is due.
+func settled(s body.Status) bool {
+	view := s.View
+	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Needed().Outgoing) > 0 {
+		return false
+	}
+	var able, storers, standIns int
+	for _, m := range view.Members {
+		up, votes := slices.Contains(s.Up, m.ID), view.Holders.Votes(m.Seat)
+		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
+			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
+		})
+		sound := up && m.MayHold() && s.Disks[m.ID] == ""
+		if up != planned || m.Retiring || sound && m.Stores() && m.Seat == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.Seat != 0 && !votes && !m.Stores() {
+			return false
+		}
+		if sound {
+			able++
+		}
+		if sound && m.Stores() {
+			storers++
+		} else if votes && !m.Stores() {
+			standIns++
+		}
+	}
+	// Holders come in ones, threes and fives, and members that offer storage go first.
+	voters := view.Holders.Voters
+	lost := slices.ContainsFunc(voters, func(seat uint64) bool { return view.MemberBySeat(seat) == nil })
+	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
+		(len(voters) == 1 || view.Eligible() >= 3)
+}
