@@ -37,4 +37,5 @@ Resident memory of a host without storage in a Body of 200 components, medians, 
 | the same, again | 24 | 36,944 | 37,780 | 550 more in the same process |
 
 Ten `status` requests add 610 in the same way, so a scrape costs what any request does. The two libraries cannot be told apart
-through the noise. The full client was free at rest only because Pebble links it already; the light one does not depend on that.
+through the noise. The full client was free at rest only because Pebble links it already; the light one did not depend on that, but
+writes no help texts, so [the full one is used](trouble.md).
