@@ -39,6 +39,8 @@ type Builder interface {
 	Constant(attribute string, want *Type) Value
 	// Expr compiles an attribute over vars. Its type is want, or is inferred if want is nil.
 	Expr(attribute string, want *Type, vars ...Var) *Expr
+	// Lasting compiles an attribute again, as the type of the main port. It returns nil if that needs now, or more than vars.
+	Lasting(attribute string, vars ...Var) *Expr
 	// Type reads an attribute that is a type.
 	Type(attribute string) *Type
 	// Entries returns the names in an attribute that is written as an object, in their order.
@@ -59,11 +61,19 @@ type Builder interface {
 	Needs(capabilities ...string)
 
 	// State gives the type of what the component stores. A deploy keeps saved state and timers
-	// only while the type, the Key and every layout string stay the same.
+	// while the Key and every layout string stay the same, and the type does or is converted.
 	State(t *Type, layout ...string)
 	// Key compiles the optional "key" attribute over vars, into a string to store state under.
 	// Without the attribute the string is always "".
 	Key(vars ...Var) *Expr
+	// Present says how the state tells what the main port stands at.
+	Present(present PresentFunc)
+	// Latest says that the component remembers the latest value on these links, in a slot of this
+	// name. After an edit it is given their present values, and what it emits meanwhile may be dropped.
+	// A state that is a record of one list for each slot is carried through an edit slot by slot.
+	Latest(links Links, slot string)
+	// Passes says that, once its timers have run out, the last value that it emitted is the last that it read.
+	Passes()
 
 	// Input makes the component one that clients send values of type t to.
 	Input(t *Type)

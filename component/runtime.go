@@ -137,6 +137,9 @@ type Instance struct {
 	From, Ports []*Type
 	// Inbox, Outbox and State are nil where the component has none.
 	Inbox, Outbox, State *Type
+	// Present, unless nil, gives a value of the main port's type. Slots is what Builder.Latest named, by link.
+	Present PresentFunc
+	Slots   []string
 	// Unchecked is set if nothing has shown that the values it emits and stores have their types,
 	// or that it keeps none of those it sees.
 	Unchecked bool

@@ -188,19 +188,30 @@ func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.D
 
 func showDeployment(p *page, deployment *protocol.Deployment) {
 	plain := map[string][]string{"kept": deployment.Kept}
+	var detailed []string
 	for _, change := range deployment.Changes {
-		if len(change.Discards) == 0 {
-			plain[change.Action] = append(plain[change.Action], change.Component)
+		line := change.Component
+		if change.To != "" {
+			line += " to " + change.To
 		}
+		if len(change.Discards)+len(change.Notes) == 0 {
+			plain[change.Action] = append(plain[change.Action], line)
+			continue
+		}
+		if len(change.Discards) > 0 {
+			line += ", which DISCARDS " + list(change.Discards)
+		}
+		if len(change.Notes) > 0 {
+			line += ": " + strings.Join(change.Notes, "; ")
+		}
+		detailed = append(detailed, change.Action, line)
 	}
-	for _, action := range []string{"kept", "added", "edited", "removed"} {
+	for _, action := range []string{"kept", "added", "edited", "renamed", "removed"} {
 		if names := plain[action]; len(names) > 0 {
 			p.line("%s\t%s", action, brief(names))
 		}
 	}
-	for _, change := range deployment.Changes {
-		if len(change.Discards) > 0 {
-			p.line("%s\t%s, which DISCARDS %s", change.Action, change.Component, list(change.Discards))
-		}
+	for pair := range slices.Chunk(detailed, 2) {
+		p.line("%s\t%s", pair[0], pair[1])
 	}
 }

@@ -26,6 +26,10 @@ type stock struct {
 	// The disk holds the waiting values up to Stored, and none up to Cleared.
 	Stored  uint64 `json:"s,omitempty"`
 	Cleared uint64 `json:"c,omitempty"`
+	// Narrower lists the types that values which may still be read were written in, oldest first.
+	Narrower []narrower `json:"n,omitempty"`
+	// Heard is the last value of an inbox, unless that was large.
+	Heard []byte `json:"h,omitempty"`
 
 	recent chunks
 	// expired is the last value known to have outlived the outbox's keep time.
@@ -77,6 +81,9 @@ func (l *Ledger) addChunk(stream int, chunk Chunk) {
 	} else {
 		l.loan.note(stream, chunk)
 	}
+	if stream != ErrorStream && l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream {
+		l.stocks[stream].hear(chunk)
+	}
 	l.stocks[stream].recent.add(chunk)
 	l.stocks[stream].Added += int64(len(chunk.Values))
 	l.touched.add(stream)
@@ -112,6 +119,12 @@ func (l *Ledger) Tidy() {
 // Read appends a stream's values from seq on to into, until it has about maxBytes. Values that
 // are no longer kept are passed over.
 func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+	found := l.readAsWritten(stream, seq, maxBytes, into)
+	l.widen(stream, found[len(into):])
+	return found
+}
+
+func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
 	s := &l.stocks[stream]
 	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
 		return s.recent.read(seq, maxBytes, into)
@@ -203,7 +216,7 @@ func (l *Ledger) RoughBacklog(stream int) int64 {
 }
 
 func (l *Ledger) keepDoubt(stream int, seq uint64) {
-	found := l.Read(stream, seq, 1, nil)
+	found := l.readAsWritten(stream, seq, 1, nil)
 	if len(found) == 0 || found[0].First != seq {
 		l.fail(fmt.Errorf("%w: claimed value %d is missing", disk.ErrDamaged, seq))
 		return
@@ -213,7 +226,9 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 }
 
 func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
-	r := wire.NewReader(l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq)))
+	kept := []Chunk{{First: seq, Count: 1, Values: l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq))}}
+	l.widen(stream, kept)
+	r := wire.NewReader(kept[0].Values)
 	return r.Bytes()
 }
 

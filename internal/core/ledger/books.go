@@ -21,6 +21,8 @@ type Books struct {
 	// it had run ahead on it, so later steps of that epoch cannot be trusted. A deploy sets it too,
 	// so that going back to the old program does not revive the old epoch.
 	Void bool `json:"void,omitempty"`
+	// HandedOver is set if the deployed program took over from another, and may have a Handover.
+	HandedOver bool `json:"handed_over,omitempty"`
 
 	Accounts []Account `json:"accounts"` // by component
 	Flows    []Flow    `json:"flows"`    // by stream
@@ -61,6 +63,8 @@ type Account struct {
 	Failed uint64 `json:"f,omitempty"`
 	// Begun is set once the component has taken a step since it was last edited.
 	Begun bool `json:"g,omitempty"`
+	// Converted is set if a deploy has changed the type of the state, and kept it.
+	Converted bool `json:"c,omitempty"`
 	// Bookmark is what a source keeps from one tenure to the next.
 	Bookmark string `json:"k,omitempty"`
 }
@@ -91,6 +95,8 @@ type shelf interface {
 	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
 	keepDoubt(stream int, seq uint64)
 	requeue(stream int, seq uint64, chunk Chunk)
+	// leave comes just before a deploy.
+	leave(k *carry)
 	// reshape follows a deploy. kept gives each new stream's old position, or None.
 	reshape(program []byte, kept []int, dropped []folder)
 }
@@ -168,7 +174,7 @@ func (b *Books) Encode(command Command) []byte {
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
 		// The program travels beside the record, so that the chain stays small.
 		program = EncodeProgram(deploy.Program)
-		command.Deploy = &Deploy{Hash: ident.Sum(program), Discard: deploy.Discard}
+		command.Deploy = &Deploy{Hash: ident.Sum(program), Discard: deploy.Discard, Edit: b.editOf(deploy.Program)}
 	}
 	return append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), program...)
 }

@@ -101,7 +101,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 		l.Expire(stream, l.Time)
 		s, floor := &l.stocks[stream], l.unneeded(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
-		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor)}
+		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: s.Heard}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(len(chunk.Values))

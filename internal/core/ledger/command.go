@@ -102,8 +102,9 @@ type Retire struct {
 type Deploy struct {
 	Program *shape.Program `json:"program,omitempty"`
 	Discard []string       `json:"discard,omitempty"`
-	// Hash stands for Program in the chain. The ledger fills it in.
-	Hash ident.Hash `json:"hash,omitzero"`
+	// Hash and Edit stand for Program in the chain. The ledger fills them in.
+	Hash ident.Hash  `json:"hash,omitzero"`
+	Edit *shape.Edit `json:"edit,omitempty"`
 }
 
 // Verdict is a decision about values in doubt.
@@ -215,10 +216,14 @@ type Range struct {
 // Change says what a deploy does to one component.
 type Change struct {
 	Component string `json:"component"`
-	// Action is "added", "edited" or "removed". Components that are not listed keep everything.
+	// Action is "added", "edited", "renamed" or "removed". Components that are not listed keep everything.
 	Action string `json:"action"`
+	// To is the new name of a component that is renamed.
+	To string `json:"to,omitempty"`
 	// Discards describes saved data that would go, and is empty if none would.
 	Discards []string `json:"discards,omitempty"`
+	// Notes say why, or what becomes of what is kept.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Doubt is a value that an effect claimed and never confirmed.

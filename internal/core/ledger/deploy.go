@@ -2,33 +2,35 @@ package ledger
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // carry maps a new Graph onto the deployed one. Each entry is an old position, or None.
 type carry struct {
 	graph *Graph
-	// components have the same name, and states also the same kind and layout.
+	// edit is nil in a record of format 1, which widens nothing and hands over no present values.
+	edit *shape.Edit
+	// components continue the same one, and states also keep its state.
 	components, states []int
 	// numbering has the same name, so sequence numbers go on; streams also keep their values.
 	numbering, streams []int
 	edges              []int
 }
 
-func (b *Books) carryTo(g *Graph) *carry {
+func (b *Books) carryTo(g *Graph, edit *shape.Edit) *carry {
 	unmatched := func(n int) []int { return slices.Repeat([]int{None}, n) }
 	k := &carry{
-		graph: g, components: unmatched(len(g.Nodes)), states: unmatched(len(g.Nodes)),
+		graph: g, edit: edit, components: handover.Match(b.Graph.Components, g.Components), states: unmatched(len(g.Nodes)),
 		numbering: unmatched(len(g.Streams)), streams: unmatched(len(g.Streams)), edges: unmatched(len(g.Edges)),
 	}
 	k.numbering[ErrorStream], k.streams[ErrorStream] = ErrorStream, ErrorStream
-	for c := range g.Components {
-		if old, ok := b.Graph.Index(g.Components[c].Name); ok {
+	for c, old := range k.components {
+		if old != None {
 			k.matchComponent(b.Graph, old, c)
 		}
 	}
@@ -42,8 +44,7 @@ func (b *Books) carryTo(g *Graph) *carry {
 
 func (k *carry) matchComponent(from *Graph, old, c int) {
 	before, after := &from.Components[old], &k.graph.Components[c]
-	k.components[c] = old
-	if before.Kind == after.Kind && before.State == after.State {
+	if handover.KeepsState(before, after, k.edit) {
 		k.states[c] = old
 	}
 	match := func(oldStream, stream int, alike bool) {
@@ -51,7 +52,8 @@ func (k *carry) matchComponent(from *Graph, old, c int) {
 			return
 		}
 		k.numbering[stream] = oldStream
-		if alike && from.Streams[oldStream].Type == k.graph.Streams[stream].Type {
+		was, is := from.Streams[oldStream].Type, k.graph.Streams[stream].Type
+		if alike && (was == is || k.edit != nil && handover.Wider(was, is)) {
 			k.streams[stream] = oldStream
 		}
 	}
@@ -80,83 +82,23 @@ func (n Node) edges(yield func(edge int) bool) {
 	}
 }
 
-// taken says, for each old position, whether anything carries it on.
-func taken(positions []int, count int) []bool {
-	kept := make([]bool, count)
-	for _, old := range positions {
+// heirs gives, for each old position, the new one that carries it on, or None.
+func heirs(positions []int, count int) []int {
+	next := slices.Repeat([]int{None}, count)
+	for position, old := range positions {
 		if old != None {
-			kept[old] = true
+			next[old] = position
 		}
 	}
-	return kept
+	return next
 }
 
-// Preview says what deploying a program would change.
-func (b *Books) Preview(program *shape.Program) ([]Change, error) {
-	g, err := DecodeGraph(EncodeProgram(program))
-	if err != nil {
-		return nil, err
-	}
-	return b.changes(b.carryTo(g)), nil
-}
+// ErrOvertaken rejects a deploy whose Edit is for a program that is no longer deployed.
+var ErrOvertaken = reject(Invalid, "another deploy came first; try again")
 
-func (b *Books) changes(k *carry) []Change {
-	states, streams, edges := taken(k.states, len(b.Accounts)), taken(k.streams, len(b.Flows)), taken(k.edges, len(b.Cursors))
-	var changes []Change
-	for old := range b.Graph.Components {
-		before := &b.Graph.Components[old]
-		change := Change{Component: before.Name, Action: "edited", Discards: b.discards(old, states, streams, edges)}
-		c, stays := k.graph.Index(before.Name)
-		if !stays {
-			change.Action = "removed"
-		}
-		if !stays || len(change.Discards) > 0 || edited(before, &k.graph.Components[c]) {
-			changes = append(changes, change)
-		}
-	}
-	for c, old := range k.components {
-		if old == None {
-			changes = append(changes, Change{Component: k.graph.Components[c].Name, Action: "added"})
-		}
-	}
-	return changes
-}
-
-func edited(before, after *shape.Component) bool {
-	return before.Kind != after.Kind || before.Config != after.Config || before.State != after.State ||
-		before.Inbox != after.Inbox || before.Outbox != after.Outbox || before.Edge != after.Edge
-}
-
-// discards describes the saved data of one deployed component that nothing carries on.
-func (b *Books) discards(c int, states, streams, edges []bool) []string {
-	var list []string
-	note := func(count int64, what string) {
-		if count > 0 {
-			list = append(list, fmt.Sprintf("%d %s", count, what))
-		}
-	}
-	if !states[c] {
-		note(b.Accounts[c].Bytes, "bytes of state")
-		note(b.Accounts[c].Timers, "timers")
-	}
-	node := b.Graph.Nodes[c]
-	for edge := range node.edges {
-		if stream := b.Graph.Edges[edge].Stream; !edges[edge] {
-			from := b.Graph.Components[b.Graph.Streams[stream].Owner].Name
-			note(int64(b.Flows[stream].Head-b.Cursors[edge]), "values queued from "+from)
-		}
-	}
-	if node.Outbox != None && !streams[node.Outbox] {
-		note(int64(b.Flows[node.Outbox].Head-b.floor(node.Outbox)), "values not yet acknowledged")
-		var doubts int64
-		for _, doubt := range b.Doubts {
-			if doubt.Component == b.Graph.Components[c].Name {
-				doubts++
-			}
-		}
-		note(doubts, "values in doubt")
-	}
-	return list
+// editOf returns a program's Edit. One that comes without converts no state.
+func (b *Books) editOf(program *shape.Program) *shape.Edit {
+	return cmp.Or(program.Edit, &shape.Edit{From: b.View.Program})
 }
 
 func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *Rejection) {
@@ -167,8 +109,11 @@ func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *R
 	if g.Hash == next.Program {
 		return nil, nil
 	}
-	k := b.carryTo(g)
-	changes := b.changes(k)
+	if deploy.Edit != nil && deploy.Edit.From != next.Program {
+		return nil, ErrOvertaken
+	}
+	k := b.carryTo(g, deploy.Edit)
+	changes := b.changes(k, someState)
 	var unconfirmed []string
 	for _, change := range changes {
 		if len(change.Discards) > 0 && !slices.Contains(deploy.Discard, change.Component) {
@@ -186,12 +131,14 @@ func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *R
 		}
 	}
 	b.reshape(k, program)
+	b.HandedOver = deploy.Edit != nil && !next.Program.IsZero()
 	next.Program, b.Void = g.Hash, true
 	return changes, nil
 }
 
 // reshape moves the Books onto the new Graph.
 func (b *Books) reshape(k *carry, program []byte) {
+	b.shelf.leave(k)
 	dropped := b.droppedFolders(k)
 	accounts := make([]Account, len(k.states))
 	for c, old := range k.states {
@@ -200,7 +147,8 @@ func (b *Books) reshape(k *carry, program []byte) {
 			continue
 		}
 		accounts[c] = b.Accounts[old]
-		accounts[c].Begun = accounts[c].Begun && !edited(&b.Graph.Components[old], &k.graph.Components[c])
+		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.graph.Components[c])
+		accounts[c].Converted = accounts[c].Converted || k.edit.Of(k.graph.Components[c].Name).Converted
 	}
 	flows := make([]Flow, len(k.streams))
 	for stream, old := range k.streams {
@@ -225,6 +173,7 @@ func (b *Books) reshape(k *carry, program []byte) {
 			cursors[edge] = b.Cursors[old]
 		}
 	}
+	b.rename(k)
 	b.Doubts = slices.DeleteFunc(b.Doubts, func(d Doubt) bool {
 		outbox := k.graph.Outbox(d.Component)
 		return outbox == None || k.streams[outbox] == None
@@ -233,15 +182,37 @@ func (b *Books) reshape(k *carry, program []byte) {
 	b.shelf.reshape(program, k.streams, dropped)
 }
 
-func (b *Books) droppedFolders(k *carry) []folder {
-	var dropped []folder
-	for c, kept := range taken(k.states, len(b.Accounts)) {
-		if !kept && (b.Graph.Components[c].State != "" || b.Accounts[c].Timers > 0) {
-			dropped = append(dropped, b.stateFolder(c, false), b.stateFolder(c, true))
+// rename moves what is listed under a component's name to its new one.
+func (b *Books) rename(k *carry) {
+	names := map[string]string{}
+	for c, old := range k.components {
+		if old != None {
+			names[b.Graph.Components[old].Name] = k.graph.Components[c].Name
 		}
 	}
-	for stream, kept := range taken(k.streams, len(b.Flows)) {
-		if flow := b.Flows[stream]; !kept && flow.Head > 0 {
+	for i := range b.Doubts {
+		b.Doubts[i].Component = cmp.Or(names[b.Doubts[i].Component], b.Doubts[i].Component)
+	}
+	// A sender that was left over from an earlier input of the new name would have a twin.
+	renamed := map[string]bool{}
+	for old, name := range names {
+		renamed[name] = name != old
+	}
+	maps.DeleteFunc(b.Senders, func(_ uint64, sender *Sender) bool { return renamed[sender.Input] && names[sender.Input] == "" })
+	for _, sender := range b.Senders {
+		sender.Input = cmp.Or(names[sender.Input], sender.Input)
+	}
+}
+
+func (b *Books) droppedFolders(k *carry) []folder {
+	var dropped []folder
+	for c, heir := range heirs(k.states, len(b.Accounts)) {
+		if heir == None && (b.Graph.Components[c].State != "" || b.Accounts[c].Timers > 0) {
+			dropped = append(dropped, b.stateFolder(c, false), b.stateFolder(c, true), folder{layoutKeys, b.Accounts[c].ID})
+		}
+	}
+	for stream, heir := range heirs(k.streams, len(b.Flows)) {
+		if flow := b.Flows[stream]; heir == None && flow.Head > 0 {
 			dropped = append(dropped, folder{chunkKeys, flow.ID}, folder{doubtKeys, flow.ID})
 		}
 	}

@@ -54,7 +54,11 @@ type Edge struct{ Stream, Reader int }
 var noProgram = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None}}}
 
 // EncodeProgram gives the bytes that the log stores, and whose hash names the program.
-func EncodeProgram(p *shape.Program) []byte { return wire.MustJSON(p) }
+func EncodeProgram(p *shape.Program) []byte {
+	stored := *p
+	stored.Edit = nil
+	return wire.MustJSON(&stored)
+}
 
 // graphs holds a weak pointer to each Graph in use, by hash. One member meets its program at the
 // tip, in its saved state and from its leader, and a Graph is a quarter of its memory.

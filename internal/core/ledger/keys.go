@@ -11,15 +11,17 @@ import (
 
 // The kinds of stored key.
 const (
-	booksKeys   = 'b'
-	programKeys = 'p'
-	historyKeys = 'h' // by height
-	termKeys    = 'e' // by ended term
-	stateKeys   = 's' // by account, then key
-	timerKeys   = 't' // by account, then name
-	chunkKeys   = 'c' // by flow, then last sequence number
-	doubtKeys   = 'd' // by flow, then sequence number
-	parcelKeys  = 'u' // by unfinished parcel, then offset
+	booksKeys    = 'b'
+	programKeys  = 'p'
+	historyKeys  = 'h' // by height
+	termKeys     = 'e' // by ended term
+	stateKeys    = 's' // by account, then key
+	timerKeys    = 't' // by account, then name
+	chunkKeys    = 'c' // by flow, then last sequence number
+	doubtKeys    = 'd' // by flow, then sequence number
+	parcelKeys   = 'u' // by unfinished parcel, then offset
+	layoutKeys   = 'l' // by account
+	handoverKeys = 'o'
 )
 
 // folder is the keys of one kind that belong to one account or flow.

@@ -154,6 +154,13 @@ func (l *Ledger) Held() (total int) {
 	return total
 }
 
+func (l *Ledger) leave(k *carry) {
+	if k.edit != nil && !l.View.Program.IsZero() {
+		l.handOver(k)
+		l.archive(k.graph.Hash)
+	}
+}
+
 func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
 	l.put(folder{kind: programKeys}, nil, program)
 	l.copyLent()

@@ -74,6 +74,7 @@ func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
 	}
 }
 
+func (*Tip) leave(*carry)               {}
 func (*Tip) put(folder, []byte, []byte) {}
 func (*Tip) keepDoubt(int, uint64)      {}
 func (*Tip) requeue(int, uint64, Chunk) {}

@@ -2,8 +2,10 @@
 package query
 
 import (
+	"encoding/json"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -16,6 +18,9 @@ type Question struct {
 	Pending bool `json:"pending,omitempty"`
 	// Preview asks what deploying this program would change.
 	Preview *shape.Program `json:"preview,omitempty"`
+	// Versions lists the programs that are kept, and Program asks for one of them.
+	Versions bool       `json:"versions,omitempty"`
+	Program  ident.Hash `json:"program,omitzero"`
 }
 
 // Answer is a report on saved state.
@@ -29,6 +34,9 @@ type Answer struct {
 	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
 	Changes     []ledger.Change           `json:"changes,omitempty"`
+	Versions    []ledger.Version          `json:"versions,omitempty"`
+	// Program is a shape.Program, or is empty if it is not kept.
+	Program json.RawMessage `json:"program,omitempty"`
 }
 
 const (
@@ -52,6 +60,12 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Traffic {
 		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()
+	}
+	if q.Versions {
+		answer.Versions = saved.Versions()
+	}
+	if !q.Program.IsZero() {
+		answer.Program = saved.SourceOf(q.Program)
 	}
 	if q.Preview != nil {
 		answer.Changes, err = saved.Preview(q.Preview)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -44,6 +45,8 @@ type content struct {
 	present bool
 	// packed is set if value is not the state but the bytes of its stored form.
 	packed bool
+	// stale is set as well if that is in an earlier layout.
+	stale bool
 }
 
 func newCell(u *unit, key string) *cell {
@@ -65,9 +68,9 @@ func (c *cell) load() component.Value {
 	return c.value
 }
 
-// appendStored gives the stored form of what a call has stored. Its first byte keeps it from being empty.
+// appendStored gives the stored form of what a call has stored. Its mark keeps it from being empty.
 func (c *cell) appendStored(dst []byte) []byte {
-	return c.unit.instance.State.Append(append(dst, 1), c.value)
+	return c.unit.instance.State.Append(handover.Mark(dst, c.unit.layout), c.value)
 }
 
 // settle lets go of the arena and the messages that a new value came from.
@@ -82,6 +85,9 @@ func (c *cell) settle(stored []byte) {
 // hold sets the cell from a stored form.
 func (c *cell) hold(stored []byte) {
 	switch room := c.room[min(len(c.key), roomBytes):]; {
+	case c.unit.isStale(stored):
+		c.content = content{value: value.Bytes(bytes.Clone(stored)), present: true, packed: true, stale: true}
+		return
 	case len(stored) <= len(room) && !c.unit.aliases: // no text that was read from the room is still about
 		stored = append(room[:0], stored...)
 	case len(stored) <= packedBytes || c.unit.aliases:
@@ -96,7 +102,8 @@ func (c *cell) hold(stored []byte) {
 
 func (c *cell) decode(arena *value.Arena, stored []byte) component.Value {
 	u := c.unit
-	v, err := u.instance.State.DecodeIn(arena, stored[1:])
+	_, data := handover.Unmark(stored)
+	v, err := u.instance.State.DecodeIn(arena, data)
 	if err != nil {
 		// Going on as if the key were absent would give wrong answers.
 		panic(fmt.Sprintf("the saved state of %s does not have its type: %v", u.runner.graph.Components[u.index].Name, err))

@@ -67,7 +67,9 @@ func (c *call) push(w *window, v component.Value) {
 }
 
 func (c *call) Load(key string) (component.Value, bool) {
-	if cell := c.find(key); cell != nil {
+	if cell := c.find(key); cell != nil && cell.stale {
+		return c.convert(cell)
+	} else if cell != nil {
 		return cell.load(), cell.present
 	}
 	return component.Value{}, false

@@ -1,6 +1,9 @@
 package runner
 
 import (
+	"cmp"
+
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -15,6 +18,7 @@ const (
 // before any step of that host has been accepted in this epoch.
 func AppendStart(dst []byte, saved *ledger.Ledger, host ledger.Host, preload bool) []byte {
 	dst = wire.AppendUints(dst, saved.Index)
+	dst = appendInheritance(dst, saved, host)
 	budget := int64(preloadTotalBytes)
 	for c, node := range saved.Graph.Nodes {
 		if on, _ := saved.View.Plan.HostOf(c); on != host {
@@ -51,13 +55,17 @@ func appendPairs(dst []byte, pairs []ledger.Pair) []byte {
 func (r *Runner) readStart(start []byte) error {
 	in := wire.NewReader(start)
 	r.readFloor = in.Uint()
+	left, err := readInheritance(&in)
+	primer := &handover.Primer{Plan: left.Plan, Components: r.graph.Components, Instances: r.Instances}
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {
 			r.units[c] = r.readUnit(&in, c)
+			err = cmp.Or(err, r.units[c].inherit(left, primer))
+			r.units[c].readState(&in)
 		}
 	}
-	if in.Err() != nil {
-		return in.Err()
+	if err = cmp.Or(in.Err(), err); err != nil {
+		return err
 	}
 	for _, u := range r.units {
 		if u != nil && u.instance.Err == nil {
@@ -88,9 +96,12 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		t.inherited = u.corrected(t.asked, stored.Uint())
 		r.timers.set(t, t.inherited, u.instance.Err == nil)
 	}
+	return u
+}
+
+func (u *unit) readState(in *wire.Reader) {
 	u.whole = in.Bool()
 	for range in.Count() {
 		u.remember(string(in.Bytes()), in.Bytes())
 	}
-	return u
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -34,6 +35,11 @@ type unit struct {
 
 	version uint64
 	begun   bool
+	// primer is set until the unit has been given the present values of a deploy.
+	primer *handover.Primer
+	// The state has had layout earlier types. If any, converter reads them.
+	layout    int
+	converter *handover.Converter
 
 	cells map[string]*cell
 	// whole is set while cells holds every key that exists.
@@ -129,19 +135,6 @@ func (u *unit) rotate(more bool) {
 	if in.queued = more; more {
 		u.waiting = append(u.waiting, in)
 	}
-}
-
-func (u *unit) begin() bool {
-	if beginner, ok := u.instance.Processor.(component.Beginner); ok {
-		c := u.runner.call.open(u)
-		if !c.close(c.guard(func() error { return beginner.Begin(c) }), nil, component.Value{}) {
-			u.fetch()
-			return false
-		}
-		u.touch()
-	}
-	u.begun = true
-	return true
 }
 
 // drain processes values of one inlet and returns how many.

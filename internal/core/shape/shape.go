@@ -27,6 +27,8 @@ type Program struct {
 	Files map[string][]byte `json:"files,omitempty"`
 	// Components are ordered so that each follows those it reads, feedback aside.
 	Components []Component `json:"components"`
+	// Edit goes with the program to a deploy or a preview. It is not stored with it.
+	Edit *Edit `json:"edit,omitempty"`
 }
 
 // Edge says how a component meets the world outside the Body.
@@ -59,10 +61,22 @@ type Component struct {
 	KeepFor   time.Duration `json:"keep_for,omitempty"`
 
 	// State fingerprints the layout and meaning of saved state and timers, and is empty if
-	// there are none. A deploy keeps them only while Name, Kind and State stay the same.
+	// there are none. A deploy keeps them while Kind and State stay the same, or its Edit converts them.
 	State string `json:"state,omitempty"`
 	// Config fingerprints everything that the component was built from.
 	Config string `json:"config,omitempty"`
+
+	// RenamedFrom and Migrate are the attributes of those names, and Start fingerprints the first state.
+	RenamedFrom string `json:"renamed_from,omitempty"`
+	Migrate     string `json:"migrate,omitempty"`
+	Start       string `json:"start,omitempty"`
+	// Slots names, by link, where the component remembers the latest value. See Slot.
+	Slots []string `json:"slots,omitempty"`
+	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats
+	// its input once its timers have run out. A Plain component has no timers, and any host can run it.
+	Presents bool `json:"presents,omitempty"`
+	Passes   bool `json:"passes,omitempty"`
+	Plain    bool `json:"plain,omitempty"`
 }
 
 // Link names the port that a component reads.

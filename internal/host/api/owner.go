@@ -9,83 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/backup"
-	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-const (
-	maxDeployBytes = 48 << 20
-	minLimitBytes  = 1 << 20
-)
-
-func (s *Server) compile(ctx context.Context, request protocol.DeployRequest) (*shape.Program, error) {
-	if err := s.intake.programs.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.intake.programs.Release(1)
-	checked, err := program.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
-	if err != nil {
-		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
-	}
-	return checked, nil
-}
-
-func (s *Server) deploy(r *Request) (any, error) {
-	if r.ContentLength < 0 || r.ContentLength > protocol.LargeBytes {
-		done, err := takeTurn(r.Context(), r.intake.lines, 1, nil)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
-	}
-	var request protocol.DeployRequest
-	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
-		return nil, err
-	}
-	checked, err := s.compile(r.Context(), request)
-	if err != nil {
-		return nil, err
-	}
-	if request.DryRun {
-		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked})
-		return deployment(checked, answer.Changes), err
-	}
-	result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})
-	report := deployment(checked, result.Changes)
-	if err != nil {
-		if failure := asFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
-			return nil, protocol.Errorf(protocol.Unconfirmed, "%s", failure.Reason)
-		}
-		return nil, err
-	}
-	// Whatever the caller does next through this host should meet the new program, placed.
-	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
-	defer cancel()
-	hash := ident.Sum(ledger.EncodeProgram(checked))
-	_ = untilBuilt(ctx, r.Body, func() bool {
-		built := r.Body.Program()
-		return r.Body.View().Plan.Program == hash && built != nil && built.Hash == hash
-	})
-	report.Deployed = true
-	return report, nil
-}
-
-func deployment(checked *shape.Program, changes []ledger.Change) *protocol.Deployment {
-	report := &protocol.Deployment{Kept: []string{}, Changes: append([]ledger.Change{}, changes...)}
-	changed := map[string]bool{}
-	for _, change := range changes {
-		changed[change.Component] = true
-	}
-	for _, c := range checked.Components {
-		if !changed[c.Name] {
-			report.Kept = append(report.Kept, c.Name)
-		}
-	}
-	return report
-}
+const minLimitBytes = 1 << 20
 
 func settle(r *Request) (any, error) {
 	var settlement protocol.Settlement

@@ -143,6 +143,7 @@ func buildDuring(b component.Builder) component.Processor {
 	if !b.Has("from") {
 		b.Port("", component.BoolType)
 		b.State(component.BoolType)
+		b.Present(component.StateIsPresent)
 		return periodClock{period: p}
 	}
 	of := b.From()

@@ -14,6 +14,7 @@ func buildDelay(b component.Builder) component.Processor {
 	of := b.From()
 	b.Port("", of)
 	b.State(queueType(of))
+	b.Passes()
 	d := delay{spacing: positiveOr[time.Duration](b, "spacing", 0)}
 	if d.spacing == 0 || b.Has("for") {
 		d.wait = positive[time.Duration](b, "for")

@@ -70,6 +70,9 @@ func buildFold(b component.Builder) component.Processor {
 	}
 	a, state, previous := readAccumulator(b, in, of, "next")
 	f := &fold{a, optionalExpr(b, "when", component.BoolType, in, state, previous), emitted(b, 1, in, state, previous)}
+	if f.when == nil {
+		presentEmitted(b, state.Type)
+	}
 	return byKey(b, in.Type, f.take)
 }
 

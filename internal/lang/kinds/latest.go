@@ -14,6 +14,9 @@ func buildChanged(b component.Builder) component.Processor {
 	by, first := exprOr(b, "by", nil, 0, valueOf(of)), component.Optional(b, "first", true)
 	b.Port("", of)
 	b.State(by.Type())
+	if !b.Has("by") {
+		b.Present(presentIf(first))
+	}
 	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
 		current, err := ctx.Evaluator().Eval(by, v)
 		if err != nil {
@@ -30,11 +33,20 @@ func buildChanged(b component.Builder) component.Processor {
 	})
 }
 
+// presentIf gives the state as the present value. One that was never news is no reason to act.
+func presentIf(lasting bool) component.PresentFunc {
+	if lasting {
+		return component.StateIsPresent
+	}
+	return func(state component.Value) (component.Value, component.Presence) { return state, component.Remembered }
+}
+
 func buildThreshold(b component.Builder) component.Processor {
 	of := b.From()
 	on, off := b.Expr("on", component.BoolType, valueOf(of)), b.Expr("off", component.BoolType, valueOf(of))
 	result := emitted(b, 1, valueOf(of), component.Var{Name: "state", Type: component.BoolType})
 	b.State(component.BoolType)
+	presentEmitted(b, component.BoolType)
 	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
 		isOn, onErr := holds(ctx, on, v)
 		isOff, offErr := holds(ctx, off, v)
@@ -60,6 +72,7 @@ func buildGate(b component.Builder) component.Processor {
 	}
 	start, started := optionalConstant(b, "start", control.Type)
 	b.State(control.Type)
+	b.Latest(control, "by")
 	return component.ProcessFunc(func(ctx component.Context, input int, v component.Value) error {
 		if control.Has(input) {
 			ctx.Store("", v)
@@ -89,7 +102,9 @@ func buildVariable(b component.Builder) component.Processor {
 	var of *component.Type
 	switch {
 	case b.Has("from"):
-		of = b.From()
+		from := b.Link("from")
+		of = from.Type
+		b.Latest(from, "from")
 	case b.Has("type"):
 		of = b.Declared()
 	default:
@@ -104,6 +119,7 @@ func buildVariable(b component.Builder) component.Processor {
 	}
 	b.Port("", of)
 	b.State(of)
+	b.Present(component.StateIsPresent)
 	return v
 }
 
@@ -116,7 +132,10 @@ func (v variable) Begin(ctx component.Context) error {
 
 func (v variable) Process(ctx component.Context, input int, current component.Value) error {
 	if v.get.Has(input) {
-		current, _ = ctx.Load("") // Begin has stored it
+		var begun bool
+		if current, begun = ctx.Load(""); !begun {
+			current = v.start
+		}
 	} else {
 		ctx.Store("", current)
 	}
@@ -147,6 +166,7 @@ func buildCombine(b component.Builder) component.Processor {
 	var fields, saved []component.Field
 	for i, name := range c.names {
 		links := b.Link("from." + name)
+		b.Latest(links, name)
 		if start, given := optionalConstant(b, "start."+name, links.Type); given {
 			c.starts[name] = start
 		}
@@ -156,6 +176,7 @@ func buildCombine(b component.Builder) component.Processor {
 	}
 	b.Port("", component.RecordOf(fields...))
 	b.State(component.RecordOf(saved...))
+	b.Present(c.present)
 	return c
 }
 
@@ -166,17 +187,24 @@ func (c *combine) Process(ctx component.Context, input int, v component.Value) e
 		copy(saved, state.Items())
 	}
 	saved[c.fieldOf[input]] = component.List(v)
-	ctx.Store("", component.Record(saved...))
-	fields := make([]component.Value, len(saved))
-	for i, latest := range saved {
+	state := component.Record(saved...)
+	ctx.Store("", state)
+	if all, is := c.present(state); is != component.Absent {
+		ctx.Emit(0, all)
+	}
+	return nil
+}
+
+func (c *combine) present(state component.Value) (component.Value, component.Presence) {
+	fields := make([]component.Value, state.Len())
+	for i, latest := range state.Items() {
 		if latest.Len() > 0 {
 			fields[i] = latest.Index(0)
 		} else if start, given := c.starts[c.names[i]]; given {
 			fields[i] = start
 		} else {
-			return nil
+			return component.Value{}, component.Absent
 		}
 	}
-	ctx.Emit(0, component.Record(fields...))
-	return nil
+	return component.Record(fields...), component.Lasting
 }

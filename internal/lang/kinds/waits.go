@@ -52,6 +52,7 @@ func buildDebounce(b component.Builder) component.Processor {
 	of, wait := b.From(), positive[time.Duration](b, "for")
 	b.Port("", of)
 	b.State(of)
+	b.Passes()
 	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
 		ctx.Store(key, v)
 		ctx.SetTimer(key, ctx.Now().Add(wait))
@@ -77,6 +78,7 @@ func buildWatchdog(b component.Builder) component.Processor {
 		b.Port("", component.RecordOf(component.Field{Name: "key", Type: component.StringType}, component.Field{Name: "quiet", Type: component.BoolType}))
 	} else {
 		b.Port("", component.BoolType)
+		b.Present(component.StateIsPresent)
 	}
 	return w
 }

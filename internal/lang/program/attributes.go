@@ -2,6 +2,7 @@ package program
 
 import (
 	"cmp"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -82,13 +83,21 @@ func (b *builder) Has(attribute string) bool {
 }
 
 func (b *builder) Constant(attribute string, want *value.Type) value.Value {
-	v, _ := b.tracedConstant(b.require(attribute), want, b.config)
+	v, _ := b.tracedConstant(b.require(attribute), want, b.traceOf(attribute))
 	b.budget.Keep(b.d.block.DefRange(), v) // a kind may well copy it
 	return v
 }
 
 func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
-	return b.compile(b.require(attribute), want, expr.Env{Label: attribute, Vars: vars, Trace: b.config})
+	return b.compile(b.require(attribute), want, expr.Env{Label: attribute, Vars: vars, Trace: b.traceOf(attribute)})
+}
+
+// traceOf returns where to describe an attribute, for the fingerprints.
+func (b *builder) traceOf(attribute string) io.Writer {
+	if attribute == "start" && b.config != nil {
+		return io.MultiWriter(b.config, &b.start)
+	}
+	return b.config
 }
 
 func (b *builder) Type(attribute string) *value.Type {

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +32,8 @@ type builder struct {
 	entries  map[string]map[string]hclsyntax.Expression
 	config   hash.Hash // nil without fingerprints
 	layout   strings.Builder
+	start    strings.Builder // the trace of that attribute
+	keyed    bool
 	stated   stated
 }
 
@@ -74,6 +75,7 @@ func (b *builder) runKind() component.Processor {
 }
 
 func (b *builder) finish(processor component.Processor) {
+	b.readEdits(processor)
 	for _, name := range b.unread() {
 		reject(b.d.block.Body.Attributes[name].NameRange, "%s has no attribute %q%s", b.d.Kind, name, expr.Suggest(name, b.known))
 	}
@@ -83,10 +85,10 @@ func (b *builder) finish(processor component.Processor) {
 	slices.Sort(b.d.Needs)
 	b.d.Needs = slices.Compact(b.d.Needs)
 	if _, sets := processor.(component.Waker); sets || b.instance.State != nil {
-		layout := sha256.New()
-		_, _ = io.WriteString(layout, b.layout.String()) // a hash never fails
-		b.d.State = digest(layout)
+		b.d.layout = b.layout.String()
+		b.d.State = stateDigest(b.d.layout)
 	}
+	b.describePresence(processor)
 	if b.config != nil {
 		b.note(b.d.Kind, b.d.Needs, b.d.Ports, b.d.Inbox, b.d.Outbox, b.d.State)
 		b.d.Config = digest(b.config)
@@ -186,6 +188,7 @@ func (b *builder) Key(vars ...expr.Var) *expr.Expr {
 	if !b.Has("key") {
 		return noKey
 	}
+	b.keyed = true
 	key := b.compile(b.require("key"), nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
 	of, text := b.share(key.Type())
 	// Text is its own key, so a string that becomes an enum, or gains members, keeps its state.

@@ -57,6 +57,7 @@ type declaration struct {
 	// portNumbers indexes Ports by name.
 	portNumbers map[string]int
 	instance    component.Instance
+	layout      string // what State is the digest of
 	// feedback is set if the links are not followed while building, because they may form a loop.
 	feedback bool
 }
@@ -66,6 +67,11 @@ func (d *declaration) addPort(port shape.Port) {
 		d.portNumbers = map[string]int{}
 	}
 	d.portNumbers[port.Name], d.Ports = len(d.Ports), append(d.Ports, port)
+}
+
+// again returns the declaration as it was before it was built.
+func (d *declaration) again() *declaration {
+	return &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind}, block: d.block, scope: d.scope}
 }
 
 type progress uint8
@@ -195,6 +201,7 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 	}
 	o.uses++
 	o.holdEntries(use.TypeRange, len(group.Body.Blocks)+len(group.Body.Attributes)+len(use.Body.Attributes))
+	inner.formerly = outer.formerly + name + "."
 	outer.groups[name] = inner
 	inner.params["name"] = &binding{v: value.String(name), of: value.StringType}
 	for _, attribute := range Attributes(group.Body) {
@@ -203,7 +210,9 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 		}
 		inner.emit = attribute.Expr
 	}
-	bindParams(group, use, outer, inner)
+	if bindParams(group, use, outer, inner); inner.params["renamed_from"] == nil {
+		inner.formerly = outer.formerly + o.formerName(use, outer) + "."
+	}
 	for _, block := range group.Body.Blocks {
 		if slices.Contains([]string{"type", "group", "const"}, block.Type) {
 			reject(block.TypeRange, "a %s block belongs at the top of the program", block.Type)
@@ -225,6 +234,9 @@ func bindParams(group, use *hclsyntax.Block, outer, inner *scope) {
 	}
 	for _, given := range flat(use) {
 		if !declared[given.Name] {
+			if given.Name == "renamed_from" {
+				continue
+			}
 			reject(given.NameRange, "the group %q has no parameter %q%s", use.Type, given.Name, expr.Suggest(given.Name, names))
 		}
 		inner.params[given.Name] = &binding{term: term{given.Expr, outer}}

@@ -162,7 +162,7 @@ func (o *outline) rebuild(d *declaration, deployed shape.Component) error {
 	if _, known := o.kinds.Lookup(d.Kind); !known {
 		return fmt.Errorf("this host has no component kind %q", d.Kind)
 	}
-	fresh := &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind}, block: d.block, scope: d.scope}
+	fresh := d.again()
 	if mistake := expr.Catch(func() { o.build(fresh) }); mistake != nil {
 		return errors.New(mistake.Error())
 	}

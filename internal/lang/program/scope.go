@@ -23,6 +23,7 @@ const maxDetours = 100
 type scope struct {
 	top        *scope // nil at the top
 	prefix     string
+	formerly   string // the prefix before any renamed_from
 	depth      int
 	components map[string]*declaration
 	groups     map[string]*scope

@@ -42,6 +42,7 @@ type machine struct {
 	now     time.Time
 	state   map[slot][]byte
 	timers  map[slot]time.Time
+	heard   map[int][]byte // the last value of each inbox
 	alarms  alarms
 	pending []delivery
 	calls   int
@@ -60,7 +61,7 @@ type slot struct {
 func newMachine(p *shape.Program, kinds *component.Registry, now time.Time) *machine {
 	m := &machine{
 		program: p, kinds: kinds, now: now, readers: map[stream][]reader{},
-		state: map[slot][]byte{}, timers: map[slot]time.Time{}, seen: map[stream][]component.Value{},
+		state: map[slot][]byte{}, timers: map[slot]time.Time{}, heard: map[int][]byte{}, seen: map[stream][]component.Value{},
 	}
 	for c, described := range p.Components {
 		for input, link := range described.From {
@@ -81,16 +82,8 @@ func (m *machine) load() error {
 	return nil
 }
 
-func (m *machine) begin() error {
-	for c, instance := range m.instances {
-		if beginner, ok := instance.Processor.(component.Beginner); ok {
-			m.call(c, beginner.Begin)
-		}
-	}
-	return m.advance(m.now)
-}
-
 func (m *machine) send(c int, v component.Value) error {
+	m.heard[c] = m.instances[c].Inbox.Append(nil, v)
 	m.pending = append(m.pending, delivery{reader{c, component.Inbox}, v})
 	return m.advance(m.now)
 }

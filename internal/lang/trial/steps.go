@@ -140,7 +140,7 @@ func (s *script) expect(step *hclsyntax.Block, c *trialCase) (run, rest func(*ma
 		return expectErrors(s.constant(values, value.ListOf(value.StringType)).Items()), expectErrors(nil)
 	}
 	on, of := s.find(step, s.streams)
-	c.watched = append(c.watched, on)
+	*c.watched = append(*c.watched, on)
 	compared := of
 	if s.program.Components[on.Component].Edge == shape.Effect {
 		compared = mentioned(of, s.compile(values, nil).Type().Elem())

@@ -55,8 +55,7 @@ func Run(p *shape.Program, kinds *component.Registry, filename string, src []byt
 	if err != nil {
 		return nil, err
 	}
-	r := &script{program: p, source: src}
-	r.index()
+	r := &script{tested: p, kinds: kinds, versions: map[string]*shape.Program{}, source: src}
 	var cases []*trialCase
 	if mistake := expr.Catch(func() { cases = r.cases(body) }); mistake != nil {
 		return nil, program.Mistakes{mistake}
@@ -64,7 +63,7 @@ func Run(p *shape.Program, kinds *component.Registry, filename string, src []byt
 	results := make([]Result, len(cases))
 	for i, c := range cases {
 		results[i] = Result{Case: c.name, Passed: true}
-		if failure := c.run(newMachine(p, kinds, c.start)); failure != nil {
+		if failure := c.run(newMachine(&shape.Program{}, kinds, c.start)); failure != nil {
 			results[i] = Result{Case: c.name, Failure: failure.Error()}
 		}
 	}
@@ -72,11 +71,12 @@ func Run(p *shape.Program, kinds *component.Registry, filename string, src []byt
 }
 
 type trialCase struct {
-	name    string
-	at      hcl.Range
-	start   time.Time
-	steps   []step
-	watched []stream
+	name  string
+	at    hcl.Range
+	start time.Time
+	steps []step
+	// watched is what the steps since the last deploy expect.
+	watched *[]stream
 }
 
 type step struct {
@@ -85,9 +85,6 @@ type step struct {
 }
 
 func (c *trialCase) run(m *machine) *expr.Mistake {
-	for _, on := range c.watched {
-		m.seen[on] = nil
-	}
 	for _, s := range c.steps {
 		if err := s.run(m); err != nil {
 			message := err.Error()
@@ -102,8 +99,11 @@ func (c *trialCase) run(m *machine) *expr.Mistake {
 
 // script reads a file of cases. It gives up by panicking with an *expr.Mistake.
 type script struct {
-	budget           expr.Budget
-	program          *shape.Program
+	budget expr.Budget
+	// program is the one that the step being read meets.
+	program, tested  *shape.Program
+	versions         map[string]*shape.Program
+	kinds            *component.Registry
 	source           []byte
 	inboxes, streams map[string]target
 }
@@ -126,10 +126,11 @@ func (s *script) cases(body *hclsyntax.Body) (cases []*trialCase) {
 
 func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 	c := &trialCase{name: block.Labels[0], at: block.DefRange(), start: defaultStart}
-	if allow(block.Body, "start"); block.Body.Attributes["start"] != nil {
+	if allow(block.Body, "start", "program"); block.Body.Attributes["start"] != nil {
 		c.start = s.constant(block.Body.Attributes["start"].Expr, value.TimeType).Time()
 	}
-	c.steps = []step{{c.at, (*machine).load}, {c.at, (*machine).begin}}
+	first, watched, expects := s.use(block.Body), new([]stream), false
+	c.watched, c.steps = watched, []step{{c.at, func(m *machine) error { return m.deploy(first, nil, *watched) }}}
 	// What a case looks at once, it accounts for in full; and no error may go unmentioned.
 	ending := []step{{block.CloseBraceRange, expectErrors(nil)}}
 	for _, inner := range block.Body.Blocks {
@@ -142,16 +143,23 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 			run = s.send(inner)
 		case "wait", "down":
 			run = s.wait(inner)
+		case "deploy":
+			for _, check := range ending {
+				c.steps = append(c.steps, step{inner.DefRange(), check.run})
+			}
+			ending, c.watched = ending[:1], new([]stream)
+			run = s.deploy(inner, c.watched)
 		case "expect":
+			expects = true
 			var rest func(*machine) error
 			run, rest = s.expect(inner, c)
 			ending = append(ending, step{block.CloseBraceRange, rest})
 		default:
-			reject(inner.TypeRange, "unknown step %q%s", inner.Type, expr.Suggest(inner.Type, []string{"send", "expect", "wait", "down"}))
+			reject(inner.TypeRange, "unknown step %q%s", inner.Type, expr.Suggest(inner.Type, []string{"send", "expect", "wait", "down", "deploy"}))
 		}
 		c.steps = append(c.steps, step{inner.DefRange(), run})
 	}
-	if len(ending) == 1 {
+	if !expects {
 		reject(c.at, "the case expects nothing")
 	}
 	c.steps = append(c.steps, ending...)

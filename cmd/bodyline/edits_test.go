@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+const livedIn = `
+variable "armed" { start = false }
+input "door" { type = string }
+output "armings" { from = armed }
+fold "count" {
+  from  = door
+  start = 0
+  next  = state + 1
+}
+output "counts" { from = count }
+`
+
+const backDoor = `
+gate "breach" {
+  from  = door
+  by    = armed
+  needs = ["siren"]
+}
+output "alarm" { from = breach }
+`
+
+// values reads an output's next values, and checks that they are these.
+func values(t *testing.T, dir, output string, want ...string) {
+	t.Helper()
+	expect(t, 0, strings.Join(want, "\n")+"\n", "", "recv", output, "--dir", dir, "--count", fmt.Sprint(len(want)))
+}
+
+func TestANewGateStartsFromTheMomentOfItsDeploy(t *testing.T) {
+	t.Parallel()
+	k := up(t, t.TempDir(), write(t, "1.hcl", livedIn))
+	dir := k.Hosts[1].Dir
+	expect(t, 0, "saved", "true\n", "send", "armed", "--dir", dir)
+	values(t, dir, "armings", "false", "true")
+
+	// No host can run the gate until the first leader is dead, and another deploy has passed.
+	succeed(t, "deploy", write(t, "2.hcl", livedIn+backDoor), "--dir", dir)
+	k.signal(syscall.SIGKILL, k.Hosts[0].Name)
+	expect(t, 0, "its present value stays", "", "deploy", write(t, "3.hcl", strings.Replace(livedIn, "false", "true", 1)+backDoor), "--dir", dir)
+	succeed(t, "offer", "--add", "siren", "--dir", dir)
+	await(t, dir, "a place for the gate", func(s bodyline.Status) bool { return len(s.Refused) == 0 })
+	expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir)
+	values(t, dir, "alarm", `"open"`)
+
+	expect(t, 0, "saved", "false\n", "send", "armed", "--dir", dir)
+	values(t, dir, "armings", "false") // and not true once more
+}
+
+func TestEditsKeepWhatTheyCanAndAskForTheRest(t *testing.T) {
+	t.Parallel()
+	dir, host := alone(t)
+	deploy := func(status int, saying string, replacements ...string) {
+		t.Helper()
+		expect(t, status, saying, "", "deploy", write(t, "p.hcl", strings.NewReplacer(replacements...).Replace(livedIn)), "--dir", dir)
+	}
+	knock := func() { expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir) }
+	deploy(0, "Deployed")
+	expect(t, 0, "saved", strings.Repeat("\"open\"\n", 4), "send", "door", "--dir", dir)
+	await(t, dir, "four counts", func(bodyline.Status) bool {
+		return fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["counts"].Unacknowledged == 4
+	})
+
+	deploy(1, "DISCARDS 3 values not yet acknowledged, to keep 1", "{ from = count }", "{\nfrom = count\nkeep = 1\n}")
+	deploy(1, "older than 1h", "{ from = count }", "{\nfrom = count\nkeep = \"1h\"\n}")
+	deploy(1, "DISCARDS its state, 4: its state was int and is now string", "start = 0", `start = ""`, "state + 1", "value")
+	deploy(0, "its state widens from int to float", "state + 1", "state + 0.5")
+	knock()
+	deploy(0, "count to visits: migrate converts its state", `"count" {`, "\"visits\" {\nrenamed_from = \"count\"\nmigrate = { n = state * 2 }\nemit = state.n",
+		"start = 0", "start = { n = 0.0 }", "state + 1", "{ n = state.n + 1 }", "from = count", "from = visits")
+
+	must(t, host.cmd.Process.Signal(syscall.SIGKILL))
+	host.wait()
+	runHost(t, dir)
+	knock()
+	values(t, dir, "counts", "1", "2", "3", "4", "4.5", "10")
+}

@@ -1,0 +1,120 @@
+package handover
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// Layout is a type that saved data once had, and how it became the next.
+type Layout struct {
+	Type string `json:"type"`
+	// Migrate is an expression over state, or is empty where the next type is only wider.
+	Migrate string `json:"migrate,omitempty"`
+	// Time is that of the deploy, which Migrate sees as now.
+	Time int64 `json:"time,omitempty"`
+}
+
+// Wider reports whether every value of one type is, or converts without loss to, one of the other.
+func Wider(from, to string) bool {
+	of, err := value.ParseType(to)
+	if err == nil {
+		err = Layout{Type: from}.Check(of)
+	}
+	return err == nil
+}
+
+// Check says why the layout's values cannot become ones of type to, if they cannot.
+func (l Layout) Check(to *value.Type) error {
+	_, err := l.compile(to)
+	return err
+}
+
+// step turns values of one type into the next.
+type step struct {
+	from  *value.Type
+	apply func(value.Value) (value.Value, error)
+}
+
+func (l Layout) compile(to *value.Type) (step, error) {
+	from, err := value.ParseType(l.Type)
+	if err != nil {
+		return step{}, err
+	}
+	if l.Migrate == "" {
+		widen, err := expr.Convert(from, to)
+		return step{from, func(v value.Value) (value.Value, error) { return widen.Apply(v), nil }}, err
+	}
+	source := []byte("(" + l.Migrate + "\n)")
+	parsed, mistakes := hclsyntax.ParseExpression(source, "migrate", hcl.InitialPos)
+	if mistakes.HasErrors() {
+		return step{}, mistakes
+	}
+	compiled, mistake := expr.Compile(parsed, to, expr.Env{Label: "migrate", Source: source, Zone: time.UTC, Vars: []expr.Var{{Name: "state", Type: from}}})
+	if mistake != nil {
+		return step{}, fmt.Errorf("%s", mistake.Message)
+	}
+	return step{from, func(v value.Value) (value.Value, error) { return compiled.Eval(time.Unix(0, l.Time), v) }}, nil
+}
+
+// Converter reads data that was saved in earlier layouts. Nothing is rewritten at a deploy, so a
+// deploy takes no longer for large state.
+type Converter struct {
+	steps []step
+	to    *value.Type
+}
+
+// NewConverter takes the earlier layouts of data that now has type to, oldest first.
+func NewConverter(earlier []Layout, to *value.Type) (*Converter, error) {
+	c := &Converter{steps: make([]step, len(earlier)), to: to}
+	for i := len(earlier) - 1; i >= 0; i-- {
+		var err error
+		if c.steps[i], err = earlier[i].compile(to); err != nil {
+			return nil, fmt.Errorf("saved data of type %s cannot be read: %w", earlier[i].Type, err)
+		}
+		to = c.steps[i].from
+	}
+	return c, nil
+}
+
+// Decode reads a value that was saved in the layout at this position; the present one comes last.
+func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
+	if layout == len(c.steps) {
+		return c.to.Decode(data)
+	}
+	v, err := c.steps[layout].from.Decode(data)
+	for _, s := range c.steps[layout:] {
+		if err != nil {
+			break
+		}
+		before := v
+		if v, err = s.apply(v); err != nil {
+			err = fmt.Errorf("the saved state %.1000s cannot be converted: %w", s.from.AppendJSON(nil, before), err)
+		}
+	}
+	return v, err
+}
+
+// Mark starts the stored form of state that follows so many earlier layouts. It is never empty or zero.
+func Mark(dst []byte, earlier int) []byte { return binary.AppendUvarint(dst, uint64(earlier)+1) }
+
+// Unmark splits a stored form into the position of its layout and its value.
+func Unmark(stored []byte) (layout int, data []byte) {
+	mark, width := binary.Uvarint(stored)
+	return int(mark) - 1, stored[width:]
+}
+
+// ReadState decodes one stored form of a component's state.
+func ReadState(earlier []Layout, of *value.Type, stored []byte) (value.Value, error) {
+	c, err := NewConverter(earlier, of)
+	if err != nil {
+		return value.Value{}, err
+	}
+	return c.Decode(Unmark(stored))
+}

@@ -1,0 +1,215 @@
+package handover
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Plan holds, by component, all that is needed to start the changed ones from present values. It
+// is a picture of the moment of the deploy, so it fits the values that queue up behind it.
+type Plan map[int]*Part
+
+// Part is one component that is given present values, or that some come from or through.
+type Part struct {
+	// Primes are due until the component takes a step, which changes its Version.
+	Primes  []Prime `json:"primes,omitempty"`
+	Version uint64  `json:"version,omitempty"`
+	// New is set if the component starts without state.
+	New bool `json:"new,omitempty"`
+	// Busy is set if values were queued for it, and Timed if it had timers.
+	Busy  bool `json:"busy,omitempty"`
+	Timed bool `json:"timed,omitempty"`
+	// State is the stored form under the key "", and Earlier the layouts that it may have.
+	State   []byte   `json:"state,omitempty"`
+	Earlier []Layout `json:"earlier,omitempty"`
+	// Heard is the last value in the inbox of an input or source.
+	Heard []byte `json:"heard,omitempty"`
+}
+
+// Prime gives one input of a component the present value of what it reads, if there is one.
+type Prime struct {
+	Input int `json:"input"`
+	// Acts lets the value have consequences. Otherwise the component only remembers it.
+	Acts bool `json:"acts,omitempty"`
+}
+
+// Change is a deploy, as far as planning needs it.
+type Change struct {
+	Before, After []shape.Component
+	// Was is what Match gave.
+	Was  []int
+	Edit *shape.Edit
+	// Unprimed holds, by old position, the parts of the last deploy whose primes are still due.
+	Unprimed Plan
+}
+
+// planner works with sets of origins: kept components that have a present value, by new position.
+type planner struct {
+	Change
+	plan Plan
+	// isNew marks those that start without state, and differs those whose present value the deploy may change.
+	isNew, differs, gives []bool
+	// origins are those that a component's present value stems from. heard are those that reached it, or
+	// anything after it, under the old program.
+	origins, heard []big.Int
+}
+
+// Plan decides which inputs are primed. The caller fills in the saved data of each Part.
+//
+// A connection is primed if it is new, or if it fills a slot and the deploy has changed what it would
+// hold. The value acts only if it stems from an origin that nothing downstream has heard from before.
+func (change Change) Plan() Plan {
+	n := len(change.After)
+	p := &planner{
+		Change: change, plan: Plan{}, isNew: make([]bool, n), differs: make([]bool, n), gives: make([]bool, n),
+		origins: make([]big.Int, n), heard: make([]big.Int, n),
+	}
+	for c, old := range p.Was {
+		p.isNew[c] = old == None || !KeepsState(&p.Before[old], &p.After[c], p.Edit) || p.Unprimed[old] != nil && p.Unprimed[old].New
+	}
+	p.findHeard()
+	for c := range p.After {
+		p.visit(c)
+	}
+	for c := n - 1; c >= 0; c-- {
+		p.includeSources(c)
+	}
+	return p.plan
+}
+
+func (p *planner) isOrigin(c int) bool { return !p.isNew[c] && p.After[c].Presents }
+
+// relays reports whether a component's present value can be worked out from those of its inputs.
+func (p *planner) relays(c int) bool {
+	component := &p.After[c]
+	if p.isNew[c] {
+		return component.Plain
+	}
+	// Nothing says which of several sources spoke last.
+	return len(component.From) == 1 && (component.Passes || component.Plain && component.State == "")
+}
+
+func (p *planner) findHeard() {
+	reached, stays := make([]big.Int, len(p.Before)), make([]bool, len(p.Before))
+	for c, old := range p.Was {
+		if old != None {
+			if stays[old] = true; p.isOrigin(c) {
+				reached[old].SetBit(&reached[old], c, 1)
+			}
+		}
+	}
+	spread(p.Before, func(from, to int) { reached[to].Or(&reached[to], &reached[from]) }, slices.All)
+	// An effect that comes as one of its kind goes may be the same one under another name.
+	removed := map[string]*big.Int{}
+	for old := range p.Before {
+		if kind := p.Before[old].Kind; !stays[old] && p.Before[old].Edge == shape.Effect {
+			if removed[kind] == nil {
+				removed[kind] = new(big.Int)
+			}
+			removed[kind].Or(removed[kind], &reached[old])
+		}
+	}
+	for c, old := range p.Was {
+		if old != None && (p.Unprimed[old] == nil || !p.Unprimed[old].New) {
+			p.heard[c].Set(&reached[old])
+		}
+		if like := removed[p.After[c].Kind]; like != nil && p.isNew[c] {
+			p.heard[c].Or(&p.heard[c], like)
+		}
+	}
+	spread(p.After, func(from, to int) { p.heard[from].Or(&p.heard[from], &p.heard[to]) }, slices.Backward)
+}
+
+// spread calls carry for every link, in an order of the components, and again for what came round a loop.
+func spread[Order ~func(func(int, shape.Component) bool)](components []shape.Component, carry func(from, to int), order func([]shape.Component) Order) {
+	for range 2 {
+		for c, component := range order(components) {
+			for _, link := range component.From {
+				carry(link.Component, c)
+			}
+		}
+	}
+}
+
+func (p *planner) visit(c int) {
+	component, old := &p.After[c], p.Was[c]
+	p.differs[c] = p.isNew[c] || Edited(&p.Before[old], component)
+	if p.isOrigin(c) {
+		p.origins[c].SetBit(&p.origins[c], c, 1)
+	}
+	hears := !p.isNew[c] && (component.Edge == shape.Input || component.Edge == shape.Source && !p.differs[c])
+	p.gives[c] = p.isOrigin(c) || hears
+	primes := p.primes(c)
+	for _, link := range component.From {
+		if from := link.Component; p.relays(c) && p.gives[from] {
+			p.gives[c], p.differs[c] = true, p.differs[c] || p.differs[from]
+			p.origins[c].Or(&p.origins[c], &p.origins[from])
+		}
+	}
+	if len(primes) > 0 {
+		p.plan[c], p.differs[c] = &Part{Primes: primes, New: p.isNew[c]}, true
+	}
+}
+
+func (p *planner) primes(c int) (primes []Prime) {
+	component, fresh := &p.After[c], p.freshInputs(c)
+	// A slot that keeps one of several sources may hold something later than the present value of another.
+	sources, kept := map[string]int{}, map[string]bool{}
+	for input, slot := range component.Slots {
+		sources[slot], kept[slot] = sources[slot]+1, kept[slot] || !fresh[input]
+	}
+	for input, link := range component.From {
+		from, slot := link.Component, component.Slot(input)
+		if !p.gives[from] || slot != "" && sources[slot] > 1 && kept[slot] {
+			continue
+		}
+		acts := fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
+		if acts || slot != "" && (fresh[input] || p.differs[from] || p.mayLack(p.Was[c])) {
+			primes = append(primes, Prime{Input: input, Acts: acts})
+		}
+	}
+	return primes
+}
+
+// mayLack reports whether a kept component's slots may never have been filled: its primes are
+// still due, or it was deployed by a version that gave none.
+func (p *planner) mayLack(old int) bool { return p.Unprimed[old] != nil || p.Before[old].Slots == nil }
+
+// freshInputs marks the links that the component has not read before, or not into the same slot.
+func (p *planner) freshInputs(c int) []bool {
+	component := &p.After[c]
+	fresh := slices.Repeat([]bool{true}, len(component.From))
+	if p.isNew[c] {
+		return fresh
+	}
+	type connection struct {
+		from int
+		port string
+	}
+	before, slots := &p.Before[p.Was[c]], map[connection][]string{}
+	for input, link := range before.From {
+		read := connection{link.Component, p.Before[link.Component].Ports[link.Port].Name}
+		slots[read] = append(slots[read], before.Slot(input))
+	}
+	for input, link := range component.From {
+		held := slots[connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}]
+		fresh[input] = len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
+	}
+	return fresh
+}
+
+// includeSources adds the components that the present values of a Part come from.
+func (p *planner) includeSources(c int) {
+	part := p.plan[c]
+	if part == nil {
+		return
+	}
+	for input, link := range p.After[c].From {
+		needed := p.relays(c) || slices.ContainsFunc(part.Primes, func(prime Prime) bool { return prime.Input == input })
+		if from := link.Component; needed && p.gives[from] && p.plan[from] == nil {
+			p.plan[from] = &Part{New: p.isNew[from]}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package handover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Primer carries out a Plan.
+//
+// Present values do not travel on streams, where kept readers would take them for news and a host that
+// is away could hold them up. Each component works out its own, by running those before it on scratch state.
+type Primer struct {
+	Plan       Plan
+	Components []shape.Component
+	Instances  []component.Instance
+
+	known map[int][]present
+}
+
+// present is what one port stands at.
+type present struct {
+	value component.Value
+	is    component.Presence
+}
+
+// Due reports whether a component, at this version, has yet to be primed.
+func (p Plan) Due(c int, version uint64) bool {
+	return p[c] != nil && len(p[c].Primes) > 0 && p[c].Version == version
+}
+
+// Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
+func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
+	part := p.Plan[c]
+	primes := slices.Clone(part.Primes)
+	for i := range primes {
+		// Queued values lead up to the present one, and will act themselves.
+		primes[i].Acts = primes[i].Acts && act && !(part.New && part.Busy)
+	}
+	acting := ctx
+	if part.New && p.Components[c].Plain {
+		acting = unheard{ctx} // its readers work out what it emits
+	}
+	remembered, acts := p.sort(ctx, c, primes)
+	if err := p.feed(unheard{ctx}, c, remembered); err != nil {
+		return err
+	}
+	return p.feed(acting, c, acts)
+}
+
+// unheard is a Context whose emissions reach nobody.
+type unheard struct{ component.Context }
+
+func (unheard) Emit(int, component.Value) {}
+
+type delivery struct {
+	input int
+	value component.Value
+}
+
+// sort returns the present values that fill slots, and those that then act. Of the slots only the
+// last acts, so that a combine emits once.
+func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered, acts []delivery) {
+	var last []delivery
+	for _, prime := range primes {
+		link := p.Components[c].From[prime.Input]
+		got := p.ports(ctx, link.Component)[link.Port]
+		d, slotted := delivery{prime.Input, got.value}, p.Components[c].Slot(prime.Input) != ""
+		if slotted && got.is != component.Absent {
+			remembered = append(remembered, d)
+		}
+		if prime.Acts && got.is == component.Lasting && slotted {
+			last = []delivery{d}
+		} else if prime.Acts && got.is == component.Lasting {
+			acts = append(acts, d)
+		}
+	}
+	return remembered, append(last, acts...)
+}
+
+func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {
+	for _, d := range deliveries {
+		if err := p.Instances[c].Processor.Process(ctx, d.input, d.value); err != nil {
+			return fmt.Errorf("with the present value %.1000s: %w", p.Instances[c].From[d.input].AppendJSON(nil, d.value), err)
+		}
+	}
+	return nil
+}
+
+// ports returns the present values of a component. One that fails has none.
+func (p *Primer) ports(ctx component.Context, c int) []present {
+	if known, ok := p.known[c]; ok {
+		return known
+	}
+	if p.known == nil {
+		p.known = map[int][]present{}
+	}
+	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
+	if p.Plan[c] != nil && p.Instances[c].Err == nil {
+		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
+		if p.rehearse(s, c) == nil {
+			p.known[c] = s.ports
+		}
+	}
+	return p.known[c]
+}
+
+func (p *Primer) rehearse(s *scratch, c int) error {
+	part, described, instance := p.Plan[c], &p.Components[c], &p.Instances[c]
+	switch {
+	case !part.New && described.Presents:
+		return p.recall(s, c)
+	case !part.New && (described.Edge == shape.Input || described.Edge == shape.Source):
+		// Whether it was an event or a state is not known, so it must not act.
+		v, err := instance.Inbox.Decode(part.Heard)
+		if s.is = component.Remembered; err != nil {
+			return err
+		}
+		return instance.Processor.Process(s, component.Inbox, v)
+	case !part.New && described.Passes && len(described.From) == 1:
+		if !part.Busy && !part.Timed {
+			s.ports[0] = p.ports(s.Context, described.From[0].Component)[described.From[0].Port]
+		}
+		return nil
+	case described.Plain && (part.New || described.State == "" && len(described.From) == 1):
+		return p.relay(s, c)
+	}
+	return nil
+}
+
+// recall asks a kept component for its present value, once its own slots are filled.
+func (p *Primer) recall(s *scratch, c int) error {
+	part, instance := p.Plan[c], &p.Instances[c]
+	if len(part.State) > 0 {
+		v, err := ReadState(part.Earlier, instance.State, part.State)
+		if s.Store("", v); err != nil {
+			return err
+		}
+	}
+	remembered, acts := p.sort(s.Context, c, part.Primes)
+	err := p.feed(unheard{s}, c, remembered)
+	if state, found := s.Load(""); found {
+		s.ports[0].value, s.ports[0].is = instance.Present(state)
+	}
+	if len(remembered) > 0 && len(acts) > 0 { // it emits that value itself
+		s.ports[0].is = min(s.ports[0].is, component.Remembered)
+	}
+	return err
+}
+
+// relay runs a component without saved state on the present values of its inputs.
+func (p *Primer) relay(s *scratch, c int) error {
+	part, described := p.Plan[c], &p.Components[c]
+	every := make([]Prime, len(described.From))
+	for input := range every {
+		every[input] = Prime{Input: input, Acts: true}
+	}
+	remembered, acts := p.sort(s.Context, c, every)
+	if described.State == "" && len(described.From) == 1 && len(acts) == 0 {
+		if got := p.ports(s.Context, described.From[0].Component)[described.From[0].Port]; got.is == component.Remembered {
+			remembered = []delivery{{0, got.value}}
+		}
+	}
+	s.is = component.Remembered
+	if err := p.feed(s, c, remembered); err != nil {
+		return err
+	}
+	// A kept component that has values queued, or that acts, will emit its present value itself.
+	if !part.Busy && (part.New || len(part.Primes) == 0) {
+		s.is = component.Lasting
+	}
+	return p.feed(s, c, acts)
+}
+
+// scratch is a Context that takes only the time from a real one, and keeps the last value of each port.
+type scratch struct {
+	component.Context
+	state map[string]component.Value
+	ports []present
+	is    component.Presence
+}
+
+func (s *scratch) Emit(port int, v component.Value)    { s.ports[port] = present{v.Clone(), s.is} }
+func (s *scratch) Store(key string, v component.Value) { s.state[key] = v }
+func (s *scratch) Delete(key string)                   { delete(s.state, key) }
+func (s *scratch) Hand(component.Value)                {}
+func (s *scratch) SetTimer(string, time.Time)          {}
+func (s *scratch) CancelTimer(string)                  {}
+func (s *scratch) Timer(string) (time.Time, bool)      { return time.Time{}, false }
+func (s *scratch) Report(string)                       {}
+
+func (s *scratch) Load(key string) (component.Value, bool) {
+	v, found := s.state[key]
+	return v, found
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// The programs that deploys have replaced are kept for rolling back, within these bounds.
+const (
+	keptPrograms     = 20
+	keptProgramBytes = 64 << 20
+)
+
+// archived holds those programs by hash, and their list under the empty key.
+var archived = folder{programKeys, 1}
+
+// Version is a program that the Body runs or has run.
+type Version struct {
+	Hash  ident.Hash `json:"hash"`
+	Name  string     `json:"name"`
+	Bytes int        `json:"bytes"`
+	// Replaced is the Body's time at the deploy that ended it, or zero.
+	Replaced int64 `json:"replaced,omitempty"`
+}
+
+// Versions lists the deployed program and the earlier ones that are kept, newest first.
+func (l *Ledger) Versions() []Version {
+	if l.View.Program.IsZero() {
+		return nil
+	}
+	var earlier []Version
+	l.getJSON(archived, nil, &earlier)
+	return append([]Version{{Hash: l.Graph.Hash, Name: l.Graph.Filename, Bytes: len(l.Source())}}, earlier...)
+}
+
+// SourceOf is Source for any of the Versions. It returns nil for another hash.
+func (l *Ledger) SourceOf(hash ident.Hash) []byte {
+	if hash == l.Graph.Hash {
+		return l.Source()
+	}
+	return l.get(archived, hash[:])
+}
+
+// archive keeps the deployed program, as next is about to replace it.
+func (l *Ledger) archive(next ident.Hash) {
+	versions := l.Versions()
+	versions[0].Replaced = l.Time
+	l.put(archived, versions[0].Hash[:], l.Source())
+	count, bytes := 0, 0
+	versions = slices.DeleteFunc(versions, func(v Version) bool {
+		if v.Hash != next {
+			count, bytes = count+1, bytes+v.Bytes
+		}
+		drop := v.Hash == next || count > keptPrograms || bytes > keptProgramBytes
+		if drop {
+			l.put(archived, v.Hash[:], nil)
+		}
+		return drop
+	})
+	l.put(archived, nil, wire.MustJSON(versions))
+}

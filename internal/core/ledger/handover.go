@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// No verdict depends on what a deploy hands over, so only a Ledger keeps it.
+
+// Handover returns the present values that the last deploy gave to new connections.
+func (l *Ledger) Handover() (plan handover.Plan) {
+	if l.HandedOver {
+		l.getJSON(folder{kind: handoverKeys}, nil, &plan)
+	}
+	return plan
+}
+
+// Layouts returns the earlier layouts that a component's stored state may still have.
+func (l *Ledger) Layouts(c int) (earlier []handover.Layout) {
+	if l.Accounts[c].Converted {
+		l.getJSON(folder{layoutKeys, l.Accounts[c].ID}, nil, &earlier)
+	}
+	return earlier
+}
+
+func (l *Ledger) getJSON(f folder, key []byte, into any) {
+	if stored := l.get(f, key); stored != nil {
+		if err := json.Unmarshal(stored, into); err != nil {
+			l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, err))
+		}
+	}
+}
+
+// handOver notes what the next program needs of this one, which is still deployed.
+func (l *Ledger) handOver(k *carry) {
+	plan, stored := l.planHandover(k), []byte(nil)
+	for c, old := range k.states {
+		if edit := k.edit.Of(k.graph.Components[c].Name); old != None && edit.Converted {
+			l.put(folder{layoutKeys, l.Accounts[old].ID}, nil, wire.MustJSON(l.layoutsAfter(k, c)))
+		}
+	}
+	if len(plan) > 0 {
+		stored = wire.MustJSON(plan)
+	}
+	l.put(folder{kind: handoverKeys}, nil, stored)
+	for stream, old := range k.streams {
+		if old != None && l.Graph.Streams[old].Type != k.graph.Streams[stream].Type {
+			l.retype(old, k.graph.Streams[stream].Type)
+		}
+	}
+}
+
+func (l *Ledger) layoutsAfter(k *carry, c int) []handover.Layout {
+	earlier := l.Layouts(k.states[c])
+	if edit := k.edit.Of(k.graph.Components[c].Name); edit.Converted {
+		return append(earlier, handover.Layout{Type: edit.Type, Migrate: edit.Migrate, Time: l.Time})
+	}
+	return earlier
+}
+
+func (l *Ledger) planHandover(k *carry) handover.Plan {
+	unprimed := l.Handover()
+	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, l.Accounts[c].Version) })
+	plan := handover.Change{Before: l.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: unprimed}.Plan()
+	for _, c := range slices.Sorted(maps.Keys(plan)) {
+		part, node := plan[c], k.graph.Nodes[c]
+		for edge := range node.edges {
+			old := k.edges[edge]
+			part.Busy = part.Busy || old != None && l.Cursors[old] < l.Flows[l.Graph.Edges[old].Stream].Head
+		}
+		old := k.states[c]
+		if old == None {
+			continue
+		}
+		part.Version, part.Timed = l.Accounts[old].Version, l.Accounts[old].Timers > 0
+		if k.graph.Components[c].Presents {
+			part.State, part.Earlier = l.State(old, nil), l.layoutsAfter(k, c)
+		} else if node.Inbox != None && k.streams[node.Inbox] != None {
+			inbox := k.streams[node.Inbox]
+			part.Heard = l.widened(l.stocks[inbox].Heard, l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)
+		}
+	}
+	return plan
+}
+
+// maxHeardBytes bounds the last value that is kept of each inbox, since every checkpoint repeats them.
+const maxHeardBytes = 1 << 10
+
+// hear keeps the last value of a chunk, so that a component which is added later can know it.
+func (s *stock) hear(chunk Chunk) {
+	r := wire.NewReader(wire.Skip(chunk.Values, chunk.Count-1))
+	if last := r.Bytes(); len(last) <= maxHeardBytes {
+		s.Heard = append(s.Heard[:0], last...)
+	} else {
+		s.Heard = nil
+	}
+}

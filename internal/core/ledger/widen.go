@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// A deploy that widens a stream's type leaves its waiting values as they were written. They are
+// converted as they are read, so nobody outside the Ledger meets the old type.
+
+// narrower is the type that a stream's values have, up to one of them.
+type narrower struct {
+	Type    string `json:"type"`
+	Through uint64 `json:"through"`
+}
+
+// retype follows a deploy that gives a stream the wider type to.
+func (l *Ledger) retype(stream int, to string) {
+	s, from := &l.stocks[stream], l.Graph.Streams[stream].Type
+	needed := l.floor(stream) + 1
+	for _, doubt := range l.Doubts {
+		if l.Graph.Outbox(doubt.Component) == stream {
+			needed = min(needed, doubt.Seq)
+		}
+	}
+	if len(s.recent.list) > 0 {
+		needed = min(needed, s.recent.list[0].First) // a tap may yet read them
+	}
+	s.Narrower = slices.DeleteFunc(append(slices.Clone(s.Narrower), narrower{from, l.Flows[stream].Head}), func(n narrower) bool { return n.Through < needed })
+	s.Heard = l.widened(s.Heard, from, to)
+}
+
+// widened converts one value, which may be missing.
+func (l *Ledger) widened(data []byte, from, to string) []byte {
+	if len(data) == 0 || from == to {
+		return data
+	}
+	return l.widener([]narrower{{Type: from}}, to)(nil, 0, data)
+}
+
+// widener returns a function that appends the value numbered seq, in the type to.
+func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uint64, data []byte) []byte {
+	layouts := make([]handover.Layout, len(earlier))
+	for i, n := range earlier {
+		layouts[i].Type = n.Type
+	}
+	var converter *handover.Converter
+	of, unusable := value.ParseType(to)
+	if unusable == nil {
+		converter, unusable = handover.NewConverter(layouts, of)
+	}
+	if unusable != nil {
+		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, unusable))
+	}
+	return func(dst []byte, seq uint64, data []byte) []byte {
+		layout, _ := slices.BinarySearchFunc(earlier, seq, func(n narrower, seq uint64) int { return cmp.Compare(n.Through, seq) })
+		if unusable != nil || layout == len(earlier) {
+			return append(dst, data...)
+		}
+		v, err := converter.Decode(layout, data)
+		if err != nil {
+			return dst // which no type can read, as none could before
+		}
+		return of.Append(dst, v)
+	}
+}
+
+// widen converts those of a stream's chunks that hold values of a narrower type.
+func (l *Ledger) widen(stream int, chunks []Chunk) {
+	earlier := l.stocks[stream].Narrower
+	if len(earlier) == 0 || len(chunks) == 0 || chunks[0].First > earlier[len(earlier)-1].Through {
+		return
+	}
+	convert := l.widener(earlier, l.Graph.Streams[stream].Type)
+	var one []byte
+	for i := range chunks {
+		seq, values := chunks[i].First, make([]byte, 0, len(chunks[i].Values))
+		for data := range wire.Each(chunks[i].Values) {
+			one = convert(one[:0], seq, data)
+			values, seq = wire.AppendBytes(values, one), seq+1
+		}
+		chunks[i].Values = values
+	}
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+const maxDeployBytes = 48 << 20
+
+func (s *Server) compile(ctx context.Context, request protocol.DeployRequest) (*shape.Program, error) {
+	if err := s.intake.programs.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.intake.programs.Release(1)
+	checked, err := program.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+	}
+	return checked, nil
+}
+
+func (s *Server) deploy(r *Request) (any, error) {
+	if r.ContentLength < 0 || r.ContentLength > protocol.LargeBytes {
+		done, err := takeTurn(r.Context(), r.intake.lines, 1, nil)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
+	var request protocol.DeployRequest
+	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
+		return nil, err
+	}
+	return s.deployText(r, request, false)
+}
+
+// deployText deploys a program, or goes back to it. It starts again if this host's program turns out to be behind.
+func (s *Server) deployText(r *Request, request protocol.DeployRequest, back bool) (*protocol.Deployment, error) {
+	checked, err := s.compile(r.Context(), request)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if checked, err = s.withEdit(r, *checked, back); err != nil {
+			return nil, err
+		}
+		report, err := deployChecked(r, checked, request)
+		if err == nil || asFailure(err).Reason != ledger.ErrOvertaken.Reason {
+			return report, err
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+		late := untilBuilt(ctx, r.Body, func() bool { return r.Body.View().Program != checked.Edit.From })
+		if cancel(); late != nil {
+			return nil, err
+		}
+	}
+}
+
+// withEdit adds to a program what becomes of the state of the deployed one.
+func (s *Server) withEdit(r *Request, next shape.Program, back bool) (*shape.Program, error) {
+	if next.Edit = new(shape.Edit); r.Body.View().Program.IsZero() {
+		return &next, nil
+	}
+	running, err := deployed(r.Context(), r.Body)
+	if err == nil {
+		err = s.intake.programs.Acquire(r.Context(), 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer s.intake.programs.Release(1)
+	if next.Edit, err = (program.Deployed{Components: running.Components, Instances: running.Instances}).Edit(&next, s.registry, back); err != nil {
+		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+	}
+	next.Edit.From = running.Hash
+	return &next, nil
+}
+
+func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
+	if request.DryRun {
+		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked})
+		return deployment(checked, answer.Changes), err
+	}
+	result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})
+	report := deployment(checked, result.Changes)
+	if err != nil {
+		if failure := asFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
+			return nil, protocol.Errorf(protocol.Unconfirmed, "%s", failure.Reason)
+		}
+		return nil, err
+	}
+	// Whatever the caller does next through this host should meet the new program, placed.
+	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+	defer cancel()
+	hash := ident.Sum(ledger.EncodeProgram(checked))
+	_ = untilBuilt(ctx, r.Body, func() bool {
+		built := r.Body.Program()
+		return r.Body.View().Plan.Program == hash && built != nil && built.Hash == hash
+	})
+	report.Deployed = true
+	return report, nil
+}
+
+func deployment(checked *shape.Program, changes []ledger.Change) *protocol.Deployment {
+	report := &protocol.Deployment{Kept: []string{}, Changes: append([]ledger.Change{}, changes...)}
+	changed := map[string]bool{}
+	for _, change := range changes {
+		changed[change.Name()] = change.Action != "removed"
+	}
+	for _, c := range checked.Components {
+		if !changed[c.Name] {
+			report.Kept = append(report.Kept, c.Name)
+		}
+	}
+	return report
+}

@@ -1,0 +1,47 @@
+package program
+
+import (
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+)
+
+// This file is the part of component.Builder that lets present values pass to a later program.
+
+func (b *builder) Present(present component.PresentFunc) { b.instance.Present = present }
+
+func (b *builder) Lasting(attribute string, vars ...expr.Var) (compiled *expr.Expr) {
+	t, _ := b.find(attribute)
+	// It has been compiled with more, so a mistake can only be a variable that it lacks.
+	_ = expr.Catch(func() { compiled = b.compile(t, b.instance.Ports[b.stated.port], expr.Env{Vars: vars, Timeless: true}) })
+	return compiled
+}
+
+func (b *builder) Passes() { b.d.Passes = true }
+
+func (b *builder) Latest(links component.Links, slot string) {
+	b.d.Slots = append(b.d.Slots, make([]string, len(b.d.links)-len(b.d.Slots))...)
+	for i := range links.Count {
+		b.d.Slots[links.First+i] = slot
+	}
+	b.instance.Slots = b.d.Slots
+}
+
+// describePresence says how the component can be run apart from the Body. Every host must
+// reach the same answer, so only standard kinds are.
+func (b *builder) describePresence(processor component.Processor) {
+	_, timed := processor.(component.Waker)
+	standard := b.kind.Standard && len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
+	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
+	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
+	b.d.Presents = standard && b.instance.Present != nil && !b.keyed
+	if present, convert := b.instance.Present, b.stated.emitted; present != nil && convert != nil {
+		b.instance.Present = func(state component.Value) (component.Value, component.Presence) {
+			v, is := present(state)
+			if is == component.Absent {
+				return v, is
+			}
+			return convert(v), is
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package trial
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+)
+
+var oneLineBlock = regexp.MustCompile(`(?m)^\s*(\w+ "\w+"): (.*)$`)
+
+// blocks expands each line `kind "name": a = 1; b = 2`.
+func blocks(text string) string {
+	return strings.NewReplacer("; ", "\n", "\t", "").Replace(oneLineBlock.ReplaceAllString(text, "$1 {\n$2\n}"))
+}
+
+const house = `
+	zone = "UTC"
+	variable "armed": start = true
+	input "door": type = string
+	input "temp": type = int
+	during "day": start = "06:00"; end = "22:00"
+	threshold "cold": from = temp; on = value < 18; off = value > 20
+	changed "state": from = door
+`
+
+const breach = `
+	gate "breach": from = door; by = armed
+	output "alarm": from = breach`
+
+func TestEdits(t *testing.T) {
+	// Both programs begin with the house. The steps deploy the second.
+	for name, c := range map[string]struct{ before, after, steps, fails string }{
+		"a new gate knows a kept variable": {
+			after: breach, steps: `deploy {}; send "door" { value = "open" }; expect "alarm" { value = "open" }`},
+		"and not its start": {
+			after: breach, steps: `send "armed" { value = false }; deploy {}; send "door" { value = "open" }; expect "alarm" { values = [] }`},
+		"through kept and new components without state": {
+			before: `map "off": from = armed; to = !value`,
+			after: `map "off": from = armed; to = !value
+				map "on": from = off; to = !value
+				gate "g": from = door; by = on`,
+			steps: `deploy {}; send "door" { value = "open" }; expect "g" { value = "open" }`},
+		"a new combine knows during, changed, threshold and an input, and acts once": {
+			after: `combine "c": from = { day = day, state = state, cold = cold, temp = temp }
+				output "o": from = c`,
+			steps: `send "door" { value = "shut" }; send "temp" { value = 15 }; deploy {}
+				expect "o" { value = { day = true, state = "shut", cold = true, temp = 15 } }`},
+		"the last value of an input is no reason to act": {
+			after: `output "o": from = door`, steps: `send "door" { value = "open" }; deploy {}; expect "o" { values = [] }`},
+		"a kept reader hears nothing again": {
+			before: `output "o": from = armed`, after: `output "o": from = armed` + breach,
+			steps: `expect "o" { value = true }; deploy {}; expect "o" { values = [] }`},
+		"nor through what is put in between": {
+			before: `output "o": from = armed`,
+			after: `changed "c": from = armed
+				delay "d": from = c; for = "1s"
+				output "o": from = d`,
+			steps: `deploy {}; wait { for = "1m" }; expect "o" { values = [] }; send "armed" { value = false }; wait { for = "1m" }; expect "o" { value = false }`},
+		"an effect under another name does not act again": {
+			before: `mqtt_out "a": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`, after: `mqtt_out "b": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`,
+			steps: `deploy {}; expect "b" { values = [] }`},
+		"a new connection brings news once": {
+			before: `output "o": from = armed`, after: `output "o": from = [armed, cold]`,
+			steps: `send "armed" { value = false }; send "temp" { value = 15 }; deploy {}; expect "o" { value = true }`},
+		"an edited map reaches the gate behind it": {
+			before: `map "m": from = armed; to = !value` + "\n" + `gate "g": from = door; by = m`,
+			after:  `map "m": from = armed; to = value` + "\n" + `gate "g": from = door; by = m`,
+			steps:  `deploy {}; send "door" { value = "open" }; expect "g" { value = "open" }`},
+		"a gate that is wired elsewhere follows": {
+			before: `gate "g": from = door; by = armed`, after: `gate "g": from = door; by = cold`,
+			steps: `send "temp" { value = 25 }; deploy {}; send "door" { value = "open" }; expect "g" { values = [] }`},
+		"a delay does not pass the present value early": {
+			before: `delay "d": from = armed; for = "1m"`, after: `delay "d": from = armed; for = "1m"` + "\n" + `gate "g": from = door; by = d`,
+			steps: `deploy {}; send "door" { value = "a" }; wait { for = "1m" }; send "door" { value = "b" }; expect "g" { value = "b" }`},
+		"but does once it is idle": {
+			before: `delay "d": from = armed; for = "1m"`, after: `delay "d": from = armed; for = "1m"` + "\n" + `gate "g": from = door; by = d`,
+			steps: `wait { for = "1m" }; deploy {}; send "door" { value = "a" }; expect "g" { value = "a" }`},
+		"a new wait starts from the present value": {
+			after: `held "h": from = cold; for = "5m"`,
+			steps: `send "temp" { value = 15 }; deploy {}; wait { for = "5m" }; expect "h" { value = true }`},
+		"a fold gives what it emits": {
+			before: `fold "n": from = door; start = 0; next = state + 1; emit = state * 10`,
+			after:  `fold "n": from = door; start = 0; next = state + 1; emit = state * 10` + "\n" + `output "o": from = n`,
+			steps:  `send "door" { values = ["a", "b"] }; deploy {}; expect "o" { value = 20 }`},
+		"an edited combine keeps its inputs, also under new names": {
+			before: `script "s": from = temp; start = 0; next = value; send = [state]
+				combine "c": from = { a = s, b = door }; start = { a = 0 }`,
+			after: `script "s": from = temp; start = 0; next = value; send = [state]
+				input "x": type = int
+				combine "c": from = { living = s, x = x }; start = { living = 0, x = 0 }`,
+			steps: `send "temp" { value = 14 }; deploy {}; send "x" { value = 1 }; expect "c" { value = { living = 14, x = 1 } }`},
+		"wider types keep state and timers": {
+			before: `fold "sum": from = temp; key = value % 2; start = 0; next = state + value
+				input "i": type = { mode = enum("off", "on") }
+				debounce "k": from = i; key = value.mode; for = "1m"
+				delay "d": from = i; for = "1m"`,
+			after: `fold "sum": from = temp; key = value % 2; start = 0; next = state + value * 1.5
+				input "i": type = { mode = enum("night", "off", "on"), volts = optional(int) }
+				debounce "k": from = i; key = value.mode; for = "1m"
+				delay "d": from = i; for = "1m"`,
+			steps: `send "temp" { value = 3 }; send "i" { mode = "on" }; deploy {}; send "temp" { value = 1 }; expect "sum" { value = 4.5 }
+				wait { for = "1m" }; expect "d" { mode = "on" }; expect "k" { mode = "on" }`},
+		"a narrower type asks": {
+			before: `fold "n": from = temp; start = 0.5; next = state`, after: `fold "n": from = temp; start = 0; next = state`,
+			steps: `send "temp" { value = 1 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
+		"so does another key": {
+			before: `fold "n": from = temp; start = 0; next = state`, after: `fold "n": from = temp; key = value; start = 0.5; next = state`,
+			steps: `send "temp" { value = 1 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
+		"a rename and a migration": {
+			before: `fold "n": from = door; start = 0; next = state + 1`,
+			after:  `fold "m": renamed_from = "n"; from = door; start = { n = 0, since = now }; next = { n = state.n + 1, since = state.since }; migrate = { n = state, since = now }`,
+			steps: `send "door" { values = ["a", "b"] }; deploy {}; wait { for = "1h" }; deploy {}; send "door" { value = "c" }
+				expect "m" { value = { n = 3, since = "2026-01-05T12:00:00Z" } }`},
+		"a migration that does not fit": {
+			before: `fold "n": from = door; start = 0; next = state + 1`, after: `fold "n": from = door; start = ""; next = state; migrate = state.count`,
+			steps: `deploy {}; expect "n" { values = [] }`, fails: "(the saved state is int)"},
+		"a renamed group, and back": {
+			before: "group \"g\" {\nvariable \"v\": start = 0; get = door\n}\ng \"a\" {}", after: "group \"g\" {\nvariable \"v\": start = 0; get = door\n}\ng \"b\": renamed_from = \"a\"",
+			steps: `send "a.v" { value = 7 }; deploy {}; send "door" { value = "" }; expect "b.v" { value = 7 }
+				deploy { program = "before.hcl" }; send "door" { value = "" }; expect "a.v" { value = 7 }`},
+	} {
+		dir := t.TempDir()
+		for file, text := range map[string]string{
+			"before.hcl": house + c.before, "p.hcl": house + c.after, "p.test.hcl": "case \"c\" {\nprogram = \"before.hcl\"\n" + c.steps + "\n}",
+		} {
+			if err := os.WriteFile(filepath.Join(dir, file), []byte(blocks(text)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		results, err := RunFile(filepath.Join(dir, "p.hcl"), kinds.Builtin())
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if got := results[0]; got.Passed != (c.fails == "") || !strings.Contains(got.Failure, c.fails) {
+			t.Errorf("%s: %q", name, got.Failure)
+		}
+	}
+}
