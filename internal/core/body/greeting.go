@@ -1,8 +1,6 @@
 package body
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -29,8 +27,8 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if heard && !p.Greeted {
 		p.Greeted, p.GreetedAt = true, m.local.Now
 	}
-	if g.Lapsed && !before.Lapsed {
-		m.election.Reset()
+	if before.Rebooted && before.Started && !g.Rebooted {
+		m.election.Reset() // its guard may have turned down the campaigns so far
 	}
 	answer = m.check.Examine(p) || answer
 	m.check.Recollect(p)
@@ -54,8 +52,9 @@ func (m *Member) presence() msg.Presence {
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
 		now.Ready, now.Filling, now.Priority = now.Started && !m.local.Stalled(), r.Filling(), m.election.Priority()
-		now.Lapsed = m.check.Lapsed()
+		now.Awaits = m.check.Awaits()
 	}
+	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
 		now.Leading, now.Open = m.leader.Term(), m.leader.IsOpen()
 	}
@@ -68,7 +67,7 @@ func (m *Member) announce() {
 	changed := now != m.announced
 	m.announced = now
 	for _, p := range m.peers.All {
-		if p.Up && (changed || p.MustGreet || !p.ToldKept && !p.Greeting.Started && m.check.Keeps(p)) {
+		if p.Up && (changed || p.MustGreet || !p.ToldKept && m.check.Keeps(p)) {
 			m.greet(p, now)
 		}
 	}
@@ -83,8 +82,8 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	}
 	m.greetings++
 	g := msg.Greeting{
-		Presence: now, Number: m.greetings, Heard: p.Boot, Wall: m.local.Env.Wall().UnixNano(), Witnesses: slices.Concat(p.Inquest.Against, m.check.Witnesses.Seen),
-		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges, Logs: p.Inquest.Logs,
+		Presence: now, Number: m.greetings, Heard: p.Boot, Wall: m.local.Env.Wall().UnixNano(), Witnesses: m.check.Witnesses.Seen,
+		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges,
 	}
 	p.ToldKept = m.check.Keeps(p)
 	g.Kept = p.ToldKept
@@ -93,7 +92,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 		g.Chain, g.Last = m.local.Replica.Chain(), m.local.Replica.Last()
 	}
 	if saved := m.local.Saved(); saved != nil {
-		g.Height, g.Head = saved.View.Height, saved.View.Head
+		g.Height, g.Head, g.Applied = saved.View.Height, saved.View.Head, saved.Place()
 	}
 	m.peers.SendJSON(p, msg.KindGreeting, g)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.

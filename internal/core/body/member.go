@@ -92,7 +92,6 @@ func (m *Member) Poll() (next time.Duration) {
 		m.leader.WallJumped()
 	}
 	m.check.Poll()
-	m.check.PollInquiries()
 	m.advance()
 	m.pollElection()
 	m.pollUplink()

@@ -60,8 +60,4 @@ func (o owner) TookSeat() {
 	o.followRole()
 }
 
-func (o owner) Leads() bool { return o.leader != nil }
-
 func (o owner) WhyNoLeader() string { return o.whyNoLeader() }
-
-func (o owner) MajoritySince() time.Duration { return o.check.MajoritySince() }

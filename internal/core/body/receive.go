@@ -87,14 +87,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		}
 	case msg.KindPiecesFromLeader:
 		m.receivePiecesFromLeader(p, &in)
-	case msg.KindInquiry:
-		if q, ok := msg.Decode[msg.Inquiry](in.Rest()); ok {
-			m.check.AnswerInquiry(p, q)
-		}
-	case msg.KindFinding:
-		if f, ok := msg.Decode[msg.Finding](in.Rest()); ok {
-			m.check.TakeFinding(p, f)
-		}
+	case msg.KindVouch:
+		m.check.Vouched(in.Uint())
 	case msg.KindDoubt:
 		if key := in.Rest(); len(key) == len(ident.Key{}) {
 			m.local.Env.Doubt(ident.Key(key))

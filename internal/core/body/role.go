@@ -26,7 +26,6 @@ func (m *Member) pollElection() {
 	}
 	if m.election.Led() {
 		m.election.Reset()
-		m.check.Led()
 		return
 	}
 	m.election.Poll()
@@ -48,8 +47,7 @@ func (m *Member) followRole() {
 		m.local.Env.Log("leading", "term", term)
 		m.lead(leader.New(m.local, m.peers, m.clock, m.election, m.adopt, term))
 	}
-	// Once an entry of its own term is applied, so is everything before, and the log is known.
-	if l := m.leader; l != nil && !l.IsOpen() && m.local.Saved().Term == term {
+	if l := m.leader; l != nil && l.MayOpen() {
 		l.Open()
 		m.local.WakeAt(m.local.Now)
 	}
@@ -78,10 +76,15 @@ func (m *Member) fork() {
 	}
 }
 
-// Vouch tells the member that its folder was only moved, so that its replica counts again.
+// Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
+// in reach has started from an old image. Those replicas then count again.
 func (m *Member) Vouch() error {
+	rebooted := m.local.Active() && m.check.Vouch()
 	if m.local.Replica == nil || m.local.Replica.Standing() != replica.Copied || !m.local.Active() {
-		return errors.New("this host's data does not look moved or copied, so there is nothing to vouch for")
+		if rebooted {
+			return nil
+		}
+		return errors.New("this host's data does not look moved or copied, and no host waits after a reboot, so there is nothing to vouch for")
 	}
 	m.local.Halting = true
 	m.local.Replica.Vouch(func() { m.restart(nil) })

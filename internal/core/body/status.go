@@ -29,9 +29,12 @@ type Status struct {
 	Unfit []ledger.MemberID
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[ledger.MemberID]msg.Disk
-	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it.
+	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it,
+	// or ends the wait that Reason tells of.
 	Disk      string
 	Vouchable bool
+	// Rebooted is set until other holders have shown that the replica is not an old image.
+	Rebooted bool
 	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
 	Copied, CopyTotal int64
 	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
@@ -69,6 +72,8 @@ func (m *Member) Status() Status {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
+	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
+	s.Vouchable = s.Vouchable || s.Leader == 0 && m.waiting() != ""
 	// Without a majority there is nobody to hand anything to.
 	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.Seated(view.Holders) || len(s.Up) == 1
 	return s
@@ -108,7 +113,7 @@ func (m *Member) diskOf(p *peers.Peer) msg.Disk {
 func (m *Member) diskTrouble() string {
 	switch standing := m.local.Replica.Standing(); {
 	case standing == replica.Copied:
-		return "its data was copied or moved, so it may be old; it will be replaced, or if it was only moved you can vouch for it"
+		return "its data was copied or moved, or given a new owner, mode or link after a crash, so it may be old; it will be replaced, or if it is not old you can vouch for it on this host"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
 	case m.local.Replica.Stalled(m.local.Env.Now()) >= timing.StallTime:
@@ -125,17 +130,24 @@ func (m *Member) whyNoLeader() string {
 		return "this member was removed from the Body"
 	case m.local.Forked:
 		return "this Body has two histories, so this host has stopped and keeps its data as it was"
+	case m.waiting() != "":
+		return m.waiting() + "; if no disk in reach was restored or cloned, `bodyline vouch` on any of these hosts goes on without waiting"
 	case m.leader != nil || m.peers.Leading() != nil:
 		return "catching up: a new leader is waiting for a majority to save its first entry"
 	}
 	missing := m.missingHolders()
-	switch {
-	case !m.peers.Seated(view.Needed()):
+	if !m.peers.Seated(view.Needed()) {
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
-	case m.local.Replica != nil && m.local.Replica.Seat() != 0 && m.local.Replica.Standing() == replica.Sound && !m.local.Replica.Started():
-		return "waiting for other members to confirm that this host's data is current"
 	}
 	return strings.Join(append([]string{"no leader is in reach yet"}, missing...), "; ")
+}
+
+// waiting says whom the Body waits for, if that is all that keeps it from a majority.
+func (m *Member) waiting() string {
+	if !m.local.Active() || !m.peers.Seated(m.View().Needed()) {
+		return ""
+	}
+	return m.check.Waiting()
 }
 
 // missingHolders says what is wrong with each holder that cannot vote.

@@ -29,11 +29,10 @@ func (m *Member) adopt(view *ledger.View) {
 	m.worker.FollowPlan(view)
 	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
 	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
-	// Nor has one in its roll call, which would go on waiting for holders that have left.
-	reseated := !slices.Equal(view.Holders.Voters, known.Holders.Voters) || len(view.Needed().Outgoing) != len(known.Needed().Outgoing)
 	for _, p := range m.peers.All {
 		left := view.MemberByKey(p.Key) == nil
-		if left && p.Greeted || !left && p.Up && (joined || reseated && !p.Greeting.Started) {
+		// Nor need one that has rebooted, and the view says whom it waits for.
+		if left && p.Greeted || !left && p.Up && (joined || p.Greeting.Rebooted) {
 			p.ToldView = false
 			m.sendView(p)
 		}

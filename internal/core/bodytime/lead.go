@@ -36,6 +36,17 @@ func (c *Clock) Lead(tip *ledger.Tip, term uint64) {
 	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
 }
 
+// Prepared reports whether a leader elected at a moment should go ahead. One that would have to go by
+// calendars first gives the other members time to get in touch, since any may have kept the time.
+func (c *Clock) Prepared(view *ledger.View, elected time.Duration) bool {
+	absent := func(member ledger.Member) bool {
+		p := c.peers.ByKey(member.Key)
+		return member.Key != c.member.Key && (p == nil || !p.Greeted)
+	}
+	_, _, found := c.keptOffset(view)
+	return found || !slices.ContainsFunc(view.Members, absent) || c.member.Due(elected+timing.KeeperWait)
+}
+
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
 // before, so a bound from before the last plan's leader is the last resort, and is set back to allow
 // for that. Any bound also takes the setbacks that it has missed.

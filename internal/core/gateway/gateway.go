@@ -30,8 +30,6 @@ const (
 // Owner is the member that a Gateway works for.
 type Owner interface {
 	WhyNoLeader() string
-	// MajoritySince is when a starting member first heard a majority.
-	MajoritySince() time.Duration
 }
 
 // Gateway repeats unanswered operations, in order, on each new line.
@@ -183,7 +181,7 @@ func (g *Gateway) deadline() time.Duration {
 	case g.member.Removed || g.member.Forked:
 		return 0
 	case g.peers.Seated(g.member.View().Holders):
-		return max(g.adrift, g.owner.MajoritySince(), g.peers.LastGreeted()) + timing.ElectionPatience
+		return max(g.adrift, g.peers.LastGreeted()) + timing.ElectionPatience
 	}
 	return max(g.adrift+timing.MinorityPatience, g.member.Started+timing.StartPatience)
 }

@@ -126,6 +126,7 @@ func (l *Leader) openDownlink(p *peers.Peer, id uint64) {
 
 // Drop ends a peer's line. If the plan counts on it, the epoch ends too.
 func (l *Leader) Drop(p *peers.Peer, cause string) {
+	defer l.reviewAway(p)
 	l.seatsDue = 0
 	link := l.downlink(p)
 	if link == nil {

@@ -31,9 +31,9 @@ type Leader struct {
 	term  uint64
 	saved *ledger.Ledger
 	// tip is nil until the leader has applied everything from earlier terms.
-	tip      *ledger.Tip
-	openedAt time.Duration
-	broken   bool
+	tip                 *ledger.Tip
+	electedAt, openedAt time.Duration
+	broken              bool
 
 	downlinks []*downlink
 	// told is the view that all lines have been sent, and health what they know of the leader.
@@ -52,7 +52,7 @@ type Leader struct {
 
 // New starts a term that Raft has just won.
 func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*ledger.View), term uint64) *Leader {
-	return &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), proposer: proposer{progressAt: m.Now}}
+	return &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
 }
 
 // Term is the Raft term that is led.
@@ -66,6 +66,12 @@ func (l *Leader) Mending() bool { return l.tip == nil || l.reseating || l.runnin
 
 // WallJumped has the Body's time checked against the calendars at once.
 func (l *Leader) WallJumped() { l.clockDue = l.member.Now }
+
+// MayOpen reports whether the leader knows its log, and has the Body's time or has waited for it.
+// Once an entry of its own term is applied, so is everything before.
+func (l *Leader) MayOpen() bool {
+	return l.tip == nil && l.saved.Term == l.term && l.clock.Prepared(l.saved.View, l.electedAt)
+}
 
 // Open makes the tip, after which the leader takes lines, and asks for the term's first plan.
 // Everything from earlier terms must have been applied.
@@ -165,6 +171,7 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	if l.tip != nil {
 		l.reviewClock()
 	}
+	l.reviewAway(p)
 }
 
 // expire drops what an output no longer keeps. The time and the ages must have taken the same steps.

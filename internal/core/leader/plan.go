@@ -15,7 +15,7 @@ import (
 func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*downlink) {
 	m, view, graph := l.member, l.tip.View, l.tip.Graph
 	plan := &ledger.Plan{
-		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders),
+		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders), Away: l.away(holders),
 	}
 	if r := l.clock.Retiming(l.tip); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r

@@ -5,6 +5,7 @@ package msg
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
@@ -17,8 +18,7 @@ const (
 	KindToLeader
 	KindFromLeader
 	KindDoubt
-	KindInquiry
-	KindFinding
+	KindVouch // the receiver's boot
 	KindPiecesToLeader
 	KindPiecesFromLeader
 )
@@ -34,8 +34,9 @@ type Presence struct {
 	Filling  bool     `json:"filling,omitempty"`
 	Priority Priority `json:"will,omitempty"`
 	Term     uint64   `json:"term,omitempty"`
-	// Lapsed says that the member has stopped waiting for a longer log; see package restart.
-	Lapsed bool `json:"lapsed,omitempty"`
+	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
+	Rebooted bool   `json:"rebooted,omitempty"`
+	Awaits   string `json:"awaits,omitempty"`
 	// Leading is the term that the member leads, and Open says that it takes lines.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
@@ -50,13 +51,13 @@ type Presence struct {
 	TimeTerm uint64 `json:"time_term,omitempty"`
 }
 
-// Greeting opens every session and is the roll call.
+// Greeting opens every session, and follows each change of Presence.
 type Greeting struct {
 	Presence
 	Number uint64 `json:"number"`
 	// Heard is the receiver's boot, if the sender has heard from it in this session.
 	Heard uint64 `json:"heard,omitempty"`
-	// Kept says that the sender and the members that it hears have saved the receiver's mark.
+	// Kept says that the sender has saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
 	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can
 	// be, if the sender keeps it, as told by the leader of the term Teller after so many Setbacks.
@@ -68,13 +69,13 @@ type Greeting struct {
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
 	Witnesses []replica.Witness `json:"witnesses,omitempty"`
-	// Logs are those of the members that the sender has asked about the receiver.
-	Logs []LogEnd `json:"logs,omitempty"`
 
 	// Height and Head are those of the sender's own data, and View the height that it knows of.
 	Height uint64     `json:"height"`
 	Head   ident.Hash `json:"head"`
 	View   uint64     `json:"view"`
+	// Applied is how far that data goes.
+	Applied ledger.Place `json:"applied,omitzero"`
 	// Diverges says that the receiver's history is not the sender's.
 	Diverges bool `json:"diverges,omitempty"`
 }
@@ -104,27 +105,3 @@ const (
 	DiskBroken     Disk = "not working"
 	DiskClogged    Disk = "not keeping up"
 )
-
-// Inquiry asks about one boot of a replica.
-type Inquiry struct {
-	Key   ident.Key     `json:"key"`
-	Seat  uint64        `json:"seat"`
-	Chain replica.Chain `json:"chain"`
-}
-
-// Finding answers an inquiry. There is none while the answer is still open.
-type Finding struct {
-	Key  ident.Key `json:"key"`
-	Boot uint64    `json:"boot"`
-	// Against is a mark that the boot's chain does not cover. Without it, the sender hears no other
-	// boot of that member and has saved this one's mark, so it will refuse those from now on.
-	Against *replica.Witness `json:"against,omitempty"`
-	// Last is where the sender's log ends, since the boot may have lost a write that no mark shows.
-	Last replica.Position `json:"last,omitzero"`
-}
-
-// LogEnd is where the log in one seat ends.
-type LogEnd struct {
-	Seat uint64           `json:"seat"`
-	Last replica.Position `json:"last"`
-}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -35,22 +34,12 @@ type Peer struct {
 	// TimeOffset follows the Body's steady time as the peer keeps it, if it does.
 	TimeOffset time.Duration
 
-	Inquest Inquest
-
 	PreVote []byte
 	Losses  int
 	LostAt  time.Duration
 	// Relapsed says that LostBoot had been lost before, and was only just back.
 	LostBoot uint64
 	Relapsed bool
-}
-
-// Inquest is what a member has learnt about a starting peer.
-type Inquest struct {
-	ClearedBy []ident.Key
-	Against   []replica.Witness
-	Logs      []msg.LogEnd
-	AskAt     time.Duration
 }
 
 // Present reports whether a peer is in touch and taking part.
@@ -64,5 +53,5 @@ func (p *Peer) Lose(now time.Duration) {
 		p.LostBoot = p.Boot
 	}
 	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
-	p.KeptAt, p.ToldKept, p.Inquest = 0, false, Inquest{}
+	p.KeptAt, p.ToldKept = 0, false
 }

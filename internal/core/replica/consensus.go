@@ -81,6 +81,9 @@ func (r *Replica) Last() Position {
 	return Position{r.log.last(), term}
 }
 
+// Floor is what SetFloor last set, until Clear.
+func (r *Replica) Floor() Position { return r.floor }
+
 // SetFloor makes the replica support no candidate, itself included, whose log ends before floor.
 func (r *Replica) SetFloor(floor Position) { r.floor = floor }
 

@@ -24,18 +24,10 @@ const (
 	StallTime = 2 * time.Second
 )
 
-// Restarts.
-const (
-	// RollCallWait is how long a majority waits for the remaining members' evidence.
-	RollCallWait = time.Second
-	// FloorFor bounds how long a longer log elsewhere can keep a replica out of elections.
-	FloorFor = 3 * time.Second
-	// InquiryInterval is how soon a question is asked again. An answer can change as a session ends.
-	InquiryInterval = 30 * time.Millisecond
-)
-
 // Elections.
 const (
+	// KeeperWait is how long a new leader without the Body's time waits for a member that may have kept it.
+	KeeperWait = time.Second
 	// Holders campaign Stagger apart, so that votes rarely split. The busiest goes first, because
 	// values cross to and from a leader's own components for free.
 	Stagger = 30 * time.Millisecond

@@ -61,7 +61,7 @@ func (m *machine) condemn() { m.harmed, m.suspect, m.sound = true, true, nil }
 
 func (m *machine) restore() {
 	m.drive.load(m.backup.files)
-	m.view = m.backup.view
+	m.view, m.watched = m.backup.view, m.watched && m.drive.syncs == m.marker
 }
 
 func (w *world) emptyDisk(m *machine) heal { return w.harm("empty disk", m, w.oneIn(2), m.drive.erase) }
@@ -88,7 +88,7 @@ func (w *world) rollBack(m *machine) heal {
 }
 
 // reimage puts a disk image back across a reboot. Only the other members can tell, so it is
-// within the promises only while they can all be reached, or with a strict roll call.
+// within the promises unless a holder that they know as away has come back.
 func (w *world) reimage(m *machine) heal { return w.harm("old image", m, true, m.restore) }
 
 // flipBits makes every read fail. The host finds out at its next read, and sets the files aside.

@@ -19,6 +19,7 @@ type files struct {
 	entries []disk.Entry
 	state   table
 	lineage disk.Lineage
+	reboot  uint64
 	signs   hardware.Signs
 	syncs   uint64
 }
@@ -72,7 +73,7 @@ func (d *drive) recognise(signs hardware.Signs) {
 
 func (d *drive) storage() *disk.Storage {
 	d.failure = nil
-	return &disk.Storage{Log: d, State: d, Lineage: d.lineage}
+	return &disk.Storage{Log: d, State: d, Lineage: d.lineage, Reboot: d.reboot}
 }
 
 // crash keeps some first part of the unsynced writes, and forgets some of the trims.

@@ -40,6 +40,9 @@ type machine struct {
 	view *ledger.View
 	// marker is the count of syncs that the machine remembers until it loses power.
 	marker uint64
+	// watched is set while the marker shows the drive to be current, and rebooted from when it did not
+	// until the host says that its replica is cleared.
+	watched, rebooted bool
 	// sound holds the boots since the drive last lost anything. Their seats are intact.
 	sound []uint64
 	// suspect is set while the host has reason to give up its seat, and restart for that.
@@ -111,6 +114,9 @@ func (m *machine) start() {
 		config.NoStorage = errFull.Error()
 	} else {
 		m.drive.recognise(m.signs())
+		if !m.watched {
+			m.drive.reboot, m.watched, m.rebooted = m.random.Uint64(), true, true
+		}
 		config.Storage = m.drive.storage()
 	}
 	m.process, p.condition = p, body.Condition{Declines: m.declines, Full: p.diskless}
@@ -142,7 +148,7 @@ func (m *machine) stop(powerCut bool) {
 	}
 	m.marker = max(m.marker, m.drive.syncs)
 	if m.drive.crash(); powerCut {
-		m.marker = 0
+		m.marker, m.watched = 0, false
 	}
 }
 

@@ -172,6 +172,7 @@ func (w *world) survey() {
 		}
 	}
 	w.awaitCopies()
+	w.followReboots()
 	w.checker.Tick(w.now)
 	w.check()
 }

@@ -38,6 +38,10 @@ func (w *world) observe(p *process) {
 	if status.Disk != "" && !p.suspect && !p.diskless && !strings.Contains(status.Disk, "stalled") {
 		w.fail("%s distrusts a healthy disk: %s", p.name, status.Disk)
 	}
+	if status.Rebooted && !p.rebooted {
+		w.fail("%s doubts its disk, though only its process has restarted", p.name)
+	}
+	p.rebooted = p.rebooted && (status.Rebooted || p.diskless)
 	if status.Forked {
 		w.checker.Report(history.Fork, "%s has met another history", p.name)
 	}
@@ -177,13 +181,11 @@ func (w *world) canDecide(side []*machine) bool {
 	}
 	intact := func(seat uint64) bool {
 		member := w.newest.MemberBySeat(seat)
-		return member != nil && slices.ContainsFunc(clique, func(m *machine) bool { return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) })
+		return member != nil && slices.ContainsFunc(clique, func(m *machine) bool {
+			return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) && !m.mayWait(clique)
+		})
 	}
-	holders := w.newest.Needed()
-	if w.newest.Settings.StrictRollCall {
-		return len(filter(slices.Concat(holders.Voters, holders.Outgoing), intact)) == len(holders.Voters)+len(holders.Outgoing)
-	}
-	return holders.Majority(intact)
+	return w.newest.Needed().Majority(intact)
 }
 
 // seatedAsDue reports whether a member has a seat if it offers storage, and otherwise only as a holder that is needed.

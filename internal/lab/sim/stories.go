@@ -105,12 +105,12 @@ var stories = slices.Concat([]story{
 	{"cloned-image", 0, 3, (*world).clonedImage},
 	{"strict-clone", 0, 3, func(w *world) { w.beStrict(); w.clonedImage() }},
 	{"clone-past-a-cut", 3, 3, (*world).clonePastACut},
-	{"clone-across-a-split", 0, 3, (*world).cloneAcrossASplit},
+	{"clone-across-a-split", 0, 3, func(w *world) { w.cloneAcrossASplit(imageElsewhere) }},
 	{"forgetful-witness", 3, 3, (*world).forgetfulWitness},
-	{"image-past-a-cut", 3, 3, (*world).imagePastACut},
+	{"image-past-a-cut", 3, 3, func(w *world) { w.imagePastACut(2 * time.Second) }},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}, timeStories, choiceStories)
+}, timeStories, choiceStories, rebootStories)
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {

@@ -63,7 +63,7 @@ func (w *world) movedFolders() {
 		w.fail("copied folders led on from height %d", height)
 	}
 	for _, m := range shuffled(&w.timeline, w.members())[:2] {
-		m.process.do(func() { w.must(m.process.member.Vouch()) })
+		w.vouch(m)
 	}
 }
 
@@ -73,7 +73,7 @@ func (w *world) oldDiskMajority() {
 	w.turnBackAmongStrangers(pick(&w.timeline, w.copyBack, w.rollBack, w.emptyDisk))
 }
 
-// strictRollCall is oldDiskMajority without local evidence, which only a strict roll call survives.
+// strictRollCall is oldDiskMajority without local evidence, under a strict roll call.
 func (w *world) strictRollCall() {
 	w.beStrict()
 	w.turnBackAmongStrangers(w.reimage)
@@ -97,14 +97,14 @@ func (w *world) clonePastACut() {
 	w.settle()
 }
 
-// cloneAcrossASplit starts an image of a holder on other hardware, and splits the network so that
+// cloneAcrossASplit starts an image of a holder, and splits the network so that
 // the clone and its original each have a bare majority.
-func (w *world) cloneAcrossASplit() {
+func (w *world) cloneAcrossASplit(how likeness) {
 	holders := shuffled(&w.timeline, w.holders())
 	m, far := holders[0], holders[1:1+len(holders)/2]
 	w.takeBackups()
 	w.flurry()
-	destroy := w.clone(m, imageElsewhere)
+	destroy := w.clone(m, how)
 	mend := w.split(append(slices.Clone(far), w.machines[len(w.machines)-1])...)
 	w.outlast(all(shuffled(&w.timeline, []heal{mend, destroy})...))
 	w.settle()
@@ -131,7 +131,7 @@ func (w *world) forgetfulWitness() {
 
 // imagePastACut takes a leader's disk back by the one sync that no mark records. The follower that
 // has those values is slow to campaign, and only the other follower can reach it.
-func (w *world) imagePastACut() {
+func (w *world) imagePastACut(stall time.Duration) {
 	m, behind := w.leader(), w.follower()
 	knowing := without(w.holders(), m, behind)[0]
 	mendBehind := w.cutLink(m, behind)
@@ -147,7 +147,7 @@ func (w *world) imagePastACut() {
 	sync()
 	w.awaitPromise()
 	all(w.reimage(m), mendBehind)()
-	w.wait(2 * time.Second)
+	w.wait(stall)
 	mendDisk()
 	w.outlast(mendKnowing)
 }

@@ -12,27 +12,72 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
-// twoHistories plays the case that no protocol can prevent: a disk image is put back across a
-// reboot while all who know better are away. When the two histories meet, every host must stop,
+// twoHistories plays the case that no protocol can prevent: a disk image is put back while all who know
+// better are away, and the owner vouches for it. When the two histories meet, every host must stop,
 // keep its own, and say so.
 func (w *world) twoHistories() {
 	w.takeBackups()
-	behind := w.follower()
-	rejoin := w.split(behind)
+	behind, rejoin := w.planOut()
+	w.draining = true
+	mend := w.secondHistory(behind, rejoin)
+	w.wait(w.between(200*ms, 3*time.Second))
+	w.meet(mend)
+}
+
+// quietFork takes the image after the first history's last record, so that its chain is a prefix of the second's.
+func (w *world) quietFork() {
+	behind, rejoin := w.planOut()
+	w.wait(2 * time.Second)
+	w.takeBackups()
+	w.wait(3 * time.Second)
+	mend := w.secondHistory(behind, rejoin)
+	w.wait(6 * time.Second)
+	w.meet(mend)
+}
+
+// longFork lets the second history grow by more records than the chain keeps.
+func (w *world) longFork() {
+	const records = 1100
+	w.takeBackups()
+	mend, saved := w.secondHistory(w.planOut()), 0
+	for range records {
+		w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) { saved++ })
+		w.wait(5 * ms)
+	}
+	w.await("the records", settleLimit, func() bool { return saved == records })
+	w.meet(mend)
+}
+
+// planOut cuts a follower off, and waits for a plan without it.
+func (w *world) planOut() (behind *machine, rejoin heal) {
+	behind = w.follower()
+	rejoin = w.split(behind)
 	w.await("a plan without it", settleLimit, func() bool {
 		return len(w.newest.Plan.Hosts) < len(w.members()) && len(behind.process.ends) == 0
 	})
 	w.wait(time.Second)
+	return behind, rejoin
+}
 
-	w.outsidePromises, w.draining = true, true
+// secondHistory leaves a holder that is behind with another's image. They must wait, until the owner vouches.
+func (w *world) secondHistory(behind *machine, rejoin heal) (mend heal) {
+	w.outsidePromises = true
 	restored := pick(&w.timeline, without(w.holders(), behind)...)
-	mend := w.split(restored, behind)
+	mend = w.split(restored, behind)
 	on := w.reimage(restored)
 	rejoin()
 	on()
+	w.wait(history.RecoveryLimit)
+	if s := behind.process.member.Status(); s.Majority || !s.Vouchable {
+		w.fail("%s does not wait for the holder that knows better: %q", behind.name, s.Reason)
+	}
+	w.vouch(behind)
 	w.await("a second history", settleLimit, func() bool { return behind.process.member.Status().Majority })
-	w.wait(w.between(200*ms, 3*time.Second))
+	return mend
+}
 
+// meet joins the two histories.
+func (w *world) meet(mend heal) {
 	views := map[*machine]*ledger.View{}
 	for _, m := range w.members() {
 		views[m] = m.process.member.View()

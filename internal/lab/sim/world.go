@@ -76,9 +76,11 @@ type world struct {
 	timekeeping
 	recovery *history.Recovery
 
+	// rebooting is set if a machine was still rebooted at the last survey.
+	rebooting bool
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
-	// outsidePromises is set by the one story that forks a Body, and which then does its own checking.
+	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
 	outsidePromises bool
 	// scarce is set if a member declines to hold, so that too few may be left for three holders.
 	scarce bool

@@ -1,0 +1,44 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// away lists the holders that cannot vote or write just now.
+func (l *Leader) away(holders ledger.Holders) (seats []uint64) {
+	for _, seat := range slices.Concat(holders.Voters, holders.Outgoing) {
+		if !l.peers.Ready(seat) && !slices.Contains(seats, seat) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+// reviewAway asks for a plan if the last one is wrong about whether a peer is away. Most such changes
+// bring a plan anyway, but not those of a disk alone.
+func (l *Leader) reviewAway(p *peers.Peer) {
+	if l.tip == nil || l.planDue != timing.Never {
+		return
+	}
+	view := l.tip.View
+	member := view.MemberByKey(p.Key)
+	if member == nil || !view.Holders.Votes(member.Seat) {
+		return
+	}
+	switch ready, away := l.peers.Ready(member.Seat), slices.Contains(view.Plan.Away, member.Seat); {
+	case ready && away:
+		l.Replan(member.Name+" is up", returnDelay(p))
+	case !ready && !away:
+		l.Replan(member.Name+" cannot save", 0)
+	}
+}
+
+// returnDelay is how long a member that is back waits for a plan.
+func returnDelay(p *peers.Peer) time.Duration {
+	return min(timing.ReturnDelay<<min(p.Losses, 16), timing.MaxReturnDelay)
+}

@@ -1,0 +1,12 @@
+// Package restart decides whether a disk may vote after its host starts, and notices when two histories meet.
+//
+// A starting replica is in one of three cases, and no timer decides which.
+//
+//   - Stale: the store or a peer's mark shows that it is empty, copied or behind. It takes a new seat.
+//   - Current: the machine's memory shows that only the process restarted. It joins Raft at once.
+//   - Rebooted: it may be an image of itself. It joins once the holders that have not answered could
+//     be no majority, even with its original. A holder answers by saving the new boot's mark, after
+//     which it refuses every other. Holders that the plan records as away are left out of the count.
+//
+// Package model checks these rules, and journal/disk-rules.md says why they were chosen.
+package restart

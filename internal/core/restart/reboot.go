@@ -1,0 +1,121 @@
+package restart
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Poll starts the replica once it may count, and guards its votes until it has caught up.
+func (c *Check) Poll() {
+	r, view := c.member.Replica, c.member.View()
+	if r == nil || !c.member.Active() {
+		return
+	}
+	// Only the boot that the log names may start a seat from nothing, and only once.
+	if member := view.Member(c.member.Self.Member); member.SeatBoot == c.member.Self.Boot && member.Seat > r.Seat() {
+		r.Take(member.Seat)
+		c.owner.TookSeat()
+	}
+	if r.Standing() != replica.Sound || r.Synced() == 0 || r.Seat() == 0 || r.Rebooted() && !c.guard(view) {
+		return
+	}
+	if !r.Started() {
+		r.Start()
+	}
+}
+
+// guard weighs the answers to a reboot, and reports whether the replica may take part. It then
+// supports no candidate below the floor, however long the holder with that log stays away.
+func (c *Check) guard(view *ledger.View) bool {
+	r := c.member.Replica
+	for _, p := range c.peers.All {
+		// A newer view may have fewer holders away, and is on its way.
+		if member := view.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= view.Height {
+			// A log gets shorter only if its disk has been ruled out, and then this is not the bad one.
+			if end, known := c.answers[member.ID]; !known || p.Greeting.Last.Before(end) {
+				c.answers[member.ID] = p.Greeting.Last
+			}
+		}
+	}
+	floor, known := c.answers.floor(view, r.Seat())
+	if known && (!r.Started() || floor.Before(r.Floor())) {
+		r.SetFloor(floor)
+	} else if !r.Started() {
+		return false
+	}
+	if !r.Last().Before(r.Floor()) {
+		c.clear()
+	}
+	return true
+}
+
+func (c *Check) clear() {
+	c.member.Replica.Clear()
+	c.election.Reset()
+	c.member.WakeAt(c.member.Now)
+}
+
+// Awaits names the holders without which this member's replica cannot count, and that cannot answer just now.
+func (c *Check) Awaits() string {
+	r, view := c.member.Replica, c.member.View()
+	if r == nil || !r.Rebooted() {
+		return ""
+	}
+	longest := r.Last()
+	for _, p := range c.peers.All {
+		if p.Seat != 0 && longest.Before(p.Greeting.Last) {
+			longest = p.Greeting.Last
+		}
+	}
+	if r.Started() && !longest.Before(r.Floor()) {
+		return ""
+	}
+	return strings.Join(awaited(view, r.Seat(), func(id ledger.MemberID) bool {
+		p := c.peers.ByKey(view.Member(id).Key)
+		return c.answers.upTo(longest)(id) || p != nil && p.Present() && p.Greeting.Kept
+	}), " or ")
+}
+
+// Waiting says which rebooted members are waiting for whom, or nothing.
+func (c *Check) Waiting() string {
+	var waits []string
+	for _, member := range c.member.View().Members {
+		awaits := ""
+		if member.ID == c.member.Self.Member {
+			awaits = c.Awaits()
+		} else if p := c.peers.ByKey(member.Key); p != nil && p.Present() {
+			awaits = p.Greeting.Awaits
+		}
+		if awaits != "" {
+			waits = append(waits, member.Name+" has rebooted, and waits for "+awaits+" to show that its disk is not an old image")
+		}
+	}
+	return strings.Join(waits, "; ")
+}
+
+// Vouch takes the owner's word for the disks of all rebooted members in reach, and reports whether there were any.
+func (c *Check) Vouch() bool {
+	rebooted := func(p *peers.Peer) bool { return p.Present() && p.Greeting.Rebooted }
+	for _, p := range c.peers.All {
+		if rebooted(p) {
+			c.peers.Send(p, wire.AppendUints(c.peers.Message(msg.KindVouch, 10), p.Boot), wire.Ordinary)
+		}
+	}
+	return c.Vouched(c.member.Self.Boot) || slices.ContainsFunc(c.peers.All, rebooted)
+}
+
+// Vouched takes the owner's word for one boot of this member, and reports whether it was needed.
+func (c *Check) Vouched(boot uint64) bool {
+	if r := c.member.Replica; r == nil || !r.Rebooted() || boot != c.member.Self.Boot {
+		return false
+	}
+	c.member.Env.Log("the owner has vouched for this disk")
+	c.clear()
+	return true
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// mayWait reports whether the promises let a rebooted machine wait for holders that are not in a
+// clique: with it they are a majority, and the newest plan known there does not have them away.
+func (m *machine) mayWait(clique []*machine) bool {
+	if !m.rebooted || !m.process.member.Status().Rebooted {
+		return false
+	}
+	view := m.process.member.View()
+	for _, other := range clique {
+		if known := other.process.member.View(); known.Height > view.Height {
+			view = known
+		}
+	}
+	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
+		working := filter(half, func(seat uint64) bool { return !slices.Contains(view.Plan.Away, seat) })
+		if view.Settings.StrictRollCall || 2*len(working) <= len(half) {
+			working = half
+		}
+		var self, missing int
+		for _, seat := range working {
+			switch member := view.MemberBySeat(seat); {
+			case member == nil:
+			case member.Key == m.key:
+				self = 1
+			case !slices.ContainsFunc(clique, func(other *machine) bool { return other.key == member.Key }):
+				missing++
+			}
+		}
+		if missing > 0 && 2*(self+missing) > len(half) && !view.Settings.TrustReboots {
+			return true
+		}
+	}
+	return false
+}
+
+// followReboots reviews the promises when such a wait begins or ends, which takes no new fault.
+func (w *world) followReboots() {
+	was := w.rebooting
+	w.rebooting = slices.ContainsFunc(w.machines, func(m *machine) bool { return m.rebooted && !m.gone })
+	if (was || w.rebooting) && !w.draining && len(w.senders) > 0 && (len(w.reliable()) > 0) != (w.recovery != nil) {
+		w.review()
+	}
+}
+
+func (w *world) choose(settings ledger.Settings) {
+	w.command(ledger.Command{Settings: &settings}, func(ledger.Result) {})
+	w.await("the settings", settleLimit, func() bool { return w.newest.Settings == settings })
+	w.settle()
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+var rebootStories = []story{
+	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
+	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
+	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
+	{"trusted-reboots", 0, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
+	{"floor-wait", 3, 3, (*world).floorWait},
+	{"trusted-floor-wait", 3, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.floorWait() }},
+	{"old-image-majority", 3, 3, func(w *world) { w.turnBackAmongStrangers(w.reimage) }},
+	{"slow-witness", 3, 3, func(w *world) { w.imagePastACut(6 * time.Second) }},
+	{"cloned-container", 0, 3, func(w *world) { w.cloneAcrossASplit(perfectImage) }},
+	{"quiet-fork", 3, 3, (*world).quietFork},
+	{"long-fork", 3, 3, (*world).longFork},
+}
+
+func (w *world) blackOut(m *machine) heal { return w.powerCut(m) }
+
+// requireRecovery fails unless the promises, which may excuse a wait after a reboot, ask for a recovery now.
+func (w *world) requireRecovery() {
+	if w.recovery == nil {
+		w.fail("the Body may wait, and should not")
+	}
+	w.recover()
+}
+
+// rebootWhileAsleep reboots one or both of the other holders while the third sleeps or cannot write.
+func (w *world) rebootWhileAsleep() {
+	holders := shuffled(&w.timeline, w.holders())
+	wake := pick(&w.timeline, func(m *machine) heal { return w.pause(m, false) }, w.blackOut, w.stallDisk, w.fillDisk)(holders[0])
+	w.wait(history.RecoveryLimit)
+	for range 2 {
+		w.flurry()
+		on := w.powerCut(holders[1 : 2+w.random.IntN(2)]...)
+		w.linger()
+		on()
+		w.requireRecovery()
+	}
+	wake()
+}
+
+// oneStaysOff stops every member at once, and starts all but one holder. If the Body then waits for
+// that one, it must do so for good and say so everywhere, until the owner vouches anywhere.
+func (w *world) oneStaysOff(stop func(*machine) heal, waits bool) {
+	missed := pick(&w.timeline, w.holders()...)
+	present := without(w.members(), missed)
+	w.flurry()
+	last := stop(missed)
+	var ons []heal
+	for _, m := range present {
+		ons = append(ons, stop(m))
+	}
+	if all(ons...)(); waits {
+		w.wait(3 * history.RecoveryLimit)
+		for _, m := range present {
+			if s := m.process.member.Status(); s.Majority || !s.Vouchable || !strings.Contains(s.Reason, "waits for "+missed.name) {
+				w.fail("%s does not wait for %s: %q", m.name, missed.name, s.Reason)
+			}
+		}
+		w.vouch(pick(&w.timeline, present...))
+		w.wait(100 * ms)
+		w.review()
+	}
+	w.requireRecovery()
+	w.outlast(last)
+}
+
+func (w *world) vouch(m *machine) { m.process.do(func() { w.must(m.process.member.Vouch()) }) }
+
+// floorWait reboots a holder with a shorter log, and loses the holder with the longer one just then.
+func (w *world) floorWait() {
+	lead, short := w.leader(), w.follower()
+	on := w.powerCut(without(w.holders(), lead)...)
+	p := lead.process
+	p.do(func() { p.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result, *body.Error) {}) })
+	w.wait(150 * ms)
+	mend := w.cutLink(lead, short)
+	w.wait(3 * time.Second)
+	on()
+	w.wait(w.between(50*ms, 600*ms))
+	w.outlast(all(mend, w.kill(lead)))
+}
