@@ -22,7 +22,7 @@ func threeHolders(t *testing.T, offset, piOffset time.Duration) (server, laptop,
 	server = labDevice(t, "server", offset).found("storage")
 	laptop = labDevice(t, "laptop", offset).join(server, "storage")
 	server.await("advice for two", func(s bodyline.Status) bool {
-		return s.Settled && s.Survives == 0 && s.Advice == "add 1 more member that offers storage"
+		return s.Settled && s.Survives == 0 && s.Advice == "add 1 more member"
 	})
 	pi = labDevice(t, "pi", piOffset).join(server, "storage,timers")
 	server.await("three holders", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 })

@@ -142,7 +142,7 @@ func TestReportsAndSettings(t *testing.T) {
 	t.Parallel()
 	dir, host := alone(t)
 	sendNumbers(t, dir, 1, 3)
-	expect(t, 0, "add 2 more members that offer storage", "", "status", "--dir", dir)
+	expect(t, 0, "add 2 more members", "", "status", "--dir", dir)
 	expect(t, 0, "its host offers storage", "", "plan", "--dir", dir)
 	expect(t, 0, "Nothing is lost", "", "losses", "--dir", dir)
 	expect(t, 0, "numbers", "", "__complete", "send", "--dir", dir, "")

@@ -110,3 +110,13 @@ func TestTheLeadLeavesASlowDisk(t *testing.T) {
 		return s.Majority && s.Leader != "slow"
 	})
 }
+
+func TestAShrinkDoesNotWaitForAMemberThatIsOff(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	newDevice(t, "b").join(a, "storage")
+	newDevice(t, "c").join(a, "storage").heldBy("a", "b", "c")
+	newDevice(t, "off").enrol(a.invite(), "display")
+	a.do("remove", "c", "--shrink")
+	a.heldBy("a")
+}

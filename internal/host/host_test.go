@@ -134,9 +134,13 @@ func TestAHostStopsDespiteAStalledDisk(t *testing.T) {
 	}
 }
 
-func TestStorageIsOpenedOnlyOnceItIsOffered(t *testing.T) {
+func TestAHostThatDeclinesOpensItsStoreOnlyOnceItOffersStorage(t *testing.T) {
 	t.Parallel()
 	hosts := runHosts(t, 2)
+	must(t, hosts[1].Abort())
+	declining := hosts[1].options
+	declining.Hold = new(false)
+	hosts[1] = run(t, declining)
 	founder := form(t, hosts[:1])[0]
 	b := join(t, founder, hosts[1], []string{"display"})
 	await(t, b, "it has joined", hears(2))
@@ -144,7 +148,7 @@ func TestStorageIsOpenedOnlyOnceItIsOffered(t *testing.T) {
 		t.Fatalf("the data folder: %v", err)
 	}
 	submit(t, b, ledger.Command{Update: &ledger.Update{Name: "host2", Offers: &storageOnly}})
-	await(t, b, "it has a seat", func(s body.Status) bool { return s.View.MemberByName("host2").Seat != 0 })
+	await(t, b, "it has a store", func(body.Status) bool { return hosts[1].storage.peek() != nil })
 }
 
 func TestASurvivorFoundsANewBodyAndForgetsTheOld(t *testing.T) {

@@ -23,6 +23,8 @@ type reseater struct {
 	filling []uint64
 	// standIns are the members without storage that should have seats.
 	standIns []ledger.MemberID
+	// eligible counts the members that are worth waiting for, rather than make do with one holder.
+	eligible int
 }
 
 func (l *Leader) pollSeats() {
@@ -139,7 +141,7 @@ func (l *Leader) seatNewcomer(view *ledger.View) bool {
 }
 
 func (l *Leader) swapHolders(view *ledger.View, seats []reconfig.Seat) bool {
-	voters := reconfig.ChooseVoters(seats, len(view.Holders.Voters), view.Storers(), view.Eligible(), l.member.Replica.Seat())
+	voters := reconfig.ChooseVoters(seats, len(view.Holders.Voters), view.Storers(), l.eligible, l.member.Replica.Seat())
 	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
 	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.canSave) {
 		return false

@@ -45,7 +45,13 @@ func (l *Leader) chooseStandIns() {
 		}
 		able = append(able, candidate)
 	}
-	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), view.Eligible())
+	l.eligible = view.Eligible()
+	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.Seat) })
+	// A new leader does not yet know who is there.
+	if hasty && passed(l.openedAt+timing.RedialTime) {
+		l.eligible = len(able)
+	}
+	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), l.eligible)
 }
 
 // lineOf returns a member's line once its hello has come, or nil.

@@ -87,7 +87,7 @@ func (v *View) checkSpared(member *Member, keepThree bool) *Rejection {
 	switch {
 	case others == 0 && v.Holders.Votes(member.Seat), others == 0 && member.MayHold():
 		return reject(Invalid, "no other member can hold the Body's data in place of %s", member.Name)
-	case others == 2 && member.MayHold() && keepThree:
+	case others == 2 && member.MayHold() && keepThree && len(v.Holders.Voters) >= 3:
 		return reject(Invalid, "without %s the Body would survive no loss; "+
 			"add a member first, or remove this one and accept the shrink", member.Name)
 	}

@@ -56,15 +56,14 @@ func TestAnEpochHasOneSetOfHolders(t *testing.T) {
 
 func TestAMemberIsKeptWhileItsDiskIsNeeded(t *testing.T) {
 	r := newRig(t)
-	r.seat("b")
-	r.seat("c")
+	joint := Holders{Voters: []uint64{FirstSeat, r.seat("b"), r.seat("c")}, Outgoing: []uint64{FirstSeat}}
+	r.must(Command{Reseat: &Reseat{Holders: joint}})
 	if _, rejection := r.command(Command{Retire: &Retire{Name: "c", KeepThree: true}}); rejection == nil {
 		t.Error("one of three members was removed unasked")
 	}
-	for _, name := range []string{"a", "b", "c"} {
-		r.must(Command{Update: &Update{Name: name, Declines: new(true)}})
-	}
+	r.must(Command{Update: &Update{Name: "c", Declines: new(true)}})
 	r.must(Command{Retire: &Retire{Name: "c", KeepThree: true}})
+	r.must(Command{Update: &Update{Name: "b", Declines: new(true)}})
 	if _, rejection := r.command(Command{Retire: &Retire{Name: "a"}}); rejection == nil {
 		t.Error("the only holder was removed, with nobody to take its place")
 	}

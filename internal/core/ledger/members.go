@@ -130,7 +130,7 @@ func (v *View) retire(retire *Retire) *Rejection {
 	if rejection := v.checkSpared(member, retire.KeepThree); rejection != nil {
 		return rejection
 	}
-	member.Retiring = true
+	member.Retiring, member.Hasty = true, !retire.KeepThree
 	if retire.Ending == nil {
 		return nil
 	}

@@ -60,6 +60,8 @@ type Member struct {
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Retiring marks a member that is removed as soon as its seat has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
+	// Hasty lets a retiring holder go even if no member is there to take its place.
+	Hasty bool `json:"hasty,omitempty"`
 }
 
 // Storage is the capability of the members that are first choice to keep the log.
