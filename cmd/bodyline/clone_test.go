@@ -30,7 +30,7 @@ func TestAnImageOnOtherHardwareMakesNoMajority(t *testing.T) {
 	peer.do("deploy", sums)
 	imaged.await("three holders", func(s bodyline.Status) bool { return s.Settled && len(s.Holders) == 3 })
 	sendNumbers(t, imaged.dir, 1, 3)
-	away.kill()
+	imaged.outlive(away)
 
 	imaged.kill()
 	imaged.onBoard("").run().await("trust, with no sign to go by", func(s bodyline.Status) bool { return s.Majority })
@@ -48,4 +48,11 @@ func TestAnImageOnOtherHardwareMakesNoMajority(t *testing.T) {
 	imaged.run().await("trust in the new hardware", func(s bodyline.Status) bool { return s.Majority && !s.Vouchable })
 	sendNumbers(t, imaged.dir, 7, 9)
 	receiveSums(t, peer.dir, 1, 9)
+}
+
+// outlive kills another device, and waits for a plan without it.
+func (d *device) outlive(other *device) {
+	before := d.await("a settled Body", settled).Epoch
+	other.kill()
+	d.await("a plan without it", func(s bodyline.Status) bool { return s.Majority && s.Epoch > before })
 }
