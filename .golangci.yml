@@ -40,6 +40,10 @@ linters:
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/line, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/msg, desc: this is below the parts of a member }
+  settings:
+    misspell:
+      ignore-rules:
+        - mosquitto
   exclusions:
     presets:
       - std-error-handling

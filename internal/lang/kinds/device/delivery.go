@@ -50,9 +50,13 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		if redelivered(ctx, m) {
 			return nil
 		}
-		// With overlapping filters, Mosquitto skips a number for each copy that it spares.
-		if count := skipped(ctx, *m.Packet); count > 0 && !s.overlapping {
-			ctx.Report(fmt.Sprintf("%d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url))
+		// With overlapping filters, Mosquitto also skips a number for each copy that it spares.
+		spared, about := 0, ""
+		if s.overlapping {
+			spared, about = len(s.filters)-1, "up to "
+		}
+		if count := skipped(ctx, *m.Packet, spared); count > 0 {
+			ctx.Report(fmt.Sprintf("%s%d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", about, count, s.url))
 		}
 	}
 	if m.Request != nil || s.replayed(ctx, m) {
@@ -93,12 +97,12 @@ func redelivered(ctx component.Context, m message) bool {
 
 // skipped returns how many messages the broker numbered before this packet and never sent.
 // Mosquitto numbers a message before it finds the queue full. MQTT does not require any order,
-// so a gap counts only once the broker has shown that it counts up.
-func skipped(ctx component.Context, packet int) (count int) {
+// so a gap counts only once the broker has shown that it counts up, and if it is over spared.
+func skipped(ctx component.Context, packet, spared int) (count int) {
 	saved := load(ctx, "numbering")
 	last, run := int(saved&packetNumbers), saved>>16
 	switch gap := (packet - last - 1 + packetNumbers) % packetNumbers; {
-	case gap == 0:
+	case gap <= spared:
 		run = min(run+1, countedRun)
 	case run < countedRun || gap >= packetNumbers-recentPackets: // a small step back
 		run = 1

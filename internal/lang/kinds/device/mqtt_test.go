@@ -210,13 +210,19 @@ func TestManyUnacknowledgedMessagesComeOnce(t *testing.T) {
 	}, "max_inflight_messages 0")
 }
 
-func TestOverlappingFiltersBringAMessageOnceAndNoAlarm(t *testing.T) {
-	broker := testbroker.Start(t)
+func TestOverlappingFiltersBringAMessageOnceAndNoFalseAlarm(t *testing.T) {
+	broker := testbroker.Start(t, "max_queued_messages 1000")
 	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
 	broker.Burst("a", 1, 100)
 	broker.Burst("b/c", 101, 110)
 	s.saveUntil("110")
 	equal(t, s.emitted, numbers(0, 110)...)
+
+	s.stop()
+	broker.Burst("b/c", 111, 2000)
+	for s = s.start(); !slices.ContainsFunc(s.emitted, func(e string) bool { return strings.HasPrefix(e, "error: up to ") }); {
+		s.save(1)
+	}
 }
 
 func TestOnlyAGapInCountedPacketsIsALoss(t *testing.T) {

@@ -127,7 +127,13 @@ func (l *listening) resume(site component.Site, marks component.Bookmarks) (*mqt
 	options.Session, options.Window, options.Receive, options.MaxPayload = sessionLife, window, l.receive, maxPayload
 	client, err := l.connect(l.ctx, site, options)
 	if err == nil && (news == sessionBegun || !client.Resumed) {
-		l.offer(notice(news).value(), nil)
+		// The new session is to have no message before the Body knows of it.
+		settled := make(chan struct{})
+		l.offer(notice(news).value(), func(bool) { close(settled) })
+		select {
+		case <-settled:
+		case <-l.ctx.Done():
+		}
 	}
 	return client, had.Filters, err
 }

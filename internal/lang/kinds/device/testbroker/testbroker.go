@@ -1,6 +1,4 @@
 // Package testbroker gives a test a real MQTT broker of its own.
-//
-//nolint:misspell // the broker is spelt with two t's
 package testbroker
 
 import (

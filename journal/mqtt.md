@@ -1,0 +1,87 @@
+# MQTT: one session, and an account of every message
+
+**Decision.** An `mqtt_in` has one broker session, named after its Body and component. A *bookmark* in the Body's books says whether
+that session is this input's, and what it subscribes to. Hosts speak MQTT 5 with a window of 4,096 messages, and 3.1.1 where they must.
+Gaps in a counting broker's packet numbers are reported as lost messages. A retained message counts if it differs from the last heard.
+
+## How we knew
+
+Against Mosquitto 2.0.11 with its default settings, `1453994` lost messages in silence, and brought others that it should not have:
+
+| Done | Happened |
+|---|---|
+| A burst, or a long absence | All past the broker's queue of 1,000 were dropped, and nothing said so |
+| Topics edited and put back, or the input removed and put back | The old session, named after the topics, delivered what it had gathered |
+| The broker restarted, then the input moved | New messages matched fingerprints of the old session, whose numbers they reused, and were dropped |
+| A window opened during an outage, retained at QoS 0 | Ignored |
+| The broker's ACL denied a publish | Counted as done |
+
+## Bursts and drops
+
+`seq N | mosquitto_pub -q 1 -l` into three hosts pinned to one core, on a machine with other work. One run each: the split
+between came and lost depends on the load, and their sum does not.
+
+| Build | Of 5,000: came, reported lost | Of 30,000: came, reported lost |
+|---|---|---|
+| `1453994` (3.1.1, the broker's window of 20) | 1,549 and 0 | 5,938 and 0 |
+| Gap reports alone (window set to 20) | 1,643 and 3,357 | 4,747 and 25,253 |
+| Gap reports, and a window of 4,096 | 5,000 and 0 | 28,137 and 1,863 |
+
+No version of MQTT tells a subscriber what was dropped. But Mosquitto numbers a message before it finds the queue full, so the
+gap in packet numbers is the count. Other brokers take the lowest free number, or any, so a gap counts only after 64 numbers in a
+row, and a step back starts that run again. Those brokers' drops stay unseen. Only Mosquitto was run; the other patterns are in a table test.
+
+- **A drop at the end of a burst** shows only in the next message, which may be days away. After a burst and a quiet second, the input
+  subscribes to `$SYS/broker/version` for a moment, and its retained message supplies the number. Publishing to itself would do too,
+  but needs a right to write, and reaches everyone on `#`. Where `$SYS` is denied, the report waits for the next message.
+- **A failed call undoes its state,** so an unreadable payload would have made its own number look skipped. It is reported without failing.
+- **Overlapping filters.** Mosquitto sends a version 5 client one copy for each matching filter, so such an input keeps
+  to 3.1.1. There it spares the copies but skips their numbers, so small gaps are ignored and the count is "up to".
+- Not chosen: warning whenever about 1,000 come at once (a guess at one setting, and no count), and reading
+  `$SYS/broker/publish/messages/dropped` (it sums all clients, so another's trouble would raise the alarm).
+
+The reports go to the error stream, not `losses`, which lists readings by their numbers in a tenure. These never had one.
+
+## Whose session it is
+
+The Source must know before it connects whether a session by its name is its own, and it cannot read its Processor's state.
+
+| Option | Why not |
+|---|---|
+| The name includes the topics (as before) | Undoing an edit finds the old session. Adding a topic loses what waits on the others. |
+| The name includes the deploy | Any edit, even of `emit`, loses what waits, and leaves a session behind. |
+| End the session when the input is removed | Its host may be away at that moment. |
+| A short session expiry | It must outlast an outage, and an undo takes seconds. |
+| The Processor drops a stale session's backlog | Nothing marks where the backlog ends. |
+
+The bookmark lies in the component's account, so it survives moves and edits and goes when the component does. Without one, the input
+ends any session by its name. On an edit it saves the union of old and new filters, unsubscribes, subscribes, and saves the new,
+so that after a crash at any point the bookmark covers what the broker has. It costs one more commit when a source starts.
+
+## Repeats
+
+A host can die between saving a message and acknowledging it. The broker then sends it again with its number and a duplicate flag,
+so the component keeps fingerprints: 8,192 now, since 256 were fewer than a broker may leave unacknowledged. They include a count of
+sessions, which a notice raises whenever the broker has none. The input subscribes only once that notice is saved.
+
+What is left: if a host dies between the broker's answer and that commit, its successor finds a session and keeps the old count. A second
+fault must then follow for an identical message to be taken for a repeat.
+
+## Retained messages
+
+The first rule counted a retained message only on a topic never heard before. It protected a topic with a retained A and then a live,
+unretained B, where the next move brings A again. But it missed every change of a state topic during a gap, and those are far more
+common. Now A counts once in that case; `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
+the last heard fails for a door: closed (replayed), open (live), closed (in the gap).
+
+## The client
+
+Paho's version 5 client was read and not used. It queues as many messages as the window, whatever their size, so 4,096 camera
+pictures could fill a board's memory, and it sends manual acknowledgements on a 50 ms ticker, which also runs when idle. A second client would be
+needed for 3.1.1. One loop over both of Paho's codecs reads only as fast as readings are saved, and discards the tail of an oversize payload as it comes.
+
+## What repeats by default
+
+`mqtt_out` with `retain = true` does: the broker itself repeats that message to every device that reconnects, so it must be harmless.
+Without `retain` a payload may be `TOGGLE`. HTTP `PUT` is idempotent on paper, but lamps take steps of brightness by `PUT`, and a server
+that always answers 500 to one value would hold up all the rest. So no HTTP method repeats by default.
