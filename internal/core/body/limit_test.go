@@ -96,7 +96,7 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 		t.Fatalf("the next epoch went on from value %d to %d", held, outbox.Head)
 	}
 	s.submit(ledger.Command{OpenReader: &ledger.OpenReader{Output: "out", Reader: 1, After: &held}})
-	if s.run(time.Second); outbox.Head < held+10 || len(s.member.Status().Paused) > 0 {
+	if s.run(time.Second); outbox.Head < held+10 || len(s.member.Status().Troubles) > 0 {
 		t.Errorf("after room was made, the clock went from value %d only to %d", held, outbox.Head)
 	}
 }
@@ -134,8 +134,10 @@ func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
 			if s.run(20 * time.Second); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
 				t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
 			}
-			if paused := s.member.Status().Paused; !strings.Contains(paused["again"], "limit of 1 MiB, and the loop") {
-				t.Errorf("the status gives %q as paused", paused)
+			if troubles := s.member.Status().Troubles; !slices.ContainsFunc(troubles, func(t ledger.Trouble) bool {
+				return t.Kind == ledger.Paused && t.Component == "again" && strings.Contains(t.Cause, "limit of 1 MiB, and the loop")
+			}) {
+				t.Errorf("the status gives %+v as troubles", troubles)
 			}
 			s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 2 * smallLimit}})
 			if s.run(20 * time.Second); saved.StoredBytes() < 2*smallLimit || saved.Flows[ledger.ErrorStream].Head > 0 {

@@ -18,8 +18,8 @@ type Status struct {
 	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
 	Majority bool
 	Reason   string
-	// Paused gives the reason for each clock or loop, by name, that waits for the Body to have room.
-	Paused map[string]string
+	// Troubles lists what needs the owner's attention, apart from what the other fields say.
+	Troubles ledger.Troubles
 	// Leader is 0 if none is in reach.
 	Leader ledger.MemberID
 	// Up lists this member and those that it hears from.
@@ -66,7 +66,7 @@ func (m *Member) Status() Status {
 	if s.Reason = m.uplink.health; s.Leader == 0 {
 		s.Reason = m.whyNoLeader()
 	}
-	s.Majority, s.Paused = s.Reason == "", m.uplink.paused
+	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a seat that was handed back is of no concern, whatever has happened to it.
 	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Seat != 0 || self.Stores() || !view.Retired(r.Seat())) {
 		s.Copied, s.CopyTotal = r.Copying()

@@ -15,10 +15,10 @@ import (
 type uplink struct {
 	line  *line.Line
 	lines uint64
-	// welcomed is set once the leader has answered, and health and paused are what it last said.
+	// welcomed is set once the leader has answered, and health and troubles are what it last said.
 	welcomed bool
 	health   string
-	paused   map[string]string
+	troubles ledger.Troubles
 	// stale is set when the hello may have changed since said was sent.
 	stale   bool
 	said    []byte
@@ -154,9 +154,9 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case msg.DownStart:
 		m.worker.Start(m.uplink.line, number, append(m.uplink.start, payload...))
 		m.uplink.start = nil
-	case msg.DownPaused:
-		paused, ok := msg.Decode[map[string]string](payload)
-		m.uplink.paused = paused
+	case msg.DownTroubles:
+		troubles, ok := msg.Decode[ledger.Troubles](payload)
+		m.uplink.troubles = troubles
 		return ok
 	case msg.DownHealth:
 		m.uplink.health = string(payload)

@@ -119,8 +119,8 @@ func (l *Leader) openDownlink(p *peers.Peer, id uint64) {
 	}
 	l.clock.Tell(link.Line)
 	link.Put(msg.DownHealth, 0, []byte(l.health))
-	if len(l.paused) > 0 {
-		link.PutJSON(msg.DownPaused, 0, l.paused)
+	if len(l.troubles) > 0 {
+		link.PutJSON(msg.DownTroubles, 0, l.troubles)
 	}
 }
 

@@ -46,6 +46,7 @@ type Leader struct {
 	lingerer
 	feeds
 	admission
+	troubleList
 	replanner
 	reseater
 }
@@ -101,6 +102,7 @@ func (l *Leader) Poll() {
 	l.pollLingering()
 	l.pollAdmission()
 	l.pollRanks()
+	l.pollTroubles()
 	l.pollPlan()
 	l.pollSeats()
 	l.pollParcels()

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -67,7 +66,7 @@ func (l *Leader) selfFed(limit, stored int64) map[int]string {
 	return reasons
 }
 
-// hold tells the runners which components must wait, and every member why.
+// hold tells the runners which components must wait.
 func (l *Leader) hold(reasons map[int]string) {
 	var held []uint64
 	paused := map[string]string{}
@@ -75,12 +74,8 @@ func (l *Leader) hold(reasons map[int]string) {
 		held, paused[l.saved.Graph.Components[c].Name] = append(held, uint64(c)), reason
 	}
 	slices.Sort(held)
-	changed := !maps.Equal(paused, l.paused)
 	l.paused = paused
 	for _, link := range l.downlinks {
-		if changed {
-			link.PutJSON(msg.DownPaused, 0, paused)
-		}
 		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
 			link.held = held
 			link.PutUints(msg.DownHold, link.epoch, held...)

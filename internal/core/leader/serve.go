@@ -119,6 +119,9 @@ func (link *downlink) submit(operation uint64, command ledger.Command) {
 	l := link.leader
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.recheck = l.recheck || command.OpenReader != nil
+		if command.Dismiss != nil || command.Settle != nil {
+			l.tellTroubles() // ahead of the reply, so that the caller's next look is up to date
+		}
 		link.reply(operation, msg.Reply{Result: result})
 	})
 	if rejection != nil {

@@ -20,28 +20,35 @@ func (link *downlink) sheds() bool { return link.shedsFor() > 0 }
 
 // bottleneck returns a member that a value from this line would have to wait for, and that sheds.
 // One that only keeps the log is waited for only if no majority can do without it.
-func (l *Leader) bottleneck(from *downlink) *downlink {
+func (l *Leader) bottleneck(from *downlink) *downlink { return l.awaitedAmong(from, (*downlink).sheds) }
+
+// strained returns a member for which some share of every line's values is refused.
+func (l *Leader) strained() *downlink {
+	return l.awaitedAmong(nil, func(link *downlink) bool { return link.strain > 0 })
+}
+
+func (l *Leader) awaitedAmong(from *downlink, slow func(*downlink) bool) *downlink {
 	var holder *downlink
 	holders := l.saved.View.Holders
 	for _, link := range l.downlinks {
 		switch {
-		case !link.sheds():
+		case !slow(link):
 		case link == from || link.Local() || link.epoch != 0 && link.epoch == l.running:
 			return link
 		case holders.Votes(link.hello.Seat):
 			holder = link
 		}
 	}
-	if holder != nil && holders.Majority(l.keepsUp) {
+	if holder != nil && holders.Majority(func(seat uint64) bool { return l.keepsUp(seat, slow) }) {
 		return nil
 	}
 	return holder
 }
 
-func (l *Leader) keepsUp(seat uint64) bool {
+func (l *Leader) keepsUp(seat uint64, slow func(*downlink) bool) bool {
 	for _, link := range l.downlinks {
 		if link.hello.Seat == seat {
-			return !link.sheds()
+			return !slow(link)
 		}
 	}
 	return false

@@ -50,7 +50,7 @@ const (
 	DownFetched               // epoch; component, keys and values
 	DownStartPiece            // epoch; the beginning of a long downStart
 	DownHold                  // epoch; the components whose timers must wait
-	DownPaused                // why each paused component waits, by name
+	DownTroubles              // the whole list
 
 	DownWanted       // operation that was offered
 	DownPiecesTaken  // answers a message of pieces

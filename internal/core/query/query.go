@@ -30,6 +30,8 @@ type Answer struct {
 	Losses  []ledger.Loss             `json:"losses,omitempty"`
 	Doubts  []ledger.Doubt            `json:"doubts,omitempty"`
 	Pending map[string]ledger.Pending `json:"pending,omitempty"`
+	// Troubles comes with Losses.
+	Troubles ledger.Troubles `json:"troubles,omitempty"`
 	// Traffic is by component name. StoredBytes is state and backlog together.
 	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
@@ -54,6 +56,7 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Losses {
 		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
+		answer.Troubles = saved.Troubles()
 	}
 	if q.Pending {
 		answer.Pending = saved.Pending()

@@ -121,3 +121,11 @@ const (
 	// LoneJumpDelay is how long the only calendar clock must insist before it is believed.
 	LoneJumpDelay = 10 * time.Minute
 )
+
+// Troubles.
+const (
+	// TroubleInterval is how often, at most, the leader works out the Body's troubles again.
+	TroubleInterval = 250 * time.Millisecond
+	// TroublePatience is how long an effect must fail on one value, or a host be overloaded, to be listed.
+	TroublePatience = 10 * time.Second
+)

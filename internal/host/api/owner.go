@@ -15,25 +15,6 @@ import (
 
 const minLimitBytes = 1 << 20
 
-func settle(r *Request) (any, error) {
-	var settlement protocol.Settlement
-	if err := r.Decode(&settlement); err != nil {
-		return nil, err
-	}
-	settlement.Last = cmp.Or(settlement.Last, settlement.First)
-	answer, err := ask(r.Context(), r.Body, body.Question{Losses: true})
-	if err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(answer.Doubts, func(d ledger.Doubt) bool {
-		return d.Component == settlement.Component && settlement.First <= d.Seq && d.Seq <= settlement.Last
-	}) {
-		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt; `bodyline losses` lists them", settlement.Component)
-	}
-	_, err = submit(r.Context(), r.Body, ledger.Command{Settle: &settlement})
-	return done, err
-}
-
 func present(s ledger.Settings) protocol.Settings {
 	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, ledger.DefaultLimitBytes), StrictRollCall: s.StrictRollCall}
 }

@@ -28,7 +28,7 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),
 		Holders: ledger.Names(roster.Holders), Outgoing: ledger.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
-		Paused: s.Paused, Disk: s.Disk, Vouchable: s.Vouchable,
+		Paused: paused(s.Troubles), Disk: s.Disk, Vouchable: s.Vouchable,
 	}
 	if !view.Ancestor.IsZero() {
 		report.Ancestor = view.Ancestor.String()

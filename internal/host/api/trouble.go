@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -34,14 +35,18 @@ func troubles(s body.Status, program *body.Program) []protocol.Trouble {
 	if s.Disk != "" {
 		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
-	return append(append(list, notRunning(&s.View.Plan, program)...), explainAll(leadersTroubles(s))...)
+	return append(append(list, notRunning(&s.View.Plan, program)...), explainAll(s.Troubles)...)
 }
 
-func leadersTroubles(s body.Status) (list []ledger.Trouble) {
-	for name, reason := range s.Paused {
-		list = append(list, ledger.Trouble{Kind: ledger.Paused, Component: name, Count: 1, Cause: reason})
+// paused gives the reason for each component that waits for room.
+func paused(troubles ledger.Troubles) map[string]string {
+	reasons := map[string]string{}
+	for _, t := range troubles {
+		if t.Kind == ledger.Paused && t.Component != "" {
+			reasons[t.Component] = t.Cause
+		}
 	}
-	return list
+	return reasons
 }
 
 func notRunning(plan *ledger.Plan, program *body.Program) (list []protocol.Trouble) {
@@ -103,7 +108,10 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 	case ledger.Dropped:
 		return fmt.Sprintf("the error stream was full, and dropped %s unread", some("failed value")), dismiss
 	case ledger.AtLimit:
-		return fmt.Sprintf("%s refuses new values: %s", who, cause), "`bodyline traffic` shows what waits; read it, or raise `bodyline set limit`"
+		if t.Count > 1 && t.Component != "" {
+			who += fmt.Sprintf(" and %d more", t.Count-1)
+		}
+		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read it, or raise `bodyline set limit`"
 	case ledger.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
 	case ledger.Overloaded:
@@ -115,6 +123,30 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 // oneLine flattens a cause, which may be any text from a device or a command.
 func oneLine(text string) string {
 	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }), " ")
+}
+
+func settle(r *Request) (any, error) {
+	var settlement protocol.Settlement
+	if err := r.Decode(&settlement); err != nil {
+		return nil, err
+	}
+	settlement.Last = cmp.Or(settlement.Last, settlement.First)
+	answer, err := ask(r.Context(), r.Body, body.Question{Losses: true})
+	if err != nil {
+		return nil, err
+	}
+	meant := func(component string, seq uint64) bool {
+		return component == settlement.Component && settlement.First <= seq && seq <= settlement.Last
+	}
+	switch {
+	case slices.ContainsFunc(answer.Doubts, func(d ledger.Doubt) bool { return meant(d.Component, d.Seq) }):
+	case !slices.ContainsFunc(answer.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Stuck && meant(t.Component, t.Seq) }):
+		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
+	case settlement.Verdict != ledger.Drop && settlement.Verdict != ledger.Done:
+		return nil, protocol.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)
+	}
+	_, err = submit(r.Context(), r.Body, ledger.Command{Settle: &settlement})
+	return done, err
 }
 
 func dismiss(r *Request) (any, error) {

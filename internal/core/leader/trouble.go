@@ -1,0 +1,66 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// troubleList is what the leader last told every member of the Body's troubles. A member can then
+// report them without asking, and a Body that has none sets no timer and sends nothing.
+type troubleList struct {
+	troubles ledger.Troubles
+	// The list was made at version troublesOf of the saved state. If refusing, it has more than that state says.
+	troublesOf  uint64
+	refusing    bool
+	troublesDue time.Duration
+	// strainedSince is the Body's time from which some member has been strained at every look, or 0.
+	strainedSince int64
+}
+
+func (l *Leader) pollTroubles() {
+	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
+		l.tellTroubles()
+	}
+}
+
+func (l *Leader) refuses() bool { return len(l.blocked)+len(l.paused) > 0 || l.strained() != nil }
+
+func (l *Leader) tellTroubles() {
+	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
+	list := append(l.refusals(), l.saved.Troubles()...)
+	if slices.Equal(list, l.troubles) {
+		return
+	}
+	l.troubles = list
+	for _, link := range l.downlinks {
+		link.PutJSON(msg.DownTroubles, 0, list)
+	}
+}
+
+// refusals lists what takes no values at present. Inputs that share a reason make one entry.
+func (l *Leader) refusals() (list ledger.Troubles) {
+	first := map[string]string{}
+	for c := range l.saved.Graph.Components {
+		component := &l.saved.Graph.Components[c]
+		if reason := l.blocked[component.Name]; reason != "" && (component.Edge == shape.Input || component.Edge == shape.Source) {
+			first[reason] = cmp.Or(first[reason], component.Name)
+			list = list.Add(ledger.Trouble{Kind: ledger.AtLimit, Component: first[reason], Count: 1, Cause: reason})
+		}
+		if reason := l.paused[component.Name]; reason != "" {
+			list = list.Add(ledger.Trouble{Kind: ledger.Paused, Component: component.Name, Count: 1, Cause: reason})
+		}
+	}
+	link := l.strained()
+	if link == nil {
+		l.strainedSince = 0
+		return list
+	}
+	l.strainedSince = cmp.Or(l.strainedSince, l.clock.AtTip(l.tip))
+	return append(list, ledger.Trouble{Kind: ledger.Overloaded, Count: 1, Cause: link.name() + " has more work than time", Since: l.strainedSince})
+}
