@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // patience is how long a client waits for a host before it tries another.
-const patience = 700 * ms
+func (w *world) patience() time.Duration { return 700*ms + 2*w.farthest }
 
 // client is what senders, readers and taps share: the host that they are using. Clients stand
 // outside the network's faults, so that they can ask any side of a split what it believes.
@@ -61,7 +63,7 @@ func (w *world) insist(request func(p *process, done func() bool)) {
 		if p := w.usefulHost(); p != nil {
 			p.do(func() { request(p, done) })
 		}
-		w.after(patience, try)
+		w.after(w.patience(), try)
 	}
 	w.after(0, try)
 }

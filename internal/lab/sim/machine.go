@@ -31,9 +31,10 @@ type machine struct {
 	private   *ecdsa.PrivateKey
 	admission admission.Chain
 	offers    []string
-	links     []*link
-	clock     clock
-	drive     *drive
+	place
+	links []*link
+	clock clock
+	drive *drive
 	// mimics is the machine whose hardware this one cannot be told from, if any.
 	mimics *machine
 	// view is the one in the identity folder.
@@ -119,7 +120,7 @@ func (m *machine) start() {
 		}
 		config.Storage = m.drive.storage()
 	}
-	m.process, p.condition = p, body.Condition{Declines: m.declines, Full: p.diskless}
+	m.process, p.condition = p, body.Condition{Addrs: m.addrs(), Declines: m.declines, Full: p.diskless}
 	m.trace(m.name, "starts")
 	var err error
 	if p.member, err = body.New(config, p); err != nil {
@@ -159,7 +160,7 @@ func (m *machine) resume() {
 	}
 	p.paused = false
 	for _, e := range p.ends {
-		e.heard = m.now // it accuses nobody until it has listened again
+		e.hear(m.now) // it accuses nobody until it has listened again
 	}
 	held := p.held
 	p.held = nil
@@ -305,7 +306,7 @@ func (p *process) Changed() {
 // Doubt implements body.Env.
 func (p *process) Doubt(peer ident.Key) {
 	if e := p.endTo(peer); e != nil {
-		e.doubted = p.now
+		e.doubt(p.now)
 	}
 }
 

@@ -17,6 +17,9 @@ const queueTime = timeSlack + 300*ms
 
 // link is one direction between two machines.
 type link struct {
+	from, to *machine
+	// dialled is when a dial that is under way will be through, or 0.
+	dialled time.Duration
 	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
 	cut, flicker, smallOnly, slow, thin int
 	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
@@ -37,10 +40,7 @@ type end struct {
 	// link leads here from the peer.
 	link *link
 	open bool
-	// heard is when the last sign of life arrived, and tolerance the silence that ends the session.
-	heard, tolerance time.Duration
-	// doubted is when the member last passed on another's doubt of the peer.
-	doubted               time.Duration
+	detector
 	control, bulk, pieces lane
 	socket
 }
@@ -66,16 +66,22 @@ func (w *world) link(from, to *machine) *link {
 	for len(from.links) <= to.number {
 		from.links = append(from.links, &link{})
 	}
-	return from.links[to.number]
+	l := from.links[to.number]
+	l.from, l.to = from, to
+	return l
 }
 
 func (w *world) linked(a, b *machine) bool { return w.link(a, b).cut == 0 && w.link(b, a).cut == 0 }
 
 func (w *world) delay(l *link) time.Duration {
-	if l.slow > 0 {
-		return pick(&w.timeline, w.about(3*ms), w.about(3*ms), w.about(12*ms))
+	var far time.Duration
+	if span := l.span(); span > 0 {
+		far = w.between(span*2/3, span)
 	}
-	return w.about(w.latency)
+	if l.slow > 0 {
+		return far + pick(&w.timeline, w.about(3*ms), w.about(3*ms), w.about(12*ms))
+	}
+	return max(far, w.about(w.latency))
 }
 
 // tendNetwork stands for heartbeats and dialling.
@@ -93,10 +99,20 @@ func (w *world) tendNetwork() {
 			}
 		}
 		for _, b := range w.machines[:i] {
-			if w.mayConnect(a, b) && w.oneIn(2) {
-				w.connect(a.process, b.process)
-			}
+			w.dial(a, b)
 		}
+	}
+}
+
+func (w *world) dial(a, b *machine) {
+	switch l := w.link(a, b); {
+	case !w.mayConnect(a, b):
+		l.dialled = 0
+	case l.dialled == 0 && l.span() > 0:
+		l.dialled = w.now + 2*dialTrips*l.span()
+	case w.now >= l.dialled && w.oneIn(2):
+		l.dialled = 0
+		w.connect(a.process, b.process)
 	}
 }
 
@@ -107,9 +123,9 @@ func (w *world) watch(e *end) {
 	w.fillSocket(e)
 	stuck := e.control.stuck() || e.bulk.stuck() || e.pieces.stuck() // heartbeats share their socket
 	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
-		e.heard = w.now
+		e.hear(w.now)
 	}
-	if silence := w.now - e.heard; silence > e.tolerance || e.doubted > e.heard && silence > 300*ms || !e.process.wants(e.peer.process.key) {
+	if e.givesUp(w.now, e.link.span()) || !e.process.wants(e.peer.process.key) {
 		w.close(e)
 	}
 }
@@ -137,11 +153,7 @@ func (w *world) connect(a, b *process) {
 		if old := e.process.endTo(e.peer.process.key); old != nil {
 			w.close(old)
 		}
-		e.open, e.heard = true, w.now
-		e.tolerance = pick(&w.timeline, w.between(300*ms, 500*ms), w.between(300*ms, 500*ms), w.between(300*ms, 2000*ms))
-		if w.patient {
-			e.tolerance = 2 * time.Second
-		}
+		e.open, e.detector = true, w.newDetector()
 		e.process.ends = append(e.process.ends, e)
 	}
 	for _, e := range ends {
@@ -174,7 +186,7 @@ func (w *world) hangUp(e *end, notify bool) {
 }
 
 func (w *world) transmit(to *end, message []byte, in wire.Lane) {
-	if to.link.thin == 0 && to.empty() {
+	if !to.link.limited() && to.empty() {
 		w.launch(to, message, in, 0)
 		return
 	}
@@ -235,6 +247,6 @@ func (w *world) deliver(to *end, message []byte) {
 		l.overheard[w.random.IntN(remembered)] = message
 	}
 	w.digest(message)
-	to.heard = w.now
+	to.hear(w.now)
 	to.process.do(func() { to.process.member.Receive(to.peer.process.key, message) })
 }

@@ -62,7 +62,7 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 
 func (w *world) newMachine(offers []string) *machine {
 	name := fmt.Sprint("host", len(w.machines)+1)
-	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, drive: w.newDrive()}
+	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, place: w.drawPlace(offers), drive: w.newDrive()}
 	m.clock.origin = dawn
 	m.identify()
 	w.machines = append(w.machines, m)
@@ -72,7 +72,7 @@ func (w *world) newMachine(offers []string) *machine {
 }
 
 func (m *machine) member() ledger.Member {
-	return ledger.Member{Name: m.name, Key: m.key, Offers: m.offers}
+	return ledger.Member{Name: m.name, Key: m.key, Offers: m.offers, Addrs: m.addrs()}
 }
 
 func (w *world) build(offers [][]string) {

@@ -31,6 +31,7 @@ func (w *world) drawHabits() {
 			UnsavedBytes:    pick(t, 0, 0, 2<<10),
 		},
 	}
+	w.drawHarshness()
 	w.trace("the run", w.result.Story, w.habits)
 }
 
@@ -61,6 +62,9 @@ func (w *world) drawWorkload() {
 	if strings.HasPrefix(w.result.Story, flapStory) {
 		load = bulkLoad{piece: 8}
 	}
+	if w.heavy {
+		load = bulkLoad{piece: pick(&w.timeline, 8, 16, 32, 64), every: 8}
+	}
 	if load.piece > 0 && form != workload.LargeState {
 		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
 	}
@@ -88,6 +92,9 @@ func (w *world) compile(revision int) *shape.Program {
 	}
 	if w.withDevices {
 		source += devicesSource
+	}
+	if revision > 0 {
+		source += w.remarks
 	}
 	compiled, err := program.Compile("sim.hcl", []byte(source), w.kinds, nil)
 	w.must(err)

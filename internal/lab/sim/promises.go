@@ -162,7 +162,7 @@ func (w *world) reliable() (names []string) {
 	for _, m := range fit {
 		side := reach(m, fit, w.linked)
 		// An unfit machine may lead all the same.
-		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.linked(m, other) })
+		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.inReach(m, other) })
 		if central && !m.retiring && w.canDecide(side) {
 			names = append(names, m.name)
 		}
@@ -175,7 +175,7 @@ func (w *world) reliable() (names []string) {
 func (w *world) canDecide(side []*machine) bool {
 	var clique []*machine
 	for _, m := range side {
-		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.linked(m, other) }) {
+		if !slices.ContainsFunc(clique, func(other *machine) bool { return !w.inReach(m, other) }) {
 			clique = append(clique, m)
 		}
 	}

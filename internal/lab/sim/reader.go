@@ -24,6 +24,8 @@ type follower struct {
 	// generation counts subscriptions, so that what an abandoned one delivers is ignored.
 	generation int
 	heard      time.Duration
+	// unhurried keeps it with a host that works, however long a value takes.
+	unhurried bool
 	// unread holds what has arrived while the follower is stalled.
 	stalled int
 	unread  []ledger.Chunk
@@ -72,8 +74,8 @@ func (w *world) delivery(seq uint64, chunk ledger.Chunk, of *component.Type, v c
 }
 
 func (f *follower) tick() {
-	silent := f.now-f.heard > patience && f.via != nil && (f.via.paused || !f.via.member.Status().Majority)
-	if f.stalled == 0 && (f.lost() || silent || f.now-f.heard > 2*patience || f.oneIn(50)) {
+	silent := f.now-f.heard > f.patience() && f.via != nil && (f.via.paused || !f.via.member.Status().Majority)
+	if f.stalled == 0 && (f.lost() || silent || !f.unhurried && (f.now-f.heard > 2*f.patience() || f.oneIn(50))) {
 		f.reconnect()
 	}
 }

@@ -22,7 +22,9 @@ type sender struct {
 	inbox  *component.Type
 	record *history.Sender
 	id     uint64
-	open   []*batch
+	// last is the number of its newest value.
+	last int64
+	open []*batch
 	// moved is when the sender last made progress or changed hosts.
 	moved time.Duration
 }
@@ -48,7 +50,7 @@ func (w *world) startSender(input string, pinned *machine) {
 }
 
 func (s *sender) tick() {
-	if len(s.open) > 0 && s.now-s.moved > patience || s.lost() {
+	if len(s.open) > 0 && s.now-s.moved > s.patience() || s.lost() {
 		s.moveOn()
 		s.moved = s.now
 	}
@@ -60,23 +62,26 @@ func (s *sender) produce() {
 	if s.id == 0 {
 		return
 	}
+	for range pick(&s.timeline, 1, 1, 1, 2, 5) {
+		if !s.draining {
+			s.add()
+		}
+	}
+	s.flush()
+}
+
+func (s *sender) add() {
 	if len(s.open) == 0 {
 		s.moved = s.now
 	}
-	for range pick(&s.timeline, 1, 1, 1, 2, 5) {
-		if s.draining {
-			break
-		}
-		v := s.record.Next(s.now)
-		data, err := s.inbox.FromJSON(nil, v.AppendJSON(nil))
-		s.must(err)
-		if !s.fitsLastBatch(data) {
-			s.open = append(s.open, &batch{Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
-		}
-		last := s.open[len(s.open)-1]
-		last.Count, last.Values = last.Count+1, wire.AppendBytes(last.Values, data)
+	v := s.record.Next(s.now)
+	data, err := s.inbox.FromJSON(nil, v.AppendJSON(nil))
+	s.must(err)
+	if s.last = v.N; !s.fitsLastBatch(data) {
+		s.open = append(s.open, &batch{Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
 	}
-	s.flush()
+	last := s.open[len(s.open)-1]
+	last.Count, last.Values = last.Count+1, wire.AppendBytes(last.Values, data)
 }
 
 func (s *sender) fitsLastBatch(data []byte) bool {

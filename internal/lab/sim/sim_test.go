@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -17,7 +18,9 @@ func play(t *testing.T, story string, seed uint64) Result {
 func TestStories(t *testing.T) {
 	for _, story := range Stories() {
 		t.Run(story, func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); pending[story] != "" {
+				t.Skip(pending[story])
+			}
 			for seed := range uint64(2) {
 				play(t, story, seed)
 			}
@@ -118,5 +121,13 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestAnUnknownStoryFails(t *testing.T) {
 	if got := Run(Config{Story: "saga"}).Failure; got != `there is no story called "saga"` {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestWhatIsPendingIsAStory(t *testing.T) {
+	for name := range pending {
+		if !slices.Contains(Stories(), name) {
+			t.Errorf("there is no story called %q", name)
+		}
 	}
 }

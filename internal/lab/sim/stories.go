@@ -31,7 +31,7 @@ func (w *world) chooseStory() story {
 	case 0:
 		chosen = stories[1]
 	case 1, 2:
-		chosen = pick(&w.timeline, stories...)
+		chosen = pick(&w.timeline, filter(stories, func(s story) bool { return pending[s.name] == "" })...)
 	}
 	if i := slices.Index(Stories(), w.result.Story); i >= 0 {
 		chosen = stories[i]
@@ -110,7 +110,7 @@ var stories = slices.Concat([]story{
 	{"image-past-a-cut", 3, 3, func(w *world) { w.imagePastACut(2 * time.Second) }},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}, timeStories, choiceStories, rebootStories)
+}, timeStories, choiceStories, rebootStories, harshStories())
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {
@@ -136,7 +136,7 @@ func (w *world) calm() {
 }
 
 func (w *world) secondLoss() {
-	w.await("five holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
+	w.awaitFiveHolders()
 	w.flurry()
 	first := w.kill(w.leader())
 	w.linger()

@@ -58,14 +58,30 @@ func (s *socket) unsentBytes() (bytes int) {
 	return bytes
 }
 
-func (l *link) timeFor(bytes int) time.Duration {
-	return time.Duration(l.thin*bytes) * time.Second / thinRate
+func (l *link) limited() bool { return l.thin > 0 || l.from.uplink > 0 || l.from.linkRate > 0 }
+
+// timeFor is how long bytes take to reach an end. A sender's busy sockets have equal shares of its uplink.
+func (w *world) timeFor(to *end, bytes int) time.Duration {
+	took := time.Duration(to.link.thin*bytes) * time.Second / thinRate
+	if w.linkRate > 0 {
+		took = max(took, time.Duration(bytes)*time.Second/time.Duration(w.linkRate))
+	}
+	if uplink := to.link.from.uplink; uplink > 0 {
+		shares := 1
+		for _, e := range to.peer.process.ends {
+			if e.peer != to && e.peer.busyUntil > w.now {
+				shares++
+			}
+		}
+		took = max(took, time.Duration(shares*bytes)*time.Second/time.Duration(uplink))
+	}
+	return took
 }
 
 // fillSocket writes while the socket has room, and comes back when it has more.
 func (w *world) fillSocket(to *end) {
 	for !to.empty() && !to.waiting && !to.peer.process.paused {
-		if wait := to.busyUntil - w.now - to.link.timeFor(socketBytes); wait > 0 && to.link.thin > 0 {
+		if wait := to.busyUntil - w.now - w.timeFor(to, socketBytes); wait > 0 && to.link.limited() {
 			to.waiting = true
 			w.after(wait, func() {
 				to.waiting = false
@@ -97,8 +113,8 @@ func (w *world) write(to *end) {
 // writeFrame returns the size of the frame. A message arrives when its last has crossed.
 func (w *world) writeFrame(to *end, u *unsent) int {
 	size, wait := min(u.left, frameBytes), time.Duration(0)
-	if to.link.thin > 0 {
-		to.busyUntil = max(to.busyUntil, w.now) + to.link.timeFor(size)
+	if to.link.limited() {
+		to.busyUntil = max(to.busyUntil, w.now) + w.timeFor(to, size)
 		wait = to.busyUntil - w.now
 	}
 	if u.left -= size; u.left == 0 {

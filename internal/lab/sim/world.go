@@ -56,6 +56,7 @@ type world struct {
 
 	timeline
 	habits
+	rigours
 	result   Result
 	tracer   io.Writer
 	checker  *history.Checker

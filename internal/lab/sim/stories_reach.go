@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+var reachStories = []story{
+	{"far-hosts-100", 0, 3, func(w *world) { w.farHosts(100 * ms) }},
+	{"far-hosts-300", 0, 3, func(w *world) { w.farHosts(300 * ms) }},
+	{"far-hosts", 0, 3, func(w *world) { w.farHosts(longestRoundTrip) }},
+	{"far-plans", 5, 5, (*world).farPlans},
+	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
+	{"hub-dial-out", 5, 5, func(w *world) { w.throughAHub(true) }},
+	{"hub-without-seat", 5, 3, (*world).hubWithoutSeat},
+}
+
+// farHosts loses a host, mostly the leader, at a distance.
+func (w *world) farHosts(roundTrip time.Duration) {
+	w.spreadOut(roundTrip)
+	w.wait(3 * time.Second)
+	w.outlast(w.powerCut(pick(&w.timeline, w.leader(), w.victim())))
+}
+
+// farPlans requires that no plan calls a live host lost, at a distance. How long recovery takes is for farHosts to judge.
+func (w *world) farPlans() {
+	w.awaitFiveHolders()
+	w.spreadOut(pick(&w.timeline, 200*ms, 300*ms, longestRoundTrip))
+	w.keepInPlans(w.members(), 5*time.Second)
+	lost := w.leader()
+	on := w.powerCut(lost)
+	w.checker.Excuse()
+	w.keepInPlans(without(w.members(), lost), 2*history.RecoveryLimit)
+	w.spreadOut(0)
+	on()
+}
+
+// keepInPlans lets d pass, in which every plan must count on all these machines.
+func (w *world) keepInPlans(live []*machine, d time.Duration) {
+	w.watchFor(d, func() bool {
+		for _, m := range live {
+			if plan := &w.newest.Plan; !slices.Contains(plan.Hosts, m.process.member.Self()) {
+				w.fail("plan %d leaves out %s, which is up and in reach: %s", plan.Epoch, m.name, plan.Cause)
+			}
+		}
+		return false
+	})
+}
+
+func (w *world) awaitFiveHolders() {
+	w.await("five holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
+}
+
+// throughAHub leaves three of five holders, of which two reach only the third. Any of them may have the longest log.
+func (w *world) throughAHub(dialOut bool) {
+	w.awaitFiveHolders()
+	w.relayed = true
+	leader := w.leader()
+	others := shuffled(&w.timeline, without(w.members(), leader))
+	left, spokes := others[:3], others[1:3]
+	var part heal
+	if dialOut {
+		part = w.dialOut(spokes...)
+	} else {
+		part = w.bring("one link cut", w.impair(spokes, spokes, cutting), spokes...)
+	}
+	w.recover()
+	w.loseWithLongestLogOn(pick(&w.timeline, left...), left, leader, others[3])
+	part()
+}
+
+// hubWithoutSeat leaves two of three holders, joined only by a member that holds nothing.
+func (w *world) hubWithoutSeat() {
+	w.relayed = true
+	leader := w.leader()
+	left := without(w.holders(), leader)
+	part := w.bring("one link cut", w.impair(left, left, cutting), left...)
+	w.recover()
+	w.loseWithLongestLogOn(pick(&w.timeline, left...), left, leader)
+	part()
+}
+
+// loseWithLongestLogOn lets only one of those left have the last entries of the machines that it then switches off.
+func (w *world) loseWithLongestLogOn(ahead *machine, left []*machine, lost ...*machine) {
+	mend := w.impair(lost, without(left, ahead), flickering)
+	w.flurry()
+	w.wait(50 * ms)
+	on := w.powerCut(lost...)
+	mend()
+	w.outlast(on)
+}
