@@ -7,6 +7,9 @@ linters:
     - misspell
     - unconvert
   settings:
+    misspell:
+      ignore-rules:
+        - mosquitto
     depguard:
       rules:
         product:
@@ -40,10 +43,6 @@ linters:
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/line, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/msg, desc: this is below the parts of a member }
-  settings:
-    misspell:
-      ignore-rules:
-        - mosquitto
   exclusions:
     presets:
       - std-error-handling
