@@ -120,3 +120,19 @@ func TestAShrinkDoesNotWaitForAMemberThatIsOff(t *testing.T) {
 	a.do("remove", "c", "--shrink")
 	a.heldBy("a")
 }
+
+func TestWorkComesBackFromAPhone(t *testing.T) {
+	t.Parallel()
+	server := newDevice(t, "server").found("storage,sensor")
+	laptop := newDevice(t, "laptop").join(server, "display")
+	dialOnly(t, "phone").join(server, "display")
+	server.do("deploy", sums)
+	shownOn := func(name string) {
+		server.await("the screen on "+name, func(s bodyline.Status) bool { return s.Settled && s.Placement["screen"] == name })
+	}
+	shownOn("laptop")
+	laptop.kill()
+	shownOn("phone")
+	laptop.run()
+	shownOn("laptop")
+}

@@ -68,7 +68,7 @@ func (m *Member) Status() Status {
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a seat that was handed back is of no concern, whatever has happened to it.
-	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Seat != 0 || self.Stores() || !view.Retired(r.Seat())) {
+	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !view.Retired(r.Seat())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}

@@ -195,7 +195,11 @@ func (l *Leader) reseat(reseat *ledger.Reseat) {
 	}
 	if len(reseat.Holders.Outgoing) > 0 {
 		roster := l.tip.View.Name(reseat.Holders)
-		l.Replan("the holders are changing from "+names(roster.Outgoing)+" to "+names(roster.Holders), 0)
+		if from, to := names(roster.Outgoing), names(roster.Holders); from == to {
+			l.Replan("a holder's disk is being replaced", 0)
+		} else {
+			l.Replan("the holders are changing from "+from+" to "+to, 0)
+		}
 		l.openEpoch(reseat, reseat.Holders, confirm)
 	} else {
 		l.decide(ledger.Command{Reseat: reseat}, func(ledger.Result) { confirm() })

@@ -23,10 +23,12 @@ func (l *Leader) chooseStandIns() {
 		}
 		return now >= moment
 	}
+	holders := view.Roster().Holders
 	var able []reconfig.Member
 	for i := range view.Members {
 		member := &view.Members[i]
-		link, votes := l.lineOf(member), slices.Contains(view.Holders.Voters, member.Seat)
+		// A holder whose disk was wiped keeps its place while it is refilled.
+		link, votes := l.lineOf(member), slices.ContainsFunc(holders, func(h ledger.Holder) bool { return h.Member == member.ID })
 		patience := timing.SwapAfter
 		if votes {
 			patience = timing.ShrinkAfter

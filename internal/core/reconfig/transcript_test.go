@@ -1,0 +1,68 @@
+package reconfig
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// TestTranscripts plays testdata/*. Each "choose" lists the members, one to a line, with the words
+// that are true of them, and is answered with the holders once every wanted seat has caught up.
+// Rewrite the answers with -rewrite.
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string { return choose(d.Input) })
+	})
+}
+
+func choose(input string) string {
+	var able []Member
+	var lines [][]string
+	var voters, storers int
+	for line := range strings.Lines(input) {
+		words := strings.Fields(line)
+		is := func(word string) bool { return slices.Contains(words[1:], word) }
+		m := Member{
+			ID: ledger.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), Seated: is("holder"), Votes: is("holder"),
+			Away: is("silent"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
+		}
+		if lines = append(lines, words); !is("gone") && !is("full") {
+			able = append(able, m)
+		}
+		if m.Votes {
+			voters++
+		}
+		if m.Stores {
+			storers++
+		}
+	}
+	standIns := StandIns(able, voters, len(lines))
+	var seats []Seat
+	for id, words := range lines {
+		is := func(word string) bool { return slices.Contains(words[1:], word) }
+		seat := Seat{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage")}
+		switch wanted := (is("storage") || slices.Contains(standIns, ledger.MemberID(id))) && !is("full"); {
+		case !is("holder") && !wanted:
+			continue
+		case !is("holder"):
+			seat.Fitness = Standby
+		case is("gone"):
+			seat.Fitness = Gone
+		case is("silent"):
+			seat.Fitness = Silent
+		case !wanted:
+			seat.Fitness = Relieved
+		}
+		seats = append(seats, seat)
+	}
+	var names []string
+	for _, id := range ChooseVoters(seats, voters, storers, len(lines), 0) {
+		names = append(names, lines[id][0])
+	}
+	return fmt.Sprintln("holders:", strings.Join(names, ", "))
+}
