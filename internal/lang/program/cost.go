@@ -2,11 +2,16 @@ package program
 
 import (
 	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
 const (
 	// maxWords bounds the parser, which takes about 400 bytes for each token.
 	maxWords = 400_000
+	// maxJoinedBytes bounds the copying with which the parser joins the pieces of texts.
+	maxJoinedBytes = 10_000_000_000
 	// maxCodeWeight bounds the compiling of a program's WebAssembly modules, all together.
 	maxCodeWeight = 48_000_000
 
@@ -39,6 +44,27 @@ func words(src []byte) (count int) {
 	return count
 }
 
+// screenTexts finds a quoted text or heredoc in too many pieces. For each, the parser copies all the others.
+func screenTexts(tokens hclsyntax.Tokens) *expr.Mistake {
+	const pieceBytes = 16
+	var open, size, joined int64
+	for _, token := range tokens {
+		switch token.Type {
+		case hclsyntax.TokenOQuote, hclsyntax.TokenOHeredoc:
+			open++
+		case hclsyntax.TokenCQuote, hclsyntax.TokenCHeredoc:
+			open--
+		}
+		if size += pieceBytes + int64(len(token.Bytes)); open <= 0 {
+			size = 0
+		}
+		if joined += size; joined > maxJoinedBytes {
+			return expr.Mistakef(token.Range, "this text has too many lines, $ and %% signs for its length; the limit is about 15,000 in a MiB")
+		}
+	}
+	return nil
+}
+
 // Compiles pays, once for each key, for compiling the module that an attribute names.
 func (b *builder) Compiles(attribute string, key any, weight int64) {
 	if b.compiled[key] {
@@ -52,7 +78,7 @@ func (b *builder) Compiles(attribute string, key any, weight int64) {
 }
 
 // hopeless reports whether further checks could only cost time.
-func (o *outline) hopeless() bool { return o.budget.Exhausted() || len(o.mistakes) >= 10*maxMistakes }
+func (o *outline) hopeless() bool { return o.budget.Exhausted() || len(o.mistakes) >= maxMistakes }
 
 // holdEntries pays for count attributes, parameters or fields.
 func (o *outline) holdEntries(at hcl.Range, count int) { o.budget.Hold(at, entryBytes*int64(count)) }

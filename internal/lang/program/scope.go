@@ -169,8 +169,6 @@ func (o *outline) resolve(links []link, t term, detours int) []link {
 		return o.resolve(links, term{in.emit, in}, detours+1)
 	case len(path) == 0:
 		reject(t.Range(), "this group has no emit; name one of its components, as in %sNAME%s", in.prefix, expr.Suggest("", in.names()))
-	case in.components[path[0]] == nil && len(o.mistakes) >= maxMistakes:
-		panic(errElsewhere) // a suggestion costs a look at every name
 	case in.components[path[0]] == nil:
 		names := slices.Compact(slices.Sorted(slices.Values(append(in.names(), t.scope.names()...))))
 		reject(t.Range(), "unknown component %q%s", path[0], expr.Suggest(path[0], names))

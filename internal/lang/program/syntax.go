@@ -75,7 +75,7 @@ func Parse(filename string, src []byte) (*hclsyntax.Body, []byte, error) {
 	if diagnostics.HasErrors() {
 		return nil, nil, cmp.Or(strayCharacter(tokens), error(syntaxMistake(filename, diagnostics)))
 	}
-	if mistake := screen(tokens); mistake != nil {
+	if mistake := cmp.Or(screen(tokens), screenTexts(tokens)); mistake != nil {
 		return nil, nil, Mistakes{mistake}
 	}
 	body, err := parseClean(filename, src)
@@ -135,6 +135,9 @@ func screen(tokens hclsyntax.Tokens) *expr.Mistake {
 		case hclsyntax.TokenCBrace, hclsyntax.TokenCBrack, hclsyntax.TokenCParen, hclsyntax.TokenTemplateSeqEnd:
 			if len(open) > 1 {
 				open, depth = open[:len(open)-1], inner.depth-1
+			}
+			if i > 0 && tokens[i-1].Type == hclsyntax.TokenStar {
+				depth++ // what follows [*] is parsed inside it
 			}
 		case hclsyntax.TokenBang, hclsyntax.TokenMinus, hclsyntax.TokenQuestion, hclsyntax.TokenStar:
 			depth++
