@@ -80,6 +80,11 @@ type (
 	DeployRequest = protocol.DeployRequest
 	// Deployment says what a deploy changed, or would change.
 	Deployment = protocol.Deployment
+	// Versions lists the programs that a Body keeps.
+	Versions = protocol.Versions
+	// Version is one of them, and Program its text and files.
+	Version = protocol.Version
+	Program = protocol.Program
 	// Change says what a deploy does to one component.
 	Change = ledger.Change
 	// Invitation lets one host join.

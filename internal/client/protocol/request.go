@@ -21,6 +21,8 @@ type DeployRequest struct {
 	Filename string            `json:"filename,omitempty"`
 	Source   string            `json:"source"`
 	Files    map[string][]byte `json:"files,omitempty"`
+	// Version, in place of the above, goes back to a program that the Body keeps.
+	Version string `json:"version,omitempty"`
 	// Discard names the components whose saved data may go.
 	Discard []string `json:"discard,omitempty"`
 	DryRun  bool     `json:"dry_run,omitempty"`

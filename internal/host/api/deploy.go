@@ -38,17 +38,27 @@ func (s *Server) deploy(r *Request) (any, error) {
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
 		return nil, err
 	}
-	return s.deployText(r, request, false)
+	if request.Version != "" {
+		if request.Source != "" {
+			return nil, protocol.Errorf(protocol.Invalid, "give source or version, not both")
+		}
+		kept, err := keptProgram(r, request.Version)
+		if err != nil {
+			return nil, err
+		}
+		request.Filename, request.Source, request.Files = kept.Filename, kept.Source, kept.Files
+	}
+	return s.deployText(r, request)
 }
 
-// deployText deploys a program, or goes back to it. It starts again if this host's program turns out to be behind.
-func (s *Server) deployText(r *Request, request protocol.DeployRequest, back bool) (*protocol.Deployment, error) {
+// deployText deploys a program. It starts again if this host's program turns out to be behind.
+func (s *Server) deployText(r *Request, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	checked, err := s.compile(r.Context(), request)
 	if err != nil {
 		return nil, err
 	}
 	for {
-		if checked, err = s.withEdit(r, *checked, back); err != nil {
+		if checked, err = s.withEdit(r, *checked, request.Version != ""); err != nil {
 			return nil, err
 		}
 		report, err := deployChecked(r, checked, request)

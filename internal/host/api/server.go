@@ -91,6 +91,8 @@ func (s *Server) route() {
 	s.Handle("POST /v1/ack", protocol.Use, ack)
 
 	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
+	s.Handle("GET /v1/programs", protocol.Watch, versions)
+	s.Handle("GET /v1/programs/{version}", protocol.Owner, programText)
 	s.Handle("POST /v1/invite", protocol.Owner, s.invite)
 	s.Handle("POST /v1/remove", protocol.Owner, remove)
 	s.Handle("POST /v1/offer", protocol.Owner, offer)

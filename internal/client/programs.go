@@ -1,0 +1,20 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+// Versions lists the running program and the earlier ones that the Body keeps.
+func (c *Client) Versions(ctx context.Context) (*protocol.Versions, error) {
+	return fetch[protocol.Versions](ctx, c, http.MethodGet, "/v1/programs", nil)
+}
+
+// Program returns the text and files of a version: "running", "previous", or the start of a hash.
+// To go back to one, name it in DeployRequest.Version.
+func (c *Client) Program(ctx context.Context, version string) (*protocol.Program, error) {
+	return fetch[protocol.Program](ctx, c, http.MethodGet, "/v1/programs/"+url.PathEscape(version), nil)
+}
