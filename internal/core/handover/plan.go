@@ -140,7 +140,7 @@ func (p *planner) visit(c int) {
 		p.origins[c].SetBit(&p.origins[c], c, 1)
 	}
 	hears := !p.isNew[c] && (component.Edge == shape.Input || component.Edge == shape.Source && !p.differs[c])
-	p.gives[c] = p.isOrigin(c) || hears
+	p.gives[c] = component.Presents || hears
 	primes := p.primes(c)
 	for _, link := range component.From {
 		if from := link.Component; p.relays(c) && p.gives[from] {

@@ -25,6 +25,8 @@ type Primer struct {
 type present struct {
 	value component.Value
 	is    component.Presence
+	// coming marks the first value of a component that has yet to begin, and will then emit it.
+	coming bool
 }
 
 // Due reports whether a component, at this version, has yet to be primed.
@@ -69,7 +71,8 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 		link := p.Components[c].From[prime.Input]
 		got := p.ports(ctx, link.Component)[link.Port]
 		d, slotted := delivery{prime.Input, got.value}, p.Components[c].Slot(prime.Input) != ""
-		if slotted && got.is != component.Absent {
+		// One that emits for its slots waits for a coming value, or it would emit twice.
+		if slotted && got.is != component.Absent && !(got.coming && p.Components[c].Presents) {
 			remembered = append(remembered, d)
 		}
 		if prime.Acts && got.is == component.Lasting && slotted {
@@ -101,7 +104,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
 	if p.Plan[c] != nil && p.Instances[c].Err == nil {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
-		if p.rehearse(s, c) == nil {
+		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.known[c] = s.ports
 		}
 	}
@@ -129,6 +132,17 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 		return p.relay(s, c)
 	}
 	return nil
+}
+
+// begin gives the first value of a component that has no state yet, so that a gate which is
+// deployed with its variable does not race it.
+func (p *Primer) begin(s *scratch, c int) error {
+	beginner, begins := p.Instances[c].Processor.(component.Beginner)
+	if !begins || !p.Components[c].Presents || len(s.state) > 0 {
+		return nil
+	}
+	s.is, s.coming = component.Remembered, true
+	return beginner.Begin(s)
 }
 
 // recall asks a kept component for its present value, once its own slots are filled.
@@ -161,7 +175,7 @@ func (p *Primer) relay(s *scratch, c int) error {
 	remembered, acts := p.sort(s.Context, c, every)
 	if described.State == "" && len(described.From) == 1 && len(acts) == 0 {
 		if got := p.ports(s.Context, described.From[0].Component)[described.From[0].Port]; got.is == component.Remembered {
-			remembered = []delivery{{0, got.value}}
+			remembered, s.coming = []delivery{{0, got.value}}, got.coming
 		}
 	}
 	s.is = component.Remembered
@@ -180,10 +194,15 @@ type scratch struct {
 	component.Context
 	state map[string]component.Value
 	ports []present
-	is    component.Presence
+	// is and coming describe what is emitted from now on.
+	is     component.Presence
+	coming bool
 }
 
-func (s *scratch) Emit(port int, v component.Value)    { s.ports[port] = present{v.Clone(), s.is} }
+func (s *scratch) Emit(port int, v component.Value) {
+	s.ports[port] = present{v.Clone(), s.is, s.coming}
+}
+
 func (s *scratch) Store(key string, v component.Value) { s.state[key] = v }
 func (s *scratch) Delete(key string)                   { delete(s.state, key) }
 func (s *scratch) Hand(component.Value)                {}

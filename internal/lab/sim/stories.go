@@ -76,6 +76,8 @@ var stories = slices.Concat([]story{
 	{"old-line", 3, 3, (*world).oldLine},
 	{"intruders", 4, 3, (*world).intruders},
 
+	{"live-edits", 0, 0, (*world).liveEdits},
+
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
 	{"end-of-swap", 4, 4, (*world).endOfSwap},
 	{"heir-restarts", 3, 1, (*world).heirRestarts},

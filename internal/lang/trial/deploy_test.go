@@ -51,6 +51,11 @@ func TestEdits(t *testing.T) {
 				expect "o" { value = { day = true, state = "shut", cold = true, temp = 15 } }`},
 		"the last value of an input is no reason to act": {
 			after: `output "o": from = door`, steps: `send "door" { value = "open" }; deploy {}; expect "o" { values = [] }`},
+		"a combine of new variables emits once": {
+			after: `variable "a": start = 1
+				variable "b": start = 2
+				combine "c": from = { a = a, b = b, armed = armed }`,
+			steps: `deploy {}; expect "c" { value = { a = 1, b = 2, armed = true } }`},
 		"a kept reader hears nothing again": {
 			before: `output "o": from = armed`, after: `output "o": from = armed` + breach,
 			steps: `expect "o" { value = true }; deploy {}; expect "o" { values = [] }`},
