@@ -63,7 +63,7 @@ func (l *Ledger) Expire(stream int, now int64) {
 		keepFor = int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
 	}
 	for keepFor > 0 || stream == ErrorStream && l.Backlog(stream) > keptErrorBytes {
-		oldest := l.Read(stream, l.unneeded(stream)+1, 1, nil)
+		oldest := l.readAsWritten(stream, l.unneeded(stream)+1, 1, nil)
 		if len(oldest) == 0 || keepFor > 0 && l.View.Clock.Corrected(oldest[0].Time, oldest[0].Epoch) >= now-keepFor {
 			return
 		}
@@ -120,8 +120,7 @@ func (l *Ledger) Tidy() {
 // are no longer kept are passed over.
 func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
 	found := l.readAsWritten(stream, seq, maxBytes, into)
-	l.widen(stream, found[len(into):])
-	return found
+	return found[:len(into)+len(l.widen(stream, found[len(into):], maxBytes))]
 }
 
 func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
@@ -227,8 +226,7 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 
 func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
 	kept := []Chunk{{First: seq, Count: 1, Values: l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq))}}
-	l.widen(stream, kept)
-	r := wire.NewReader(kept[0].Values)
+	r := wire.NewReader(l.widen(stream, kept, 1)[0].Values)
 	return r.Bytes()
 }
 

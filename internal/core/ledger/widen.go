@@ -71,20 +71,28 @@ func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uin
 	}
 }
 
-// widen converts those of a stream's chunks that hold values of a narrower type.
-func (l *Ledger) widen(stream int, chunks []Chunk) {
+// widenedBytes is the least that one read converts, so that a chunk is not fetched again for each value.
+const widenedBytes = 1 << 20
+
+// widen converts those of a stream's chunks that hold values of a narrower type. Values can grow
+// many times over, so it returns only about maxBytes of them.
+func (l *Ledger) widen(stream int, chunks []Chunk, maxBytes int) []Chunk {
 	earlier := l.stocks[stream].Narrower
 	if len(earlier) == 0 || len(chunks) == 0 || chunks[0].First > earlier[len(earlier)-1].Through {
-		return
+		return chunks
 	}
-	convert := l.widener(earlier, l.Graph.Streams[stream].Type)
+	convert, room := l.widener(earlier, l.Graph.Streams[stream].Type), max(maxBytes, widenedBytes)
 	var one []byte
 	for i := range chunks {
-		seq, values := chunks[i].First, make([]byte, 0, len(chunks[i].Values))
-		for data := range wire.Each(chunks[i].Values) {
-			one = convert(one[:0], seq, data)
-			values, seq = wire.AppendBytes(values, one), seq+1
+		chunk, written := &chunks[i], chunks[i].Values
+		chunk.Count, chunk.Values = 0, nil
+		for data := range wire.Each(written) {
+			one = convert(one[:0], chunk.Last()+1, data)
+			chunk.Count, chunk.Values = chunk.Count+1, wire.AppendBytes(chunk.Values, one)
+			if room -= len(one) + 1; room <= 0 {
+				return chunks[:i+1]
+			}
 		}
-		chunks[i].Values = values
 	}
+	return chunks
 }

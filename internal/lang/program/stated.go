@@ -20,8 +20,15 @@ func (s stated) around(processor component.Processor) component.Processor {
 		return processor
 	}
 	s.inner = processor
+	if _, dated := processor.(component.Dated); dated {
+		return statedDates{&s}
+	}
 	return &s
 }
+
+type statedDates struct{ *stated }
+
+func (statedDates) KeepsDates() {}
 
 func (s *stated) Process(ctx component.Context, input int, v component.Value) error {
 	return s.inner.Process(statedContext{ctx, s}, input, v)
