@@ -124,9 +124,20 @@ func withDiscardHint(err error) error {
 	return err
 }
 
+// deployFlags say how far a deploy may go without asking.
+type deployFlags struct {
+	discard     []string
+	dryRun, yes bool
+}
+
+func (f *deployFlags) add(cmd *cobra.Command) {
+	discardFlag(cmd, &f.discard)
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "only show what would change")
+	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "confirm whatever would be discarded")
+}
+
 func (a *app) deploy() *cobra.Command {
-	var discard []string
-	var dryRun, yes bool
+	var asked deployFlags
 	cmd := &cobra.Command{
 		Use: "deploy PROGRAM", Short: "Make a program the Body's program", Args: takes(1, 1), ValidArgsFunction: completePrograms,
 		Long: "Deploy first shows what changes. Components that stay the same keep their state, timers and queued\n" +
@@ -136,19 +147,18 @@ func (a *app) deploy() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			request.Discard = discard
 			return a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
-				return a.deployTo(ctx, c, request, dryRun, yes)
+				return a.deployTo(ctx, c, request, asked)
 			})(cmd, args)
 		},
 	}
-	discardFlag(cmd, &discard)
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would change")
-	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm whatever would be discarded")
+	asked.add(cmd)
 	return cmd
 }
 
-func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.DeployRequest, dryRun, yes bool) error {
+func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.DeployRequest, asked deployFlags) error {
+	dryRun, yes := asked.dryRun, asked.yes
+	request.Discard = asked.discard
 	attempt := func(dry bool) (*protocol.Deployment, error) {
 		ctx, cancel := a.bounded(ctx)
 		defer cancel()
