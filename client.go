@@ -95,6 +95,14 @@ type (
 	Membership = protocol.Membership
 	// Token is a client's credential for one Body.
 	Token = protocol.Token
+	// Removal retires a member, and Revocation ends a token.
+	Removal    = protocol.Removal
+	Revocation = protocol.Revocation
+	// Ended lists the tokens and invites that ended with a member or token.
+	Ended = protocol.Ended
+	// ReleaseRequest lets a recovered Body act, and Release says what that left in doubt.
+	ReleaseRequest = protocol.ReleaseRequest
+	Release        = protocol.Release
 	// Contact says where a member is, and by which key to know it.
 	Contact = protocol.Contact
 	// Role is what a Token allows.

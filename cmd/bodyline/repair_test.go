@@ -138,6 +138,9 @@ func TestARecoveredBodyDoesNotRepeatQueuedActions(t *testing.T) {
 
 	succeed(t, "recover", file, "--dir", heir, "--listen", "127.0.0.1:0")
 	runHost(t, heir)
+	await(t, heir, "a settled Body", settled)
+	expect(t, 1, "release it first", "", "settle", "call", "3", "retry", "--dir", heir)
+	succeed(t, "release", "--yes", "--dir", heir)
 	sendNumbers(t, heir, 4, 4)
 	expectCalls("4")
 	if doubts := fetch[bodyline.Losses](t, "losses", "--dir", heir).Doubts; len(doubts) != 3 {

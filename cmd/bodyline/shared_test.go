@@ -151,6 +151,30 @@ func TestATokenCannotOfferExecEvenForAHostsOnlyBody(t *testing.T) {
 	pi.await("only the output placed", func(s bodyline.Status) bool {
 		return s.Placement["out"] == "pi" && strings.Contains(s.Refused["run"], "only its operator can offer")
 	})
+	pi.host.stop()
+	expect(t, 0, "offering storage, lamp.", "", "recover", "--yes", "--dir", pi.dir)
+	pi.run().await("a settled Body", settled)
 	pi.do("offer", "--add", "exec")
-	pi.await("the command placed", func(s bodyline.Status) bool { return s.Placement["run"] == "pi" })
+	pi.do("release", "--yes")
+	pi.send("in", "1")
+	eventually(t, "the command has run", func() bool { return pi.traffic().Components["run"].Out == 1 })
+}
+
+func TestNoSettingTakesABodyPastItsShareOfDisk(t *testing.T) {
+	t.Parallel()
+	shared := newDevice(t, "shared").found("storage")
+	guest, body := guestOn(t, shared, "storage")
+	guest.awaitUp("shared")
+	shared.do("allow", "disk", "1MiB", "--body", body)
+	guest.do("set", "limit", "8GiB")
+	guest.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }\n")
+	value := `"` + strings.Repeat("x", 200<<10) + `"`
+	eventually(t, "a refusal at the share", func() bool {
+		return strings.Contains(attempt(t, value, "send", "in", "--timeout", "1s", "--dir", guest.dir).stderr, "limit of 1 MiB")
+	})
+	if stored := guest.traffic().StoredBytes; stored > 2<<20 {
+		t.Fatalf("it stores %d bytes", stored)
+	}
+	shared.do("allow", "disk", "0", "--body", body)
+	guest.send("in", value)
 }

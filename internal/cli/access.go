@@ -57,8 +57,6 @@ func (a *app) inviteCommands() []*cobra.Command {
 	}}
 }
 
-const heldAdvice = "no source reads and no effect acts; once the old Body has stopped for good, run `bodyline release`"
-
 func (a *app) release() *cobra.Command {
 	var yes bool
 	var request protocol.ReleaseRequest

@@ -200,3 +200,13 @@ func (a *app) offerHere(ctx context.Context, c *client.Client, offer protocol.Of
 		return slices.DeleteFunc(allowed, func(c string) bool { return gone(c) && (slices.Contains(before, c) || slices.Contains(named, c)) })
 	})
 }
+
+// consented leaves out the offers that only a Body's own records make.
+func consented(dir string, id ident.Body, offers []string) ([]string, error) {
+	p, err := host.PremisesOf(dir, id)
+	if err != nil {
+		return nil, err
+	}
+	allowed, err := p.Allowance()
+	return slices.DeleteFunc(slices.Clone(offers), func(offer string) bool { return !allowed.Offers(offer) }), err
+}

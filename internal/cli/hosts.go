@@ -96,7 +96,7 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s. Each may use only what `bodyline allow` lists for it.", len(identity.Views), membership.Body)
 	}
 	if membership.Held {
-		next += "\nIt is held: " + heldAdvice + "."
+		next += "\nIt is held: " + protocol.HeldSummary + "; " + protocol.HeldAdvice + "."
 	}
 	return a.say(membership, "%s Body %.12s as %s, offering %s.%s", verb, membership.Body, membership.Name, list(membership.Offers), next)
 }

@@ -114,6 +114,7 @@ func (a *app) recover() *cobra.Command {
 		Use: "recover [BACKUP]", Short: "Found a new Body from a backup, or from what this lone survivor has", Args: takes(0, 1),
 		Long: "Recover is for a Body whose majority is gone for good. The new Body has the old one's program, state\n" +
 			"and queued values, a new identity that names its ancestor, and this host as its only member.\n" +
+			"Its sources and effects wait for `bodyline release`.\n" +
 			"Without BACKUP, it starts from this host's own data; stop the host first.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
@@ -161,7 +162,11 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error 
 			e.Name = self.Name
 		}
 		if !cmd.Flags().Changed("offer") {
-			e.Offers = append(e.Offers, self.Offers...)
+			offers, err := consented(dir, view.Body, self.Offers)
+			if err != nil {
+				return err
+			}
+			e.Offers = append(e.Offers, offers...)
 		}
 	}
 	if err := e.settle(); err != nil {

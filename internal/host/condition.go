@@ -55,6 +55,7 @@ func (l *Life) declare() {
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: l.unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
+		DiskShare: l.body.Allowance().DiskBytes,
 	}
 	switch {
 	case l.mount == nil:

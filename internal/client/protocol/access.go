@@ -14,6 +14,12 @@ type Ended struct {
 	Admitted []string `json:"admitted"`
 }
 
+// What is said of a Body between its recovery and its release.
+const (
+	HeldSummary = "no source reads and no effect acts, since the Body was recovered"
+	HeldAdvice  = "once the old Body has stopped for good, run `bodyline release`"
+)
+
 // ReleaseRequest lets a recovered Body act. WithTimers accepts that timers set since the recovery
 // lead to actions.
 type ReleaseRequest struct {

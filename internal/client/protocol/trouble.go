@@ -13,6 +13,7 @@ type TroubleKind = ledger.TroubleKind
 const (
 	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
 	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
+	Held       TroubleKind = "held"        // the Body was recovered, and awaits its release
 	NotRunning TroubleKind = "refused"     // no live member can run some components
 )
 

@@ -26,9 +26,9 @@ const (
 type admission struct {
 	// blocked gives the reason for each input or source, by name, that feeds a full backlog.
 	blocked map[string]string
-	// The Body is measured again once appliedBytes could have used up its headroom.
-	appliedBytes, headroom int64
-	admissionDue           time.Duration
+	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
+	appliedBytes, headroom, limit int64
+	admissionDue                  time.Duration
 	// paused gives the reason for each component, by name, whose timers wait.
 	paused   map[string]string
 	overflow overflow
@@ -112,11 +112,25 @@ func (l *Leader) lags(c int) bool {
 		(l.tip.Flows[node.Inbox].Head-l.tip.Cursors[node.In+node.Ins-1] >= lagValues || l.saved.RoughBacklog(node.Inbox) >= lagBytes)
 }
 
+// storageLimit is the owner's limit, or the least share that a host which keeps the log allows.
+func (l *Leader) storageLimit() int64 {
+	limit := cmp.Or(l.saved.View.Settings.LimitBytes, ledger.DefaultLimitBytes)
+	for _, link := range l.downlinks {
+		if share := link.hello.Condition.DiskShare; share > 0 && share < limit {
+			if member := l.saved.View.Member(link.host.Member); member != nil && member.Seat != 0 {
+				limit = share
+			}
+		}
+	}
+	return limit
+}
+
 func (l *Leader) pollAdmission() {
-	if l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
+	limit := l.storageLimit()
+	if limit == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}
-	limit := cmp.Or(l.saved.View.Settings.LimitBytes, ledger.DefaultLimitBytes)
+	l.limit = limit
 	l.saved.Expire(ledger.ErrorStream, 0)
 	l.saved.Tidy()
 	// The error stream has a bound of its own, and must never hold up the program.

@@ -30,7 +30,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	for _, term := range l.all(folder{kind: termKeys}) {
 		l.put(folder{kind: termKeys}, term.Key, nil)
 	}
-	found.Ancestor, found.AncestorHead = old.Body, old.Head
+	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &View{Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
 	l.View.Clock.Corrections = old.Clock.Corrections

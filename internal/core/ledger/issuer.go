@@ -18,6 +18,8 @@ type Issuer struct {
 type Ending struct {
 	// Secret is that of the token or invite.
 	Secret ident.Hash `json:"secret,omitzero"`
+	// Name is the token's, for the history.
+	Name string `json:"name,omitempty"`
 	// Unnamed also takes what has no issuer on record, since whoever goes may have issued it.
 	Unnamed bool `json:"unnamed,omitempty"`
 	// Keep passes all that to Heir instead, or to nobody if Heir would have ended with it.

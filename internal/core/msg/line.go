@@ -109,6 +109,8 @@ type Condition struct {
 	Declines bool `json:"declines,omitempty"`
 	// Full says that the host's disk is too full for new work.
 	Full bool `json:"full,omitempty"`
+	// DiskShare bounds the Body's state and backlog while this member keeps the log. Zero means no bound.
+	DiskShare int64 `json:"disk_share,omitempty"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 }

@@ -87,7 +87,7 @@ func revokeToken(r *Request) (any, error) {
 	}
 	token := view.Tokens[i]
 	ending := ledger.Ending{
-		Secret: token.Secret, Unnamed: token.Issuer == ledger.Issuer{} && token.Role == string(protocol.Owner),
+		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == ledger.Issuer{} && token.Role == string(protocol.Owner),
 		Keep: request.KeepTokens, Heir: r.Grant.issuer(),
 	}
 	return ended(view, ledger.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)

@@ -91,9 +91,6 @@ func (p *passes) drop(secret string) {
 }
 
 func (s *Server) routeLogin() {
-	s.Handle("GET /v1/invites", protocol.Owner, invites)
-	s.Handle("POST /v1/invites/revoke", protocol.Owner, revokeInvite)
-	s.Handle("POST /v1/release", protocol.Owner, release)
 	s.Handle("POST /v1/page/link", protocol.Owner, s.link)
 	s.Mux.HandleFunc("POST /v1/page/login", func(w http.ResponseWriter, r *http.Request) {
 		token, err := s.login(r)
@@ -164,7 +161,7 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t ledger.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
-		if err := revoke(ctx, b, ledger.Ending{Secret: oldest.Secret}); err != nil {
+		if err := revoke(ctx, b, ledger.Ending{Secret: oldest.Secret, Name: oldest.Name}); err != nil {
 			return protocol.Token{}, err
 		}
 	}
@@ -176,7 +173,7 @@ func (s *Server) logout(r *Request) (any, error) {
 	s.passes.drop(bearerOf(r.Request))
 	for _, token := range r.Body.View().Tokens {
 		if token.Secret == r.Grant.token && strings.HasPrefix(token.Name, browserPrefix) {
-			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: token.Secret})
+			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: token.Secret, Name: token.Name})
 		}
 	}
 	return done, nil

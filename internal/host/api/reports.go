@@ -44,6 +44,16 @@ func (names memberNames) of(id ledger.MemberID) string {
 	return fmt.Sprintf("member %d", id)
 }
 
+func (names memberNames) by(issuer ledger.Issuer) string {
+	switch {
+	case issuer.Member != 0:
+		return ", by " + names.of(issuer.Member)
+	case !issuer.Token.IsZero():
+		return ", by a token"
+	}
+	return ""
+}
+
 func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 	var c ledger.Command
 	_ = json.Unmarshal(link.Record, &c) // Verify reports a record that does not parse.
@@ -71,7 +81,7 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 	case c.Remove != nil:
 		return "remove", names.of(*c.Remove)
 	case c.Invite != nil:
-		return "invite", "until " + time.Unix(0, c.Invite.Expires).UTC().Format(time.RFC3339)
+		return "invite", c.Invite.Secret.Short() + " until " + time.Unix(0, c.Invite.Expires).UTC().Format(time.RFC3339) + names.by(c.Invite.Issuer)
 	case c.Join != nil:
 		return "join", admitted(c.Join.Member)
 	case c.Update != nil && c.Update.Offers != nil:
@@ -85,7 +95,11 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 	case c.Retire != nil:
 		return "retire", c.Retire.Name
 	case c.Grant != nil:
-		return "token", c.Grant.Name + " may " + strings.Replace(c.Grant.Role, "owner", "own", 1)
+		return "token", c.Grant.Name + " may " + strings.Replace(c.Grant.Role, "owner", "own", 1) + names.by(c.Grant.Issuer)
+	case c.End != nil:
+		return "revoke", cmp.Or(c.End.Name, "invite "+c.End.Secret.Short())
+	case c.Release != nil:
+		return "release", "sources and effects may work"
 	case c.Revoke != nil:
 		return "revoke", *c.Revoke
 	case c.Settings != nil:

@@ -35,6 +35,9 @@ func troubles(s body.Status, program *body.Program) []protocol.Trouble {
 	if s.Disk != "" {
 		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
+	if s.View.Held {
+		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
+	}
 	return append(append(list, notRunning(&s.View.Plan, program)...), explainAll(s.Troubles)...)
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
@@ -37,7 +36,7 @@ func (e *episode) remove(old *hosts.Member) {
 	e.body.Forget(old)
 	e.persist("removing "+old.Name, func(ctx context.Context) error {
 		client := e.entrance()
-		_, err := client.Retire(ctx, protocol.Removal{Name: old.Name, KeepTokens: true})
+		_, err := client.Retire(ctx, bodyline.Removal{Name: old.Name, KeepTokens: true})
 		status, unanswered := client.Status(ctx)
 		if unanswered != nil || slices.ContainsFunc(status.Members, func(m bodyline.MemberStatus) bool { return m.Name == old.Name }) {
 			return errors.Join(errors.New("it is still a member"), err, unanswered)

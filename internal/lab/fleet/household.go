@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
@@ -167,7 +166,7 @@ func (h *household) replace(ctx context.Context, o outage) error {
 		if err != nil || !slices.ContainsFunc(status.Members, func(m bodyline.MemberStatus) bool { return m.Name == old }) {
 			return err
 		}
-		_, err = h.client.Retire(ctx, protocol.Removal{Name: old, KeepTokens: true})
+		_, err = h.client.Retire(ctx, bodyline.Removal{Name: old, KeepTokens: true})
 		return err
 	})
 }

@@ -159,8 +159,13 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 
 // rebuild builds d, and makes sure that it can take over from the component that was deployed.
 func (o *outline) rebuild(d *declaration, deployed shape.Component) error {
-	if _, known := o.kinds.Lookup(d.Kind); !known {
+	kind, known := o.kinds.Lookup(d.Kind)
+	if !known {
 		return fmt.Errorf("this host has no component kind %q", d.Kind)
+	}
+	// The host's operator allows a custom kind by that need.
+	if need := kind.Need(); need != "" && !slices.Contains(deployed.Needs, need) {
+		return fmt.Errorf("kind %q is a custom one on this host, and the program was not deployed with it as such", d.Kind)
 	}
 	fresh := d.again()
 	if mistake := expr.Catch(func() { o.build(fresh) }); mistake != nil {
