@@ -157,7 +157,7 @@ func TestATokenCannotOfferExecEvenForAHostsOnlyBody(t *testing.T) {
 	pi.do("offer", "--add", "exec")
 	pi.do("release", "--yes")
 	pi.send("in", "1")
-	eventually(t, "the command has run", func() bool { return pi.traffic().Components["run"].Out == 1 })
+	eventually(t, "the command has run", func() bool { return pi.traffic().Components["run"].In == 2 }) // the value, and the answer
 }
 
 func TestNoSettingTakesABodyPastItsShareOfDisk(t *testing.T) {

@@ -109,7 +109,10 @@ func proberOf(instance *component.Instance) component.Prober {
 // able reports whether nothing speaks against running a component here.
 func (e *Edges) able(name string) bool {
 	o := e.offers[name]
-	return o == nil || o.reason == "" && !o.unproven
+	if o == nil { // No plan can make a host run what it has not checked against its Premises.
+		return e.Premises == nil
+	}
+	return o.reason == "" && !o.unproven
 }
 
 // suspect holds a component back until a probe has passed.
