@@ -135,6 +135,11 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 			Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
 		})
 	}
+	for _, t := range answer.Troubles {
+		if t.Kind == ledger.Dropped {
+			report.DroppedFailures = t.Count
+		}
+	}
 	for _, d := range answer.Doubts {
 		report.Doubts = append(report.Doubts, protocol.Doubt{
 			Component: d.Component, Seq: d.Seq, Host: d.Host, Epoch: d.Epoch, NotDone: d.NotDone, Value: doubtful(b.Program(), d),
