@@ -62,6 +62,15 @@ output "out" { from = meter }`)
 	if loss.First != last[old]+1 || loss.Last < last[old] {
 		t.Fatalf("%d readings were delivered, and the report is %+v", last[old], loss)
 	}
+	h.eventually("status lists the loss if there was one, and not otherwise", func() bool {
+		var listed uint64
+		for _, trouble := range h.status().Troubles {
+			if trouble.Kind == "lost" {
+				listed += trouble.Count
+			}
+		}
+		return listed == loss.Last+1-loss.First
+	})
 }
 
 // listen makes sure that an input has subscribed, which shows when a retained message arrives.
