@@ -37,7 +37,7 @@ gateway. The JSON-lines routes run this same client inside the host, over a pipe
   id, perhaps twice. Each batch now remembers the id that it went under.
 - **A sender that waits for room also waits out overload.** At first every "overloaded" became `refused`, so a file's
   line was refused only because the 16 MiB line before it was still unsaved. Retrying alone would not do, as a pipelined
-  later batch could be admitted first and make the earlier one lost. Such a sender now pipelines only up to 64 KiB.
+  later batch could be admitted first and make the earlier one lost. [Send order](send-order.md) has the cure.
 - **HTTP `recv` acknowledges nothing by default.** A write to a socket is no evidence that anyone read it.
 
 ## Measured

@@ -47,3 +47,16 @@ Line numbers are kept as evenly spaced stretches, and a held line gives up its t
 The price is that a caller in lockstep learns `saved` only at the checksums. The last of those is the value that it is likely to be unsure of.
 
 The checksum was a CRC-32 of the values' bytes end to end. It is now 64 bits of a SHA-256 chain, which also tells where each value ends.
+
+## More than 10,000 names
+
+The manual advises a name for each file, so a script that sends one a minute met the limit within a week. Every line was then `unknown`.
+
+| Option | Why not |
+|---|---|
+| Say `refused`, and keep the limit | True, but the script is still stopped until someone renames the input. |
+| Forget the least recently used | A forgotten name would start from its first value, and save them all twice. |
+| Keep old senders in the state store | Whether a name is new decides a verdict, and verdicts rest only on the books in memory. |
+| **Evict the least recently used, and keep 8 bytes of its name's hash** | Chosen. New names work, and an evicted one is refused before anything is sent. |
+
+A million hashes add 8 MB to the books, and that is the limit now. The price is that a rarely used name can be evicted by 10,000 newer ones.

@@ -1,0 +1,22 @@
+# What counts as read from a pipe
+
+**`recv` hands the first 1,000 values to a pipe one at a time, and acknowledges each once the pipe is empty.** Later a backlog goes in
+batches of 16 KiB. A batch is acknowledged only when the reader has come back for more, and the last value of a backlog goes alone.
+
+## The problem
+
+`recv` acknowledged whatever had left the pipe. But `head -1` reads all that is there and shows one line: of 50 waiting values, 49 were gone.
+With `--count` it did not look at the pipe at all, so a reader that never read lost all 50.
+
+| Option | Why not |
+|---|---|
+| Tell people to use `--count` | The manual did. The default lost values. |
+| Acknowledge only when the reader comes back | `recv \| head -1` would give the same value for ever. |
+| Always one value at a time | Exact, but each costs two wake-ups, which a backlog of millions cannot afford. |
+| Packet mode (`O_DIRECT`) | The kernel drops the rest of a packet for a reader with a small buffer, such as a shell's `read`. |
+| **One at a time at first, then batches that the next read confirms** | Chosen. Exact for what people type, and past that it repeats and never loses. |
+
+## What is left
+
+A reader that takes a value and then drops it, or passes it to one that does (`recv | cat | head -1`), cannot be told from one that used it.
+Only Linux tells a writer how much is unread. `--after` is exact everywhere.
