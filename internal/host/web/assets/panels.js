@@ -18,6 +18,7 @@ function announce(mood, headline, detail, facts = null, extras = () => []) {
 
 // headlines has one for each kind of trouble, the gravest first.
 const headlines = {
+  held: () => "The Body was recovered, and its devices wait to be released",
   full: () => "The Body is full, and refuses new values",
   stuck: (n) => `${counted(n, "effect is", "effects are")} stuck`,
   refused: (n) => `${counted(n, "component is", "components are")} not running`,
