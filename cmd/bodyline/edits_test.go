@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -83,4 +84,34 @@ func TestEditsKeepWhatTheyCanAndAskForTheRest(t *testing.T) {
 	runHost(t, dir)
 	knock()
 	values(t, dir, "counts", "1", "2", "3", "4", "4.5", "10")
+}
+
+func TestRollingBack(t *testing.T) {
+	t.Parallel()
+	k := up(t, t.TempDir(), write(t, "first.hcl", livedIn))
+	dir := k.Hosts[2].Dir
+	expect(t, 1, "keeps no earlier program", "", "rollback", "--dir", dir)
+	second := strings.NewReplacer(`"count" {`, "\"visits\" {\nrenamed_from = \"count\"", "state + 1", "state + 100", "from = count", "from = visits").
+		Replace(livedIn) + `variable "mode" { start = "away" }`
+	succeed(t, "deploy", write(t, "second.hcl", second), "--dir", dir)
+	expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir)
+	values(t, dir, "counts", "100")
+	k.signal(syscall.SIGKILL, k.Hosts[0].Name)
+
+	kept := fetch[bodyline.Versions](t, "program", "--list", "--dir", dir).Versions
+	if len(kept) != 2 || succeed(t, "program", "--dir", dir) != second || succeed(t, "program", kept[1].Version[:6], "--dir", dir) != livedIn {
+		t.Fatalf("the Body keeps %v", kept)
+	}
+	saved := filepath.Join(t.TempDir(), "saved")
+	if succeed(t, "program", "previous", "--into", saved, "--dir", dir); read(t, filepath.Join(saved, "first.hcl")) != livedIn {
+		t.Error("--into wrote another program")
+	}
+	expect(t, 1, "0 of the programs", "", "rollback", "nonesuch", "--dir", dir)
+	expect(t, 1, `mode, which DISCARDS its state, "away"`, "", "rollback", "--dir", dir)
+	expect(t, 0, "visits to count", "", "rollback", "--discard", "mode", "--dir", dir)
+	expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir)
+	values(t, dir, "counts", "101")
+	if succeed(t, "program", "previous", "--dir", dir) != second {
+		t.Error("the rollback cannot be undone")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -44,6 +45,7 @@ func TestDataFromEveryReleaseOpens(t *testing.T) {
 			await(t, dir, "a settled Body", settled)
 			succeed(t, "history", "--dir", dir)
 			carryOn(t, dir)
+			editOldState(t, dir)
 
 			heir := filepath.Join(root, "heir")
 			succeed(t, "recover", filepath.Join(root, "backup"), "--dir", heir, "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
@@ -59,6 +61,19 @@ func carryOn(t *testing.T, dir string) {
 	expect(t, 0, "saved", numbers(1, 30), "send", "numbers", "--sender", "file", "--dir", dir)
 	receiveSums(t, dir, 6, 30)
 	expect(t, 0, `"timers":1`, "", "traffic", "--json", "--dir", dir)
+}
+
+// editOldState widens and renames what the old version saved, and adds a reader of its present value.
+func editOldState(t *testing.T, dir string) {
+	t.Helper()
+	edited := strings.NewReplacer("type  = int", "type = float", "div(1, value)", "1", `"total" {`, "\"sum\" {\nrenamed_from = \"total\"", "= total", "= sum").
+		Replace(read(t, sums)+heldBack) + `output "present" { from = sum }`
+	succeed(t, "deploy", write(t, "edited.hcl", edited), "--dir", dir)
+	expect(t, 0, "saved", "0.5", "send", "numbers", "--dir", dir)
+	values(t, dir, "present", "465", "465.5")
+	values(t, dir, "screen", "465.5")
+	expect(t, 0, `"timers":1`, "", "traffic", "--json", "--dir", dir)
+	expect(t, 0, `fold "total"`, "", "program", "previous", "--dir", dir)
 }
 
 // Run it as: go test ./cmd/bodyline -run TestWriteAFormat -new-format 2

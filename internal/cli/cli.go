@@ -116,7 +116,7 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.service(), a.offer(), a.remove(), a.bodies())
-	group("Programs", a.check(), a.format(), a.test(), a.deploy())
+	group("Programs", a.check(), a.format(), a.test(), a.deploy(), a.program(), a.rollback())
 	group("Values", a.send(), a.recv(), a.tap())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
 	group("Ownership", a.tokens(), a.set(), a.secret(), a.folder(), a.allow(), a.deny())
