@@ -1,5 +1,8 @@
 # Locality or spreading, and where the leader goes
 
+**Work is packed onto few hosts of the best rank, and comes back from a last resort.** The lead follows the work at a deploy, and leaves
+a disk that holds the Body up.
+
 ## The problem
 
 The reference program has 25 alike paths, and two hosts can take either end of each. The first
@@ -28,8 +31,40 @@ copies nothing, so moving 175 components takes as long as moving 12.
 The price is peak rate, because one loop then leads and runs most of the program. A household is
 three orders of magnitude below that peak, and pays for idle cores in watts.
 
-## Why the lead moves only at a deploy
+## Why the lead follows the work only at a deploy
 
 Moving it whenever another holder is busier would add a pause and a plan after most losses, and in
 a storm each Body is allowed three plans. A deploy pauses the Body anyway. After a loss the order of
 campaigning usually finds the right leader for free.
+
+## Ranks
+
+A component used to stay wherever it was unless that host had just been lost. After a laptop's nap and a rolling restart, the phone was
+the only host that had not, so it took the heating, and kept it. There are now four ranks: steady; just back; only dialling out, without
+storage; flapping, from three losses without 30 s of calm between them. A component goes to the best rank that can run it.
+
+A host that has just restarted ranks above a phone, so the plan that its return causes anyway brings the work back. Only the end of
+flapping needs a plan of its own, and gets one only if a component would leave a phone or another flapping host. Work does not
+move between hosts that are steady or just back: after a rolling restart each turns steady a few seconds after the last, and
+every one would have cost a plan. Without the rank for phones, 38 of 50 seeds of `work-returns` fail.
+
+The count of recent losses is the one score behind ranks, the choice of [holders](holders.md) and the will to lead. A leader that is wedged
+counts a loss against itself, where it had a timer of its own.
+
+## A slow disk
+
+A leader applies only what it has synced itself, so its disk sets everyone's delay even when the followers are a majority without it.
+
+| The leader gives way when | `lead-leaves-slow-disk` | `all-disks-slow` |
+|---|---|---|
+| Never, short of a stall of 2 s | 20 of 50 fail | |
+| Its syncs take over 20 ms | | 50 of 50 fail: the lead moves for nothing |
+| **The followers commit 20 ms, and half a sync, before it** | 0 fail | 0 fail |
+
+The last measures the gain of moving and nothing else, needs no messages, and stays quiet when hosts share one busy disk. It takes eight
+such writes more than quick ones, over 2 s. The member then stays last in line until its own syncs are quick again. A timer would have
+sent the lead back to it, to be found slow once more.
+
+A state store that stalls stops applying but not the log, so the leader looked healthy and saved nothing. After 2 s of that it now
+hands over: 5 of 5 seeds of `large-values-state-stall` fail without. It still counts toward a majority, because it can still save the
+log. Counting it as absent would unseat a healthy leader whenever two followers were slow over a checkpoint.

@@ -1,0 +1,67 @@
+# Who holds
+
+**Any member with a working disk can hold.** Those that offer `storage` always keep a replica. Others *stand in*, only to
+reach three holders: first those that can be dialled, then those that do not flap. Each change of holders opens an epoch
+when it begins and another when it ends.
+
+## The problem
+
+Only members with `storage` held the log, so a home of one server, a laptop and a board ended with the server's disk. On real
+processes, `status` said "survives no loss", and that was all. Holders also changed within an epoch, and a wiped holder was
+missing from the list although its vote still counted.
+
+## Options
+
+| | Why it lost, or won |
+|---|---|
+| Make `storage` the default of every join | It already was. People give `--offer display`, which replaces it, and old Bodies stay as they are. |
+| Every member keeps a replica | Every board's flash takes every write, and a large Body's leader sends each entry up to 15 times. |
+| A witness that votes but keeps no data | A saved value would be on one disk, which is the loss to be survived. |
+| **Stand-ins, to reach three** | The fewest extra disks that keep promise 2. |
+
+Only the last was built. The price is availability: a server that ran alone now needs one of the other two awake. `--hold=false` takes that
+back, and `status` says what it costs. It is the host's setting and not the owner's, because the flash is the host's.
+
+## Not trading places
+
+A new stand-in costs a copy of the state, and two plans.
+
+- A standby replaces a silent holder after 10 s, since it has the data already. A stand-in is recruited after 5 minutes, or at once
+  if a disk is full or a holder retires. Otherwise every nap of a laptop would copy the state to a board.
+- A holder gives way only to a member of a better kind that has been in touch for 30 s. The clock runs from its return. The old
+  score ran from its loss, by which a laptop that woke for a few seconds in the night was steady at once.
+- Stand-ins never count toward five. Two of them beside three returning members would otherwise have grown the set.
+
+The choice is a pure function, and `internal/core/reconfig/testdata` has its transcripts.
+
+## One epoch, one set
+
+A plan *after* each change would leave a moment with new holders in the old epoch. So the plan is in the same record as the change,
+and the ledger rejects a change of voters without one. Leaving the joint state needs no plan: the outgoing set is shown until the
+record after it, because a majority may not yet know. The plan carries the holders' names, so a wiped seat keeps its name.
+A change that waits for a plan also takes in whatever plan was due, so a third member's join costs one plan more than before, not two.
+
+Plans of format 1 name no holders, and changes under them are judged as they were. The rules about who must remain only became
+looser, except behind a new field of the record that retires a member.
+
+## What it gains
+
+| Check | Without stand-ins | With |
+|---|---|---|
+| Story `one-storage`, 50 seeds | 50 fail | 0 fail |
+| A format 1 Body of server, laptop and board, upgraded; the server is killed and its folder deleted | no copy left | 3,000 of 3,000 sums arrive, in order |
+
+## Wrong guesses
+
+- That counting members was enough to allow a removal. `remove --shrink` then waited for a member that was off, or had no disk. An
+  accepted shrink now counts only those that are there.
+- That a seat which was handed back could be forgotten. Its files stay, and a later restore made `status` report a bad disk on a
+  member that held nothing: 4 of the first 600 seeds never settled. They are still not deleted, because an outgoing holder's log may be
+  the only one that can win an election among those that missed the change.
+- That a wiped holder was a newcomer like any other. It had not settled, so a board was given a seat, and a copy, for 30 s.
+
+## A full disk
+
+Each member's greeting says what is wrong with its disk, so every `status` shows it. A disk that is nearly full still votes, but is not
+counted for losses survived, gives up the lead, and is relieved if anyone can. With a 120 MiB tmpfs under one of three holders and another
+killed, sends were refused because "c has a disk that is full", and deleting the filler brought the majority back without a restart.
