@@ -32,7 +32,7 @@ func (h *Host) watchSurroundings() {
 		}
 		h.surroundings.Store(found)
 		for _, l := range h.lives() {
-			l.post(event{call: l.declare})
+			l.post(l.declare)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -16,7 +17,7 @@ type env Life
 func (e *env) Now() time.Duration { return now() }
 func (e *env) Wall() time.Time    { return e.body.host.wall() }
 func (e *env) Random() uint64     { return rand.Uint64() }
-func (e *env) Post(f func())      { (*Life)(e).post(event{call: f}) }
+func (e *env) Post(f func())      { (*Life)(e).post(f) }
 
 func (e *env) Log(message string, attrs ...any) { e.body.logger.Info(message, attrs...) }
 
@@ -72,7 +73,7 @@ func (e *env) Restart(err error) {
 type receiver Life
 
 func (r *receiver) Up(c *transport.Channel) {
-	r.account.metAt.Store(int64(now()))
+	r.task.Met(now())
 	(*env)(r).Post(func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer())
@@ -80,7 +81,7 @@ func (r *receiver) Up(c *transport.Channel) {
 }
 
 func (r *receiver) Down(c *transport.Channel) {
-	r.account.lostAt.Store(int64(now()))
+	r.task.Lost(now())
 	(*env)(r).Post(func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer())
@@ -88,7 +89,7 @@ func (r *receiver) Down(c *transport.Channel) {
 }
 
 func (r *receiver) Receive(c *transport.Channel, message []byte) {
-	(*Life)(r).post(event{channel: c, message: message})
+	r.worker.post((*Life)(r), schedule.Event{From: c, Message: message})
 }
 
 // now counts time spent suspended, unlike Go's own clock.

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/edge"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -35,9 +36,8 @@ type Life struct {
 	done       chan struct{}
 	background sync.WaitGroup
 
-	// Guarded by worker.mu.
-	inbox           []event
-	scheduled, over bool
+	// task is used as package schedule says, with worker.mu for the lock.
+	task schedule.Task
 
 	// The rest is used only on the loop.
 	member   *body.Member
@@ -48,36 +48,23 @@ type Life struct {
 	changed  bool
 	unable   map[string]string
 	leaving  bool
-	// due is when the Member wants polling, and position is its place among the worker's alarms.
-	due      time.Duration
-	position int
-	activity activity
-	account  account
-}
-
-// event is a function to call or, if that is nil, a message to receive.
-type event struct {
-	call    func()
-	channel *transport.Channel
-	message []byte
-	// posted is by Go's clock, which is cheaper to read than now.
-	posted time.Duration
 }
 
 func newLife(b *Body, m *mount) *Life {
 	l := &Life{
-		body: b, worker: b.worker, mount: m, position: -1,
+		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
 		channels: map[ident.Key]*transport.Channel{},
 	}
-	l.inbox = []event{{call: l.begin, posted: time.Since(origin)}}
+	l.task.Owner = l
+	l.task.Start(schedule.Event{Call: l.begin, Posted: time.Since(origin)})
 	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
 	return l
 }
 
 // Do runs f on the Member's loop, in order of posting, unless the Life ends first.
 // f must not block.
-func (l *Life) Do(f func(*body.Member)) { l.post(event{call: func() { f(l.member) }}) }
+func (l *Life) Do(f func(*body.Member)) { l.post(func() { f(l.member) }) }
 
 // Call is Do, and waits for f to return. After an error, f has returned or will never run.
 func (l *Life) Call(ctx context.Context, f func(*body.Member)) error {
@@ -119,7 +106,7 @@ func isClosed(c <-chan struct{}) bool {
 // Done is closed when the Life is over. Callbacks that are pending then may never be called.
 func (l *Life) Done() <-chan struct{} { return l.done }
 
-func (l *Life) post(e event) { l.worker.post(l, e) }
+func (l *Life) post(f func()) { l.worker.post(l, schedule.Event{Call: f}) }
 
 // end asks for the Life to end before it handles anything more. The first cause stands.
 func (l *Life) end(cause error) {
@@ -171,17 +158,17 @@ func (l *Life) begin() {
 }
 
 // turn handles some events, and then gives the Member its round.
-func (l *Life) turn(events []event) {
+func (l *Life) turn(events []schedule.Event) {
 	defer l.contain()
-	wait := l.account.wait(events)
+	wait := l.task.Waited(events, time.Since(origin))
 	for i := range events {
 		if l.ending() {
 			return
 		}
-		if e := &events[i]; e.call != nil {
-			e.call()
+		if e := &events[i]; e.Call != nil {
+			e.Call()
 		} else {
-			l.receive(e.channel, e.message)
+			l.receive(e.From.(*transport.Channel), e.Message)
 		}
 		l.worker.steps.Add(2)
 	}
@@ -194,8 +181,8 @@ func (l *Life) turn(events []event) {
 		l.catchUp()
 		due = 0
 	}
-	l.account.mending = l.member.Mending()
-	l.worker.alarms.set(l, due)
+	l.task.SetMending(l.member.Mending())
+	l.worker.scheduler.WakeAt(&l.task, due)
 }
 
 func (l *Life) receive(c *transport.Channel, message []byte) {

@@ -1,7 +1,6 @@
-package host
+package schedule
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -19,21 +18,21 @@ const (
 	busyTurns  = 4
 )
 
-// WaveGap is how far apart this host wants a client's waves of values. One wave takes about a
+// WaveGap is how far apart a host wants a client's waves of values. One wave takes about a
 // millisecond of CPU across a Body, which a small machine cannot spare a thousand times a second.
-func (h *Host) WaveGap() time.Duration {
-	small := min(max(12*time.Millisecond/time.Duration(runtime.NumCPU()), minPeriod), 6*time.Millisecond)
-	return max(small, roundsPerWave*period(h.busy.Load()).Truncate(minPeriod))
+func WaveGap(cores int, busy int64) time.Duration {
+	small := min(max(12*time.Millisecond/time.Duration(cores), minPeriod), 6*time.Millisecond)
+	return max(small, roundsPerWave*period(busy).Truncate(minPeriod))
 }
 
 func period(busy int64) time.Duration { return min(time.Duration(busy-1)*periodPerBody, maxPeriod) }
 
-// pacer decides how long a worker rests between rounds. Most of a round's cost is fixed
+// pacer decides how long a loop rests between rounds. Most of a round's cost is fixed
 // (wake-ups, writes, a sync), so resting trades latency for CPU: whatever arrives meanwhile wakes
 // nobody, and shares the next round. One Body never makes a host rest, because its clients pace
 // it; many do, because only the host can make their rounds coincide.
 type pacer struct {
-	// busy counts the busy Bodies of all workers, and mine is this worker's share of that.
+	// busy counts the busy Bodies of all loops, and mine is this loop's share of that.
 	busy *atomic.Int64
 	mine int64
 
@@ -41,7 +40,7 @@ type pacer struct {
 	counting int64
 }
 
-// activity is a Life's count of turns in one census.
+// activity is a task's count of turns in one census.
 type activity struct{ census, turns int64 }
 
 // count notes a turn in a round that began at the given time.
@@ -61,10 +60,11 @@ func (p *pacer) count(a *activity, began time.Duration) {
 	}
 }
 
-// rest is called after each round, with the time at which that began. Workers wake on the same
+// restUntil is when a round may follow the one that began at the given time. Loops wake on the same
 // beat, so that they share syncs too.
-func (p *pacer) rest(began time.Duration) {
+func (p *pacer) restUntil(began time.Duration) time.Duration {
 	if period := period(p.busy.Load()); period >= minPeriod {
-		time.Sleep(began.Truncate(period) + period - now())
+		return began.Truncate(period) + period
 	}
+	return 0
 }

@@ -1,4 +1,4 @@
-package host
+package schedule
 
 import (
 	"cmp"
@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// A worker forgets half of the time that it has given a Life in each halfLife.
+	// A loop forgets half of the time that it has given a task in each halfLife.
 	halfLife = 200 * time.Millisecond
 	// A Body counts as recovering for recoveryTime after losing a peer, and as catching up for
 	// catchUpTime after meeting one. Nothing is lost by erring, since one that asks little gets it.
 	recoveryTime = 4 * time.Second
 	catchUpTime  = 10 * time.Second
-	// When a worker has too little time, each class may have precedence times as much as the next.
+	// When a loop has too little time, each class may have precedence times as much as the next.
 	precedence = 8
 
 	// Beside Bodies at work, one that catches up rests after a turn of over longTurn, restPerTurn
@@ -21,13 +21,13 @@ const (
 	longTurn    = 5 * time.Millisecond
 	restPerTurn = 3
 	longestRest = 300 * time.Millisecond
-	// A Life is a hog if its last turn took over hogTurn.
+	// A task is a hog if its last turn took over hogTurn.
 	hogTurn = 10 * time.Millisecond
 	// The budget lapses when no undisturbed Body has had a turn for companyTime.
 	companyTime = time.Second
 )
 
-// class is a Life's claim on its worker.
+// class is a task's claim on its loop.
 type class int
 
 const (
@@ -36,9 +36,9 @@ const (
 	catchingUp
 )
 
-// account is what a Life has had of its worker's time, and what it is entitled to.
+// account is what a task has had of its loop's time, and what it is entitled to.
 type account struct {
-	// lostAt and metAt are when a peer last went and came. The transport sets them.
+	// lostAt and metAt are when a peer last went and came.
 	lostAt, metAt atomic.Int64
 	mending       bool
 
@@ -55,7 +55,7 @@ type account struct {
 }
 
 // rate prepares for a round that begins at the given time. Waiting pays off what was used:
-// otherwise small turns fill a busy worker, and a Life waits the longer the more it has to do.
+// otherwise small turns fill a busy loop, and a task waits the longer the more it has to do.
 func (a *account) rate(at time.Duration) {
 	era := at / halfLife
 	a.used, a.era = a.used>>max(era-a.era, 0), era
@@ -73,22 +73,29 @@ func (a *account) rate(at time.Duration) {
 
 func (a *account) hog() bool { return a.lastTurn > hogTurn }
 
-// wait is how long the events of a turn have waited. The Life's own last turn does not count:
-// refusing values would not make a slow component faster.
-func (a *account) wait(events []event) time.Duration {
+// Lost and Met note that a peer went or came. Any goroutine may call them, without the lock.
+func (a *account) Lost(at time.Duration) { a.lostAt.Store(int64(at)) }
+func (a *account) Met(at time.Duration)  { a.metAt.Store(int64(at)) }
+
+// SetMending says whether the Body is waiting on this host for a leader, a plan or a holder.
+func (a *account) SetMending(mending bool) { a.mending = mending }
+
+// Waited is how long the events of a turn have waited, by the clock of their posting. The task's own
+// last turn does not count: refusing values would not make a slow component faster.
+func (a *account) Waited(events []Event, now time.Duration) time.Duration {
 	if len(events) == 0 {
 		return 0
 	}
-	wait := max(time.Since(origin)-events[0].posted-a.lastTurn, 0)
+	wait := max(now-events[0].Posted-a.lastTurn, 0)
 	if a.class == catchingUp { // its rests make it wait even on a host with time to spare
 		return wait / (1 + restPerTurn)
 	}
 	return wait
 }
 
-// budget holds catching up back while a worker has undisturbed Bodies to serve.
+// budget holds catching up back while a loop has undisturbed Bodies to serve.
 type budget struct {
-	// worked is the last Life to have had a turn as one of those.
+	// worked is the last task to have had a turn as one of those.
 	worked   *account
 	workedAt time.Duration
 	// restUntil keeps hogs from following each other, so that a value gets several hops between two.
@@ -99,7 +106,7 @@ func (b *budget) binds(a *account, at time.Duration) bool {
 	return a.class == catchingUp && b.worked != a && at-b.workedAt < companyTime
 }
 
-// due is when a Life that the budget binds may next have a turn.
+// due is when a task that the budget binds may next have a turn.
 func (b *budget) due(a *account) time.Duration {
 	if a.hog() {
 		return max(a.restUntil, b.restUntil)

@@ -1,11 +1,10 @@
-package host
+package schedule
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {
@@ -31,39 +30,6 @@ func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {
 	}
 }
 
-func TestABodyThatHasHadMuchWaitsForOneThatHasHadLittle(t *testing.T) {
-	t.Parallel()
-	options := testOptions(t, "host1")
-	options.Workers = 1
-	hosts := []*Host{run(t, options)}
-	hog, light := form(t, hosts)[0].Current(), form(t, hosts)[0].Current()
-	turns := make(chan string, 2)
-	hog.Do(func(*body.Member) {
-		hog.account.used += time.Hour
-		hog.Do(func(*body.Member) { turns <- "hog" })
-		light.Do(func(*body.Member) { turns <- "light" })
-	})
-	if first := <-turns; first != "light" {
-		t.Error("the hog went first")
-	}
-}
-
-func TestAStarvedLoopIsGivenLongerThanAStuckOne(t *testing.T) {
-	checksTaken := func(late ...time.Duration) (checks int) {
-		var s sighting
-		for late = append(late, make([]time.Duration, 20)...); !s.stuck(1, late[checks]); {
-			checks++
-		}
-		if !s.stuck(1, time.Second) || s.stuck(3, 0) {
-			t.Error("a loop is stuck until it moves, and no longer")
-		}
-		return checks
-	}
-	if calm, starved := checksTaken(), checksTaken(0, 0, 2*starvation); calm != 3 || starved != 8 {
-		t.Errorf("it took %d checks, and %d when starved", calm, starved)
-	}
-}
-
 func TestCatchingUpRestsOnlyBesideBodiesAtWork(t *testing.T) {
 	const at, turn = time.Hour, 20 * time.Millisecond
 	var b budget
@@ -71,7 +37,7 @@ func TestCatchingUpRestsOnlyBesideBodiesAtWork(t *testing.T) {
 	b.charge(returned, at-time.Millisecond, at)
 	returned.class = catchingUp
 	if b.charge(returned, at, at+turn); returned.restUntil != 0 {
-		t.Error("a Body rests although it has the worker to itself")
+		t.Error("a Body rests although it has the loop to itself")
 	}
 	b.charge(other, at+turn, at+2*turn)
 	if b.charge(returned, at+2*turn, at+3*turn); returned.restUntil != at+6*turn || other.restUntil != 0 {
@@ -82,22 +48,6 @@ func TestCatchingUpRestsOnlyBesideBodiesAtWork(t *testing.T) {
 	}
 	if returned.class = recovering; b.binds(returned, at+3*turn) {
 		t.Error("a Body that has lost its leader goes on resting")
-	}
-}
-
-func TestARestingBodyHasItsTurnAfterwards(t *testing.T) {
-	t.Parallel()
-	b := form(t, runHosts(t, 1))[0]
-	l, early := b.Current(), make(chan time.Duration, 1)
-	await(t, b, "it has a plan", func(s body.Status) bool { return s.View.Plan.Epoch > 0 })
-	l.account.metAt.Store(int64(now()))
-	l.Do(func(*body.Member) {
-		l.account.restUntil = now() + 50*time.Millisecond
-		l.worker.budget = budget{worked: &account{}, workedAt: now()}
-		l.Do(func(*body.Member) { early <- l.account.restUntil - now() })
-	})
-	if by := <-early; by > 0 {
-		t.Errorf("its turn came %v early", by)
 	}
 }
 
@@ -120,14 +70,69 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 }
 
 func TestWaitingForItsOwnTurnOrRestIsNoStrainOnABody(t *testing.T) {
-	events := []event{{posted: time.Since(origin) - time.Hour}, {posted: time.Since(origin)}}
-	if wait := new(account).wait(events); wait < time.Hour {
+	events := []Event{{Posted: 0}, {Posted: time.Hour}}
+	if wait := new(account).Waited(events, time.Hour); wait < time.Hour {
 		t.Errorf("behind others, its events waited %v", wait)
 	}
-	if wait := (&account{lastTurn: time.Hour}).wait(events); wait > time.Minute {
+	if wait := (&account{lastTurn: time.Hour}).Waited(events, time.Hour); wait > time.Minute {
 		t.Errorf("behind itself, its events waited %v", wait)
 	}
-	if wait := (&account{class: catchingUp}).wait(events); wait > time.Hour/restPerTurn {
+	if wait := (&account{class: catchingUp}).Waited(events, time.Hour); wait > time.Hour/restPerTurn {
 		t.Errorf("with its rests, its events waited %v", wait)
+	}
+}
+
+// round plays one in which turns take no time, and returns who had them.
+func round(s *Scheduler, at time.Duration) (turns []*Task) {
+	if begun, _ := s.Gather(at); !begun {
+		return nil
+	}
+	s.Rank()
+	for t := s.Next(at); t != nil; t = s.Next(at) {
+		s.Take(t, nil)
+		turns = append(turns, t)
+	}
+	s.End()
+	return turns
+}
+
+func TestARestingBodyHasItsTurnAfterwardsOrWhenItEnds(t *testing.T) {
+	const at, rest = time.Hour, 50 * time.Millisecond
+	s := New(new(atomic.Int64))
+	s.budget = budget{worked: &account{}, workedAt: at}
+	resting, ending := new(Task), new(Task)
+	for _, task := range []*Task{resting, ending} {
+		task.Met(at)
+		task.restUntil = at + rest
+		s.Add(task, Event{})
+	}
+	if turns := append(round(s, at), round(s, at+rest-1)...); len(turns) > 0 {
+		t.Error("a turn came early")
+	}
+	if s.Urge(ending); !slices.Equal(round(s, at+rest-1), []*Task{ending}) {
+		t.Error("a Body that is ending had to rest")
+	}
+	if s.Retire(ending); !slices.Equal(round(s, at+rest), []*Task{resting}) {
+		t.Error("the rest did not end")
+	}
+}
+
+func TestThoseThatALongRoundPassesOverGoFirstInTheNext(t *testing.T) {
+	const at, ended = time.Hour, time.Hour + 2*roundTime
+	s, hog, passed := New(new(atomic.Int64)), new(Task), new(Task)
+	for range eventsPerTurn + 1 {
+		s.Add(hog, Event{})
+	}
+	s.Add(passed, Event{})
+	s.Gather(at)
+	s.Rank()
+	if first := s.Next(at); first != hog || len(s.Take(hog, nil)) != eventsPerTurn {
+		t.Fatal("the first turn did not take its share of events")
+	}
+	if s.Charge(hog, at, ended); s.Next(ended) != nil || s.End() != 0 {
+		t.Fatal("the round went on, or the loop rests with work in hand")
+	}
+	if !slices.Equal(round(s, ended), []*Task{passed, hog}) {
+		t.Error("the hog went first again")
 	}
 }

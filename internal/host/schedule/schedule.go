@@ -1,0 +1,185 @@
+// Package schedule decides which Body has the next turn on a loop that several share. It reads no
+// clock, takes no lock and never waits, so that the simulator runs it as a host does.
+//
+// A loop calls Gather and Rank, then Next, Take and Charge for each turn, and then End. Add, Wake,
+// Urge and Retire may be called from elsewhere; a caller that does so holds one lock around
+// those, and around Gather, Next, Take and End.
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// These keep Bodies that are flooded, or catching up, from holding up the others on their loop.
+const (
+	eventsPerTurn = 512
+	bytesPerTurn  = 1 << 20
+	// A round gives no more turns after roundTime, so that what has come meanwhile can go first.
+	roundTime = 10 * time.Millisecond
+)
+
+// Never is later than any time.
+const Never = time.Duration(math.MaxInt64)
+
+// Event is a function to call or, if that is nil, a message to receive.
+type Event struct {
+	Call    func()
+	From    any
+	Message []byte
+	// Posted is by any clock of the caller's.
+	Posted time.Duration
+}
+
+// Task is one Body's place on a loop. With nothing to do it costs the loop nothing.
+type Task struct {
+	// Owner is for the caller.
+	Owner any
+
+	inbox                   []Event
+	scheduled, urgent, over bool
+	// due is when it wants a turn, and position is its place among the alarms, from 1.
+	due      time.Duration
+	position int
+	// quota is the bytes of messages that its next turn may take.
+	quota    int
+	activity activity
+	account
+}
+
+// Start gives a new task its first event, which wakes nobody.
+func (t *Task) Start(first Event) { t.inbox = []Event{first} }
+
+// Scheduler gives out the turns of one loop.
+type Scheduler struct {
+	ready []*Task
+	// round holds the tasks of the round that began at began, of which served have been dealt with.
+	round  []*Task
+	served int
+	began  time.Duration
+
+	alarms alarms
+	pacer  pacer
+	budget budget
+}
+
+// New makes a Scheduler. Those of one host share busy, which counts its busy Bodies.
+func New(busy *atomic.Int64) *Scheduler { return &Scheduler{pacer: pacer{busy: busy}} }
+
+// Add queues an event, and reports whether an idle loop must wake for it.
+func (s *Scheduler) Add(t *Task, e Event) bool {
+	if !t.over {
+		t.inbox = append(t.inbox, e)
+	}
+	return s.Wake(t)
+}
+
+// Wake gives t a turn in the next round, and reports whether that is news.
+func (s *Scheduler) Wake(t *Task) bool {
+	if t.scheduled || t.over {
+		return false
+	}
+	t.scheduled, s.ready = true, append(s.ready, t)
+	return true
+}
+
+// Urge is Wake for a task that is ending, which no rest may delay.
+func (s *Scheduler) Urge(t *Task) bool {
+	t.urgent = true
+	return s.Wake(t)
+}
+
+// Retire shuts t's inbox for good, and reports whether it was still open. Only the loop calls it.
+func (s *Scheduler) Retire(t *Task) bool {
+	open := !t.over
+	t.over, t.inbox = true, nil
+	s.alarms.remove(t)
+	return open
+}
+
+// WakeAt replaces the time at which t next wants a turn. Only the loop calls it.
+func (s *Scheduler) WakeAt(t *Task, due time.Duration) {
+	if !t.over {
+		s.alarms.set(t, due)
+	}
+}
+
+// Gather begins a round, if any task has events or is due. Otherwise it says when one will be due.
+func (s *Scheduler) Gather(at time.Duration) (begun bool, next time.Duration) {
+	for s.alarms.next() <= at {
+		s.Wake(s.alarms.pop())
+	}
+	if len(s.ready) == 0 {
+		return false, s.alarms.next()
+	}
+	s.round, s.ready, s.served, s.began = s.ready, s.round[:0], 0, at
+	return true, at
+}
+
+// Rank puts first in the round those who have had least.
+func (s *Scheduler) Rank() {
+	for _, t := range s.round {
+		t.rate(s.began)
+	}
+	slices.SortFunc(s.round, func(a, b *Task) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+// Next returns whose turn it is, or nil if the round is over.
+func (s *Scheduler) Next(at time.Duration) *Task {
+	for s.served < len(s.round) && at-s.began <= roundTime {
+		t := s.round[s.served]
+		s.served++
+		if t.scheduled, t.quota = false, bytesPerTurn; t.over {
+			continue
+		}
+		if s.budget.binds(&t.account, at) {
+			if due := s.budget.due(&t.account); at < due && !t.urgent {
+				s.alarms.set(t, due)
+				continue
+			}
+			t.quota /= 4
+		}
+		s.pacer.count(&t.activity, s.began)
+		return t
+	}
+	return nil
+}
+
+// Take moves a turn's worth of t's events to the start of spare.
+func (s *Scheduler) Take(t *Task, spare []Event) []Event {
+	n := 0
+	for bytes := t.quota; n < min(len(t.inbox), eventsPerTurn) && bytes > 0; n++ {
+		bytes -= len(t.inbox[n].Message)
+	}
+	events := append(spare[:0], t.inbox[:n]...)
+	clear(t.inbox[:n])
+	switch {
+	case n < len(t.inbox):
+		t.inbox = t.inbox[n:]
+		s.Wake(t)
+	case cap(t.inbox) > eventsPerTurn:
+		t.inbox = nil
+	default:
+		t.inbox = t.inbox[:0]
+	}
+	return events
+}
+
+// Charge notes how long t's turn took.
+func (s *Scheduler) Charge(t *Task, began, ended time.Duration) {
+	s.budget.charge(&t.account, began, ended)
+}
+
+// End finishes a round, and returns when the next may begin. Those that it had no time for take part in that.
+func (s *Scheduler) End() (restUntil time.Duration) {
+	passed := s.round[s.served:]
+	s.ready = append(s.ready, passed...)
+	clear(s.round)
+	if len(passed) > 0 {
+		return 0
+	}
+	return s.pacer.restUntil(s.began)
+}
