@@ -57,6 +57,7 @@ var makers = append([]maker{
 // everything rarely repeats any one thing often enough to reach what lies behind it.
 func (w *world) chaos() {
 	repertoire := shuffled(&w.timeline, makers)[:2+w.random.IntN(10)]
+	repertoire = append(repertoire, w.moreFaults...)
 	for range 2 + w.random.IntN(4) {
 		var heals []heal
 		for range 1 + w.random.IntN(3) {

@@ -8,17 +8,21 @@ func (w *world) takeBackups() {
 	}
 }
 
-func (w *world) stallDisk(m *machine) heal {
-	if m.drive.stalled {
+func (w *world) stallDisk(m *machine) heal { return w.stallStore("stalled disk", m, &m.drive.stalled) }
+func (w *world) stallLog(m *machine) heal  { return w.stallStore("stalled log", m, &m.drive.logStalled) }
+
+func (w *world) stallState(m *machine) heal {
+	return w.stallStore("stalled state store", m, &m.drive.stateStalled)
+}
+
+func (w *world) stallStore(name string, m *machine, stalled *bool) heal {
+	if *stalled {
 		return func() {}
 	}
-	m.drive.stalled = true
-	return w.bring("stalled disk", m.unreliable(func() {
-		m.drive.stalled = false
-		m.drive.syncSoon()
-		for ; len(m.drive.blocked) > 0; m.drive.blocked = m.drive.blocked[1:] {
-			m.drive.blocked[0]()
-		}
+	*stalled = true
+	return w.bring(name, m.unreliable(func() {
+		*stalled = false
+		m.drive.wake()
 	}), m)
 }
 

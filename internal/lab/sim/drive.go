@@ -39,8 +39,10 @@ type drive struct {
 
 	slow                   int
 	stalled, full, damaged bool
-	// stateStalled stalls the state store alone.
-	stateStalled bool
+	// logStalled and stateStalled stall one store alone.
+	logStalled, stateStalled bool
+	// free, unless nil, gives the room that is left.
+	free func() int
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
 	blocked []func()
@@ -80,7 +82,7 @@ func (d *drive) storage() *disk.Storage {
 func (d *drive) crash() {
 	random := d.world.random
 	for _, w := range d.queue[:pick(&d.world.timeline, 0, random.IntN(len(d.queue)+1))] {
-		if !d.stalled && !d.full && d.failure == nil {
+		if !d.stalled && !d.logStalled && d.fits(entryBytes(w.Entries)) && d.failure == nil {
 			d.apply(w.Batch)
 		}
 	}
@@ -139,18 +141,25 @@ func (d *drive) syncSoon() {
 	d.syncing = true
 	count := len(d.queue)
 	d.world.after(d.delay(), func() {
-		if d.syncing = false; !d.stalled {
+		if d.syncing = false; !d.stalled && !d.logStalled {
 			d.sync(min(count, len(d.queue)))
 			d.syncSoon()
 		}
 	})
 }
 
+// wake lets through what no stall holds up any longer.
+func (d *drive) wake() {
+	for d.syncSoon(); len(d.blocked) > 0 && !d.stalled && !d.stateStalled; d.blocked = d.blocked[1:] {
+		d.blocked[0]()
+	}
+}
+
 func (d *drive) sync(count int) {
 	writes := d.queue[:count]
 	d.queue = d.queue[count:]
 	for _, w := range writes {
-		if d.full {
+		if !d.fits(entryBytes(w.Entries)) {
 			d.failure = errFull
 		}
 		if d.failure == nil {
@@ -208,7 +217,11 @@ func (d *drive) Trim(index uint64) { d.trimmed = max(d.trimmed, index) }
 
 // Write implements disk.State.
 func (d *drive) Write(changes []disk.Change) error {
-	if d.uses++; d.full {
+	bytes := 0
+	for _, change := range changes {
+		bytes += len(change.Value)
+	}
+	if d.uses++; !d.fits(bytes) {
 		return errFull
 	}
 	d.state = d.state.with(changes)

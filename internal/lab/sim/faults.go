@@ -18,11 +18,11 @@ func (w *world) bring(name string, undo func(), victims ...*machine) heal {
 	}
 	w.result.Faults[name]++
 	w.trace("FAULT", name, names)
-	w.review()
+	w.reviewAll()
 	return func() {
 		w.trace("HEAL", name, names)
 		undo()
-		w.review()
+		w.reviewAll()
 	}
 }
 
@@ -35,11 +35,16 @@ func all(heals ...heal) heal {
 }
 
 func (m *machine) switchOff(powerCut bool) (on func()) {
-	m.down++
-	m.stop(powerCut)
+	household := m.household()
+	for _, m := range household {
+		m.down++
+		m.stop(powerCut)
+	}
 	return func() {
-		m.down--
-		m.start()
+		for _, m := range household {
+			m.down--
+			m.start()
+		}
 	}
 }
 
@@ -55,9 +60,11 @@ func (w *world) powerCut(victims ...*machine) heal {
 
 // pause stops the process without its knowing. If frozen, its clocks stop too, as in a paused VM.
 func (w *world) pause(m *machine, frozen bool) heal {
-	name := "pause"
-	if m.asleep++; m.process != nil {
-		m.process.paused = true
+	name, household := "pause", m.household()
+	for _, m := range household {
+		if m.asleep++; m.process != nil {
+			m.process.paused = true
+		}
 	}
 	if frozen = frozen && m.clock.frozen == 0; frozen {
 		name, m.clock.frozen, m.clock.wrong = "pause with a frozen clock", w.now, true
@@ -66,9 +73,11 @@ func (w *world) pause(m *machine, frozen bool) heal {
 		if frozen {
 			m.clock.lag, m.clock.frozen = m.clock.lag+w.now-m.clock.frozen, 0
 		}
-		m.asleep--
-		w.checker.Woke(w.now, m.name) // it runs at once, before the review
-		m.resume()
+		for _, m := range household {
+			m.asleep--
+			m.checker.Woke(w.now, m.name) // it runs at once, before the review
+			m.resume()
+		}
 	}, m)
 }
 
@@ -157,9 +166,14 @@ func (w *world) bridge(m *machine) heal {
 
 // unreliable has the promises leave m out of account until undo.
 func (m *machine) unreliable(undo func()) func() {
-	m.shaky++
+	household := m.household()
+	for _, m := range household {
+		m.shaky++
+	}
 	return func() {
-		m.shaky--
+		for _, m := range household {
+			m.shaky--
+		}
 		undo()
 	}
 }

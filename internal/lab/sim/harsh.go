@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 // harshness makes the whole of a run's world worse in one way. Runs of chaos and churn draw each
@@ -17,9 +19,37 @@ var harshnesses = []harshness{
 	{"harsh-distance", 8, func(w *world) { w.farthest = pick(&w.timeline, 20*ms, 50*ms) }},
 	{"harsh-far", 16, func(w *world) { w.farthest = pick(&w.timeline, 200*ms, longestRoundTrip) }},
 	{"harsh-bandwidth", 8, func(w *world) { w.slowestUplink = pick(&w.timeline, 2*mbit, 20*mbit) }},
+	{"harsh-cpu", 6, func(w *world) { w.slowness = pick(&w.timeline, 1, 3, 10) }},
+	{"harsh-neighbours", 12, func(w *world) { w.crowd, w.slowness = pick(&w.timeline, 1, 1, 2), max(w.slowness, 1) }},
+	{"harsh-stalls", 4, func(w *world) { w.moreFaults = append(w.moreFaults, (*world).stallLog, (*world).stallState) }},
+	{"harsh-room", 6, func(w *world) { w.moreFaults = append(w.moreFaults, (*world).crampDisk) }},
 	{"harsh-phone", 4, func(w *world) { w.phone = true }},
 	{"harsh-relays", 2, func(w *world) { w.relayed = true }},
 	{"harsh-pieces", 16, func(w *world) { w.heavy, w.latency = true, 5*ms }},
+}
+
+// settings holds what some scripts need of their world before the Body is founded.
+var settings = map[string]func(*world){
+	"work-returns":      func(w *world) { w.phone = true },
+	"overload-2":        (*world).crowdSlowHosts,
+	"overload-10":       (*world).crowdSlowHosts,
+	"strained-hosts":    (*world).crowdSlowHosts,
+	"flooded-neighbour": (*world).slowDown,
+	"disks-fill-read":   (*world).scaleDisks,
+	"disks-fill-deploy": (*world).scaleDisks,
+}
+
+// slowDown leaves the processors as the only thing that limits a Body.
+func (w *world) slowDown() { w.slowness, w.tuning, w.light = slowHosts, body.Tuning{}, true }
+
+func (w *world) crowdSlowHosts() {
+	w.slowDown()
+	w.crowd = 3
+}
+
+// scaleDisks has the sizes that bear on a disk to the scale of headroom.
+func (w *world) scaleDisks() {
+	w.light, w.tuning = true, body.Tuning{CheckpointBytes: 8 << 10, KeptLogBytes: 32 << 10, UnsavedBytes: 16 << 10}
 }
 
 // rigours holds what the harshnesses have set.
@@ -29,12 +59,16 @@ type rigours struct {
 	slowestUplink int
 	// linkRate, unless 0, is what each link carries, in bytes a second.
 	linkRate int
+	// slowness multiplies the cost of a turn, and crowd counts the other Bodies on the hosts.
+	slowness, crowd int
+	// moreFaults are in the repertoire of chaos.
+	moreFaults []maker
 	// phone has the first machine that offers no storage only dial out.
 	phone bool
 	// relayed counts two hosts as in reach of each other if a third is linked to both.
 	relayed bool
-	// heavy has one value in eight large, and pieces so small that the others are too.
-	heavy bool
+	// heavy has one value in eight large, and pieces so small that the others are too. light has none large.
+	heavy, light bool
 	// remarks are added to each revision of the program, to make it large.
 	remarks string
 }
@@ -43,12 +77,14 @@ func harshStories() (list []story) {
 	for _, h := range harshnesses {
 		list = append(list, story{h.name, 0, 0, (*world).chaos})
 	}
-	return slices.Concat(list, bulkStories, reachStories)
+	return slices.Concat(list, bulkStories, reachStories, loadStories)
 }
 
 func (w *world) drawHarshness() {
 	ordinary := w.result.Story == "chaos" || w.result.Story == "churn"
-	w.phone = w.result.Story == "work-returns"
+	if set := settings[w.result.Story]; set != nil {
+		set(w)
+	}
 	for _, h := range harshnesses {
 		// Drawing first keeps a seed's meaning the same when a line of pending goes.
 		if drawn := w.oneIn(h.oneIn); h.name == w.result.Story || drawn && ordinary && pending[h.name] == "" {

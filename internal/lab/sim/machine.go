@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -60,8 +61,11 @@ type machine struct {
 	declines bool
 	// cloned is set while another machine has the same key.
 	cloned bool
-	// queueing is how long the host says that work waits for it.
-	queueing time.Duration
+
+	tenancy
+	// loop and diskBytes, which is 0 for a disk without limit, are the whole computer's.
+	loop      *loop
+	diskBytes int
 }
 
 type backup struct {
@@ -87,9 +91,12 @@ type process struct {
 	member    *body.Member
 	edges     *edge.Edges
 	condition body.Condition
-	ends      []*end
-	knocks    map[*machine]knocking
-	diskless  bool
+	task      schedule.Task
+	// ends holds its sessions, and channels those that the member has been told of.
+	ends     []*end
+	channels map[ident.Key]*end
+	knocks   map[*machine]knocking
+	diskless bool
 	// shown is the last view whose plan the checker has seen from here.
 	shown *ledger.View
 	// keptTime is the Clock.Term of the last plan that it took part in.
@@ -98,10 +105,10 @@ type process struct {
 	copied int64
 
 	dead, paused bool
-	// held is what has come due during a pause.
+	// held is what has come due, off the loop, during a pause.
 	held []func()
-	// posted is when the last posted function runs, and polling when the next Poll does.
-	posted, polling time.Duration
+	// posted is when the last posted function runs.
+	posted time.Duration
 }
 
 // start boots the machine, unless something keeps it off.
@@ -109,7 +116,8 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, diskless: m.drive.full, polling: never, knocks: map[*machine]knocking{}}
+	p := &process{machine: m, diskless: m.drive.full, knocks: map[*machine]knocking{}, channels: map[ident.Key]*end{}}
+	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	if p.diskless {
 		config.NoStorage = errFull.Error()
@@ -165,16 +173,9 @@ func (m *machine) resume() {
 	held := p.held
 	p.held = nil
 	for _, f := range held {
-		p.do(f)
-	}
-}
-
-// do runs f on the process's loop.
-func (p *process) do(f func()) {
-	p.aside(func() {
 		f()
-		p.pollAt(p.now + p.between(0, p.batching))
-	})
+	}
+	p.do(func() {})
 }
 
 // aside runs f whenever the process is running, as a goroutine other than the loop would.
@@ -186,27 +187,6 @@ func (p *process) aside(f func()) {
 	default:
 		f()
 	}
-}
-
-const never = time.Duration(1<<63 - 1)
-
-func (p *process) pollAt(at time.Duration) {
-	if at >= p.polling {
-		return
-	}
-	p.polling = at
-	p.after(at-p.now, func() {
-		if p.polling != at {
-			return
-		}
-		p.polling = never
-		p.aside(func() {
-			const roundTakes = 20 * time.Microsecond
-			p.member.Waited(p.queueing)
-			next := p.member.Poll()
-			p.pollAt(p.now + max(next-p.Now(), roundTakes))
-		})
-	})
 }
 
 func (p *process) endTo(key ident.Key) *end {
@@ -240,8 +220,8 @@ func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if to == stranger {
 		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
 	}
-	if e := p.endTo(to); e != nil {
-		p.transmit(e.peer, message, lane)
+	if e := p.channels[to]; e != nil {
+		p.sendLater(e, message, lane)
 	}
 }
 
@@ -350,13 +330,4 @@ func (d devices) Go(work func(context.Context), then func()) func() {
 		})
 	})
 	return func() {}
-}
-
-// Ways spreads most rounds, however small, though they all run on the one goroutine.
-func (p *process) Ways(calls int, _ time.Duration) int { return 1 + calls%3 }
-
-func (p *process) Spread(ways int, work func(way int)) {
-	for way := range ways {
-		work(way)
-	}
 }

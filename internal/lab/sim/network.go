@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
 
 // smallPacket is the largest message that passes a link which drops full-size packets.
@@ -15,19 +16,24 @@ const chokeTime = 4 * time.Second
 // queueTime is more than a timer may be early by.
 const queueTime = timeSlack + 300*ms
 
-// link is one direction between two machines.
+// link is one direction between two machines of a Body.
 type link struct {
-	from, to *machine
+	*path
 	// dialled is when a dial that is under way will be through, or 0.
 	dialled time.Duration
+	// overheard holds some of the messages that have passed, for replaying.
+	overheard [][]byte
+}
+
+// path is one direction between two computers.
+type path struct {
+	from, to *machine
 	// Each counts the faults that hold it so. A flicker is a cut that is about to mend.
 	cut, flicker, smallOnly, slow, thin int
 	// choked holds back bulk for as long as chokeTime, as behind the copies of many other Bodies.
 	choked int
 	// queued holds back all the Body's messages for queueTime, but not the host's heartbeats.
 	queued int
-	// overheard holds some of the messages that have passed, for replaying.
-	overheard [][]byte
 }
 
 func (l *link) passes() bool { return l.cut == 0 && l.flicker == 0 }
@@ -64,11 +70,16 @@ type packet struct {
 
 func (w *world) link(from, to *machine) *link {
 	for len(from.links) <= to.number {
-		from.links = append(from.links, &link{})
+		from.links = append(from.links, nil)
 	}
-	l := from.links[to.number]
-	l.from, l.to = from, to
-	return l
+	switch {
+	case from.links[to.number] != nil:
+	case w.main != nil:
+		from.links[to.number] = &link{path: w.main.link(from.landlord, to.landlord).path}
+	default:
+		from.links[to.number] = &link{path: &path{from: from, to: to}}
+	}
+	return from.links[to.number]
 }
 
 func (w *world) linked(a, b *machine) bool { return w.link(a, b).cut == 0 && w.link(b, a).cut == 0 }
@@ -158,7 +169,12 @@ func (w *world) connect(a, b *process) {
 	}
 	for _, e := range ends {
 		w.trace(e.process.name, "hears from", e.peer.process.name)
-		e.process.do(func() { e.process.member.PeerUp(e.peer.process.key) })
+		p, peer := e.process, e.peer.process.key
+		p.task.Met(uptime + w.now)
+		p.do(func() {
+			p.channels[peer] = e
+			p.member.PeerUp(peer)
+		})
 	}
 }
 
@@ -169,7 +185,12 @@ func (w *world) close(e *end) {
 	}
 	w.trace(e.process.name, "has lost", e.peer.process.name)
 	w.hangUp(e, true)
-	e.process.do(func() { e.process.member.PeerDown(e.peer.process.key) })
+	p, peer := e.process, e.peer.process.key
+	p.task.Lost(uptime + w.now)
+	p.do(func() {
+		delete(p.channels, peer)
+		p.member.PeerDown(peer)
+	})
 }
 
 // hangUp loses some tail of what e has sent, and tells the peer if notify.
@@ -248,5 +269,5 @@ func (w *world) deliver(to *end, message []byte) {
 	}
 	w.digest(message)
 	to.hear(w.now)
-	to.process.do(func() { to.process.member.Receive(to.peer.process.key, message) })
+	to.process.post(schedule.Event{From: to.peer.process, Message: message})
 }

@@ -21,13 +21,10 @@ const settleLimit = 60 * time.Second
 func (w *world) tell(s story) {
 	w.drawHabits()
 	w.withDevices = w.withDevices || slices.ContainsFunc(timeStories, func(other story) bool { return other.name == s.name })
-	offers := w.drawOffers(s.hosts, s.storers)
-	w.drawProgram(slices.Contains(offers[0], ledger.Storage))
-	w.checker = history.New(w.workload)
-	w.every(50*ms, w.tendNetwork)
-	w.every(400*ms, w.survey)
-
-	w.build(offers)
+	w.found(w.drawOffers(s.hosts, s.storers))
+	for range w.crowd {
+		w.addNeighbour()
+	}
 	if s.storers == 0 && w.oneIn(8) {
 		w.decline(pick(&w.timeline, w.machines...))
 	}
@@ -36,6 +33,17 @@ func (w *world) tell(s story) {
 	if s.play(w); !w.outsidePromises {
 		w.finish()
 	}
+	for _, n := range w.neighbours {
+		n.finish()
+	}
+}
+
+func (w *world) found(offers [][]string) {
+	w.drawProgram(slices.Contains(offers[0], ledger.Storage))
+	w.checker = history.New(w.workload)
+	w.every(50*ms, w.tendNetwork)
+	w.every(400*ms, w.survey)
+	w.build(offers)
 }
 
 // drawOffers equips the first hosts so that the whole program can run. Zero means any number.
@@ -64,7 +72,9 @@ func (w *world) newMachine(offers []string) *machine {
 	name := fmt.Sprint("host", len(w.machines)+1)
 	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, place: w.drawPlace(offers), drive: w.newDrive()}
 	m.clock.origin = dawn
-	m.identify()
+	if m.identify(); w.main != nil {
+		m.moveIn()
+	}
 	w.machines = append(w.machines, m)
 	w.checker.Offers(name, offers...)
 	w.trace(name, "offers", offers)
@@ -214,9 +224,7 @@ func (w *world) finish() {
 	w.recover()
 	w.draining = true
 	w.review()
-	w.await("saved values to arrive", settleLimit, func() bool {
-		return w.checker.Outstanding() == 0 && !slices.ContainsFunc(w.senders, func(s *sender) bool { return len(s.open) > 0 })
-	})
+	w.await("saved values to arrive", settleLimit, w.owesNothing)
 	var answer body.Answer
 	for quiet, deadline := 0, w.now+settleLimit; quiet < 2; quiet++ {
 		if answer = w.ask(body.Question{History: true, Losses: true, Traffic: true}); !w.devicesIdle(answer) {
@@ -233,6 +241,10 @@ func (w *world) finish() {
 		w.fail("nothing was delivered")
 	}
 	w.check()
+}
+
+func (w *world) owesNothing() bool {
+	return w.checker.Outstanding() == 0 && !slices.ContainsFunc(w.senders, func(s *sender) bool { return len(s.open) > 0 })
 }
 
 func (w *world) ask(question body.Question) (answer body.Answer) {

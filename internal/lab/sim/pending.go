@@ -13,6 +13,11 @@ var pending = map[string]string{
 	"hub-without-seat": "40 of 40: as hub",
 	"harsh-relays":     "1 of 40: as hub",
 
+	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
+	"strained-hosts":    "2 of 40: not traced",
+	"disks-fill-read":   "10 of 10: nothing refuses values for want of room, so writes fail and every Body on the disks stops",
+	"disks-fill-deploy": "10 of 10: as disks-fill-read",
+
 	"large-values-20":     "10 of 10: a new leader starts every large value again",
 	"large-values-80":     "8 of 10: as large-values-20",
 	"large-values-steady": "1 of 10: a large value crosses the leader's links again for each host on its path",

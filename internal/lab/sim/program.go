@@ -52,7 +52,7 @@ func (w *world) drawProgram(withStorage bool) {
 
 func (w *world) drawWorkload() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
-	if w.oneIn(50) {
+	if w.oneIn(50) && !w.light {
 		form = workload.LargeState
 	}
 	var err error
@@ -65,7 +65,7 @@ func (w *world) drawWorkload() {
 	if w.heavy {
 		load = bulkLoad{piece: pick(&w.timeline, 8, 16, 32, 64), every: 8}
 	}
-	if load.piece > 0 && form != workload.LargeState {
+	if load.piece > 0 && !w.light && form != workload.LargeState {
 		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
 	}
 }

@@ -120,7 +120,7 @@ func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 	first, last := int64(b.First), int64(b.First)+int64(b.Count)-1
 	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
 	if receipt.Err != nil && (receipt.Err.Code == body.Busy || receipt.Err.Code == body.Overloaded) {
-		s.refusals++
+		s.refusals, s.refusal = s.refusals+1, receipt.Err.Reason
 		if strings.HasSuffix(receipt.Err.Reason, "more work than time") {
 			s.shed++
 		}

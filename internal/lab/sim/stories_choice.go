@@ -175,9 +175,8 @@ func (w *world) stateStall() {
 	})
 	w.draining = true
 	w.review()
-	for d.stateStalled = false; len(d.blocked) > 0; d.blocked = d.blocked[1:] {
-		d.blocked[0]()
-	}
+	d.stateStalled = false
+	d.wake()
 	w.await("the backlog to drain", 5*settleLimit, func() bool { return w.checker.Outstanding() == 0 })
 	w.rest(0)
 }

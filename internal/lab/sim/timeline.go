@@ -9,8 +9,10 @@ import (
 
 const ms = time.Millisecond
 
-// timeline is virtual time and the one source of chance.
-type timeline struct {
+// timeline is virtual time and the one source of chance. Its copies are the same timeline.
+type timeline struct{ *agenda }
+
+type agenda struct {
 	now    time.Duration
 	random *rand.Rand
 	events events

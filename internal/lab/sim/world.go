@@ -57,6 +57,7 @@ type world struct {
 	timeline
 	habits
 	rigours
+	street
 	result   Result
 	tracer   io.Writer
 	checker  *history.Checker
@@ -89,10 +90,14 @@ type world struct {
 	chores int
 	// refusals counts the sends that the Body was too busy for, and shed those due to a host's strain.
 	refusals, shed int
+	// refusal is the reason for the last of them.
+	refusal string
 	// busy is the last machine to have logged an event or taken part of a copy, and stirs counts those.
 	busy     *machine
 	stirs    int
 	draining bool
+	// excused is set while a story judges the Body's progress itself, because the Body is full.
+	excused bool
 }
 
 // habits are drawn once for each run, so that runs differ in kind and not only in detail.
@@ -115,10 +120,9 @@ var stranger = ident.Sum([]byte("stranger"))
 // failure unwinds a run.
 type failure string
 
-// Run plays one story.
-func Run(config Config) (result Result) {
-	w := &world{
-		timeline: timeline{random: rand.New(rand.NewPCG(config.Seed, 0x73696d))},
+func newWorld(t timeline, config Config) *world {
+	return &world{
+		timeline: t,
 		tracer:   config.Trace,
 		result:   Result{Story: config.Story, Faults: map[string]int{}},
 		built:    map[string][]component.Instance{},
@@ -126,6 +130,11 @@ func Run(config Config) (result Result) {
 		logged:   map[logPosition]uint64{},
 		devices:  devicesRecord{counts: map[uint64]int64{}, rung: map[reading]bool{}},
 	}
+}
+
+// Run plays one story.
+func Run(config Config) (result Result) {
+	w := newWorld(timeline{&agenda{random: rand.New(rand.NewPCG(config.Seed, 0x73696d))}}, config)
 	defer func() {
 		if cause := recover(); cause != nil {
 			if _, expected := cause.(failure); !expected {
@@ -145,7 +154,9 @@ func Run(config Config) (result Result) {
 func (w *world) fail(format string, args ...any) {
 	if w.result.Failure == "" {
 		w.result.Failure = fmt.Sprintf(format, args...)
-		w.trace("FAILURE", w.result.Failure)
+		if w.trace("FAILURE", w.result.Failure); w.main != nil {
+			w.main.fail("in another Body: %s", w.result.Failure)
+		}
 	}
 }
 
@@ -170,6 +181,9 @@ func (w *world) check() {
 
 func (w *world) trace(who string, what ...any) {
 	if w.tracer != nil {
+		if w.main != nil {
+			who = "+" + who
+		}
 		_, _ = fmt.Fprintf(w.tracer, "%11.6f %-8s %s", w.now.Seconds(), who, fmt.Sprintln(what...))
 	}
 }

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+const (
+	// headroom is the free space that a host wants left, to the scale of 1 to 512.
+	headroom = 128 << 10
+	// roomSurvey is how often a host looks at its free space.
+	roomSurvey = 2 * time.Second
+)
+
+// free is the room that is left on m's computer for all its Bodies.
+func (m *machine) free() int {
+	if m.computer().diskBytes == 0 {
+		return math.MaxInt
+	}
+	return m.computer().diskBytes - m.stored()
+}
+
+func (m *machine) stored() (bytes int) {
+	for _, member := range m.household() {
+		d := member.drive
+		bytes += entryBytes(d.entries[d.position(d.trimmed+1):])
+		for _, row := range d.state {
+			bytes += len(row.Key) + len(row.Value)
+		}
+	}
+	return bytes
+}
+
+func entryBytes(entries []disk.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Data)
+	}
+	return bytes
+}
+
+// fits reports whether the drive has room for so many more bytes.
+func (d *drive) fits(bytes int) bool { return !d.full && (d.free == nil || bytes <= d.free()) }
+
+// leaveRoom makes m's disk so small that it has these bytes left above the headroom. They may be fewer than none.
+func (w *world) leaveRoom(m *machine, bytes int) heal {
+	if m.diskBytes != 0 {
+		return func() {}
+	}
+	m.diskBytes = m.stored() + headroom + bytes
+	var survey func()
+	survey = func() {
+		for _, member := range m.household() {
+			member.drive.free = member.free
+			member.declareRoom()
+		}
+		if m.diskBytes != 0 {
+			w.after(roomSurvey, survey)
+		}
+	}
+	survey()
+	return w.bring("small disk", func() { m.diskBytes = 0; survey() }, m)
+}
+
+// declareRoom tells the member when its disk becomes too full for new work, and when that ends, as its host would.
+func (m *machine) declareRoom() {
+	p, full := m.process, m.free() < headroom
+	if p == nil || p.diskless || p.condition.Full == full {
+		return
+	}
+	m.trace(m.name, "is short of room:", full)
+	m.amend(func(c *body.Condition) {
+		if c.Full, c.Withdrawn = full, nil; full {
+			c.Withdrawn = map[string]string{ledger.Storage: "its disk has no room"}
+		}
+	})
+}
+
+// crampDisk has another program take nearly all the room on m's disk.
+func (w *world) crampDisk(m *machine) heal {
+	steady := m.unreliable(func() {})
+	return all(w.leaveRoom(m, -pick(&w.timeline, 1, headroom-8<<10)), steady, w.reviewAll)
+}
