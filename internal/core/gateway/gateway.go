@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -166,6 +167,7 @@ func (g *Gateway) Poll() {
 }
 
 func (g *Gateway) launch(op *operation) {
+	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each line")
 	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
 	if op.bulk != nil {
 		g.offer(op)
@@ -202,7 +204,11 @@ func (g *Gateway) finish(op *operation, r msg.Reply) {
 	if r.Err != nil {
 		r.Err.Unsure = op.unsure
 	}
-	op.done(r)
+	done := op.done
+	invariant.Check(done != nil, "an operation is answered once")
+	invariant.Check(g.heldBytes >= 0 && g.sentBytes >= 0, "no more room is given back than was taken")
+	op.done = nil
+	done(r)
 }
 
 // LineLost puts everything unanswered back in the queue.

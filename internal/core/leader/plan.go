@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/planner"
@@ -97,6 +98,7 @@ func (l *Leader) previous(links []*downlink) []int {
 
 // start lets the hosts act on a plan that has been saved, unless another is already on its way.
 func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
+	invariant.Check(plan.Term == l.term && l.saved.View.Plan.Epoch == plan.Epoch, "hosts act only on a saved plan of this term")
 	l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 	l.member.WakeAt(l.member.Now)
 	if l.tip.View.Plan.Epoch != plan.Epoch || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -160,6 +161,10 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 		l.unsavedBytes -= w.size
 	}
 	l.appliedBytes += int64(w.size + w.unwrapped)
+	if len(l.waiters) == 0 && !l.broken {
+		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
+		invariant.Check(l.tip.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")
+	}
 	if l.saved.View != l.told {
 		l.tellView()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
 // Ledger is one replica's saved state: the Books as of one log position, with the component
@@ -29,6 +30,7 @@ type Ledger struct {
 
 // Apply applies one committed entry, and calls each with the verdict on each of its records.
 func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejection)) {
+	invariant.Check(index == l.Index+1 && term >= l.Term, "entries are applied once each, in order")
 	if term != l.Term {
 		l.endTerm()
 	}

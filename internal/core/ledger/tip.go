@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/invariant"
+)
 
 // Tip is the leader's Books, run ahead over the records that it has proposed. It holds the
 // values of those records only until they are saved.
@@ -45,11 +49,13 @@ func (t *Tip) Tidy() {
 	if t.tidied == t.saved.Index || t.Graph.Hash != t.saved.Graph.Hash {
 		return
 	}
+	invariant.Check(t.View.Height >= t.saved.View.Height, "the tip is not behind the saved history")
 	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
 	t.holding.retain(func(stream int) bool {
 		// Two unsaved deploys can leave the same program, with a stream that starts again from 1.
 		if saved := t.saved.Flows[stream]; saved.ID == t.Flows[stream].ID {
+			invariant.Check(t.Flows[stream].Head >= saved.Head, "the tip is not behind a saved stream")
 			t.unsaved[stream].dropThrough(saved.Head, 0)
 		}
 		return len(t.unsaved[stream].list) > 0

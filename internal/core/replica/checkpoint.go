@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
 const (
@@ -133,6 +135,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
 	state := r.Storage.State
 	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
+		invariant.Check(r.checkpoint.Index <= checkpoint.Index && checkpoint.Index <= r.ledger.Index, "checkpoints advance, and hold only what is applied")
 		r.checkpointing, r.checkpoint = false, Position{checkpoint.Index, checkpoint.Term}
 		r.ledger.EndCheckpoint(checkpoint)
 		for _, waiter := range waiters {

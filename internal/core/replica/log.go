@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
 const (
@@ -85,6 +86,7 @@ func (l *log) append(entries []*pb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	invariant.Check(l.base < entries[0].GetIndex() && entries[0].GetIndex() <= l.last()+1, "the log has no gap")
 	if first := entries[0].GetIndex(); first <= l.last() {
 		kept := max(0, len(l.cache)-int(l.last()+1-first))
 		l.cache = l.cache[:kept:kept] // Raft may still hold a slice of the old ones

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
 // write is a batch on its way to the disk, with everything that must wait for it.
@@ -67,10 +68,14 @@ func (r *Replica) Stalled(now time.Duration) time.Duration {
 func (r *Replica) store(request *pb.Message) {
 	voted := false
 	if request.Term != nil {
+		invariant.Check(request.GetTerm() >= r.meta.term, "the term never goes back")
+		invariant.Check(request.GetTerm() > r.meta.term || r.meta.vote == 0 || request.GetVote() == r.meta.vote, "a replica votes once in a term")
+		invariant.Check(request.GetCommit() >= r.meta.commit, "the commit index never goes back")
 		voted = request.GetTerm() != r.meta.term || request.GetVote() != r.meta.vote
 		r.meta.term, r.meta.vote, r.meta.commit = request.GetTerm(), request.GetVote(), request.GetCommit()
 		r.noteCommit(r.meta.commit)
 	}
+	invariant.Check(len(request.Entries) == 0 || r.ledger == nil || request.Entries[0].GetIndex() > r.ledger.Index, "an applied entry is never replaced")
 	switch {
 	case voted || len(request.Entries) > 0 || request.Snapshot != nil:
 		batch := disk.Batch{Entries: toDisk(request.Entries), Reset: request.Snapshot != nil}
