@@ -14,7 +14,6 @@ var pending = map[string]string{
 	"harsh-relays":     "1 of 40: as hub",
 
 	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
-	"strained-hosts":    "2 of 40: not traced",
 	"disks-fill-read":   "10 of 10: nothing refuses values for want of room, so writes fail and every Body on the disks stops",
 	"disks-fill-deploy": "10 of 10: as disks-fill-read",
 

@@ -153,6 +153,7 @@ func (w *world) strainedHosts() {
 	w.excuseAll(true)
 	end := w.surgeAll(40_000)
 	w.await("refusals", settleLimit, func() bool { return w.tally().shed > 20 })
+	w.slowness = 0
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
 	if shed := w.measure(3).shed; shed > 0 {
