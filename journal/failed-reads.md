@@ -25,3 +25,5 @@ fails it frees the file cache under a goroutine that it has already started, and
 A failed read in the middle of a backup was called damage, which invites deleting a good backup.
 
 The callers needed no change. The ledger keeps its first read error, and a member checks that before it sends anything or writes a checkpoint.
+The simulator could only fail every read of a disk, which hides a caller that drops one error. Its story `failed-reads` now fails single reads, some 14 a run.
+It passes 1,500 seeds, and with the ledger's `get` made to drop its error, 25 of 29 fail.

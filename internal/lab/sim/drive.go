@@ -43,6 +43,8 @@ type drive struct {
 	logStalled, stateStalled bool
 	// free, unless nil, gives the room that is left.
 	free func() int
+	// failingRead counts down to the one read that fails, if it is above zero.
+	failingRead int
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
 	blocked []func()
@@ -170,6 +172,11 @@ func (d *drive) sync(count int) {
 }
 
 func (d *drive) readError() error {
+	if d.failingRead > 0 {
+		if d.failingRead--; d.failingRead == 0 {
+			return errReadFailed
+		}
+	}
 	if d.damaged {
 		return fmt.Errorf("%w: a checksum does not match", disk.ErrDamaged)
 	}
@@ -248,18 +255,22 @@ type snapshot struct {
 func (s snapshot) Close() {}
 
 func (s snapshot) Get(key []byte) ([]byte, error) {
-	if i, found := s.find(key); found && !s.drive.damaged {
+	err := s.drive.readError()
+	if i, found := s.find(key); found && err == nil {
 		return bytes.Clone(s.table[i].Value), nil
 	}
-	return nil, s.drive.readError()
+	return nil, err
 }
 
 func (s snapshot) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	s.drive.uses++
 	first, _ := s.find(lo)
 	for _, row := range s.table[first:] {
-		if s.drive.damaged || hi != nil && bytes.Compare(row.Key, hi) >= 0 {
+		if hi != nil && bytes.Compare(row.Key, hi) >= 0 {
 			break
+		}
+		if err := s.drive.readError(); err != nil {
+			return err
 		}
 		// The slices are valid only during the call, so spoil them for whoever keeps them.
 		key, value := bytes.Clone(row.Key), bytes.Clone(row.Value)
