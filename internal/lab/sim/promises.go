@@ -41,7 +41,8 @@ func (w *world) observe(p *process) {
 	if status.Rebooted && !p.rebooted {
 		w.fail("%s doubts its disk, though only its process has restarted", p.name)
 	}
-	p.rebooted = p.rebooted && (status.Rebooted || p.diskless)
+	// A replica that is cleared doubts its disk again if it restarts before that is written.
+	p.rebooted = p.rebooted && (status.Rebooted || p.diskless || len(p.drive.queue) > 0 || p.drive.failure != nil)
 	if status.Forked {
 		w.checker.Report(history.Fork, "%s has met another history", p.name)
 	}
