@@ -54,7 +54,9 @@ looser, except behind a new field of the record that retires a member.
 ## Wrong guesses
 
 - That counting members was enough to allow a removal. `remove --shrink` then waited for a member that was off, or had no disk. An
-  accepted shrink now counts only those that are there.
+  accepted shrink now counts only those that are there, after 10 s. At once was too soon: it went to one holder while a joiner was starting.
+- That a copy always ends when its connection does. A newcomer that rebooted lost its seat at the leader through another member's word, so
+  the loss that followed aborted nothing, and it stayed a standby without state for good. Regaining a seat now counts as a reconnection.
 - That a seat which was handed back could be forgotten. Its files stay, and a later restore made `status` report a bad disk on a
   member that held nothing: 4 of the first 600 seeds never settled. They are still not deleted, because an outgoing holder's log may be
   the only one that can win an election among those that missed the change.

@@ -46,7 +46,8 @@ storage; flapping, from three losses without 30 s of calm between them. A compon
 A host that has just restarted ranks above a phone, so the plan that its return causes anyway brings the work back. Only the end of
 flapping needs a plan of its own, and gets one only if a component would leave a phone or another flapping host. Work does not
 move between hosts that are steady or just back: after a rolling restart each turns steady a few seconds after the last, and
-every one would have cost a plan. Without the rank for phones, 38 of 50 seeds of `work-returns` fail.
+every one would have cost a plan. Without the rank for phones 49 of 50 seeds of `work-returns` fail, and as many without that one plan.
+The first version of the story passed without it, because restarting the leader too wiped every score.
 
 The count of recent losses is the one score behind ranks, the choice of [holders](holders.md) and the will to lead. A leader that is wedged
 counts a loss against itself, where it had a timer of its own.

@@ -22,7 +22,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 		m.lose(p)
 		p.ToldView = false
 	}
-	before := p.Greeting
+	before, seat := p.Greeting, p.Seat
 	p.Boot, p.Greeting, p.WallOffset, p.TimeOffset = boot, g, timing.Offset(g.Wall, m.local.Now), timing.Offset(g.Time, m.local.Now)
 	if heard && !p.Greeted {
 		p.Greeted, p.GreetedAt = true, m.local.Now
@@ -38,7 +38,8 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if g.View < m.View().Height && !p.Diverges {
 		m.sendView(p)
 	}
-	if p.Seat != 0 && g.Started && m.local.Replica != nil && (!before.Started || before.Seat != g.Seat || g.Term > m.local.Replica.Term() || answer) {
+	// A seat can also lapse between greetings, once another member has seen its next boot.
+	if p.Seat != 0 && g.Started && m.local.Replica != nil && (!before.Started || seat != p.Seat || g.Term > m.local.Replica.Term() || answer) {
 		m.local.Replica.Reconnected(p.Seat)
 	}
 	if m.leader != nil {

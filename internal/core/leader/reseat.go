@@ -25,6 +25,8 @@ type reseater struct {
 	standIns []ledger.MemberID
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int
+	// shrinkAt is when an accepted shrink stops waiting for members that are not there, or 0.
+	shrinkAt time.Duration
 }
 
 func (l *Leader) pollSeats() {

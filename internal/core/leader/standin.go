@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,8 +50,10 @@ func (l *Leader) chooseStandIns() {
 	}
 	l.eligible = view.Eligible()
 	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.Seat) })
-	// A new leader does not yet know who is there.
-	if hasty && passed(l.openedAt+timing.RedialTime) {
+	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
+	if !hasty {
+		l.shrinkAt = 0
+	} else if l.shrinkAt = cmp.Or(l.shrinkAt, now+timing.SwapAfter); passed(l.shrinkAt) {
 		l.eligible = len(able)
 	}
 	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), l.eligible)

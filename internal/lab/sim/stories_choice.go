@@ -96,28 +96,31 @@ func (w *world) fullDiskShows() {
 	w.outlast(on)
 }
 
-// workReturns restarts every member that offers storage until all of them flap, so that work moves
-// to the one that only dials out. It must come back by itself, and then stay.
+// workReturns has the leader take no more work, and restarts the other holders until they flap, so that
+// work moves to the member that only dials out. It must come back by itself, and then stay.
 func (w *world) workReturns() {
-	servers, phone := w.machines[:3], w.machines[3]
+	phone, leader := w.machines[3], w.leader()
+	servers := without(w.machines, phone, leader)
+	w.dialOut(phone)
+	leader.amend(func(c *msg.Condition) { c.Capacity = 1 })
+	w.draining = true // the leader may be the only one that could run some components
+	w.review()
 	stray := func() bool {
-		program := phone.process.member.Program()
-		for c, component := range program.Components {
+		for c, component := range phone.process.member.Program().Components {
 			on, _ := w.newest.Plan.HostOf(c)
-			if on == phone.process.member.Self() && slices.ContainsFunc(servers, func(m *machine) bool {
-				return len(filter(component.Needs, func(need string) bool { return !slices.Contains(m.offers, need) })) == 0
-			}) {
+			able := func(m *machine) bool {
+				return !slices.ContainsFunc(component.Needs, func(need string) bool { return !slices.Contains(m.offers, need) })
+			}
+			if on == phone.process.member.Self() && slices.ContainsFunc(servers, able) {
 				return true
 			}
 		}
 		return false
 	}
-	if stray() {
-		w.fail("the first plan puts work on %s that others could do", phone.name)
-	}
-	for range 4 {
+	for range 3 {
 		for _, m := range servers {
-			w.endure(time.Second, w.kill(m))
+			w.kill(m)()
+			w.wait(2 * time.Second)
 		}
 	}
 	w.wait(timing.UnsteadyFor + time.Second)
@@ -125,6 +128,8 @@ func (w *world) workReturns() {
 		w.fail("work stays on %s", phone.name)
 	}
 	w.calm()
+	leader.amend(func(c *msg.Condition) { c.Capacity = 0 })
+	w.rest(time.Second)
 }
 
 // leadLeavesSlowDisk requires that the lead moves once, and does not come back.
