@@ -142,8 +142,10 @@ func (p *planner) visit(c int) {
 	hears := !p.isNew[c] && (component.Edge == shape.Input || component.Edge == shape.Source && !p.differs[c])
 	p.gives[c] = component.Presents || hears
 	primes := p.primes(c)
-	for _, link := range component.From {
-		if from := link.Component; p.relays(c) && p.gives[from] {
+	for input, link := range component.From {
+		from := link.Component
+		// What a gate remembers decides which values pass, but none stems from it.
+		if steers := component.Slot(input) != "" && !component.Presents; p.relays(c) && p.gives[from] && !steers {
 			p.gives[c], p.differs[c] = true, p.differs[c] || p.differs[from]
 			p.origins[c].Or(&p.origins[c], &p.origins[from])
 		}

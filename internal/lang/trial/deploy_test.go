@@ -65,6 +65,9 @@ func TestEdits(t *testing.T) {
 				delay "d": from = c; for = "1s"
 				output "o": from = d`,
 			steps: `deploy {}; wait { for = "1m" }; expect "o" { values = [] }; send "armed" { value = false }; wait { for = "1m" }; expect "o" { value = false }`},
+		"nor through a gate that is put in between": {
+			before: `output "o": from = armed`, after: `gate "g": from = armed; by = day` + "\n" + `output "o": from = g`,
+			steps: `deploy {}; expect "o" { values = [] }`},
 		"an effect under another name does not act again": {
 			before: `mqtt_out "a": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`, after: `mqtt_out "b": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`,
 			steps: `deploy {}; expect "b" { values = [] }`},
