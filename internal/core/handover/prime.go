@@ -40,7 +40,7 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 	primes := slices.Clone(part.Primes)
 	for i := range primes {
 		// Queued values lead up to the present one, and will act themselves.
-		primes[i].Acts = primes[i].Acts && act && !(part.New && part.Busy)
+		primes[i].Acts = primes[i].Acts && act && (!part.New || !part.Busy)
 	}
 	acting := ctx
 	if part.New && p.Components[c].Plain {
@@ -72,7 +72,7 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 		got := p.ports(ctx, link.Component)[link.Port]
 		d, slotted := delivery{prime.Input, got.value}, p.Components[c].Slot(prime.Input) != ""
 		// One that emits for its slots waits for a coming value, or it would emit twice.
-		if slotted && got.is != component.Absent && !(got.coming && p.Components[c].Presents) {
+		if slotted && got.is != component.Absent && (!got.coming || !p.Components[c].Presents) {
 			remembered = append(remembered, d)
 		}
 		if prime.Acts && got.is == component.Lasting && slotted {

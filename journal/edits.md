@@ -1,0 +1,90 @@
+# Editing a running program
+
+**Decision.** A deploy takes a picture of the present values at its own position in the log. Each changed component works out its
+inputs from that picture, on scratch state, inside its first step. Saved data is never rewritten by a deploy: it is converted as it is
+read. The code is `internal/core/handover`, which the ledger, the runner and test cases share.
+
+## The problem
+
+A connection that a deploy adds starts at the head of its stream. A `variable` emits when it is set, so a gate that was added later
+stayed shut until someone set it again. On five host processes and Mosquitto, with `examples/motion-light` and a boiler behind a `combine`,
+all first run by `1453994`:
+
+| After adding a room and a heating zone | Edited by `1453994` | Upgraded, then edited |
+|---|---|---|
+| Motion in the new room | nothing | lamp `ON` |
+| A reading from the new zone, while another is cold | boiler `OFF` | boiler `ON` |
+| The deploy | asks to discard "4 bytes" | asks nothing |
+
+No test saw it: every case was a first deploy, and the simulator's deploys changed only a branch without data.
+
+## Present values
+
+Only the last option was built. Each of the others fell to a counter-example on paper.
+
+| Option | Why not |
+|---|---|
+| Kept components emit again | Their kept readers act again. |
+| Replay the last value of every stream to new readers | Values that are consumed within a step are never written, and format 1 has none. It also replays button presses. |
+| The deploying host reads the state, and puts values in the record | The state moves between the read and the record. Making it a condition starves the deploy on a busy Body. |
+| The new component reads the variable when it starts | It may start hours later. It would see the newest value, then the older ones queued for it. |
+| Inject into the first new component, and let it flow | A gate on another host races the value. If the gate is told too, a `combine` emits twice. |
+| **A picture at the deploy; each component rehearses what lies before it** | |
+
+Primes are due while the component's version is the one in the picture. So they are given once, with no record of their own, and the fence
+that guards every step guards them. No verdict depends on the picture, so the leader's tip needs no state.
+
+A kind says three things: how its state gives its present value (`Present`), which inputs it only remembers (`Latest`), and whether it merely
+postpones (`Passes`). Only standard kinds are rehearsed, or the answer would depend on which host has which kind.
+
+### What may act
+
+The first rule was "new components act, kept ones only remember". It makes a house worse: a new `threshold` takes the present temperature
+and turns on, the kept `combine` behind it remembers that silently, and no later reading makes the threshold speak. The room stays cold.
+
+The rule that stands follows *origins*, the kept components that have a present value. A value acts if it stems from an origin that reached
+nothing downstream under the old program. Otherwise it fills slots only, and a component such as a threshold is left unprimed, to speak at its next value.
+
+- The last value of an input or source is kept (1 KiB at most) but never acts: nothing says whether it was a state or an event. This costs one walk
+  over the lengths in each inbox chunk, which has not been timed.
+- Wrong guess: that a gate's output stems from its `by`. The preview for the added room then warned that the lamp would act, and a gate put
+  before a kept output made it act again.
+- Wrong guess: that a new variable needs no help, as it emits when it begins. In 6 of 300 seeds a gate that came in the same deploy took values first. It
+  now starts from the variable's first value. A `combine` does not, or it would emit twice. A Body's very first deploy still has that race.
+
+## Converting
+
+| Option | |
+|---|---|
+| Rewrite state when the record is applied | Holds all of it in memory on every replica, stops the Body meanwhile, and makes replicas agree on float arithmetic. Not built. |
+| **Mark each stored value with its layout, and convert on reading** | The first byte of stored state was always 1, so format 1 is layout 1 as it stands. |
+
+The price: a `migrate` can fail long after its deploy. The old state then goes to the error stream and the key starts afresh, since failing
+every later value of that key could be mended only by discarding all keys. The expression's text is stored, so it may use no `const` or `param`.
+Streams are converted inside `Ledger.Read`, so feeds, quotes, doubts and clients never meet the old type.
+
+A format 1 shape has only a digest of its state's type and key. The deploying host has the old type from its built program, puts it into the new layout's
+text, and compares digests: equal means that the key is the same. That finding travels as `shape.Edit`, which names the program that it holds for. A record
+without one is of format 1, and is judged as it was.
+
+`migrate` is used only when the type changes. "Whenever its text is new" would allow a change of unit, but deploying an old file would then apply it twice.
+
+## What the simulator catches
+
+The story `live-edits` renames, migrates, widens and adds to a branch that checks its own numbers, with a fault around each deploy. Each part was removed by itself
+(`bodylab sim --story live-edits --seeds 1-100 --max-failures 0`):
+
+| Without | Seeds that fail, of 100 |
+|---|---|
+| priming | 98 |
+| the version check, so that each epoch primes again | 98 |
+| carrying primes that are still due into the next deploy | 65 |
+| widening of waiting values | 13 |
+| holding back a present value when older ones are queued | 6 |
+
+## Left
+
+- Components with a `key` have a present value for each key, and the picture would be as large as their state. They give none. Nor do `changed` with `by`,
+  and a `fold` whose `when` or `emit` needs the last input.
+- A kept component that is owed one action for a new connection, and meets another deploy before it has run at all, only remembers the value.
+- A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.
