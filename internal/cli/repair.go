@@ -61,14 +61,17 @@ func parseSettlement(component, numbers string, verdict ledger.Verdict) (protoco
 
 func (a *app) vouch() *cobra.Command {
 	return &cobra.Command{
-		Use: "vouch", Short: "Confirm that this host's folder was only moved", Args: takes(0, 0),
-		Long: "A host distrusts a folder whose files are not the originals. Vouch only if it was moved while the\n" +
-			"host was stopped, and the original will never run again. Vouching for an older copy can lose saved values.",
+		Use: "vouch", Short: "Confirm that a disk in doubt is not an old copy", Args: takes(0, 0),
+		Long: "A host distrusts a folder whose files are not the originals. Vouch there only if it was moved while\n" +
+			"the host was stopped, and the original will never run again.\n\n" +
+			"After a reboot, a Body may wait for an absent holder, as status then says. Vouch on any host in reach\n" +
+			"only if none of them was restored or cloned from an image.\n\n" +
+			"Vouching for an older copy can lose saved values.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			if err := c.Vouch(ctx); err != nil {
 				return err
 			}
-			return a.say(map[string]bool{"vouched": true}, "The folder is back in use.")
+			return a.say(map[string]bool{"vouched": true}, "The data is back in use.")
 		}),
 	}
 }

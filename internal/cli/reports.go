@@ -90,7 +90,7 @@ func showStatus(p *page, s *protocol.Status) {
 	if s.Disk != "" {
 		p.line("Disk\t%s", s.Disk)
 	}
-	if s.Vouchable {
+	if s.Vouchable && s.Disk != "" {
 		p.line("\tIf the folder was only moved, `bodyline vouch` puts it back in use.")
 	}
 	if s.Copy != nil {

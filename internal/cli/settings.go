@@ -25,8 +25,9 @@ func (a *app) set() *cobra.Command {
 		Use: "set [SETTING VALUE]", Short: "Show or change the Body's settings", Args: takes(0, 2),
 		Long: "The settings are:\n" +
 			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
-			"  strict-roll-call true|false  makes a restarted holder wait for every other holder",
-		ValidArgsFunction: completeChoices("limit", "strict-roll-call"),
+			"  strict-roll-call true|false  makes a rebooted holder wait even for holders that were away before\n" +
+			"  trust-reboots true|false     makes it wait for none; only if no disk image is ever restored or cloned",
+		ValidArgsFunction: completeChoices("limit", "strict-roll-call", "trust-reboots"),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			fetch := c.Settings
 			if len(args) > 0 {
@@ -40,7 +41,8 @@ func (a *app) set() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v", size(settings.LimitBytes), settings.StrictRollCall)
+			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v",
+				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots)
 		}),
 	}
 }
@@ -56,15 +58,21 @@ func parseSetting(args []string) (change protocol.SettingsChange, err error) {
 		}
 		change.LimitBytes = new(int64(bytes))
 	case args[0] == "strict-roll-call":
-		strict, err := strconv.ParseBool(args[1])
-		if err != nil {
-			return change, usagef("strict-roll-call is true or false, not %q", args[1])
-		}
-		change.StrictRollCall = &strict
+		change.StrictRollCall, err = parseSwitch(args)
+	case args[0] == "trust-reboots":
+		change.TrustReboots, err = parseSwitch(args)
 	default:
-		return change, usagef("the settings are limit and strict-roll-call, not %q", args[0])
+		return change, usagef("the settings are limit, strict-roll-call and trust-reboots, not %q", args[0])
 	}
-	return change, nil
+	return change, err
+}
+
+func parseSwitch(args []string) (*bool, error) {
+	on, err := strconv.ParseBool(args[1])
+	if err != nil {
+		return nil, usagef("%s is true or false, not %q", args[0], args[1])
+	}
+	return &on, nil
 }
 
 // inFolder makes a command of a function of the Body's premises on this host.

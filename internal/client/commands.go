@@ -119,7 +119,8 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	})
 }
 
-// Vouch tells the client's own host that its folder was only moved, not copied or restored.
+// Vouch tells the client's own host that its folder was only moved, and that no rebooted
+// host in its reach was restored or cloned from an image.
 func (c *Client) Vouch(ctx context.Context) error {
 	return c.request(ctx, homeOnly, http.MethodPost, "/v1/vouch", nil, nil)
 }

@@ -105,12 +105,14 @@ type Settlement = ledger.Settle
 type Settings struct {
 	LimitBytes     int64 `json:"limit_bytes"`
 	StrictRollCall bool  `json:"strict_roll_call"`
+	TrustReboots   bool  `json:"trust_reboots"`
 }
 
 // SettingsChange changes the settings that it sets.
 type SettingsChange struct {
 	LimitBytes     *int64 `json:"limit_bytes,omitempty"`
 	StrictRollCall *bool  `json:"strict_roll_call,omitempty"`
+	TrustReboots   *bool  `json:"trust_reboots,omitempty"`
 }
 
 // Secret is a value that a host keeps for its sources and effects.

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+// holdersWithSums returns a Body that has saved the numbers 1 to 3.
+func holdersWithSums(t *testing.T) (a, b, c *device) {
+	t.Parallel()
+	a = labDevice(t, "a", 0).onBoard("").found("storage,sensor,display")
+	b = labDevice(t, "b", 0).onBoard("").join(a, "storage")
+	c = labDevice(t, "c", 0).onBoard("").join(a, "storage")
+	a.do("deploy", sums)
+	for _, d := range []*device{a, b, c} {
+		d.await("three holders", func(s bodyline.Status) bool { return s.Settled && len(s.Holders) == 3 })
+	}
+	sendNumbers(t, a.dir, 1, 3)
+	return a, b, c
+}
+
+// killTogether leaves no majority to see the others go.
+func killTogether(devices ...*device) {
+	for _, d := range devices {
+		must(d.t, d.host.cmd.Process.Signal(syscall.SIGSTOP))
+	}
+	for _, d := range devices {
+		d.kill()
+	}
+}
+
+// reboot starts a stopped device with nothing in its machine's memory.
+func (d *device) reboot() *device { return d.onBoard("").run() }
+
+func hasMajority(s bodyline.Status) bool { return s.Majority }
+
+func TestRestartedProcessesWaitForNobody(t *testing.T) {
+	a, b, c := holdersWithSums(t)
+	killTogether(a, b, c)
+	a.run()
+	b.run().await("a majority", hasMajority)
+	receiveSums(t, a.dir, 1, 3)
+}
+
+func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
+	a, b, c := holdersWithSums(t)
+	killTogether(a, b, c)
+	a.reboot()
+	b.reboot()
+	for range 2 { // restarting the process does not end the wait
+		for _, d := range []*device{a, b} {
+			d.await("a wait", func(s bodyline.Status) bool { return !s.Majority && strings.Count(s.Reason, "waits for c") == 2 })
+		}
+		a.kill()
+		a.run()
+	}
+	b.await("a's return", func(s bodyline.Status) bool { return strings.Count(s.Reason, "waits for c") == 2 })
+	if said := attempt(t, "", "status", "--dir", b.dir).stdout; !strings.Contains(said, "bodyline vouch") || strings.Contains(said, "moved") {
+		t.Errorf("status gives no advice, or the wrong one:\n%s", said)
+	}
+	b.do("vouch")
+	a.await("a majority", hasMajority)
+	sendNumbers(t, a.dir, 4, 6)
+
+	// Now that the plan has c away, a power cut needs nobody's word.
+	b.await("that plan", settled)
+	killTogether(a, b)
+	a.reboot()
+	b.reboot().await("a majority", hasMajority)
+	sendNumbers(t, b.dir, 7, 9)
+	receiveSums(t, a.dir, 1, 9)
+}
+
+func TestTheOwnerChoosesWhomARebootWaitsFor(t *testing.T) {
+	a, b, c := holdersWithSums(t)
+	a.do("set", "trust-reboots", "true")
+	expect(t, 1, "cannot both be true", "", "set", "strict-roll-call", "true", "--dir", a.dir)
+	sendNumbers(t, b.dir, 4, 6)
+	killTogether(a, b, c)
+	a.reboot()
+	b.reboot().await("a majority without c", hasMajority)
+
+	b.do("set", "trust-reboots", "false")
+	b.do("set", "strict-roll-call", "true")
+	a.kill()
+	a.reboot().await("a wait for c, though it was away", func(s bodyline.Status) bool { return strings.Contains(s.Reason, "waits for c") })
+	c.reboot().await("a majority", hasMajority)
+	receiveSums(t, a.dir, 1, 6)
+}
+
+// A container's start script does this, and each start of a container has an empty /dev/shm.
+func TestABodyResumesAfterChown(t *testing.T) {
+	a, b, c := holdersWithSums(t)
+	for _, d := range []*device{a, b, c} {
+		d.host.stop()
+	}
+	for _, d := range []*device{a, b, c} {
+		must(t, filepath.WalkDir(d.dir, func(path string, _ fs.DirEntry, _ error) error { return os.Lchown(path, os.Getuid(), os.Getgid()) }))
+		d.reboot()
+	}
+	a.await("a majority", hasMajority)
+	receiveSums(t, a.dir, 1, 3)
+}
