@@ -49,7 +49,7 @@ drops proposals while it runs and needs ticks to time out. A hand-over costs one
 | A snapshot that omits its receiver is ignored | every copy starts from a fresh checkpoint |
 | A removed node is never told | former members get a view that says so |
 | A leader with a stuck disk keeps its followers | a write older than 2 s makes a replica absent, and a leader resign |
-| A follower with an older log panics, or worse does not | marks and roll call (`disk-rules.md`); the panic also retires the seat |
+| A follower with an older log panics, or worse does not | marks and the restart check (`disk-rules.md`); the panic also retires the seat |
 
 ## Left as it is
 

@@ -72,7 +72,7 @@ We first took that fork for the [limit that no protocol removes](disk-rules.md).
 had a live session with the original, which the real transport would have kept. It was also connected throughout to the third
 holder, which had a longer log, and never asked it. With the simulator changed to refuse clones as the transport does, a clone of the
 leader, and one link cut between the leader and a follower, 51 of 300 seeds failed; with a strict roll call, none. That
-story is now `clone-past-a-cut`, and the fix is in [disk-rules.md](disk-rules.md#evidence-at-second-hand).
+story is now `clone-past-a-cut`, and the fix is in [disk-rules.md](disk-rules.md#what-the-timer-cost).
 
 Two new stories were wrong at first. `end-of-swap` required a waiting member to show the swap, though one that had not
 heard of it told the truth too; it now requires that the holders shown lack a majority. `two-histories` sometimes mended a

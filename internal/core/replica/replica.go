@@ -118,7 +118,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 	if r.meta.commit > r.log.last() {
 		return fmt.Errorf("%w: the log lacks committed entries", disk.ErrDamaged)
 	}
-	// The roll call must ask the holders that this disk knows of. Earlier ones may have left for good.
+	// A reboot must ask the holders that this disk knows of. Earlier ones may have left for good.
 	for r.ledger != nil && r.ledger.Index < r.meta.commit && r.unwritten() < r.mostUnwritten() {
 		if err := replay(r.Storage.Log, r.ledger, r.meta.commit); err != nil {
 			return err

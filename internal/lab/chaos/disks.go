@@ -94,7 +94,7 @@ func (e *episode) staleMajority() error {
 	for _, each := range append([]*hosts.Member{m}, behind...) {
 		err = errors.Join(err, each.Start(e.ctx))
 	}
-	e.hold += 4 * time.Second // for the roll call to give up on the absent ones
+	e.hold += 4 * time.Second // long enough for a wrong election
 	return err
 }
 
