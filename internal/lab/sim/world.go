@@ -133,7 +133,9 @@ func newWorld(t timeline, config Config) *world {
 }
 
 // Run plays one story.
-func Run(config Config) (result Result) {
+func Run(config Config) Result { return runStory(config, (*world).chooseStory) }
+
+func runStory(config Config, choose func(*world) story) (result Result) {
 	w := newWorld(timeline{&agenda{random: rand.New(rand.NewPCG(config.Seed, 0x73696d))}}, config)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -146,7 +148,7 @@ func Run(config Config) (result Result) {
 		}
 		result.Elapsed = w.now
 	}()
-	w.tell(w.chooseStory())
+	w.tell(choose(w))
 	return result
 }
 

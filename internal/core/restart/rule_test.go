@@ -1,0 +1,63 @@
+package restart
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+)
+
+// Each member is a letter, which is also its id and its seat.
+func seats(letters string) (all []uint64) {
+	for _, letter := range letters {
+		all = append(all, uint64(letter))
+	}
+	return all
+}
+
+func viewOf(voters, outgoing, away string) *ledger.View {
+	view := &ledger.View{Holders: ledger.Holders{Voters: seats(voters), Outgoing: seats(outgoing)}, Plan: ledger.Plan{Away: seats(away)}}
+	for _, letter := range "abcde" {
+		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(letter), Name: string(letter), Seat: uint64(letter)})
+	}
+	return view
+}
+
+func TestWhomARebootAwaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters, outgoing, away, answered, want string
+		settings                               ledger.Settings
+	}{
+		"nobody, as the only holder":    {voters: "a"},
+		"both others of three":          {voters: "abc", answered: "b", want: "c"},
+		"not one that is away":          {voters: "abc", away: "c", answered: "b"},
+		"one that worked with it":       {voters: "abc", away: "c", answered: "c", want: "b"},
+		"either, if it was away itself": {voters: "abc", away: "a", answered: "c"},
+		"but one at least":              {voters: "abc", away: "a", want: "bc"},
+		"all, if too many are listed":   {voters: "abc", away: "bc", want: "bc"},
+		"not a seat that nobody has":    {voters: "abz", answered: "b"},
+		"a third of four":               {voters: "abcde", answered: "bc", want: "de"},
+		"no fourth, even if strict":     {voters: "abcde", answered: "bcd", settings: ledger.Settings{StrictRollCall: true}},
+		"one that is away, if strict":   {voters: "abc", away: "c", answered: "b", want: "c", settings: ledger.Settings{StrictRollCall: true}},
+		"nobody, if trusting":           {voters: "abc", settings: ledger.Settings{TrustReboots: true}},
+		"either half of a joint state":  {voters: "abd", outgoing: "abc", answered: "bc", want: "d"},
+		"a majority, as a standby":      {voters: "bcd", answered: "b", want: "cd"},
+	} {
+		view := viewOf(c.voters, c.outgoing, c.away)
+		view.Settings = c.settings
+		got := awaited(view, 'a', func(id ledger.MemberID) bool { return strings.ContainsRune(c.answered, rune(id)) })
+		if strings.Join(got, "") != c.want {
+			t.Errorf("%s: awaits %v", name, got)
+		}
+	}
+}
+
+func TestTheFloorIsTheShortestLogThatClearsAReboot(t *testing.T) {
+	heard := answers{'b': {Index: 9, Term: 2}, 'c': {Index: 5, Term: 3}, 'd': {Index: 7, Term: 2}, 'e': {Index: 8, Term: 3}}
+	for away, want := range map[string]replica.Position{"": heard['c'], "a": heard['b'], "bd": heard['c']} {
+		if floor, known := heard.floor(viewOf("abcde", "", away), 'a'); !known || floor != want {
+			t.Errorf("with %q away, the floor is %v", away, floor)
+		}
+	}
+}

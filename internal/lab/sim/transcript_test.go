@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var rewrite = flag.Bool("rewrite", false, "put what happens in place of what the transcripts expect")
+
+// A transcript has comments, commands after "> ", and what they print. Its first command says how many
+// hosts there are. All hold; A leads at first. It must read the same whatever the seed, and keep every promise.
+func TestTranscripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				want := readFile(t, path)
+				var hosts int
+				if _, err := fmt.Sscanf(want[strings.Index(want, "> ")+2:], "hosts %d", &hosts); err != nil {
+					t.Fatal(err)
+				}
+				var got string
+				result := runStory(Config{Seed: seed, Story: "transcript"}, func(*world) story {
+					return story{"transcript", hosts, hosts, func(w *world) { got = w.recite(want) }}
+				})
+				if result.Failure != "" {
+					t.Fatalf("seed %d: %s", seed, result.Failure)
+				} else if *rewrite && seed == 0 {
+					writeFile(t, path, got)
+				} else if got != want {
+					t.Fatalf("seed %d reads:\n%s", seed, got)
+				}
+			}
+		})
+	}
+}
+
+// recital is a transcript being played.
+type recital struct {
+	*world
+	cast []*machine
+	// heals has the faults in force, by the command that made each.
+	heals map[string]heal
+}
+
+func (w *world) recite(transcript string) string {
+	w.await("all to hold", settleLimit, func() bool { return w.settled() && len(w.holders()) == len(w.machines) })
+	w.wait(3 * time.Second) // for any hand-over of the lead
+	r := recital{w, append([]*machine{w.leader()}, without(w.machines, w.leader())...), map[string]heal{}}
+	var out strings.Builder
+	for line := range strings.Lines(transcript) {
+		if command, is := strings.CutPrefix(line, "> "); is {
+			out.WriteString(line + r.do(strings.TrimSpace(command)))
+		} else if line == "\n" || line[0] == '#' {
+			out.WriteString(line)
+		}
+	}
+	return out.String()
+}
+
+func (r recital) do(command string) string {
+	verb, rest, _ := strings.Cut(command, " ")
+	var hosts []*machine
+	for i, m := range r.cast {
+		if slices.Contains(strings.Fields(rest), role(i)) {
+			hosts = append(hosts, m)
+		}
+	}
+	each := func(fault func(*machine) heal) {
+		for _, m := range hosts {
+			r.heals[verb+" "+role(slices.Index(r.cast, m))] = fault(m)
+		}
+	}
+	switch verb {
+	case "hosts":
+	case "kill":
+		each(r.kill)
+	case "power-off":
+		each(r.blackOut)
+	case "isolate":
+		each(func(m *machine) heal { return r.split(m) })
+	case "stall-disk":
+		each(r.stallDisk)
+	case "put-back-image":
+		each(r.reimage)
+	case "take-images":
+		r.takeBackups()
+	case "undo":
+		fault, _, _ := strings.Cut(rest, " ")
+		for _, m := range hosts {
+			r.heals[fault+" "+role(slices.Index(r.cast, m))]()
+		}
+	case "vouch":
+		r.vouch(hosts[0])
+	case "forgo-promises":
+		r.outsidePromises = true
+	case "status":
+		r.wait(6 * time.Second)
+		return r.status()
+	default:
+		r.fail("there is no command %q", command)
+	}
+	return ""
+}
+
+func role(i int) string { return string(rune('A' + i)) }
+
+func (r recital) status() (lines string) {
+	var names []string
+	for i, m := range r.cast {
+		names = append(names, m.name, role(i))
+	}
+	for i, m := range r.cast {
+		if m.running() {
+			// Members are listed in the order of joining, which the seed decides.
+			reason := strings.NewReplacer(names...).Replace(cmp.Or(m.process.member.Status().Reason, "has a leader"))
+			reason, _, _ = strings.Cut(reason, ": ")
+			clauses := strings.Split(reason, "; ")
+			for _, clause := range slices.Sorted(slices.Values(clauses)) {
+				if head, either, found := strings.Cut(clause, "waits for "); found {
+					either, _, _ = strings.Cut(either, " to show")
+					clause = head + "waits for " + strings.Join(slices.Sorted(slices.Values(strings.Split(either, " or "))), " or ")
+				}
+				if !strings.Contains(clause, "vouch") {
+					lines += role(i) + ": " + clause + "\n"
+				}
+			}
+		}
+	}
+	return lines
+}
