@@ -1,113 +1,120 @@
 # Rules for empty, old and cloned disks
 
+**The decision.** A starting holder is stale, current or rebooted, and no timer decides which. A stale disk takes a new seat. A current one, which
+the machine's memory vouches for, joins Raft at once. A rebooted one counts once the holders that have not answered it could be no majority with
+its original, leaving out those that the newest plan has *away*. An answer counts only for candidates whose log is not behind the answerer's.
+Otherwise the Body waits and says so. The rule is `awaited` in `internal/core/restart/rule.go`; strict mode takes nobody as away, and
+`trust-reboots` waits for nobody.
+
 ## The problem
 
-Raft assumes that a disk never goes back in time. In a home it does: a card is reflashed, a backup is copied
-back, a VM is restored or started twice. One such disk is enough. If A and B saved a value, A is restored and B is
-away, then A and C elect a leader that lacks the value. A restored leader can also win one term twice, after which
-two logs hold different entries under the same index and term, and Raft cannot see the difference.
+Raft assumes that a disk never goes back in time. In a home it does: a card is reflashed, a backup is copied back, a VM is restored or started
+twice. If A and B saved a value, A is restored and B is away, then A and C elect a leader that lacks the value. A restored leader can also win one
+term twice, after which two logs hold different entries under the same index and term, and Raft cannot see the difference.
 
-The hard part is that an honest reboot must still work with one holder away, within five seconds.
+With three holders, no rule survives both a reboot with one holder away and an image whose witness is away: those present see the same thing.
+A design can only choose which of the look-alikes wait.
 
-## Options that lost
+## Options
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Trust Raft to notice | It panics if the old leader is still there, and notices nothing under a new one. |
-| A voter id for each disk | Catches an empty disk, but a restored one brings its id back. Kept as one rule of several. |
-| Discount the votes of empty logs | Again empty only. |
-| Hear from n−q+1 others after each start | Safe without evidence, but with three holders that is both others, so one lost host and one reboot stop the Body. Kept as the owner's strict mode. |
-| Rejoin only through a leader's commit | Needs a majority without the restarted host, so a power cut of the house never ends. |
+| A voter id for each disk; discounting empty logs | Catches an empty disk, but a restored one brings its id back. The id is one rule of several. |
+| Rejoin only through a leader's commit | A power cut of the house never ends. |
+| Always hear from enough others to meet every majority | Nothing is left, but every reboot while a laptop sleeps stops the Body. Kept as strict mode. |
+| A majority, 1 s for the rest, and a 3 s floor on votes (`1453994`) | A timeout decides what is accepted. See below. |
+| A present member saw the disk's last sync, and saw the absent ones go before it or stay after it | Not built. Idle hosts sync marks without telling anyone, and a busy one dies between a sync and its message, so honest disks would fail. The order of losses would have to be saved too, to outlast a power cut. |
+| **The same evidence, taken from the plan** | **Chosen.** A loss brings a plan anyway, so it costs one field, `Plan.Away`. A majority has saved it, which shows that its members were not the ones cut off. |
+| A vote guard that falls when the longer log's holder is lost | The model breaks it in 18 steps (`KeepGuard`): losing a holder is a timeout too. |
 
-What remains is evidence that the disk cannot carry back with it: the identity of its files and of its machine, a count of
-syncs in the machine's memory, and marks (boot and count) that the other members remember.
+`Plan.Hosts` nearly serves in place of `Away`, but lists members whose disks are full or stalled. Those can never answer, so a reboot beside one would wait.
+
+## What the timer cost
+
+The old roll call bet that whoever knew better would speak in time. With that holder's disk stalled for 6 s, not 2, it lost saved values in 166 of 200
+runs. It also cost honest reboots up to 4 s, which made 2 of 100,000 seeds miss the five seconds. Each failed seed had added a mechanism: inquiries
+through a third member, logs passed on at second hand, answers from memory by stalled disks, and news that a floor had lapsed. All are deleted. A holder that
+cannot be reached or cannot write now simply has not answered, and a working leader soon records either it or the rebooted one as away.
+
+## What each part gains, and costs
+
+Runs of the simulator, 400 seeds each. A run *waits* if a client was refused for that reason.
+
+| Story | As built | With one part changed |
+|---|---|---|
+| `slow-witness`, the 6 s stall | 0 fail | |
+| `cloned-container`, a perfect image across a split | 0 fail | |
+| `witness-lost` | 0 fail | 332 fail without the vote guard |
+| `quiet-fork` | 0 fail | 400 go unnoticed without the table of terms |
+| `reboot-while-asleep` | 0 wait | Strict mode waits in all, by its definition |
+| `chaos` (158 have a power cut) and `churn` (369) | 0 and 2 wait | 1 and 5 wait if nobody is taken as away |
+| `one-stays-dark`: all lose power, and one stays off | 400 wait, until a `vouch` | None with `trust-reboots` |
+| `floor-wait`: two reboot, and the third is lost within 0.6 s, behind a cut link | 208 wait for it | None with `trust-reboots` |
+
+The last two rows are the price. Both lengthen an outage that had begun, and both used to end by themselves. Random faults rarely tell the rule from strict
+mode, because they heal within seconds; a laptop sleeps for hours.
 
 ## The model
 
-`internal/lab/model` searches breadth first through three holders running a small Raft. The disk of one is imaged
-at any moment and later started again, in place of the original or beside it. Any message may be lost and any
-machine may lose power. A state is bad if two values were acknowledged at one position.
+`internal/lab/model` searches breadth first through three holders running a small Raft. The disk of one is imaged at any moment and later started again,
+in place of the original or beside it. Any message may be lost, any process may restart, and one machine or all may lose power. A state is bad if two
+values were acknowledged at one position. Counting syncs exactly took 12 million states for one power cut. Marks only ever conflict across the image, so
+it counts one sync past that, and folds states that differ by exchanging the peers: under half a million.
 
-The first version counted syncs exactly. A safe world with one power cut then had up to 12 million states, and some
-did not finish. Marks only ever conflict across the image, so the model now counts one sync past it and no more. It also
-folds states that differ by exchanging the two peers, and leaves out the timed saving of marks, which can only add
-evidence. The 12-million world shrank to under half a million.
+States searched, with two terms and no bad state (`go test ./internal/lab/model -deep -v`). In the last column, a leader may record who is away.
 
-States searched, with two terms and no bad state (`go test ./internal/lab/model -deep -v`):
-
-| World | 1 entry | 1 entry, 1 cut | 1 entry, 2 cuts | 2 entries |
+| World | No restart | 1 restart | 2 restarts | 2 entries |
 |---|---|---|---|---|
-| No fault; nothing may be retired | | 140,662 | 821,312 | 71,971 |
-| Empty disk | 28,313 | 270,050 | | 122,885 |
-| Files copied back | 24,409 | 260,593 | | 125,790 |
-| Snapshot put back, no reboot | 53,069 | 446,519 | | 263,230 |
-| Image and reboot, everyone greets | 49,834 | 426,104 | | 251,648 |
-| Image and reboot, whoever knows better greets | | 564,975 | 2,535,646 | 301,951 |
-| Clone of an image, everyone greets | 186,125 | 2,066,178 | | 1,155,773 |
-| Clone on other hardware, any split | 33,605 | 370,514 | | 169,491 |
-| Image and reboot, the peers hear each other | 49,834 | 587,672 | | 251,648 |
-| Clone, the peers hear each other, the one asked cannot write | 186,125 | 3,202,711 | | 1,155,773 |
+| No fault; nothing may be retired | | 183,119 | 1,189,214 | 207,883 |
+| Image, nobody away | | 729,147 | 3,787,398 | 862,815 |
+| Image, its own holder away | | 194,285 | 1,101,131 | 42,963 |
+| Image, another away | | 720,082 | 3,827,537 | 197,440 |
+| Clone, nobody away | 187,519 | 4,394,005 | | 4,802,598 |
+| Clone, its own holder away | 58,433 | 1,983,586 | | 244,663 |
+| Clone, another away | 245,520 | 6,330,743 | | 1,430,341 |
+| Image, strict, and the one away comes back | 96,732 | 1,453,532 | | 497,123 |
+| Clone, likewise | 187,519 | 4,394,005 | | 1,204,891 |
 
-Each of sixteen rules is needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
+Empty disks, copied files, snapshots without a reboot and clones on other hardware are safe even if every reboot is trusted. Each of fifteen rules is
+needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
 
-## The wrong guess: marks are enough
+**What is left** takes a holder that is recorded as away to come back and work with the original, unknown to those who answer (`TestWhatIsLeft`). The likeliest
+way is to stop a holder, clone it, and start both across a split. The model has one bad disk, one record and no changes of holders. Five holders, swaps
+and the real code are the simulator's job.
 
-We believed that a restored image gets past the roll call only if everyone who heard from it since is unreachable.
-The search refuted that with every member present, so strict mode would not have helped.
+## Wrong guesses
 
-1. A leader sends an entry before its own sync, so the entry carries the old count. B acknowledges, the leader syncs,
-   reports the value saved, and dies. Restored, it matches B's mark exactly, and wins C's vote. Only one host failed.
-2. A follower acknowledges with a new count. The leader holds that mark in memory for up to a second, and restarts
-   within it.
-3. A peer greets a clone, restarts before saving the clone's mark, and accepts the original again.
+**That marks are enough.** A mark is a boot and a count of syncs that other members remember. The search refuted that with every member present:
 
-With leaders that sync before they send, and peers that never restart within that second, the restored image is safe
-(109,620 states), so the first two are the only such gaps within these bounds. But closing them that way puts two more
-syncs in series on every value. Two rules close all three at no cost to values:
+1. A leader sends an entry before its own sync, so the entry carries the old count. Restored to that moment, it matches every mark.
+2. A leader holds a follower's new mark in memory for up to a second, and restarts within it.
+3. A peer answers a clone, restarts before saving its mark, and accepts the original again.
 
-- **Floor.** A greeting says where the greeter's log ends. A replica that has just started neither campaigns nor
-  votes for a log behind that. The log is evidence that is never late.
-- **SaveBoot.** A member saves a new boot's mark before it greets that boot.
+Syncing before sending would put two more syncs in series on every value. The vote guard and saving a boot before answering it cost values nothing.
 
-## Evidence at second hand
+**That a restarted process is always current.** An image would wait, be restarted, and find its own marker. The doubt is saved until it is cleared (`KeepDoubt`).
+A marker in a temporary folder can be part of an image, so it names the boot too.
 
-The first model treated a roll call as a set of members that answer. It missed that a member can be up, know better, and not
-answer: one that still hears the original refuses the clone's connection, and the clone counts it as away. With one link
-cut between the leader and a follower, and the leader's image started, 51 of 300 simulated runs forked or repeated an effect.
+**That the first answer stands.** A holder answered from a long log and was then shown to be the stale one. The guard waited for that log for ever, in 22 of 150
+runs of `forgetful-witness`. The shortest answer counts.
 
-| Option | Verdict |
-|---|---|
-| The refusing member tells the clone | Not built. It needs a verdict in the handshake, and does nothing if the clone cannot reach that member. |
-| Wait for everyone whom any answering member hears | Not built. Two phones never reach each other, so one of them rebooting would wait for ever. |
-| A member asks those that it hears before it answers | **Chosen** (`body/inquiry.go`). 2,000 of 2,000 runs pass. |
+**That the roll call's second served only disks.** It also gave a member that had kept the Body's time a chance to get in touch, and without it leaders went by
+calendars. Now only a leader that lacks the time waits (`timing.KeeperWait`).
 
-The member that is asked stays silent while it hears another boot, and otherwise saves the new boot's mark, so that it will
-refuse the original later. The first version waited for that save unconditionally, and one stalled disk then held up every
-restart (seeds 268, 957 and 1064); a stalled member now answers from memory.
+## Two histories
 
-That left a member which cannot write, because its disk is stalled or full, free to clear a clone, restart, and accept the original.
-The story `forgetful-witness` forked or lost values in 155 of 300 runs.
+Comparing the chain of records missed two cases: one chain is a prefix of the other while its values go further, or they parted over 1,000 records ago. A ledger
+now keeps, for good, where each term ended and which boot led it, and a greeting says how far its sender has applied. The boot is needed because both sides
+can elect the same term. Setting aside a disk that is too old to compare was the other option, and would discard a history without a word.
 
-| Option | Verdict |
-|---|---|
-| Never answer from memory | The first version. An honest reboot and one stalled disk stop the Body. |
-| The asker asks again after the restart | Not built. By then the original may have been heard. |
-| A starting member replaces its marks with its peers' | Not built. It would lose its own evidence against the clone. |
-| A starting member keeps its peers' marks beside its own, until one chain covers them all | **Chosen** (`recollect`). 1,000 of 1,000 runs pass. It also serves a member that was simply off. |
+## Hardware signs
 
-**A second wrong guess:** that an inquiry is as good as a greeting. Once the model had inquiries it refuted that in 17 steps. They
-passed on marks but no floor, so the first gap above was open again for a holder heard only at second hand. The story `image-past-a-cut`
-then lost saved values in 9 of 300 runs of the real code, and in none of 1,000 with the floor passed on. Our first fix had the asker
-send one merged floor, judged by its own list of holders, and 11 of 200 runs of `heir-restarts` missed the five seconds.
-The starting member now gets each log's end and judges for itself, and campaigns at once when its floor lapses.
+We hoped to delete them. None is needless: they alone catch a clone in the case that is left, under `trust-reboots`, and in a Body of one holder. With them
+off the model forks (`MachineIdentity`). No more are added.
 
-## The identity of the machine
-
-An image keeps every inode. Started beside its original across a complete split, it forked the Body or broke another promise in 246 of 300
-runs of `clone-across-a-split`. But it runs on other hardware, which it cannot take along. With that evidence 1,000 of 1,000 pass.
-
-The danger is a false alarm, since one on every holder stops the Body until the owner vouches. These choices come from how the
-interfaces are known to behave; they were tested on made-up `/sys` trees, not on such machines, and the macOS call has only been compiled.
+The danger is a false alarm, since one on every holder stops the Body until the owner vouches. These choices were tested on made-up `/sys` trees, not on such
+machines, and the macOS calls have only been compiled.
 
 | Option | Verdict |
 |---|---|
@@ -119,59 +126,18 @@ interfaces are known to behave; they were tested on made-up `/sys` trees, not on
 | Let a matching firmware UUID overrule the rest | Cheap PCs of one make often share it, and those are the ones that get cloned. |
 | Trust a sign only once it has outlasted a reboot | A machine that is set up and then cloned would have none. |
 
-## A second container
+Two containers show the same signs, but an image cannot be mounted beside its original as the same volume. So another volume within one boot of the machine counts
+as a copy, unless the earlier one was detached (`diskseq`) or a marker shows that its run has ended. LXC and nspawn cover the boot id with their own, which made every
+clone a reboot, and forked a Body. A boot id that is not on procfs now counts as the same boot. The btrfs and ZFS ids were not run.
 
-The design admits an image after a *reboot*. Ours was wider. A second container has an empty `/dev/shm`, and so has a snapshot that is
-mounted under another path, so both passed for a reboot on a machine that had never stopped.
+## A new owner, or an old copy
+
+`chown` and a copy written over the files both keep the anchor's inode and move its change time.
 
 | Option | Verdict |
 |---|---|
-| The folder's inode and birth time | The anchor has those already. An image keeps them. |
-| The same boot id, but no marker | Every restart of a container would look like that, and would have to wait for every holder. |
-| The device number alone | It changes between boots. |
-| The container's id or namespaces | They change at an honest restart too. |
-| **Another volume within one boot** | Chosen. An image cannot be mounted beside its original under the same number. |
+| Ignore the change time | A restore of every holder from copies would pass. |
+| A new inode for the manifest at each stop | ext4 soon hands out the same number again. |
+| **The manifest of a clean stop names its own inode and birth time** | Chosen. The next start replaces that file, so no older copy fits. It also catches a restore that skips the unchanged anchor, as `rsync` does. |
 
-A marker left by a run that has ended overrules it, so a disk that is unplugged and comes back under another name raises no doubt.
-This was checked with an ext4 image on loop devices: the image regained a majority before, and now does not; a restart with an empty `/dev/shm` still does.
-That left out a container whose disk is detached while it restarts, as network volumes are: it has a new number and no marker, and needed a `vouch`.
-So the kernel's `diskseq` is noted too, and a volume that has since been detached raises no doubt. The price is that an image passes
-if it is from before its original's disk was last attached, where it had to be from before the last boot.
-The btrfs and ZFS ids follow how those filesystems are known to behave, and were not run.
-
-## What is left
-
-With all the rules, an image does harm only on hardware that looks the same, and only if a member is out of reach of both the starting
-host and those that answer it. The model is safe once either is taken away, and `TestTheAdmittedGap` prints the shortest way when both hold.
-
-- *Put back*, it also takes that the absent member knows better: it holds a later mark, or a log ahead of everyone present.
-- *Beside its original*, as on a cloned virtual machine, the two can each form a majority across the split, though nobody
-  knew better at the time.
-
-Neither can be closed, because those present see exactly what an honest reboot would show. Strict mode closes both by not surviving that reboot.
-
-The model has three holders, one bad disk and no changes of membership. The product is weaker than the model in one place: it
-drops a floor once the member that told of it is lost or, unless strict, 3 s after the roll call. A floor heard at second hand outlasts
-the loss of its own holder. Five holders, swaps and the real code are the simulator's job.
-
-## When the floor lifts
-
-A holder that has just started supports no candidate behind the longest log that it has heard of, for 3 s. With the roll call's
-second, that leaves one for everything else in promise 4. Meanwhile the others' campaigns fail, and their backoff grows to 2 s.
-
-The first cure let a holder cut its backoff short, once, on hearing from a candidate that was behind. Two seeds in 100,000 still failed:
-in one the restarted holder had no state and never campaigned, and in the other the two that answered split the vote and then
-waited the full backoff. The holder now says that its floor has lapsed, and all begin the election afresh. Those seeds had a leader
-after 4.0 and 3.8 s. Shortening the floor would also have done, but it is what holds back an image with a short log.
-
-One second is still not always enough. In seed 48712 a leader came 4.15 s after the loss and took 0.7 s to save its first entry; in 610482 the Body saved
-again after 4.1 s, but a sender stayed with the host that was cut off. They miss the limit by 0.06 and 0.24 s. Both floors were at second hand, from a holder
-that had since been lost. Two trials, neither committed:
-
-| Design | Recovery | Price |
-|---|---|---|
-| Gateways hold requests for 5 s, not 4, so they are not refused just before the leader appears | 610482 still fails | |
-| A member stops passing on the log of a holder that it has lost for 1 s | 610482 passes; a story aimed at this case had a late leader in 51 of 200 runs, not 120 | With an image put back, and the holder that knows better out of reach for 2 s, 355 of 1,000 runs lost saved values, not 159 |
-
-The three of those 159 that were traced are the admitted gap: that holder was out of everybody's reach when the roll call ended. The second design
-would have widened it to gain a fraction of a second in one run of 100,000, so the floor stays and the miss is documented.
+After a crash, a matching marker decides. A power cut followed by `chown` still needs the other holders or a `vouch`.

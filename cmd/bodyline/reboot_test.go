@@ -49,18 +49,19 @@ func TestRestartedProcessesWaitForNobody(t *testing.T) {
 }
 
 func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
+	const bothWait = "a and b rebooted, so the Body waits for c"
 	a, b, c := holdersWithSums(t)
 	killTogether(a, b, c)
 	a.reboot()
 	b.reboot()
 	for range 2 { // restarting the process does not end the wait
 		for _, d := range []*device{a, b} {
-			d.await("a wait", func(s bodyline.Status) bool { return !s.Majority && strings.Count(s.Reason, "waits for c") == 2 })
+			d.await("a wait", func(s bodyline.Status) bool { return !s.Majority && strings.HasPrefix(s.Reason, bothWait) })
 		}
 		a.kill()
 		a.run()
 	}
-	b.await("a's return", func(s bodyline.Status) bool { return strings.Count(s.Reason, "waits for c") == 2 })
+	b.await("a's return", func(s bodyline.Status) bool { return strings.HasPrefix(s.Reason, bothWait) })
 	if said := attempt(t, "", "status", "--dir", b.dir).stdout; !strings.Contains(said, "bodyline vouch") || strings.Contains(said, "moved") {
 		t.Errorf("status gives no advice, or the wrong one:\n%s", said)
 	}

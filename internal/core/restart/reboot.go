@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -84,7 +85,7 @@ func (c *Check) Awaits() string {
 
 // Waiting says which rebooted members are waiting for whom, or nothing.
 func (c *Check) Waiting() string {
-	var waits []string
+	rebooted := map[string][]string{}
 	for _, member := range c.member.View().Members {
 		awaits := ""
 		if member.ID == c.member.Self.Member {
@@ -93,8 +94,13 @@ func (c *Check) Waiting() string {
 			awaits = p.Greeting.Awaits
 		}
 		if awaits != "" {
-			waits = append(waits, member.Name+" has rebooted, and waits for "+awaits+" to show that its disk is not an old image")
+			rebooted[awaits] = append(rebooted[awaits], member.Name)
 		}
+	}
+	var waits []string
+	for _, awaits := range slices.Sorted(maps.Keys(rebooted)) {
+		names := strings.Join(slices.Sorted(slices.Values(rebooted[awaits])), " and ")
+		waits = append(waits, names+" rebooted, so the Body waits for "+awaits+" to rule out an old disk image")
 	}
 	return strings.Join(waits, "; ")
 }

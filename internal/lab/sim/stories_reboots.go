@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ var rebootStories = []story{
 	{"trusted-floor-wait", 3, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.floorWait() }},
 	{"old-image-majority", 3, 3, func(w *world) { w.turnBackAmongStrangers(w.reimage) }},
 	{"slow-witness", 3, 3, func(w *world) { w.imagePastACut(6 * time.Second) }},
+	{"witness-lost", 3, 3, (*world).witnessLost},
 	{"cloned-container", 0, 3, func(w *world) { w.cloneAcrossASplit(perfectImage) }},
 	{"quiet-fork", 3, 3, (*world).quietFork},
 	{"long-fork", 3, 3, (*world).longFork},
@@ -88,4 +90,36 @@ func (w *world) floorWait() {
 	on()
 	w.wait(w.between(50*ms, 600*ms))
 	w.outlast(all(mend, w.kill(lead)))
+}
+
+// witnessLost takes a leader's disk back by the one sync that no mark records. The holder that has
+// those values answers the image and is lost at once, which leaves the image with one that lacks them.
+func (w *world) witnessLost() {
+	m, behind := w.leader(), w.follower()
+	knowing := without(w.holders(), m, behind)[0]
+	rejoin := w.split(behind)
+	w.wait(3 * time.Second)
+
+	sync := w.stallDisk(m)
+	w.takeBackups()
+	for _, s := range w.senders {
+		s.produce()
+	}
+	w.wait(4*w.latency + 30*ms)
+	mend := w.cutLink(m, knowing)
+	sync()
+	w.awaitPromise()
+	on := w.reimage(m)
+	w.wait(3 * time.Second)
+	all(mend, on)()
+	w.watchFor(time.Second, func() bool {
+		if !m.running() {
+			return true // a mark gave it away after all
+		}
+		s := m.process.member.Status()
+		return len(s.Up) > 1 && !slices.Contains(s.Unfit, s.Self.Member)
+	})
+	back := w.split(knowing)
+	rejoin()
+	w.outlast(back)
 }

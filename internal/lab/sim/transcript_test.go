@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -119,20 +120,17 @@ func (r recital) status() (lines string) {
 	}
 	for i, m := range r.cast {
 		if m.running() {
-			// Members are listed in the order of joining, which the seed decides.
 			reason := strings.NewReplacer(names...).Replace(cmp.Or(m.process.member.Status().Reason, "has a leader"))
-			reason, _, _ = strings.Cut(reason, ": ")
-			clauses := strings.Split(reason, "; ")
-			for _, clause := range slices.Sorted(slices.Values(clauses)) {
-				if head, either, found := strings.Cut(clause, "waits for "); found {
-					either, _, _ = strings.Cut(either, " to show")
-					clause = head + "waits for " + strings.Join(slices.Sorted(slices.Values(strings.Split(either, " or "))), " or ")
-				}
-				if !strings.Contains(clause, "vouch") {
-					lines += role(i) + ": " + clause + "\n"
-				}
-			}
+			lines += role(i) + ": " + roleList.ReplaceAllStringFunc(firstClause.FindString(reason), sortRoles) + "\n"
 		}
 	}
 	return lines
+}
+
+var firstClause, roleList = regexp.MustCompile(`^[^:;]*`), regexp.MustCompile(`\b[A-E]( (and|or) [A-E])+\b`)
+
+// sortRoles hides the order of the hosts' true names, which the seed decides.
+func sortRoles(list string) string {
+	joint := " " + strings.Fields(list)[1] + " "
+	return strings.Join(slices.Sorted(slices.Values(strings.Split(list, joint))), joint)
 }
