@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -81,6 +82,8 @@ type Flow struct {
 	Claimed uint64 `json:"c,omitempty"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
+	// Lease is that of the last claim. A successor claims nothing until the one before has run out.
+	Lease time.Duration `json:"s,omitempty"`
 	// Doubtful is the last action that the Body's ancestor may have done.
 	Doubtful uint64 `json:"d,omitempty"`
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"time"
 )
 
 // Command is any record other than a send or a step. Exactly one of its pointers is set,
@@ -148,6 +149,9 @@ type Claim struct {
 	Component string `json:"component"`
 	Tenure    uint64 `json:"tenure"`
 	Seq       uint64 `json:"seq"`
+	// Lease is for how long from now the host may begin actions, under this claim or an earlier one.
+	// In format 1 it is absent, and was timing.FirstLease.
+	Lease time.Duration `json:"lease,omitempty"`
 	// Obstacle is set while the effect is failing on a value.
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxClaim bounds the values that an effect has claimed but not confirmed.
-const MaxClaim = 256
+const MaxClaim = 4096
 
 // maxDoubts stops an effect from claiming more while this many values await a verdict.
 const maxDoubts = 10_000
@@ -56,7 +56,7 @@ func (b *Books) claim(claim *Claim) (Result, *Rejection) {
 	case claim.Seq > flow.Claimed && len(b.Doubts) >= maxDoubts:
 		return Result{}, reject(Full, "%d values are in doubt; settle some", len(b.Doubts))
 	}
-	flow.Claimed = max(claim.Seq, flow.Acked)
+	flow.Claimed, flow.Lease = max(claim.Seq, flow.Acked), claim.Lease
 	b.noteObstacle(stream, claim.Component, claim.Obstacle)
 	return Result{Cursor: flow.Acked}, nil
 }

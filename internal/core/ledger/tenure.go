@@ -35,7 +35,7 @@ func (b *Books) beginTenure(next *View, c int, host Host) {
 		b.Senders[tenure.ID] = &Sender{ID: tenure.ID, Input: component.Name, Source: true}
 	} else {
 		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
-		tenure.Wait, tenure.Doubtful = flow.Leased, flow.Doubtful
+		tenure.Wait, tenure.Lease, tenure.Doubtful = flow.Leased, flow.Lease, flow.Doubtful
 		flow.Reader = tenure.ID
 	}
 	if next.Tenures == nil {

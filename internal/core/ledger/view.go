@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
@@ -144,8 +145,9 @@ type Tenure struct {
 	// ID is the sender of the source's readings, or the reader of the effect's outbox.
 	ID   uint64 `json:"id"`
 	Host Host   `json:"host"`
-	// Wait is set if an earlier tenure left claims unconfirmed, so its lease must run out first.
-	Wait bool `json:"wait,omitempty"`
+	// Wait is set if an earlier tenure left claims unconfirmed, so its Lease must run out first.
+	Wait  bool          `json:"wait,omitempty"`
+	Lease time.Duration `json:"lease,omitempty"`
 	// Doubtful is that of the effect's Flow.
 	Doubtful uint64 `json:"doubtful,omitempty"`
 }

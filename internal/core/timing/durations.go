@@ -54,6 +54,24 @@ const (
 	LossGather = 120 * time.Millisecond
 )
 
+// Relays.
+const (
+	// A tunnel that is refused or ends young is tried again after RelayRetry, doubled each time up to MaxRelayRetry.
+	RelayRetry    = 50 * time.Millisecond
+	MaxRelayRetry = time.Second
+	// TunnelPatience is how long the far end has to answer a new tunnel, or to leave one for a direct session.
+	TunnelPatience = 1500 * time.Millisecond
+)
+
+// Effects.
+const (
+	// FirstLease is that of a claim made before any has been timed.
+	FirstLease = time.Second
+	// LeaseMargin is what a lease has beyond the time to save two claims, and MaxLease bounds it.
+	LeaseMargin = 200 * time.Millisecond
+	MaxLease    = 10 * time.Second
+)
+
 // Changes of holders.
 const (
 	// A holder is swapped after SwapAfter of silence, if there is a standby. After ShrinkAfter

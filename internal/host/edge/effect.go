@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,18 +9,17 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Lease is how long after sending a claim a host may begin to act on it, and so how long a
-// successor waits if claims were left unconfirmed.
-const Lease = time.Second
-
 const (
 	// A host that is lost leaves all it has claimed in doubt, so it claims only enough work to stay
-	// busy: what it can do while claimsAhead claims are saved, and in at most longestAhead.
-	claimsAhead  = 4
-	longestAhead = Lease / 4
+	// busy: what it can do while claimsAhead claims are saved, and within one lease.
+	claimsAhead = 4
+	// However fast the device, the window is nearWindow, or enough for farRate values a second if that is more.
+	nearWindow = 128
+	farRate    = 2000
 	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
 	ackBytes = 1 << 20
 )
@@ -42,16 +42,13 @@ type effect struct {
 	waiting []task
 
 	claiming lane
-	// asked is the furthest that the ledger may believe claimed. The saved claim covers values
-	// up to granted, until the Env's clock reads expires.
+	// asked is the furthest that the ledger may believe claimed. The lease covers values up to granted.
 	asked, granted uint64
-	expires        time.Duration
+	lease          lease
 	// renewal is busy until half the lease is gone. A round keeps its lease, as it may be connecting.
 	renewal lane
 	// window is how many values to have claimed and not yet acted on.
 	window int
-	// saving is a moving average of how long a claim takes to save.
-	saving time.Duration
 
 	// round is set while actions run, and resting is busy while none may.
 	round   *round
@@ -83,7 +80,7 @@ type task struct {
 func newEffect(t tenure) *effect {
 	f := &effect{tenure: t, next: 1, window: 1}
 	if t.Wait {
-		f.resting.pause(t.edges, Lease, f)
+		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
 	return f
 }
@@ -196,32 +193,40 @@ func (f *effect) claim() {
 		f.granted = seq
 	case seq <= f.done:
 		return
-	case seq <= f.granted && f.round == nil && sent < f.expires:
+	case seq <= f.granted && f.round == nil && sent < f.lease.expires:
 		return
-	case seq <= f.granted && f.round != nil && sent < f.expires-Lease/2:
+	case seq <= f.granted && f.round != nil && sent < f.lease.renewAt:
 		if !f.renewal.busy {
-			f.renewal.pause(f.edges, f.expires-Lease/2-sent, f)
+			f.renewal.pause(f.edges, f.lease.renewAt-sent, f)
 		}
 		return
 	default:
 		seq = max(seq, f.granted)
 	}
 	f.claiming.busy, f.asked = true, max(f.asked, seq)
-	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Obstacle: f.obstacle}
+	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.obstacle}
 	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)
 			return
 		}
 		f.claiming.succeeded()
-		f.asked, f.granted, f.expires = seq, seq, sent+Lease
+		f.asked, f.granted = seq, seq
+		f.lease.grant(sent, f.edges.Env.Now(), claim.Lease)
 		if f.round != nil {
-			f.round.renewed.Store(int64(f.expires))
+			f.round.renewed.Store(int64(f.lease.expires))
 		}
-		f.saving += (min(f.edges.Env.Now()-sent, Lease) - f.saving) / 4
 		f.passOver(result.Cursor)
 		f.advance()
 	})
+}
+
+// acting is for how long the present round has run.
+func (f *effect) acting(now time.Duration) time.Duration {
+	if f.round == nil {
+		return 0
+	}
+	return now - f.round.began
 }
 
 // passOver lets go of the values up to seq: done here, confirmed by an earlier tenure, or given up.
@@ -253,7 +258,7 @@ func (f *effect) ambition() uint64 {
 		oldest = f.outcomes[0].seq
 	}
 	for _, t := range f.waiting[:min(max(room, 0), len(f.waiting))] {
-		if t.seq < oldest+ledger.MaxClaim {
+		if t.seq < oldest+uint64(2*max(f.window, nearWindow)) {
 			seq = t.seq
 		}
 	}
@@ -263,7 +268,7 @@ func (f *effect) ambition() uint64 {
 // act starts a round with up to half the window, so that the other half is claimed meanwhile.
 func (f *effect) act() {
 	now := f.edges.Env.Now()
-	if f.round != nil || f.resting.busy || !f.wanted() || now >= f.expires {
+	if f.round != nil || f.resting.busy || !f.wanted() || now >= f.lease.expires {
 		return
 	}
 	count := 0
@@ -274,11 +279,11 @@ func (f *effect) act() {
 		return
 	}
 	r := &round{
-		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.expires,
+		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.lease.expires,
 		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
 		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
-	r.renewed.Store(int64(f.expires))
+	r.renewed.Store(int64(f.lease.expires))
 	f.round, f.waiting = r, f.waiting[count:]
 	f.cancel = f.edges.Devices.Go(r.perform, f.acted)
 }
@@ -300,8 +305,10 @@ func (f *effect) acted() {
 	f.outcomes = append(f.outcomes, r.outcomes...)
 	if count > 0 {
 		f.resting.succeeded()
-		fits := min(claimsAhead*f.saving, longestAhead) * time.Duration(count) / max(r.took, 1)
-		f.window = int(max(1, min(fits, time.Duration(2*f.window), ledger.MaxClaim/2)))
+		saving := f.lease.saving
+		fits := min(claimsAhead*saving, f.lease.needed()) * time.Duration(count) / max(r.took, 1)
+		most := min(max(nearWindow, saving*farRate/time.Second), ledger.MaxClaim/2)
+		f.window = int(max(1, min(fits, time.Duration(4*f.window), most)))
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // lamp is an effect that notes what it did, and checks that each action was claimed.
@@ -31,6 +32,9 @@ func (l *lamp) Expiry() time.Duration { return l.expiry }
 func (l *lamp) Act(_ context.Context, _ component.Site, action component.Action) ([]component.Value, error) {
 	if action.Seq > l.w.claimed {
 		l.w.t.Errorf("acted on %d, but claimed only %d", action.Seq, l.w.claimed)
+	}
+	if l.w.now >= l.w.leased {
+		l.w.t.Errorf("acted on %d at %v, but the recorded lease ended at %v", action.Seq, l.w.now, l.w.leased)
 	}
 	l.tokens, l.lease = append(l.tokens, action.Token), action.Lease
 	if l.during != nil {
@@ -126,7 +130,7 @@ func TestLeaseCountsFromSendingTheClaim(t *testing.T) {
 	w.place()
 	w.hand(1)
 	w.run(commitTime / 2)
-	w.now, w.cut = w.now+Lease, true // the claim is saved, but its answer is late
+	w.now, w.cut = w.now+timing.FirstLease, true // the claim is saved, but its answer is late
 	w.run(time.Second)
 	equal(t, "actions on an old claim", l.acted, nil)
 	w.cut = false
@@ -139,7 +143,7 @@ func TestSuccessorWaitsOutTheLeaseAndSkipsConfirmedValues(t *testing.T) {
 	w.hand(5)
 	w.cursor = 3
 	w.plan(ledger.Tenure{ID: 1, Host: here, Wait: true})
-	w.run(Lease - 1)
+	w.run(timing.FirstLease - 1)
 	equal(t, "actions during the lease", l.acted, nil)
 	w.run(time.Second)
 	equal(t, "actions", l.acted, []int64{4, 5})
@@ -303,13 +307,13 @@ func TestASlowActionKeepsItsLeaseOnlyWhileTheBodyAnswers(t *testing.T) {
 		var late error
 		l.during = func(uint64) error {
 			l.during, w.cut = nil, cut
-			w.run(3 * Lease) // The loop goes on while the effect connects.
+			w.run(3 * timing.FirstLease) // The loop goes on while the effect connects.
 			late = l.lease()
 			return late
 		}
 		w.place()
 		w.hand(1)
-		w.run(Lease)
+		w.run(timing.FirstLease)
 		if errors.Is(late, component.ErrNotDone) != cut {
 			t.Errorf("cut off: %v, but the lease said %v", cut, late)
 		}

@@ -30,6 +30,8 @@ type world struct {
 	flaky float64
 	// While cut is set, requests fail without effect.
 	cut bool
+	// far is added to each half of a commit.
+	far time.Duration
 
 	view    *ledger.View
 	program *body.Program
@@ -44,10 +46,12 @@ type world struct {
 	deliver         func(ledger.Chunk)
 	claimed, cursor uint64
 	claims          int
-	obstacle        *ledger.Obstacle
-	acks            []ledger.Ack
-	doubts          []ledger.Doubt
-	settles         []ledger.Settle
+	// lease is that of the last claim, and leased when a successor would have waited it out.
+	lease, leased time.Duration
+	obstacle      *ledger.Obstacle
+	acks          []ledger.Ack
+	doubts        []ledger.Doubt
+	settles       []ledger.Settle
 }
 
 type event struct {
@@ -135,7 +139,7 @@ func (w *world) Time() time.Time        { return time.Unix(0, int64(w.now)+w.vie
 
 // request applies a request after half a commit, and answers after the other half.
 func (w *world) request(apply func() *body.Error, answer func(*body.Error)) {
-	w.After(commitTime/2, func() {
+	w.After(commitTime/2+w.far, func() {
 		var err *body.Error
 		switch luck := w.random.Float64(); {
 		case w.cut:
@@ -148,7 +152,7 @@ func (w *world) request(apply func() *body.Error, answer func(*body.Error)) {
 		default:
 			err = apply()
 		}
-		w.After(commitTime/2, func() { answer(err) })
+		w.After(commitTime/2+w.far, func() { answer(err) })
 	})
 }
 
@@ -183,7 +187,7 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
 	}
 	w.claimed, w.obstacle = claim.Seq, claim.Obstacle
-	w.claims++
+	w.claims, w.lease, w.leased = w.claims+1, claim.Lease, w.now+claim.Lease
 	return nil
 }
 
