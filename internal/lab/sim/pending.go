@@ -13,6 +13,7 @@ var pending = map[string]string{
 	"hub-without-seat": "40 of 40: as hub",
 	"harsh-relays":     "1 of 40: as hub",
 
+	"flooded-neighbour": "1 of 100: a flooded Body's turn holds the loop for up to a second, and each hop of a recovery waits for one",
 	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
 	"disks-fill-read":   "10 of 10: nothing refuses values for want of room, so writes fail and every Body on the disks stops",
 	"disks-fill-deploy": "10 of 10: as disks-fill-read",

@@ -29,6 +29,7 @@ func (w *world) powerCuts() {
 // savedThenDark cuts all power at the instant when a value is reported saved, and brings back
 // everyone but the leader, whose disk was the fastest.
 func (w *world) savedThenDark() {
+	w.perhapsTrustReboots()
 	leader := w.leader()
 	var slow []heal
 	for _, m := range without(w.members(), leader) {
@@ -70,7 +71,15 @@ func (w *world) movedFolders() {
 // oldDiskMajority saves values on two holders, turns one's disk back, and leaves it alone with the
 // third. Plain Raft loses the values, and if the disk was the leader's, uses its term twice.
 func (w *world) oldDiskMajority() {
+	w.perhapsTrustReboots()
 	w.turnBackAmongStrangers(pick(&w.timeline, w.copyBack, w.rollBack, w.emptyDisk))
+}
+
+// perhapsTrustReboots takes away the wait after a reboot, which would cover for the rule that a story aims at.
+func (w *world) perhapsTrustReboots() {
+	if w.oneIn(2) {
+		w.choose(ledger.Settings{TrustReboots: true})
+	}
 }
 
 // strictRollCall is oldDiskMajority without local evidence, under a strict roll call.
