@@ -33,7 +33,9 @@ type Leader struct {
 	// tip is nil until the leader has applied everything from earlier terms.
 	tip                 *ledger.Tip
 	electedAt, openedAt time.Duration
-	broken              bool
+	// openedIndex is where the saved log ended at openedAt.
+	openedIndex uint64
+	broken      bool
 
 	downlinks []*downlink
 	// told is the view that all lines have been sent, and health what they know of the leader.
@@ -79,7 +81,7 @@ func (l *Leader) MayOpen() bool {
 func (l *Leader) Open() {
 	m := l.member
 	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
-	l.peers.Me.LastLine = 0
+	l.openedIndex, l.peers.Me.LastLine = l.saved.Index, 0
 	l.clock.Lead(l.tip, l.term)
 	l.planDue = timing.Never
 	l.Replan(m.View().Member(m.Self.Member).Name+" was elected leader", 0)

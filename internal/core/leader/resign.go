@@ -40,13 +40,14 @@ func (l *Leader) ShouldResign() bool {
 	})
 }
 
-// hasSuccessor reports whether a suitable holder could lead now.
+// hasSuccessor reports whether a suitable holder could lead now. One that lacks entries of an
+// earlier term could not: it would lose to this member, which would win and resign again and again.
 func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 	m := l.member
 	m.Replica.Progress(func(seat, match uint64, flowing bool) {
 		p := l.peers.InSeat(seat)
 		found = found || p != nil && p.Greeting.Ready && flowing && suitable(p) &&
-			match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
+			match >= l.openedIndex && match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
 	})
 	return found
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -12,6 +13,7 @@ var reachStories = []story{
 	{"far-hosts-300", 0, 3, func(w *world) { w.farHosts(300 * ms) }},
 	{"far-hosts", 0, 3, func(w *world) { w.farHosts(longestRoundTrip) }},
 	{"far-plans", 5, 5, (*world).farPlans},
+	{"successor-behind", 3, 3, (*world).successorBehind},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
 	{"hub-dial-out", 5, 5, func(w *world) { w.throughAHub(true) }},
 	{"hub-without-seat", 5, 3, (*world).hubWithoutSeat},
@@ -90,4 +92,27 @@ func (w *world) loseWithLongestLogOn(ahead *machine, left []*machine, lost ...*m
 	on := w.powerCut(lost...)
 	mend()
 	w.outlast(on)
+}
+
+// successorBehind brings back the holder that would be the best leader, a few large entries behind,
+// just as a worse one is elected. That one must not keep resigning for a successor that cannot win yet.
+func (w *world) successorBehind() {
+	const mostTerms = 8
+	best, leader := w.follower(), w.leader()
+	other := without(w.holders(), best, leader)[0]
+	rejoin := w.split(best)
+	w.recover()
+	full := func(is bool) func(*msg.Condition) { return func(c *msg.Condition) { c.Full = is } }
+	other.amend(full(true))
+	w.wait(w.between(0, time.Second))
+	term := w.newest.Plan.Term
+	w.kill(leader)()
+	leader.amend(full(true))
+	rejoin()
+	w.recover()
+	if w.wait(3 * time.Second); w.newest.Plan.Term-term > mostTerms {
+		w.fail("it took %d terms to hand the lead on", w.newest.Plan.Term-term)
+	}
+	other.amend(full(false))
+	leader.amend(full(false))
 }
