@@ -25,7 +25,7 @@ since only the host can make their rounds and syncs coincide.
   on a large machine and 6 ms on two cores.
 - **One commit a wave** (`leader.proposeIfRipe`). The entry stays open while a runner is working on
   values in it, and closes when something reaches an outbox, or after 5 ms ([since made 50](log-path.md)).
-- **A common beat** (`host/pace.go`). Each busy Body past the first lengthens the host's round, up to 8 ms.
+- **A common beat** (`host/schedule/pace.go`). Each busy Body past the first lengthens the host's round, up to 8 ms.
 
 ## Numbers
 

@@ -1,5 +1,8 @@
 # The simulator, and what it found
 
+The simulator runs the product's own code wherever it can, in a world as harsh as the promises, and keeps the stories that the
+product fails in one list, `sim/pending.go`, in place of easing them. [A harsher world](#a-harsher-world) has the latest part.
+
 ## Choices
 
 **One goroutine and a queue of events.** The core takes time, chance, messages and disks from its environment, so a run
@@ -89,3 +92,108 @@ link before its session had ended, so that the old disk was caught and there was
   seeds: a stale step that passes the one is stopped by the other, or ends the epoch. Removing both was caught by 33 of 400.
 - The first build with the sync skipped was caught by 1 seed in 400, because it mostly stalled or crashed before it lost
   anything. Followers that acknowledge early, and a power cut at the instant of a promise, made it more than half.
+
+## A harsher world
+
+Sweeps were clean while real machines missed promise 4 at a distance, starved large values and wedged on full disks. All three lay
+outside the simulated world: links of 12 ms at most, free processors, one Body, and a checker that excused the path of large values.
+
+| Choice | Why | What lost |
+|---|---|---|
+| Failing stories stay in the tree, listed in `pending.go` | A fix is then judged by a test that was written before it, and sweeps stay a signal | Requiring them to fail: most fail only some seeds, and seeds drift. Leaving them out is how `large-values-return` was lost. |
+| The real scheduler gives every turn, in every run | A second, simpler loop for ordinary runs would be the one that is tested | A number that a story set for the queue's delay. It delayed nothing, so its story recovered in time whatever the number. |
+| The scheduler takes no lock and returns one turn at a time | Simulated time must pass between two turns of a round | A round with a callback for each turn, which cannot yield |
+| Another Body is another world on the same timeline | Every check applies to it unchanged | Tasks that only burn time. Built and dropped: see below. |
+| A turn runs at its first instant, and its messages leave when the round ends | The core stays on one goroutine, with a clock that never goes back | A clock that runs during a turn. Without it a runner's time limit never binds, which is a gap. |
+| A host's busy sockets get equal shares of its uplink | No socket starves | One queue for the host, where the socket that wakes first would always win |
+
+Only the first form of each was committed; the losers, but for the burning tasks, were rejected by reasoning.
+
+**Large values** cannot be held to a new value in 5 s, since one takes a link longer than that. Their path must be placed again in 5 s, the small
+path beside it keeps the usual rule, and the large values that arrive must be half of what one link could carry if each crossed it twice,
+after the time to fill the path. "Never goes backwards" needs no check of its own: at 20 Mbit/s a value takes 6.7 s and a leader lasts 6, so a
+transfer that starts again never ends. That holds for any design of the transfer.
+
+The first results, at the commits that added the stories:
+
+| Story | Failed | What was seen |
+|---|---|---|
+| `far-hosts-100`, `-300`, `far-hosts` (500 ms) | 0, 24 and 32 of 40 | Recovery takes over 5 s. A new session costs three round trips, and the stand-in detector waits up to 2 s. |
+| `far-plans` | 30 of 40 | The first plan of a term calls live hosts lost. |
+| `hub`, `hub-dial-out`, `hub-without-seat` | 10, 15 and 40 of 40 | No recovery in 5 s |
+| `large-values-20`, `-80` | 10 and 8 of 10 | Seed 1 got 0 values of a possible 6, and 7 of 33. |
+| `large-values-steady` (40 Mbit/s, no fault) | 1 of 10 | 6 of a possible 14 |
+| `large-values-return`, `-result`, `-deploy` | 3, 14 and 7 of 40 | Recovery takes over 5 s. |
+| `disks-fill-read`, `-deploy` | 10 of 10 each | Nothing is refused for want of room. Writes fail, and the other Body stops too. |
+| `overload-2`, `overload-10` | 0 and 1 of 40 | One late recovery |
+| `harsh-narrow` | 15 of 400 | At 2 Mbit/s alone, 32 of 400 are late; with only small values, none. |
+
+None broke safety. No seed has got to the end of `disks-fill-*`, so their later steps may have mistakes of their own.
+
+A first sweep of 10,000 seeds in the harsher world had 10 failures:
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 1 | A leader resigned for a better holder that was 60 entries behind, won again, and so on for over ten terms. The other gained one entry in each. | A successor must have every entry of earlier terms. `successor-behind` failed 25 of 200 before, and none after. |
+| 4 | A new standby lost power, and never caught up. | They pass with `98c9e14`, which restarts such a copy. |
+| 3 | `flooded-neighbour`: recovery was late beside a flooded Body's long turns. | Pending |
+| 1 | Eight hosts at 2 Mbit/s recovered late after a flood of small values. | That rate is now only in `harsh-narrow`, which is pending. |
+| 1 | A crash kept a write after one that had not fitted the disk. | A mistake of the simulator's |
+
+The next 10,000 had one: a host whose writes did not fit restarted every 20 ms, where a real one carries on without its store. Now it does too.
+
+Two of the broken variants of the core, the skipped sync and the rule for old disks, were no longer caught by any of 200 seeds: the wait after
+a reboot had come to cover for both. Half the runs of their stories now trust reboots, and 58 and 77 of 200 catch them. Run the variants after any change to restarts.
+
+Wrong guesses:
+
+- We expected `overload-*` to show the collapse of real hosts at twice their capacity. It does not, with one Body or with four: the rate
+  holds, and the shedding by delay works. So the scheduler and the core's admission are not enough to cause it. What the simulator lacks is
+  memory, the collector, the transport's inbox, the real client and a hundred Bodies.
+- `strained-hosts` first got a task that took turns of 250 ms. In 5 of 8 seeds nothing was ever refused, and in the rest recovery was late, as it must be
+  when each hop waits for such a turn. It now overloads four real Bodies, and `overload-*` judges the loss.
+- That story then failed 2 of 40, by refusing values 2 s after the load. Its hosts were so slow that the ordinary load may have strained them; with the
+  processors restored, as the old story restored its number, none of 100 fail.
+- `harsh-cpu` first went to 30 times slower, and 1 of 60 seeds was late. It stops at 10, since runs with shrunken pieces and windows already have
+  many more messages for each value than a real host.
+- The checker took a rebooted replica for cleared when it said so, and then blamed it for doubting its disk again. The disk had been full, so the clearing was never written.
+- Simulated members had no addresses, so the core had taken every one for a phone.
+
+**Assertions** (`core/invariant`) check only what no record, peer or client can make false. A check on a record's content would stop every replica in turn,
+at each replay, so the judge still rejects those. None has fired in a sweep.
+
+## Raft's traps
+
+Each is a way in which a careless user of etcd's Raft, or a disk that goes back in time, forks or wedges a group.
+
+| Trap | Story or test |
+|---|---|
+| A reply goes out before the write that it speaks of | `saved-then-dark`; the variant with the sync skipped |
+| A leader with a stuck disk keeps its followers and applies nothing | `stalled-leader` |
+| A cap on uncommitted data drops plans too | `full-body`; floods in `chaos` |
+| Raft keeps and edits the messages that it is given | Every run, as messages travel encoded; `replica.FuzzMessage` |
+| Entries outlive their commit index, so a holder falls two changes behind | `crash-in-swap`, `churn`; `store.TestCrashAtEveryWrite` |
+| A checkpoint is ahead of the stored commit index | `power-cuts`, `crash-in-swap` |
+| A second change of holders is silently dropped | `joins-at-once` |
+| The leader dies as the only one to know that a joint state is over | `end-of-swap`, `heir-restarts` |
+| An idle group stays joint | `idle-swap` |
+| A malformed change panics, and again at each replay | `ledger.TestHoldersChangeOnlyAsRaftAllows` |
+| The leader, or one of the last two voters, is removed | `replace-founders`, `heir-restarts`, `unknown-heir` |
+| A snapshot omits its receiver | `joins-at-once` |
+| A lost snapshot leaves its follower paused | `broken-copy` |
+| A removed node is never told, and Raft has no id for the group | `intruders`; `transport.TestOnlyWantedKeysAndSharedBodiesGetIn` |
+| Nobody campaigns while a change is unapplied | `election-in-swap` |
+| A follower that is not ticked never gives up on its leader | `idle-leader-lost` |
+| A leader that restarts quickly looks alive, and leads nothing | `quick-restarts` |
+| Votes split, or the first to stand has too short a log | `second-loss`, `power-cuts`, `short-log` |
+| A hand-over drops proposals | `hand-overs` |
+| Heartbeats pass for progress | `small-packets`, `deaf-leader` |
+| Random timeouts and the order of maps spoil a replay | `TestASeedReplaysExactly` |
+| An older log panics under the same leader, and is accepted under a new one | `old-image`, `old-disk-majority` |
+| An old or empty disk loses a saved value | `old-disk-majority`; the variant with the old-disk rule off |
+| An old disk and an ex-holder revive a former set of holders | `old-holders` |
+| A restored leader wins one term twice | `old-leader`, `old-disk-majority` |
+| An acknowledgement still counts after its disk has gone back | `old-image`; `model.TestWhyMarksAreNotEnough` |
+| A copy runs beside its original | `cloned-image`, `strict-clone`; clones in `chaos` |
+| A torn tail passes for an old disk, or damage for a torn tail | `power-cuts`; `store.TestInjuriesNeverGoUnnoticed` |
+| An honest reboot with one holder away looks like a restored image | `saved-then-dark`, `strict-roll-call`, `two-histories` |

@@ -102,19 +102,25 @@ func (b *bulkPath) meter(rate int, widen heal) heal {
 	})
 }
 
-// recover requires that the small values flow, and that every component has a running host, in time.
+// recover requires that the small values flow, and that every component has a running host. Both have
+// the same time, which starts again whenever the promises are reviewed.
 func (b *bulkPath) recover() {
-	b.await("every component to run again", history.RecoveryLimit, func() bool {
-		plan := &b.newest.Plan
-		for c := range plan.Placement {
-			host, placed := plan.HostOf(c)
-			if placed && !slices.ContainsFunc(b.fit(), func(m *machine) bool { return m.process.member.Self() == host }) {
-				return b.recovery == nil
-			}
-		}
-		return true
-	})
+	for !b.placed() && b.recovery != nil {
+		current := b.recovery
+		b.await("every component to run again", history.RecoveryLimit, func() bool { return b.placed() || b.recovery != current })
+	}
 	b.world.recover()
+}
+
+func (b *bulkPath) placed() bool {
+	plan := &b.newest.Plan
+	for c := range plan.Placement {
+		host, placed := plan.HostOf(c)
+		if placed && !slices.ContainsFunc(b.fit(), func(m *machine) bool { return m.process.member.Self() == host }) {
+			return false
+		}
+	}
+	return true
 }
 
 // drain waits for all the large values.

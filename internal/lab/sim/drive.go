@@ -41,8 +41,9 @@ type drive struct {
 	stalled, full, damaged bool
 	// logStalled and stateStalled stall one store alone.
 	logStalled, stateStalled bool
-	// free, unless nil, gives the room that is left.
-	free func() int
+	// free, unless nil, gives the room that is left, and ranOut is set once a write has needed more.
+	free   func() int
+	ranOut bool
 	// failingRead counts down to the one read that fails, if it is above zero.
 	failingRead int
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
@@ -84,9 +85,10 @@ func (d *drive) storage() *disk.Storage {
 func (d *drive) crash() {
 	random := d.world.random
 	for _, w := range d.queue[:pick(&d.world.timeline, 0, random.IntN(len(d.queue)+1))] {
-		if !d.stalled && !d.logStalled && d.fits(entryBytes(w.Entries)) && d.failure == nil {
-			d.apply(w.Batch)
+		if d.stalled || d.logStalled || !d.fits(entryBytes(w.Entries)) || d.failure != nil {
+			break
 		}
+		d.apply(w.Batch)
 	}
 	gone := d.position(d.trimmed + 1)
 	d.entries, d.trimmed, d.queue = d.entries[pick(&d.world.timeline, gone, random.IntN(gone+1)):], 0, nil

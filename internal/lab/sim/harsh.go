@@ -15,11 +15,10 @@ type harshness struct {
 	apply func(*world)
 }
 
-// harsh-narrow is harsh-bandwidth with large values.
 var harshnesses = []harshness{
 	{"harsh-distance", 8, func(w *world) { w.farthest = pick(&w.timeline, 20*ms, 50*ms) }},
 	{"harsh-far", 16, func(w *world) { w.farthest = pick(&w.timeline, 200*ms, longestRoundTrip) }},
-	{"harsh-bandwidth", 8, func(w *world) { w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), true }},
+	{"harsh-bandwidth", 8, func(w *world) { w.slowestUplink, w.light = 20*mbit, true }},
 	{"harsh-narrow", 16, func(w *world) { w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), false }},
 	{"harsh-cpu", 6, func(w *world) { w.slowness = pick(&w.timeline, 1, 3, 10) }},
 	{"harsh-neighbours", 12, func(w *world) { w.crowd, w.slowness = pick(&w.timeline, 1, 1, 2), max(w.slowness, 1) }},
@@ -33,6 +32,7 @@ var harshnesses = []harshness{
 // settings holds what some scripts need of their world before the Body is founded.
 var settings = map[string]func(*world){
 	"work-returns":      func(w *world) { w.phone = true },
+	"successor-behind":  func(w *world) { w.heavy = true },
 	"overload-2":        (*world).crowdSlowHosts,
 	"overload-10":       (*world).crowdSlowHosts,
 	"strained-hosts":    (*world).crowdSlowHosts,

@@ -116,7 +116,7 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, diskless: m.drive.full, knocks: map[*machine]knocking{}, channels: map[ident.Key]*end{}}
+	p := &process{machine: m, diskless: m.cannotOpen(), knocks: map[*machine]knocking{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	if p.diskless {

@@ -24,5 +24,5 @@ var pending = map[string]string{
 	"large-values-return": "3 of 40: a returning holder drops pieces, so their entries travel whole, ahead of plans",
 	"large-values-result": "14 of 40: an effect's result travels whole, ahead of plans",
 	"large-values-deploy": "7 of 40: a program travels whole, ahead of plans",
-	"harsh-narrow":        "15 of 400: a backlog of large values holds up a path, and each new plan throws away the large steps under way",
+	"harsh-narrow":        "15 of 400: a backlog on full links holds up a path, and each new plan throws away the large steps under way",
 }

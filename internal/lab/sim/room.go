@@ -43,7 +43,16 @@ func entryBytes(entries []disk.Entry) (bytes int) {
 }
 
 // fits reports whether the drive has room for so many more bytes.
-func (d *drive) fits(bytes int) bool { return !d.full && (d.free == nil || bytes <= d.free()) }
+func (d *drive) fits(bytes int) bool {
+	fits := d.free == nil || bytes <= d.free()
+	d.ranOut = d.ranOut || !fits
+	return fits && !d.full
+}
+
+// cannotOpen reports whether the store must stay shut: one that has run out of room waits for some.
+func (m *machine) cannotOpen() bool {
+	return m.drive.full || m.drive.ranOut && m.free() < headroom
+}
 
 // leaveRoom makes m's disk so small that it has these bytes left above the headroom. They may be fewer than none.
 func (w *world) leaveRoom(m *machine, bytes int) heal {
@@ -68,6 +77,11 @@ func (w *world) leaveRoom(m *machine, bytes int) heal {
 // declareRoom tells the member when its disk becomes too full for new work, and when that ends, as its host would.
 func (m *machine) declareRoom() {
 	p, full := m.process, m.free() < headroom
+	if m.drive.ranOut = m.drive.ranOut && full; p != nil && p.diskless && !m.cannotOpen() {
+		m.stop(false)
+		m.start()
+		return
+	}
 	if p == nil || p.diskless || p.condition.Full == full {
 		return
 	}
