@@ -26,7 +26,7 @@ A design can only choose which of the look-alikes wait.
 | A majority, 1 s for the rest, and a 3 s floor on votes (`1453994`) | A timeout decides what is accepted. See below. |
 | A present member saw the disk's last sync, and saw the absent ones go before it or stay after it | Not built. Idle hosts sync marks without telling anyone, and a busy one dies between a sync and its message, so honest disks would fail. The order of losses would have to be saved too, to outlast a power cut. |
 | **The same evidence, taken from the plan** | **Chosen.** A loss brings a plan anyway, so it costs one field, `Plan.Away`. A majority has saved it, which shows that its members were not the ones cut off. |
-| A vote guard that falls when the longer log's holder is lost | The model breaks it in 18 steps (`KeepGuard`): losing a holder is a timeout too. |
+| A vote guard that falls when the longer log's holder is lost | The model breaks it in 17 steps (`KeepGuard`): losing a holder is a timeout too. |
 
 `Plan.Hosts` nearly serves in place of `Away`, but lists members whose disks are full or stalled. Those can never answer, so a reboot beside one would wait.
 
@@ -46,7 +46,7 @@ Runs of the simulator, 400 seeds each. A run *waits* if a client was refused for
 | `slow-witness`, the 6 s stall | 0 fail | |
 | `cloned-container`, a perfect image across a split | 0 fail | |
 | `witness-lost` | 0 fail | 332 fail without the vote guard |
-| `quiet-fork` | 0 fail | 400 go unnoticed without the table of terms |
+| `quiet-fork`, `long-fork` | 0 fail | 400 of each go unnoticed without the table of terms |
 | `reboot-while-asleep` | 0 wait | Strict mode waits in all, by its definition |
 | `chaos` (158 have a power cut) and `churn` (369) | 0 and 2 wait | 1 and 5 wait if nobody is taken as away |
 | `one-stays-dark`: all lose power, and one stays off | 400 wait, until a `vouch` | None with `trust-reboots` |
