@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/restart"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -28,6 +29,7 @@ type Member struct {
 	config Config
 	local  *local.Member
 
+	router   *relay.Router
 	peers    *peers.Set
 	check    *restart.Check
 	election *election.Election
@@ -53,6 +55,8 @@ func New(config Config, env Env) (*Member, error) {
 	self := &local.Member{Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
+	m.router = relay.New(self, env, sessions{m})
+	self.Env = m.router
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers)
 	m.check = restart.New(self, m.peers, m.election, owner{m})
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
@@ -91,6 +95,7 @@ func (m *Member) Poll() (next time.Duration) {
 	if m.clock.WatchWall() && m.leader != nil {
 		m.leader.WallJumped()
 	}
+	m.router.Poll()
 	m.check.Poll()
 	m.advance()
 	m.pollElection()

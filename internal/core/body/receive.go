@@ -11,13 +11,25 @@ import (
 )
 
 // PeerUp says that a session with another host is open.
-func (m *Member) PeerUp(key ident.Key) { m.peers.Up(key) }
+func (m *Member) PeerUp(key ident.Key) { m.router.PeerUp(key) }
 
 // PeerDown says that the session with another host is over.
-func (m *Member) PeerDown(key ident.Key) {
+func (m *Member) PeerDown(key ident.Key) { m.router.PeerDown(key) }
+
+// Receive takes a message from another host, and keeps the slice.
+func (m *Member) Receive(from ident.Key, message []byte) { m.router.Receive(from, message) }
+
+// sessions is the Member as its router sees it.
+type sessions struct{ *Member }
+
+func (m sessions) Up(key ident.Key) { m.peers.Up(key) }
+
+func (m sessions) Down(key ident.Key, direct bool) {
 	if p := m.peers.ByKey(key); p != nil && p.Up && !m.local.Stopped {
 		m.local.Now, p.Up = m.local.Env.Now(), false
-		m.peers.ShareDoubt(p)
+		if direct {
+			m.peers.ShareDoubt(p)
+		}
 		m.lose(p)
 		if view := m.View(); view.MemberByKey(key) == nil {
 			m.peers.Remove(p)
@@ -40,8 +52,7 @@ func (m *Member) lose(p *peers.Peer) {
 	}
 }
 
-// Receive takes a message from another host, and keeps the slice.
-func (m *Member) Receive(from ident.Key, message []byte) {
+func (m sessions) Receive(from ident.Key, message []byte) {
 	p := m.peers.ByKey(from)
 	switch {
 	case p == nil || !p.Up || m.local.Stopped:

@@ -21,6 +21,7 @@ const (
 	KindVouch // the receiver's boot
 	KindPiecesToLeader
 	KindPiecesFromLeader
+	KindRelay // an envelope of package relay, without boot or count
 )
 
 // Presence is what a member announces whenever it changes.

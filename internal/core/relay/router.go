@@ -1,0 +1,231 @@
+// Package relay gives a member a session with each member that one of its neighbours can reach.
+//
+// Two members without a direct session use a tunnel through a third. It ends when either leg does, so
+// it keeps the guarantees of a session: between Up and Down each lane is in order, and has no gaps.
+// A tunnel vouches for nothing but the sender's membership. Its two ends judge each other's disks as ever.
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Owner hears of sessions, whichever way they go.
+type Owner interface {
+	Up(peer ident.Key)
+	// Down is told whether the session was direct. The end of a tunnel may say nothing about the peer.
+	Down(peer ident.Key, direct bool)
+	Receive(from ident.Key, message []byte)
+}
+
+// Router is a member's Env, with sessions added.
+type Router struct {
+	local.Env
+	member *local.Member
+	owner  Owner
+	// paths has the oldest direct sessions first, and those are the first choice for a tunnel.
+	paths    []*path
+	circuits []circuit
+	tunnels  uint64
+	// There is nothing to review until due, unless the view is a new one.
+	due  time.Duration
+	view *ledger.View
+}
+
+// path is the way to one peer.
+type path struct {
+	key    ident.Key
+	direct bool
+	// reaches is whom the peer has direct sessions with, and told what it was last told of this member's.
+	reaches, told []ledger.MemberID
+	tunnel        *tunnel
+	// failures counts the tunnels in a row that were refused or ended young.
+	failures int
+	retryAt  time.Duration
+}
+
+// New returns a Router over an Env that has no sessions yet.
+func New(m *local.Member, env local.Env, owner Owner) *Router {
+	return &Router{Env: env, member: m, owner: owner, tunnels: m.Self.Boot}
+}
+
+func (r *Router) find(key ident.Key) *path {
+	for _, p := range r.paths {
+		if p.key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+// pathTo returns the path to a member, or nil if the view has no such member.
+func (r *Router) pathTo(id ledger.MemberID) *path {
+	member := r.member.View().Member(id)
+	if member == nil || member.Key == r.member.Key {
+		return nil
+	}
+	p := r.find(member.Key)
+	if p == nil {
+		p = &path{key: member.Key}
+		r.paths = append(r.paths, p)
+	}
+	return p
+}
+
+// idOf returns 0 for a peer that is not a member.
+func (r *Router) idOf(p *path) ledger.MemberID {
+	if member := r.member.View().MemberByKey(p.key); member != nil {
+		return member.ID
+	}
+	return 0
+}
+
+// Via returns the member that passes on messages to a peer, if one does.
+func (r *Router) Via(peer ident.Key) (via ident.Key, relayed bool) {
+	if p := r.find(peer); p != nil && p.relayed() {
+		return p.tunnel.via.key, true
+	}
+	return peer, false
+}
+
+func (p *path) relayed() bool { return !p.direct && p.tunnel != nil && p.tunnel.up }
+
+// Send passes a message to a peer by whichever way is open.
+func (r *Router) Send(to ident.Key, message []byte, lane wire.Lane) {
+	if p := r.find(to); p != nil && p.relayed() {
+		r.post(p.tunnel.via, envelope{opData, outward, p.tunnel.peer, p.tunnel.id, lane, message})
+	} else {
+		r.Env.Send(to, message, lane)
+	}
+}
+
+// Unsent is that of the first leg.
+func (r *Router) Unsent(to ident.Key, lane wire.Lane) int {
+	first, _ := r.Via(to)
+	return r.Env.Unsent(first, lane)
+}
+
+// PeerUp says that a direct session is open.
+func (r *Router) PeerUp(key ident.Key) {
+	p := r.find(key)
+	if p != nil && p.direct {
+		r.owner.Up(key)
+		return
+	}
+	if p == nil {
+		p = &path{key: key}
+	}
+	r.paths = append(slices.DeleteFunc(r.paths, func(other *path) bool { return other == p }), p)
+	p.direct, r.due = true, 0
+	if p.tunnel != nil && p.tunnel.up {
+		r.beginHandover(p)
+		return
+	}
+	r.closeTunnel(p)
+	r.owner.Up(key)
+}
+
+// PeerDown says that a direct session is over.
+func (r *Router) PeerDown(key ident.Key) {
+	p := r.find(key)
+	if p == nil || !p.direct {
+		return
+	}
+	p.direct, p.reaches, p.told, r.due = false, nil, nil, 0
+	r.owner.Down(key, true)
+	r.breakCircuits(p)
+	for _, other := range r.paths {
+		if other.tunnel != nil && other.tunnel.via == p {
+			r.endTunnel(other)
+		}
+	}
+	if t := p.tunnel; t != nil && t.up { // its handover has failed
+		t.up = false
+		r.closeTunnel(p)
+	} else if t != nil { // the peer noticed first
+		r.raise(p)
+	}
+}
+
+// Receive takes a message from a direct session.
+func (r *Router) Receive(from ident.Key, message []byte) {
+	switch p := r.find(from); {
+	case p == nil || !p.direct || r.member.Stopped:
+	case len(message) > 0 && message[0] == msg.KindRelay:
+		r.open(p, message[1:])
+	case p.tunnel != nil && p.tunnel.up:
+		p.tunnel.held = append(p.tunnel.held, message)
+	default:
+		r.owner.Receive(from, message)
+	}
+}
+
+// Poll tells the neighbours whom this member reaches, and seeks a way to the members that it does not.
+func (r *Router) Poll() {
+	if view := r.member.View(); view != r.view || r.member.Now >= r.due {
+		r.view, r.due = view, timing.Never
+		r.dropStrangers()
+		r.advertise()
+		for _, member := range view.Members {
+			// The newer of two members asks, since it is sure to know of the other.
+			if p := r.pathTo(member.ID); p != nil && member.ID < r.member.Self.Member && r.member.Active() {
+				r.seek(p, member.ID)
+			}
+		}
+		for _, p := range r.paths { // the far end must answer an opening, and a handover
+			if t := p.tunnel; t != nil && t.up == p.direct && r.reached(t.waitingSince+timing.TunnelPatience) {
+				r.closeTunnel(p)
+			}
+		}
+	}
+	r.member.WakeAt(r.due)
+}
+
+// reached reports whether a moment has come, and otherwise has a review then.
+func (r *Router) reached(at time.Duration) bool {
+	if r.member.Now < at {
+		r.due = min(r.due, at)
+	}
+	return r.member.Now >= at
+}
+
+func (r *Router) dropStrangers() {
+	for _, p := range r.paths {
+		if p.tunnel != nil && (r.idOf(p) == 0 || r.idOf(p.tunnel.via) == 0) {
+			r.closeTunnel(p)
+		}
+		if r.idOf(p) == 0 {
+			r.breakCircuits(p)
+		}
+	}
+	r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return !p.direct && r.idOf(p) == 0 })
+}
+
+func (r *Router) advertise() {
+	var all []ledger.MemberID
+	for _, p := range r.paths {
+		if id := r.idOf(p); p.direct && id != 0 {
+			all = append(all, id)
+		}
+	}
+	for _, p := range r.paths {
+		id := r.idOf(p)
+		// Only the members older than the peer are any that it would ask for.
+		older := slices.DeleteFunc(slices.Clone(all), func(other ledger.MemberID) bool { return other >= id })
+		if p.direct && !slices.Equal(older, p.told) {
+			var list []byte
+			for _, other := range older {
+				list = wire.AppendUints(list, uint64(other))
+			}
+			p.told = older
+			r.post(p, envelope{op: opReaches, payload: list})
+		}
+	}
+}

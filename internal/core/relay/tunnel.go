@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// tunnel is one end of a session through another member.
+//
+// When a direct session opens, it takes over without a Down. Each end marks the end of each lane in
+// the tunnel, and holds what comes directly until it has the other's marks.
+type tunnel struct {
+	id   uint64
+	via  *path
+	peer ledger.MemberID
+	// up is set once the owner has been told. The end that asked waits for the other to speak, and
+	// that one waits for the end of any direct session that it still believes in.
+	up                     bool
+	openedAt, waitingSince time.Duration
+	marks                  wire.Lane
+	held                   [][]byte
+}
+
+// seek asks for a tunnel to a member that is out of direct reach. Each failure tries the next neighbour.
+func (r *Router) seek(p *path, id ledger.MemberID) {
+	if p.direct || p.tunnel != nil {
+		return
+	}
+	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 })
+	if len(vias) > 0 && r.reached(p.retryAt) {
+		r.tunnels++
+		p.tunnel = &tunnel{id: r.tunnels, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
+		r.post(p.tunnel.via, envelope{op: opOpen, peer: id, tunnel: r.tunnels})
+	}
+}
+
+// take handles an envelope for this end, and reports whether it belongs to a tunnel.
+func (r *Router) take(via *path, e envelope) bool {
+	p := r.pathTo(e.peer)
+	if p == nil || p == via || r.idOf(via) == 0 {
+		return false
+	}
+	if e.op == opOpen {
+		r.closeTunnel(p)
+		p.tunnel = &tunnel{id: e.tunnel, via: via, peer: e.peer, openedAt: r.Now()}
+	}
+	t := p.tunnel
+	switch {
+	case t == nil || t.id != e.tunnel || t.via != via:
+		return false
+	case e.op == opClose:
+		r.endTunnel(p)
+		return true
+	case !t.up && !p.direct:
+		r.raise(p)
+	}
+	if t.up && e.op == opData {
+		r.owner.Receive(p.key, e.payload)
+	} else if t.up && e.op == opMoved {
+		t.marks++
+		r.finishHandover(p)
+	}
+	return true
+}
+
+func (r *Router) raise(p *path) {
+	p.tunnel.up = true
+	r.owner.Up(p.key)
+}
+
+func (r *Router) beginHandover(p *path) {
+	t := p.tunnel
+	t.waitingSince = r.Now()
+	for lane := range wire.Lanes {
+		r.post(t.via, envelope{op: opMoved, peer: t.peer, tunnel: t.id, lane: lane})
+	}
+	r.finishHandover(p)
+}
+
+func (r *Router) finishHandover(p *path) {
+	if t := p.tunnel; p.direct && t.marks >= wire.Lanes {
+		p.tunnel, p.failures = nil, 0
+		r.release(p, t)
+	}
+}
+
+func (r *Router) release(p *path, t *tunnel) {
+	for _, message := range t.held {
+		r.owner.Receive(p.key, message)
+	}
+}
+
+// closeTunnel ends a peer's tunnel, if it has one, at both ends.
+func (r *Router) closeTunnel(p *path) {
+	if t := p.tunnel; t != nil {
+		r.post(t.via, envelope{op: opClose, peer: t.peer, tunnel: t.id})
+		r.endTunnel(p)
+	}
+}
+
+// endTunnel ends this end. A direct session that was to take over starts afresh, since there may be a gap before it.
+func (r *Router) endTunnel(p *path) {
+	t, now := p.tunnel, r.Now()
+	if p.tunnel, p.retryAt, r.due = nil, now, 0; now-t.openedAt < timing.SteadyTime {
+		p.retryAt += min(timing.RelayRetry<<min(p.failures, 16), timing.MaxRelayRetry)
+		p.failures++
+	} else {
+		p.failures = 0
+	}
+	if t.up {
+		r.owner.Down(p.key, false)
+	}
+	if t.up && p.direct {
+		r.owner.Up(p.key)
+		r.release(p, t)
+	}
+}
