@@ -27,6 +27,9 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if heard && !p.Greeted {
 		p.Greeted, p.GreetedAt = true, m.local.Now
 	}
+	if g.Leading != before.Leading {
+		p.LedAt = m.local.Now
+	}
 	if before.Rebooted && before.Started && !g.Rebooted {
 		m.election.Reset() // its guard may have turned down the campaigns so far
 	}
@@ -53,7 +56,7 @@ func (m *Member) presence() msg.Presence {
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
 		now.Ready, now.Filling, now.Priority = now.Started && !m.local.Stalled(), r.Filling(), m.election.Priority()
-		now.Awaits = m.check.Awaits()
+		now.Awaits, now.End = m.check.Awaits(), m.election.End()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
@@ -96,6 +99,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 		g.Height, g.Head, g.Applied = saved.View.Height, saved.View.Head, saved.Place()
 	}
 	m.peers.SendJSON(p, msg.KindGreeting, g)
+	m.peers.Probe(p)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.
 	p.MustGreet = now != m.announced
 }

@@ -77,6 +77,9 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case kind == msg.KindView && !p.Diverges:
 		m.receiveView(in.Rest())
 		return
+	case kind == msg.KindProbe || kind == msg.KindEcho:
+		m.peers.TakeProbe(p, kind, in.Uint())
+		return
 	case !p.Greeted || boot != p.Boot || p.Diverges || !m.local.Active():
 		return
 	}

@@ -46,6 +46,7 @@ func (m *Member) followRole() {
 	if m.leader == nil && term != 0 {
 		m.local.Env.Log("leading", "term", term)
 		m.lead(leader.New(m.local, m.peers, m.clock, m.election, m.adopt, term))
+		m.election.Won()
 	}
 	if l := m.leader; l != nil && l.MayOpen() {
 		l.Open()

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -49,7 +50,7 @@ func (u *uplink) flushIfLocal() {
 	}
 }
 
-// openLeader returns the leader of the highest term if it takes lines.
+// openLeader returns the leader of the highest term if it takes lines, or is about to.
 func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 	p = m.peers.Leading()
 	switch l := m.leader; {
@@ -58,7 +59,7 @@ func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 		if l.IsOpen() {
 			return m.peers.Me, l.Term()
 		}
-	case p != nil && p.Greeting.Open:
+	case p != nil && (p.Greeting.Open || !m.local.Due(p.LedAt+timing.OpenWait(p.RoundTrip(m.local.Now)))):
 		return p, p.Greeting.Leading
 	}
 	return nil, 0

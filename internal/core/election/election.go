@@ -26,10 +26,14 @@ type Election struct {
 // campaign is the state of a holder that has no leader.
 type campaign struct {
 	running bool
-	due     time.Duration
-	backoff time.Duration
-	// tried is set once this member has campaigned.
-	tried bool
+	// since is when it began to wait for its turn or, once contested, when it last campaigned or voted.
+	since     time.Duration
+	contested bool
+	backoff   time.Duration
+	luck      float64
+	// first is set during a campaign that nothing came before.
+	first bool
+	due   time.Duration
 }
 
 // New returns an Election that is not campaigning.
@@ -54,24 +58,24 @@ func (e *Election) Led() bool {
 func (e *Election) Priority() msg.Priority {
 	saved, member := e.member.Saved(), e.member.View().Member(e.member.Self.Member)
 	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving && !e.member.Clogged() &&
-		slices.Contains(saved.View.Holders.Voters, e.member.Replica.Seat()) && (len(member.Addrs) > 0 || !dialable(saved.View))
+		slices.Contains(saved.View.Holders.Voters, e.member.Replica.Seat())
 	switch {
 	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
 	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full:
 		return msg.Wary
-	case !member.Stores():
+	case !member.Stores() || len(member.Addrs) == 0:
 		return msg.Modest
 	}
 	return msg.Willing
 }
 
-// dialable reports whether some holder can be dialled. A holder that only dials out then leaves
-// the lead to it, because other such members could not reach a leader that has no address.
-func dialable(view *ledger.View) bool {
-	return slices.ContainsFunc(view.Members, func(member ledger.Member) bool {
-		return len(member.Addrs) > 0 && slices.Contains(view.Holders.Voters, member.Seat)
-	})
+// End is what the member announces of its log: where that ends, if it has no leader.
+func (e *Election) End() replica.Position {
+	if r := e.member.Replica; r.Started() && !r.Rebooted() && !e.Led() {
+		return r.End()
+	}
+	return replica.Position{}
 }
 
 // Receive passes a message to the replica, unless it is a pre-vote that must wait.
@@ -96,7 +100,7 @@ func (e *Election) Poll() {
 		e.member.Stalled() || !saved.View.Holders.Majority(e.peers.Ready) {
 		e.Reset()
 	} else if !e.running {
-		e.campaign = campaign{running: true, due: e.member.Now + e.turn(saved.View.Holders), backoff: timing.FirstBackoff}
+		e.campaign = campaign{running: true, since: e.member.Now, backoff: timing.FirstBackoff}
 	}
 	for _, p := range e.peers.All {
 		if held := p.PreVote; held != nil {
@@ -104,11 +108,41 @@ func (e *Election) Poll() {
 			r.Receive(p.Seat, held)
 		}
 	}
-	if e.running && e.member.Due(e.due) {
-		e.tried = true
-		e.postpone()
-		e.backoff = min(2*e.backoff, timing.MaxBackoff)
+	if !e.running {
+		return
+	}
+	if e.member.Now >= e.next(saved.View.Holders) {
+		if e.contested {
+			e.backoff = min(2*e.backoff, timing.MaxBackoff)
+		}
+		first := !e.contested
+		e.contest()
+		e.first = first
 		r.Campaign()
+	}
+	e.due = e.next(saved.View.Holders)
+	// A holder that has announced a log no longer than this one has as good as granted the pre-vote.
+	for _, p := range e.peers.All {
+		if end := p.Greeting.End; e.first && p.Seat != 0 && end.Index != 0 && !r.End().Before(end) && p.Greeting.Term <= r.Term() {
+			r.PresumePreVote(p.Seat)
+		}
+	}
+}
+
+// next is when to campaign, by what is known now.
+func (e *Election) next(holders ledger.Holders) time.Duration {
+	if e.contested {
+		return e.since + timing.Campaign(e.backoff, e.peers.MajorityTrip(holders), e.luck)
+	}
+	return e.since + e.turn(holders)
+}
+
+// Won spares the holders that are known to be behind a probe that they would reject.
+func (e *Election) Won() {
+	for _, p := range e.peers.All {
+		if p.Seat != 0 && p.Greeting.End.Index != 0 {
+			e.member.Replica.PresumeBehind(p.Seat, p.Greeting.End)
+		}
 	}
 }
 
@@ -119,20 +153,32 @@ func (e *Election) Wake() {
 	}
 }
 
-// turn is how long this member lets others campaign first.
-func (e *Election) turn(holders ledger.Holders) (wait time.Duration) {
-	priority, load := e.Priority(), e.Load(e.member.Key)
+// turn is how long this member lets others campaign first. All rank the holders alike: those whose
+// logs can win, by priority, then the busiest.
+func (e *Election) turn(holders ledger.Holders) time.Duration {
+	r := e.member.Replica
+	priority, load, hopeless := e.Priority(), e.Load(e.member.Key), !e.mayWin(holders, r.End())
+	keener, ahead := 0, 0
 	for _, p := range e.peers.All {
-		if p.Seat == 0 || !holders.Votes(p.Seat) || !p.Greeting.Ready {
-			continue
-		}
-		if p.Greeting.Priority > priority {
-			wait += timing.Reluctance
-		} else if p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.Seat, e.member.Replica.Seat())) < 0 {
-			wait += timing.Stagger
+		switch end := p.Greeting.End; {
+		case p.Seat == 0 || !holders.Votes(p.Seat) || !p.Greeting.Ready || end.Index != 0 && !e.mayWin(holders, end):
+		case p.Greeting.Priority > priority:
+			keener++
+		case hopeless || p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.Seat, r.Seat())) < 0:
+			ahead++
 		}
 	}
-	return wait
+	return timing.Turn(keener, ahead, e.peers.MajorityTrip(holders))
+}
+
+// mayWin reports whether a majority might vote for a log that ends here.
+func (e *Election) mayWin(holders ledger.Holders, end replica.Position) bool {
+	return holders.Majority(func(seat uint64) bool {
+		if seat == e.member.Replica.Seat() {
+			return !end.Before(e.member.Replica.End())
+		}
+		return e.peers.Ready(seat) && !end.Before(e.peers.InSeat(seat).Greeting.End)
+	})
 }
 
 // Load counts the components that the plan places on a member.
@@ -146,18 +192,13 @@ func (e *Election) Load(key ident.Key) int {
 	return bytes.Count(view.Plan.Placement, []byte{byte(on + 1)})
 }
 
-func (e *Election) postpone() {
-	wait := e.backoff + time.Duration(e.member.Env.Random()%uint64(e.backoff))
-	e.due = max(e.due, e.member.Now+wait)
+func (e *Election) contest() {
+	e.since, e.contested, e.first, e.luck = e.member.Now, true, false, float64(e.member.Env.Random()%1024)/1024
 }
 
-// Voted gives a candidate time to win. If it cannot, its log is behind this one, which should try.
+// Voted gives a candidate that this holder has agreed to time to win.
 func (e *Election) Voted(granted bool) {
-	switch {
-	case !e.running:
-	case granted:
-		e.postpone()
-	case !e.tried && e.Priority() >= msg.Modest:
-		e.due = min(e.due, e.member.Now)
+	if e.running && granted {
+		e.contest()
 	}
 }

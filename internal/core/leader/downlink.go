@@ -71,8 +71,12 @@ func (link *downlink) name() string {
 
 // Receive takes one message of a line that ends here. Its first message opens the line.
 func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
+	if l.tip == nil {
+		l.early = append(l.early, earlyMessage{p, *in})
+		return
+	}
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
-	if l.term != term || l.tip == nil || l.broken {
+	if l.term != term || l.broken {
 		return // the member will see from a greeting that this is not the leader
 	}
 	if number == 1 && id > p.LastLine {
@@ -127,6 +131,7 @@ func (l *Leader) openDownlink(p *peers.Peer, id uint64) {
 // Drop ends a peer's line. If the plan counts on it, the epoch ends too.
 func (l *Leader) Drop(p *peers.Peer, cause string) {
 	defer l.reviewAway(p)
+	l.dropEarly(p)
 	l.seatsDue = 0
 	link := l.downlink(p)
 	if link == nil {

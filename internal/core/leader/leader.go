@@ -38,6 +38,7 @@ type Leader struct {
 	broken      bool
 
 	downlinks []*downlink
+	early     []earlyMessage
 	// told is the view that all lines have been sent, and health what they know of the leader.
 	told     *ledger.View
 	health   string
@@ -85,6 +86,7 @@ func (l *Leader) Open() {
 	l.clock.Lead(l.tip, l.term)
 	l.planDue = timing.Never
 	l.Replan(m.View().Member(m.Self.Member).Name+" was elected leader", 0)
+	l.takeEarly()
 }
 
 // Poll does the leader's own work and passes on new values.

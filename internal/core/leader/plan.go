@@ -71,7 +71,12 @@ func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
 	for _, old := range view.Plan.Hosts {
 		member := view.Member(old.Member)
 		stays := slices.ContainsFunc(plan.Hosts, func(host ledger.Host) bool { return host.Member == old.Member })
-		if view.Plan.Term != l.term && member != nil && !member.Retiring && !stays {
+		if view.Plan.Term == l.term || member == nil || member.Retiring || stays {
+			continue
+		}
+		if p := l.peers.ByKey(member.Key); p != nil && p.Present() {
+			causes = append(causes, member.Name+" is slow to answer")
+		} else {
 			causes = append(causes, member.Name+" was lost")
 		}
 	}

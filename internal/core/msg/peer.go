@@ -21,6 +21,8 @@ const (
 	KindVouch // the receiver's boot
 	KindPiecesToLeader
 	KindPiecesFromLeader
+	KindProbe // a number for KindEcho to bring back
+	KindEcho
 	KindRelay // an envelope of package relay, without boot or count
 )
 
@@ -38,6 +40,8 @@ type Presence struct {
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
+	// End is where its log ends, while it has no leader.
+	End replica.Position `json:"end,omitzero"`
 	// Leading is the term that the member leads, and Open says that it takes lines.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`

@@ -34,6 +34,10 @@ type Peer struct {
 	// TimeOffset follows the Body's steady time as the peer keeps it, if it does.
 	TimeOffset time.Duration
 
+	probe probe
+	// LedAt is when the peer was first heard to lead its term.
+	LedAt time.Duration
+
 	PreVote []byte
 	Losses  int
 	LostAt  time.Duration
@@ -53,5 +57,5 @@ func (p *Peer) Lose(now time.Duration) {
 		p.LostBoot = p.Boot
 	}
 	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
-	p.KeptAt, p.ToldKept = 0, false
+	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false
 }

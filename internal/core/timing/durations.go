@@ -44,8 +44,10 @@ const (
 
 // Plans.
 const (
-	// LineWait is how long a plan waits for a member that is in touch but has no line yet.
-	LineWait = 250 * time.Millisecond
+	// Slack is what a member that is in touch is given to answer, beyond its round trip.
+	Slack = 250 * time.Millisecond
+	// MaxRoundTrip is the longest that any wait allows for: that of a relay over two of the longest links.
+	MaxRoundTrip = time.Second
 	// A member that returns is planned for after ReturnDelay, doubled for each recent loss.
 	ReturnDelay    = 20 * time.Millisecond
 	MaxReturnDelay = 2 * time.Second

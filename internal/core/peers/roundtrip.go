@@ -1,0 +1,64 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// probe times the way to a peer and back, through any relay and both members' loops.
+//
+// One goes with each greeting. Every wait for a peer begins with a greeting, so none goes by
+// a stale figure, and a Body at rest sends none.
+type probe struct {
+	out          bool
+	sentAt, took time.Duration
+}
+
+// Probe begins to time a round trip, unless one is under way.
+func (s *Set) Probe(p *Peer) {
+	if !p.probe.out {
+		p.probe.out, p.probe.sentAt = true, s.member.Env.Now()
+		s.Send(p, wire.AppendUints(s.Message(msg.KindProbe, 10), uint64(p.probe.sentAt)), wire.Ordinary)
+	}
+}
+
+// TakeProbe handles a message of KindProbe or KindEcho.
+func (s *Set) TakeProbe(p *Peer, kind, sentAt uint64) {
+	if kind == msg.KindProbe {
+		s.Send(p, wire.AppendUints(s.Message(msg.KindEcho, 10), sentAt), wire.Ordinary)
+	} else if p.probe.out && sentAt == uint64(p.probe.sentAt) {
+		p.probe.out, p.probe.took = false, s.member.Env.Now()-p.probe.sentAt
+	}
+}
+
+// RoundTrip is the last that was timed, or the one under way if that is already longer.
+func (p *Peer) RoundTrip(now time.Duration) time.Duration {
+	trip := p.probe.took
+	if p.probe.out {
+		trip = max(trip, now-p.probe.sentAt)
+	}
+	return min(trip, timing.MaxRoundTrip)
+}
+
+// MajorityTrip is the round trip to the nearest majority of holders that can vote.
+func (s *Set) MajorityTrip(holders ledger.Holders) time.Duration {
+	now, trips := s.member.Now, []time.Duration{0}
+	for _, p := range s.All {
+		trips = append(trips, p.RoundTrip(now))
+	}
+	slices.Sort(trips)
+	for _, trip := range trips {
+		if holders.Majority(func(seat uint64) bool {
+			p := s.InSeat(seat)
+			return s.Ready(seat) && (p == nil || p.RoundTrip(now) <= trip)
+		}) {
+			return trip
+		}
+	}
+	return 0
+}

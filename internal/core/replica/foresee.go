@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A holder that has lost its leader announces where its log ends. That foretells two of its answers, and
+// Raft is given each a round trip early. Neither bears on safety: no vote or acknowledgement is foretold.
+
+// End is the position of the last entry, whether or not it is on disk yet.
+func (r *Replica) End() Position {
+	for _, w := range slices.Backward(r.writes) {
+		if n := len(w.entries); n > 0 {
+			return Position{w.entries[n-1].GetIndex(), w.entries[n-1].GetTerm()}
+		}
+	}
+	return r.Last()
+}
+
+// PresumePreVote counts a seat for the pre-vote that is under way, if one is.
+func (r *Replica) PresumePreVote(seat uint64) {
+	defer r.guard()
+	if status := r.node.BasicStatus(); status.RaftState == raft.StatePreCandidate {
+		r.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &seat, To: new(r.meta.seat), Term: new(status.GetTerm() + 1)})
+	}
+}
+
+// PresumeBehind has a new leader probe a seat from the end of that seat's log.
+func (r *Replica) PresumeBehind(seat uint64, end Position) {
+	defer r.guard()
+	var probed uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == seat && progress.State == tracker.StateProbe {
+			probed = progress.Next - 1
+		}
+	})
+	if r.leading != 0 && end.Index < probed {
+		r.step(&pb.Message{
+			Type: pb.MsgAppResp.Enum(), From: &seat, To: new(r.meta.seat), Term: new(r.leading),
+			Reject: new(true), Index: &probed, RejectHint: &end.Index, LogTerm: &end.Term,
+		})
+	}
+}
