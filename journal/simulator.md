@@ -128,7 +128,7 @@ The first results, at the commits that added the stories:
 | `overload-2`, `overload-10` | 0 and 1 of 40 | One late recovery |
 | `harsh-narrow` | 15 of 400 | At 2 Mbit/s alone, 32 of 400 are late; with only small values, none. |
 
-None broke safety. No seed has got to the end of `disks-fill-*`, so their later steps may have mistakes of their own.
+Most of the causes in `pending.go` come from reading the code, and only a fix will confirm them. No seed broke safety. No seed has got to the end of `disks-fill-*`, so their later steps may have mistakes of their own.
 
 A first sweep of 10,000 seeds in the harsher world had 10 failures:
 
