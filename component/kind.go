@@ -28,6 +28,9 @@ type Kind struct {
 	// Standard marks a kind that every host has. Any other implies the need "kind:NAME".
 	// A standard kind is trusted: its values are not checked, and are void once its call ends.
 	Standard bool
+	// Unbounded marks a standard kind whose calls may take long. They are made apart from the host's
+	// loop, as those of all other kinds are.
+	Unbounded bool
 	// Feedback marks a kind that lets time pass between reading a value and emitting it
 	// unchanged. A loop of connections must pass through one, which must state its type.
 	Feedback bool

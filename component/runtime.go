@@ -51,7 +51,8 @@ type Stamp struct {
 }
 
 // Processor is a component's behaviour. It keeps nothing between calls except through the
-// Context. An error or a panic undoes the call and sends the value to the error stream.
+// Context. An error or a panic undoes the call and sends the value to the error stream, as
+// does a call of more than 10 s. Calls come one at a time, unless an earlier one was given up.
 type Processor interface {
 	// Process handles one value. The input is a position in the component's links, or Inbox.
 	Process(ctx Context, input int, v Value) error
@@ -140,9 +141,10 @@ type Instance struct {
 	// Present, unless nil, gives a value of the main port's type. Slots is what Builder.Latest named, by link.
 	Present PresentFunc
 	Slots   []string
-	// Unchecked is set if nothing has shown that the values it emits and stores have their types,
-	// or that it keeps none of those it sees.
+	// Unchecked is set if nothing has shown that the values it emits and stores have their types.
 	Unchecked bool
+	// Apart is set if its calls may take long, or keep the values that they see.
+	Apart bool
 	// Err says why this host cannot run the component. The other fields are then unset.
 	Err error
 }

@@ -35,6 +35,8 @@ type Life struct {
 	cause      atomic.Pointer[error]
 	done       chan struct{}
 	background sync.WaitGroup
+	// places has room for each of its components that may be working apart at once.
+	places chan struct{}
 
 	// task is used as package schedule says, with worker.mu for the lock.
 	task schedule.Task
@@ -54,6 +56,7 @@ func newLife(b *Body, m *mount) *Life {
 	l := &Life{
 		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
+		places:   newBodyPlaces(),
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -26,7 +25,11 @@ type Env interface {
 	Doubt(peer ident.Key)
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
-	runner.Spreader
+	// Apart is Go for a component's work, which may never end. Nothing waits for it, and it gets
+	// only a share of the host. It may call Now.
+	Apart(work, then func())
+	// Called says how many values components have just taken, which is what a simulated loop spends its time on.
+	Called(times int)
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
 	Post(f func())
 	// Changed says that Member.View or Member.Program has changed.

@@ -204,7 +204,7 @@ func evaluate(nodes []node, inputs []component.Value) outcome {
 	run = func(c int, about string, f func(component.Context) error) {
 		name := nodes[c].name
 		ctx := &plainCall{prefix: name + ":", state: o.state, writes: map[string]string{}}
-		if err := new(call).guard(func() error { return f(ctx) }); err != nil {
+		if err := guard(func() error { return f(ctx) }); err != nil {
 			ctx = &plainCall{reports: []string{err.Error()}}
 		}
 		maps.Copy(o.state, ctx.writes)

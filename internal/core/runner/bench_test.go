@@ -98,17 +98,19 @@ func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*a
 
 func drawWave(w *world, generated *workload.Program, seed, size int) (wave []streamChunk) {
 	random, values := rand.NewPCG(uint64(seed), 1), map[int][]byte{}
+	counts := map[int]int{}
 	position := func(input int) int { c, _ := w.saved.Graph.Index(generated.Components[input].Name); return c }
 	for n := range size {
 		input := generated.Pick(random.Uint64())
 		v := generated.Value(input, 0, int64(seed*size+n))
 		data, err := w.config.Instances[position(input)].Inbox.FromJSON(nil, v.AppendJSON(nil))
 		w.must(err)
+		counts[input]++
 		values[input] = wire.AppendBytes(values[input], data)
 	}
 	for _, input := range generated.Inputs {
 		if graph := w.saved.Graph; values[input] != nil {
-			wave = append(wave, streamChunk{graph.Edges[graph.Nodes[position(input)].In].Stream, ledger.Chunk{Values: values[input]}})
+			wave = append(wave, streamChunk{graph.Edges[graph.Nodes[position(input)].In].Stream, ledger.Chunk{Count: counts[input], Values: values[input]}})
 		}
 	}
 	return wave

@@ -26,6 +26,8 @@ type farHost struct {
 	largest int
 	fetcher int
 	asked   [][]byte
+	// errands holds the work apart that has yet to be done.
+	errands []func()
 }
 
 func (*farHost) Open(uint64, int, uint64, int)           {}
@@ -33,6 +35,10 @@ func (*farHost) Credit(uint64, int)                      {}
 func (*farHost) Ship([]ledger.Span)                      {}
 func (*farHost) Close(uint64)                            {}
 func (*farHost) Read(int, string, uint64) ([]byte, bool) { return nil, false }
+
+func (h *farHost) Apart(work, then func()) {
+	h.errands = append(h.errands, func() { work(); then() })
+}
 
 func (h *farHost) Now() time.Duration {
 	h.now += h.tick
@@ -105,6 +111,7 @@ func (h *farHost) finish(each func()) {
 		h.Round(0)
 		each()
 		h.Saved(h.steps, h.steps)
+		pass(&h.errands, len(h.errands))
 		if asked := h.asked; asked != nil {
 			h.asked = nil
 			h.Fetched(h.fetcher, asked, make([][]byte, len(asked)))
@@ -129,7 +136,7 @@ func TestCacheStaysBoundedWhileEveryRoundEndsInAFetch(t *testing.T) {
 func TestManySlowComponentsTakeTurnsAcrossRounds(t *testing.T) {
 	var source strings.Builder
 	for i := range 200 {
-		fmt.Fprintf(&source, "map \"slow%d\" {\n from = in\n to = value\n}\n", i)
+		fmt.Fprintf(&source, "map \"slow%d\" {\n from = in\n to = sum(range(20000 + value))\n}\n", i)
 	}
 	h := startFar(t, source.String(), 1<<20)
 	h.tick = 5 * time.Millisecond
@@ -242,51 +249,24 @@ func TestAHeldComponentDoesNotKeepOthersWaitingForRoom(t *testing.T) {
 
 // A long window closes by reading every one of its keys.
 func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
-	const keys = 20_000
+	const keys, values = 20_000, 8
 	h := startFar(t, "map \"wide\" {\n from = in\n to = value\n}", 1<<30)
 	calls, padding := 0, strings.Repeat("x", 200)
 	h.Instances[1].State = component.IntType
 	h.Instances[1].Processor = component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
 		calls++
-		h.now += turnTime
 		for i := range keys {
 			ctx.Load(fmt.Sprint(padding, i))
 		}
 		return nil
 	})
-	h.feed(firstQuota)
+	h.feed(values)
 	h.finish(func() {
 		if bytes := len(h.asked) * len(padding); bytes > fetchBytes {
 			t.Fatalf("one trip asks for %d bytes of keys", bytes)
 		}
 	})
-	if done := h.units[1].inlets[0].cursor; done != firstQuota || calls > 3*firstQuota {
+	if done := h.units[1].inlets[0].cursor; done != values || calls > 3*values {
 		t.Errorf("%d values took %d calls", done, calls)
-	}
-}
-
-// dawdler takes its host's time over each value.
-type dawdler struct{ host *farHost }
-
-func (d dawdler) Process(component.Context, int, component.Value) error {
-	d.host.now += 100 * time.Microsecond
-	return nil
-}
-
-func TestASlowComponentsTurnMatchesItsHostsOtherWork(t *testing.T) {
-	for away, turn := range map[time.Duration]time.Duration{0: slowTurnTime, time.Millisecond: time.Millisecond, time.Second: turnTime} {
-		h := startFar(t, "map \"slow\" {\n from = in\n to = value\n}", 1<<20)
-		h.Instances[1].Processor = dawdler{h}
-		h.feed(1000)
-		var took time.Duration
-		for range 5 {
-			h.now += away
-			began := h.now
-			h.Round(0)
-			took = h.now - began
-		}
-		if took != turn {
-			t.Errorf("with %v between rounds, a turn took %v, not %v", away, took, turn)
-		}
 	}
 }

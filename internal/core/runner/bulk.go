@@ -14,12 +14,6 @@ import (
 // quoteClue is how much of a value's beginning is searched for.
 const quoteClue = 64
 
-// largeValue is a fed value as the log has it.
-type largeValue struct {
-	seq  uint64
-	data []byte
-}
-
 // shipper follows the steps that go to Link.Ship.
 type shipper struct {
 	// bulky holds the units that have made something large in this round.
@@ -104,9 +98,13 @@ func (r *Runner) downstream(from []*unit) map[*unit]bool {
 func (r *Runner) quotable(units []*unit) (spans []ledger.Span) {
 	for _, u := range units {
 		for _, in := range u.takenFrom {
-			for _, v := range in.window.large {
-				if in.cursor-uint64(in.taken) < v.seq && v.seq <= in.cursor {
-					spans = append(spans, ledger.Span{Data: v.data, Quote: ledger.Quote{Epoch: r.Plan.Epoch, Stream: in.window.stream, Seq: v.seq}})
+			w, seq := in.window, in.cursor-uint64(in.taken)
+			if w.local {
+				continue
+			}
+			for rest := w.after(seq); seq < in.cursor; seq++ {
+				if row := rest.next().row; len(row) > r.LargeBytes {
+					spans = append(spans, ledger.Span{Data: row, Quote: ledger.Quote{Epoch: r.Plan.Epoch, Stream: w.stream, Seq: seq + 1}})
 				}
 			}
 		}

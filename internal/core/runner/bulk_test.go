@@ -144,10 +144,10 @@ func TestAComponentGoesOnOnceItsShipmentIsInTheLogAndKeepsItsKeyUntilThatIsSaved
 	}
 }
 
-func TestAFirstTurnThatMakesBulkIsNotCutShortByTheFirstQuota(t *testing.T) {
-	const values = 10 * firstQuota
+func TestOneShipmentTakesAllThatATurnMakes(t *testing.T) {
+	const values = 80
 	h := startFar(t, fmt.Sprintf("map \"grow\" {\nfrom = in\nto = %q\n}", strings.Repeat("x", 100)), 1<<20)
-	h.LargeBytes, h.units[0].quota = 50, values
+	h.LargeBytes = 50
 	h.feed(values)
 	h.Round(0)
 	if took := h.units[1].inlets[0].cursor; took != values || len(h.shipments) != 1 {

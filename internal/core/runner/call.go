@@ -7,30 +7,24 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-const (
-	// causeBytes bounds the cause of a failure. Each report counts as reportBytes of what a call may make.
-	causeBytes  = 4 << 10
-	reportBytes = 64 << 10
-)
+// causeBytes bounds the cause of a failure, and failureSteps is the price of writing one.
+const causeBytes, failureSteps = 4 << 10, 500
 
 // call is the component's call in progress, from open to close. As its Context (context.go) it
 // changes things in place, and keeps what is needed to change them back.
 type call struct {
 	runner *Runner
-	unit   *unit
-	now    int64
+	scope
 
 	emitted []*window
 	cells   []cellUndo
 	timers  []timerUndo
 	reports []string
-	bytes   int
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
 	found *cell
-	// missed is set once the call has read a key that is not here, or was barred; its results are then worthless.
-	missed bool
-
-	evaluator component.Evaluator
+	// missed is set once the call has read a key that is not here, and long once it has proved too long
+	// for the loop. Its results are then worthless.
+	missed, long bool
 }
 
 type cellUndo struct {
@@ -45,45 +39,22 @@ type timerUndo struct {
 }
 
 func (c *call) open(u *unit) *call {
-	c.unit, c.found, c.bytes, c.missed = u, nil, 0, false
+	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, nil, 0, false, false, 0
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
 	return c
 }
 
-func (c *call) process(input int, v component.Value) (err error) {
-	defer catch(&err)
-	if c.unit.instance.Unchecked {
-		v = v.Keep()
-	}
-	return c.unit.instance.Processor.Process(c, input, v)
-}
-
-func (c *call) guard(f func() error) (err error) {
-	defer catch(&err)
-	return f()
-}
-
-// refusal is the panic by which a Context method stops a call that breaks a limit.
-type refusal struct{ error }
-
-func refuse(format string, args ...any) { panic(refusal{fmt.Errorf(format, args...)}) }
-
-func catch(err *error) {
-	switch cause := recover().(type) {
-	case nil:
-	case refusal:
-		*err = cause.error
-	default:
-		*err = fmt.Errorf("panic: %v", cause)
-	}
+// charge counts the call's work toward its turn.
+func (c *call) charge() {
+	c.runner.work += callSteps + int(min(c.evaluator.Spent, quickSteps)) + c.bytes/bytesPerStep
 }
 
 // close keeps the call's changes or, if it failed, reports v instead. It returns false if the
-// call must be made again once its keys have been fetched, or there is room for its bulk.
-func (c *call) close(err error, t *component.Type, v component.Value) bool {
-	d := c.unit.desk
-	if d.side && (err != nil || len(c.reports) > 0 || c.bytes > c.runner.LargeBytes) {
-		c.missed = true
+// call must be made again once its keys have been fetched, there is room for its bulk, or apart.
+func (c *call) close(err error, t *component.Type, v *item) bool {
+	r := c.runner
+	if c.charge(); !c.missed && (c.long || c.evaluator.Spent > quickSteps) {
+		c.unit.long, c.missed = true, true
 	}
 	if c.missed || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
 		c.undo()
@@ -94,9 +65,9 @@ func (c *call) close(err error, t *component.Type, v component.Value) bool {
 		c.fail(fmt.Sprint(err), t, v) // unlike err.Error, this survives an error that panics
 		return true
 	}
-	d.produced += c.bytes
+	r.produced += c.bytes
 	for _, w := range c.emitted {
-		d.announce(w)
+		r.announce(w)
 	}
 	for _, undo := range c.cells {
 		c.unit.changeCell(undo.cell)
@@ -113,7 +84,7 @@ func (c *call) close(err error, t *component.Type, v component.Value) bool {
 
 func (c *call) undo() {
 	for _, w := range c.emitted {
-		w.pop()
+		w.made, w.fresh = w.made[:len(w.made)-1], w.fresh-1
 	}
 	for i := len(c.cells) - 1; i >= 0; i-- {
 		c.cells[i].cell.content = c.cells[i].content
@@ -128,16 +99,16 @@ func (c *call) undo() {
 	}
 }
 
-func (c *call) fail(cause string, t *component.Type, v component.Value) {
+func (c *call) fail(cause string, t *component.Type, v *item) {
 	r, u := c.runner, c.unit
 	failure := ledger.Failure{Component: r.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
 	if t != nil {
-		failure.Attach(t, t.Append(nil, v))
+		failure.Attach(t, v.encoded(t))
 	}
 	before := len(u.failures)
 	u.failures = failure.Append(u.failures)
 	u.failed++
-	r.produced += len(u.failures) - before
+	r.produced, r.work = r.produced+len(u.failures)-before, r.work+failureSteps+len(u.failures)-before
 	if len(u.failures)-before > r.LargeBytes {
 		r.bulky = append(r.bulky, u)
 	}

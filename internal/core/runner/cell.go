@@ -61,11 +61,16 @@ func newCell(u *unit, key string) *cell {
 
 func (c *cell) weight() int { return cellOverhead + max(int(c.stored), len(c.key)) }
 
-func (c *cell) load() component.Value {
-	if c.packed {
-		return c.decode(c.unit.arena(), c.value.Bytes())
+// load fails for a cell in an earlier layout that does not convert. It stays so until it is next stored.
+func (c *cell) load(arena *value.Arena) (v component.Value, found bool, unfit error) {
+	switch {
+	case c.stale:
+		v, unfit = c.unit.converter.Decode(handover.Unmark(c.value.Bytes()))
+		return v, unfit == nil, unfit
+	case c.packed:
+		return c.decode(arena, c.value.Bytes()), true, nil
 	}
-	return c.value
+	return c.value, c.present, nil
 }
 
 // appendStored gives the stored form of what a call has stored. Its mark keeps it from being empty.

@@ -43,9 +43,9 @@ func readInheritance(in *wire.Reader) (left inheritance, err error) {
 }
 
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
-func (u *unit) inherit(left inheritance, primer *handover.Primer) (err error) {
+func (u *unit) inherit(left inheritance, primer handover.Primer) (err error) {
 	if left.Plan.Due(u.index, u.version) {
-		u.primer, u.begun = primer, false
+		u.primer, u.begun = &primer, false
 	}
 	if earlier := left.Layouts[u.index]; earlier != nil && u.instance.State != nil {
 		u.layout = len(earlier)
@@ -54,33 +54,52 @@ func (u *unit) inherit(left inheritance, primer *handover.Primer) (err error) {
 	return err
 }
 
-// begin makes a component's first call after an edit, and returns false if that must be made again.
-// Present values are part of it, so they are given exactly once, and before any other value.
-func (u *unit) begin() bool {
-	beginner, begins := u.instance.Processor.(component.Beginner)
-	// If acting on a present value fails, the second attempt still fills the slots.
-	for act := true; begins || u.primer != nil; act = false {
-		c := u.runner.call.open(u)
-		err := c.guard(func() error {
-			if u.primer != nil {
-				if err := u.primer.Prime(c, u.index, act); err != nil {
-					return err
-				}
-			}
-			if begins {
-				return beginner.Begin(c)
-			}
-			return nil
-		})
-		if !c.close(err, nil, component.Value{}) {
-			u.fetch()
-			return false
-		}
-		if u.touch(); err == nil || !act || u.primer == nil {
-			break
-		}
+// firstCall returns a component's first call after an edit. Present values are part of it, so they
+// are given exactly once, and before any other value.
+func (u *unit) firstCall() func(component.Context) error {
+	var primer *handover.Primer
+	if u.primer != nil {
+		primer = new(*u.primer) // it remembers, and an earlier errand may still have its own
 	}
-	u.begun, u.primer = true, nil
+	act := !u.passive
+	return func(ctx component.Context) error {
+		if primer != nil {
+			if err := primer.Prime(ctx, u.index, act); err != nil {
+				return err
+			}
+		}
+		if beginner, begins := u.instance.Processor.(component.Beginner); begins {
+			return beginner.Begin(ctx)
+		}
+		return nil
+	}
+}
+
+// hasFirstCall reports whether there is anything to do before the unit counts as begun.
+func (u *unit) hasFirstCall() bool {
+	_, begins := u.instance.Processor.(component.Beginner)
+	return begins || u.primer != nil
+}
+
+func (u *unit) begin() {
+	first := u.firstCall()
+	u.beginWith(func(c *call) error { return guard(func() error { return first(c) }) })
+}
+
+// beginWith makes the first call, and returns false if it must be made again.
+func (u *unit) beginWith(first func(*call) error) bool {
+	c := u.runner.call.open(u)
+	err := first(c)
+	if !c.close(err, nil, nil) {
+		u.fetch()
+		return false
+	}
+	if u.touch(); err != nil && u.primer != nil && !u.passive {
+		u.passive = true
+	} else {
+		u.begun, u.primer = true, nil
+		u.unpark()
+	}
 	return true
 }
 
@@ -93,12 +112,8 @@ func (u *unit) isStale(stored []byte) bool {
 	return layout != u.layout
 }
 
-// convert reads a cell that is in an earlier layout. The cell stays so until it is next stored.
-func (c *call) convert(cell *cell) (component.Value, bool) {
-	v, err := c.unit.converter.Decode(handover.Unmark(cell.value.Bytes()))
-	if err != nil {
-		c.Report(fmt.Sprintf("%v; the key %q starts afresh", err, cell.key))
-		c.Delete(cell.key)
-	}
-	return v, err == nil
+// startAfresh drops state in an earlier layout that does not convert.
+func startAfresh(ctx component.Context, key string, cause error) {
+	ctx.Report(fmt.Sprintf("%v; the key %q starts afresh", cause, key))
+	ctx.Delete(key)
 }

@@ -276,7 +276,7 @@ type supply struct {
 func pass(queue *[]func(), count int) {
 	for ; count > 0 && len(*queue) > 0; count-- {
 		first := (*queue)[0]
-		*queue = (*queue)[1:]
+		(*queue)[0], *queue = nil, (*queue)[1:]
 		first()
 	}
 }
@@ -361,10 +361,18 @@ func (s *site) Fetch(c int, keys []string) {
 	})
 }
 
+// Apart takes as long as messages from the leader do, to start and again to end.
+func (s *site) Apart(work, then func()) {
+	s.down = append(s.down, func() {
+		work()
+		s.down = append(s.down, then)
+	})
+}
+
 // Now makes some turns look slow, so that readers of one stream drift apart.
 func (s *site) Now() time.Duration {
 	if s.world.random.IntN(4) == 0 {
-		s.world.clock += time.Duration(s.world.random.IntN(int(4 * turnTime)))
+		s.world.clock += time.Duration(s.world.random.IntN(int(errandTime)))
 	}
 	return s.world.clock
 }

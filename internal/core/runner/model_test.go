@@ -9,7 +9,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -28,7 +27,7 @@ func TestAnyRunMatchesSequentialEvaluation(t *testing.T) {
 			pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
 			m := &model{nodes: randomGraph(random), world: newWorld(t, seed, Config{
 				CacheBytes: pick(1, 2<<10, 1<<20), WindowBytes: pick(64, 1<<10, 1<<20), UnsavedBytes: pick(1, 2<<10, 1<<20),
-				LargeBytes: pick(1, 12, 1<<20), Spreader: backwards(pick(1, 2, 3)),
+				LargeBytes: pick(1, 12, 1<<20),
 			})}
 			for i := range pick(10, 40, 100) {
 				m.inputs = append(m.inputs, valueOn("in", i))
@@ -39,17 +38,6 @@ func TestAnyRunMatchesSequentialEvaluation(t *testing.T) {
 			compare(t, got.state, want.state)
 			compare(t, got.failures, want.failures)
 		})
-	}
-}
-
-// backwards spreads every round in so many ways, and takes the last first.
-type backwards int
-
-func (b backwards) Ways(int, time.Duration) int { return int(b) }
-
-func (backwards) Spread(ways int, work func(int)) {
-	for way := range ways {
-		work(ways - 1 - way)
 	}
 }
 
@@ -121,6 +109,9 @@ func (m *model) reorder() {
 		slices.Sort(order)
 	}
 	program, instances := build(m.nodes, order)
+	for c := range instances {
+		instances[c].Apart = m.random.IntN(3) == 0
+	}
 	m.deploy(program, instances, 1+m.random.IntN(3))
 }
 

@@ -107,7 +107,7 @@ func TestAnUnreadableValueIsReportedAndForgotten(t *testing.T) {
 	w := startWith(t, `input "in" { type = bool }`+"\n"+`output "out" { from = in }`, nil)
 	w.send([]byte{7}, []byte{1})
 	w.settle()
-	if kept := w.sites[0].units[0].inlets[0].window.unreadable; len(w.failures()) != 1 || len(w.outbox("out")) != 1 || len(kept) > 0 {
-		t.Errorf("the failures are %+v, and %d causes are still kept", w.failures(), len(kept))
+	if kept := w.sites[0].units[0].inlets[0].window.chunks; len(w.failures()) != 1 || len(w.outbox("out")) != 1 || len(kept) > 0 {
+		t.Errorf("the failures are %+v, and %d chunks are still kept", w.failures(), len(kept))
 	}
 }

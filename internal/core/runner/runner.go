@@ -20,22 +20,22 @@ type Link interface {
 	Close(feed uint64)
 	// Step submits a step, which is valid only during the call, and returns its encoded size.
 	Step(step *ledger.Step) int
-	// Ship submits the record of a large step, after all so far but perhaps after later ones too.
+	// Ship keeps and submits the record of a large step, after all so far but perhaps after later ones too.
 	// It is not counted by Runner.Saved, but answered by Runner.Landed and then Runner.Shipped.
 	Ship(record []ledger.Span)
 	// Read returns a key from this member's own replica, if that has reached the log index floor.
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)
 	// Fetch asks the leader for keys, which come back through Runner.Fetched.
 	Fetch(c int, keys []string)
-	// Now reads a steady clock, to share time between components.
+	// Now reads a steady clock. It may be called from Apart's work.
 	Now() time.Duration
+	// Apart runs work, which may never end, away from the loop, and then runs then on it.
+	Apart(work, then func())
 }
 
 // Config is what a Runner needs.
 type Config struct {
-	Link Link
-	// Spreader may be nil.
-	Spreader  Spreader
+	Link      Link
 	Graph     *ledger.Graph
 	Instances []component.Instance
 	Plan      *ledger.Plan
@@ -44,6 +44,7 @@ type Config struct {
 	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
 	Margin time.Duration
 
+	// CacheBytes and UnsavedBytes may be changed between rounds.
 	CacheBytes, WindowBytes, UnsavedBytes int
 	// What a call makes is shipped if it is more than LargeBytes.
 	LargeBytes int
@@ -56,8 +57,8 @@ const (
 	// parcel, or once it has produced memoryBytes in all.
 	stepBytes   = 2 << 20
 	memoryBytes = 32 << 20
-	// It also ends once its timed turns have taken roundTime, so that many slow components
-	// cannot keep their host from the rest of its duties.
+	// It also ends after roundTime, so that many slow components cannot keep their host from the rest
+	// of its duties. The clock is read once for every quickSteps of work.
 	roundTime = 20 * time.Millisecond
 )
 
@@ -69,11 +70,7 @@ type Runner struct {
 	units  []*unit // by component; nil where placed elsewhere
 	ready  []uint64
 	resume int // where the last round ran out of room
-	slow   bool
 	rounds uint64
-	// The last round made lastCalls, from lastBegan to lastEnded, and this one began away after it.
-	lastCalls                  int
-	lastBegan, lastEnded, away time.Duration
 
 	shared   map[int]*window // by stream
 	feeds    map[uint64]*window
@@ -85,8 +82,8 @@ type Runner struct {
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
-	desk
-	spread
+	round
+	overseer
 	draft
 	shipper
 	steps, savedSteps uint64
@@ -102,39 +99,31 @@ func New(config Config, start []byte) (*Runner, error) {
 		Config: config, graph: config.Graph, units: make([]*unit, n), ready: make([]uint64, (n+63)/64),
 		shared: map[int]*window{}, feeds: map[uint64]*window{},
 	}
-	r.call.runner = r
+	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
 	return r, r.readStart(start)
 }
 
 // Round runs what is ready at the Body's time now, in Unix nanoseconds, and submits it as one step.
-func (r *Runner) Round(now int64) {
+// It returns how many values its components took.
+func (r *Runner) Round(now int64) (calls int) {
 	if !r.Ready(now) {
-		return
+		return 0
 	}
-	began := r.Link.Now()
 	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
-	r.away = began - r.lastEnded
 	r.fireTimers()
-
 	share := roundBytes / max(1, r.countReady())
-	if r.Spreader != nil {
-		if ways := r.Spreader.Ways(r.lastCalls, began-r.lastBegan); ways > 1 && r.hasRoom() {
-			r.spreadReady(ways, share)
-		}
-	}
 	r.runReady(r.resume, len(r.units), share)
 	if r.hasRoom() {
 		r.runReady(0, r.resume, share)
 	}
 	r.submit()
 	r.settleWindows()
-	r.lastCalls, r.lastBegan = r.calls, began
+	calls = r.calls
 	r.tidy()
-	r.tidySides()
 	r.evict()
+	r.dispatch()
 	r.resumeDeferred()
-	r.lastEnded = r.Link.Now()
-	r.slow = r.lastEnded-began > 2*turnTime
+	return calls
 }
 
 // runReady gives a turn to each ready component in a range. The order is that of the graph, so
@@ -147,6 +136,7 @@ func (r *Runner) runReady(from, to, share int) {
 		}
 		r.lull(r.units[c])
 		r.units[c].turn(share)
+		r.keepTime()
 	}
 	if from == 0 {
 		r.resume = 0
@@ -154,7 +144,7 @@ func (r *Runner) runReady(from, to, share int) {
 }
 
 func (r *Runner) wake(u *unit) {
-	if u.mayRun() && !u.desk.side {
+	if u.mayRun() {
 		r.ready[u.index/64] |= 1 << (u.index % 64)
 	}
 }

@@ -56,12 +56,13 @@ func (r *Runner) readStart(start []byte) error {
 	in := wire.NewReader(start)
 	r.readFloor = in.Uint()
 	left, err := readInheritance(&in)
-	primer := &handover.Primer{Plan: left.Plan, Components: r.graph.Components, Instances: r.Instances}
+	primer := handover.Primer{Plan: left.Plan, Components: r.graph.Components, Instances: r.Instances}
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {
 			r.units[c] = r.readUnit(&in, c)
 			err = cmp.Or(err, r.units[c].inherit(left, primer))
 			r.units[c].readState(&in)
+			r.units[c].begun = r.units[c].begun || !r.units[c].hasFirstCall()
 		}
 	}
 	if err = cmp.Or(in.Err(), err); err != nil {
@@ -85,7 +86,9 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		u.inlets[i] = inlet{unit: u, edge: node.In + i, cursor: in.Uint()}
 	}
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
-		w := &window{stream: stream, base: in.Uint(), watched: in.Bool(), local: true, writer: u}
+		w := &window{stream: stream, local: true, writer: u}
+		w.startAfter(in.Uint())
+		w.watched = in.Bool()
 		u.outlets = append(u.outlets, w)
 		r.shared[stream] = w
 	}

@@ -30,12 +30,17 @@ func (m *missing) add(key string) {
 	}
 }
 
-// recall brings a key into memory, or notes it as missing and returns nil.
-func (u *unit) recall(key string) *cell {
+// find brings a key into memory, or notes it as missing and returns nil.
+func (u *unit) find(key string) *cell {
 	r := u.runner
+	if c := u.cells[key]; c != nil {
+		c.used, c.seen = true, r.rounds
+		return c
+	}
 	if u.whole {
 		return u.remember(key, nil)
 	}
+	r.work += readSteps
 	if stored, ok := r.Link.Read(u.index, key, r.readFloor); ok {
 		return u.remember(key, stored)
 	}
@@ -59,14 +64,14 @@ func (u *unit) remember(key string, stored []byte) *cell {
 	return c
 }
 
-// fetch asks for the keys that a call has missed, unless the call was undone for its bulk.
+// fetch asks for the keys that a call has missed, if any.
 func (u *unit) fetch() {
 	r := u.runner
-	if u.stops > 0 {
-		return
+	if len(r.cache.missing.keys) > 0 {
+		u.fetching, u.askedIn = true, r.rounds
+		r.lull(u)
+		r.Link.Fetch(u.index, r.cache.missing.keys)
 	}
-	u.fetching, u.fetchedIn = true, r.rounds
-	r.Link.Fetch(u.index, r.cache.missing.keys)
 	r.cache.missing = missing{}
 }
 
@@ -86,10 +91,11 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 	r.wake(u)
 }
 
-// pinned reports whether a cell is unsaved, or may be needed by a call that waits for one more key.
+// pinned reports whether a cell is unsaved, or may be needed by a call that is apart or waits for one more key.
 func (c *cell) pinned() bool {
 	u := c.unit
-	return c.step > u.runner.savedSteps || c.shipments > 0 || u.stops > 0 || u.fetching && c.seen == u.fetchedIn
+	return c.step > u.runner.savedSteps || c.shipments > 0 || u.stops > 0 || (u.fetching || u.away) && c.seen == u.askedIn ||
+		u.away && u.errand != nil
 }
 
 // evict drops saved cells that were not used since the last sweep passed them.

@@ -62,10 +62,7 @@ func (r *Runner) submit() {
 	}
 
 	r.step.Reset()
-	if cap(r.buffer) > max(keptBufferBytes, min(4*len(r.buffer), 2*stepBytes)) {
-		r.buffer = nil
-	}
-	r.touched, r.buffer = r.touched[:0], r.buffer[:0]
+	r.touched = r.touched[:0]
 }
 
 // compose makes a step of these units' changes. It is valid until the next.
@@ -104,15 +101,25 @@ func (r *Runner) addEmissions(u *unit) {
 			continue
 		}
 		written := w.unconsumed()
-		start := len(r.buffer)
-		for _, item := range w.items[len(w.items)-written:] {
-			r.value = w.valueType.Append(r.value[:0], item.value)
-			r.buffer = wire.AppendBytes(r.buffer, r.value)
-		}
 		r.step.Emissions = append(r.step.Emissions,
-			ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.buffer[start:]})
+			ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written))})
 		w.fresh = 0
 	}
+}
+
+// rowsAfter returns a window's last values in one piece, and leaves none of them decoded.
+func (r *Runner) rowsAfter(w *window, seq uint64) []byte {
+	r.buffer = w.seal(seq, r.buffer)
+	rest := w.after(seq)
+	if len(rest.chunks) == 0 {
+		return rest.rows.Rest()
+	}
+	start := len(r.buffer)
+	r.buffer = append(r.buffer, rest.rows.Rest()...)
+	for _, chunk := range rest.chunks {
+		r.buffer = append(r.buffer, chunk.Values...)
+	}
+	return r.buffer[start:]
 }
 
 // written reports whether all of a local stream's values go into the log, whoever consumes them here.

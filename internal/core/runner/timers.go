@@ -68,52 +68,74 @@ func (u *unit) tidyTimer(t *timer) {
 	}
 }
 
+func (u *unit) timerDue(name string) (time.Time, bool) {
+	if t := u.timers[name]; t != nil && t.set {
+		return time.Unix(0, t.due), true
+	}
+	return time.Time{}, false
+}
+
 func (r *Runner) fireTimers() {
-	began := r.Link.Now()
-	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.hasRoom(); n++ {
+	r.turnEnd = r.work + turnSteps
+	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.inTurn(); n++ {
 		t := r.timers[0]
-		if t.firesAt > r.call.now || n&(n-1) == 0 && n > 0 && r.Link.Now()-began > turnTime {
+		if t.firesAt > r.call.now {
 			return
 		}
-		if u := t.unit; !u.mayRun() || !u.begun && !u.begin() {
+		u, due := t.unit, t.due
+		if u.mayRun() && !u.begun && !u.runsApart() && u.errand == nil {
+			u.begin() // which may move the timer
+		} else if !u.mayRun() || u.runsApart() || u.errand != nil {
 			u.park(t)
-		} else if t.set && t.firesAt <= r.call.now { // Begin may have moved it
-			u.fire(t)
+			r.wake(u)
+		} else {
+			u.fire(t, func(c *call) error { return guard(func() error { return u.wakeUp(c, t.name, due) }) })
 		}
 	}
 }
 
-func (u *unit) fire(t *timer) {
+func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {
+	waker, ok := u.instance.Processor.(component.Waker)
+	if !ok {
+		return errors.New("a timer fired, but the component handles none")
+	}
+	return waker.Wake(ctx, name, time.Unix(0, due))
+}
+
+// fire makes the call for a timer, and returns false if it must be made again.
+func (u *unit) fire(t *timer, wake func(*call) error) bool {
 	due, timers := t.due, &u.runner.timers
 	timers.set(t, 0, false)
 	wasDirty := t.dirty
 	t.dirty = true // keeps the timer known if the call is undone
 	c := u.runner.call.open(u)
-	done := c.close(c.guard(func() error {
-		waker, ok := u.instance.Processor.(component.Waker)
-		if !ok {
-			return errors.New("a timer fired, but the component handles none")
-		}
-		return waker.Wake(c, t.name, time.Unix(0, due))
-	}), nil, component.Value{})
+	done := c.close(wake(c), nil, nil)
 	t.dirty = wasDirty
 	if done {
 		u.runner.produced += t.size()
 		u.changeTimer(t)
-		return
+		return true
 	}
 	timers.set(t, due, true)
 	u.park(t)
 	u.fetch()
+	u.runner.wake(u)
+	return false
 }
 
-// park takes a due timer out of the heap until the unit may run again, or it is let go.
+// park takes a due timer out of the heap until the unit can take it, or it is let go.
 func (u *unit) park(t *timer) {
 	heap.Remove(&u.runner.timers, t.slot-1)
 	u.parked = append(u.parked, t)
 }
 
+func (t *timer) isParked() bool { return t.set && t.slot == 0 }
+
+// unpark leaves the timers of a unit that runs apart for its errands.
 func (u *unit) unpark() {
+	if u.runsApart() || u.errand != nil {
+		return
+	}
 	for _, t := range u.parked {
 		u.runner.timers.set(t, t.due, t.set)
 	}
@@ -125,7 +147,7 @@ func (r *Runner) Hold(components []int) {
 	for c, u := range r.units {
 		if u != nil {
 			_, u.held = slices.BinarySearch(components, c)
-			if u.unpark(); len(u.waiting) > 0 || !u.begun && u.instance.Err == nil {
+			if u.unpark(); len(u.waiting)+len(u.parked) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
 				r.wake(u)
 			}
 		}

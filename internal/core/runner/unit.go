@@ -1,23 +1,25 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
+// Work on the loop is counted, in the steps of an expression, which take a few nanoseconds each.
 const (
-	// turnTime is about how long one component may keep the others waiting.
-	turnTime = 2 * time.Millisecond
-	// A component whose values take over slowValueTime gains little from long turns, and gets short ones,
-	// unless its host spends longer between rounds. It would then fall behind those that feed it.
-	slowValueTime = 50 * time.Microsecond
-	slowTurnTime  = 500 * time.Microsecond
-	firstQuota    = 8
-	maxQuota      = 4096
+	// A call that needs more than quickSteps, or to decode more than quickItems, is made apart.
+	quickSteps = 125_000
+	quickItems = quickSteps / 4
+	// turnSteps is how long one component may keep the others waiting.
+	turnSteps = 2 * quickSteps
+	// Any call costs callSteps, and more for the bytes that it reads and makes.
+	callSteps, bytesPerStep = 40, 2
+	// readSteps is the price of a key from this member's replica.
+	readSteps = 500
 	// lookAhead values are tried after a missing key, to fetch their keys in the same trip.
 	lookAhead = 256
 )
@@ -25,7 +27,6 @@ const (
 // unit is one component as it runs here.
 type unit struct {
 	runner   *Runner
-	desk     *desk
 	index    int
 	instance *component.Instance
 	inlets   []inlet
@@ -35,8 +36,10 @@ type unit struct {
 
 	version uint64
 	begun   bool
-	// primer is set until the unit has been given the present values of a deploy.
-	primer *handover.Primer
+	// primer is set until the unit has been given the present values of a deploy. If acting on
+	// them fails, it is passive, and they only fill its slots.
+	primer  *handover.Primer
+	passive bool
 	// The state has had layout earlier types. If any, converter reads them.
 	layout    int
 	converter *handover.Converter
@@ -46,81 +49,51 @@ type unit struct {
 	whole bool
 	// aliases is set if state can share memory with the values that it was made from.
 	aliases bool
-	// fetching is set while keys that were asked for in the round fetchedIn are on their way.
+	// fetching is set while keys are on their way. Those that it used in the round askedIn must stay.
 	fetching   bool
-	fetchedIn  uint64
+	askedIn    uint64
 	timers     map[string]*timer
 	timerBytes int      // of their names
-	parked     []*timer // due, but waiting for a fetch or held
+	parked     []*timer // due, but the unit cannot take them on the loop
 	held       bool
 	// stops counts the shipments that the unit waits for.
 	stops int
 
-	// quota values take about turnTime. Reading the clock costs as much as a cheap component,
-	// so turns are timed only while there is reason to.
-	quota int
-	timed bool
-
+	absence
 	changes
 }
 
 func newUnit(r *Runner, c int) *unit {
-	u := &unit{runner: r, desk: &r.desk, index: c, instance: &r.Instances[c], quota: firstQuota, timed: true}
+	u := &unit{runner: r, index: c, instance: &r.Instances[c]}
 	u.aliases = u.instance.State != nil && u.instance.State.HasText()
 	return u
 }
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
-// arena is nil for a component that might keep a value past its call.
-func (u *unit) arena() *value.Arena {
-	if u.instance.Unchecked {
-		return nil
-	}
-	return &u.desk.arena
-}
+func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 && !u.away }
 
-func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 }
-
-// turn handles waiting values: at most the quota, and share bytes from each fed inlet.
+// turn handles waiting values: turnSteps' worth, and share bytes from each fed inlet.
 func (u *unit) turn(share int) {
 	r := u.runner
-	if !u.begun && !u.begin() {
+	r.turnEnd = r.work + turnSteps
+	if u.errand != nil && !u.takeResults() {
 		return
 	}
-	var began time.Duration
-	timed := u.timed || r.slow
-	if timed {
-		began = r.Link.Now()
+	if !u.begun && !u.runsApart() {
+		u.begin()
 	}
-	done := 0
-	for turns := len(u.waiting); turns > 0 && done < u.quota && u.mayRun(); turns-- {
+	for turns := len(u.waiting); turns > 0 && r.inTurn() && u.begun && u.mayRun() && !u.runsApart(); turns-- {
 		in := u.waiting[0]
-		taken := u.drain(in, u.quota-done, share)
 		// A value that waits for keys stays first, or the other inlets' keys could evict them for ever.
-		if done += taken; taken > 0 || u.mayRun() {
+		if taken := u.drain(in, share); !u.long && (taken > 0 || u.mayRun()) {
 			u.rotate(in.available() > 0)
 		}
 	}
-	quota := u.quota
-	u.timed = done >= quota
-	if timed && done > 0 {
-		took := r.Link.Now() - began
-		u.desk.spent += took
-		each := max(1, took/time.Duration(done))
-		length := turnTime
-		if each > slowValueTime {
-			length = min(max(r.away, slowTurnTime), turnTime)
-		}
-		u.quota = int(min(max(length/each, 1), maxQuota))
-		u.timed = u.timed || u.quota < maxQuota/16
-	}
-	if len(u.waiting) > 0 {
+	if u.runsApart() {
+		u.leave()
+	} else if len(u.waiting) > 0 {
 		r.wake(u)
-	}
-	// After bulk the next turn may be a shipment away, so a quota that has proved far too low does not end this one.
-	if done >= quota && u.quota >= 2*quota && !u.desk.side && len(r.bulky) > 0 {
-		u.turn(share)
 	}
 }
 
@@ -138,53 +111,58 @@ func (u *unit) rotate(more bool) {
 }
 
 // drain processes values of one inlet and returns how many.
-func (u *unit) drain(in *inlet, quota, share int) (done int) {
-	d, w := u.desk, in.window
-	items := w.after(in.cursor)
+func (u *unit) drain(in *inlet, share int) (done int) {
+	r, w := u.runner, in.window
 	// Values from this round that only this inlet reads will not be written.
-	private := len(items)
+	public := w.last()
 	if w.local && !w.written() && len(w.readers) == 1 {
-		private -= w.fresh
+		public -= uint64(w.fresh)
 	}
-	for ; done < min(len(items), quota) && (w.local || share > 0) && d.hasRoom(); done++ {
-		item := &items[done]
-		if !u.handle(in, item.value) {
-			if d.abandoned = d.side; !d.side {
-				u.probe(in, items[done+1:])
-			}
+	for rest, end := w.after(in.cursor), w.last(); in.cursor < end && (w.local || share > 0) && r.inTurn(); done++ {
+		next := rest.next()
+		if !u.handle(in, &next) {
+			u.probe(in, rest, end-in.cursor-1)
 			break
 		}
-		share -= item.size + 1
-		if done >= private {
-			d.passed += item.size + 1
+		share -= next.size + 1
+		if in.cursor >= public {
+			r.passed += next.size + 1
 		}
 		in.cursor++
 	}
-	if done > 0 {
-		u.took(in, done)
-		d.stir(w)
-	}
+	u.took(in, done)
 	return done
 }
 
 // handle makes the call for an inlet's next value, and returns false if it must be made again.
-func (u *unit) handle(in *inlet, v component.Value) bool {
-	c, w := u.desk.call.open(u), in.window
-	if w.unreadable != nil && w.unreadable[in.cursor+1] != nil {
-		return c.close(fmt.Errorf("the value cannot be read: %w", w.unreadable[in.cursor+1]), nil, v)
-	}
-	return c.close(c.process(in.input, v), w.valueType, v)
+func (u *unit) handle(in *inlet, next *item) bool {
+	c := u.runner.call.open(u)
+	return c.close(c.process(in, next), in.window.valueType, next)
 }
 
-// probe runs later values only to learn which keys they need, then fetches them all.
-func (u *unit) probe(in *inlet, later []item) {
-	began := u.runner.Link.Now()
-	for _, item := range later[:min(len(later), lookAhead, u.quota)] {
-		if u.stops > 0 || u.runner.Link.Now()-began >= turnTime {
-			break
+func (c *call) process(in *inlet, next *item) (err error) {
+	defer catch(&err)
+	v := next.value
+	if next.row != nil {
+		c.runner.work += min(len(next.row), quickSteps)
+		v, err = in.window.valueType.DecodeWithin(&c.runner.arena, next.row, quickItems)
+		if c.long = errors.Is(err, value.ErrTooManyItems); err != nil {
+			return unreadable(err)
 		}
-		c := u.runner.call.open(u)
-		_ = c.process(in.input, item.value) // the call is undone whatever it gives
+	}
+	return c.unit.instance.Processor.Process(c, in.input, v)
+}
+
+func unreadable(cause error) error { return fmt.Errorf("the value cannot be read: %w", cause) }
+
+// probe follows a call that must be made again. It runs later values only to learn which keys they
+// need, then fetches them all.
+func (u *unit) probe(in *inlet, later items, count uint64) {
+	r := u.runner
+	for n := min(count, lookAhead); n > 0 && u.stops == 0 && !u.long && r.work < r.turnEnd; n-- {
+		c, next := r.call.open(u), later.next()
+		_ = c.process(in, &next) // the call is undone whatever it gives
+		c.charge()
 		c.undo()
 	}
 	u.fetch()
@@ -194,15 +172,18 @@ func (u *unit) probe(in *inlet, later []item) {
 func (u *unit) touch() {
 	if !u.inStep {
 		u.inStep = true
-		u.desk.touched = append(u.desk.touched, u)
+		u.runner.touched = append(u.runner.touched, u)
 	}
 }
 
 func (u *unit) took(in *inlet, count int) {
+	if count == 0 {
+		return
+	}
 	if in.taken == 0 {
 		u.takenFrom = append(u.takenFrom, in)
 	}
-	in.taken += count
-	u.desk.calls += count
+	in.taken, u.runner.calls = in.taken+count, u.runner.calls+count
 	u.touch()
+	u.runner.stir(in.window)
 }

@@ -2,12 +2,10 @@ package runner
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // feedsPerWindow feeds get a whole window of credit each. More than that share it.
@@ -19,17 +17,8 @@ const feedsPerWindow = 16
 // a feed from the leader. A reader that falls too far behind the others moves to a window of its
 // own, fed from the backlog, and returns once it has caught up. So it holds up nobody.
 type window struct {
-	stream    int
-	valueType *component.Type
-	// items holds the values that follow the value numbered base.
-	base  uint64
-	items []item
-	bytes int
-	// The values up to kept owe nothing to the arena.
-	kept uint64
-	// unreadable gives the cause for fed values that did not decode.
-	unreadable map[uint64]error
-	large      []largeValue
+	stream int
+	values
 
 	writer  *unit // if it is local
 	readers []*inlet
@@ -51,11 +40,6 @@ type window struct {
 	stirred bool
 }
 
-type item struct {
-	value component.Value
-	size  int
-}
-
 // inlet is one edge into a local component.
 type inlet struct {
 	unit   *unit
@@ -67,55 +51,7 @@ type inlet struct {
 	queued bool
 }
 
-func (w *window) last() uint64 { return w.base + uint64(len(w.items)) }
-
-func (w *window) after(cursor uint64) []item { return w.items[cursor-w.base:] }
-
 func (in *inlet) available() uint64 { return in.window.last() - in.cursor }
-
-func (w *window) push(v component.Value, size int) {
-	w.items = append(w.items, item{v, size})
-	w.bytes += size + 1
-}
-
-func (w *window) pop() {
-	w.bytes -= w.items[len(w.items)-1].size + 1
-	w.items = w.items[:len(w.items)-1]
-	w.fresh--
-}
-
-// dropThrough forgets the values up to seq.
-func (w *window) dropThrough(seq uint64) {
-	n := int(seq - w.base)
-	for _, item := range w.items[:n] {
-		w.bytes -= item.size + 1
-		w.freed += item.size + 1
-	}
-	w.base = seq
-	if w.unreadable != nil {
-		maps.DeleteFunc(w.unreadable, func(n uint64, _ error) bool { return n <= seq })
-	}
-	w.large = slices.DeleteFunc(w.large, func(v largeValue) bool { return v.seq <= seq })
-	if 2*n >= len(w.items) {
-		w.items = slices.Delete(w.items, 0, n)
-	} else {
-		clear(w.items[:n])
-		w.items = w.items[n:]
-	}
-}
-
-// keep takes the values that outlast their round out of the arena. One that was made here is copied
-// whole, since its texts may be small parts of a large value that the window's bytes do not count.
-func (w *window) keep() {
-	for i := max(w.kept, w.base) - w.base; i < uint64(len(w.items)); i++ {
-		if v := &w.items[i].value; w.local {
-			*v = v.Clone()
-		} else {
-			*v = v.Keep()
-		}
-	}
-	w.kept = w.last()
-}
 
 // connect gives a unit's outlets their types, and its inlets their shared windows.
 func (r *Runner) connect(u *unit) {
@@ -142,7 +78,7 @@ func (r *Runner) connect(u *unit) {
 			r.shared[stream] = w
 		}
 		if !w.local {
-			w.base = max(w.base, in.cursor)
+			w.startAfter(max(w.base, in.cursor))
 		}
 		w.valueType, w.readers, in.window = valueType, append(w.readers, in), w
 	}
@@ -183,14 +119,16 @@ func (r *Runner) separate(w *window, seq uint64) {
 		if in.cursor >= seq {
 			return false
 		}
-		in.window = &window{stream: w.stream, valueType: w.valueType, base: in.cursor, readers: []*inlet{in}, shared: w}
+		in.window = &window{stream: w.stream, readers: []*inlet{in}, shared: w}
+		in.window.valueType = w.valueType
+		in.window.startAfter(in.cursor)
 		w.strays++
 		r.openFeed(in.window)
 		return true
 	})
 }
 
-// Feed takes values that Link.Open asked for.
+// Feed takes values that Link.Open asked for. Their memory must never change.
 func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 	w := r.feeds[feed]
 	if w == nil {
@@ -199,41 +137,27 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 	if chunk.First != w.last()+1 {
 		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
 	}
-	for in := wire.NewReader(chunk.Values); in.More(); {
-		before := len(in.Rest())
-		data := in.Bytes()
-		v, err := w.valueType.DecodeIn(&r.arena, data)
-		w.push(v, before-len(in.Rest())-1)
-		if len(data) > r.LargeBytes {
-			w.large = append(w.large, largeValue{w.last(), data})
-		}
-		if err != nil {
-			if w.unreadable == nil {
-				w.unreadable = map[uint64]error{}
-			}
-			w.unreadable[w.last()] = err
-		}
-	}
+	w.add(chunk.Values, chunk.Count)
 	r.announce(w)
 	return nil
 }
 
 // announce wakes the readers of a window that has new values.
-func (d *desk) announce(w *window) {
+func (r *Runner) announce(w *window) {
 	for _, in := range w.readers {
 		if !in.queued {
 			in.queued = true
 			in.unit.waiting = append(in.unit.waiting, in)
-			in.unit.runner.wake(in.unit)
 		}
+		r.wake(in.unit)
 	}
-	d.stir(w)
+	r.stir(w)
 }
 
-func (d *desk) stir(w *window) {
+func (r *Runner) stir(w *window) {
 	if !w.stirred {
 		w.stirred = true
-		d.stirred = append(d.stirred, w)
+		r.stirred = append(r.stirred, w)
 	}
 }
 
@@ -278,9 +202,9 @@ func (r *Runner) trim(w *window) {
 	if w.strays > 0 && w.local && !full {
 		return // keep a tail for the strays to land on
 	}
-	w.dropThrough(slowest)
+	w.freed += w.dropThrough(slowest)
 	if w.bytes > r.credit/2 && (w.local || fastest == w.last()) {
 		r.separate(w, w.last())
-		w.dropThrough(w.last())
+		w.freed += w.dropThrough(w.last())
 	}
 }

@@ -14,6 +14,8 @@ type runnerLink struct{ *Worker }
 
 func (l runnerLink) Now() time.Duration { return l.member.Env.Now() }
 
+func (l runnerLink) Apart(work, then func()) { l.member.Env.Apart(work, then) }
+
 func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
 	l.line.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
 }

@@ -124,8 +124,10 @@ func (w *Worker) Round() (err error) {
 		w.runner.Hold(w.held)
 	}
 	w.watches, w.held = nil, nil
+	w.runner.Oversee(w.member.Now)
 	now := w.clock.Latest()
-	if w.runner.Round(now); !w.runner.Ready(now) {
+	w.member.Env.Called(w.runner.Round(now))
+	if !w.runner.Ready(now) {
 		w.strain.finishedAt = w.member.Now
 	}
 	return nil
@@ -137,7 +139,7 @@ func (w *Worker) startRunner() error {
 		return nil
 	}
 	started, err := runner.New(runner.Config{
-		Link: runnerLink{w}, Spreader: w.member.Env,
+		Link:  runnerLink{w},
 		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
@@ -153,6 +155,9 @@ func (w *Worker) Wake() {
 	r := w.runner
 	if r == nil {
 		return
+	}
+	if at, any := r.NextCheck(); any {
+		w.member.WakeAt(at)
 	}
 	now := w.clock.Latest()
 	if due, set := r.NextTimer(); r.Ready(now) {

@@ -68,7 +68,7 @@ func (w *world) deviceKinds() []component.Kind {
 			b.Effect(a, component.EffectSpec{Actions: b.From(), Repeatable: a.repeatable})
 			return component.Relay{}
 		}},
-		{Name: "alarm", Standard: true, Build: func(b component.Builder) component.Processor {
+		{Name: "alarm", Standard: true, Unbounded: w.workload.Seed%2 == 0, Build: func(b component.Builder) component.Processor {
 			b.Port("", b.From())
 			b.State(integer)
 			return alarm{w}

@@ -149,16 +149,5 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 	}
 }
 
-// Ways spreads most rounds, however small, though they all run on the one goroutine. It also learns
-// here how many calls the runner's last round made.
-func (p *process) Ways(calls int, _ time.Duration) int {
-	p.hostLoop().spent += callCost * time.Duration(calls)
-	return 1 + calls%3
-}
-
-// Spread implements body.Env.
-func (p *process) Spread(ways int, work func(way int)) {
-	for way := range ways {
-		work(way)
-	}
-}
+// Called learns how many calls the runner's round made.
+func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }

@@ -46,7 +46,7 @@ func (w *world) drawProgram(withStorage bool) {
 		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != ledger.Storage })
 	}
 	w.kinds = kinds.Builtin()
-	w.must(w.kinds.Add(w.deviceKinds()...))
+	w.must(w.kinds.Add(append(w.deviceKinds(), w.dawdlerKind())...))
 	w.first = w.compile(0)
 }
 

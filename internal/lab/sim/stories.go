@@ -77,6 +77,7 @@ var stories = slices.Concat([]story{
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"live-edits", 0, 0, (*world).liveEdits},
+	{"slow-values", 0, 3, (*world).slowValues},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},
 	{"end-of-swap", 4, 4, (*world).endOfSwap},

@@ -53,7 +53,11 @@ type alarm struct{ *world }
 const alarmName = "%d at %d off %d"
 
 func (a alarm) Process(ctx component.Context, _ int, v component.Value) error {
-	ctx.SetTimer(fmt.Sprintf(alarmName, v.Int(), a.now, ctx.Now().Sub(dawn.Add(a.now))), ctx.Now().Add(alarmDelay))
+	now := a.now
+	if a.dawdle != nil {
+		now = a.askedAt
+	}
+	ctx.SetTimer(fmt.Sprintf(alarmName, v.Int(), now, ctx.Now().Sub(dawn.Add(now))), ctx.Now().Add(alarmDelay))
 	return nil
 }
 

@@ -75,6 +75,10 @@ type world struct {
 	senders  []*sender
 	readers  []*follower
 	devices  devicesRecord
+	// dawdle, which is set during work apart, has that take some time.
+	dawdle func(time.Duration)
+	// askedAt is when the loop asked for that work, and so is what its calls take for now.
+	askedAt time.Duration
 	timekeeping
 	recovery *history.Recovery
 

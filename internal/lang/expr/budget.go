@@ -62,10 +62,10 @@ func footprint(v value.Value) int64 {
 
 // compute evaluates a constant, and pays for the work and the result.
 func (b *Budget) compute(at hcl.Range, root operand) (value.Value, error) {
-	var evaluator Evaluator
+	evaluator := Evaluator{Allowance: maxCompileSteps}
 	v, err := evaluator.Eval(&Expr{root: root})
 	if b != nil {
-		b.Spend(at, int(baseSteps-evaluator.steps))
+		b.Spend(at, int(min(evaluator.Spent, maxCompileSteps)))
 		b.Keep(at, v)
 	}
 	return v, err

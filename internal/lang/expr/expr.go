@@ -6,6 +6,8 @@
 package expr
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -14,10 +16,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// The work that one evaluation may do, in steps of a few nanoseconds each. The allowance grows
-// with the arguments, so a large value can be walked, but not once for each of its items. It stops
-// short of what would make a host look lost.
+// The work that one evaluation may do, in steps of a few nanoseconds each. The limit grows with
+// the arguments, so a large value can be walked, but not once for each of its items. Matching
+// patterns is apart from that, and counts only toward maxSpent.
 const (
+	maxSpent     = 1_000_000_000
 	maxSteps     = 50_000_000
 	baseSteps    = 2_000_000
 	stepsPerByte = 8
@@ -62,6 +65,8 @@ type Evaluator struct {
 	Now int64
 	// Arena, unless it is nil, holds the records that expressions make.
 	Arena *value.Arena
+	// Spent counts the steps of all its work, which fails once that passes Allowance. Zero allows the most.
+	Spent, Allowance int64
 
 	steps int64
 	slots [maxSlots]value.Value
@@ -74,8 +79,26 @@ var evaluators = sync.Pool{New: func() any { return new(Evaluator) }}
 
 func (f *frame) spend(steps int) {
 	if f.steps -= int64(steps); f.steps < 0 {
-		fail("too much work for one value")
+		panic(failure{errTooMuch})
 	}
+	f.labour(int64(steps))
+}
+
+// labour is spend for work that does not count toward the limit of one evaluation.
+func (f *frame) labour(steps int64) {
+	if err := (*Evaluator)(f).Spend(steps); err != nil {
+		panic(failure{err})
+	}
+}
+
+var errTooMuch = errors.New("too much work for one value")
+
+// Spend pays for work before it is done. After an error it must not be.
+func (ev *Evaluator) Spend(steps int64) error {
+	if ev.Spent += steps; ev.Spent > cmp.Or(ev.Allowance, maxSpent) {
+		return errTooMuch
+	}
+	return nil
 }
 
 // walk pays for visiting every part of v, and returns it.
@@ -96,7 +119,7 @@ func (e *Expr) Type() *value.Type { return e.of }
 // Eval computes the expression. The arguments are its variables, in the order they were declared.
 func (e *Expr) Eval(now time.Time, args ...value.Value) (value.Value, error) {
 	evaluator := evaluators.Get().(*Evaluator)
-	evaluator.Now = now.UnixNano()
+	evaluator.Now, evaluator.Spent = now.UnixNano(), 0
 	result, err := evaluator.Eval(e, args...)
 	evaluator.Forget()
 	evaluators.Put(evaluator)

@@ -103,6 +103,9 @@ func stringList(texts []string) val {
 	return value.List(items...)
 }
 
+// At worst, matching takes stateSteps for each state of the pattern at each byte of the text.
+const stateSteps = 3
+
 // pattern returns a function of a constant regular expression and a text.
 func pattern(result typ, use func(*regexp.Regexp, string) val) function {
 	return func(c call) node {
@@ -111,18 +114,16 @@ func pattern(result typ, use func(*regexp.Regexp, string) val) function {
 			reject(c.args[0].at, "a pattern must be a constant, and comes before the text")
 		}
 		source, subject := convert(c.args[0], tString).run(nil).Text(), convert(c.args[1], tString).run
-		compiled := compilePattern(c.args[0], source)
+		compiled, states := compilePattern(c.args[0], source)
 		return node{of: result, run: func(f *frame) val {
 			text := subject(f)
-			for range 1 + len(source)/8 { // matching costs the text's length times the pattern's
-				f.spend(text.Len())
-			}
+			f.labour(stateSteps * states * int64(text.Len()+1))
 			return use(compiled, text.Text())
 		}}
 	}
 }
 
-func compilePattern(written node, source string) *regexp.Regexp {
+func compilePattern(written node, source string) (compiled *regexp.Regexp, states int64) {
 	if len(source) > maxPatternBytes {
 		reject(written.at, "a pattern may have %d KiB at most", maxPatternBytes>>10)
 	}
@@ -131,5 +132,10 @@ func compilePattern(written node, source string) *regexp.Regexp {
 		reject(written.at, "%v", err)
 	}
 	written.budget.Hold(written.at, patternBytes(parsed))
-	return regexp.MustCompile(source)
+	machine, err := syntax.Compile(parsed.Simplify())
+	if err != nil {
+		reject(written.at, "%v", err)
+	}
+	// Each state that is reached takes a copy of the groups' positions.
+	return regexp.MustCompile(source), int64(len(machine.Inst)) * int64(1+machine.NumCap/32)
 }

@@ -36,7 +36,7 @@ var pure = []component.Kind{
 	{Name: "interval", Build: buildInterval},
 	{Name: "schedule", Build: buildSchedule},
 	{Name: "during", Build: buildDuring},
-	{Name: "wasm", Build: wasm.Build},
+	{Name: "wasm", Build: wasm.Build, Unbounded: true},
 }
 
 // Builtin returns a new registry of the kinds that every host has.

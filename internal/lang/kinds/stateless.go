@@ -72,6 +72,9 @@ func buildRoute(b component.Builder) component.Processor {
 	})
 }
 
+// textSteps is the price of parsing or formatting one byte.
+const textSteps = 3
+
 func buildParse(b component.Builder) component.Processor {
 	if from := b.From(); !from.Equal(component.StringType) && !from.Equal(component.BytesType) {
 		b.Fail("from", "parse reads string or bytes, but this emits %s", from)
@@ -80,6 +83,9 @@ func buildParse(b component.Builder) component.Processor {
 	path, skipMissing := component.Optional[[]string](b, "path", nil), component.Optional(b, "skip_missing", false)
 	b.Port("", of)
 	return component.ProcessFunc(func(ctx component.Context, _ int, text component.Value) error {
+		if err := ctx.Evaluator().Spend(textSteps * int64(text.Len())); err != nil {
+			return err
+		}
 		v, err := payload.Read(of, text.Bytes(), zone, path...)
 		if err == nil {
 			ctx.Emit(0, v)
@@ -101,8 +107,11 @@ func buildFormat(b component.Builder) component.Processor {
 	}
 	b.Port("", component.StringType)
 	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
-		ctx.Emit(0, component.String(write(v)))
-		return nil
+		err := ctx.Evaluator().Spend(textSteps * int64(v.Size()))
+		if err == nil {
+			ctx.Emit(0, component.String(write(v)))
+		}
+		return err
 	})
 }
 

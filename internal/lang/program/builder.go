@@ -94,6 +94,11 @@ func (b *builder) finish(processor component.Processor) {
 		b.d.Config = digest(b.config)
 	}
 	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
+	switch processor.(type) {
+	case component.Forward, component.Relay:
+	default:
+		b.instance.Apart = b.kind.Unbounded || !b.kind.Standard
+	}
 	b.d.instance = b.instance
 }
 

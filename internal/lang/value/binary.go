@@ -63,6 +63,26 @@ func (t *Type) Append(dst []byte, v Value) []byte {
 	return dst
 }
 
+// AppendRow is Append with the length in front, as values are packed in a stream.
+func (t *Type) AppendRow(dst []byte, v Value) []byte {
+	if size := v.Size(); size >= 1<<10 { // so that a large one is seldom moved
+		width := len(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(size)))
+		return EndRow(t.Append(append(dst, make([]byte, width)...), v), len(dst), width)
+	}
+	return EndRow(t.Append(append(dst, 0), v), len(dst), 1)
+}
+
+// EndRow puts a row's length in front of it, where width bytes were left at start.
+func EndRow(dst []byte, start, width int) []byte {
+	length := len(dst) - start - width
+	if length < 0x80 && width == 1 {
+		dst[start] = byte(length)
+		return dst
+	}
+	var room [binary.MaxVarintLen64]byte
+	return slices.Replace(dst, start, start+width, binary.AppendUvarint(room[:0], uint64(length))...)
+}
+
 // itemType returns the type of Items()[i] in a list, map or record.
 func (t *Type) itemType(i int) *Type {
 	switch {
@@ -94,7 +114,12 @@ func (t *Type) Decode(data []byte) (Value, error) { return t.DecodeIn(nil, data)
 
 // DecodeIn is Decode with its records in an arena.
 func (t *Type) DecodeIn(arena *Arena, data []byte) (Value, error) {
-	r := reader{rest: data, arena: arena}
+	return t.DecodeWithin(arena, data, MaxItems)
+}
+
+// DecodeWithin is DecodeIn with a lower limit on items.
+func (t *Type) DecodeWithin(arena *Arena, data []byte, items int) (Value, error) {
+	r := reader{rest: data, arena: arena, items: MaxItems - items}
 	v := r.value(t)
 	if err := r.finish(); err != nil {
 		return Value{}, err

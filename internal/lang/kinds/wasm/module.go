@@ -54,7 +54,7 @@ func load(code []byte, key moduleKey) (*module, error) {
 }
 
 func (m *module) compile(ctx context.Context, code []byte) (err error) {
-	if code, err = boundTables(code); err != nil {
+	if code, err = bound(code); err != nil {
 		return err
 	}
 	if m.compiled, err = m.runtime.CompileModule(ctx, code); err != nil {

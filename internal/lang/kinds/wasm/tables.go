@@ -25,9 +25,9 @@ const (
 
 var errNotAModule = errors.New("not a WebAssembly module that can run here")
 
-// boundTables returns the module with a maximum on every table, because wazero limits only linear
-// memory. A guest that reaches it sees table.grow fail.
-func boundTables(code []byte) ([]byte, error) {
+// bound returns the module with what wazero's own limits lack: a maximum on every table, and a look
+// at the clock in every function.
+func bound(code []byte) ([]byte, error) {
 	sections, found := bytes.CutPrefix(code, []byte(preamble))
 	if !found {
 		return nil, fmt.Errorf("%w: it does not start like one", errNotAModule)
@@ -38,18 +38,28 @@ func boundTables(code []byte) ([]byte, error) {
 		if in.Err() != nil {
 			return nil, fmt.Errorf("%w: it is cut short", errNotAModule)
 		}
-		if id == tableSection {
-			tables, err := readTables(section)
-			if err != nil {
-				return nil, err
-			}
-			if section, err = boundedSection(tables); err != nil {
-				return nil, err
-			}
+		var err error
+		switch id {
+		case tableSection:
+			section, err = boundTables(section)
+		case codeSection:
+			section, err = boundCalls(section)
+		}
+		if err != nil {
+			return nil, err
 		}
 		bounded = wire.AppendBytes(wire.AppendUints(bounded, id), section)
 	}
 	return bounded, nil
+}
+
+// boundTables gives every table a maximum. A guest that reaches it sees table.grow fail.
+func boundTables(section []byte) ([]byte, error) {
+	tables, err := readTables(section)
+	if err != nil {
+		return nil, err
+	}
+	return boundedSection(tables)
 }
 
 type table struct{ element, least, most uint64 }

@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-// A call holds up the other components on its host, so its time is kept short.
+// A call holds up the values behind it, and takes a core, so its time is kept short.
 const (
 	defaultTimeout = 100 * time.Millisecond
 	maxTimeout     = 2 * time.Second
@@ -85,7 +85,7 @@ func Build(b component.Builder) component.Processor {
 func (p *processor) Process(ctx component.Context, _ int, v component.Value) error {
 	c := &call{processor: p, ctx: ctx, value: p.in.AppendJSON(nil, v)}
 	if p.state != nil {
-		key, err := p.key.Eval(ctx.Now(), v)
+		key, err := ctx.Evaluator().Eval(p.key, v)
 		if err != nil {
 			return err
 		}
@@ -93,6 +93,9 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 		if state, found := ctx.Load(c.stateKey); found {
 			c.saved = p.state.AppendJSON(nil, state)
 		}
+	}
+	if apart, ok := ctx.(interface{ Missed() bool }); ok && apart.Missed() {
+		return nil // the call will be made again, with its state
 	}
 	p.sandbox.Lock()
 	defer p.sandbox.Unlock()

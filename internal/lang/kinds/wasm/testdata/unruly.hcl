@@ -16,3 +16,12 @@ wasm "hasty" {
   type    = int
   timeout = "10ms"
 }
+
+input "r" { type = int }
+
+wasm "recursive" {
+  from    = r
+  module  = "branching.wasm"
+  type    = int
+  timeout = "10ms"
+}

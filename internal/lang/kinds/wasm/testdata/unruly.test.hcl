@@ -15,3 +15,8 @@ case "tables grow only so far" {
   expect "guest" { values = [7, 0] }
   expect "errors" { values = ["unreachable", "unreachable"] }
 }
+
+case "a guest that recurses without a loop is stopped" {
+  send "r" { values = [1] }
+  expect "errors" { values = ["past its timeout of 10ms"] }
+}

@@ -1,0 +1,218 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Work of unknown length never runs on the loop, which also serves Raft and other Bodies. A unit
+// that has such work is sent away on an errand at the end of a round, and is left alone until that returns.
+
+const (
+	// A call is given up once patience checks in a row have found it running. Counting checks, not
+	// time, keeps a host that was paused from blaming a value for that.
+	checkEvery = 500 * time.Millisecond
+	patience   = 20
+	// Such calls cannot be stopped. A unit with maxOverdue of them waits for one to end.
+	maxOverdue = 16
+	// errandCalls bounds the calls of one errand.
+	errandCalls = 4096
+)
+
+var errOverdue = fmt.Errorf("the component took more than %v over it", patience*checkEvery)
+
+// absence is a unit's work apart.
+type absence struct {
+	// long is set while a built-in component's next call is taken to be too long for the loop.
+	long bool
+	// errand is set from when one leaves until its results are taken. away is set until it returns.
+	errand *errand
+	away   bool
+	// needs holds keys that the next errand must have.
+	needs []string
+	// The last checks have found the errand at the same call, which was number seen.
+	checks, seen int
+	overdue      int
+}
+
+// overseer follows a Runner's errands.
+type overseer struct {
+	leaving, out []*unit
+	checkAt      time.Duration
+}
+
+func (u *unit) runsApart() bool { return u.instance.Apart || u.long || u.primer != nil }
+
+// leave has the unit go at the end of the round, once it has the keys that it is known to need.
+func (u *unit) leave() {
+	if !u.mayRun() || u.overdue >= maxOverdue {
+		return
+	}
+	r, missed := u.runner, false
+	for _, key := range u.needs {
+		missed = u.find(key) == nil || missed
+	}
+	if missed {
+		u.fetch()
+		return
+	}
+	u.needs, u.away, u.askedIn = nil, true, r.rounds
+	r.lull(u)
+	r.leaving = append(r.leaving, u)
+}
+
+// dispatch ends a round. Nothing that an errand reads is in the round's memory any longer.
+func (r *Runner) dispatch() {
+	for _, u := range r.leaving {
+		e := u.planErrand()
+		if e == nil {
+			u.away, u.long = false, false
+			u.unpark()
+			continue
+		}
+		if len(r.out) == 0 {
+			r.checkAt = r.Link.Now() + checkEvery
+		}
+		u.errand, u.checks, u.seen, r.out = e, 0, 0, append(r.out, u)
+		r.Link.Apart(e.run, func() {
+			if e.abandoned {
+				u.overdue--
+				r.wake(u)
+			} else {
+				u.comeBack()
+			}
+		})
+	}
+	r.leaving = r.leaving[:0]
+}
+
+// planErrand returns nil if the unit has nothing to do.
+func (u *unit) planErrand() *errand {
+	e := &errand{scope: scope{unit: u, now: u.runner.call.now}}
+	if !u.begun {
+		e.begins, e.first, e.count = true, u.firstCall(), 1
+		return e
+	}
+	for len(u.parked) > 0 && !u.parked[0].isParked() {
+		u.parked = u.parked[1:]
+	}
+	for _, t := range u.parked[:min(len(u.parked), errandCalls)] {
+		if t.isParked() {
+			e.alarms = append(e.alarms, setting{name: t.name, due: t.due})
+		}
+	}
+	if e.count = len(e.alarms); e.count > 0 {
+		return e
+	}
+	for len(u.waiting) > 0 && u.waiting[0].available() == 0 {
+		u.rotate(false)
+	}
+	if len(u.waiting) == 0 {
+		return nil
+	}
+	in := u.waiting[0]
+	e.inlet, e.input, e.from, e.values = in, in.input, in.window.valueType, in.window.after(in.cursor)
+	e.count = int(min(in.available(), errandCalls))
+	e.values.chunks = slices.Clone(e.values.chunks[:min(len(e.values.chunks), e.count)])
+	return e
+}
+
+func (u *unit) comeBack() {
+	r := u.runner
+	r.out = slices.DeleteFunc(r.out, func(other *unit) bool { return other == u })
+	u.away = false
+	r.wake(u)
+}
+
+// NextCheck returns when Oversee is next due, by Link.Now.
+func (r *Runner) NextCheck() (at time.Duration, any bool) { return r.checkAt, len(r.out) > 0 }
+
+// Oversee fails the calls that have been apart for too long.
+func (r *Runner) Oversee(now time.Duration) {
+	if len(r.out) == 0 || now < r.checkAt {
+		return
+	}
+	r.checkAt = now + checkEvery
+	for _, u := range slices.Clone(r.out) {
+		if u.check() {
+			u.overdue++
+			u.comeBack()
+		}
+	}
+}
+
+// check reports whether it has abandoned the unit's errand.
+func (u *unit) check() bool {
+	e := u.errand
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if u.checks++; !e.running || e.started != u.seen {
+		u.checks, u.seen = 0, e.started
+	}
+	if u.checks < patience {
+		return false
+	}
+	e.abandoned = true
+	if len(e.needs) > 0 || e.lacks != nil { // it has run on state that was not the true one
+		e.needs = append(e.needs, e.lacks...)
+	} else {
+		e.results = append(e.results, result{err: errOverdue})
+	}
+	return true
+}
+
+// takeResults carries out what an errand's calls did, and reports whether none is left.
+func (u *unit) takeResults() bool {
+	r, e := u.runner, u.errand
+	switch {
+	case e.begins:
+		if len(e.results) > 0 && u.beginWith(e.results[0].replay) {
+			e.results = nil
+		}
+	case e.alarms != nil:
+		for len(e.results) > 0 && r.inTurn() && u.fire(u.timers[e.alarms[e.taken].name], e.results[0].replay) {
+			e.results, e.taken = e.results[1:], e.taken+1
+		}
+	default:
+		u.takeValues(e)
+	}
+	if len(e.results) > 0 {
+		// An inlet that has moved to a window of its own wakes the unit when its values come.
+		if e.inlet == nil || e.inlet.available() > 0 {
+			r.wake(u)
+		}
+		return false
+	}
+	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || len(e.needs) > 0)
+	u.unpark()
+	return true
+}
+
+func (u *unit) takeValues(e *errand) {
+	r, in, done := u.runner, e.inlet, 0
+	for rest, end := in.window.after(in.cursor), in.window.last(); len(e.results) > 0 && in.cursor < end && r.inTurn(); done++ {
+		c, next := r.call.open(u), rest.next()
+		if !c.close(e.results[0].replay(c), in.window.valueType, &next) {
+			u.fetchFor(e.results[1:])
+			break
+		}
+		e.results = e.results[1:]
+		in.cursor++
+	}
+	if u.took(in, done); len(e.results) == 0 && len(e.needs) == 0 {
+		u.rotate(in.available() > 0)
+	}
+}
+
+// fetchFor is probe for results, which lack the keys that they wrote without reading them.
+func (u *unit) fetchFor(later []result) {
+	for _, o := range later[:min(len(later), lookAhead)] {
+		if u.stops == 0 {
+			c := u.runner.call.open(u)
+			_ = o.replay(c) // the call is undone whatever it gives
+			c.undo()
+		}
+	}
+	u.fetch()
+}

@@ -1,0 +1,62 @@
+package runner
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// round is the working memory of one round.
+type round struct {
+	call call
+	// arena holds the records that its calls decode and make.
+	arena value.Arena
+	// The units that have changed, and the windows.
+	touched []*unit
+	stirred []*window
+	tally
+}
+
+// tally is how much a round has done.
+type tally struct {
+	calls int
+	// produced is about how many bytes it has made, and passed how many of them need no writing.
+	produced, passed int
+	// work is in steps. The present turn lasts until turnEnd.
+	work, turnEnd int
+	// The clock first read began, and was last read when the work was timed.
+	began time.Duration
+	timed int
+	late  bool
+}
+
+func (r *Runner) hasRoom() bool {
+	return r.produced-r.passed < stepBytes && r.produced < memoryBytes && !r.late
+}
+
+func (r *Runner) inTurn() bool { return r.work < r.turnEnd && r.hasRoom() }
+
+// keepTime reads the clock only after much work, since that costs as much as a cheap component.
+func (r *Runner) keepTime() {
+	if r.work-r.timed < quickSteps {
+		return
+	}
+	now := r.Link.Now()
+	if r.timed == 0 {
+		r.began = now
+	}
+	r.timed, r.late = r.work, now-r.began >= roundTime
+}
+
+// tidy ends a round, once nothing in its memory is needed.
+func (r *Runner) tidy() {
+	r.arena.Reset()
+	r.call.evaluator.Forget()
+	if r.tally = (tally{}); cap(r.call.scratch) > keptBufferBytes {
+		r.call.scratch = nil
+	}
+	if cap(r.buffer) > max(keptBufferBytes, min(4*len(r.buffer), 2*stepBytes)) {
+		r.buffer = nil
+	}
+	r.buffer = r.buffer[:0]
+}

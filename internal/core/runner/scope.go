@@ -1,0 +1,130 @@
+package runner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+const (
+	// callBytes bounds everything that one call emits and stores.
+	callBytes      = 24 << 20
+	estimatedBytes = 512 << 10
+	// maxKeyBytes bounds a state key or a timer's name.
+	maxKeyBytes = 4 << 10
+	// A value whose estimated size is past hopelessBytes is not encoded to find the true one.
+	hopelessBytes = 8 * shape.MaxValueBytes
+	// Each report counts as reportBytes of what a call may make.
+	reportBytes = 64 << 10
+)
+
+// scope is the part of a component.Context that is the same on the loop and apart: the time, and the limits of a call.
+type scope struct {
+	unit *unit
+	now  int64
+	// bytes is about how much the call has made.
+	bytes     int
+	scratch   []byte
+	evaluator component.Evaluator
+}
+
+func (s *scope) Now() time.Time { return time.Unix(0, s.now) }
+
+func (s *scope) Evaluator() *component.Evaluator {
+	s.evaluator.Now = s.now
+	return &s.evaluator
+}
+
+func (s *scope) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: unixNano(at), Epoch: int64(s.unit.runner.Plan.Epoch)}
+}
+
+func (s *scope) When(stamp component.Stamp) time.Time {
+	r, epoch := s.unit.runner, uint64(stamp.Epoch)
+	at := r.Clock.Corrected(stamp.Nanos, epoch)
+	if epoch != r.Plan.Epoch {
+		at = r.withMargin(at)
+	}
+	return time.Unix(0, at)
+}
+
+// unixNano saturates where Time.UnixNano would wrap a far future into the past.
+func unixNano(at time.Time) int64 { return int64(at.Sub(time.Unix(0, 0))) }
+
+func (s *scope) port(port int) *window {
+	if port < 0 || port >= len(s.unit.instance.Ports) {
+		refuse("the component has no port %d", port)
+	}
+	return s.unit.outlets[port]
+}
+
+func (s *scope) outbox() *window {
+	if s.unit.instance.Outbox == nil {
+		refuse("the component has no outbox")
+	}
+	return s.unit.outlets[len(s.unit.outlets)-1]
+}
+
+func (s *scope) checkStateKey(key string) {
+	if s.unit.instance.State == nil {
+		refuse("the component declares no state")
+	}
+	checkKey(key)
+}
+
+func checkKey(key string) {
+	if len(key) > maxKeyBytes {
+		refuse("a key of %d bytes is over the limit of %d", len(key), maxKeyBytes)
+	}
+}
+
+// measure pays for a value and returns its size: estimated, which can be out by four times either
+// way, until the call comes near enough to a limit for that to matter.
+func (s *scope) measure(t *component.Type, v component.Value) int {
+	size := v.Size()
+	if err := v.CheckItems(); err != nil {
+		refuse("%w", err)
+	}
+	if s.unit.instance.Unchecked && size <= hopelessBytes {
+		if err := t.Check(v); err != nil {
+			refuse("the component made a value that does not have its type: %w", err)
+		}
+	}
+	if s.bytes+size > estimatedBytes && size <= hopelessBytes {
+		s.scratch = t.Append(s.scratch[:0], v)
+		size = len(s.scratch)
+	}
+	if size > shape.MaxValueBytes {
+		refuse("a value of %d bytes is over the limit of %d MiB", size, shape.MaxValueBytes>>20)
+	}
+	s.spend(size)
+	return size
+}
+
+func (s *scope) spend(bytes int) {
+	if s.bytes += bytes + 1; s.bytes > callBytes {
+		refuse("one value led to more than %d MiB of output and state", callBytes>>20)
+	}
+}
+
+func guard(f func() error) (err error) {
+	defer catch(&err)
+	return f()
+}
+
+// refusal is the panic by which a Context method stops a call that breaks a limit.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) { panic(refusal{fmt.Errorf(format, args...)}) }
+
+func catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case refusal:
+		*err = cause.error
+	default:
+		*err = fmt.Errorf("panic: %v", cause)
+	}
+}
