@@ -94,9 +94,9 @@ func (l *Leader) watch(stream int, on bool) {
 	c := graph.Streams[stream].Owner
 	port := graph.Components[c].Ports[stream-graph.Nodes[c].Out].Name
 	l.decide(ledger.Command{Watch: &ledger.Watch{Component: graph.Components[c].Name, Port: port, On: on}}, func(ledger.Result) {
-		host, _ := l.saved.View.Plan.HostOf(c)
+		host, _ := l.tip.View.Plan.HostOf(c)
 		for _, link := range l.downlinks {
-			if link.host == host && l.saved.Live(l.term) && link.epoch == l.saved.View.Plan.Epoch {
+			if link.host == host && l.running != 0 && link.epoch == l.running {
 				var flag uint64
 				if on {
 					flag = 1

@@ -5,11 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/planner"
-	"github.com/hearthnet/bodyline/internal/core/runner"
 )
 
 // makePlan places the tip's program on the members that have lines, for an epoch with these holders.
@@ -99,29 +96,4 @@ func (l *Leader) previous(links []*downlink) []int {
 		}
 	}
 	return previous
-}
-
-// start lets the hosts act on a plan that has been saved, unless another is already on its way.
-func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
-	invariant.Check(plan.Term == l.term && l.saved.View.Plan.Epoch == plan.Epoch, "hosts act only on a saved plan of this term")
-	l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
-	l.member.WakeAt(l.member.Now)
-	if l.tip.View.Plan.Epoch != plan.Epoch || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash {
-		return
-	}
-	l.running = plan.Epoch
-	for i, link := range links {
-		if !link.closed && slices.Contains(plan.Placement, byte(i+1)) {
-			link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
-			link.putStart(runner.AppendStart(nil, l.saved, link.host, !link.seated()))
-		}
-	}
-}
-
-// putStart sends a start in pieces, because its timers may not fit in a message.
-func (link *downlink) putStart(start []byte) {
-	for size := link.member.Tuning.PageBytes; len(start) > size; start = start[size:] {
-		link.Put(msg.DownStartPiece, link.epoch, start[:size])
-	}
-	link.Put(msg.DownStart, link.epoch, start)
 }

@@ -136,7 +136,11 @@ func (l *Leader) openEpoch(change *ledger.Reseat, holders ledger.Holders, then f
 		}
 	}
 	l.decide(ledger.Command{Plan: plan, Reseat: change}, func(ledger.Result) {
+		l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 		l.start(plan, links)
 		then()
 	})
+	if !l.broken && l.mayStartAhead(plan) {
+		l.start(plan, links)
+	}
 }

@@ -50,6 +50,8 @@ const (
 	DownFetched               // epoch; component, keys and values
 	DownStartPiece            // epoch; the beginning of a long downStart
 	DownHold                  // epoch; the components whose timers must wait
+	DownPlan                  // epoch; its plan, ahead of a start that does not wait for it to be saved
+	DownFirst                 // epoch; stream, a chunk that the runner is about to ask for
 	DownTroubles              // the whole list
 
 	DownWanted       // operation that was offered

@@ -89,7 +89,7 @@ func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*a
 	for range count {
 		a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
 		config.Link, config.Instances = a, program.Load(compiled, kinds.Builtin())
-		a.runner, err = New(config, AppendStart(nil, w.saved, config.Host, false))
+		a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false))
 		w.must(err)
 		bodies = append(bodies, a)
 	}

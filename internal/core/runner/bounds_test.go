@@ -82,7 +82,7 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	h.Runner, err = New(Config{
 		Link: h, Graph: graph, Instances: program.Load(compiled, registry), Plan: &plan, Host: host,
 		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20, LargeBytes: 1 << 30,
-	}, AppendStart(nil, saved, host, false))
+	}, AppendStart(nil, saved, &saved.View.Plan, host, false))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,10 +16,10 @@ type inheritance struct {
 	Layouts map[int][]handover.Layout `json:"layouts,omitempty"`
 }
 
-func appendInheritance(dst []byte, saved *ledger.Ledger, host ledger.Host) []byte {
+func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, host ledger.Host) []byte {
 	left, plan := inheritance{Layouts: map[int][]handover.Layout{}}, saved.Handover()
 	for c := range saved.Graph.Nodes {
-		if on, _ := saved.View.Plan.HostOf(c); on != host {
+		if on, _ := placed.HostOf(c); on != host {
 			continue
 		}
 		if plan.Due(c, saved.Accounts[c].Version) {

@@ -197,7 +197,7 @@ func (w *world) correct(hosts int, by time.Duration) {
 		config := w.config
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
 		var err error
-		s.Runner, err = New(config, AppendStart(nil, w.saved, host, w.random.IntN(3) == 0))
+		s.Runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0))
 		w.must(err)
 		w.sites = append(w.sites, s)
 	}

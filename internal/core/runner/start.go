@@ -14,14 +14,14 @@ const (
 	preloadTotalBytes = 1 << 20
 )
 
-// AppendStart encodes where the saved plan's components on one host stand. It must be called
+// AppendStart encodes where a plan's components on one host stand. It must be called
 // before any step of that host has been accepted in this epoch.
-func AppendStart(dst []byte, saved *ledger.Ledger, host ledger.Host, preload bool) []byte {
+func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledger.Host, preload bool) []byte {
 	dst = wire.AppendUints(dst, saved.Index)
-	dst = appendInheritance(dst, saved, host)
+	dst = appendInheritance(dst, saved, plan, host)
 	budget := int64(preloadTotalBytes)
 	for c, node := range saved.Graph.Nodes {
-		if on, _ := saved.View.Plan.HostOf(c); on != host {
+		if on, _ := plan.HostOf(c); on != host {
 			continue
 		}
 		account := saved.Accounts[c]

@@ -17,6 +17,7 @@ func (l runnerLink) Now() time.Duration { return l.member.Env.Now() }
 func (l runnerLink) Apart(work, then func()) { l.member.Env.Apart(work, then) }
 
 func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
+	next, credit = l.skipFirst(feed, stream, next, credit)
 	l.line.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
 }
 
@@ -37,7 +38,7 @@ func (l runnerLink) Step(step *ledger.Step) int {
 
 func (l runnerLink) Read(c int, key string, floor uint64) ([]byte, bool) {
 	saved, plan := l.member.Saved(), l.plan
-	if saved == nil || saved.Index < floor || saved.View.Plan.Epoch != plan.Epoch || saved.Graph.Hash != plan.Program {
+	if saved == nil || saved.Index < floor || saved.View.Plan.Epoch > plan.Epoch || saved.Graph.Hash != plan.Program {
 		return nil, false
 	}
 	stored := saved.State(c, []byte(key))

@@ -22,6 +22,8 @@ type Worker struct {
 	clock  *bodytime.Clock
 	// line is the one that started the work.
 	line *line.Line
+	// ahead is the last plan that came before it was saved.
+	ahead *ledger.Plan
 	work
 	strain strain
 }
@@ -30,13 +32,14 @@ type Worker struct {
 func New(m *local.Member, clock *bodytime.Clock) *Worker { return &Worker{member: m, clock: clock} }
 
 // Stop ends this member's part in the epoch.
-func (w *Worker) Stop() { w.work = work{} }
+func (w *Worker) Stop() { w.work, w.ahead = work{}, nil }
 
 // work is this member's part in one epoch. It lasts no longer than the line that started it.
 type work struct {
 	plan *ledger.Plan
 	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
+	first   []firstValues
 	watches []watch
 	held    []int
 	runner  *runner.Runner
@@ -50,22 +53,36 @@ type watch struct {
 
 // FollowPlan stops work that a newer view has ended.
 func (w *Worker) FollowPlan(view *ledger.View) {
-	if plan := w.plan; plan != nil && (view.Plan.Epoch != plan.Epoch || view.Program != plan.Program) {
+	if plan := w.plan; plan != nil && (view.Plan.Epoch > plan.Epoch || view.Program != plan.Program) {
 		w.work = work{}
 	}
 }
 
 // Start takes the leader's word on where this member's components stand.
 func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
-	if view := w.member.View(); view.Plan.Epoch == epoch && view.Plan.Program == view.Program {
-		w.line, w.work = from, work{plan: &view.Plan, start: start}
+	view := w.member.View()
+	plan := &view.Plan
+	if w.ahead != nil && w.ahead.Epoch >= plan.Epoch {
+		plan = w.ahead
+	}
+	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
+		w.line, w.work = from, work{plan: plan, start: start}
 		w.member.WakeAt(w.member.Now)
 	}
 }
 
 // Take handles an item about one epoch.
 func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
+	if kind == msg.DownPlan {
+		plan, ok := msg.Decode[ledger.Plan](in.Rest())
+		w.ahead = &plan
+		return ok
+	}
 	if w.plan == nil || w.plan.Epoch != epoch {
+		return true
+	}
+	if kind == msg.DownFirst {
+		w.takeFirst(in)
 		return true
 	}
 	if kind == msg.DownWatch {
@@ -147,7 +164,7 @@ func (w *Worker) startRunner() error {
 		return err
 	}
 	w.runner, w.start = started, nil
-	return nil
+	return w.feedFirst()
 }
 
 // Wake asks for a round when the runner next has something to do.

@@ -1,0 +1,80 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+)
+
+// mayStartAhead reports whether the saved ledger already says where each component will stand under the
+// tip's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
+func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
+	return plan.Retiming == nil && plan.Program == l.saved.View.Plan.Program && l.tip.View.Height == l.saved.View.Height+1 &&
+		!slices.ContainsFunc(l.waiters, func(w waiter) bool { return w.epoch != 0 })
+}
+
+// start lets the hosts act on a plan, unless they already do, or another is on its way.
+func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
+	invariant.Check(plan.Term == l.term && (l.saved.View.Plan.Epoch == plan.Epoch || l.mayStartAhead(plan)), "hosts start from saved state, under a plan of this term")
+	l.member.WakeAt(l.member.Now)
+	if l.running == plan.Epoch || l.tip.View.Plan.Epoch != plan.Epoch || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash {
+		return
+	}
+	l.running = plan.Epoch
+	for i, link := range links {
+		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
+			continue
+		}
+		link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
+		if l.saved.View.Plan.Epoch != plan.Epoch {
+			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
+		}
+		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.seated()))
+		link.putFirstValues(plan)
+	}
+}
+
+// putStart sends a start in pieces, because its timers may not fit in a message.
+func (link *downlink) putStart(start []byte) {
+	for size := link.member.Tuning.PageBytes; len(start) > size; start = start[size:] {
+		link.Put(msg.DownStartPiece, link.epoch, start[:size])
+	}
+	link.Put(msg.DownStart, link.epoch, start)
+}
+
+// putFirstValues sends a few of the values that a starting runner is about to ask for, which saves it a round trip.
+func (link *downlink) putFirstValues(plan *ledger.Plan) {
+	l, graph := link.leader, link.leader.tip.Graph
+	if link.Local() {
+		return
+	}
+	here := func(c int) bool { host, _ := plan.HostOf(c); return host == link.host }
+	next := make([]uint64, len(graph.Streams))
+	for e, edge := range graph.Edges {
+		if owner := graph.Streams[edge.Stream].Owner; here(edge.Reader) && (!here(owner) || graph.Nodes[owner].Inbox == edge.Stream) {
+			next[edge.Stream] = max(next[edge.Stream], l.tip.Cursors[e]+1)
+		}
+	}
+	room := l.member.Tuning.WindowBytes / lineWindows
+	for stream, seq := range next {
+		share := min(room, l.member.Tuning.WindowBytes/firstShare)
+		for seq != 0 && seq <= l.tip.Flows[stream].Head && share > 0 && !l.saved.OnDisk(stream, seq) {
+			l.chunks = l.tip.Read(stream, seq, share, l.chunks[:0])
+			seq = 0
+			for _, chunk := range l.chunks {
+				if share -= len(chunk.Values); share < 0 || link.large(int64(len(chunk.Values))) {
+					share = 0
+					break
+				}
+				room, seq = room-link.PutChunk(msg.DownFirst, link.epoch, chunk, uint64(stream)), chunk.Last()+1
+			}
+			clear(l.chunks)
+		}
+	}
+}
+
+// firstShare is the part of a window that one stream may send with a start. No feed has less credit.
+const firstShare = 32
