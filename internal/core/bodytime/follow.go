@@ -48,7 +48,7 @@ func (c *Clock) Take(from *line.Line, steady int64, setbacks, term uint64) {
 	c.teller, c.setbacks, t.answered, t.out = from.Term, setbacks, true, false
 
 	settled := c.Margin() <= timing.QuickTrip || now >= t.openedAt+timing.ClockPatience
-	if c.checked = c.checked || settled; c.checked {
+	if c.checked = c.checked || settled || c.Margin() <= timing.FarTrip; c.checked {
 		m.WakeAt(m.Now)
 	}
 	if !settled {

@@ -129,6 +129,8 @@ const (
 const (
 	// QuickTrip is the longest round trip whose answer is taken as the time.
 	QuickTrip = 400 * time.Millisecond
+	// FarTrip is the longest whose answer is good enough to start work by, while a better one is sought.
+	FarTrip = 550 * time.Millisecond
 	// ClockPatience is how long a new line waits for one, before it makes do with the best so far.
 	ClockPatience = 3 * time.Second
 	// ClockInterval is how often the Body's time is checked and passed on, against drift.

@@ -17,7 +17,7 @@ type harshness struct {
 
 var harshnesses = []harshness{
 	{"harsh-distance", 8, func(w *world) { w.farthest = pick(&w.timeline, 20*ms, 50*ms) }},
-	{"harsh-far", 16, func(w *world) { w.farthest = pick(&w.timeline, 200*ms, longestRoundTrip) }},
+	{"harsh-far", 16, func(w *world) { w.farthest = pick(&w.timeline, 200*ms, longestRoundTrip); w.widenWindows() }},
 	{"harsh-bandwidth", 8, func(w *world) { w.slowestUplink, w.light = 20*mbit, true }},
 	{"harsh-narrow", 16, func(w *world) { w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), false }},
 	{"harsh-cpu", 6, func(w *world) { w.slowness = pick(&w.timeline, 1, 3, 10) }},
@@ -33,6 +33,9 @@ var harshnesses = []harshness{
 var settings = map[string]func(*world){
 	"work-returns":      func(w *world) { w.phone = true },
 	"successor-behind":  func(w *world) { w.heavy = true },
+	"far-hosts-100":     (*world).widenWindows,
+	"far-hosts-300":     (*world).widenWindows,
+	"far-hosts":         (*world).widenWindows,
 	"overload-2":        (*world).crowdSlowHosts,
 	"overload-10":       (*world).crowdSlowHosts,
 	"strained-hosts":    (*world).crowdSlowHosts,
@@ -43,6 +46,12 @@ var settings = map[string]func(*world){
 
 // slowDown leaves the processors as the only thing that limits a Body.
 func (w *world) slowDown() { w.slowness, w.tuning, w.light = slowHosts, body.Tuning{}, true }
+
+// widenWindows gives the product's own size to all that is sent once in a round trip. At a distance,
+// a window of a few hundred bytes carries less than the load, so outputs fall ever further behind with no fault.
+func (w *world) widenWindows() {
+	w.light, w.tuning = true, body.Tuning{CheckpointBytes: w.tuning.CheckpointBytes, KeptLogBytes: w.tuning.KeptLogBytes}
+}
 
 func (w *world) crowdSlowHosts() {
 	w.slowDown()

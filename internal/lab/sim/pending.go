@@ -3,15 +3,8 @@ package sim
 // pending names the stories that the product cannot pass yet, with the seeds that fail and the cause.
 // No seed draws them and no test plays them, but --story does. Fix the cause, and delete the line.
 var pending = map[string]string{
-	"far-hosts":     "32 of 40: a recovery takes too many round trips, and its waits are fixed",
-	"far-hosts-300": "24 of 40: as far-hosts",
-	"harsh-far":     "8 of 40: as far-hosts",
-	"far-plans":     "30 of 40: timing.LineWait is shorter than the round trips of a new line",
-
-	"hub":              "10 of 40: no member passes messages on, so only the hub can win, and only with the longest log",
-	"hub-dial-out":     "15 of 40: as hub",
-	"hub-without-seat": "40 of 40: as hub",
-	"harsh-relays":     "1 of 40: as hub",
+	"far-hosts": "6 of 400: noticing the loss takes over 2 s, or a host that is needed has to dial and greet first",
+	"harsh-far": "10 of 400: as far-hosts, or every host starts at once",
 
 	"flooded-neighbour": "1 of 100: a flooded Body's turn holds the loop for up to a second, and each hop of a recovery waits for one",
 	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
