@@ -27,4 +27,6 @@ type Program struct {
 	Version
 	Source string            `json:"source"`
 	Files  map[string][]byte `json:"files,omitempty"`
+	// AsWritten is unset for a program of format 1, whose quoted text means its normal form C.
+	AsWritten bool `json:"as_written"`
 }

@@ -56,6 +56,7 @@ func (l Layout) compile(to *value.Type) (step, error) {
 	if mistakes.HasErrors() {
 		return step{}, mistakes
 	}
+	expr.KeepSpelling(parsed, source)
 	compiled, mistake := expr.Compile(parsed, to, expr.Env{Label: "migrate", Source: source, Zone: time.UTC, Vars: []expr.Var{{Name: "state", Type: from}}})
 	if mistake != nil {
 		return step{}, fmt.Errorf("%s", mistake.Message)

@@ -23,6 +23,8 @@ type Program struct {
 	Name     string `json:"name,omitempty"`
 	Filename string `json:"filename,omitempty"`
 	Source   string `json:"source"`
+	// AsWritten keeps the code points of quoted text. In a program of format 1, that text means its normal form C.
+	AsWritten bool `json:"as_written,omitempty"`
 	// Files travel with the program, such as WebAssembly modules.
 	Files map[string][]byte `json:"files,omitempty"`
 	// Components are ordered so that each follows those it reads, feedback aside.

@@ -14,12 +14,12 @@ import (
 
 const maxDeployBytes = 48 << 20
 
-func (s *Server) compile(ctx context.Context, request protocol.DeployRequest) (*shape.Program, error) {
+func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, asWritten bool) (*shape.Program, error) {
 	if err := s.intake.programs.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.intake.programs.Release(1)
-	checked, err := program.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
+	checked, err := program.Recompile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files), asWritten)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
 	}
@@ -38,6 +38,7 @@ func (s *Server) deploy(r *Request) (any, error) {
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
 		return nil, err
 	}
+	asWritten := true
 	if request.Version != "" {
 		if request.Source != "" {
 			return nil, protocol.Errorf(protocol.Invalid, "give source or version, not both")
@@ -46,14 +47,14 @@ func (s *Server) deploy(r *Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		request.Filename, request.Source, request.Files = kept.Filename, kept.Source, kept.Files
+		request.Filename, request.Source, request.Files, asWritten = kept.Filename, kept.Source, kept.Files, kept.AsWritten
 	}
-	return s.deployText(r, request)
+	return s.deployText(r, request, asWritten)
 }
 
 // deployText deploys a program. It starts again if this host's program turns out to be behind.
-func (s *Server) deployText(r *Request, request protocol.DeployRequest) (*protocol.Deployment, error) {
-	checked, err := s.compile(r.Context(), request)
+func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool) (*protocol.Deployment, error) {
+	checked, err := s.compile(r.Context(), request, asWritten)
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/hashicorp/hcl/v2/hclsyntax"
-	"github.com/hashicorp/hcl/v2/hclwrite"
-	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -137,7 +135,6 @@ func isSlotted(of *value.Type, slots []string) bool {
 
 // bySlot writes the migration in which a slot takes the value of the one that had its connection, or else its name.
 func (e editor) bySlot(to *value.Type) string {
-	quoted := func(name string) []byte { return hclwrite.TokensForValue(cty.StringVal(name)).Bytes() }
 	var fields []string
 	sources := e.sources()
 	for _, field := range to.Fields() {
@@ -154,6 +151,15 @@ func (e editor) bySlot(to *value.Type) string {
 		fields = append(fields, fmt.Sprintf("%s = %s", quoted(field.Name), from))
 	}
 	return "{ " + strings.Join(fields, ", ") + " }"
+}
+
+// quoted escapes every character, since HCL's own writer would put the name in normal form C.
+func quoted(name string) []byte {
+	text := []byte{'"'}
+	for _, r := range name {
+		text = fmt.Appendf(text, `\U%08x`, r)
+	}
+	return append(text, '"')
 }
 
 func stateDigest(layout string) string {

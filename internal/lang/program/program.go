@@ -21,7 +21,15 @@ import (
 // Compile checks a program. If it is bad, the error is a Mistakes. readFile, which may be nil,
 // is given the slash-separated names of files that the program mentions, relative to its folder.
 func Compile(filename string, src []byte, kinds *component.Registry, readFile func(string) ([]byte, error)) (*shape.Program, error) {
+	return Recompile(filename, src, kinds, readFile, true)
+}
+
+// Recompile checks a program that was stored with this shape.Program.AsWritten, and keeps its meaning.
+func Recompile(filename string, src []byte, kinds *component.Registry, readFile func(string) ([]byte, error), asWritten bool) (*shape.Program, error) {
 	body, src, err := Parse(filename, src)
+	if err == nil && !asWritten {
+		body, err = parseClean(filename, src, false)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +43,7 @@ func Compile(filename string, src []byte, kinds *component.Registry, readFile fu
 	if err := o.mistakes.tidy(); err != nil {
 		return nil, err
 	}
-	p := &shape.Program{Name: o.name, Filename: filename, Source: string(src), Components: o.shapes()}
+	p := &shape.Program{Name: o.name, Filename: filename, Source: string(src), AsWritten: asWritten, Components: o.shapes()}
 	if len(o.files) > 0 {
 		p.Files = o.files
 	}
@@ -131,7 +139,7 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 
 // restore outlines the program, and gives each declaration the ports that it was deployed with.
 func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
-	body, err := parseClean(p.Filename, o.source)
+	body, err := parseClean(p.Filename, o.source, p.AsWritten)
 	if err != nil {
 		return nil, err
 	}

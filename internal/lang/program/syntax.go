@@ -78,17 +78,19 @@ func Parse(filename string, src []byte) (*hclsyntax.Body, []byte, error) {
 	if mistake := cmp.Or(screen(tokens), screenTexts(tokens)); mistake != nil {
 		return nil, nil, Mistakes{mistake}
 	}
-	body, err := parseClean(filename, src)
+	body, err := parseClean(filename, src, true)
 	return body, src, err
 }
 
-func parseClean(filename string, src []byte) (*hclsyntax.Body, error) {
+func parseClean(filename string, src []byte, asWritten bool) (*hclsyntax.Body, error) {
 	file, diagnostics := hclsyntax.ParseConfig(src, filename, hcl.InitialPos)
 	if diagnostics.HasErrors() {
 		return nil, syntaxMistake(filename, diagnostics)
 	}
 	body := file.Body.(*hclsyntax.Body)
-	expr.KeepSpelling(body, src)
+	if asWritten {
+		expr.KeepSpelling(body, src)
+	}
 	return body, nil
 }
 

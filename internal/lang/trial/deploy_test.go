@@ -112,6 +112,13 @@ func TestEdits(t *testing.T) {
 				delay "d": from = i; for = "1m"`,
 			steps: `send "temp" { value = 3 }; send "i" { mode = "on" }; deploy {}; send "temp" { value = 1 }; expect "sum" { value = 4.5 }
 				wait { for = "1m" }; expect "d" { mode = "on" }; expect "k" { mode = "on" }`},
+		"decomposed names survive a combine's edit and a migration": {
+			before: `combine "c": from = { "e\u0301$${" = door }
+				fold "n": from = door; start = { "e\u0301" = 5 }; next = state`,
+			after: `combine "c": from = { "e\u0301$${" = door, t = temp }
+				fold "n": from = temp; start = 0; next = state + 1; migrate = state["e\u0301"]`,
+			steps: `send "door" { value = "a" }; deploy {}; send "temp" { value = 1 }; expect "n" { value = 6 }
+				expect "c" { value = { "e\u0301$${" = "a", t = 1 } }`},
 		"a narrower type asks": {
 			before: `fold "n": from = temp; start = 0.5; next = state`, after: `fold "n": from = temp; start = 0; next = state`,
 			steps: `send "temp" { value = 1 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
