@@ -87,8 +87,7 @@ func (p *planner) relays(c int) bool {
 	if p.isNew[c] {
 		return component.Plain
 	}
-	// Nothing says which of several sources spoke last.
-	return len(component.From) == 1 && (component.Passes || component.Plain && component.State == "")
+	return component.Relays()
 }
 
 func (p *planner) findHeard() {
@@ -156,7 +155,8 @@ func (p *planner) visit(c int) {
 }
 
 func (p *planner) primes(c int) (primes []Prime) {
-	component, fresh := &p.After[c], p.freshInputs(c)
+	component := &p.After[c]
+	fresh, owed := p.freshInputs(c)
 	// A slot that keeps one of several sources may hold something later than the present value of another.
 	sources, kept := map[string]int{}, map[string]bool{}
 	for input, slot := range component.Slots {
@@ -167,7 +167,7 @@ func (p *planner) primes(c int) (primes []Prime) {
 		if !p.gives[from] || slot != "" && sources[slot] > 1 && kept[slot] {
 			continue
 		}
-		acts := fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
+		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
 		if acts || slot != "" && (fresh[input] || p.differs[from] || p.mayLack(p.Was[c])) {
 			primes = append(primes, Prime{Input: input, Acts: acts})
 		}
@@ -179,27 +179,32 @@ func (p *planner) primes(c int) (primes []Prime) {
 // still due, or it was deployed by a version that gave none.
 func (p *planner) mayLack(old int) bool { return p.Unprimed[old] != nil || p.Before[old].Slots == nil }
 
-// freshInputs marks the links that the component has not read before, or not into the same slot.
-func (p *planner) freshInputs(c int) []bool {
+// freshInputs marks the links that the component has not read before, or not into the same slot. It is
+// owed those on which the last deploy let it act, if it has not run since.
+func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	component := &p.After[c]
-	fresh := slices.Repeat([]bool{true}, len(component.From))
+	fresh, owed = slices.Repeat([]bool{true}, len(component.From)), make([]bool, len(component.From))
 	if p.isNew[c] {
-		return fresh
+		return fresh, owed
 	}
 	type connection struct {
 		from int
 		port string
 	}
 	before, slots := &p.Before[p.Was[c]], map[connection][]string{}
+	unprimed, due := p.Unprimed[p.Was[c]], map[connection]bool{}
 	for input, link := range before.From {
 		read := connection{link.Component, p.Before[link.Component].Ports[link.Port].Name}
 		slots[read] = append(slots[read], before.Slot(input))
+		due[read] = due[read] || unprimed != nil && slices.Contains(unprimed.Primes, Prime{Input: input, Acts: true})
 	}
 	for input, link := range component.From {
-		held := slots[connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}]
-		fresh[input] = len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
+		read := connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}
+		held := slots[read]
+		owed[input] = due[read]
+		fresh[input] = owed[input] || len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
 	}
-	return fresh
+	return fresh, owed
 }
 
 // includeSources adds the components that the present values of a Part come from.

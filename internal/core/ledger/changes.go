@@ -115,9 +115,14 @@ func (l *Ledger) Preview(program *shape.Program) ([]Change, error) {
 	plan := l.planHandover(k)
 	for i := range changes {
 		change := &changes[i]
-		if c, stays := g.Index(change.Name()); stays && plan[c] != nil && change.Action != "removed" {
+		c, stays := g.Index(change.Name())
+		if !stays || change.Action == "removed" {
+			continue
+		}
+		if plan[c] != nil {
 			change.Notes = append(change.Notes, describePrimes(g, c, plan[c].Primes)...)
 		}
+		change.Notes = append(change.Notes, l.describeSilence(k, c)...)
 	}
 	return changes, nil
 }
@@ -157,4 +162,25 @@ func describePrimes(g *Graph, c int, primes []handover.Prime) []string {
 		return nil
 	}
 	return []string{"it acts once on any present value of " + strings.Join(slices.Compact(names), ", ")}
+}
+
+// describeSilence warns of new connections to kept components whose state does not tell their present value.
+func (l *Ledger) describeSilence(k *carry, c int) []string {
+	var names []string
+	for input, link := range k.graph.Components[c].From {
+		if k.edges[k.graph.Nodes[c].In+input] != None {
+			continue
+		}
+		from := link.Component
+		for k.states[from] != None && k.graph.Components[from].Relays() && k.graph.Components[from].From[0].Component < from {
+			from = k.graph.Components[from].From[0].Component
+		}
+		if source, old := &k.graph.Components[from], k.states[from]; old != None && l.Accounts[old].Bytes > 0 && !source.Presents && source.Edge == shape.Inner {
+			names = append(names, source.Name)
+		}
+	}
+	if slices.Sort(names); len(names) == 0 {
+		return nil
+	}
+	return []string{"it gets no present value from " + strings.Join(slices.Compact(names), ", ") + ", and waits for the next"}
 }

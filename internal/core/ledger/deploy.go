@@ -131,7 +131,7 @@ func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *R
 		}
 	}
 	b.reshape(k, program)
-	b.HandedOver = deploy.Edit != nil && !next.Program.IsZero()
+	b.HandedOver = deploy.Edit != nil
 	next.Program, b.Void = g.Hash, true
 	return changes, nil
 }

@@ -64,10 +64,21 @@ func (l *Ledger) layoutsAfter(k *carry, c int) []handover.Layout {
 	return earlier
 }
 
+// unprimed returns what is still due of the last handover. A present value no longer acts where newer ones are queued.
+func (l *Ledger) unprimed() handover.Plan {
+	plan := l.Handover()
+	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return !plan.Due(c, l.Accounts[c].Version) })
+	for c, part := range plan {
+		for i, prime := range part.Primes {
+			edge := l.Graph.Nodes[c].In + prime.Input
+			part.Primes[i].Acts = prime.Acts && l.Cursors[edge] == l.Flows[l.Graph.Edges[edge].Stream].Head
+		}
+	}
+	return plan
+}
+
 func (l *Ledger) planHandover(k *carry) handover.Plan {
-	unprimed := l.Handover()
-	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, l.Accounts[c].Version) })
-	plan := handover.Change{Before: l.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: unprimed}.Plan()
+	plan := handover.Change{Before: l.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: l.unprimed()}.Plan()
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
 		part, node := plan[c], k.graph.Nodes[c]
 		for edge := range node.edges {

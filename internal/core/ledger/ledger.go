@@ -157,8 +157,11 @@ func (l *Ledger) Held() (total int) {
 }
 
 func (l *Ledger) leave(k *carry) {
-	if k.edit != nil && !l.View.Program.IsZero() {
-		l.handOver(k)
+	if k.edit == nil {
+		return
+	}
+	// A first deploy has a handover too: it gives a gate the start of its variable.
+	if l.handOver(k); !l.View.Program.IsZero() {
 		l.archive(k.graph.Hash)
 	}
 }

@@ -36,3 +36,9 @@ func (c *Component) Slot(input int) string {
 	}
 	return c.Slots[input]
 }
+
+// Relays reports whether the component's present value follows from that of its source. Nothing says
+// which of several sources spoke last.
+func (c *Component) Relays() bool {
+	return len(c.From) == 1 && (c.Passes || c.Plain && c.State == "")
+}
