@@ -35,6 +35,12 @@ type Expirer interface {
 	Expiry() time.Duration
 }
 
+// Limited is an Effect that ends each action within Timeout. An action shows as stuck once it has gone on
+// for 10 s more than that, or for 10 s in all if its Effect has no limit.
+type Limited interface {
+	Timeout() time.Duration
+}
+
 // Releaser is an Effect that keeps something, such as a connection, between actions. One Effect
 // may serve several Bodies at once, so it keeps one for each site's Body and Host.
 type Releaser interface {

@@ -204,7 +204,7 @@ func (f *effect) claim() {
 		seq = max(seq, f.granted)
 	}
 	f.claiming.busy, f.asked = true, max(f.asked, seq)
-	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.obstacle}
+	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent)}
 	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)

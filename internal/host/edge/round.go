@@ -17,7 +17,7 @@ import (
 const resultOverhead = 5
 
 // round is consecutive actions under one claim, performed off the loop. While it runs, the loop
-// only reads tasks, and sets renewed and halt.
+// only reads tasks and current, and sets renewed and halt.
 type round struct {
 	tenure
 	tasks []task
@@ -27,6 +27,8 @@ type round struct {
 	halt    atomic.Bool
 	// renewed is when the newest claim expires. An action that has begun may go on until then.
 	renewed atomic.Int64
+	// current is the action that is under way, if any.
+	current atomic.Pointer[underWay]
 	// inherited is the last epoch of the Body that this one was recovered from, or 0.
 	epoch, inherited uint64
 	// doubtful is the last value that was handed before this Body's release.
@@ -101,6 +103,8 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	}
 	var results []component.Value
 	returned := false
+	r.current.Store(&underWay{t.seq, r.clock()})
+	defer r.current.Store(nil)
 	err = shielded(func() (err error) {
 		results, err = r.instance.Effect.Act(ctx, r.site, action)
 		returned = true

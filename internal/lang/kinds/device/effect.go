@@ -24,6 +24,8 @@ type effect[O any] struct {
 	answers *answers
 	// repeatable is the default of that attribute.
 	repeatable bool
+	// timeout bounds one action, unless it is 0.
+	timeout time.Duration
 
 	orders component.Codec[O]
 	expiry time.Duration
@@ -63,6 +65,8 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 }
 
 func (e *effect[O]) Expiry() time.Duration { return e.expiry }
+
+func (e *effect[O]) Timeout() time.Duration { return e.timeout }
 
 func (e *effect[O]) Release(site component.Site) {
 	if releaser, ok := e.actor.(component.Releaser); ok {

@@ -140,7 +140,7 @@ func buildExec(b component.Builder) component.Processor {
 	}
 	options := component.Optional[[]string](b, "options", nil)
 	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
-	return (&effect[invocation]{actor: c, answers: answers, prepare: func(now time.Time, v component.Value) (order invocation, err error) {
+	return (&effect[invocation]{actor: c, timeout: c.timeout, answers: answers, prepare: func(now time.Time, v component.Value) (order invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err
 		}

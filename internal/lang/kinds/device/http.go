@@ -157,7 +157,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 			names, query = append(names, name), append(query, text(b, "query."+name, from))
 		}
 	}
-	return (&effect[call]{actor: e, answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
+	return (&effect[call]{actor: e, timeout: e.timeout, answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
 			return c, err
 		}

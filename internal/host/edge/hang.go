@@ -1,0 +1,32 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// underWay is an action, and when it began by the Env's clock.
+type underWay struct {
+	seq   uint64
+	began time.Duration
+}
+
+// overrun keeps actions that are merely slow out of the ledger.
+const overrun = time.Second
+
+// hindrance is the obstacle that a claim carries: the last failure, or else an action that has not ended when it should.
+func (f *effect) hindrance(now time.Duration) *ledger.Obstacle {
+	if f.obstacle != nil || f.round == nil {
+		return f.obstacle
+	}
+	var limit time.Duration
+	if limited, ok := f.instance.Effect.(component.Limited); ok {
+		limit = limited.Timeout()
+	}
+	if action := f.round.current.Load(); action != nil && now-action.began-overrun > limit {
+		return &ledger.Obstacle{Seq: action.seq, Cause: "the action has begun, and has neither ended nor failed"}
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+type limitedLamp struct {
+	*lamp
+	limit time.Duration
+}
+
+func (l limitedLamp) Timeout() time.Duration { return l.limit }
+
+func TestAnActionThatOutlastsItsLimitIsAnObstacle(t *testing.T) {
+	for _, limit := range []time.Duration{0, time.Minute} {
+		l := &lamp{}
+		w := newWorld(t, shape.Component{Edge: shape.Effect}, component.Instance{Effect: limitedLamp{l, limit}})
+		l.w, l.during = w, func(seq uint64) error {
+			if seq != 2 {
+				return nil
+			}
+			if w.run(limit); w.obstacle != nil {
+				t.Errorf("within a limit of %v, claims carry %+v", limit, w.obstacle)
+			}
+			if w.run(5 * time.Second); w.obstacle == nil || w.obstacle.Seq != 2 {
+				t.Errorf("past a limit of %v, claims carry %+v", limit, w.obstacle)
+			}
+			return nil
+		}
+		w.place()
+		w.hand(3)
+		w.run(time.Hour)
+		w.hand(1)
+		w.run(time.Second)
+		if equal(t, "actions", l.acted, upTo(4)); w.obstacle != nil {
+			t.Errorf("claims still carry %+v", w.obstacle)
+		}
+	}
+}
