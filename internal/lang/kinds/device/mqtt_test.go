@@ -85,10 +85,7 @@ func TestMQTTInReadsPayloadsAndTopics(t *testing.T) {
 		broker.Publish("home/Küche", payload, false)
 	}
 	s.save(4)
-	for i := range s.emitted {
-		s.emitted[i], _, _ = strings.Cut(s.emitted[i], ":")
-	}
-	equal(t, s.emitted, `"home/hall 0"`, "error", "error", `"home/Küche 21.5"`)
+	equal(t, s.emitted, `"home/hall 0"`, `error: cannot read the payload: want float, got "warm"`, "error: cannot read the payload: it is not UTF-8 text", `"home/Küche 21.5"`)
 }
 
 func TestMQTTInLosesAndRepeatsNothingInAMove(t *testing.T) {
