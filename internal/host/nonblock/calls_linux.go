@@ -1,6 +1,8 @@
 package nonblock
 
 import (
+	"cmp"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -54,21 +56,25 @@ func (a *Alarm) wait(d time.Duration) error {
 		a.raw, _ = a.file.SyscallConn() // fails only for a nil file
 	}
 	// Setting the timer clears its last expiry, so it need never be read: the next edge is this one.
-	var errno syscall.Errno
+	var failure error
 	set := false
 	err := a.raw.Read(func(fd uintptr) (done bool) {
 		if set {
 			return true
 		}
-		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-		_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
-		set = true
-		return errno != 0
+		set, failure = true, SetTimer(fd, d)
+		return failure != nil
 	})
-	if errno != 0 {
+	return cmp.Or(failure, err)
+}
+
+// SetTimer has a timerfd expire after d, or never for 0.
+func SetTimer(fd uintptr, d time.Duration) error {
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(d, math.MaxInt32*time.Second)))}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
 		return errno
 	}
-	return err
+	return nil
 }
 
 // Close releases the Alarm.

@@ -14,10 +14,12 @@ import (
 	"syscall"
 )
 
-// Conn is a TCP connection. Waiting for it, deadlines and Close are still the runtime's work.
+// Conn is a TCP connection. Waiting for it, deadlines and Close are its Socket's work.
 type Conn struct {
 	net.Conn
-	raw     syscall.RawConn
+	// moving is held shared to use the socket in any way but a transfer.
+	moving  sync.RWMutex
+	socket  Socket
 	in, out transfer
 }
 
@@ -35,7 +37,7 @@ type transfer struct {
 // Wrap takes over a connection.
 func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
-	c := &Conn{Conn: tcp, raw: raw}
+	c := &Conn{Conn: tcp, socket: runtimeSocket{raw, tcp}}
 	c.in.attempt = func(fd uintptr) bool { return c.in.move(read, fd) }
 	c.out.attempt = func(fd uintptr) bool {
 		for len(c.out.rest) > 0 && c.out.failure == nil {
@@ -64,11 +66,11 @@ func (t *transfer) move(call func(uintptr, []byte) (int, error), fd uintptr) boo
 	}
 }
 
-func (t *transfer) run(verb string, wait func(func(uintptr) bool) error, p []byte, patient bool) (int, error) {
+func (t *transfer) run(verb string, wait func(Socket, func(uintptr) bool) error, socket *Socket, p []byte, patient bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.rest, t.patient, t.moved, t.failure = p, patient, 0, nil
-	err := wait(t.attempt)
+	err := wait(*socket, t.attempt)
 	if t.rest = nil; err == nil {
 		err = os.NewSyscallError(verb, t.failure)
 	}
@@ -76,17 +78,23 @@ func (t *transfer) run(verb string, wait func(func(uintptr) bool) error, p []byt
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.in.run("read", c.raw.Read, p, true)
+	n, err := c.in.run("read", Socket.Read, &c.socket, p, true)
 	if n == 0 && err == nil && len(p) > 0 {
 		err = io.EOF
 	}
 	return n, err
 }
 
-func (c *Conn) Write(p []byte) (int, error) { return c.out.run("write", c.raw.Write, p, true) }
+func (c *Conn) Write(p []byte) (int, error) {
+	return c.out.run("write", Socket.Write, &c.socket, p, true)
+}
 
 // TryWrite writes as much of p as it can without waiting.
-func (c *Conn) TryWrite(p []byte) (int, error) { return c.out.run("write", c.raw.Write, p, false) }
+func (c *Conn) TryWrite(p []byte) (int, error) {
+	return c.out.run("write", Socket.Write, &c.socket, p, false)
+}
 
 // Control calls f with the descriptor, unless the connection is closed.
-func (c *Conn) Control(f func(fd int)) { _ = c.raw.Control(func(fd uintptr) { f(int(fd)) }) }
+func (c *Conn) Control(f func(fd int)) {
+	_ = c.use(func(s Socket) error { return s.Control(func(fd uintptr) { f(int(fd)) }) })
+}

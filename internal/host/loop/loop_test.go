@@ -1,0 +1,174 @@
+package loop
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+func withBothPollers(t *testing.T, test func(*testing.T, *Loop)) {
+	t.Parallel()
+	for name, with := range map[string]func(*Loop) poller{"best": newPoller, "plain": newPlainPoller} {
+		t.Run(name, func(t *testing.T) {
+			l := start(with)
+			defer l.Close()
+			test(t, l)
+		})
+	}
+}
+
+func TestFlushesFollowAllRunsAndTasksComeLast(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		steps := make(chan string, 5)
+		say := func(step string) func() { return func() { steps <- step } }
+		l.mu.Lock()
+		task := l.newTask(func(*Task) { steps <- "task" })
+		task.stage = last
+		for _, j := range []*Job{task.Job, l.NewJob(say("a"), say("flush a")), l.NewJob(say("b"), say("flush b"))} {
+			l.enqueue(j)
+		}
+		l.mu.Unlock()
+		got := []string{<-steps, <-steps, <-steps, <-steps, <-steps}
+		if !slices.Equal(got, []string{"a", "b", "flush a", "flush b", "task"}) {
+			t.Errorf("the order was %q", got)
+		}
+	})
+}
+
+func TestJobsThatBlockOrNeverRestHoldNobodyUp(t *testing.T) {
+	withBothPollers(t, func(_ *testing.T, l *Loop) {
+		release := make(chan struct{})
+		var stop atomic.Bool
+		var restless *Job
+		restless = l.NewJob(func() {
+			if !stop.Load() {
+				restless.Wake()
+			}
+		}, nil)
+		restless.Wake()
+		var freed sync.WaitGroup
+		for range 3 {
+			freed.Add(1)
+			l.NewJob(func() { <-release }, freed.Done).Wake()
+		}
+		l.NewJob(func() { close(release) }, nil).WakeAfter(time.Millisecond)
+		freed.Wait()
+		stop.Store(true)
+	})
+}
+
+// Some runs are slow enough to move their job apart, and some to have the driver relieved.
+func TestNoWakeIsLostAndNoJobOverlapsItself(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		var callers sync.WaitGroup
+		for seed := range uint64(8) {
+			random, asked, answered, inside := rand.New(rand.NewPCG(seed, 0)), new(atomic.Bool), make(chan struct{}, 1), new(atomic.Int32)
+			j := l.NewJob(func() {
+				if inside.Add(1) != 1 {
+					t.Error("a job ran twice at once")
+				}
+				if asked.Swap(false) {
+					answered <- struct{}{}
+				}
+				if random.IntN(20) == 0 {
+					time.Sleep(time.Duration(seed) * time.Millisecond)
+					l.Rest(time.Millisecond)
+				}
+			}, func() { inside.Add(-1) })
+			callers.Go(func() {
+				for i := range time.Duration(300) {
+					asked.Store(true)
+					j.WakeAfter(i % 3 * 20 * time.Microsecond)
+					<-answered
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestATaskSleepsAndStepsAside(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		<-l.Go(func(task *Task) {
+			began, returned := now(), false
+			task.Wake()
+			task.Sleep(3 * time.Millisecond)
+			task.Aside(func() { <-l.Go(func(*Task) { returned = true }).Done() })
+			if took := now() - began; took < 3*time.Millisecond || !returned {
+				t.Errorf("it went on after %v", took)
+			}
+		}).Done()
+	})
+}
+
+func connect(t *testing.T) (near *nonblock.Conn, far net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	far, err = net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	if err = errors.Join(err, acceptErr); err == nil {
+		near, err = nonblock.Wrap(accepted.(*net.TCPConn))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { near.Close(); far.Close() })
+	return near, far
+}
+
+func TestAServedSocketCarriesMoreThanItsBuffersHoldAndThenEnds(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		near, far := connect(t)
+		sent := make([]byte, 16<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+		go func() {
+			_, _ = far.Write(sent)
+			_ = far.(*net.TCPConn).CloseWrite()
+		}()
+		go l.Serve(near, func(task *Task) {
+			got, err := io.ReadAll(near)
+			if err != nil || (task != nil) != l.Polls() {
+				t.Errorf("task %v read: %v", task, err)
+			}
+			task.Aside(func() { _, _ = near.Write(got) })
+			near.Close()
+		})
+		if echo, err := io.ReadAll(far); err != nil || !bytes.Equal(echo, sent) {
+			t.Errorf("%d bytes came back: %v", len(echo), err)
+		}
+	})
+}
+
+func TestClosingOrADeadlineFreesReaderAndWriter(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		for want, end := range map[error]func(net.Conn) error{
+			net.ErrClosed:          net.Conn.Close,
+			os.ErrDeadlineExceeded: func(c net.Conn) error { return c.SetDeadline(time.Now()) },
+		} {
+			near, _ := connect(t)
+			results := make(chan error, 2)
+			l.Serve(near, func(*Task) {
+				go func() { _, err := near.Write(make([]byte, 64<<20)); results <- err }()
+				time.AfterFunc(20*time.Millisecond, func() { _ = end(near) })
+				_, err := near.Read(make([]byte, 1))
+				results <- err
+			})
+			if first, second := <-results, <-results; !errors.Is(first, want) || !errors.Is(second, want) {
+				t.Errorf("got %v and %v, want %v", first, second, want)
+			}
+		}
+	})
+}

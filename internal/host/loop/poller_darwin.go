@@ -1,0 +1,3 @@
+package loop
+
+func newPoller(l *Loop) poller { return newPlainPoller(l) }

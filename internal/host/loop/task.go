@@ -1,0 +1,65 @@
+package loop
+
+import (
+	"iter"
+	"sync/atomic"
+	"time"
+)
+
+// Task is a Job that is written as ordinary code which waits. It is a coroutine, so the loop
+// switches to it and back without Go's scheduler. Only Wake may be called from elsewhere.
+type Task struct {
+	*Job
+	yield func(struct{}) bool
+	done  chan struct{}
+}
+
+// Go starts a Task. It runs after the other jobs of a pass, and their flushes.
+func (l *Loop) Go(run func(*Task)) *Task {
+	t := l.newTask(run)
+	t.stage = last
+	t.Wake()
+	return t
+}
+
+func (l *Loop) newTask(run func(*Task)) *Task {
+	t := &Task{done: make(chan struct{})}
+	resume, _ := iter.Pull(func(yield func(struct{}) bool) {
+		defer close(t.done)
+		t.yield = yield
+		run(t)
+	})
+	t.Job = l.NewJob(func() { resume() }, nil)
+	return t
+}
+
+// Done is closed when the task has returned.
+func (t *Task) Done() <-chan struct{} { return t.done }
+
+// Wait returns after the next Wake, or sooner.
+func (t *Task) Wait() { t.yield(struct{}{}) }
+
+// Sleep returns after d.
+func (t *Task) Sleep(d time.Duration) {
+	for until := now() + d; d > 0; d = until - now() {
+		t.WakeAfter(d)
+		t.Wait()
+	}
+}
+
+// Aside calls a function that may block, on another goroutine. A nil Task just calls it.
+func (t *Task) Aside(f func()) {
+	if t == nil {
+		f()
+		return
+	}
+	var returned atomic.Bool
+	go func() {
+		f()
+		returned.Store(true)
+		t.Wake()
+	}()
+	for !returned.Load() {
+		t.Wait()
+	}
+}
