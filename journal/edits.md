@@ -50,7 +50,9 @@ nothing downstream under the old program. Otherwise it fills slots only, and a c
 - Wrong guess: that a gate's output stems from its `by`. The preview for the added room then warned that the lamp would act, and a gate put
   before a kept output made it act again.
 - Wrong guess: that a new variable needs no help, as it emits when it begins. In 6 of 300 seeds a gate that came in the same deploy took values first. It
-  now starts from the variable's first value. A `combine` does not, or it would emit twice. A Body's very first deploy still has that race.
+  now starts from the variable's first value. A `combine` does not, or it would emit twice. A Body's very first deploy was left out at first, and kept the race; it now has a handover too.
+- A second deploy forgot a present value that a kept component had yet to act on, since the connection no longer looked new. It now stays owed, unless newer values are
+  queued on it. Treating that connection as never heard was rejected: a rollback would then have acted a second time.
 
 ## Converting
 

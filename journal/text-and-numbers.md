@@ -34,3 +34,9 @@ Six million `\u00e9` are 12 MB as a value and 36 MB as JSON, past the 32 MiB tha
 Quoting does not stop a spreadsheet from running `=1+1`, so such a cell gets a leading `'`. Numbers with a sign are spared, or `fixed(-3.5, 1)` would
 become text. Semicolons, tabs and line ends begin a cell too, even inside quotes, since many locales split there. Most CSV is written by a template in
 `file`, not by `format`, so the guard also goes by the file's extension. Applying it twice changes nothing.
+
+## Stored programs
+
+A format 1 program has its types in normal form C beside the source as it was saved, so with a decomposed name it no longer loaded, and with a
+decomposed literal it silently meant something else. Asking owners to deploy once more before upgrading was no fix. The stored program now says
+whether its text is `as_written`, and loading and rolling back obey that.

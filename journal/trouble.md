@@ -71,3 +71,8 @@ Prometheus's own client, which Pebble links anyway, took its place. `promtool ch
 ## Left
 
 An action that never returns has not failed, and is not listed: a long command looks the same. The page does show its values waiting.
+
+## Actions that hang
+
+Only failures made an effect stuck, so an action that never returned held up its effect unseen. Claims are renewed while an action runs, and now
+carry one that has outlasted its effect's `timeout` as the obstacle. A flat 10 s was rejected: a command that plays a song would be a trouble each time.
