@@ -33,6 +33,7 @@ type campaign struct {
 	luck      float64
 	// first is set during a campaign that nothing came before.
 	first bool
+	term  uint64
 	due   time.Duration
 }
 
@@ -100,7 +101,7 @@ func (e *Election) Poll() {
 		e.member.Stalled() || !saved.View.Holders.Majority(e.peers.Ready) {
 		e.Reset()
 	} else if !e.running {
-		e.campaign = campaign{running: true, since: e.member.Now, backoff: timing.FirstBackoff}
+		e.campaign = campaign{running: true, since: e.member.Now, term: r.Term(), backoff: timing.FirstBackoff}
 	}
 	for _, p := range e.peers.All {
 		if held := p.PreVote; held != nil {
@@ -110,6 +111,10 @@ func (e *Election) Poll() {
 	}
 	if !e.running {
 		return
+	}
+	if r.Term() != e.term { // a candidate is past its pre-vote, and may win without this holder
+		e.term = r.Term()
+		e.contest()
 	}
 	if e.member.Now >= e.next(saved.View.Holders) {
 		if e.contested {
@@ -121,9 +126,10 @@ func (e *Election) Poll() {
 		r.Campaign()
 	}
 	e.due = e.next(saved.View.Holders)
-	// A holder that has announced a log no longer than this one has as good as granted the pre-vote.
+	// A holder that has announced a log no longer than this one has as good as granted the pre-vote,
+	// unless it has been in a newer term than its last entry, whose winner may be about to speak.
 	for _, p := range e.peers.All {
-		if end := p.Greeting.End; e.first && p.Seat != 0 && end.Index != 0 && !r.End().Before(end) && p.Greeting.Term <= r.Term() {
+		if end := p.Greeting.End; e.first && p.Seat != 0 && end.Term == r.Term() && p.Greeting.Term == r.Term() && !r.End().Before(end) {
 			r.PresumePreVote(p.Seat)
 		}
 	}
@@ -132,7 +138,7 @@ func (e *Election) Poll() {
 // next is when to campaign, by what is known now.
 func (e *Election) next(holders ledger.Holders) time.Duration {
 	if e.contested {
-		return e.since + timing.Campaign(e.backoff, e.peers.MajorityTrip(holders), e.luck)
+		return e.since + timing.Campaign(e.backoff, e.peers.LongestTrip(holders), e.luck)
 	}
 	return e.since + e.turn(holders)
 }
@@ -168,7 +174,7 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 			ahead++
 		}
 	}
-	return timing.Turn(keener, ahead, e.peers.MajorityTrip(holders))
+	return timing.Turn(keener, ahead, e.peers.LongestTrip(holders))
 }
 
 // mayWin reports whether a majority might vote for a log that ends here.

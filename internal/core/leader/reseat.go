@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -15,10 +16,12 @@ type reseater struct {
 	seatsDue  time.Duration
 	reseating bool
 	// absent says since when each seat has not been ready.
-	absent map[uint64]time.Duration
-	// A standby is caught up if it holds what was saved at the review before.
+	absent        map[uint64]time.Duration
 	reviewedIndex uint64
 	reviewedAt    time.Duration
+	// A standby is caught up if it holds the mark: what was saved at a review, long enough ago for it to have answered.
+	mark     uint64
+	markedAt time.Duration
 	// filling has the holders that are new, and have yet to get the state.
 	filling []uint64
 	// standIns are the members without storage that should have seats.
@@ -82,7 +85,7 @@ func (l *Leader) review() (seats []reconfig.Seat) {
 		}
 		switch quiet := m.Now - absent[id]; {
 		case !votes && (!wanted || !ready || l.leaving(member) || l.full(member)):
-		case !votes && flowing && match >= l.reviewedIndex && match > 0:
+		case !votes && flowing && match >= l.mark && match > 0:
 			seats = append(seats, seat(reconfig.Standby))
 		case !votes:
 			seats, l.seatsDue = append(seats, seat(reconfig.Behind)), min(l.seatsDue, m.Now+timing.SeatsInterval)
@@ -103,6 +106,9 @@ func (l *Leader) review() (seats []reconfig.Seat) {
 		}
 	})
 	l.reviewedIndex, l.reviewedAt = l.saved.Index, m.Now
+	if !slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool { return p.Seat != 0 && m.Now < l.markedAt+2*p.RoundTrip(m.Now) }) {
+		l.mark, l.markedAt = l.saved.Index, m.Now
+	}
 	return seats
 }
 

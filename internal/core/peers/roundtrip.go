@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -45,20 +44,12 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 	return min(trip, timing.MaxRoundTrip)
 }
 
-// MajorityTrip is the round trip to the nearest majority of holders that can vote.
-func (s *Set) MajorityTrip(holders ledger.Holders) time.Duration {
-	now, trips := s.member.Now, []time.Duration{0}
+// LongestTrip is the round trip to the farthest holder that can vote.
+func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
 	for _, p := range s.All {
-		trips = append(trips, p.RoundTrip(now))
-	}
-	slices.Sort(trips)
-	for _, trip := range trips {
-		if holders.Majority(func(seat uint64) bool {
-			p := s.InSeat(seat)
-			return s.Ready(seat) && (p == nil || p.RoundTrip(now) <= trip)
-		}) {
-			return trip
+		if p.Seat != 0 && p.Greeting.Ready && holders.Votes(p.Seat) {
+			trip = max(trip, p.RoundTrip(s.member.Now))
 		}
 	}
-	return 0
+	return trip
 }

@@ -3,8 +3,8 @@ package sim
 // pending names the stories that the product cannot pass yet, with the seeds that fail and the cause.
 // No seed draws them and no test plays them, but --story does. Fix the cause, and delete the line.
 var pending = map[string]string{
-	"far-hosts": "6 of 400: noticing the loss takes over 2 s, or a host that is needed has to dial and greet first",
-	"harsh-far": "10 of 400: as far-hosts, or every host starts at once",
+	"far-hosts": "9 of 400: noticing the loss takes 2.3 s, or a host that is needed has to dial and greet first",
+	"harsh-far": "4 of 400: as far-hosts, or every host starts at once",
 
 	"flooded-neighbour": "1 of 100: a flooded Body's turn holds the loop for up to a second, and each hop of a recovery waits for one",
 	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
