@@ -120,7 +120,7 @@ type site struct {
 func (s *site) flags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.binary, "binary", "", "the bodyline to run (default: build ./cmd/bodyline)")
 	flags.StringVar(&s.dir, "dir", os.TempDir(), "where to make the run's folder; its disk is the one that is measured")
-	flags.StringVar(&s.conditions, "conditions", "loopback", "loopback, home or bad-wifi")
+	flags.StringVar(&s.conditions, "conditions", "loopback", "loopback, home, bad-wifi, or a round trip such as 200ms")
 	flags.BoolVar(&s.keep, "keep", false, "keep the hosts' folders and logs even if the run passes")
 }
 

@@ -18,6 +18,9 @@ type LossReport struct {
 	// sent after it. A server that announces its leaving still works for a while, so for that
 	// kind Pause says more.
 	Recovery Spread `json:"recovery"`
+	// Net is Recovery without each output's wait for an input, and InputWait is the difference.
+	Net       Spread `json:"net"`
+	InputWait Spread `json:"input_wait"`
 	// Pause is the slowest delivery around the loss, and ReturnPause around the server's return.
 	Pause       Spread  `json:"pause"`
 	ReturnPause Spread  `json:"return_pause"`
@@ -44,6 +47,7 @@ type Trial struct {
 	Server      string `json:"server"`
 	Leader      bool   `json:"leader"`
 	Recovery    Millis `json:"recovery_ms"`
+	Net         Millis `json:"net_ms"`
 	Pause       Millis `json:"pause_ms"`
 	ReturnPause Millis `json:"return_pause_ms"`
 	// Missing counts the deliveries that never came because their inputs were not saved.
@@ -70,7 +74,8 @@ func (r *benchRun) losses(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("%s %d of %d: %w", kind, i+1, r.Losses, err)
 			}
-			r.Log.Printf("%s %d of %d: %s (leader: %v), recovered in %v", kind, i+1, r.Losses, trial.Server, trial.Leader, trial.Recovery)
+			r.Log.Printf("%s %d of %d: %s (leader: %v), recovered in %v, or %v without the wait for an input",
+				kind, i+1, r.Losses, trial.Server, trial.Leader, trial.Recovery, trial.Net)
 			report.Trials = append(report.Trials, trial)
 		}
 		if err := r.drain(ctx); err != nil {
@@ -126,7 +131,8 @@ func (r *benchRun) lose(ctx context.Context, kind Loss, leader bool) (Trial, err
 	if err != nil {
 		return t, err
 	}
-	t.Recovery = InMillis(last-t.lostAt) + r.recovery(ctx, last, live)
+	took, net := r.recovery(ctx, last, live)
+	t.Recovery, t.Net = InMillis(last-t.lostAt)+took, InMillis(last-t.lostAt)+net
 	if err := Sleep(ctx, max(calm, last+r.Away-Now())); err != nil {
 		return t, err
 	}
@@ -140,15 +146,19 @@ func (r *benchRun) lose(ctx context.Context, kind Loss, leader bool) (Trial, err
 }
 
 // recovery waits for every Body to recover from a loss, and returns the time that the last took.
-func (r *benchRun) recovery(ctx context.Context, lostAt time.Duration, live []string) (slowest Millis) {
+func (r *benchRun) recovery(ctx context.Context, lostAt time.Duration, live []string) (slowest, net Millis) {
 	recoveries := make([]*history.Recovery, len(r.load.bodies))
 	for i, body := range r.load.bodies {
 		recoveries[i] = body.checker.Disturbed(lostAt, live)
 	}
 	for i, body := range r.load.bodies {
 		slowest = max(slowest, AwaitRecovery(ctx, body.checker, recoveries[i]))
+		net = max(net, InMillis(recoveries[i].Net()))
 	}
-	return slowest
+	if slowest == Never {
+		return Never, Never
+	}
+	return slowest, net
 }
 
 // AwaitRecovery waits until well past the promised time, and returns how long recovery took.
@@ -165,12 +175,17 @@ func AwaitRecovery(ctx context.Context, checker *history.Checker, recovery *hist
 }
 
 func (l *LossReport) sumUp() {
-	var recoveries, pauses, returns []Millis
+	var recoveries, nets, waits, pauses, returns []Millis
 	for i := range l.Trials {
 		t := &l.Trials[i]
 		away, back := t.away.Latency(), t.back.Latency()
 		t.Pause, t.ReturnPause, t.Missing = away.Max, back.Max, away.Missing+back.Missing
 		recoveries, pauses, returns = append(recoveries, t.Recovery), append(pauses, t.Pause), append(returns, t.ReturnPause)
+		nets = append(nets, t.Net)
+		if t.Recovery != Never {
+			waits = append(waits, t.Recovery-t.Net)
+		}
 	}
+	l.Net, l.InputWait = SpreadOf(nets), SpreadOf(waits)
 	l.Recovery, l.Pause, l.ReturnPause = SpreadOf(recoveries), SpreadOf(pauses), SpreadOf(returns)
 }

@@ -56,6 +56,8 @@ func (r *Report) String() string {
 	for _, loss := range r.Losses {
 		name := fmt.Sprintf("%d × %s", len(loss.Trials), loss.Kind)
 		t.Row(name, "recovery: median %v, worst %v", loss.Recovery.Median, loss.Recovery.Worst)
+		t.Row("", "waiting for an input: median %v, worst %v", loss.InputWait.Median, loss.InputWait.Worst)
+		t.Row("", "without that: median %v, worst %v", loss.Net.Median, loss.Net.Worst)
 		t.Row("", "slowest delivery: median %v, worst %v", loss.Pause.Median, loss.Pause.Worst)
 		t.Row("", "on its return: median %v, worst %v", loss.ReturnPause.Median, loss.ReturnPause.Worst)
 	}

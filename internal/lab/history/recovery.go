@@ -22,6 +22,9 @@ type Recovery struct {
 	limited bool
 	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
 	waiting map[*output]time.Duration
+	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
+	sent map[*output]time.Duration
+	net  time.Duration
 }
 
 // Disturbed records that the Body changed just now, that a majority is left, and that the hosts
@@ -39,7 +42,7 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}}
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, sent: map[*output]time.Duration{}}
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -92,6 +95,13 @@ func (r *Recovery) Took() (time.Duration, bool) {
 	return r.took, len(r.waiting) == 0
 }
 
+// Net is Took without each output's wait for a value that is meant for it.
+func (r *Recovery) Net() time.Duration {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	return r.net
+}
+
 // judged stands in for the deadline of an output that has been reported late.
 const judged = -1
 
@@ -104,11 +114,18 @@ func (r *Recovery) judge(o *output, now time.Duration) {
 }
 
 func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
-	if r == nil || !r.limited || len(r.waiting) == 0 || now < r.since+RecoveryLimit-probeWindow || s.barredFrom != 0 {
+	if r == nil || len(r.waiting) == 0 || s.barredFrom != 0 {
 		return
 	}
 	for _, l := range s.lanes {
-		if due, waiting := r.waiting[l.output]; waiting && due == 0 && l.route.Passes(n) {
+		due, waiting := r.waiting[l.output]
+		if !waiting || !l.route.Passes(n) {
+			continue
+		}
+		if _, known := r.sent[l.output]; !known {
+			r.sent[l.output] = now
+		}
+		if r.limited && due == 0 && now >= r.since+RecoveryLimit-probeWindow {
 			r.waiting[l.output] = now + probeWindow
 		}
 	}
@@ -121,7 +138,7 @@ func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
 	if _, waiting := r.waiting[l.output]; waiting {
 		r.judge(l.output, now)
 		delete(r.waiting, l.output)
-		r.took = now - r.since
+		r.took, r.net = now-r.since, max(r.net, now-max(r.sent[l.output], r.since))
 	}
 }
 
