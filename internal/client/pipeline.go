@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -29,9 +30,7 @@ type pipeline struct {
 	flying int
 	// rewind is set when a batch before sent must go again. That waits until none is flying.
 	rewind bool
-	// reach is how many batches may fly, if not 0. An overload sets it to one, since whatever follows
-	// a refused batch travels for nothing. It then grows by one for each round trip.
-	reach float64
+	credit allowance
 	// notBefore delays the next attempt, and asking is set while a call is out.
 	notBefore time.Time
 	asking    bool
@@ -39,12 +38,14 @@ type pipeline struct {
 
 // batch is consecutive values that are sent and decided together.
 type batch struct {
-	sender   *Sender
-	first    uint64
-	count    int
-	typ      *value.Type
-	values   []byte
-	weight   int
+	sender *Sender
+	first  uint64
+	count  int
+	typ    *value.Type
+	values []byte
+	weight int
+	// cost is the credit that it takes.
+	cost     int
 	deadline time.Time
 	// sealed batches take no more values.
 	sealed bool
@@ -96,7 +97,7 @@ func (s *Sender) push(b *batch) *batch {
 
 func (s *Sender) enqueue(n uint64, typ *value.Type, encoded []byte) {
 	b := s.tail()
-	if b == nil || b.sealed || b.typ != typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > protocol.MaxBatchBytes {
+	if b == nil || b.sealed || b.typ != typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > protocol.MaxBatchBytes || s.credit.fills(b.cost) {
 		b = s.push(&batch{first: n, typ: typ, deadline: time.Now().Add(s.options.Timeout)})
 		b.values = make([]byte, 0, min(s.lastBytes+s.lastBytes/4, protocol.MaxBatchBytes))
 	}
@@ -105,6 +106,8 @@ func (s *Sender) enqueue(n uint64, typ *value.Type, encoded []byte) {
 	b.count, s.lastBytes = b.count+1, len(b.values)
 	b.weight += len(b.values) - before
 	s.weight += len(b.values) - before
+	cost := credit.Weight(b.count, len(b.values))
+	b.cost, s.credit.undecided = cost, s.credit.undecided+cost-b.cost
 	s.client.schedule(s)
 }
 
@@ -158,8 +161,11 @@ func (s *Sender) transmit(l *link) {
 			s.giveUp(b, "the Body no longer knows this sender")
 		case b.typ != s.typ:
 			s.giveUp(b, "a deploy changed the type of "+s.input)
-		case s.reach > 0 && s.flying >= int(s.reach):
+		case s.credit.spent():
 			return
+		case !b.doubt && time.Until(b.deadline) < s.options.Timeout/4:
+			// It would be left in doubt, where now it can be refused.
+			s.giveUp(b, s.overdue(b))
 		default:
 			s.launch(l, b)
 		}
@@ -169,6 +175,7 @@ func (s *Sender) transmit(l *link) {
 func (s *Sender) launch(l *link, b *batch) {
 	b.sealed, b.attempt, b.under = true, l.nextID(), s.id
 	s.flying++
+	s.credit.flying += b.cost
 	l.batches[b.attempt] = b
 	l.out.Batch(b.attempt, body.Batch{
 		Sender: s.id, Type: b.typ.String(), After: s.lastUndecided(), First: b.first, Count: b.count, Values: b.values, Retry: b.doubt,
@@ -213,13 +220,10 @@ func (s *Sender) answer(b *batch, receipt body.Receipt) {
 	s.land(b)
 	if err := receipt.Err; err == nil {
 		s.decide(b, verdict{epoch: receipt.Epoch, lost: receipt.Lost, forgotten: receipt.Forgotten})
-		if s.reach > 0 {
-			s.reach += 1 / s.reach
-		}
 	} else {
 		s.failed(b, err)
 	}
-	if s.rewind || s.sent < len(s.queue) {
+	if s.credit.grant(receipt.Credit, time.Now()); s.rewind || s.sent < len(s.queue) {
 		s.client.schedule(s)
 	}
 }
@@ -233,7 +237,7 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 	case err.Code == body.Unavailable || err.Code == body.Early:
 		s.rewind = true
 	case b.doubt && (err.Code == body.Busy || err.Code == body.Overloaded), err.Code == body.Overloaded && !s.options.RefuseWhenFull:
-		s.rewind, s.reach = true, 1
+		s.rewind = true
 		s.pause(err)
 	case err.Code == body.Closed && s.options.Name != "":
 		// Whoever has the name now may be sending these same values.
@@ -249,6 +253,7 @@ func (s *Sender) failed(b *batch, err *protocol.Error) {
 func (s *Sender) land(b *batch) {
 	b.attempt = 0
 	s.flying--
+	s.credit.flying -= b.cost
 }
 
 // abandon stops waiting for the receipt of a batch that is flying.
@@ -268,6 +273,7 @@ func (s *Sender) decide(b *batch, v verdict) {
 		return
 	}
 	b.done, b.sealed, b.verdict, b.values = true, true, v, nil
+	s.credit.undecided -= b.cost
 }
 
 // giveUp decides a batch without a receipt.

@@ -29,7 +29,7 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 					s.Fatalf("%d values came in %d bytes: %v", b.Count, len(b.Values), err)
 				}
 				left, shared = left-b.Count, shared+b.Count-1
-				h.receipt(frame.ID, body.Receipt{})
+				h.receipt(frame.ID, body.Receipt{Credit: 8 << 20})
 			}
 		}
 		if shared == 0 {

@@ -47,7 +47,8 @@ type SenderOptions struct {
 	Timeout time.Duration
 	// OnOutcome is called once for each value, in order. It must not block or call the Sender.
 	OnOutcome func(Outcome)
-	// Window bounds the bytes of values without an outcome. The default is 8 MiB.
+	// Window bounds the bytes of values without an outcome. The default is 8 MiB. A Body that is
+	// slower than the sender narrows it, to what can be saved in about a second.
 	Window int
 	// RefuseWhenFull refuses a value that the window, or an overloaded Body, has no room for.
 	// By default Send waits for the first, and values wait for the second until their Timeout.
@@ -160,7 +161,7 @@ func (s *Sender) send(text []byte, flaw error) uint64 {
 	encoded, misfit := s.encode(typ, text)
 
 	c.mu.Lock()
-	for s.weight >= s.options.Window && !s.options.RefuseWhenFull {
+	for s.full() && !s.options.RefuseWhenFull {
 		s.room.Wait()
 	}
 	if typ != s.typ { // a deploy has changed it
@@ -199,6 +200,8 @@ func (s *Sender) encode(typ *value.Type, text []byte) ([]byte, error) {
 	return encoded, err
 }
 
+func (s *Sender) full() bool { return s.weight >= s.options.Window || s.credit.full() }
+
 // prejudge returns the verdict on a value that cannot be sent.
 func (s *Sender) prejudge(flaw error) *verdict {
 	switch {
@@ -208,7 +211,7 @@ func (s *Sender) prejudge(flaw error) *verdict {
 		return s.ended
 	case s.client.refusal != nil:
 		return &verdict{fate: Refused, reason: s.client.refusal.Reason}
-	case s.weight >= s.options.Window:
+	case s.full():
 		return &verdict{fate: Refused, reason: "the sender's window is full: values come faster than the Body saves them"}
 	}
 	return nil

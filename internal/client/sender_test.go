@@ -273,7 +273,7 @@ func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 		sender.Send(3)
 		three := h.expectAfter(1, 3)
 		refused := time.Now()
-		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}})
+		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}, Credit: 1})
 		h.refuse(three, body.Early, false)
 		one = h.expectAfter(0, 1)
 		if waited := time.Since(refused); waited < time.Second {

@@ -31,6 +31,7 @@ type Body struct {
 	admission admission.Chain
 	allowance atomic.Pointer[allow.Allowance]
 	reviewing sync.Mutex
+	usage
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -15,24 +16,43 @@ const surveyEvery = 2 * time.Second
 // surroundings is the part of a body.Condition that is the same for all of a host's members.
 type surroundings struct {
 	addrs []string
-	// noRoom says why the store can take no new work, or is empty.
-	noRoom string
+	// noRoom says why the store can take no new work, or is empty. Otherwise diskRoom is what each Body may store.
+	noRoom   string
+	diskRoom int64
 }
 
 func (h *Host) survey() *surroundings {
-	return &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), noRoom: h.storage.noRoom()}
+	found := &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs)}
+	found.noRoom, found.diskRoom = h.storage.noRoom(), h.storage.diskRoom()
+	return found
 }
 
+// watchSurroundings looks at everything now and then, and at the disk whenever a loop asks.
 func (h *Host) watchSurroundings() {
-	for !within(h.ctx.Done(), surveyEvery) {
-		old, found := h.surroundings.Load(), h.survey()
-		// The reason may name a number of free bytes, whose every change is not worth a replan.
-		if slices.Equal(old.addrs, found.addrs) && (old.noRoom == "") == (found.noRoom == "") {
-			continue
+	tick := time.NewTicker(surveyEvery)
+	defer tick.Stop()
+	for {
+		old := h.surroundings.Load()
+		found := &surroundings{addrs: old.addrs}
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.budget.look:
+			found.noRoom, found.diskRoom = h.storage.noRoom(), h.storage.diskRoom()
+		case <-tick.C:
+			found = h.survey()
 		}
-		h.surroundings.Store(found)
-		for _, l := range h.lives() {
-			l.post(l.declare)
+		lives := h.lives()
+		// The reason may name a number of free bytes, whose every change is not worth a replan.
+		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom
+		if changed {
+			h.surroundings.Store(found)
+		}
+		h.budget.count(lives)
+		for _, l := range lives {
+			if l.body.reshare() || changed {
+				l.post(l.declare)
+			}
 		}
 	}
 }
@@ -55,7 +75,7 @@ func (l *Life) declare() {
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: l.unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
-		DiskShare: l.body.Allowance().DiskBytes,
+		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: credit.Memory(l.body.memory.Load()),
 	}
 	switch {
 	case l.mount == nil:

@@ -70,6 +70,7 @@ type Host struct {
 	workers   []*worker
 	// busy counts the Bodies that have much to do.
 	busy    atomic.Int64
+	budget  budget
 	builder builder
 	// lab is nil unless lab conditions are on.
 	lab *lab
@@ -104,6 +105,7 @@ func Open(options Options) (_ *Host, err error) {
 		return nil, err
 	}
 	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}}
+	h.budget.open()
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
@@ -148,6 +149,17 @@ func (s *storage) noRoom() string {
 		return err.Error()
 	}
 	return ""
+}
+
+// diskCushion is left above the store's reserve for what logs gather between checkpoints.
+const diskCushion = 16 << 20
+
+// diskRoom is what each Body may store, or 0 if that is unknown or nothing.
+func (s *storage) diskRoom() int64 {
+	if m := s.peek(); m != nil && m.store != nil {
+		return credit.DiskLimit(m.store.Spare(), diskCushion)
+	}
+	return 0
 }
 
 func (s *storage) trouble() string {

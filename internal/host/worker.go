@@ -144,6 +144,7 @@ func (w *worker) take(at time.Duration) (l *Life, able bool) {
 		return l, false
 	}
 	w.events = w.scheduler.Take(task, w.events)
+	l.body.use(w.events)
 	return l, true
 }
 

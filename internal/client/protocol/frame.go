@@ -178,7 +178,7 @@ func ReadBatch(payload []byte) (batch body.Batch, typeText []byte, err error) {
 // Receipt adds a KindReceipt frame.
 func (b *Buffer) Receipt(id uint64, receipt body.Receipt) {
 	start := b.begin(KindReceipt, id)
-	b.tail = wire.AppendUints(b.tail, receipt.Epoch, receipt.Forgotten, uint64(len(receipt.Lost)))
+	b.tail = wire.AppendUints(b.tail, receipt.Epoch, receipt.Forgotten, uint64(receipt.Credit), uint64(len(receipt.Lost)))
 	for _, lost := range receipt.Lost {
 		b.tail = wire.AppendUints(b.tail, lost.First, lost.Last)
 	}
@@ -192,7 +192,7 @@ func (b *Buffer) Receipt(id uint64, receipt body.Receipt) {
 // ReadReceipt decodes a KindReceipt frame.
 func ReadReceipt(payload []byte) (body.Receipt, error) {
 	r := wire.NewReader(payload)
-	receipt := body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint()}
+	receipt := body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: r.Small()}
 	for range r.Count() {
 		receipt.Lost = append(receipt.Lost, ledger.Range{First: r.Uint(), Last: r.Uint()})
 	}

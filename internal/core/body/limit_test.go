@@ -149,6 +149,11 @@ func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
 
 // The values swell on their way in, so the loop goes on filling long after the input is refused.
 func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
+	t.Run("held at the limit", func(t *testing.T) { workOff(t, smallLimit, smallLimit, smallLimit*5/4) })
+	t.Run("under a limit that was lowered", func(t *testing.T) { workOff(t, 8*smallLimit, 3*smallLimit, 8*smallLimit) })
+}
+
+func workOff(t *testing.T, firstLimit, least, most int64) {
 	const values = 200
 	s := newSolo(t, `input "in" { type = int }
 		delay "slowly" {
@@ -172,12 +177,14 @@ func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
 		  from = left
 		  to   = { rounds = value.rounds - 1, load = value.load }
 		}`)
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: firstLimit}})
 	s.sendTo("int", slices.Repeat([][]byte{wire.AppendInt(nil, 2)}, values)...)
 	saved := s.member.local.Saved()
-	if s.run(11 * time.Second); saved.StoredBytes() < 3*smallLimit {
-		t.Fatalf("the loop holds only %d bytes", saved.StoredBytes())
+	if s.run(11 * time.Second); saved.StoredBytes() < least || saved.StoredBytes() > most {
+		t.Fatalf("the loop holds %d bytes", saved.StoredBytes())
 	}
-	if s.run(time.Minute); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
+	if s.run(2 * time.Minute); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
 		t.Errorf("%d bytes are left after %d rounds", saved.StoredBytes(), saved.Flows[saved.Graph.Port("again", "")].Head)
 	}
 }

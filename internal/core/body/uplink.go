@@ -25,8 +25,6 @@ type uplink struct {
 	said    []byte
 	stalled bool
 	shaky   bool
-	// strain is the level that the leader was last told.
-	strain uint64
 	// asked is the program that has been asked for on this line.
 	asked ident.Hash
 	// start gathers the pieces of a start.
@@ -88,7 +86,6 @@ func (m *Member) pollUplink() {
 			u.line.Put(msg.UpHello, 0, text)
 		}
 	}
-	u.strain = m.worker.TellStrain(u.line, u.strain)
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
 		u.line.Put(msg.UpProgram, 0, nil)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/line"
@@ -21,12 +22,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-const (
-	// maxOperationBytes keeps an operation within one message or one parcel.
-	maxOperationBytes = 32 << 20
-	// Sends are refused while the gateway holds heldRooms times the leader's room for unsaved records.
-	heldRooms = 8
-)
+// maxOperationBytes keeps an operation within one message or one parcel.
+const maxOperationBytes = 32 << 20
 
 // Owner is the member that a Gateway works for.
 type Owner interface {
@@ -44,8 +41,9 @@ type Gateway struct {
 	lastID uint64
 	queued []*operation
 	sent   map[uint64]*operation
-	// sentBytes is the size of the sent operations without their bulk, and heldBytes the weight of all.
-	sentBytes, heldBytes int
+	// gate holds the sends that wait for credit on the line, and held is the weight of all that are unanswered.
+	gate credit.Gate[*operation]
+	held int
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -72,6 +70,9 @@ type operation struct {
 	// unsure is set once an attempt has gone unanswered.
 	unsure bool
 	done   func(msg.Reply)
+	// Only a send has a weight on its ticket, and credit is its sender's once it is answered.
+	ticket credit.Ticket[*operation]
+	credit int
 }
 
 // Submit saves a command.
@@ -99,9 +100,13 @@ func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
 		op.bulk, send.Values = send.Values, nil
 	}
 	op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
+	op.ticket = credit.Ticket[*operation]{Item: op, Sender: batch.Sender, Weight: credit.Weight(send.Count, len(send.Values))}
 	g.enqueue(op, func(r msg.Reply) {
 		receipt := *cmp.Or(r.Receipt, &msg.Receipt{})
-		receipt.Err = r.Err
+		receipt.Err, receipt.Credit = r.Err, op.credit
+		if r.Err != nil && r.Err.Code == msg.Overloaded {
+			receipt.Credit = credit.LeastGrant // whatever follows a refused batch travels for nothing
+		}
 		done(receipt)
 	})
 }
@@ -123,28 +128,20 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 	case len(op.payload)+len(op.bulk) > maxOperationBytes:
 		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
 		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: reason}}) })
-	case op.isSend() && g.heldBytes >= heldRooms*g.member.Tuning.UnsavedBytes:
+	case op.isSend() && !g.canHold(op):
 		g.member.Env.Post(func() {
-			done(msg.Reply{Err: msg.Overload("too much waits on this host for the leader", timing.OverloadRetry)})
+			done(msg.Reply{Err: msg.Overload("too much waits on this host for the leader", timing.QueueTime)})
 		})
 	default:
-		g.lastID, g.heldBytes = g.lastID+1, g.heldBytes+g.weight(op)
+		g.lastID, g.held = g.lastID+1, g.held+op.ticket.Weight
 		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
 	}
 }
 
-// weight leaves out most of a very large value, which has waited for its turn to come in.
-func (g *Gateway) weight(op *operation) int {
-	return len(op.payload) + min(len(op.bulk), g.member.Tuning.LargeBytes())
-}
-
 // HasWork reports whether Poll would put something on the line.
 func (g *Gateway) HasWork() bool {
-	return g.line != nil && (len(g.queued) > 0 && g.hasRoom() || len(g.stirred) > 0)
+	return g.line != nil && (len(g.queued) > 0 || g.gate.Ready() || len(g.stirred) > 0)
 }
-
-// hasRoom keeps many clients together from flooding the link, which would end the epoch.
-func (g *Gateway) hasRoom() bool { return g.sentBytes < 2*g.member.Tuning.UnsavedBytes }
 
 // Poll puts queued operations on the line. Without one, it fails them once patience runs out.
 func (g *Gateway) Poll() {
@@ -154,11 +151,7 @@ func (g *Gateway) Poll() {
 		}
 		return
 	}
-	n := 0
-	for ; n < len(g.queued) && g.hasRoom(); n++ {
-		g.launch(g.queued[n])
-	}
-	g.queued = slices.Delete(g.queued, 0, n)
+	g.launchQueued()
 	for _, s := range g.stirred {
 		s.tell(g.line)
 	}
@@ -168,7 +161,7 @@ func (g *Gateway) Poll() {
 
 func (g *Gateway) launch(op *operation) {
 	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each line")
-	g.sent[op.id], g.sentBytes = op, g.sentBytes+len(op.payload)
+	g.sent[op.id] = op
 	if op.bulk != nil {
 		g.offer(op)
 	} else {
@@ -193,20 +186,20 @@ func (g *Gateway) Answer(id uint64, r msg.Reply) bool {
 	op := g.sent[id]
 	if op != nil {
 		delete(g.sent, id)
-		g.sentBytes -= len(op.payload)
+		g.settle(op, r)
 		g.finish(op, r)
 	}
 	return op != nil
 }
 
 func (g *Gateway) finish(op *operation, r msg.Reply) {
-	g.heldBytes -= g.weight(op)
+	g.held -= op.ticket.Weight
 	if r.Err != nil {
 		r.Err.Unsure = op.unsure
 	}
 	done := op.done
 	invariant.Check(done != nil, "an operation is answered once")
-	invariant.Check(g.heldBytes >= 0 && g.sentBytes >= 0, "no more room is given back than was taken")
+	invariant.Check(g.held >= 0, "no more room is given back than was taken")
 	op.done = nil
 	done(r)
 }
@@ -217,16 +210,16 @@ func (g *Gateway) LineLost(welcomed bool) {
 	if welcomed {
 		g.adrift = g.member.Env.Now()
 	}
-	unanswered := slices.SortedFunc(maps.Values(g.sent), func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
+	unanswered := slices.Collect(maps.Values(g.sent))
 	clear(g.sent)
-	g.sentBytes = 0
 	for _, op := range unanswered {
 		op.unsure = op.kind != msg.UpAsk
 		if op.kind == msg.UpSend {
 			op.kind = msg.UpResend
 		}
 	}
-	g.queued = append(unanswered, g.queued...)
+	g.queued = slices.Concat(unanswered, g.gate.Reset(), g.queued)
+	slices.SortFunc(g.queued, func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
 	for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
 		g.subscriptions[id].open = false
 		g.subscriptions[id].stir()

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/flight"
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -91,38 +93,38 @@ func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
 
 func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	g := connected()
-	const size = 256 << 10
-	values, refused := make([]byte, size), 0
-	send := func() {
-		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: values}, func(r msg.Receipt) {
+	values, refused := make([]byte, 256<<10-credit.Weight(1000, 0)), 0
+	send := func(sender uint64, count int, values []byte) {
+		g.Send(msg.Batch{Sender: sender, Count: count, Values: values}, func(r msg.Receipt) {
 			if r.Err != nil && r.Err.Code == msg.Overloaded && r.Err.RetryAfter > 0 {
 				refused++
 			}
 		})
 	}
-	for range heldRooms*g.member.Tuning.UnsavedBytes/size + 10 {
-		send()
+	for range heldWindows*g.widest()/(256<<10) + 10 {
+		send(1, 1000, values)
 	}
+	send(2, 1, values[:10])
 	g.Poll()
 	g.Answer(1, msg.Reply{})
+	g.Poll()
 	g.Answer(2, msg.Reply{})
-	if send(); refused != 10 {
-		t.Errorf("%d sends were refused, not the 10 that came while it was full", refused)
+	if send(1, 1000, values); refused != 10 {
+		t.Errorf("%d sends were refused, not the 10 heavy ones that came while it was full", refused)
 	}
 }
 
-func TestManyLargeSendsTakeTurnsOnTheLine(t *testing.T) {
-	g, payload, answered := connected(), make([]byte, 8<<20), 0
+func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
+	g := connected()
+	var errs []*msg.Error
 	for range 8 {
-		g.enqueue(&operation{kind: msg.UpSend, payload: payload}, func(msg.Reply) { answered++ })
+		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}, func(r msg.Receipt) { errs = append(errs, r.Err) })
 	}
-	for id := uint64(1); id <= 8; id++ {
-		if g.Poll(); len(g.sent) > 2 || g.HasWork() {
-			t.Fatalf("%d sends are on the line, and the gateway wants to go on: %v", len(g.sent), g.HasWork())
-		}
-		g.Answer(id, msg.Reply{})
+	if items := sentUp(g); len(items) != 2 || g.HasWork() {
+		t.Fatalf("%v are on the line, and the gateway wants to go on: %v", items, g.HasWork())
 	}
-	if answered != 8 {
-		t.Errorf("%d of 8 sends were answered in order", answered)
+	g.member.Now += timing.CreditPatience
+	if g.Poll(); len(errs) != 6 || errs[0].Code != msg.Overloaded || errs[0].Unsure || errs[0].RetryAfter == 0 {
+		t.Errorf("the waiting sends got %+v", errs)
 	}
 }

@@ -30,8 +30,6 @@ type downlink struct {
 	untold            int
 	// fed is set from when values go to the runner until it sends a step.
 	fed bool
-	// strain is the level that the member last reported.
-	strain uint64
 
 	// held is what the runner was last told to hold.
 	held []uint64

@@ -48,7 +48,9 @@ type Leader struct {
 	pieceLogger
 	lingerer
 	feeds
-	admission
+	entrance
+	paths
+	storage
 	troubleList
 	replanner
 	reseater
@@ -104,7 +106,8 @@ func (l *Leader) Poll() {
 	}
 	l.pollHealth()
 	l.pollLingering()
-	l.pollAdmission()
+	l.pollStorage()
+	l.pollEntrance()
 	l.pollRanks()
 	l.pollTroubles()
 	l.pollPlan()

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -11,11 +10,13 @@ import (
 // loopShare of the limit is what a loop may add to a Body that is overfull.
 const loopShare = 64
 
-// overflow is what the leader keeps while the Body is well past its limit. Clocks and feedback loops
-// feed themselves, so there is no send to refuse, and they are paused instead.
+// overflow is what the leader keeps while the Body is well past its limit. Clocks, feedback loops
+// and components that make more than they take have no send to refuse, and are paused instead.
 type overflow struct {
 	graph *ledger.Graph
 	loops []watchedLoop
+	// states holds the size of each component's state when the Body became overfull.
+	states []int64
 }
 
 // watchedLoop is a loop, and its measure when the Body became overfull.
@@ -35,10 +36,10 @@ func (w *watchedLoop) grown(now ledger.LoopMeasure) int64 {
 	return grown
 }
 
-// selfFed gives the reason for each component that must wait. They stop later than inputs
+// overfull gives the reason for each component that must wait. They stop later than inputs
 // do, because a tick may be what empties a state. A loop stops only while it stays larger than it
 // was, so one that is working its values off can bring the Body back under its limit.
-func (l *Leader) selfFed(limit, stored int64) map[int]string {
+func (l *Leader) overfull(limit, stored int64) map[int]string {
 	graph := l.saved.Graph
 	if stored < limit+limit/8 {
 		l.overflow = overflow{}
@@ -46,20 +47,58 @@ func (l *Leader) selfFed(limit, stored int64) map[int]string {
 	}
 	if l.overflow.graph != graph {
 		l.overflow = overflow{graph: graph}
+		for _, account := range l.saved.Accounts {
+			l.overflow.states = append(l.overflow.states, account.Bytes)
+		}
 		for _, loop := range graph.Loops() {
 			l.overflow.loops = append(l.overflow.loops, watchedLoop{loop, l.saved.MeasureLoop(loop)})
 		}
 	}
-	reasons := map[int]string{}
+	feeds := l.limit.passed() + ", and this feeds what fills it"
+	reasons := l.emitters(limit, stored, feeds)
 	for c, node := range graph.Nodes {
 		if node.Ins == 0 && l.blocked[graph.Components[c].Name] != "" {
-			reasons[c] = fmt.Sprintf("the Body is over its limit of %d MiB, and this feeds what fills it", limit>>20)
+			reasons[c] = feeds
 		}
 	}
 	for _, loop := range l.overflow.loops {
 		if loop.grown(l.saved.MeasureLoop(loop.Loop)) > limit/loopShare {
 			for _, c := range loop.Delays {
-				reasons[c] = fmt.Sprintf("the Body is over its limit of %d MiB, and the loop through this keeps adding to it", limit>>20)
+				reasons[c] = l.limit.passed() + ", and the loop through this keeps adding to it"
+			}
+		}
+	}
+	return reasons
+}
+
+// emitters gives a reason to whatever feeds a backlog, or a state that is still growing. The reader of
+// the last such backlog on a path is never among them, so it can always shrink. A loop has no last
+// reader, and only its delays are ever paused.
+func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
+	graph, reasons, seen := l.saved.Graph, map[int]string{}, map[int]bool{}
+	slack := limit / loopShare
+	if stored >= limit+limit/4 {
+		slack /= int64(len(graph.Nodes) + 1) // many small backlogs add up
+	}
+	pause := func(c int) bool {
+		if seen[c] {
+			return false
+		}
+		if seen[c] = true; !slices.ContainsFunc(l.overflow.loops, func(loop watchedLoop) bool { return loop.Within[c] }) {
+			reasons[c] = reason
+		}
+		return true
+	}
+	for c, node := range graph.Nodes {
+		var backlog int64
+		for stream := node.Out; stream < node.Out+node.Outs; stream++ {
+			backlog += l.saved.Backlog(stream)
+		}
+		if backlog > slack {
+			graph.Upstream(c, pause)
+		} else if l.saved.Accounts[c].Bytes > l.overflow.states[c]+slack { // its own timers may be what empties it
+			for _, from := range graph.Components[c].From {
+				graph.Upstream(from.Component, pause)
 			}
 		}
 	}

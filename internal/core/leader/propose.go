@@ -70,9 +70,6 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	if l.waiters = append(l.waiters, w); !w.piece {
 		l.unsavedBytes += w.size
 	}
-	if w.sender != 0 {
-		l.charge(w.sender, w.size)
-	}
 	return result, nil
 }
 
@@ -174,7 +171,6 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	case w.epoch != 0:
 		w.link.stepSaved(w)
 	case w.link != nil:
-		l.charge(w.sender, -w.size)
 		w.link.sendSaved(w)
 	}
 }

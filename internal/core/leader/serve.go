@@ -42,8 +42,6 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		l.closeFeed(link.follows[number])
 	case msg.UpTime:
 		l.clock.Tell(link.Line)
-	case msg.UpStrain:
-		link.strain = number
 	case msg.UpArrived:
 		link.arrived(int(number))
 	case msg.UpStep:
@@ -127,14 +125,6 @@ func (link *downlink) submit(operation uint64, command ledger.Command) {
 	if rejection != nil {
 		l.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
 	}
-}
-
-func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
-	send, ok := ledger.ReadSend(record)
-	if ok && link.admits(operation, send, again) {
-		link.appendSend(send, record, waiter{operation: operation})
-	}
-	return ok
 }
 
 // admits reports whether a send can be taken now, and otherwise answers it with why not.

@@ -19,17 +19,22 @@ type troubleList struct {
 	troublesOf  uint64
 	refusing    bool
 	troublesDue time.Duration
-	// strainedSince is the Body's time from which some member has been strained at every look, or 0.
-	strainedSince int64
+	// overloadedSince is the Body's time from which sends have waited again and again, or 0, and waitedAt when they last did.
+	overloadedSince int64
+	waitedAt        time.Duration
+	overloadCause   string
 }
 
 func (l *Leader) pollTroubles() {
+	if cause := l.overload(); cause != "" {
+		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.AtTip(l.tip)), cause, l.member.Now
+	}
 	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
 		l.tellTroubles()
 	}
 }
 
-func (l *Leader) refuses() bool { return len(l.blocked)+len(l.paused) > 0 || l.strained() != nil }
+func (l *Leader) refuses() bool { return len(l.blocked)+len(l.paused) > 0 || l.overloadedSince != 0 }
 
 func (l *Leader) tellTroubles() {
 	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
@@ -56,11 +61,11 @@ func (l *Leader) refusals() (list ledger.Troubles) {
 			list = list.Add(ledger.Trouble{Kind: ledger.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
 	}
-	link := l.strained()
-	if link == nil {
-		l.strainedSince = 0
+	if l.member.Now-l.waitedAt > timing.CreditPatience {
+		l.overloadedSince = 0
+	}
+	if l.overloadedSince == 0 {
 		return list
 	}
-	l.strainedSince = cmp.Or(l.strainedSince, l.clock.AtTip(l.tip))
-	return append(list, ledger.Trouble{Kind: ledger.Overloaded, Count: 1, Cause: link.name() + " has more work than time", Since: l.strainedSince})
+	return append(list, ledger.Trouble{Kind: ledger.Overloaded, Count: 1, Cause: l.overloadCause, Since: l.overloadedSince})
 }

@@ -10,6 +10,8 @@ import (
 type Loop struct {
 	// Delays are those that keep values until a timer fires. Every way round passes through one.
 	Delays []int
+	// Within is set for each component of the loop.
+	Within map[int]bool
 	// reach holds the loop and all that it feeds. entries are the edges that lead into the loop,
 	// and inner those within it.
 	reach, entries, inner []int
@@ -34,7 +36,7 @@ func (g *Graph) readsAhead(c int) bool {
 // loopThrough returns the loop that a component is in, and marks its members as found.
 func (g *Graph) loopThrough(first int, found []bool) (loop Loop) {
 	fed, within := map[int]bool{first: true}, map[int]bool{}
-	loop.reach = []int{first}
+	loop.reach, loop.Within = []int{first}, within
 	for i := 0; i < len(loop.reach); i++ {
 		node := g.Nodes[loop.reach[i]]
 		for _, stream := range g.Streams[node.Out : node.Out+node.Outs] {

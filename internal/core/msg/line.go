@@ -3,6 +3,7 @@ package msg
 import (
 	"encoding/json"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/query"
 )
@@ -29,8 +30,7 @@ const (
 	UpOfferStep   // epoch; the parcel and size of a step record
 	UpPiecesTaken // answers a message of pieces
 
-	UpTime   // asks for the time
-	UpStrain // its level
+	UpTime // asks for the time
 )
 
 // What the leader sends down.
@@ -113,9 +113,10 @@ type Condition struct {
 	Full bool `json:"full,omitempty"`
 	// DiskShare bounds the Body's state and backlog while this member keeps the log. Zero means no bound.
 	DiskShare int64 `json:"disk_share,omitempty"`
+	// DiskRoom does the same for want of room on its disk; see credit.DiskLimit.
+	DiskRoom int64 `json:"disk_room,omitempty"`
+	// Memory is the Body's share of the host's.
+	Memory credit.Memory `json:"-"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 }
-
-// StrainLevels is the level of UpStrain at which a member wants all new values refused.
-const StrainLevels = 16

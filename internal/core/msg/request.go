@@ -31,7 +31,7 @@ type Error struct {
 	Reason string `json:"reason"`
 	// Unsure is set if an attempt went unanswered, so the request may yet take effect.
 	Unsure bool `json:"unsure,omitempty"`
-	// RetryAfter comes with Overloaded, and says when another attempt may do better.
+	// RetryAfter comes with a refusal of values, and says when another attempt may do better.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 }
 
@@ -67,6 +67,8 @@ type Receipt struct {
 	// Final is set with Closed for a source whose tenure has ended: its readings up to Final are
 	// decided as above, and the rest are lost.
 	Final *uint64
+	// Credit, unless 0, is the credit.Weight that the sender may have unanswered from now on.
+	Credit int
 }
 
 // Follow names a stream and a place in it.

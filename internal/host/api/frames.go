@@ -53,6 +53,7 @@ func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
 		release()
 		return err
 	}
+	s.grant.Body.Uses(int64(len(payload)))
 	weight := len(payload) + batchWeight
 	s.owe(weight)
 	done := func(receipt body.Receipt) {

@@ -18,7 +18,7 @@ const (
 	// plenty is the free space above which no reserve is taken, so that it costs a roomy disk nothing.
 	plenty = 1 << 30
 	// roomTTL is how long one reading of the free space is believed.
-	roomTTL = 100 * time.Millisecond
+	roomTTL = 20 * time.Millisecond
 )
 
 // room caches the disk's free space.
@@ -36,6 +36,9 @@ func (s *Store) Room() error {
 	}
 	return nil
 }
+
+// Spare is the free space above what new work must leave.
+func (s *Store) Spare() int64 { return int64(min(s.freeSpace(), math.MaxInt64)) - headroom }
 
 func (s *Store) freeSpace() uint64 {
 	if s.opts.Faults.full.Load() {

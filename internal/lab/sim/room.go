@@ -2,9 +2,9 @@ package sim
 
 import (
 	"math"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
@@ -12,8 +12,8 @@ import (
 const (
 	// headroom is the free space that a host wants left, to the scale of 1 to 512.
 	headroom = 128 << 10
-	// roomSurvey is how often a host looks at its free space.
-	roomSurvey = 2 * time.Second
+	// roomSurvey is how often a host that is writing looks at its free space.
+	roomSurvey = 100 * ms
 )
 
 // free is the room that is left on m's computer for all its Bodies.
@@ -82,12 +82,13 @@ func (m *machine) declareRoom() {
 		m.start()
 		return
 	}
-	if p == nil || p.diskless || p.condition.Full == full {
+	room := credit.DiskLimit(int64(m.free()-headroom), headroom/4)
+	if p == nil || p.diskless || p.condition.Full == full && p.condition.DiskRoom == room {
 		return
 	}
-	m.trace(m.name, "is short of room:", full)
+	m.trace(m.name, "has room for", room)
 	m.amend(func(c *body.Condition) {
-		if c.Full, c.Withdrawn = full, nil; full {
+		if c.Full, c.DiskRoom, c.Withdrawn = full, room, nil; full {
 			c.Withdrawn = map[string]string{ledger.Storage: "its disk has no room"}
 		}
 	})

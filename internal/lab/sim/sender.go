@@ -2,11 +2,11 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
@@ -116,14 +116,22 @@ func (s *sender) attempt(b *batch, via *process) {
 	})
 }
 
+// undecided is the credit that its open batches take.
+func (s *sender) undecided() (weight int) {
+	for _, b := range s.open {
+		weight += credit.Weight(b.Count, len(b.Values))
+	}
+	return weight
+}
+
 func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
 	first, last := int64(b.First), int64(b.First)+int64(b.Count)-1
 	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
 	if receipt.Err != nil && (receipt.Err.Code == body.Busy || receipt.Err.Code == body.Overloaded) {
 		s.refusals, s.refusal = s.refusals+1, receipt.Err.Reason
-		if strings.HasSuffix(receipt.Err.Reason, "more work than time") {
-			s.shed++
-		}
+	}
+	if receipt.Credit > 0 && receipt.Credit < s.undecided() {
+		s.shed++
 	}
 	switch err := receipt.Err; {
 	case len(receipt.Lost) > 0:

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// A sender holds burstGrants of its credit in undecided values, which rides out the loss of a host.
+// Once it is the faster for good, it holds behindGrants, so that values do not grow old with it.
+const burstGrants, behindGrants = 16, 2
+
+// allowance is the credit that a sender's host has granted, and how much of it is used. All are a credit.Weight.
+type allowance struct {
+	granted, flying, undecided int
+	// shortSince is the first of the receipts in a row that found more to send than credit.
+	shortSince time.Time
+	behind     bool
+}
+
+func (a *allowance) size() int { return cmp.Or(a.granted, credit.Initial) }
+
+// spent reports whether the next batch must wait for a receipt.
+func (a *allowance) spent() bool { return a.flying >= a.size() }
+
+// fills reports whether a batch is large enough, which is when two would use the credit.
+func (a *allowance) fills(cost int) bool { return 2*cost >= a.size() }
+
+// full reports whether the next value must wait, or be refused.
+func (a *allowance) full() bool {
+	if a.behind {
+		return a.undecided >= behindGrants*a.size()
+	}
+	return a.undecided >= burstGrants*a.size()
+}
+
+// grant takes the credit of a receipt.
+func (a *allowance) grant(weight int, now time.Time) {
+	a.granted = cmp.Or(weight, a.granted)
+	switch {
+	case a.undecided < a.size()/2:
+		a.shortSince, a.behind = time.Time{}, false
+	case a.undecided <= a.size():
+	case a.shortSince.IsZero():
+		a.shortSince = now
+	case now.Sub(a.shortSince) > timing.QueueTime:
+		a.behind = true
+	}
+}

@@ -1,0 +1,148 @@
+package credit
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/invariant"
+)
+
+// lightWeight is the most that a sender with nothing else under way may send without taking its turn.
+const lightWeight = 2 << 10
+
+// Gate lets the items of many senders through one Window: each sender's in order, and the senders
+// in turn. Its zero value is ready.
+type Gate[T any] struct {
+	window Window
+	// flying is the weight that has passed in turn and is unanswered, and light that which went ahead.
+	flying, light int
+	senders       map[uint64]*sender[T]
+	// turns holds the senders with items waiting, the one that has waited longest first.
+	turns []*sender[T]
+}
+
+type sender[T any] struct {
+	id      uint64
+	held    int
+	waiting []*Ticket[T]
+	// since is when it joined the turns.
+	since time.Duration
+}
+
+// Ticket is one item's way through a Gate. It must not move from Enter until it is given back.
+type Ticket[T any] struct {
+	Item   T
+	Sender uint64
+	Weight int
+
+	enteredAt, passedAt time.Duration
+	// own is its sender's weight when it entered, and ahead what was unanswered when it passed.
+	own, ahead int
+	light      bool
+}
+
+// Light reports whether a weight is no more than a trickle's.
+func Light(weight int) bool { return weight <= lightWeight }
+
+// Enter reports whether an item passes at once. Otherwise it waits for Next or Expire.
+func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
+	s := g.senders[t.Sender]
+	if s == nil {
+		if g.senders == nil {
+			g.senders = map[uint64]*sender[T]{}
+		}
+		s = &sender[T]{id: t.Sender}
+		g.senders[s.id] = s
+	}
+	s.held += t.Weight
+	t.enteredAt, t.own = now, s.held
+	t.light = len(s.waiting) == 0 && Light(s.held) && g.light < g.window.Size()/2
+	if t.light || len(g.turns) == 0 && g.flying < g.window.Size() {
+		g.pass(t, now)
+		return true
+	}
+	if s.waiting = append(s.waiting, t); len(s.waiting) == 1 {
+		s.since, g.turns = now, append(g.turns, s)
+	}
+	return false
+}
+
+func (g *Gate[T]) pass(t *Ticket[T], now time.Duration) {
+	*g.account(t) += t.Weight
+	t.passedAt, t.ahead = now, g.flying+g.light
+}
+
+func (g *Gate[T]) account(t *Ticket[T]) *int {
+	if t.light {
+		return &g.light
+	}
+	return &g.flying
+}
+
+// Ready reports whether an item waits that can pass now.
+func (g *Gate[T]) Ready() bool { return len(g.turns) > 0 && g.flying < g.window.Size() }
+
+// Next lets that item pass.
+func (g *Gate[T]) Next(now time.Duration) T {
+	s := g.takeTurn()
+	t := s.waiting[0]
+	if s.waiting[0], s.waiting = nil, s.waiting[1:]; len(s.waiting) > 0 {
+		s.since, g.turns = now, append(g.turns, s)
+	}
+	g.pass(t, now)
+	return t.Item
+}
+
+func (g *Gate[T]) takeTurn() *sender[T] {
+	s := g.turns[0]
+	g.turns[0], g.turns = nil, g.turns[1:]
+	return s
+}
+
+// Release gives back the ticket of an item that has passed, and whose answer says nothing of the pace.
+func (g *Gate[T]) Release(t *Ticket[T]) {
+	*g.account(t) -= t.Weight
+	g.leave(t)
+	invariant.Check(len(g.senders) > 0 || g.flying == 0 && g.light == 0, "no credit is taken while nothing is unanswered")
+}
+
+// Answered is Release for an item that went all the way. It returns the sender's credit from now on.
+func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) int {
+	g.Release(t)
+	g.window.Answered(now-t.passedAt, t.ahead, most)
+	return g.window.Grant(now-t.enteredAt, t.own, 2*most)
+}
+
+func (g *Gate[T]) leave(t *Ticket[T]) {
+	s := g.senders[t.Sender]
+	if s.held -= t.Weight; s.held == 0 {
+		delete(g.senders, s.id)
+	}
+}
+
+// WaitingSince reports whether any sender waits for its turn, and since when the first does.
+func (g *Gate[T]) WaitingSince() (since time.Duration, waiting bool) {
+	if len(g.turns) == 0 {
+		return 0, false
+	}
+	return g.turns[0].since, true
+}
+
+// Expire takes out the waiting items of that first sender.
+func (g *Gate[T]) Expire() (items []T) {
+	s := g.takeTurn()
+	for _, t := range s.waiting {
+		g.leave(t)
+		items = append(items, t.Item)
+	}
+	s.waiting = nil
+	return items
+}
+
+// Reset forgets everything, for a new path, and returns the items that were waiting.
+func (g *Gate[T]) Reset() (items []T) {
+	for len(g.turns) > 0 {
+		items = append(items, g.Expire()...)
+	}
+	*g = Gate[T]{}
+	return items
+}

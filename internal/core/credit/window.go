@@ -1,0 +1,72 @@
+package credit
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+const (
+	// Initial is what may be unanswered before anything is known, and floor is the least of any Window.
+	Initial = 64 << 10
+	floor   = 16 << 10
+	// LeastGrant keeps a batch worth its record, however many senders there are.
+	LeastGrant = 1 << 10
+	// A value costs time and memory beyond its bytes, and so does the record of a batch.
+	valueWeight, batchWeight = 32, 128
+	// Values over largeBytes are fetched at their receivers' pace, and so count as largeWeight.
+	largeBytes, largeWeight = 64 << 10, 4 << 10
+)
+
+// Weight is the credit that a batch of values takes.
+func Weight(count, bytes int) int {
+	if bytes/largeBytes > count {
+		bytes = largeWeight
+	}
+	return batchWeight + count*valueWeight + bytes
+}
+
+// Window bounds what is unanswered to what can be answered within its horizon. Each answer
+// measures that, by Little's law, so it follows a change in one round trip. Its zero value is ready.
+type Window struct {
+	size int
+	// base is how long an answer takes without a queue.
+	base time.Duration
+}
+
+// Size returns the weight that may be unanswered.
+func (w *Window) Size() int { return cmp.Or(w.size, Initial) }
+
+// horizon leaves room for a short queue, however far away the other end is.
+func (w *Window) horizon() time.Duration {
+	return min(timing.QueueTime+w.base+w.base/2, timing.MostQueueTime)
+}
+
+// Answered takes the time that an answer took, and the weight that was unanswered when it set out.
+func (w *Window) Answered(took time.Duration, ahead, most int) {
+	if w.base == 0 || took < w.base {
+		w.base = max(took, 1)
+	} else if w.Size() <= 2*floor {
+		w.base += (took - w.base) / 8 // the queue cannot be this sender's own
+	}
+	// A timely answer shows only how much is possible at least, and a late one how much at most.
+	if fits := floor + within(w.horizon(), took, ahead); took <= w.horizon() {
+		w.size = min(max(w.Size(), fits), most)
+	} else {
+		w.size = min(w.Size(), fits, most)
+	}
+}
+
+// Grant returns the weight that one sender may have unanswered, given an answer to it. That is
+// enough for the next windowful to be at hand, and while answers are quick, for a burst as well.
+func (w *Window) Grant(took time.Duration, ahead, most int) int {
+	horizon := 2 * w.horizon()
+	burst := int(Initial * max(horizon-took, 0) / horizon)
+	return max(min(within(horizon, took, ahead)+burst, most), LeastGrant)
+}
+
+// within is the weight that passes in a horizon, at the pace of this weight in the time that it took.
+func within(horizon, took time.Duration, weight int) int {
+	return int(min(int64(weight)*horizon.Microseconds()/max(took.Microseconds(), 1), 1<<30))
+}

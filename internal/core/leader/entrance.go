@@ -1,0 +1,155 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// unsavedWindows of sends may be unsaved at once, which only many lines together can reach.
+const unsavedWindows = 2
+
+// entrance holds the sends that wait for room. Each has come within its line's credit, and an
+// answer that comes late is what narrows that and its sender's.
+type entrance struct {
+	waiting []waitingSend
+	// waitingOf counts each sender's, so that none overtakes another.
+	waitingOf map[uint64]int
+}
+
+type waitingSend struct {
+	link      *downlink
+	operation uint64
+	send      ledger.Send
+	record    []byte
+	again     bool
+	since     time.Duration
+}
+
+func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
+	send, ok := ledger.ReadSend(record)
+	if l, w := link.leader, (waitingSend{link, operation, send, record, again, link.member.Now}); ok && !l.enter(w) {
+		l.keep(w)
+	}
+	return ok
+}
+
+func (l *Leader) keep(w waitingSend) {
+	if l.waitingOf == nil {
+		l.waitingOf = map[uint64]int{}
+	}
+	l.waiting = append(l.waiting, w)
+	l.waitingOf[w.send.Sender]++
+}
+
+// enter puts a send in the log or refuses it. It reports false if the send must wait.
+func (l *Leader) enter(w waitingSend) bool {
+	if input, adds := l.inputOf(w.send); adds && l.obstacle(w.send, input, w.again) == nil {
+		switch shortage := l.shortage(w.send, input); {
+		case shortage == "":
+			l.admit(input, w.send.Count)
+		case !l.member.Due(w.since + timing.CreditPatience):
+			return false
+		default:
+			w.link.reply(w.operation, msg.Reply{Err: msg.Overload(shortage, timing.BacklogTime)})
+			return true
+		}
+	}
+	if w.link.admits(w.operation, w.send, w.again) {
+		w.link.appendSend(w.send, w.record, waiter{operation: w.operation})
+	}
+	return true
+}
+
+// pollEntrance lets in what has room now, in order of arrival.
+func (l *Leader) pollEntrance() {
+	l.pollPaths()
+	if len(l.waiting) == 0 {
+		return
+	}
+	waiting := l.waiting
+	l.waiting = waiting[:0]
+	clear(l.waitingOf)
+	for _, w := range waiting {
+		if !w.link.closed && !l.enter(w) {
+			l.keep(w)
+		}
+	}
+	clear(waiting[len(l.waiting):])
+}
+
+// inputOf returns the component that a send adds values to. If there is none, the log has the answer.
+func (l *Leader) inputOf(send ledger.Send) (c int, adds bool) {
+	sender := l.tip.Senders[send.Sender]
+	if sender == nil || send.Last() <= sender.Cursor {
+		return 0, false
+	}
+	return l.tip.Graph.Index(sender.Input)
+}
+
+// shortage says what a send must wait for, or is empty.
+func (l *Leader) shortage(send ledger.Send, input int) string {
+	room := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
+	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
+		room *= 2
+	}
+	switch slow := l.slowed(input, send.Count); {
+	case slow != "":
+		return slow
+	case l.unsavedBytes >= room || l.member.Replica.Congested():
+		return "the holders' disks are not keeping up"
+	case l.waitingOf[send.Sender] > 0:
+		return "earlier values of this sender are waiting"
+	}
+	return ""
+}
+
+// refuse returns why a send cannot be taken, or nil.
+func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error {
+	input, adds := l.inputOf(send)
+	if !adds {
+		return nil
+	}
+	if refusal := l.obstacle(send, input, again); refusal != nil {
+		return refusal
+	}
+	// The log would reject it too, but only after a large value had travelled.
+	if gap := send.Gap(max(l.tip.Senders[send.Sender].Cursor, from.lastInbound(send.Sender))); gap != nil {
+		return errorOf(gap)
+	}
+	return nil
+}
+
+// obstacle returns what keeps an input from taking values that no short wait will end, or nil.
+func (l *Leader) obstacle(send ledger.Send, input int, again bool) *msg.Error {
+	sender := l.tip.Senders[send.Sender]
+	busy := func(reason string) *msg.Error {
+		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.AdmissionInterval}
+	}
+	switch {
+	case l.health != "" && !again:
+		return busy(l.health)
+	case l.blocked[sender.Input] != "":
+		return busy(l.blocked[sender.Input])
+	case sender.Source || again || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash:
+		return nil
+	}
+	if _, placed := l.tip.View.Plan.HostOf(input); !placed && l.planDue == timing.Never {
+		return busy(fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(input)))
+	}
+	return nil
+}
+
+// overload says why sends are waiting, or is empty.
+func (l *Leader) overload() string {
+	for _, w := range l.waiting {
+		if input, adds := l.inputOf(w.send); adds && !w.link.closed {
+			return l.shortage(w.send, input)
+		}
+	}
+	return ""
+}

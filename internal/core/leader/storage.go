@@ -1,0 +1,124 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
+const blameShare = 8
+
+// passingBytes may be stored in the disks' reserve, so that a Body whose values only pass through goes on.
+const passingBytes = 1 << 20
+
+// storage keeps the Body's state and backlog within its limit.
+type storage struct {
+	// blocked gives the reason for each input or source, by name, that feeds a full backlog.
+	blocked map[string]string
+	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
+	appliedBytes, headroom int64
+	limit                  limit
+	admissionDue           time.Duration
+	// paused gives the reason for each component, by name, that waits for room.
+	paused   map[string]string
+	overflow overflow
+}
+
+// limit is the most that a Body may store. If that is for want of room, on is whose disk lacks it.
+type limit struct {
+	bytes int64
+	on    *downlink
+}
+
+// reached begins the reason for a refusal, and passed that for a pause.
+func (b limit) reached() string {
+	return b.explain("the Body is at its limit of %d MiB of state and backlog")
+}
+
+func (b limit) passed() string { return b.explain("the Body is over its limit of %d MiB") }
+
+func (b limit) explain(format string) string {
+	if b.on != nil {
+		return "the disk of " + b.on.name() + " has no room for more of this Body's state and backlog"
+	}
+	return fmt.Sprintf(format, b.bytes>>20)
+}
+
+// storageLimit is the least of the owner's limit and of what each host that keeps the log allows,
+// or has room for. A disk that something else has filled is a fault, which a majority can do without.
+func (l *Leader) storageLimit() limit {
+	view := l.saved.View
+	least := limit{bytes: cmp.Or(view.Settings.LimitBytes, ledger.DefaultLimitBytes)}
+	for _, link := range l.downlinks {
+		if member := view.Member(link.host.Member); member == nil || member.Seat == 0 {
+			continue
+		}
+		switch c := &link.hello.Condition; {
+		case c.Full && view.Holders.Votes(link.hello.Seat) && !view.Holders.Majority(l.hasRoom):
+			return limit{min(least.bytes, passingBytes), link}
+		case c.DiskRoom > 0 && c.DiskRoom < least.bytes && (c.DiskShare == 0 || c.DiskRoom < c.DiskShare):
+			least = limit{c.DiskRoom, link}
+		case c.DiskShare > 0 && c.DiskShare < least.bytes:
+			least = limit{bytes: c.DiskShare}
+		}
+	}
+	return least
+}
+
+func (l *Leader) hasRoom(seat uint64) bool {
+	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.hello.Seat == seat && !link.hello.Condition.Full })
+}
+
+func (l *Leader) pollStorage() {
+	found := l.storageLimit()
+	if found == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
+		return
+	}
+	l.limit = found
+	limit := found.bytes
+	l.saved.Expire(ledger.ErrorStream, 0)
+	l.saved.Tidy()
+	// The error stream has a bound of its own, and must never hold up the program.
+	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
+	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, timing.Never
+	l.headroom = min(max(limit-stored, limit/64, 1), 64<<20)
+	if stored >= limit {
+		l.block(limit, stored)
+		l.admissionDue = l.member.Now + timing.AdmissionInterval
+		l.member.WakeAt(l.admissionDue)
+	}
+	l.hold(l.overfull(limit, stored))
+}
+
+// block refuses the inputs that feed the components holding most of a full Body. Other branches
+// go on, unless they take it a quarter past its limit.
+func (l *Leader) block(limit, stored int64) {
+	graph := l.saved.Graph
+	for stream := range graph.Streams {
+		l.expire(stream)
+	}
+	held := make([]int64, len(graph.Nodes))
+	var most int64
+	for c := range held {
+		held[c] = l.saved.Holding(c)
+		most = max(most, held[c])
+	}
+	l.blocked = map[string]string{}
+	for c, bytes := range held {
+		if bytes < most/blameShare && stored < limit+limit/4 {
+			continue
+		}
+		reason := fmt.Sprintf("%s, %d MiB of it at %s", l.limit.reached(), bytes>>20, graph.Components[c].Name)
+		graph.Upstream(c, func(up int) bool {
+			name := graph.Components[up].Name
+			first := l.blocked[name] == ""
+			l.blocked[name] = cmp.Or(l.blocked[name], reason)
+			return first
+		})
+	}
+}

@@ -1,0 +1,17 @@
+package timing
+
+import "time"
+
+// Credit.
+const (
+	// QueueTime is about how long a queue of sends or steps may be, on top of the path's own delay.
+	// So it is also how long a plan waits behind them. The two together are at most MostQueueTime.
+	QueueTime     = 150 * time.Millisecond
+	MostQueueTime = time.Second
+	// BacklogTime is how much work may wait for a component before its inputs slow down. A leader
+	// looks every BacklogInterval while values flow.
+	BacklogTime     = 500 * time.Millisecond
+	BacklogInterval = 50 * time.Millisecond
+	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.
+	CreditPatience = 3 * time.Second
+)

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
+)
+
+const (
+	// Values and state at hand may take 1/budgetShare of the machine's memory. Copies and garbage come on top.
+	budgetShare = 8
+	mostBudget  = 512 << 20
+	// A Body is busy if it has had busyBytes of events in a surveyEvery. The host looks at its disk
+	// after each lookBytes of any Body's, so that no burst outruns what it knows.
+	busyBytes  = 256 << 10
+	lookBytes  = 1 << 20
+	eventBytes = 256
+)
+
+// budget is the memory that a host shares among its Bodies.
+type budget struct {
+	bytes int64
+	// look asks for a survey.
+	look chan struct{}
+
+	// Only the survey uses these.
+	busy      int
+	countedAt time.Duration
+}
+
+func (b *budget) open() {
+	b.bytes = min(min(hardware.Memory(), debug.SetMemoryLimit(-1))/budgetShare, mostBudget)
+	b.look = make(chan struct{}, 1)
+}
+
+// count finds how many Bodies are busy. It sees a rise at once, and a fall after a surveyEvery.
+func (b *budget) count(lives []*Life) {
+	busy, over := 0, now()-b.countedAt >= surveyEvery*9/10
+	for _, l := range lives {
+		traffic := l.body.traffic.Load()
+		if traffic-l.body.counted >= busyBytes {
+			busy++
+		}
+		if over {
+			l.body.counted = traffic
+		}
+	}
+	if b.busy = max(b.busy, busy); over {
+		b.busy, b.countedAt = busy, now()
+	}
+}
+
+// usage is a Body's part in its host's budget.
+type usage struct {
+	// traffic counts the bytes of all its events, and counted those before the present count.
+	traffic atomic.Int64
+	counted int64
+	// memory is its credit.Memory.
+	memory atomic.Int64
+}
+
+// use notes the events of a turn.
+func (b *Body) use(events []schedule.Event) {
+	var bytes int64
+	for i := range events {
+		bytes += eventBytes + int64(len(events[i].Message))
+	}
+	b.Uses(bytes)
+}
+
+// Uses notes bytes that have come in for the Body.
+func (b *Body) Uses(bytes int64) {
+	if total := b.traffic.Add(bytes); total/lookBytes != (total-bytes)/lookBytes {
+		select {
+		case b.host.budget.look <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// reshare works out the Body's share again, and reports whether that has changed.
+func (b *Body) reshare() bool {
+	share := int64(credit.Share(b.host.budget.bytes, b.host.budget.busy, b.Allowance().MemoryBytes, 0))
+	return b.memory.Swap(share) != share
+}
