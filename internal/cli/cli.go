@@ -120,7 +120,7 @@ func (a *app) root() *cobra.Command {
 	group("Values", a.send(), a.recv(), a.tap())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
 	group("Ownership", a.tokens(), a.set(), a.secret(), a.folder(), a.allow(), a.deny())
-	group("Repair", a.settle(), a.dismiss(), a.vouch(), a.backup(), a.recover(), a.release())
+	group("Repair", a.settle(), a.dismiss(), a.vouch(), a.locate(), a.backup(), a.recover(), a.release())
 	root.AddCommand(a.version())
 	return root
 }

@@ -179,6 +179,7 @@ type serving struct {
 func (a *app) run() *cobra.Command {
 	var options host.Options
 	var tethered, sleeps bool
+	var webhooks string
 	cmd := &cobra.Command{
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -204,6 +205,11 @@ func (a *app) run() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if webhooks != "" {
+				if err := n.ServeWebhooks(webhooks); err != nil {
+					return errors.Join(err, n.Close())
+				}
+			}
 			if sleeps {
 				go watchSleep(ctx, n.Host)
 			}
@@ -218,6 +224,7 @@ func (a *app) run() *cobra.Command {
 	cmd.Flags().IntVar(&options.Capacity, "capacity", 0, "the most `components` that each Body may place here (default: any number)")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many `loops` run the Bodies (default: by the number of cores)")
 	cmd.Flags().BoolVar(&options.MDNS, "mdns", true, "find members whose addresses have changed by multicast DNS; never on loopback")
+	cmd.Flags().StringVar(&webhooks, "webhooks", "", "also take values by plain, unencrypted HTTP at this `host:port`, from devices without TLS")
 	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "hand over before the machine sleeps, as systemd-logind tells it")
 	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
 	return cmd

@@ -120,6 +120,11 @@ func showStatus(p *page, s *protocol.Status) {
 		}
 		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
 	}
+	for _, m := range s.Members {
+		if !m.Up && !s.Majority && len(m.Addrs) > 0 {
+			p.line("Tried %s at %s", m.Name, cmp.Or(m.Problem, list(m.Addrs)+": no answer yet"))
+		}
+	}
 	// The lines above have the majority and the disk.
 	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t protocol.Trouble) bool { return t.Kind == protocol.NoMajority || t.Kind == protocol.BadDisk })
 	if len(rest) > 0 {

@@ -112,7 +112,6 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 		return nil
 	case len(names) == 0 && s.Bound.Addr().IsUnspecified():
 		ips := slices.DeleteFunc(interfaces(), func(ip netip.Addr) bool { return !ip.IsGlobalUnicast() })
-		slices.SortFunc(ips, netip.Addr.Compare)
 		for _, ip := range ips[:min(len(ips), maxAdvertised)] {
 			names = append(names, ip.String())
 		}
@@ -125,17 +124,4 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 		addrs[i] = withPort(name, s.Bound.Port())
 	}
 	return addrs
-}
-
-// interfaceAddrs lists this machine's addresses. Android may refuse to, and its host then
-// reaches its peers by dialling out.
-func interfaceAddrs() []netip.Addr {
-	addrs, _ := net.InterfaceAddrs()
-	var ips []netip.Addr
-	for _, addr := range addrs {
-		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
-			ips = append(ips, prefix.Addr())
-		}
-	}
-	return ips
 }

@@ -103,12 +103,17 @@ func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {
 	for ips, want := range map[string]string{
 		"fd00::2 127.0.0.1 fe80::1 192.168.1.9": "192.168.1.9:7 [fd00::2]:7",
 		"127.0.0.1":                             "127.0.0.1:7",
+
+		"172.17.0.1@docker0 172.18.0.1@br-a 172.19.0.1@br-b 172.20.0.1@br-c 172.21.0.1@br-d 172.22.0.1@br-e 172.23.0.1@br-f 172.24.0.1@br-g " +
+			"192.168.1.9@br0 fd00::2@eth0": "192.168.1.9:7 [fd00::2]:7 172.17.0.1:7 172.18.0.1:7 172.19.0.1:7 172.20.0.1:7 172.21.0.1:7 172.22.0.1:7",
 	} {
-		got := wildcard.advertised(func() (addrs []netip.Addr) {
-			for ip := range strings.FieldsSeq(ips) {
-				addrs = append(addrs, netip.MustParseAddr(ip))
+		got := wildcard.advertised(func() []netip.Addr {
+			names := map[netip.Addr]string{}
+			for field := range strings.FieldsSeq(ips) {
+				ip, name, _ := strings.Cut(field, "@")
+				names[netip.MustParseAddr(ip)] = name
 			}
-			return addrs
+			return byReach(names)
 		})
 		if strings.Join(got, " ") != want {
 			t.Errorf("with %s: got %v, want %s", ips, got, want)

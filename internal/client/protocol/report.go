@@ -65,6 +65,14 @@ type MemberStatus struct {
 	Declines bool `json:"declines,omitempty"`
 	// Disk says what is wrong with the member's disk, such as "nearly full".
 	Disk string `json:"disk,omitempty"`
+	// Problem is why this host's last attempt to dial a member that is down failed.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Location says where a member of a host's Bodies is now.
+type Location struct {
+	Member string `json:"member"`
+	Addr   string `json:"addr"`
 }
 
 // Plan says where the components run, and why.

@@ -68,7 +68,8 @@ func margin(s body.Status) (survives int, advice string) {
 	case len(t.unfit) > 0 && (len(t.away) == 0 || s.Majority):
 		return 0, fmt.Sprintf("wait until the state is whole and working on %s; `bodyline status` there says more", english.WordSeries(t.unfit, "and"))
 	case t.voting < 0 && len(t.away) > 0:
-		return 0, fmt.Sprintf("bring back %s; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
+		return 0, fmt.Sprintf("bring back %s; if one has a new address, say so with `bodyline locate`; "+
+			"if the Body replaced them while this host was away, join it again; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
 	case len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or add a member", english.WordSeries(t.away, "or"))
 	}

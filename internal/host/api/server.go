@@ -29,6 +29,8 @@ type Server struct {
 	host     *host.Host
 	registry *component.Registry
 	http     *http.Server
+	// open ends at Close.
+	open     context.Context
 	stop     context.CancelFunc
 	passes   passes
 	surveyor surveyor
@@ -57,16 +59,21 @@ var done = struct{}{}
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intake: newIntake()}
-	s.http = &http.Server{
-		Handler:           s.Mux,
+	s.open = ctx
+	s.http = s.serverOf(allowOrigins(s.Mux))
+	s.route()
+	return s
+}
+
+func (s *Server) serverOf(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          log.New(io.Discard, "", 0),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return s.open },
 	}
-	s.route()
-	return s
 }
 
 func (s *Server) route() {
@@ -88,6 +95,7 @@ func (s *Server) route() {
 
 	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout")
 	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
+	s.Mux.HandleFunc(hookPattern, s.hook)
 	s.Handle("POST /v1/ack", protocol.Use, ack)
 
 	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
@@ -116,8 +124,12 @@ func (s *Server) route() {
 // Handle adds a route about one Body, for callers who have at least the given role in it. Its query
 // may have body and the parameters named.
 func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, parameters ...string) {
+	s.Mux.HandleFunc(pattern, s.guard(role, handler, parameters...))
+}
+
+func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string) http.HandlerFunc {
 	parameters = append(parameters, "body")
-	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if err == nil {
 			err = cmp.Or(grant.Allow(role), checkQuery(r.URL.RawQuery, parameters))
@@ -127,7 +139,7 @@ func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, par
 			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intake})
 		}
 		respond(w, result, err)
-	})
+	}
 }
 
 // checkQuery keeps a slip, such as sendr= or dry_run= in a query, from passing for the default.

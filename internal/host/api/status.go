@@ -18,7 +18,9 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	return describe(status, b.Program()), nil
+	report := describe(status, b.Program())
+	explainAbsences(report, b)
+	return report, nil
 }
 
 func describe(s body.Status, program *body.Program) *protocol.Status {

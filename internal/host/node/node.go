@@ -43,6 +43,9 @@ func Start(options host.Options) (*Node, error) {
 	return n, nil
 }
 
+// ServeWebhooks also takes values by plain HTTP at an address, until Close.
+func (n *Node) ServeWebhooks(addr string) error { return n.api.ServeWebhooks(addr) }
+
 // Close hands over and stops. Clients are served until the hand-over is done.
 func (n *Node) Close() error {
 	err := n.Host.Close()

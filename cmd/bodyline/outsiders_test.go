@@ -1,0 +1,127 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+func TestTheExampleClientsOutliveTheirMember(t *testing.T) {
+	t.Parallel()
+	for program, script := range map[string]string{"python3": "bodyline.py", "node": "bodyline.mjs"} {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			k := up(t, t.TempDir(), sums)
+			first, last := k.Hosts[0], k.Hosts[len(k.Hosts)-1]
+			await(t, last.Dir, "a settled Body", settled)
+			issued := succeed(t, "token", "issue", "script", "--role", "use", "--json", "--dir", last.Dir)
+			run := func(access string, args ...string) (string, error) {
+				args = append([]string{filepath.Join("../../examples/clients", script), write(t, "access.json", access)}, args...)
+				out, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput()
+				return string(out), err
+			}
+			if out, err := run(issued, "send", "numbers", "1", "2"); err != nil {
+				t.Fatal(out, err)
+			}
+			k.signal(syscall.SIGKILL, first.Name)
+			if out, err := run(issued, "send", "numbers", "3"); err != nil {
+				t.Fatal(out, err)
+			}
+			out, err := run(issued, "watch", "screen", "3")
+			deliveries := decode[bodyline.Delivery](t, out)
+			if err != nil || len(deliveries) != 3 {
+				t.Fatal(out, err)
+			}
+			for i, d := range deliveries {
+				checkSum(t, d, i+1)
+			}
+			if out, err := run(issued, "send", "numbers", `"four"`); err == nil || !strings.Contains(out, "expected int") {
+				t.Errorf("a wrong value gave %v: %s", err, out)
+			}
+		})
+	}
+}
+
+func vacantAddr(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
+	t.Parallel()
+	dir, plain := filepath.Join(t.TempDir(), "host"), vacantAddr(t)
+	succeed(t, "init", "--dir", dir, "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
+	start(t, "run", "--dir", dir, "--webhooks", plain, "--json", "--tethered").line()
+	succeed(t, "deploy", sums, "--dir", dir)
+	token := func(role string) string {
+		return fetch[struct{ Token string }](t, "token", "issue", role, "--role", role, "--dir", dir).Token
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	call := func(want int, method, url, content string) http.Header {
+		t.Helper()
+		request, err := http.NewRequest(method, url, strings.NewReader(content))
+		must(t, err)
+		request.Header.Set("Origin", "https://elsewhere.example")
+		response, err := web.Do(request)
+		must(t, err)
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s %s gave %s, not %d", method, url, response.Status, want)
+		}
+		return response.Header
+	}
+	secure := "https://" + await(t, dir, "a settled Body", settled).Members[0].Addrs[0]
+	hook := "/v1/hook/numbers?token=" + token("use")
+	call(200, "GET", "http://"+plain+hook+"&value=1", "")
+	call(200, "POST", "http://"+plain+hook, "\n 2 \n")
+	call(400, "GET", "http://"+plain+hook+"&text=three", "")
+	call(400, "GET", "http://"+plain+hook, "")
+	call(400, "HEAD", "http://"+plain+hook+"&value=9", "")
+	call(401, "GET", "http://"+plain+"/v1/hook/numbers?value=9", "")
+	call(403, "GET", fmt.Sprintf("http://%s/v1/hook/numbers?value=9&token=%s", plain, token("owner")), "")
+	call(404, "GET", "http://"+plain+"/v1/status", "")
+	call(200, "GET", secure+hook+"&value=3", "")
+	receiveSums(t, dir, 1, 3)
+
+	allowed := call(204, "OPTIONS", secure+"/v1/send/numbers", "")
+	if allowed.Get("Access-Control-Allow-Origin") != "*" || allowed.Get("Access-Control-Allow-Credentials") != "" {
+		t.Errorf("a preflight gave %v", allowed)
+	}
+	if own := call(401, "GET", secure+"/v1/host/bodies", ""); own.Get("Access-Control-Allow-Origin") != "" {
+		t.Error("other pages may read the host's own routes")
+	}
+}
+
+func TestABodyWhoseAddressesAllChangedResumesOnceOneHostIsTold(t *testing.T) {
+	t.Parallel()
+	k := up(t, t.TempDir(), sums, "--hosts", "3")
+	home := k.Hosts[0].Dir
+	await(t, home, "a settled Body", settled)
+	sendNumbers(t, home, 1, 5)
+	k.stop()
+	addrs := map[string]string{}
+	for _, h := range k.Hosts {
+		addrs[h.Name] = vacantAddr(t)
+		start(t, "run", "--dir", h.Dir, "--listen", addrs[h.Name], "--mdns=false", "--json", "--tethered").line()
+	}
+	await(t, home, "the remedy", func(s bodyline.Status) bool {
+		return !s.Majority && strings.Contains(s.Advice, "bodyline locate") && strings.Contains(s.Members[1].Problem, "refused")
+	})
+	expect(t, 0, "Tried "+k.Hosts[1].Name+" at 127.0.0.1:", "", "status", "--dir", home)
+	expect(t, 1, "no Body of this host", "", "locate", "nobody", "127.0.0.1:1", "--dir", home)
+	for _, h := range k.Hosts[1:] {
+		succeed(t, "locate", h.Name, addrs[h.Name], "--dir", home)
+	}
+	await(t, k.Hosts[2].Dir, "a settled Body", settled)
+	sendNumbers(t, home, 6, 10)
+	receiveSums(t, home, 1, 10)
+}

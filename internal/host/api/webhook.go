@@ -1,0 +1,96 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// hookPattern takes GET too, since that is all that many switches and doorbells can send.
+const hookPattern = "/v1/hook/{input}"
+
+// ServeWebhooks serves the one route for webhooks by plain HTTP, until Close.
+func (s *Server) ServeWebhooks(addr string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc(hookPattern, s.hook)
+	plain := s.serverOf(mux)
+	context.AfterFunc(s.open, func() { plain.Close() })
+	go func() { _ = plain.Serve(listener) }() // It ends only by Close.
+	return nil
+}
+
+// hook takes its token from the query if need be. Addresses end up in logs, so an owner's is refused.
+func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
+	if token := r.URL.Query().Get("token"); token != "" {
+		r.Header.Set("Authorization", "Bearer "+token)
+	}
+	s.guard(protocol.Use, func(r *Request) (any, error) {
+		switch {
+		case r.Grant.Role != protocol.Use:
+			return nil, protocol.Errorf(protocol.Forbidden, "a webhook takes only a token with the role use; revoke this one if it travelled unencrypted")
+		case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
+			return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
+		}
+		value, err := hookValue(r, r.URL.Query())
+		if err != nil {
+			return nil, err
+		}
+		return sendOne(r, value)
+	}, "token", "value", "text")(w, r)
+}
+
+// hookValue returns a request's value as one line of JSON.
+func hookValue(r *Request, query url.Values) (*bytes.Buffer, error) {
+	var value json.RawMessage
+	switch {
+	case query.Has("text"):
+		value = wire.MustJSON(query.Get("text"))
+	case query.Has("value"):
+		value = []byte(query.Get("value"))
+	default:
+		if err := r.Decode(&value); err != nil {
+			return nil, err
+		}
+	}
+	var line bytes.Buffer
+	if err := json.Compact(&line, value); err != nil {
+		return nil, protocol.Errorf(body.Rejected, "give one value: JSON as the request's content or in value=, or a string in text= (%v)", err)
+	}
+	return &line, nil
+}
+
+// lastOutcome keeps what became of a single value.
+type lastOutcome struct{ client.Outcome }
+
+func (l *lastOutcome) Print(o client.Outcome) error { l.Outcome = o; return nil }
+func (*lastOutcome) Flush() error                   { return nil }
+
+// sendOne answers 200 only if the value was saved, since a device reads nothing but the status.
+func sendOne(r *Request, line io.Reader) (any, error) {
+	return streamLines(r, func(s *lineStream) error {
+		var last lastOutcome
+		err := s.client.SendLines(s.ctx, r.PathValue("input"), client.SenderOptions{}, line, &last)
+		switch {
+		case last.Outcome.Outcome == client.Saved:
+			return json.NewEncoder(s).Encode(last.Outcome)
+		case last.N == 0:
+			return err
+		case last.Outcome.Outcome == client.Unknown:
+			return &protocol.Error{Code: body.Unavailable, Reason: last.Reason, Unsure: true}
+		}
+		return protocol.Errorf(body.Rejected, "%s: %s", last.Outcome.Outcome, last.Reason)
+	})
+}
