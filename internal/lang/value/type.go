@@ -29,6 +29,8 @@ type Type struct {
 	text atomic.Pointer[string]
 	// labels are what comes before each field in JSON. They too are made on first use.
 	labels atomic.Pointer[[]string]
+	// binding is to the Go type that it was last used with.
+	binding atomic.Pointer[binding]
 }
 
 // Field is one named part of a record.
