@@ -90,7 +90,8 @@ class Body:
         connection = http.client.HTTPSConnection(addr, timeout=10, context=context)
         try:
             connection.connect()
-            if pin_of(connection.sock.getpeercert(binary_form=True)) != pin:
+            certificate = connection.sock.getpeercert(binary_form=True)
+            if not certificate or pin_of(certificate) != pin:
                 return
             connection.request(method, path, content, {"Authorization": f"Bearer {self.token}"})
             for line in connection.getresponse():
