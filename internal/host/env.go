@@ -38,12 +38,6 @@ func (e *env) Unsent(to ident.Key, lane wire.Lane) int {
 	return 0
 }
 
-func (e *env) Doubt(peer ident.Key) {
-	if c := e.channels[peer]; c != nil {
-		c.Doubt()
-	}
-}
-
 func (e *env) Go(work, then func()) {
 	e.background.Go(func() {
 		defer (*Life)(e).contain()
@@ -74,22 +68,22 @@ type receiver Life
 
 func (r *receiver) Up(c *transport.Channel) {
 	r.task.Met(now())
-	(*env)(r).Post(func() {
+	r.worker.post((*Life)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer())
-	})
+	}})
 }
 
 func (r *receiver) Down(c *transport.Channel) {
 	r.task.Lost(now())
-	(*env)(r).Post(func() {
+	r.worker.post((*Life)(r), schedule.Event{Barrier: true, Call: func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer())
-	})
+	}})
 }
 
-func (r *receiver) Receive(c *transport.Channel, message []byte) {
-	r.worker.post((*Life)(r), schedule.Event{From: c, Message: message})
+func (r *receiver) Receive(c *transport.Channel, message []byte, control bool) {
+	r.worker.post((*Life)(r), schedule.Event{From: c, Message: message, Urgent: control})
 }
 
 // now counts time spent suspended, unlike Go's own clock.

@@ -163,7 +163,7 @@ func (l *lab) rule(c *Conditions, peer ident.Key) impair.Rule {
 	listed := func(list []string) bool {
 		return slices.ContainsFunc(list, func(name string) bool { return slices.Contains(names, name) })
 	}
-	return impair.Rule{Link: c.Link, Cut: listed(c.Cut), Deaf: listed(c.Deaf), SmallPackets: listed(c.SmallPackets)}
+	return impair.Rule{Link: c.Link, Cut: listed(c.Cut), Deaf: listed(c.Deaf), SmallPackets: listed(c.SmallPackets), NoDatagrams: listed(c.NoDatagrams)}
 }
 
 // freeze stops or wakes one Body as if it had a host to itself. The heartbeats that it shares

@@ -21,6 +21,7 @@ type Conditions struct {
 	Cut          []string `json:"cut,omitempty"`
 	Deaf         []string `json:"deaf,omitempty"`
 	SmallPackets []string `json:"small_packets,omitempty"`
+	NoDatagrams  []string `json:"no_datagrams,omitempty"`
 
 	ClockOffset Duration     `json:"clock_offset,omitempty"`
 	Stopped     []ident.Body `json:"stopped,omitempty"`

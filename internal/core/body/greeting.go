@@ -5,6 +5,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // hear takes a greeting.
@@ -98,7 +99,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	if saved := m.local.Saved(); saved != nil {
 		g.Height, g.Head, g.Applied = saved.View.Height, saved.View.Head, saved.Place()
 	}
-	m.peers.SendJSON(p, msg.KindGreeting, g)
+	m.peers.SendJSON(p, msg.KindGreeting, g, wire.Control)
 	m.peers.Probe(p)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.
 	p.MustGreet = now != m.announced

@@ -5,6 +5,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -36,6 +38,8 @@ func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
 	lane := wire.Ordinary
 	if bulk {
 		lane = wire.Pages
+	} else if replica.IsBallot(peers.Content(message)) {
+		lane = wire.Control
 	}
 	if p := o.peers.InSeat(seat); p != nil {
 		o.peers.Send(p, message, lane)

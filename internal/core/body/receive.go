@@ -24,12 +24,9 @@ type sessions struct{ *Member }
 
 func (m sessions) Up(key ident.Key) { m.peers.Up(key) }
 
-func (m sessions) Down(key ident.Key, direct bool) {
+func (m sessions) Down(key ident.Key) {
 	if p := m.peers.ByKey(key); p != nil && p.Up && !m.local.Stopped {
 		m.local.Now, p.Up = m.local.Env.Now(), false
-		if direct {
-			m.peers.ShareDoubt(p)
-		}
 		m.lose(p)
 		if view := m.View(); view.MemberByKey(key) == nil {
 			m.peers.Remove(p)
@@ -103,9 +100,5 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		m.receivePiecesFromLeader(p, &in)
 	case msg.KindVouch:
 		m.check.Vouched(in.Uint())
-	case msg.KindDoubt:
-		if key := in.Rest(); len(key) == len(ident.Key{}) {
-			m.local.Env.Doubt(ident.Key(key))
-		}
 	}
 }

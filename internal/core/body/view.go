@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Learn takes a saved view from a member that is not yet a peer, as it would from one that is.
@@ -53,7 +54,7 @@ func (m *Member) receiveView(text []byte) {
 func (m *Member) sendView(p *peers.Peer) {
 	if !p.ToldView && !m.local.Forked && !m.local.Removed {
 		p.ToldView = true
-		m.peers.SendJSON(p, msg.KindView, m.View().For(p.Key))
+		m.peers.SendJSON(p, msg.KindView, m.View().For(p.Key), wire.Ordinary)
 	}
 }
 

@@ -20,9 +20,6 @@ type Env interface {
 	Send(to ident.Key, message []byte, lane wire.Lane)
 	// Unsent returns the bytes in a lane that the link to a peer has yet to take.
 	Unsent(to ident.Key, lane wire.Lane) int
-	// Doubt says that another member has given up on a peer. If that peer is silent here too,
-	// its session should end without the patience that a poor link is otherwise given.
-	Doubt(peer ident.Key)
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
 	// Apart is Go for a component's work, which may never end. Nothing waits for it, and it gets

@@ -17,7 +17,6 @@ const (
 	KindReplica
 	KindToLeader
 	KindFromLeader
-	KindDoubt
 	KindVouch // the receiver's boot
 	KindPiecesToLeader
 	KindPiecesFromLeader

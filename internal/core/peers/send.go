@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -19,6 +18,13 @@ func (s *Set) BeginMessage(dst []byte, kind uint64) []byte {
 	return wire.AppendUints(dst, kind, s.member.Self.Boot, count)
 }
 
+// Content returns what follows the head of a message.
+func Content(message []byte) []byte {
+	in := wire.NewReader(message)
+	_, _, _ = in.Uint(), in.Uint(), in.Uint()
+	return in.Rest()
+}
+
 // Send passes a message on, and nobody may modify it afterwards.
 func (s *Set) Send(p *Peer, message []byte, lane wire.Lane) {
 	switch {
@@ -31,19 +37,9 @@ func (s *Set) Send(p *Peer, message []byte, lane wire.Lane) {
 }
 
 // SendJSON sends a message whose content is one value.
-func (s *Set) SendJSON(p *Peer, kind uint64, v any) {
+func (s *Set) SendJSON(p *Peer, kind uint64, v any, lane wire.Lane) {
 	text := wire.MustJSON(v)
-	s.Send(p, append(s.Message(kind, len(text)), text...), wire.Ordinary)
-}
-
-// ShareDoubt tells the others of a loss, so that the Body notices a silent member as soon as its
-// steadiest link does.
-func (s *Set) ShareDoubt(lost *Peer) {
-	for _, p := range s.All {
-		if lost.Greeted && p.Greeted && p != lost {
-			s.Send(p, append(s.Message(msg.KindDoubt, len(lost.Key)), lost.Key[:]...), wire.Ordinary)
-		}
-	}
+	s.Send(p, append(s.Message(kind, len(text)), text...), lane)
 }
 
 // Looped reports whether the member has sent itself something that it has yet to receive.

@@ -20,8 +20,7 @@ import (
 // Owner hears of sessions, whichever way they go.
 type Owner interface {
 	Up(peer ident.Key)
-	// Down is told whether the session was direct. The end of a tunnel may say nothing about the peer.
-	Down(peer ident.Key, direct bool)
+	Down(peer ident.Key)
 	Receive(from ident.Key, message []byte)
 }
 
@@ -100,6 +99,9 @@ func (p *path) relayed() bool { return !p.direct && p.tunnel != nil && p.tunnel.
 // Send passes a message to a peer by whichever way is open.
 func (r *Router) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if p := r.find(to); p != nil && p.relayed() {
+		if lane == wire.Control { // a handover marks the end of each lane, and this one keeps no place
+			lane = wire.Ordinary
+		}
 		r.post(p.tunnel.via, envelope{opData, outward, p.tunnel.peer, p.tunnel.id, lane, message})
 	} else {
 		r.Env.Send(to, message, lane)
@@ -139,7 +141,7 @@ func (r *Router) PeerDown(key ident.Key) {
 		return
 	}
 	p.direct, p.reaches, p.told, r.due = false, nil, nil, 0
-	r.owner.Down(key, true)
+	r.owner.Down(key)
 	r.breakCircuits(p)
 	for _, other := range r.paths {
 		if other.tunnel != nil && other.tunnel.via == p {

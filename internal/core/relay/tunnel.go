@@ -112,7 +112,7 @@ func (r *Router) endTunnel(p *path) {
 		p.failures = 0
 	}
 	if t.up {
-		r.owner.Down(p.key, false)
+		r.owner.Down(p.key)
 	}
 	if t.up && p.direct {
 		r.owner.Up(p.key)

@@ -20,6 +20,13 @@ const (
 // IsPreVote reports whether a message asks to start an election.
 func IsPreVote(message []byte) bool { return len(message) > 0 && message[0] == kindPreVote }
 
+// IsBallot reports whether a message asks for a vote, or answers that.
+func IsBallot(message []byte) bool {
+	in := wire.NewReader(message)
+	kind, raft := in.Uint(), pb.MessageType(in.Uint())
+	return kind == kindPreVote || kind == kindRaft && (raft == pb.MsgPreVoteResp || raft == pb.MsgVote || raft == pb.MsgVoteResp)
+}
+
 func (r *Replica) transmit(message *pb.Message) {
 	if !r.Owner.Reaches(message.GetTo()) {
 		if r.leading != 0 {

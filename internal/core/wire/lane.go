@@ -12,6 +12,9 @@ const (
 	Pages
 	// Pieces carries large values.
 	Pieces
-	// Lanes is how many there are.
+	// Lanes is how many queue.
 	Lanes
+	// Control carries greetings and votes, which never queue. They may overtake any other message,
+	// and none overtakes them.
+	Control
 )

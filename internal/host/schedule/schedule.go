@@ -32,6 +32,8 @@ type Event struct {
 	Message []byte
 	// Posted is by any clock of the caller's.
 	Posted time.Duration
+	// An Urgent event overtakes those that wait, as far as the last that is Urgent or a Barrier.
+	Urgent, Barrier bool
 }
 
 // Task is one Body's place on a loop. With nothing to do it costs the loop nothing.
@@ -41,6 +43,10 @@ type Task struct {
 
 	inbox                   []Event
 	scheduled, urgent, over bool
+	// The first front events cannot be overtaken. While one of them is Urgent the task is pressed,
+	// and from the next round on it is favoured: it goes first, and only for those events.
+	front             int
+	pressed, favoured bool
 	// due is when it wants a turn, and position is its place among the alarms, from 1.
 	due      time.Duration
 	position int
@@ -51,7 +57,7 @@ type Task struct {
 }
 
 // Start gives a new task its first event, which wakes nobody.
-func (t *Task) Start(first Event) { t.inbox = []Event{first} }
+func (t *Task) Start(first Event) { t.inbox, t.front = []Event{first}, 1 }
 
 // Scheduler gives out the turns of one loop.
 type Scheduler struct {
@@ -71,8 +77,15 @@ func New(busy *atomic.Int64) *Scheduler { return &Scheduler{pacer: pacer{busy: b
 
 // Add queues an event, and reports whether an idle loop must wake for it.
 func (s *Scheduler) Add(t *Task, e Event) bool {
-	if !t.over {
-		t.inbox = append(t.inbox, e)
+	switch {
+	case t.over:
+	case e.Urgent:
+		t.inbox = slices.Insert(t.inbox, t.front, e)
+		t.front, t.pressed = t.front+1, true
+	default:
+		if t.inbox = append(t.inbox, e); e.Barrier {
+			t.front = len(t.inbox)
+		}
 	}
 	return s.Wake(t)
 }
@@ -95,7 +108,7 @@ func (s *Scheduler) Urge(t *Task) bool {
 // Retire shuts t's inbox for good, and reports whether it was still open. Only the loop calls it.
 func (s *Scheduler) Retire(t *Task) bool {
 	open := !t.over
-	t.over, t.inbox = true, nil
+	t.over, t.inbox, t.front = true, nil, 0
 	s.alarms.remove(t)
 	return open
 }
@@ -116,13 +129,18 @@ func (s *Scheduler) Gather(at time.Duration) (begun bool, next time.Duration) {
 		return false, s.alarms.next()
 	}
 	s.round, s.ready, s.served, s.began = s.ready, s.round[:0], 0, at
+	for _, t := range s.round {
+		t.favoured = t.pressed
+	}
 	return true, at
 }
 
 // Rank puts first in the round those who have had least.
 func (s *Scheduler) Rank() {
 	for _, t := range s.round {
-		t.rate(s.began)
+		if t.rate(s.began); t.favoured {
+			t.rank = math.MinInt64
+		}
 	}
 	slices.SortFunc(s.round, func(a, b *Task) int { return cmp.Compare(a.rank, b.rank) })
 }
@@ -136,7 +154,7 @@ func (s *Scheduler) Next(at time.Duration) *Task {
 			continue
 		}
 		if s.budget.binds(&t.account, at) {
-			if due := s.budget.due(&t.account); at < due && !t.urgent {
+			if due := s.budget.due(&t.account); at < due && !t.urgent && !t.pressed {
 				s.alarms.set(t, due)
 				continue
 			}
@@ -150,12 +168,17 @@ func (s *Scheduler) Next(at time.Duration) *Task {
 
 // Take moves a turn's worth of t's events to the start of spare.
 func (s *Scheduler) Take(t *Task, spare []Event) []Event {
-	n := 0
-	for bytes := t.quota; n < min(len(t.inbox), eventsPerTurn) && bytes > 0; n++ {
+	n, most := 0, len(t.inbox)
+	if t.favoured {
+		most = t.front
+	}
+	for bytes := t.quota; n < min(most, eventsPerTurn) && bytes > 0; n++ {
 		bytes -= len(t.inbox[n].Message)
 	}
 	events := append(spare[:0], t.inbox[:n]...)
 	clear(t.inbox[:n])
+	t.front = max(t.front-n, 0)
+	t.pressed = t.pressed && t.front > 0
 	switch {
 	case n < len(t.inbox):
 		t.inbox = t.inbox[n:]

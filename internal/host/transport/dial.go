@@ -169,6 +169,7 @@ func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reach
 	if err != nil {
 		return false, err
 	}
+	socket.dialled = true
 	return true, t.establish(ctx, socket, secure)
 }
 

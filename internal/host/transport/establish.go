@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 var (
@@ -98,16 +100,17 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 
 // provesAlive waits until the session is heard from or has ended.
 func (s *session) provesAlive(ctx context.Context) (bool, error) {
-	ticker := time.NewTicker(briskBeat)
+	ticker := time.NewTicker(timing.BriskBeat)
 	defer ticker.Stop()
-	for heard := s.socket.lastHeard(); ; {
+	heard := s.lastHeard()
+	for s.consider(liveness.Late); ; {
 		select {
 		case <-ctx.Done():
 			return false, ctx.Err()
 		case <-s.ended:
 			return false, nil
 		case <-ticker.C:
-			if s.socket.lastHeard() != heard {
+			if s.lastHeard() != heard {
 				return true, nil
 			}
 		}
@@ -128,15 +131,13 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 		return p.session, nil
 	}
 	seen, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	if seen == p.seen && process == p.process {
-		p.detector.Resume(now())
-	} else {
-		p.detector.Start(now())
-	}
-	p.seen, p.process = seen, process
-	s := newSession(key, process, socket, conn, p.detector)
-	s.introduced = func(other ident.Key, addr string) { t.introduced(key, other, addr) }
+	p.link.Open(now(), seen == p.seen)
+	p.seen = seen
+	s := newSession(t, key, process, socket, conn, p.link)
+	s.mu.Lock()
+	closeBypass := t.openBypass(s, socket.dialled)
 	s.opened()
+	s.mu.Unlock()
 	for e := range p.wanted {
 		s.list(e, !e.hidden)
 	}
@@ -145,7 +146,11 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	p.wake()
 	p.hangUp()
 	t.knockSoon(p)
-	t.tasks.Go(func() { t.run(p, s) })
+	t.tasks.Go(func() {
+		defer closeBypass()
+		t.run(p, s)
+	})
+	t.stir()
 	return nil, nil
 }
 
@@ -156,7 +161,7 @@ func (t *Transport) run(p *peer, s *session) {
 	s.end(s.receive(bufio.NewReader(s.tls)))
 
 	s.mu.Lock()
-	cause, detector := s.cause, s.detector
+	cause, link := s.cause, s.link
 	s.mu.Unlock()
 	if errors.Is(cause, io.EOF) {
 		cause = errors.New("it closed the connection")
@@ -167,7 +172,7 @@ func (t *Transport) run(p *peer, s *session) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p.session, p.detector, p.problem = nil, detector, cause.Error()
+	p.session, p.link, p.problem = nil, link, cause.Error()
 	if p.strays++; now()-s.began > time.Second {
 		p.strays = 0
 	}

@@ -5,16 +5,18 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"net/netip"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // MaxMessageBytes is the size of the largest message.
 const MaxMessageBytes = 64 << 20
+
+// maxControlBytes is that of the largest in wire.Control.
+const maxControlBytes = 1 << 20
 
 // pieceBytes is the most of one message that a frame carries.
 const pieceBytes = 16 << 10
@@ -25,19 +27,23 @@ const pieceBytes = 16 << 10
 // a host gives to one run of one Body. A piece names the slots of both ends, so none is ever
 // delivered across a restart of either.
 const (
-	frameBeat         byte = iota // a Beat, as milliseconds in two bytes each and a flag, so that it can be filled in last
+	frameBeat         byte = iota // a liveness.Beat
 	frameOpen                     // slot, then the Body's id
 	frameClose                    // slot
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
 	frameBulkPiece                // the same, in wire.Pages
 	frameParcelPiece              // the same, in wire.Pieces
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
+	frameOpinion                  // a liveness.Opinion, then the key of the host that it is of
+	frameControl                  // its number in the session, receiver's slot, sender's slot, size, then a message of wire.Control
 )
 
 // frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
 type frame struct {
 	kind         byte
-	beat         Beat
+	beat         liveness.Beat
+	opinion      liveness.Opinion
+	number       uint64
 	to, from     uint64
 	follow, size uint64
 	body         ident.Body
@@ -45,25 +51,24 @@ type frame struct {
 	key          ident.Key
 }
 
-func appendBeat(dst []byte, beat Beat) []byte {
-	dst = append(dst, frameBeat)
-	for _, d := range [...]time.Duration{beat.Quiet, beat.Pledge} {
-		dst = binary.BigEndian.AppendUint16(dst, uint16(min(d.Milliseconds(), math.MaxUint16)))
-	}
-	return wire.AppendBool(dst, beat.Throttled)
-}
+func appendBeat(dst []byte, beat liveness.Beat) []byte { return beat.Append(append(dst, frameBeat)) }
 
-func readBeat(r *bufio.Reader) (Beat, error) {
-	fields, err := r.Peek(5)
+func readBeat(r *bufio.Reader) (liveness.Beat, error) {
+	fields, err := r.Peek(liveness.BeatBytes)
 	if err != nil {
-		return Beat{}, err
+		return liveness.Beat{}, err
 	}
-	millis := func(at int) time.Duration {
-		return time.Duration(binary.BigEndian.Uint16(fields[at:])) * time.Millisecond
-	}
-	beat := Beat{Quiet: millis(0), Pledge: millis(2), Throttled: fields[4] != 0}
+	beat := liveness.ReadBeat(fields)
 	_, err = r.Discard(len(fields))
 	return beat, err
+}
+
+func appendOpinion(dst []byte, of ident.Key, opinion liveness.Opinion) []byte {
+	return append(wire.AppendUints(append(dst, frameOpinion), uint64(opinion)), of[:]...)
+}
+
+func appendControl(dst []byte, number, to, from uint64, message []byte) []byte {
+	return append(wire.AppendUints(append(dst, frameControl), number, to, from, uint64(len(message))), message...)
 }
 
 func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
@@ -108,6 +113,14 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 	case frameIntroduction:
 		if f.port = number(); err == nil {
 			_, err = io.ReadFull(r, f.key[:])
+		}
+	case frameOpinion:
+		if f.opinion = liveness.Opinion(min(number(), uint64(liveness.Suspect))); err == nil {
+			_, err = io.ReadFull(r, f.key[:])
+		}
+	case frameControl:
+		if f.number, f.to, f.from, f.size = number(), number(), number(), number(); f.size > maxControlBytes {
+			return fmt.Errorf("%w: a control message of %d bytes", wire.ErrMalformed, f.size)
 		}
 	case framePiece, frameBulkPiece, frameParcelPiece:
 		f.to, f.from, f.follow, f.size = number(), number(), number(), number()

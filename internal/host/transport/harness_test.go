@@ -97,7 +97,7 @@ func pair(t testing.TB, body ident.Body, a, b *node) (onA, onB *member, toB, toA
 func (m *member) Up(c *transport.Channel)   { m.events <- event{kind: "up", channel: c} }
 func (m *member) Down(c *transport.Channel) { m.events <- event{kind: "down", channel: c} }
 
-func (m *member) Receive(c *transport.Channel, message []byte) {
+func (m *member) Receive(c *transport.Channel, message []byte, _ bool) {
 	m.events <- event{kind: "message", channel: c, message: message}
 }
 

@@ -31,7 +31,7 @@ func (t *Transport) introduce(p *peer, endpoints []*Endpoint, mutual bool) {
 	}
 }
 
-// tellOf queues an introduction, which leaves with the next heartbeat at the latest.
+// tellOf sends an introduction.
 func (s *session) tellOf(p *peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,6 +39,7 @@ func (s *session) tellOf(p *peer) {
 		// Hosts that share a machine stay together, and to others its loopback means nothing.
 		if at, err := netip.ParseAddrPort(addr); err == nil && !at.Addr().IsLoopback() && at.Addr().Zone() == "" {
 			s.ready = appendIntroduction(s.opened(), p.key, at)
+			go s.flush() // not under the caller's lock
 		}
 	}
 }
@@ -48,7 +49,7 @@ func (s *session) receiveIntroduction(r *bufio.Reader, f *frame) error {
 	if _, err := io.ReadFull(r, ip[:]); err != nil {
 		return err
 	}
-	s.introduced(f.key, netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), uint16(f.port)).String())
+	s.host.introduced(s.peer, f.key, netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), uint16(f.port)).String())
 	return nil
 }
 
@@ -57,14 +58,8 @@ func (t *Transport) introduced(by, key ident.Key, addr string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.peers[key]
-	if p == nil || slices.Contains(p.introduced, addr) {
-		return
-	}
-	for e := range p.wanted {
-		if _, shared := e.peers[by]; shared {
-			p.introduced = append([]string{addr}, p.introduced[:min(len(p.introduced), maxIntroduced-1)]...)
-			t.dialSoon(p)
-			return
-		}
+	if p != nil && !slices.Contains(p.introduced, addr) && p.shares(by) {
+		p.introduced = append([]string{addr}, p.introduced[:min(len(p.introduced), maxIntroduced-1)]...)
+		t.dialSoon(p)
 	}
 }

@@ -1,7 +1,6 @@
 package transport
 
-// macOS can neither limit a connection's rate nor show what waits behind a lost packet.
+// macOS cannot limit a connection's rate.
 
 func (tcpWire) count() count      { return count{} }
 func (tcpWire) limitRate(float64) {}
-func (tcpWire) holdsBytes() bool  { return false }

@@ -25,13 +25,3 @@ func (w tcpWire) limitRate(rate float64) {
 	}
 	w.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit) })
 }
-
-// holdsBytes reports whether the kernel has received anything that has not been read, even if
-// it cannot be read yet because an earlier packet is missing.
-func (w tcpWire) holdsBytes() (holds bool) {
-	w.Control(func(fd int) {
-		held, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO) // its first field
-		holds = err == nil && held > 0
-	})
-	return holds
-}

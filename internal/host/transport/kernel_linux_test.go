@@ -41,44 +41,17 @@ func lossyPair(t *testing.T, load unix.SockFilter, limit uint32) (sender, receiv
 	return sender, receiver
 }
 
-var (
-	packetLength = unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN}
-	// randomNumber is the kernel's SKF_AD_RANDOM.
-	randomNumber = unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: 0xfffff000 + 56}
-)
+// randomNumber is the kernel's SKF_AD_RANDOM.
+var randomNumber = unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: 0xfffff000 + 56}
 
 func await(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(5 * millisecond) {
+	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
 			t.Fatalf("never happened: %s", what)
 		}
 	}
 }
-
-func TestAPeerIsWaitedForWhileItsBytesWaitForALostPacket(t *testing.T) {
-	sender, receiver := lossyPair(t, packetLength, 500)
-	listen := func(silence time.Duration) (lost bool) {
-		s, _, _ := stillSession(t)
-		s.detector, _ = proven(beatEvery)
-		s.socket.Wire = unclosable{receiver.Wire}
-		s.check(s.began+silence, 0)
-		return s.cause != nil
-	}
-	if !listen(beatEvery + margin) {
-		t.Fatal("plain silence was waited for")
-	}
-	_, _ = sender.Write(make([]byte, 1000))
-	_, _ = sender.Write([]byte("a heartbeat"))
-	await(t, "a gap", receiver.Gapped)
-	if soon, late := listen(mostTolerance-millisecond), listen(mostTolerance); soon || !late {
-		t.Fatalf("lost before the most tolerance: %v, and after it: %v", soon, late)
-	}
-}
-
-type unclosable struct{ Wire }
-
-func (unclosable) Close() error { return nil }
 
 func TestASessionThatLosesPacketsIsSlowedForAWhile(t *testing.T) {
 	sender, receiver := lossyPair(t, randomNumber, 7<<29) // one in eight
@@ -91,7 +64,7 @@ func TestASessionThatLosesPacketsIsSlowedForAWhile(t *testing.T) {
 		}
 	}()
 	limitedAt := func(at time.Duration) bool {
-		sender.pace(round{at: at, calendar: time.Now()})
+		sender.pace(at)
 		var limit int
 		sender.tcp.Control(func(fd int) { limit, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE) })
 		return limit != -1

@@ -18,9 +18,11 @@ func (s *session) receive(r *bufio.Reader) error {
 		}
 		switch f.kind {
 		case frameBeat:
-			s.mu.Lock()
-			s.detector.Arrive(s.socket.lastHeard(), s.socket.takeSilence(), f.beat)
-			s.mu.Unlock()
+			s.arrive(f.beat, false)
+		case frameOpinion:
+			s.told(f.key, f.opinion)
+		case frameControl:
+			err = s.receiveControl(r, &f, true)
 		case frameOpen:
 			err = s.peerOpened(f.from, f.body)
 		case frameClose:
@@ -59,7 +61,7 @@ func (s *session) receivePiece(r *bufio.Reader, f *frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !c.down {
-		c.endpoint.handler.Receive(c, *message)
+		c.endpoint.handler.Receive(c, *message, false)
 	}
 	*message = nil
 	return nil
@@ -74,16 +76,19 @@ func (s *session) addressee(f *frame) *Channel {
 	if c == nil || c.theirSlot != f.from {
 		return nil
 	}
-	if c.partial[f.kind-framePiece] == nil {
-		s.countHeld(c, int(f.size+f.follow)+messageOverhead)
-	}
-	for s.heldBytes > maxBacklogBytes {
-		s.shed(func(c *Channel) int { return c.heldBytes })
-	}
-	if c.down {
+	if c.partial[f.kind-framePiece] == nil && !s.hold(c, int(f.size+f.follow)) {
 		return nil
 	}
 	return c
+}
+
+// hold charges a message to a channel's backlog, and reports whether the channel is still up.
+func (s *session) hold(c *Channel, size int) bool {
+	s.countHeld(c, size+messageOverhead)
+	for s.heldBytes > maxBacklogBytes {
+		s.shed(func(c *Channel) int { return c.heldBytes })
+	}
+	return !c.down
 }
 
 // Done says that a received message of this size has been dealt with.

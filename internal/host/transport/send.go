@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -25,7 +26,8 @@ type outbox struct {
 	queuedBytes int
 	// writing is set while some goroutine is the session's writer.
 	writing bool
-	rhythm
+	// work is set while ready has a message.
+	work bool
 }
 
 // lane holds what a channel has yet to write in one wire.Lane.
@@ -46,7 +48,7 @@ func (r *Round) Send(c *Channel, message []byte, lane wire.Lane) {
 	if lane == wire.Ordinary {
 		c.session.socket.ordinaryBytes.Add(int64(len(message)))
 	}
-	c.session.enqueue(&c.lanes[lane], message)
+	c.session.enqueue(c, lane, message)
 	r.add(c.session)
 }
 
@@ -75,14 +77,16 @@ func (r *Round) Flush() {
 	r.sessions = r.sessions[:0]
 }
 
-func (s *session) enqueue(l *lane, message []byte) {
+func (s *session) enqueue(c *Channel, in wire.Lane, message []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := l.channel
-	switch {
+	s.work = true
+	switch l := &c.lanes[in%wire.Control]; {
 	case c.down:
-	case len(message) > MaxMessageBytes:
+	case len(message) > MaxMessageBytes || in == wire.Control && len(message) > maxControlBytes:
 		s.announce(c.endpoint)
+	case in == wire.Control:
+		s.enqueueControl(c, message)
 	case len(l.queue) == 0 && len(message) <= pieceBytes && len(s.ready) < readyBytes:
 		s.ready, _ = appendPiece(s.opened(), l.kind, c.theirSlot, c.slot, message)
 	default:
@@ -105,7 +109,7 @@ func (o *outbox) countQueued(c *Channel, bytes int) {
 // opened returns ready, begun with the beat that starts every write.
 func (o *outbox) opened() []byte {
 	if len(o.ready) == 0 {
-		o.ready = appendBeat(wire.Borrow(), Beat{})
+		o.ready = appendBeat(wire.Borrow(), liveness.Beat{})
 	}
 	return o.ready
 }
@@ -113,13 +117,17 @@ func (o *outbox) opened() []byte {
 func (o *outbox) empty() bool { return len(o.ready) == 0 && len(o.turns) == 0 }
 
 // take returns the next write, in a borrowed buffer.
-func (o *outbox) take() []byte {
-	frames := o.opened()
-	for len(frames) < writeBytes && len(o.turns) > 0 {
-		frames = o.takeTurn(frames)
+func (s *session) take() []byte {
+	frames, work := s.opened(), s.work || len(s.turns) > 0
+	for len(frames) < writeBytes && len(s.turns) > 0 {
+		frames = s.takeTurn(frames)
 	}
-	appendBeat(frames[:0], o.wrote(now()))
-	o.ready = nil
+	at := now()
+	appendBeat(frames[:0], s.link.Write(at, work))
+	if s.arm(at); s.link.Busy(at) || len(s.turns) > 0 {
+		s.host.stir()
+	}
+	s.ready, s.work = nil, false
 	return frames
 }
 
@@ -163,9 +171,6 @@ func (s *session) flush() {
 
 func (s *session) drain(frames []byte) {
 	for s.write(frames, Wire.Write) {
-		s.mu.Lock()
-		s.wroteAt = now() // a wait for the link was no quiet of this host's
-		s.mu.Unlock()
 		if frames = s.next(); frames == nil {
 			return
 		}

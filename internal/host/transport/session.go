@@ -4,33 +4,33 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // session is one connection to a peer. This file has its roster: which Bodies each side has
 // listed, and so which channels are up.
 type session struct {
+	host    *Transport
 	peer    ident.Key
 	process uint64
 	socket  *socket
 	tls     *tls.Conn
 	began   time.Duration
 	ended   chan struct{}
-	// introduced is told where the peer has met another host.
-	introduced func(key ident.Key, addr string)
-	// Of the silence since silentSince, excused was this host's own. Only the watcher uses them.
-	silentSince, excused time.Duration
-	// doubted is when another host last reported the peer lost.
-	doubted atomic.Int64
 
 	mu sync.Mutex
 	// cause is why the session ended, or nil.
-	cause    error
-	detector Detector
+	cause error
+	link  liveness.Link
+	// timer polls the link at armed. progressAt is the last read of the stream that it knows of.
+	timer             *time.Timer
+	armed, progressAt time.Duration
+	bypass            bypass
 
 	lastSlot uint64
 	ours     map[ident.Body]*listing
@@ -60,7 +60,9 @@ type Channel struct {
 	slot, theirSlot uint64
 
 	// Guarded by session.mu.
-	down                   bool
+	down bool
+	// gone is made only if somebody waits for it.
+	gone                   chan struct{}
 	lanes                  [wire.Lanes]lane
 	queuedBytes, heldBytes int
 
@@ -71,21 +73,29 @@ type Channel struct {
 // Peer returns the key of the host at the other end.
 func (c *Channel) Peer() ident.Key { return c.session.peer }
 
-func newSession(peer ident.Key, process uint64, socket *socket, conn *tls.Conn, detector Detector) *session {
+// Gone is closed when the channel goes down.
+func (c *Channel) Gone() <-chan struct{} {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	if c.gone == nil {
+		if c.gone = make(chan struct{}); c.down {
+			close(c.gone)
+		}
+	}
+	return c.gone
+}
+
+func newSession(host *Transport, peer ident.Key, process uint64, socket *socket, conn *tls.Conn, link liveness.Link) *session {
 	s := &session{
-		peer: peer, process: process, socket: socket, tls: conn, detector: detector,
+		host: host, peer: peer, process: process, socket: socket, tls: conn, link: link, armed: timing.Never,
 		began:       now(),
 		ended:       make(chan struct{}),
-		introduced:  func(ident.Key, string) {},
 		ours:        map[ident.Body]*listing{},
 		theirs:      map[ident.Body]uint64{},
 		theirBodies: map[uint64]ident.Body{},
 		channels:    map[uint64]*Channel{},
 	}
-	s.rhythm = rhythm{period: beatEvery, wroteAt: s.began}
-	socket.heard.Store(int64(s.began))
-	socket.listening.Store(int64(s.began + beatEvery))
-	socket.silence = 0
+	s.timer = time.AfterFunc(timing.Never, s.poll)
 	return s
 }
 
@@ -171,7 +181,9 @@ func (s *session) disconnect(body ident.Body) {
 	}
 	c := s.channels[l.slot]
 	delete(s.channels, l.slot)
-	c.down = true
+	if c.down = true; c.gone != nil {
+		close(c.gone)
+	}
 	for i := range c.lanes {
 		c.lanes[i].queue = nil
 	}
@@ -201,6 +213,7 @@ func (s *session) end(cause error) {
 	first := s.cause == nil
 	if first {
 		s.cause = cause
+		s.timer.Stop()
 		for body := range s.ours {
 			s.disconnect(body)
 		}
@@ -211,14 +224,8 @@ func (s *session) end(cause error) {
 	}
 }
 
-func (s *session) tolerance(doubted bool) time.Duration {
+func (s *session) tolerance() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.congested:
-		return mostTolerance
-	case doubted:
-		return s.detector.LeastTolerance()
-	}
-	return s.detector.Tolerance()
+	return s.link.Tolerance()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
 )
 
 // stillWire is a Wire on which nothing happens.
@@ -17,7 +18,6 @@ type stillWire struct {
 }
 
 func (w *stillWire) Unread() bool               { return w.unread }
-func (w *stillWire) Gapped() bool               { return false }
 func (w *stillWire) Read(p []byte) (int, error) { return len(p), nil }
 func (w *stillWire) Close() error               { return nil }
 
@@ -28,9 +28,9 @@ type tally struct {
 	messages int
 }
 
-func (h *tally) Up(c *Channel)                { h.move(nil, c) }
-func (h *tally) Down(c *Channel)              { h.move(c, nil) }
-func (h *tally) Receive(c *Channel, _ []byte) { h.move(c, c); h.messages++ }
+func (h *tally) Up(c *Channel)                        { h.move(nil, c) }
+func (h *tally) Down(c *Channel)                      { h.move(c, nil) }
+func (h *tally) Receive(c *Channel, _ []byte, _ bool) { h.move(c, c); h.messages++ }
 
 func (h *tally) move(from, to *Channel) {
 	if h.up != from {
@@ -41,27 +41,12 @@ func (h *tally) move(from, to *Channel) {
 
 func stillSession(t *testing.T) (*session, *stillWire, *tally) {
 	wire, handler := new(stillWire), &tally{t: t}
-	s := newSession(ident.Key{}, 0, &socket{Wire: wire}, nil, Detector{})
-	s.detector.Start(s.began)
+	s := newSession(new(Transport), ident.Key{}, 0, &socket{Wire: wire}, nil, liveness.Link{})
+	s.link.Open(s.began, false)
+	s.writing = true // so that nothing is written
+	t.Cleanup(func() { s.end(errClosed) })
 	s.list(&Endpoint{body: ident.Body{1}, handler: handler}, true)
 	return s, wire, handler
-}
-
-func TestAPausedHostListensBeforeItAccuses(t *testing.T) {
-	s, wire, _ := stillSession(t)
-	woke := s.began + beatEvery + 40*time.Second
-	deadline := s.check(woke, 40*time.Second)
-	if s.cause != nil || deadline != woke+s.tolerance(false)-beatEvery {
-		t.Fatalf("on waking: cause %v, and %v left", s.cause, deadline-woke)
-	}
-	wire.unread = true
-	if s.check(deadline, 0); s.cause != nil {
-		t.Fatal("accused a peer whose bytes were waiting")
-	}
-	wire.unread = false
-	if s.check(deadline, 0); s.cause == nil {
-		t.Fatal("never gave up")
-	}
 }
 
 func TestAReceiverThatFallsBehindLosesItsChannel(t *testing.T) {
@@ -78,9 +63,10 @@ func TestAReceiverThatFallsBehindLosesItsChannel(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	open := appendOpen(appendBeat(nil, Beat{Quiet: beatEvery, Pledge: beatEvery}), 7, ident.Body{1})
+	open := appendOpen(appendBeat(nil, liveness.Beat{Pledge: time.Second, Asks: true}), 7, ident.Body{1})
 	whole, _ := appendPiece(bytes.Clone(open), framePiece, 1, 7, []byte("hello"))
 	f.Add(appendClose(whole, 7))
+	f.Add(appendOpinion(appendControl(bytes.Clone(open), 1, 1, 7, []byte("vote")), ident.Key{2}, liveness.Suspect))
 	f.Add(appendIntroduction(nil, ident.Key{1}, netip.MustParseAddrPort("192.0.2.1:7447")))
 	f.Add(append(open, frameBulkPiece, 1, 7, 2, 1, 'a', frameBulkPiece, 1, 7, 0, 2, 'b', 'c'))
 	f.Fuzz(func(t *testing.T, frames []byte) {
@@ -90,15 +76,4 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("after the end: %d bytes held, still up: %v", s.heldBytes, handler.up != nil)
 		}
 	})
-}
-
-func TestAStarvedHostStillGivesUp(t *testing.T) {
-	const stall = 90 * time.Millisecond
-	s, _, _ := stillSession(t)
-	for at := s.began; at <= s.began+mostTolerance+beatEvery; at += beatEvery {
-		s.check(at, stall)
-	}
-	if s.cause == nil {
-		t.Fatal("many short stalls added up to an excuse")
-	}
 }

@@ -19,8 +19,6 @@ type Wire interface {
 	TryWrite(p []byte) (int, error)
 	// Unread reports whether a Read would return at once.
 	Unread() bool
-	// Gapped reports whether bytes have arrived that wait for an earlier packet.
-	Gapped() bool
 }
 
 // unsentBytes bounds what the kernel holds beyond the bytes in flight. Whatever waits there
@@ -35,24 +33,14 @@ func (w tcpWire) limitUnsent() {
 	w.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
 }
 
-func (w tcpWire) Unread() bool {
-	ready := 0
-	w.Control(func(fd int) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0) })
-	return ready > 0
-}
-
-func (w tcpWire) Gapped() bool { return w.holdsBytes() && !w.Unread() }
-
 // socket sits between TLS and the Wire. It notes when bytes arrive and, once corked, gathers
 // TLS records so that any number of them cost one system call, and none of them blocks.
 type socket struct {
 	Wire
 	tcp   tcpWire
 	heard atomic.Int64
-	// listening is the time up to which this host is known to have been ready for bytes.
-	listening atomic.Int64
-	// silence is the longest that was heard since takeSilence. Only the reader uses it.
-	silence time.Duration
+	// dialled is set at the end that did.
+	dialled bool
 	// heldUp is set when the link will not take a whole write.
 	heldUp atomic.Bool
 	// ordinaryBytes counts the messages of wire.Ordinary lanes that were queued since the last pace.
@@ -72,15 +60,9 @@ func newSocket(conn net.Conn) (*socket, error) {
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Wire.Read(p)
 	if n > 0 {
-		at := int64(now())
-		s.silence = max(s.silence, time.Duration(min(at, s.listening.Load())-s.heard.Swap(at)))
+		s.heard.Store(int64(now()))
 	}
 	return n, err
-}
-
-func (s *socket) takeSilence() (longest time.Duration) {
-	longest, s.silence = s.silence, 0
-	return longest
 }
 
 func (s *socket) lastHeard() time.Duration { return time.Duration(s.heard.Load()) }

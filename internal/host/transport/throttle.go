@@ -16,6 +16,8 @@ const (
 	// The limit then grows by e^(t/regain)², which is slow near that rate, and ends after restraint.
 	regain    = 4 * time.Second
 	restraint = 3 * regain
+	// paceEvery is the time between counts.
+	paceEvery = 100 * time.Millisecond
 	// Two counts further apart than this say nothing about the present rate.
 	staleCount = time.Second
 	// The limit is at least headroom times the recent peak of ordinary messages, of which each
@@ -35,8 +37,8 @@ type count struct{ sent, lost int64 }
 // below their rate would only queue them without end, and every further loss would lower it.
 // Only the watcher uses a throttle.
 type throttle struct {
-	last      count
-	countedAt time.Duration
+	last               count
+	pacedAt, countedAt time.Duration
 	// excess is the recent loss beyond what any link may have.
 	excess int64
 	// cutTo is the limit that was set at cutAt, or 0 if there is none.
@@ -50,7 +52,7 @@ func (t *throttle) holds() bool { return t.cutTo > 0 }
 
 // queued takes the bytes of ordinary messages since the last round.
 func (t *throttle) queued(bytes int64) {
-	t.peak = max(float64(bytes)/beatEvery.Seconds(), peakMemory*t.peak)
+	t.peak = max(float64(bytes)/paceEvery.Seconds(), peakMemory*t.peak)
 }
 
 // limit is how many bytes a second the session may send, or 0 for any number.
@@ -68,7 +70,7 @@ func (t *throttle) note(at time.Duration, total count) {
 	t.last, t.countedAt = total, at
 	t.excess = max(t.excess+lost-sent/lossShare, 0)
 	switch {
-	case passed > staleCount || at-t.cutAt < 2*beatEvery: // the last cut has yet to show
+	case passed > staleCount || at-t.cutAt < 2*paceEvery: // the last cut has yet to show
 		t.excess = 0
 	case t.excess > lossSlack:
 		rate := float64(sent-lost) / passed.Seconds()
@@ -80,27 +82,22 @@ func (t *throttle) note(at time.Duration, total count) {
 	}
 }
 
-// pace keeps the kernel's limit up to date. It costs nothing while the link takes all it is given.
-func (s *socket) pace(r round) {
-	if !r.reaches(beatEvery) {
-		return
-	}
+// pace keeps the kernel's limit up to date, and reports whether the link has lately been full.
+func (s *socket) pace(at time.Duration) (full bool) {
 	t := &s.throttle
+	if at-t.pacedAt < paceEvery {
+		return t.holds() || at-t.countedAt < staleCount
+	}
+	t.pacedAt = at
 	t.queued(s.ordinaryBytes.Swap(0))
 	if s.heldUp.Swap(false) {
-		t.note(r.at, s.tcp.count())
+		t.note(at, s.tcp.count())
 	}
 	if t.holds() {
-		limit := t.limit(r.at)
+		limit := t.limit(at)
 		if s.tcp.limitRate(limit); limit == 0 {
 			t.cutTo = 0
 		}
 	}
-}
-
-// overfills reports whether either end of the session is throttled.
-func (s *session) overfills() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.throttled || s.detector.throttled
+	return t.holds() || at-t.countedAt < staleCount
 }

@@ -1,10 +1,7 @@
 package transport
 
 import (
-	"bufio"
-	"bytes"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +16,7 @@ func share(capacity, noise float64) (used, lost float64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var throttles [3]throttle
 	var totals [3]count
-	for at := beatEvery; at <= length; at += beatEvery {
+	for at := paceEvery; at <= length; at += paceEvery {
 		var rates [3]float64
 		var offered float64
 		for i := range rates {
@@ -29,7 +26,7 @@ func share(capacity, noise float64) (used, lost float64) {
 			offered += rates[i]
 		}
 		for i, rate := range rates {
-			for range int(rate * beatEvery.Seconds() / packet) {
+			for range int(rate * paceEvery.Seconds() / packet) {
 				if totals[i].sent += packet; random.Float64() < noise || random.Float64() > capacity/offered {
 					totals[i].lost += packet
 				}
@@ -57,11 +54,11 @@ func TestAThrottleNeedsHeavyRecentLossAndThenEnds(t *testing.T) {
 		count
 		want float64
 	}{
-		"a little loss":      {beatEvery, count{sent: 10e6, lost: 1e5}, 0},
-		"a few packets":      {beatEvery, count{sent: 30e3, lost: 15e3}, 0},
+		"a little loss":      {paceEvery, count{sent: 10e6, lost: 1e5}, 0},
+		"a few packets":      {paceEvery, count{sent: 30e3, lost: 15e3}, 0},
 		"loss long ago":      {time.Minute, count{sent: 2e6, lost: 1e6}, 0},
-		"heavy loss":         {beatEvery, count{sent: 2e6, lost: 1e6}, backOff * 10e6},
-		"nothing but losses": {beatEvery, count{sent: 1e6, lost: 1e6}, slowest},
+		"heavy loss":         {paceEvery, count{sent: 2e6, lost: 1e6}, backOff * 10e6},
+		"nothing but losses": {paceEvery, count{sent: 1e6, lost: 1e6}, slowest},
 	} {
 		var throttle throttle
 		throttle.note(time.Hour, count{})
@@ -82,7 +79,7 @@ func TestLossNeverSlowsASessionBelowItsOrdinaryMessages(t *testing.T) {
 		}
 		var total count
 		throttle := &s.socket.throttle
-		for at := beatEvery; at <= 10*time.Second; at += beatEvery {
+		for at := paceEvery; at <= 10*time.Second; at += paceEvery {
 			for _, c := range s.channels {
 				new(Round).Send(c, make([]byte, each), lane)
 			}
@@ -94,29 +91,5 @@ func TestLossNeverSlowsASessionBelowItsOrdinaryMessages(t *testing.T) {
 	}
 	if ordinary, copies := settle(wire.Ordinary), settle(wire.Pages); ordinary < 1.5*rate || copies > rate/4 {
 		t.Errorf("%g bytes a second are limited to %g, or to %g if they are a copy", rate, ordinary, copies)
-	}
-}
-
-func TestBothEndsOfAFullLinkArePatientWithEveryoneWhileItLasts(t *testing.T) {
-	calm := func() *session {
-		s, _, _ := stillSession(t)
-		s.detector, _ = proven(beatEvery)
-		s.writing = true // so that a beat stays here, for write to pass on
-		return s
-	}
-	write := func(from, to *session, host ...*session) {
-		from.beat(round{congested: slices.ContainsFunc(host, (*session).overfills)})
-		_ = to.receive(bufio.NewReader(bytes.NewReader(from.take())))
-	}
-	sender, receiver, toBystander, bystander := calm(), calm(), calm(), calm()
-	for _, limit := range []float64{slowest, 0} {
-		sender.socket.throttle.cutTo = limit
-		write(sender, receiver, sender)
-		write(receiver, sender, receiver, toBystander)
-		write(toBystander, bystander, receiver, toBystander)
-		asked, granted := bystander.tolerance(true), toBystander.tolerance(true)
-		if full := limit > 0; sender.overfills() != full || asked == mostTolerance != full || granted == mostTolerance != full {
-			t.Errorf("with a limit of %v, the receiver is given %v by a third host, and gives it %v", limit, asked, granted)
-		}
 	}
 }

@@ -17,9 +17,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
 )
 
 // Config is what a Transport starts from.
@@ -43,7 +45,7 @@ type Handler interface {
 	Up(*Channel)
 	Down(*Channel)
 	// Receive hands over a message. Its receiver calls Channel.Done when it has dealt with it.
-	Receive(channel *Channel, message []byte)
+	Receive(channel *Channel, message []byte, control bool)
 }
 
 // Transport is one host's connections.
@@ -54,8 +56,11 @@ type Transport struct {
 	clients *clientListener
 	// Handshakes in each direction are bounded apart, so that neither can starve the other.
 	inbound, outbound turnstile
-	// doubts wakes the watcher.
-	doubts chan struct{}
+	// stirred wakes the watcher while it is dozing.
+	stirred chan struct{}
+	dozing  atomic.Bool
+	slack   atomic.Int64
+	board   switchboard
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -75,9 +80,8 @@ type peer struct {
 	// seen is the IP address that the last session came from or went to.
 	seen    string
 	session *session
-	// detector holds the evidence of earlier sessions, the last of which was with process.
-	detector Detector
-	process  uint64
+	// link holds the evidence of earlier sessions.
+	link liveness.Link
 	// strays counts sessions in a row that ended young, and slows the next dial.
 	strays   int
 	dialling bool
@@ -93,6 +97,16 @@ type peer struct {
 	problem string
 }
 
+// shares reports whether some Body has both this peer and another.
+func (p *peer) shares(other ident.Key) bool {
+	for e := range p.wanted {
+		if _, shared := e.peers[other]; shared {
+			return true
+		}
+	}
+	return false
+}
+
 // New makes a Transport. It accepts no connection until Start.
 func New(config Config) *Transport {
 	t := &Transport{
@@ -100,11 +114,12 @@ func New(config Config) *Transport {
 		process:  rand.Uint64(),
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
-		doubts:   make(chan struct{}, 1),
+		stirred:  make(chan struct{}, 1),
 		peers:    map[ident.Key]*peer{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = newClientListener(t.ctx, config.Listener.Addr())
+	t.listenForDatagrams()
 	return t
 }
 
@@ -123,6 +138,9 @@ func (t *Transport) Close() {
 	t.cancel()
 	t.mu.Unlock()
 	_ = t.config.Listener.Close() // nothing is lost if it fails
+	if t.board.port != nil {
+		t.board.port.Close()
+	}
 	for _, s := range t.sessions(nil) {
 		s.end(errClosed)
 	}
@@ -180,7 +198,7 @@ func (t *Transport) Links() []Link {
 	for _, p := range t.peers {
 		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem}
 		if p.session != nil {
-			link.Up, link.Tolerance = true, p.session.tolerance(false)
+			link.Up, link.Tolerance = true, p.session.tolerance()
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

@@ -3,151 +3,186 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-const (
-	// overslept is how late the watcher must wake to conclude that this host was not running.
-	overslept = 20 * time.Millisecond
-	// suspicious is the tolerance that lateness must have added before its cause is looked into.
-	suspicious = 40 * time.Millisecond
-	// linger keeps a session whose last Body has stopped, in case that is only restarting.
-	linger = 5 * time.Second
-)
+// linger keeps a session whose last Body has stopped, in case that is only restarting.
+const linger = 5 * time.Second
 
 var errUnwanted = errors.New("no Body is shared any more")
 
-// round is one waking of the watcher.
-//
-// Rounds fall on multiples of their period on the calendar clock. Hosts whose clocks agree then beat
-// together, and each wakes once for all its peers. Hosts whose clocks disagree lose only that saving.
-type round struct {
-	at time.Duration
-	// calendar is the time of this round, and previous that of the one before.
-	calendar, previous time.Time
-	// paused is how long this host had not been running, if that was long enough to tell.
-	paused    time.Duration
-	allowance time.Duration
-	crowded   bool
-	// congested is set while some session has been overfilling its link, in either direction. All
-	// of the host's sessions may share that link, so it asks and grants the most tolerance on each.
-	congested bool
-}
-
-// reaches reports whether this is the first round of a period.
-func (r round) reaches(period time.Duration) bool {
-	return !r.calendar.Truncate(period).Equal(r.previous.Truncate(period))
-}
-
-// next returns when the next period begins.
-func (r round) next(period time.Duration) time.Duration { return r.after(r.at, period) }
-
-// after returns when the first period after a given time begins.
-func (r round) after(at, period time.Duration) time.Duration {
-	return r.at + r.calendar.Add(at-r.at).Truncate(period).Add(period).Sub(r.calendar)
-}
-
-// watch sends the heartbeats of all sessions together, and ends those that have fallen silent.
+// watch measures this host's own stalls, and tends all sessions. It dozes while none is busy.
 func (t *Transport) watch() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var sessions []*session
-	var strain strain
-	var r round
-	for wake := now(); ; {
+	var self liveness.Self
+	for wake, swept := now(), now(); ; {
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-timer.C:
-		case <-t.doubts:
+		case <-t.stirred:
 		}
+		calendar := time.Now()
+		at := calendar.Sub(origin)
 		sessions = t.sessions(sessions[:0])
-		r = round{previous: r.calendar, calendar: time.Now(), at: now(), crowded: len(sessions) > crowd}
-		if r.at-wake >= overslept {
-			r.paused = r.at - wake
+		self.Peers, self.Calendar = len(sessions), time.Duration(calendar.UnixNano())-at
+		self.Woke(at, at-wake)
+		t.slack.Store(int64(self.Slack()))
+		if at-swept >= timing.IdleBeat/2 {
+			swept = at
+			t.sweep(at)
 		}
-		strain.note(r.at, r.at-wake)
-		r.allowance = strain.allowance(r.at)
-		if r.reaches(beatEvery) {
-			t.sweep(r.at)
-		}
-		r.congested = slices.ContainsFunc(sessions, (*session).overfills)
-		wake = r.next(beatEvery)
+		t.dozing.Store(true)
+		wake = self.After(at, timing.IdleBeat)
 		for _, s := range sessions {
-			s.socket.pace(r)
-			wake = min(wake, r.next(s.beat(r)), s.look(r), s.check(r.at, r.paused))
+			if held, busy := s.socket.pace(at), s.share(self); held || busy {
+				t.dozing.Store(false)
+				wake = self.After(at, timing.BriskBeat)
+			}
 		}
 		clear(sessions)
 		timer.Reset(wake - now())
 	}
 }
 
-// look vouches that this host is listening, so that silence is the link's. It says when to look again.
-//
-// Being awake is proof enough while the link seems punctual. Once it seems late, the fault may lie
-// with a reader that waits for a processor, so the socket must be seen to be empty.
-func (s *session) look(r round) time.Duration {
+// Slack is how late this host may be through stalls of its own.
+func (t *Transport) Slack() time.Duration { return time.Duration(t.slack.Load()) }
+
+// stir ends the watcher's doze.
+func (t *Transport) stir() {
+	if t.dozing.Load() && t.dozing.Swap(false) {
+		select {
+		case t.stirred <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// share tells the session how its host is, and reports whether it is busy.
+func (s *session) share(self liveness.Self) bool {
 	s.mu.Lock()
-	suspect, quiet := s.detector.owed() > suspicious, min(s.detector.quiet, s.detector.pledge)
-	s.mu.Unlock()
-	if !suspect {
-		s.vouch(r, beatEvery)
-		return r.next(beatEvery)
-	}
-	if !s.socket.Unread() {
-		s.vouch(r, harmless)
-	}
-	if quiet < beatEvery-briskBeat {
-		return r.next(briskBeat)
-	}
-	// The link carries only heartbeats, so nothing can be late until the next is due.
-	return r.after(max(r.at, s.socket.lastHeard()+quiet-harmless), briskBeat)
+	defer s.mu.Unlock()
+	s.link.Self = self
+	return s.link.Busy(now())
 }
 
-func (s *session) vouch(r round, lasting time.Duration) {
-	if r.paused == 0 {
-		s.socket.listening.Store(int64(r.at + lasting))
+// arm sets the timer for the link's next duty. The caller holds s.mu.
+func (s *session) arm(at time.Duration) {
+	const slop = 2 * time.Millisecond // waking this early is cheaper than moving the timer
+	if next := s.link.Next(at); s.cause == nil && (next < s.armed || next > s.armed+slop) {
+		s.armed = next
+		s.timer.Reset(next - at)
 	}
 }
 
-// check ends the session if it has been silent too long, and says when to check again.
-//
-// Time for which this host was paused does not count as silence. It was not listening, and its
-// peer may have been paused with it. Only the longest pause is excused, or a starved host would
-// never give up on anyone.
-func (s *session) check(at, paused time.Duration) time.Duration {
-	heard := s.socket.lastHeard()
-	tolerance := s.tolerance(time.Duration(s.doubted.Load()) > heard)
-	if heard != s.silentSince {
-		s.silentSince, s.excused = heard, 0
+func (s *session) arrive(beat liveness.Beat, datagram bool) {
+	s.mu.Lock()
+	at := now()
+	if s.link.Arrive(at, beat, datagram); !datagram {
+		s.progressAt = s.socket.lastHeard()
 	}
-	s.excused = max(s.excused, min(paused, at-heard))
-	if deadline := heard + s.excused + tolerance; at < deadline {
-		return deadline
-	}
-	// Bytes behind a lost packet show that the peer was there after it, and will send it again.
-	if deadline := heard + s.excused + mostTolerance; at < deadline && s.socket.Gapped() {
-		return min(deadline, at+beatEvery)
-	}
-	// Bytes may be waiting for a reader that has not had its turn, or may just have been read.
-	if !s.socket.Unread() && s.socket.lastHeard() == heard {
-		s.mu.Lock()
-		s.detector.GiveUp()
+	if s.link.Next(at) > at {
+		s.arm(at)
 		s.mu.Unlock()
-		s.end(fmt.Errorf("silent for %v", (at - heard).Round(time.Millisecond)))
+		return
 	}
-	return at + beatEvery
+	s.mu.Unlock()
+	s.poll()
 }
 
-// Doubt says that another host has lost this peer. Two hosts that stop hearing it together have
-// better evidence than either link's history, so the present silence gets the least tolerance.
-func (c *Channel) Doubt() {
-	c.session.doubted.Store(int64(now()))
-	select {
-	case c.endpoint.transport.doubts <- struct{}{}:
-	default:
+// poll does the link's duty.
+func (s *session) poll() {
+	s.mu.Lock()
+	if s.cause != nil {
+		s.mu.Unlock()
+		return
 	}
+	if heard := s.socket.lastHeard(); heard > s.progressAt {
+		s.progressAt = heard
+		s.link.Progress(heard)
+	}
+	at := now()
+	duty := s.link.Poll(at, s.unread)
+	if duty.Beat {
+		s.post(nil)
+	}
+	if duty.Stream {
+		s.opened()
+	}
+	silence, patience := at-s.link.Heard(), s.link.Patience()
+	s.armed = timing.Never
+	s.arm(now())
+	s.mu.Unlock()
+
+	if duty.Lost != "" {
+		s.end(fmt.Errorf("%s: last heard %v ago, on a link that may be %v late", duty.Lost, silence.Round(time.Millisecond), patience.Round(time.Millisecond)))
+	} else if duty.Stream {
+		s.flush()
+	}
+	if duty.Tell != liveness.None {
+		s.host.tellWitnesses(s.peer, duty.Tell)
+	}
+}
+
+func (s *session) unread() bool {
+	return s.socket.Unread() || s.socket.lastHeard() > s.progressAt || s.bypass.port != nil && s.bypass.port.Unread()
+}
+
+// tellWitnesses gives an opinion of a peer to other hosts that share a Body with it.
+func (t *Transport) tellWitnesses(of ident.Key, opinion liveness.Opinion) {
+	witnesses := map[*session]bool{}
+	t.mu.Lock()
+	if p := t.peers[of]; p != nil {
+		for e := range p.wanted {
+			for key := range e.peers {
+				if s := t.peers[key].session; s != nil && key != of && len(witnesses) < liveness.MaxWitnesses {
+					witnesses[s] = true
+				}
+			}
+		}
+	}
+	t.mu.Unlock()
+	frame := appendOpinion(nil, of, opinion)
+	for s := range witnesses {
+		s.mu.Lock()
+		if s.post(frame); opinion == liveness.Suspect || !s.link.Reaches() {
+			s.ready = append(s.opened(), frame...)
+		}
+		s.mu.Unlock()
+		s.flush()
+	}
+}
+
+// told takes this peer's opinion of another, if some Body has them both.
+func (s *session) told(of ident.Key, opinion liveness.Opinion) {
+	var about *session
+	s.host.mu.Lock()
+	if p := s.host.peers[of]; p != nil && p.shares(s.peer) {
+		about = p.session
+	}
+	s.host.mu.Unlock()
+	if about != nil {
+		about.consider(opinion)
+	}
+}
+
+func (s *session) consider(opinion liveness.Opinion) {
+	s.mu.Lock()
+	s.link.Told(now(), opinion)
+	s.mu.Unlock()
+	s.poll()
+}
+
+func (s *session) lastHeard() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.link.Heard()
 }
 
 // sweep forgets the peers that nothing has wanted for a while.

@@ -31,7 +31,6 @@ func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane) { e.SentTo[to]++ }
 func (*Env) Called(int)                                 {}
 func (*Env) Apart(_, _ func())                          {}
 func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }
-func (*Env) Doubt(ident.Key)                            {}
 func (*Env) Go(_, _ func())                             {}
 func (*Env) Post(f func())                              { f() }
 func (*Env) Changed()                                   {}

@@ -167,8 +167,8 @@ func (m *machine) resume() {
 		return
 	}
 	p.paused = false
-	for _, e := range p.ends {
-		e.hear(m.now) // it accuses nobody until it has listened again
+	for _, e := range slices.Clone(p.ends) {
+		m.poll(e)
 	}
 	held := p.held
 	p.held = nil
@@ -281,13 +281,6 @@ func (p *process) Changed() {
 			}
 		})
 	})
-}
-
-// Doubt implements body.Env.
-func (p *process) Doubt(peer ident.Key) {
-	if e := p.endTo(peer); e != nil {
-		e.doubt(p.now)
-	}
 }
 
 // Restart implements body.Env.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
@@ -23,6 +24,9 @@ type link struct {
 	dialled time.Duration
 	// overheard holds some of the messages that have passed, for replaying.
 	overheard [][]byte
+	// evidence is what the receiving process, knownBy, had learnt of the link when its last session ended.
+	evidence liveness.Link
+	knownBy  *process
 }
 
 // path is one direction between two computers.
@@ -46,12 +50,12 @@ type end struct {
 	// link leads here from the peer.
 	link *link
 	open bool
-	detector
+	watcher
 	control, bulk, pieces lane
 	socket
 }
 
-// lane holds what is on its way to an end. A nil message says that the peer has closed.
+// lane holds what is on its way to an end.
 type lane struct {
 	packets []packet
 	moving  bool
@@ -66,6 +70,9 @@ func (l *lane) largeFirst() bool {
 type packet struct {
 	due     time.Duration
 	message []byte
+	signal
+	// closes says that the peer has.
+	closes bool
 }
 
 func (w *world) link(from, to *machine) *link {
@@ -95,7 +102,7 @@ func (w *world) delay(l *link) time.Duration {
 	return max(far, w.about(w.latency))
 }
 
-// tendNetwork stands for heartbeats and dialling.
+// tendNetwork stands for dialling, and for TCP's retries.
 func (w *world) tendNetwork() {
 	for i, a := range w.machines {
 		if !a.running() {
@@ -132,11 +139,12 @@ func (w *world) watch(e *end) {
 	w.move(e, &e.bulk)
 	w.move(e, &e.pieces)
 	w.fillSocket(e)
-	stuck := e.control.stuck() || e.bulk.stuck() || e.pieces.stuck() // heartbeats share their socket
-	if e.peer.open && !e.peer.process.paused && e.link.passes() && !stuck {
-		e.hear(w.now)
+	stuck := e.control.stuck() || e.bulk.stuck() || e.pieces.stuck() // they share a socket
+	flowing := e.control.moving || e.bulk.moving || e.pieces.moving
+	if flowing && !stuck && e.peer.open && !e.peer.process.paused && e.link.passes() {
+		e.Progress(uptime + w.now)
 	}
-	if e.givesUp(w.now, e.link.span()) || !e.process.wants(e.peer.process.key) {
+	if !e.process.wants(e.peer.process.key) {
 		w.close(e)
 	}
 }
@@ -160,21 +168,23 @@ func (w *world) mayConnect(a, b *machine) bool {
 func (w *world) connect(a, b *process) {
 	ends := [2]*end{{process: a, link: w.link(b.machine, a.machine)}, {process: b, link: w.link(a.machine, b.machine)}}
 	ends[0].peer, ends[1].peer = ends[1], ends[0]
+	blocked := w.patient || w.oneIn(8)
 	for _, e := range ends {
 		if old := e.process.endTo(e.peer.process.key); old != nil {
 			w.close(old)
 		}
-		e.open, e.detector = true, w.newDetector()
+		e.open = true
+		w.startWatching(e, blocked)
 		e.process.ends = append(e.process.ends, e)
 	}
 	for _, e := range ends {
 		w.trace(e.process.name, "hears from", e.peer.process.name)
 		p, peer := e.process, e.peer.process.key
 		p.task.Met(uptime + w.now)
-		p.do(func() {
+		p.post(schedule.Event{Barrier: true, Call: func() {
 			p.channels[peer] = e
 			p.member.PeerUp(peer)
-		})
+		}})
 	}
 }
 
@@ -187,37 +197,38 @@ func (w *world) close(e *end) {
 	w.hangUp(e, true)
 	p, peer := e.process, e.peer.process.key
 	p.task.Lost(uptime + w.now)
-	p.do(func() {
+	p.post(schedule.Event{Barrier: true, Call: func() {
 		delete(p.channels, peer)
 		p.member.PeerDown(peer)
-	})
+	}})
 }
 
 // hangUp loses some tail of what e has sent, and tells the peer if notify.
 func (w *world) hangUp(e *end, notify bool) {
-	e.open = false
+	e.open, e.link.evidence, e.link.knownBy = false, e.Link, e.process
 	e.process.ends = slices.DeleteFunc(e.process.ends, func(other *end) bool { return other == e })
 	for _, l := range []*lane{&e.peer.control, &e.peer.bulk, &e.peer.pieces} {
 		l.packets = l.packets[:w.random.IntN(len(l.packets)+1)]
 	}
 	if notify {
-		w.launch(e.peer, nil, wire.Ordinary, max(0, e.peer.busyUntil-w.now))
+		w.launch(e.peer, packet{closes: true}, wire.Ordinary, max(0, e.peer.busyUntil-w.now))
 	}
 	e.peer.socket = socket{}
 }
 
 func (w *world) transmit(to *end, message []byte, in wire.Lane) {
+	p := packet{message: message, signal: signal{number: w.sendCopy(to.peer, message, in)}}
 	if !to.link.limited() && to.empty() {
-		w.launch(to, message, in, 0)
+		w.launch(to, p, in, 0)
 		return
 	}
-	to.enqueue(message, in)
+	to.enqueue(p, in)
 	w.fillSocket(to)
 }
 
 // launch sends a message that takes wait on top of the link's delay.
-func (w *world) launch(to *end, message []byte, in wire.Lane, wait time.Duration) {
-	l := [wire.Lanes]*lane{wire.Ordinary: &to.control, wire.Pages: &to.bulk, wire.Pieces: &to.pieces}[in]
+func (w *world) launch(to *end, p packet, in wire.Lane, wait time.Duration) {
+	l := [...]*lane{wire.Ordinary: &to.control, wire.Control: &to.control, wire.Pages: &to.bulk, wire.Pieces: &to.pieces}[in]
 	if in == wire.Pages {
 		if wait += w.about(ms); to.link.choked > 0 {
 			wait += chokeTime
@@ -227,7 +238,11 @@ func (w *world) launch(to *end, message []byte, in wire.Lane, wait time.Duration
 	if to.link.queued > 0 {
 		delay += queueTime
 	}
-	l.packets = append(l.packets, packet{w.now + delay, message})
+	if p.due = w.now + delay; !p.closes {
+		p.beat = to.peer.Write(uptime+w.now, true)
+		w.arm(to.peer)
+	}
+	l.packets = append(l.packets, p)
 	w.move(to, l)
 }
 
@@ -239,9 +254,11 @@ func (w *world) move(to *end, l *lane) {
 	l.moving = true
 	w.after(l.packets[0].due-w.now, func() {
 		for len(l.packets) > 0 && l.packets[0].due <= w.now && to.admits(l.packets[0].message) {
-			message := l.packets[0].message
+			p := l.packets[0]
 			l.packets = l.packets[1:]
-			if w.deliver(to, message); l == &to.bulk {
+			if p.closes {
+				w.close(to)
+			} else if w.arrive(to, p, false); l == &to.bulk {
 				w.stir(to.process.machine)
 			}
 		}
@@ -256,18 +273,12 @@ func (e *end) admits(message []byte) bool {
 	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
 }
 
-func (w *world) deliver(to *end, message []byte) {
+func (w *world) overhear(to *end, message []byte) {
 	const remembered = 32
-	if message == nil {
-		w.close(to)
-		return
-	}
 	if l := to.link; len(l.overheard) < remembered {
 		l.overheard = append(l.overheard, message)
 	} else if w.oneIn(8) {
 		l.overheard[w.random.IntN(remembered)] = message
 	}
 	w.digest(message)
-	to.hear(w.now)
-	to.process.post(schedule.Event{From: to.peer.process, Message: message})
 }

@@ -32,16 +32,16 @@ type socket struct {
 
 // unsent is a message of which left bytes are still to be written.
 type unsent struct {
-	message []byte
-	lane    wire.Lane
-	left    int
+	packet
+	lane wire.Lane
+	left int
 }
 
 func (s *socket) empty() bool { return len(s.ready) == 0 && len(s.turns) == 0 }
 
-func (s *socket) enqueue(message []byte, in wire.Lane) {
-	u, idle := unsent{message, in, len(message)}, len(s.queues[in]) == 0
-	if idle && u.left <= frameBytes && s.readySize < readyBytes {
+func (s *socket) enqueue(p packet, in wire.Lane) {
+	u, idle := unsent{p, in, len(p.message)}, in != wire.Control && len(s.queues[in]) == 0
+	if in == wire.Control || idle && u.left <= frameBytes && s.readySize < readyBytes {
 		s.ready, s.readySize = append(s.ready, u), s.readySize+u.left
 		return
 	}
@@ -96,7 +96,9 @@ func (w *world) fillSocket(to *end) {
 func (w *world) write(to *end) {
 	size := to.readySize
 	for i := range to.ready {
-		w.writeFrame(to, &to.ready[i])
+		for to.ready[i].left > 0 {
+			w.writeFrame(to, &to.ready[i])
+		}
 	}
 	for to.ready, to.readySize = nil, 0; size < writeBytes && len(to.turns) > 0; {
 		in := to.turns[0]
@@ -118,7 +120,7 @@ func (w *world) writeFrame(to *end, u *unsent) int {
 		wait = to.busyUntil - w.now
 	}
 	if u.left -= size; u.left == 0 {
-		w.launch(to, u.message, u.lane, wait)
+		w.launch(to, u.packet, u.lane, wait)
 	}
 	return size
 }

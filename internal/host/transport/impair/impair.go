@@ -16,6 +16,8 @@ type Rule struct {
 	Cut, Deaf bool
 	// SmallPackets holds back any write of more than smallPacketBytes, and so all that follows it.
 	SmallPackets bool
+	// NoDatagrams drops those that are sent.
+	NoDatagrams bool
 }
 
 const smallPacketBytes = 1200

@@ -118,18 +118,45 @@ func (w *wire) enqueue(p []byte, profile Profile) (n int, err error) {
 	if w.failure != nil {
 		return 0, w.failure
 	}
-	if w.delay == nil || profile != w.profile {
-		w.profile = profile
-		if w.delay, err = profile.Delay(rand.New(rand.NewPCG(rand.Uint64(), 0))); err != nil {
-			return 0, err
-		}
+	due, err := w.due(profile)
+	if err != nil {
+		return 0, err
 	}
-	now := time.Now()
-	w.queue = append(w.queue, packet{data: bytes.Clone(p), due: now.Add(w.delay(now.Sub(w.born)))})
+	w.queue = append(w.queue, packet{data: bytes.Clone(p), due: due})
 	w.queuedBytes += len(p)
 	w.changed.Broadcast()
 	return len(p), nil
 }
+
+// due is when something that is sent now arrives.
+func (w *wire) due(profile Profile) (due time.Time, err error) {
+	if w.delay == nil || profile != w.profile {
+		w.profile = profile
+		if w.delay, err = profile.Delay(rand.New(rand.NewPCG(rand.Uint64(), 0))); err != nil {
+			return due, err
+		}
+	}
+	now := time.Now()
+	return now.Add(w.delay(now.Sub(w.born))), nil
+}
+
+// Forward gives a datagram the stream's delay and stalls. It is lost where the stream would be held back.
+func (w *wire) Forward(datagram []byte, send func([]byte)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch rule := w.rule(); {
+	case rule.Cut || rule.NoDatagrams:
+	case rule.Link == "":
+		send(datagram)
+	default:
+		if due, err := w.due(rule.Link); err == nil {
+			datagram = bytes.Clone(datagram)
+			time.AfterFunc(time.Until(due), func() { send(datagram) })
+		}
+	}
+}
+
+func (w *wire) Admits() bool { return !w.rule().Deaf }
 
 // Close returns at once. The peer learns of it after what was written, and not through a cut.
 func (w *wire) Close() error {

@@ -1,0 +1,218 @@
+package liveness
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Beat starts every write to the stream, and travels alone as a datagram.
+type Beat struct {
+	// Sent is by the sender's clock. Echo is the newest Sent that it has had, plus the time since, or 0.
+	Sent, Echo time.Duration
+	// Streamed is the Sent of its last write to the stream.
+	Streamed time.Duration
+	// Pledge and Slack are as in Ear.
+	Pledge, Slack time.Duration
+	// Debt is what it has learnt of the link, unless it is still Learning.
+	Debt     time.Duration
+	Learning bool
+	// Asks wants an answer, and Hears says that the receiver's datagrams get through.
+	Asks, Hears bool
+}
+
+// Link is one host's end of the link to another. Its owner calls Poll at Next, which any other call may move.
+//
+// Work is the probe: a write that follows a quiet spell asks for an answer, and a link that is kept
+// busy pledges to stay so. With nothing outstanding it beats once a second.
+type Link struct {
+	// Self is for the owner to keep up to date.
+	Self Self
+
+	ear Ear
+	inquiry
+	voice
+	// newest is the peer's last beat, which came at newestAt.
+	newest   Beat
+	newestAt time.Duration
+	// roundTrip is smoothed, and 0 until it has been measured.
+	roundTrip time.Duration
+	// datagramAt is when the last came, or 0.
+	datagramAt time.Duration
+	// streamed is the Sent of the last write to arrive. The stream has been behind the datagrams,
+	// and standing still, since stuckAt, or is not if that is 0.
+	streamed, stuckAt time.Duration
+	// known is set once there has been a session.
+	known bool
+}
+
+// voice is what decides when a link next says something.
+type voice struct {
+	// spokeAt is the time of the last write or datagram, which made pledged.
+	spokeAt, pledged time.Duration
+	wroteAt, beatAt  time.Duration
+	// answerAt is when the peer must have its answer, and urgent says that it must be a datagram.
+	answerAt time.Duration
+	urgent   bool
+	// worked has a bit for each recent tick with work in it, the lowest being workedAt's.
+	worked   uint16
+	workedAt time.Duration
+	hears    bool
+}
+
+const (
+	tick = timing.BriskBeat / 2
+	// A link is busy if so many of the last sixteen ticks had work.
+	busyTicks = 6
+)
+
+// Open begins a session. If it is over the same link as the last, that is trusted as far as it was,
+// even if the peer has restarted.
+func (l *Link) Open(now time.Duration, sameLink bool) {
+	was := *l
+	*l = Link{Self: was.Self, known: true, voice: voice{spokeAt: now, pledged: timing.IdleBeat, answerAt: now, urgent: true}}
+	l.ear.unproven = timing.Probation
+	if sameLink && was.known {
+		l.ear, l.roundTrip = was.ear, was.roundTrip
+		if was.gaveUp && now-was.ear.heard < absence { // it was there all along
+			l.ear.charge(now - was.ear.heard)
+		}
+	}
+	// The peer may open its end a round trip later, and has pledged nothing yet.
+	l.ear.Pledge, l.ear.Slack, l.ear.Answer = timing.IdleBeat, 0, timing.IdleBeat
+	l.ear.Listen(now)
+}
+
+// Heard is when the peer last was.
+func (l *Link) Heard() time.Duration { return l.ear.heard }
+
+// Patience is how late the peer may well be.
+func (l *Link) Patience() time.Duration { return l.ear.Patience() }
+
+// Reaches reports whether datagrams get to the peer.
+func (l *Link) Reaches() bool { return l.newest.Hears }
+
+// Busy reports whether work is flowing to the peer.
+func (l *Link) Busy(now time.Duration) bool { return bits.OnesCount16(l.recentWork(now)) >= busyTicks }
+
+func (l *Link) recentWork(now time.Duration) uint16 { return l.worked << (now/tick - l.workedAt/tick) }
+
+// Write returns the beat that starts a write to the stream, which may carry work or nothing else.
+func (l *Link) Write(now time.Duration, work bool) Beat {
+	if work {
+		l.worked, l.workedAt = l.recentWork(now)|1, now
+		// The last word of an exchange gets no answer, and making one up would wake both hosts again.
+		if now-l.ear.heard > timing.BriskBeat {
+			l.ear.Ask(now)
+		}
+	}
+	if l.wroteAt = now; !l.urgent {
+		l.answerAt = timing.Never
+	}
+	return l.speak(now)
+}
+
+// Datagram returns the beat for one.
+func (l *Link) Datagram(now time.Duration) Beat {
+	l.beatAt, l.answerAt, l.urgent = now, timing.Never, false
+	return l.speak(now)
+}
+
+func (l *Link) speak(now time.Duration) Beat {
+	l.spokeAt, l.pledged = now, l.period(now)
+	beat := Beat{
+		Sent: now, Streamed: l.wroteAt, Pledge: l.pledged, Slack: l.Self.Slack(),
+		Debt: l.ear.debt, Learning: l.ear.unproven > 0, Asks: l.ear.awaiting, Hears: l.hears,
+	}
+	if l.newestAt != 0 {
+		beat.Echo = l.newest.Sent + now - l.newestAt
+	}
+	return beat
+}
+
+func (l *Link) period(now time.Duration) time.Duration {
+	switch {
+	case l.Busy(now) && !l.Self.crowded():
+		return timing.BriskBeat
+	case l.newest.Learning && !l.Self.crowded():
+		return timing.LearningBeat
+	case l.Busy(now) || l.Self.Slack() > timing.RadioMargin: // MaxSilence must leave room for the slack
+		return timing.StrainedBeat
+	}
+	return timing.IdleBeat
+}
+
+// beatDue is when the next datagram is. Even a busy link sends one a second, to keep their way open.
+func (l *Link) beatDue() time.Duration {
+	pledged := l.Self.After(l.spokeAt+l.pledged-min(l.pledged, timing.LearningBeat), min(l.pledged, timing.LearningBeat))
+	if l.pledged <= timing.BriskBeat {
+		pledged = l.Self.After(l.spokeAt+l.pledged-tick, tick)
+	}
+	return min(l.answerAt, pledged, l.Self.After(l.beatAt, timing.IdleBeat))
+}
+
+// Progress notes that bytes of the stream have come, in the midst of a write.
+func (l *Link) Progress(at time.Duration) {
+	if l.stuckAt = 0; at > l.ear.heard {
+		l.hear(at, 0)
+	}
+}
+
+// Arrive takes a beat.
+func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
+	late := l.ear.Overdue(now) - l.ear.Slack
+	if datagram {
+		l.datagramAt, l.hears = now, true
+	} else {
+		l.streamed, l.stuckAt = max(l.streamed, beat.Sent), 0
+	}
+	if beat.Streamed > l.streamed && l.stuckAt == 0 {
+		l.stuckAt = now
+	}
+	if beat.Asks && datagram {
+		l.answerAt, l.urgent = now, true
+	} else if beat.Asks {
+		l.answerAt = min(l.answerAt, now+timing.AnswerDelay)
+	}
+	if beat.Sent >= l.newest.Sent {
+		if l.newestAt != 0 { // by how much its way took longer than that of the one before
+			late = max(late, min(now-l.newestAt-(beat.Sent-l.newest.Sent), now-l.ear.heard))
+		}
+		l.adopt(now, beat, datagram)
+	}
+	l.hear(now, late)
+}
+
+func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
+	// A write may have queued behind bulk, and so can only lower the estimate.
+	if trip := max(now-beat.Echo, 1); beat.Echo != 0 && l.roundTrip == 0 {
+		l.roundTrip = trip
+	} else if beat.Echo != 0 && trip < l.roundTrip {
+		l.roundTrip -= (l.roundTrip - trip) / 2
+	} else if beat.Echo != 0 && (datagram || l.streamOnly()) {
+		l.roundTrip += min(trip-l.roundTrip, l.roundTrip+harmless) / 4
+	}
+	if l.roundTrip != 0 {
+		l.ear.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
+	}
+	// A host that has just started takes the word of a peer that knows the link.
+	if l.ear.unproven > 0 && !beat.Learning && l.newestAt == 0 {
+		l.ear.debt, l.ear.unproven = max(l.ear.debt, min(beat.Debt, mostDebt)), 0
+	}
+	l.newest, l.newestAt = beat, now
+	l.ear.Pledge, l.ear.Slack = min(beat.Pledge, timing.IdleBeat), beat.Slack
+	if l.streamOnly() {
+		l.ear.Slack += timing.ResendMargin
+	}
+}
+
+func (l *Link) hear(now, late time.Duration) {
+	// If Poll is overdue, then so was this read.
+	l.ear.hear(now, late-max(l.Self.stall, now-max(l.expected, l.ear.heard)))
+	l.heardAgain()
+}
+
+func (l *Link) streamOnly() bool {
+	return l.datagramAt == 0 || l.ear.heard-l.datagramAt > 3*timing.IdleBeat
+}

@@ -1,0 +1,190 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Opinion is what a host tells the witnesses: the other hosts that share a Body with it and the peer.
+//
+// One late link says little, so a host asks them as soon as the peer is late, and they probe it too.
+// It is given up on quickly if one host suspects it, another finds it silent, and none has heard it.
+type Opinion uint8
+
+// The opinions. Each of the last three also asks what the witness hears.
+const (
+	None Opinion = iota
+	// Heard answers that the peer has spoken since.
+	Heard
+	Late
+	// Silent is later than a flawless link would be, and Suspect later than this link has been.
+	Silent
+	Suspect
+)
+
+// MaxWitnesses bounds those that are told.
+const MaxWitnesses = 8
+
+// Loss is why a peer was given up on.
+type Loss string
+
+// The losses.
+const (
+	Confirmed Loss = "silent, and to others too"
+	Alone     Loss = "silent"
+	Stuck     Loss = "its heartbeats arrive, but not its stream"
+)
+
+// Duty is what a Link wants done.
+type Duty struct {
+	// Beat asks for a Datagram, and Stream for a Write as well.
+	Beat, Stream bool
+	// Tell is for the witnesses.
+	Tell Opinion
+	// Lost ends the session.
+	Lost Loss
+}
+
+// inquiry is what is being done about the present silence.
+type inquiry struct {
+	// probeAt is when the next probe is due, or 0 before the first.
+	probeAt time.Duration
+	probes  int
+	told    Opinion
+	// theirs is the gravest opinion of any witness, and vouchedAt when one last heard the peer.
+	theirs    Opinion
+	vouchedAt time.Duration
+	// asked is set while witnesses wait to be told, and answered once there is news for them.
+	asked, answered bool
+	gaveUp          bool
+	// expected is when Poll should be called.
+	expected time.Duration
+}
+
+func (l *Link) heardAgain() {
+	l.inquiry = inquiry{answered: l.asked || l.answered, expected: l.expected}
+}
+
+// Told takes a witness's opinion of the peer.
+func (l *Link) Told(now time.Duration, opinion Opinion) {
+	if opinion == Heard {
+		l.theirs, l.vouchedAt = None, now
+		return
+	}
+	if l.theirs, l.asked = max(l.theirs, opinion), true; l.probeAt == 0 {
+		l.probeAt = now
+	}
+}
+
+// Tolerance is how long the peer would have to be silent at most, once it was due.
+func (l *Link) Tolerance() time.Duration { return min(l.alone(), timing.MaxSilence) }
+
+func (l *Link) alone() time.Duration {
+	if l.streamOnly() {
+		return timing.MaxSilence
+	}
+	return l.ear.Patience() + max(l.ear.Patience(), timing.LoneMargin)
+}
+
+// reaches returns when this host comes to hold an opinion.
+func (l *Link) reaches(opinion Opinion) time.Duration {
+	switch opinion {
+	case Late:
+		return l.ear.after(l.ear.least() / 4)
+	case Silent:
+		return l.ear.after(l.ear.least() / 2)
+	}
+	return l.ear.Deadline()
+}
+
+// end returns when the peer counts as lost unless it is heard first, and why.
+func (l *Link) end() (at time.Duration, loss Loss) {
+	at, loss = min(l.ear.after(l.alone()), l.ear.heard+l.ear.excused+timing.MaxSilence+l.roundTrip), Alone
+	if l.theirs >= Silent {
+		confirmed := l.reaches(Silent + Suspect - l.theirs)
+		if l.vouchedAt != 0 {
+			confirmed = max(confirmed, l.vouchedAt+l.ear.Patience())
+		}
+		if confirmed < at {
+			at, loss = confirmed, Confirmed
+		}
+	}
+	// TCP gets time to repeat a packet twice, each time waiting twice as long, and more on a link that is late.
+	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.ear.Patience(), timing.MaxSilence+l.roundTrip)
+	if l.stuckAt != 0 && l.stuckAt+resends < at {
+		return l.stuckAt + resends, Stuck
+	}
+	return at, loss
+}
+
+// Next returns when Poll is due.
+func (l *Link) Next(now time.Duration) time.Duration {
+	next, _ := l.end()
+	if next = min(next, l.beatDue()); l.probeAt != 0 {
+		next = min(next, l.probeAt)
+	}
+	if l.told < Suspect {
+		next = min(next, l.reaches(max(l.told+1, Late)))
+	}
+	if l.answered {
+		next = now
+	}
+	if l.expected > now || next > now { // otherwise the last call's wish still stands
+		l.expected = max(next, now)
+	}
+	return next
+}
+
+// Poll says what is to be done. unread reports whether anything from the peer may be waiting for a
+// reader that has not had its turn.
+func (l *Link) Poll(now time.Duration, unread func() bool) (duty Duty) {
+	if paused := now - l.expected; paused > harmless && l.expected != 0 {
+		l.ear.Excuse(now, paused)
+		l.excuseStream(now, paused)
+	}
+	l.expected = now
+	if l.answered {
+		duty.Tell, l.answered = Heard, false
+	}
+	opinion := None
+	for o := Late; o <= Suspect && now >= l.reaches(o); o++ {
+		opinion = o
+	}
+	end, loss := l.end()
+	if (opinion > l.told || now >= end) && l.ear.excused < timing.MaxSilence && unread() {
+		l.ear.excused += time.Millisecond
+		l.excuseStream(now, time.Millisecond)
+		opinion, end = l.told, timing.Never
+	}
+	switch {
+	case now >= end && loss == Stuck:
+		return Duty{Lost: loss}
+	case now >= end:
+		l.gaveUp = true
+		return Duty{Tell: Suspect, Lost: loss}
+	case opinion > l.told || l.probeAt != 0 && now >= l.probeAt:
+		l.probe(now, opinion, &duty)
+	}
+	duty.Beat = duty.Beat || now >= l.beatDue()
+	duty.Stream = duty.Stream || duty.Beat && !l.newest.Hears
+	return duty
+}
+
+func (l *Link) excuseStream(now, paused time.Duration) {
+	if l.stuckAt != 0 {
+		l.stuckAt = min(l.stuckAt+paused, now)
+	}
+}
+
+// probe asks the peer, and now and then the witnesses. After the first it suspects the way of datagrams too.
+func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
+	l.ear.Ask(now)
+	if opinion > l.told || opinion != None && l.probes%4 == 0 {
+		duty.Tell, l.told = opinion, opinion
+	}
+	if l.probes++; opinion >= Silent {
+		l.hears, duty.Stream = false, true
+	}
+	duty.Beat, l.probeAt = true, now+max(tick, l.ear.Patience()/8, l.roundTrip/4)
+}

@@ -1,0 +1,37 @@
+package timing
+
+import "time"
+
+// Noticing a loss. journal/failure-detection.md has the measurements behind these.
+const (
+	// A link beats every BriskBeat while work flows, and every IdleBeat otherwise. In between are
+	// LearningBeat, while the peer has yet to learn the link, and StrainedBeat, from a host that stalls.
+	BriskBeat    = 20 * time.Millisecond
+	LearningBeat = 50 * time.Millisecond
+	StrainedBeat = 250 * time.Millisecond
+	IdleBeat     = time.Second
+	// AnswerDelay is how long an answer waits for work that would carry it.
+	AnswerDelay = 10 * time.Millisecond
+	// Margin is how late a flawless link may be, and RadioMargin what a bad one can add before it has been that late.
+	Margin      = 45 * time.Millisecond
+	RadioMargin = 560 * time.Millisecond
+	// ResendMargin is added where beats share the stream, and so wait for TCP to repeat a lost packet.
+	ResendMargin = 200 * time.Millisecond
+	// LoneMargin is the least that a host adds when no other confirms its suspicion.
+	LoneMargin = 250 * time.Millisecond
+	// CrowdMargin is asked by a host with so many peers that a mistake about it would cost many plans.
+	CrowdMargin = 200 * time.Millisecond
+	// MaxSilence, and a round trip, is the most that anything can earn.
+	MaxSilence = 2 * time.Second
+	// Probation is how long a new link must be seen to be punctual.
+	Probation = 3 * time.Second
+)
+
+// Clients.
+const (
+	// A host is silent to a client for at most ClientBeat while it owes an answer, and after a value.
+	// Each beat then pledges twice as long, up to IdleReaderBeat, or IdleSenderBeat if nothing is followed.
+	ClientBeat     = 40 * time.Millisecond
+	IdleReaderBeat = 2500 * time.Millisecond
+	IdleSenderBeat = time.Minute
+)
