@@ -9,7 +9,7 @@ import (
 )
 
 var loadStories = []story{
-	{"overload-2", 3, 3, func(w *world) { w.overload(2) }},
+	{"overload-2", 0, 3, func(w *world) { w.overload(2) }},
 	{"overload-10", 3, 3, func(w *world) { w.overload(10) }},
 	{"flooded-neighbour", 3, 3, (*world).floodedNeighbour},
 	{"disks-fill-read", 3, 3, (*world).fillAndRead},
@@ -130,6 +130,7 @@ func (w *world) overload(times int) {
 	for _, b := range w.bodies() {
 		b.recover()
 	}
+	w.wait(history.RecoveryLimit + time.Second)
 	all(end, on, w.unload)()
 }
 
