@@ -2,7 +2,10 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 const (
@@ -13,7 +16,7 @@ const (
 )
 
 // committer commits queued work in order, as much at once as gathered during the commit
-// before. It has a goroutine only while there is work.
+// before. Unless it is on a loop, it has a goroutine while there is work.
 type committer[T any] struct {
 	commit func([]T) error
 
@@ -21,6 +24,7 @@ type committer[T any] struct {
 	queue   []job[T]
 	awaited int // queued jobs with a done
 	running bool
+	task    *loop.Task
 	timer   *time.Timer // set while only unawaited jobs are queued
 
 	// Scratch space of the running goroutine.
@@ -49,6 +53,12 @@ func (c *committer[T]) wait(work T, size int) error {
 
 // flush waits for everything that is queued.
 func (c *committer[T]) flush() {
+	c.mu.Lock()
+	idle := !c.running && len(c.queue) == 0
+	c.mu.Unlock()
+	if idle {
+		return
+	}
 	finished := make(chan struct{})
 	c.enqueue(job[T]{barrier: true, done: func(error) { close(finished) }})
 	<-finished
@@ -72,11 +82,42 @@ func (c *committer[T]) scheduleLocked() {
 			c.timer.Stop()
 			c.timer = nil
 		}
-		c.running = true
-		go c.run()
+		if c.running = true; c.task != nil {
+			c.task.Wake()
+		} else {
+			go c.run()
+		}
 	case len(c.queue) > 0 && c.timer == nil:
 		c.timer = time.AfterFunc(patience, c.flush)
 	}
+}
+
+// moveTo has all commits run in a task of l. It must come before any work.
+func (c *committer[T]) moveTo(l *loop.Loop) (_ *loop.Task, leave func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var leaving atomic.Bool
+	task := l.Go(func(t *loop.Task) {
+		for c.run(); !leaving.Load() || !c.leave(); c.run() {
+			t.Wait()
+		}
+	})
+	c.task = task
+	return task, func() {
+		leaving.Store(true)
+		task.Wake()
+		<-task.Done()
+	}
+}
+
+// leave reports false if there is work, which has then woken the task.
+func (c *committer[T]) leave() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.running {
+		c.task = nil
+	}
+	return !c.running
 }
 
 func (c *committer[T]) run() {

@@ -39,6 +39,12 @@ func (f *Faults) space() error {
 	return nil
 }
 
+func (f *Faults) stalled() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.resumed != nil
+}
+
 func (f *Faults) awaitResume(giveUp <-chan struct{}) error {
 	f.mu.Lock()
 	resumed := f.resumed

@@ -40,12 +40,15 @@ func withSmallFiles(t *testing.T, test func(t *testing.T, opts Options)) {
 	})
 }
 
-// withBothSegments runs test for segments that are filled with zeros, and then with entries
-// padded so that segments grow frame by frame.
+// withBothSegments runs test for segments that are filled with zeros, written through the cache
+// or as sectors, and then with entries padded so that segments grow frame by frame.
 func withBothSegments(t *testing.T, test func(t *testing.T, opts Options, padding int)) {
 	t.Parallel()
 	t.Run("filled", func(t *testing.T) {
 		withSmallFiles(t, func(t *testing.T, opts Options) { test(t, opts, 0) })
+	})
+	t.Run("sectors", func(t *testing.T) {
+		withSmallFiles(t, func(t *testing.T, opts Options) { test(t, inSectors(t, opts), 0) })
 	})
 	t.Run("growing", func(t *testing.T) {
 		withSmallFiles(t, func(t *testing.T, opts Options) {

@@ -13,7 +13,7 @@ const victimSteps = 400
 
 // victim runs a script in its own process, and prints the number of each finished step.
 func victim(t *testing.T, root string) {
-	s := mustOpen(t, root+"/data", Options{MarkerDir: root + "/markers", HoldUnsynced: true, segmentSize: 16 << 10, memTableSize: 64 << 10})
+	s := mustOpen(t, root+"/data", Options{Loop: newLoop(t), MarkerDir: root + "/markers", HoldUnsynced: true, segmentSize: 16 << 10, memTableSize: 64 << 10})
 	for i, step := range script(8, victimSteps) {
 		check(t, step.run(s))
 		fmt.Println(i)

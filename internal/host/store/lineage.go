@@ -86,6 +86,7 @@ func (s *Store) settleLineage() error {
 	if s.marker, err = openMarker(s.opts.MarkerDir, s.dir, now.Store); err != nil {
 		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
 	}
+	s.manifest.Format = format // before a frame is written that format 1 would take for damage
 	current := s.marker.matches(now)
 	if !current {
 		s.manifest.Reboot = rand.Uint64()

@@ -131,6 +131,9 @@ func (s *Store) openEngines() (err error) {
 	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
 	}
+	if s.log.goDirect(s.opts) {
+		s.log.direct.task, s.leaveLoop = s.appends.moveTo(s.opts.Loop)
+	}
 	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts); err != nil {
 		return fmt.Errorf("state: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // Options configures a Store. The zero value is right for a host.
@@ -16,6 +17,8 @@ type Options struct {
 	Logger *slog.Logger
 	// FS holds the files. The default is the operating system's.
 	FS vfs.FS
+	// Loop, if set, commits the log where the system lets it do so without blocking. Close it after the Store.
+	Loop *loop.Loop
 	// MarkerDir holds the count of completed syncs, outside the store's folder.
 	// The default is a private folder in memory-backed storage.
 	MarkerDir string
@@ -34,11 +37,16 @@ type Options struct {
 	segmentSize, memTableSize uint32
 	// Tests cannot mount images, so they say where a folder is.
 	mountOf func(sys, folder string) hardware.Mount
+	// Tests write sectors to files in memory.
+	sectorWriter func(opts Options, sample string) (sectorWriter, int64, error)
 }
 
 func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.sectorWriter == nil {
+		o.sectorWriter = newSectorWriter
 	}
 	if o.mountOf == nil {
 		o.mountOf = hardware.MountOf

@@ -10,6 +10,7 @@ import (
 // A frame is one commit of the segment log: a header, a table of records, and the data of
 // the records' entries. The header has the table's checksum and the table has each entry's,
 // so every byte is summed once, and an entry can be checked without reading its frame.
+// Padding to the end of a sector may follow. It counts as data, and has no checksum.
 const (
 	frameHeaderSize  = 4 + stampSize + 6*4
 	recordHeaderSize = 4*8 + 2*4
@@ -177,8 +178,11 @@ func readFrame(in *bufio.Reader, left int64, segment uint32) (*frame, error) {
 			data -= p.size
 		}
 	}
-	if data != 0 {
+	if data >= maxSector {
 		return nil, nil
+	}
+	if _, err := in.Discard(int(data)); err != nil {
+		return nil, err
 	}
 	return &frame{frameHeader: header, records: records}, nil
 }

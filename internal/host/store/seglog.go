@@ -14,7 +14,7 @@ import (
 )
 
 // segmentLog writes every share's log into one sequence of numbered files. A commit is one
-// frame, one write and one fdatasync, and the next starts only after it. So only the last
+// frame, one write and one sync, and the next starts only after it. So only the last
 // frame can be torn, and a later one proves that an unreadable frame was once whole.
 //
 // Segments are freed oldest first. What a quiet log still needs from the oldest is
@@ -30,6 +30,8 @@ type segmentLog struct {
 	head           vfs.File // the last of the segments in used
 	used           []int64  // bytes of frames in each segment from oldest on
 	headFrames     int64
+	headPath       string
+	direct         direct
 
 	// Scratch space of the committer.
 	staged map[uint64]record
@@ -43,7 +45,6 @@ func newSegmentLog(files *watchedFS, dir string, opts Options) *segmentLog {
 		files:  segmentFiles{fs: files, dir: dir, fullSize: int64(opts.segmentSize)},
 		index:  newSegmentIndex(),
 		staged: map[uint64]record{},
-		out:    bufio.NewWriterSize(nil, 128<<10),
 	}
 }
 
@@ -116,11 +117,14 @@ func (l *segmentLog) stageCopies(f *frame, ops []logOp) error {
 	}
 	f.records = l.index.pinning(f.oldest, budget)
 	for _, r := range f.records {
-		data, err := l.read(r.places)
+		err := l.aside(func() error {
+			data, err := l.read(r.places)
+			l.data = append(l.data, data...)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		l.data = append(l.data, data...)
 	}
 	return nil
 }
@@ -160,7 +164,7 @@ func (l *segmentLog) write(f *frame) error {
 	for _, data := range l.data {
 		size += int64(len(data))
 	}
-	if size > maxFrameSize {
+	if size > maxFrameSize-maxSector {
 		return fmt.Errorf("a write of %d MiB is over the limit of %d", size>>20, maxFrameSize>>20)
 	}
 	if err := l.makeRoom(size); err != nil {
@@ -171,17 +175,10 @@ func (l *segmentLog) write(f *frame) error {
 		f.newest = f.segment + 1
 	}
 	f.tableSize, f.tableSum = uint32(len(l.table)), checksum(l.table)
-	f.dataSize = uint32(size) - frameHeaderSize - f.tableSize
+	pad := l.direct.paddingAfter(f.offset + size)
+	f.dataSize, l.data = uint32(size+pad)-frameHeaderSize-f.tableSize, append(l.data, padding[:pad])
 	f.locate()
-
-	// The writer keeps its first error for Flush, and passes large entries on without a copy.
-	l.out.Reset(io.NewOffsetWriter(l.head, f.offset))
-	_, _ = l.out.Write(f.append(l.out.AvailableBuffer()))
-	_, _ = l.out.Write(l.table)
-	for _, data := range l.data {
-		_, _ = l.out.Write(data)
-	}
-	return inOrder(l.out.Flush, l.head.SyncData)
+	return l.persist(f)
 }
 
 // makeRoom turns to the next segment if this one is half used and the frame does not fit.
@@ -191,6 +188,10 @@ func (l *segmentLog) makeRoom(size int64) error {
 	if used+size <= capacity || used <= capacity/2 {
 		return nil
 	}
+	return l.aside(l.turnSegment)
+}
+
+func (l *segmentLog) turnSegment() error {
 	l.prepareNext()
 	next, err := l.files.take()
 	if err != nil {
@@ -213,11 +214,11 @@ func (l *segmentLog) adopt(f *frame) {
 	}
 	l.mu.Unlock()
 	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
-		l.files.retire(l.oldest)
+		l.direct.task.Aside(func() { l.files.retire(l.oldest) })
 	}
 	l.headFrames++
-	if *l.headUsed() += f.size(); *l.headUsed() > l.files.capacity(f.segment)/2 {
-		l.prepareNext()
+	if *l.headUsed() += f.size(); *l.headUsed() > l.files.capacity(f.segment)/2 && l.files.next == nil {
+		l.direct.task.Aside(l.prepareNext)
 	}
 }
 
@@ -276,6 +277,8 @@ func (l *segmentLog) read(places []place) (data [][]byte, err error) {
 }
 
 func (l *segmentLog) close() error {
-	l.files.close()
+	if l.files.close(); l.direct.writer != nil {
+		l.direct.writer.release()
+	}
 	return l.head.Close()
 }

@@ -15,6 +15,9 @@ func openSegmentLog(files *watchedFS, dir string, opts Options) (*segmentLog, st
 	if err != nil {
 		return nil, stamp{}, readFailure(err)
 	}
+	if err := l.files.awaitOrphans(segments); err != nil {
+		return nil, stamp{}, err
+	}
 	last, err := l.lastFrame(segments)
 	if err != nil {
 		return nil, stamp{}, err

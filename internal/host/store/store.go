@@ -42,8 +42,10 @@ type Store struct {
 
 	log     *segmentLog
 	appends committer[logOp]
-	state   *database
-	writes  committer[stateWrite]
+	// leaveLoop is set if appends runs on one.
+	leaveLoop func()
+	state     *database
+	writes    committer[stateWrite]
 
 	// Completed commits of the log and of the state, over the life of the folder.
 	logSyncs, stateSyncs atomic.Uint64
@@ -155,6 +157,9 @@ func (s *Store) stop() error {
 }
 
 func (s *Store) closeEngines() (err error) {
+	if s.leaveLoop != nil {
+		s.leaveLoop()
+	}
 	if s.log != nil {
 		err = s.log.close()
 	}
