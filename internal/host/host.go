@@ -1,4 +1,4 @@
-// Package host is one Bodyline process: a folder, a port, a store and a few worker loops, on
+// Package host is one Bodyline process: a folder, a port, a store, a loop and a few workers, on
 // which it runs a body.Member for each Body that it has joined.
 //
 // A Body is the lasting handle on one membership. Its supervisor starts a Life, which is one
@@ -25,6 +25,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/store"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -46,7 +47,7 @@ type Options struct {
 	MDNS bool
 	// Registry holds every kind of component that this host can run.
 	Registry *component.Registry
-	// Workers is the number of loops. The default follows the number of cores.
+	// Workers is how many Bodies can run at once. The default follows the number of cores.
 	Workers int
 	// Capacity bounds the components that each Body places here. Zero means no bound.
 	Capacity int
@@ -64,6 +65,7 @@ type Host struct {
 	logger    *slog.Logger
 	lock      *os.File
 	identity  *identity
+	loop      *loop.Loop
 	transport *transport.Transport
 	storage   *storage
 	saver     *saver
@@ -156,8 +158,9 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 func (h *Host) assemble(listener net.Listener) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
+	h.loop = loop.New()
 	network := transport.Config{Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Porter: (*porter)(h)}
-	disk := store.Options{Logger: h.logger, MarkerDir: h.options.MarkerDir}
+	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)
 	}
@@ -170,7 +173,7 @@ func (h *Host) assemble(listener net.Listener) {
 		count = min(max(runtime.GOMAXPROCS(0), 2), 8)
 	}
 	for range count {
-		h.workers = append(h.workers, newWorker(&h.busy))
+		h.workers = append(h.workers, newWorker(h.loop, &h.busy))
 	}
 	h.surroundings.Store(h.survey())
 }
@@ -184,9 +187,6 @@ func (h *Host) Start() {
 	}
 	h.started = true
 	h.transport.Start()
-	for _, w := range h.workers {
-		go w.run()
-	}
 	h.tasks.Go(h.watchWorkers)
 	h.tasks.Go(h.watchSurroundings)
 	if h.discovers() {
@@ -236,6 +236,7 @@ func (h *Host) stop() error {
 	for _, w := range h.workers {
 		w.quit()
 	}
+	h.loop.Close()
 	return errors.Join(err, h.saver.flush(), h.lock.Close())
 }
 

@@ -6,11 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// worker is one loop. In each round it gives the turns that its scheduler says, and then writes once to each peer.
+// worker is a job of the host's loop. In each round it gives its Bodies the turns that its scheduler
+// says, and then writes once to each peer.
 type worker struct {
 	// bodies counts those assigned here. Host.mu guards it.
 	bodies int
@@ -20,28 +22,28 @@ type worker struct {
 
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler
-	woken     sync.Cond
-	timer     *time.Timer
-	// armed is when the timer will fire.
-	armed    time.Duration
-	quitting bool
+	quitting  bool
 
-	// The rest is used only on the loop.
+	loop *loop.Loop
+	job  *loop.Job
+
+	// The rest is used only by the job. armed is when its timer will fire.
+	armed  time.Duration
 	sends  transport.Round
 	events []schedule.Event
 }
 
-func newWorker(busy *atomic.Int64) *worker {
-	w := &worker{armed: schedule.Never, scheduler: schedule.New(busy)}
-	w.woken.L = &w.mu
-	w.timer = time.AfterFunc(schedule.Never, func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.armed = schedule.Never
-		w.woken.Signal()
-	})
+func newWorker(l *loop.Loop, busy *atomic.Int64) *worker {
+	w := &worker{loop: l, armed: schedule.Never, scheduler: schedule.New(busy)}
+	w.job = l.NewJob(w.round, w.sends.Flush)
 	return w
 }
+
+// Loop is where this host's sockets are read and its Bodies run.
+func (h *Host) Loop() *loop.Loop { return h.loop }
+
+// Loop is that of the Body's host.
+func (b *Body) Loop() *loop.Loop { return b.host.loop }
 
 // WaveGap is how far apart this host wants a client's waves of values.
 func (h *Host) WaveGap() time.Duration { return schedule.WaveGap(runtime.NumCPU(), h.busy.Load()) }
@@ -54,7 +56,7 @@ func (w *worker) post(l *Life, e schedule.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.scheduler.Add(&l.task, e) {
-		w.woken.Signal()
+		w.job.Wake()
 	}
 }
 
@@ -62,7 +64,7 @@ func (w *worker) schedule(l *Life) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if l.ending() && w.scheduler.Urge(&l.task) || w.scheduler.Wake(&l.task) {
-		w.woken.Signal()
+		w.job.Wake()
 	}
 }
 
@@ -70,45 +72,42 @@ func (w *worker) quit() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.quitting = true
-	w.timer.Stop()
-	w.woken.Signal()
+	w.job.StopTimer()
 }
 
-func (w *worker) run() {
-	for {
-		at, begun := w.await()
-		if !begun {
-			return
-		}
+func (w *worker) round() {
+	at := now()
+	w.mu.Lock()
+	if w.quitting {
+		w.mu.Unlock()
+		return
+	}
+	begun, _ := w.scheduler.Gather(at)
+	w.mu.Unlock()
+	if !begun || at >= w.armed {
+		w.armed = 0 // the timer has fired, or its clock differs from ours by a suspend
+	}
+	if begun {
 		for w.scheduler.Rank(); w.turn(&at); {
 		}
-		w.sends.Flush()
-		w.mu.Lock()
-		restUntil := w.scheduler.End()
-		w.mu.Unlock()
-		if restUntil > at {
-			time.Sleep(restUntil - now())
-		}
 	}
-}
 
-// await begins the next round and returns the time, unless the worker is to quit.
-func (w *worker) await() (time.Duration, bool) {
+	var restUntil time.Duration
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	for !w.quitting {
-		at := now()
-		begun, next := w.scheduler.Gather(at)
-		if begun {
-			return at, true
-		}
-		if next != w.armed {
-			w.armed = next
-			w.timer.Reset(next - at)
-		}
-		w.woken.Wait()
+	if begun {
+		restUntil = w.scheduler.End()
 	}
-	return 0, false
+	due := w.scheduler.Due()
+	w.mu.Unlock()
+	if restUntil > at {
+		w.loop.Rest(restUntil - at)
+	}
+	if due <= at {
+		w.job.Wake()
+	} else if due != w.armed {
+		w.armed = due
+		w.job.WakeAfter(due - at)
+	}
 }
 
 // turn gives the round's next turn, if there is one, and advances the time.

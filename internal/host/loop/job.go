@@ -43,7 +43,7 @@ func (j *Job) WakeAfter(d time.Duration) {
 	}
 	if d <= 0 {
 		l.enqueue(j)
-	} else if d < never-at {
+	} else if d < never/2 {
 		j.due = at + d
 		if heap.Push(&l.timers, j); j.due < soonest {
 			l.rouse()
