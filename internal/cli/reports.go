@@ -109,6 +109,9 @@ func showStatus(p *page, s *protocol.Status) {
 		if m.Retiring {
 			state += ", retiring"
 		}
+		if m.Via != "" {
+			state += ", through " + m.Via
+		}
 		if m.Disk != "" {
 			state += ", disk " + m.Disk
 		}

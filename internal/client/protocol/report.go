@@ -67,6 +67,8 @@ type MemberStatus struct {
 	Disk string `json:"disk,omitempty"`
 	// Problem is why this host's last attempt to dial a member that is down failed.
 	Problem string `json:"problem,omitempty"`
+	// Via names the member through which this host reaches it, if there is no direct way.
+	Via string `json:"via,omitempty"`
 }
 
 // Location says where a member of a host's Bodies is now.

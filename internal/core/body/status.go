@@ -27,6 +27,8 @@ type Status struct {
 	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
 	// untrusted, stalled, or still without the state.
 	Unfit []ledger.MemberID
+	// Via names the member that passes messages on, for those of Up that are out of direct reach.
+	Via map[ledger.MemberID]string
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[ledger.MemberID]msg.Disk
 	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it,
@@ -47,11 +49,14 @@ type Status struct {
 func (m *Member) Status() Status {
 	view := m.View()
 	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
-	s.Disks = map[ledger.MemberID]msg.Disk{}
+	s.Disks, s.Via = map[ledger.MemberID]msg.Disk{}, map[ledger.MemberID]string{}
 	for _, member := range view.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
+			if via, relayed := m.router.Via(member.Key); relayed && view.MemberByKey(via) != nil {
+				s.Via[member.ID] = view.MemberByKey(via).Name
+			}
 			if disk := m.diskOf(p); disk != "" {
 				s.Disks[member.ID] = disk
 			}

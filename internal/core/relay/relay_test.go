@@ -73,7 +73,7 @@ func (n *node) Up(peer ident.Key) {
 	n.sessions[peer[0]]++
 }
 
-func (n *node) Down(peer ident.Key, _ bool) { n.up[peer[0]], n.downs = false, n.downs+1 }
+func (n *node) Down(peer ident.Key) { n.up[peer[0]], n.downs = false, n.downs+1 }
 
 // Receive allows a gap only if one end or the other has had a Down since the last message.
 func (n *node) Receive(from ident.Key, message []byte) {

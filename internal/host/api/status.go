@@ -42,6 +42,7 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
+			Via: s.Via[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h ledger.Holder) bool { return h.Member == m.ID }) {
 			if member.Role = "holder"; !view.Needed().Votes(m.Seat) {

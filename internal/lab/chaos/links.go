@@ -64,35 +64,22 @@ func (e *episode) oneWay() error {
 	})
 }
 
-// oneLink cuts one direction between two hosts. Either may be dropped, but a majority remains.
+// oneLink cuts one direction between two hosts. A third passes their messages on, so every path must flow.
 func (e *episode) oneLink() error {
 	all := e.shuffled()
 	e.say("cut from %s to %s (the leader is %s)", all[0].Name, all[1].Name, e.status.Leader)
-	e.expectEither(names(all[1:]), append(names(all[2:]), all[0].Name))
+	e.vigil.expect(lab.Now(), names(e.body.Members()))
 	return all[0].Change(func(c *hosts.Conditions) { c.Cut = []string{all[1].Name} })
 }
 
-// bridge splits the hosts but for one holder, which reaches both sides. With an odd number of
-// holders, it makes a majority with one side or the other.
+// bridge splits the hosts but for one holder, which reaches both sides. Every path must flow through it.
 func (e *episode) bridge() error {
 	bridge := e.holders()[0].Name
 	rest := slices.DeleteFunc(e.shuffled(), func(m *hosts.Member) bool { return m.Name == bridge })
 	left, right := rest[:len(rest)/2], rest[len(rest)/2:]
 	e.say("split %v from %v, with %s as a bridge (the leader is %s)", names(left), names(right), bridge, e.status.Leader)
-	e.expectEither(append(names(left), bridge), append(names(right), bridge))
+	e.vigil.expect(lab.Now(), names(e.body.Members()))
 	return sever(left, right)
-}
-
-// expectEither says that the Body goes on with one of two groups, so only what both can run must flow.
-func (e *episode) expectEither(a, b []string) {
-	offered := func(group []string, need string) bool {
-		return slices.ContainsFunc(group, func(name string) bool { return slices.Contains(e.body.Member(name).Offers, need) })
-	}
-	const either = "either group"
-	e.checker.Offers(either, slices.DeleteFunc(e.program.Capabilities(), func(need string) bool {
-		return !offered(a, need) || !offered(b, need)
-	})...)
-	e.vigil.expect(lab.Now(), []string{either})
 }
 
 func (e *episode) flap() error {
