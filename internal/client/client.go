@@ -56,13 +56,14 @@ type Client struct {
 	running sync.WaitGroup
 	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
 	trouble, chores, roused signal
-	gaps                    gaps
 
 	// mu guards the rest, and the state of every link, sender and receiver.
 	mu      sync.Mutex
 	body    string
 	members []protocol.Contact
 	link    *link
+	// ear is that of the last link.
+	ear *ear
 	// refusal is set while no member can be found that could take work.
 	refusal *protocol.Error
 	// changed is closed and replaced when the link's usability or the refusal changes.

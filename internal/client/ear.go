@@ -2,144 +2,117 @@ package client
 
 import (
 	"errors"
-	"math"
 	"net"
 	"os"
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-const (
-	minSilence = 200 * time.Millisecond
-	maxSilence = 2 * time.Second
-	// A host that has lately taken slowGap to answer is allowed another beat.
-	slowGap = protocol.BeatInterval / 2
-	// secondLook is the end of each silence. If it takes much longer than it should, this process
-	// was paused or starved, and the silence may be its own.
-	secondLook  = 30 * time.Millisecond
-	gapHalfLife = 10 * time.Second
-)
-
-// gaps remembers the longest recent wait for a host that did then speak.
-type gaps struct {
-	mu      sync.Mutex
-	longest time.Duration
-	at      time.Time
-}
-
-// limit is the silence that counts as loss while an answer is awaited.
-func (g *gaps) limit(now time.Time) time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	longest := g.faded(now)
-	if longest < slowGap {
-		return minSilence
-	}
-	return min(max(longest*3/2, minSilence+protocol.BeatInterval), maxSilence)
-}
-
-func (g *gaps) observe(now time.Time, gap time.Duration) {
-	if gap < slowGap || gap > maxSilence {
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.longest, g.at = max(g.faded(now), gap), now
-}
-
-func (g *gaps) faded(now time.Time) time.Duration {
-	if g.longest == 0 {
-		return 0
-	}
-	return time.Duration(float64(g.longest) * math.Exp2(-float64(now.Sub(g.at))/float64(gapHalfLife)))
-}
+// secondLook follows each silence, in case that was this process's own pause.
+const secondLook = 2 * time.Millisecond
 
 // ear reads a connection and notices when its host falls silent. Only time spent waiting in Read
 // counts, so a slow callback accuses nobody. It goes on listening, as the host may speak again
-// before a better one is found.
+// before a better one is found. A mistake thus costs a few handshakes, and needs no witness.
 type ear struct {
 	conn net.Conn
-	gaps *gaps
+	// origin is where the detector's times count from.
+	origin time.Time
 	// accuse is nil until the link is adopted.
 	accuse func(silent bool)
 
-	mu sync.Mutex
-	// pledge is the longest silence that the host has promised, and askedAt is since when an answer
-	// has been awaited, or zero.
-	pledge  time.Duration
-	askedAt time.Time
-	// began is when the present Read did, until its second look.
-	began time.Time
+	mu       sync.Mutex
+	detector liveness.Ear
+	// roundTrip is what the hello took.
+	roundTrip time.Duration
+	// owed is set while the host owes an answer, and waiting while a Read has a deadline to keep up to date.
+	owed, waiting bool
 }
 
-// expect notes the host's pledge, and whether it owes an answer.
-func (e *ear) expect(pledge time.Duration, answer bool) {
+func newEar(conn net.Conn) *ear { return &ear{conn: conn, origin: time.Now()} }
+
+func (e *ear) now() time.Duration { return time.Since(e.origin) }
+
+// inherit takes over what the client's last link had learnt, since the trouble may be at this end.
+func (e *ear) inherit(last *ear) {
+	if last != nil {
+		last.mu.Lock()
+		defer last.mu.Unlock()
+		e.detector = last.detector
+	}
+}
+
+// expect notes what the host has pledged, and whether it owes an answer.
+func (e *ear) expect(pledge, slack time.Duration, answer bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.pledge = pledge
-	switch {
-	case !answer:
-		e.askedAt = time.Time{}
-	case e.askedAt.IsZero():
-		e.askedAt = time.Now()
-		if !e.began.IsZero() {
-			_ = e.conn.SetReadDeadline(e.deadline()) // the Read reports a broken connection
-		}
+	e.detector.Pledge, e.detector.Slack, e.detector.Answer = pledge, slack, e.roundTrip+timing.ClientBeat
+	if asks := answer && !e.owed; asks && e.waiting {
+		e.detector.Ask(e.now())
+		_ = e.setDeadline() // the Read reports a broken connection
+	}
+	e.owed = answer
+}
+
+// doubt says that another member has lost the host, which is therefore late unless it has just spoken.
+func (e *ear) doubt() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.detector.Pledge = 0; e.waiting {
+		_ = e.setDeadline() // as above
 	}
 }
 
-// due is the time after which the host is late. It needs e.mu, as does deadline.
-func (e *ear) due() time.Time {
-	pledged := e.began.Add(e.pledge)
-	switch {
-	case e.askedAt.IsZero() || e.askedAt.After(pledged):
-		return pledged
-	case e.askedAt.After(e.began):
-		return e.askedAt
-	}
-	return e.began
+// setDeadline needs e.mu.
+func (e *ear) setDeadline() error {
+	return e.conn.SetReadDeadline(e.origin.Add(e.detector.Deadline()))
 }
-
-func (e *ear) deadline() time.Time { return e.due().Add(e.gaps.limit(e.began) - secondLook) }
 
 func (e *ear) Read(p []byte) (int, error) {
 	if e.accuse == nil {
 		return e.conn.Read(p)
 	}
-	n, due, err := e.firstLook(p)
-	for n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-		looked := time.Now()
-		n, err = e.listen(p, looked.Add(secondLook))
-		if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) && time.Since(looked) < 2*secondLook {
-			e.accuse(true)
-			n, err = e.listen(p, time.Time{})
-			e.accuse(err != nil)
-		}
-	}
-	if n > 0 {
-		now := time.Now()
-		e.gaps.observe(now, now.Sub(due))
-		return n, nil
-	}
-	return 0, err
-}
-
-// firstLook reads until a deadline that a request may bring forward.
-func (e *ear) firstLook(p []byte) (n int, due time.Time, err error) {
-	e.mu.Lock()
-	e.began = time.Now()
-	err = e.conn.SetReadDeadline(e.deadline())
-	e.mu.Unlock()
+	n, err := 0, e.begin()
 	if err == nil {
 		n, err = e.conn.Read(p)
 	}
 	e.mu.Lock()
+	if e.waiting = false; timedOut(n, err) {
+		e.detector.Excuse(e.now(), e.now()-e.detector.Deadline())
+	}
+	e.mu.Unlock()
+	if timedOut(n, err) {
+		n, err = e.listen(p, time.Now().Add(secondLook))
+	}
+	if timedOut(n, err) {
+		e.accuse(true)
+		n, err = e.listen(p, time.Time{})
+		e.accuse(err != nil)
+	}
+	if n == 0 {
+		return 0, err
+	}
+	e.mu.Lock()
 	defer e.mu.Unlock()
-	due, e.began = e.due(), time.Time{}
-	return n, due, err
+	e.detector.Hear(e.now())
+	return n, nil
 }
+
+// begin starts a silence, with a deadline that a request may bring forward.
+func (e *ear) begin() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.detector.Listen(e.now()); e.owed {
+		e.detector.Ask(e.now())
+	}
+	e.waiting = true
+	return e.setDeadline()
+}
+
+func timedOut(n int, err error) bool { return n == 0 && errors.Is(err, os.ErrDeadlineExceeded) }
 
 func (e *ear) listen(p []byte, until time.Time) (int, error) {
 	if err := e.conn.SetReadDeadline(until); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // idle has the host beat as seldom as it may for a minute, and then fall silent.
@@ -23,10 +24,10 @@ func (a *actor) idle() {
 
 func (a *actor) pledgeIdleness() time.Duration {
 	a.say(func(out *protocol.Buffer) {
-		out.Numbers(protocol.KindBeat, 1, uint64(protocol.IdleBeatInterval.Milliseconds()))
+		out.Numbers(protocol.KindBeat, 1, uint64(timing.IdleReaderBeat.Milliseconds()), 0)
 	})
 	synctest.Wait()
-	return protocol.IdleBeatInterval
+	return timing.IdleReaderBeat
 }
 
 func (s *stage) expectWithin(limit time.Duration, event func()) {
@@ -45,12 +46,12 @@ func TestAnIdleSenderNoticesASilentHostAsSoonAsABusyOne(t *testing.T) {
 		h.idle()
 		time.Sleep(300 * time.Millisecond)
 		sender.Send(1)
-		s.expectWithin(minSilence, func() { other.expectBatch(7, 1, 1, true) })
+		s.expectWithin(75*time.Millisecond, func() { other.expectBatch(7, 1, 1, true) })
 	})
 }
 
 func TestAReceiverNoticesASilentHostSoonerWhileValuesFlow(t *testing.T) {
-	for flowing, limit := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 2200 * time.Millisecond} {
+	for flowing, limit := range map[bool]time.Duration{true: 75 * time.Millisecond, false: 2050 * time.Millisecond} {
 		play(t, func(s *stage) {
 			h := s.host("a", true)
 			h.receiver(ReceiverOptions{})
@@ -58,6 +59,9 @@ func TestAReceiverNoticesASilentHostSoonerWhileValuesFlow(t *testing.T) {
 			other := s.host("b", true)
 			if h.idle(); flowing {
 				h.chunk(id, 1, 1)
+				h.say(func(out *protocol.Buffer) {
+					out.Numbers(protocol.KindBeat, 1, uint64(timing.ClientBeat.Milliseconds()), 0)
+				})
 				next++
 			}
 			s.expectWithin(limit, func() {
@@ -71,6 +75,19 @@ func TestAReceiverNoticesASilentHostSoonerWhileValuesFlow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnIdleReaderLeavesAHostThatAnotherMemberHasLost(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		h.receiver(ReceiverOptions{})
+		h.expectFollow(1)
+		other := s.host("b", true)
+		h.idle()
+		time.Sleep(100 * time.Millisecond)
+		s.client.ear.doubt()
+		s.expectWithin(10*time.Millisecond, func() { other.expectFollow(1) })
+	})
 }
 
 func TestAnIdleClientStopsTickingUntilThereIsWork(t *testing.T) {

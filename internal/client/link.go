@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
@@ -27,8 +28,9 @@ type link struct {
 	wake   signal
 
 	hello protocol.Hello
-	// pledge is the longest that the host will be silent while it owes no answer.
-	pledge time.Duration
+	// pledge is the longest that the host will be silent while it owes no answer, and slack is for its stalls.
+	pledge, slack time.Duration
+	vigil         vigil
 	// silent is set while the host says nothing. gaveUp is set from when it answers Unavailable
 	// until it has a majority again; a host that merely lacks one still holds work for a while.
 	silent bool
@@ -45,7 +47,7 @@ type link struct {
 // connect opens a link and waits for the host's hello.
 func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	l := &link{
-		client: c, target: t, gone: make(chan struct{}), wake: newSignal(), pledge: protocol.BeatInterval,
+		client: c, target: t, gone: make(chan struct{}), wake: newSignal(), pledge: timing.IdleReaderBeat,
 		calls: map[uint64]func(protocol.Reply){}, batches: map[uint64]*batch{}, follows: map[uint64]*Receiver{},
 	}
 	var err error
@@ -54,10 +56,11 @@ func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	} else if l.conn, err = c.dial(ctx, t); err != nil {
 		return nil, err
 	}
-	l.ear = &ear{conn: l.conn, gaps: &c.gaps, pledge: l.pledge}
+	l.ear = newEar(l.conn)
 	l.frames = bufio.NewReaderSize(l.ear, 32<<10)
 	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
 	err = l.greet()
+	l.ear.roundTrip = l.ear.now()
 	if !stop() {
 		err = fmt.Errorf("%s: %w", t.addr, ctx.Err())
 	}
@@ -146,7 +149,10 @@ func (l *link) write() {
 }
 
 // brief tells the ear what to expect.
-func (l *link) brief() { l.ear.expect(l.pledge, len(l.calls)+len(l.batches) > 0) }
+func (l *link) brief() {
+	l.ear.expect(l.pledge, l.slack, len(l.calls)+len(l.batches) > 0)
+	l.tendVigil()
+}
 
 func (l *link) read() {
 	l.ear.accuse = l.setSilent
@@ -202,7 +208,6 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		b.sender.answer(b, receipt)
 		return b.sender, nil
 	case protocol.KindChunk:
-		l.pledge = protocol.BeatInterval
 		host, chunk, err := protocol.ReadChunk(frame.Payload)
 		r := l.follows[frame.ID]
 		if err != nil || r == nil {
@@ -212,7 +217,8 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		return r, nil
 	case protocol.KindBeat:
 		r := wire.NewReader(frame.Payload)
-		l.pledge = min(time.Duration(r.Small())*time.Millisecond, protocol.IdleBeatInterval)
+		l.pledge = min(time.Duration(r.Small())*time.Millisecond, timing.IdleSenderBeat)
+		l.slack = min(time.Duration(r.Small())*time.Millisecond, timing.MaxSilence)
 		l.stand(frame.ID == 1)
 	case protocol.KindHello:
 		var hello protocol.Hello
@@ -292,6 +298,9 @@ func (c *Client) adopt(l *link) {
 	c.drop(c.link, errors.New("moved to another member"))
 	c.link, c.body = l, l.hello.Body.String()
 	c.learn(l.hello.Members)
+	l.ear.inherit(c.ear)
+	c.ear = l.ear
+	l.brief()
 	c.running.Go(l.read)
 	c.running.Go(l.write)
 	c.refuse(nil)
@@ -304,6 +313,7 @@ func (c *Client) drop(l *link, cause error) {
 	}
 	c.link = nil
 	close(l.gone)
+	l.vigil.end()
 	l.conn.Close()
 	unanswered := &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: fmt.Sprintf("lost %s: %v", l.hello.Host, cause)}
 	for _, done := range l.calls {

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -74,7 +75,7 @@ func (s *stage) host(name string, majority bool) *actor {
 				out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: majority, Members: members})
 			})
 			select {
-			case <-time.After(protocol.BeatInterval):
+			case <-time.After(timing.ClientBeat):
 			case <-a.hush:
 				return
 			case <-gone:

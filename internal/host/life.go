@@ -38,6 +38,8 @@ type Life struct {
 	// places has room for each of its components that may be working apart at once.
 	places chan struct{}
 
+	turns atomic.Uint64
+
 	// task is used as package schedule says, with worker.mu for the lock.
 	task schedule.Task
 
@@ -163,6 +165,7 @@ func (l *Life) begin() {
 // turn handles some events, and then gives the Member its round.
 func (l *Life) turn(events []schedule.Event) {
 	defer l.contain()
+	l.turns.Add(1)
 	wait := l.task.Waited(events, time.Since(origin))
 	for i := range events {
 		if l.ending() {

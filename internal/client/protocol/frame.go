@@ -34,7 +34,7 @@ const (
 // Frames from a host.
 const (
 	KindHello   Kind = iota + 16 // a Hello in JSON: first, and again when it changes
-	KindBeat                     // a pledge in milliseconds; the id is 1 if the host is in touch with a majority
+	KindBeat                     // the longest silence to come unless an answer is owed, then the host's slack, both in ms; the id is 1 if the host is in touch with a majority
 	KindReceipt                  // a body.Receipt
 	KindReply                    // a Reply in JSON
 	KindChunk                    // a host's name, then a ledger.Chunk

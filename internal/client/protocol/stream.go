@@ -10,14 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// A host that has nothing else to say shows with a beat that its Body's loop turns. It is silent for
-// at most BeatInterval while it owes an answer, and after a value. Otherwise it keeps the pledge in
-// its last beat, and each pledge is twice the one before, up to IdleBeatInterval.
-const (
-	BeatInterval     = 100 * time.Millisecond
-	IdleBeatInterval = 2 * time.Second
-)
-
 // Error says why a request failed.
 type Error = body.Error
 

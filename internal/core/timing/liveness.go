@@ -29,9 +29,9 @@ const (
 
 // Clients.
 const (
-	// A host is silent to a client for at most ClientBeat while it owes an answer, and after a value.
-	// Each beat then pledges twice as long, up to IdleReaderBeat, or IdleSenderBeat if nothing is followed.
-	ClientBeat     = 40 * time.Millisecond
-	IdleReaderBeat = 2500 * time.Millisecond
+	// A host is silent to a client for at most ClientBeat while it owes an answer or values flow.
+	// Otherwise a reader gets a beat every IdleReaderBeat, and any other client every IdleSenderBeat.
+	ClientBeat     = 20 * time.Millisecond
+	IdleReaderBeat = 2 * time.Second
 	IdleSenderBeat = time.Minute
 )

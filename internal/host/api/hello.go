@@ -8,8 +8,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// reviewEvery is how often a session too busy for beats checks that its last Hello still holds.
-const reviewEvery = protocol.BeatInterval
+// reviewEvery is how often, at most, a session checks that its last Hello still holds.
+const reviewEvery = 100 * time.Millisecond
 
 // standing is what a Hello is made from.
 type standing struct {
@@ -20,15 +20,27 @@ type standing struct {
 	gap      time.Duration
 }
 
-func (s *session) beat(m *body.Member) {
-	s.review(m)
-	var majority uint64
-	if s.told.majority {
-		majority = 1
+// beat waits for the Body's loop only if that is stuck, so that the client then leaves.
+func (s *session) beat() {
+	fire := func() { s.emit(0, func(*protocol.Buffer) { s.pulse.fired = true }) }
+	if !s.life.Responsive() {
+		s.life.Do(func(*body.Member) { fire() })
+		return
 	}
-	s.emit(0, func(out *protocol.Buffer) {
-		out.Numbers(protocol.KindBeat, majority, uint64(s.pulse.slacken().Milliseconds()))
-	})
+	if fire(); s.life.Turns() != s.reviewedTurn.Load() {
+		s.life.Do(s.reviewIfDue)
+	}
+}
+
+// reviewIfDue also tells the pulse whether anything is followed.
+func (s *session) reviewIfDue(m *body.Member) {
+	if time.Since(s.reviewed) >= reviewEvery {
+		s.review(m)
+	}
+	if following := len(s.follows) > 0; following != s.following {
+		s.following = following
+		s.emit(0, func(*protocol.Buffer) { s.pulse.following = following })
+	}
 }
 
 // review sends a new Hello if the last no longer holds.
@@ -36,9 +48,13 @@ func (s *session) review(m *body.Member) {
 	status := m.Status()
 	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason, s.grant.Body.Host().WaveGap()}
 	if now != s.told {
-		s.emit(0, func(out *protocol.Buffer) { out.JSON(protocol.KindHello, 0, s.hello(status)) })
+		s.emit(0, func(out *protocol.Buffer) {
+			out.JSON(protocol.KindHello, 0, s.hello(status))
+			s.pulse.majority = now.majority
+		})
 	}
 	s.told, s.reviewed = now, time.Now()
+	s.reviewedTurn.Store(s.life.Turns())
 }
 
 func (s *session) hello(status body.Status) protocol.Hello {

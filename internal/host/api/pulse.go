@@ -4,53 +4,91 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// pulse decides when a session must next say something, as protocol.BeatInterval lays down.
+// Values flow once so many writes in a row have had some, with less than flowGap between.
+const (
+	flowWrites = 8
+	flowGap    = 3 * timing.ClientBeat
+)
+
+// pulse decides when a session must next say something, as protocol.KindBeat lays down.
 // session.mu guards it.
 type pulse struct {
-	// pledge is the longest silence that the client expects while it awaits no answer.
-	pledge time.Duration
-	due    time.Time
-	timer  *time.Timer
+	// pledge and slack are what the client was last told.
+	pledge, slack time.Duration
+	due           time.Time
+	timer         *time.Timer
+	// following and majority are as the loop last saw them.
+	following, majority bool
+	// fired is set when a beat is due, and valued while the next write has values.
+	fired, valued bool
+	streak        int
+	valuedAt      time.Time
 }
 
 // newPulse calls overdue whenever a beat is needed.
 func newPulse(overdue func()) pulse {
-	p := pulse{pledge: protocol.BeatInterval, timer: time.AfterFunc(time.Hour, overdue)}
-	p.spoke(false)
+	p := pulse{pledge: timing.IdleReaderBeat, timer: time.AfterFunc(time.Hour, overdue)}
+	p.arm(p.pledge)
 	return p
 }
 
-// spoke starts a new silence.
-func (p *pulse) spoke(owing bool) {
-	if owing {
-		p.arm(protocol.BeatInterval)
-	} else {
-		p.arm(p.pledge)
+// delivered notes that the next write has values.
+func (p *pulse) delivered() { p.valued = true }
+
+// speak adds a beat to a write if one is due or has news, and starts a new silence.
+func (p *pulse) speak(out *protocol.Buffer, owing bool, slack time.Duration) {
+	now, quiet := time.Now(), out.Len() == 0
+	if now.Sub(p.valuedAt) > flowGap {
+		p.streak = 0
 	}
+	if p.valued {
+		p.streak, p.valuedAt = p.streak+1, now
+	}
+	pledge := timing.IdleSenderBeat
+	switch {
+	case p.streak >= flowWrites:
+		pledge = timing.ClientBeat
+	case !p.majority: // its return must be told soon
+		pledge = timing.StrainedBeat
+	case p.following || !quiet || owing:
+		pledge = timing.IdleReaderBeat
+	}
+	// The slack fades all the time, and is worth telling only by the step.
+	if p.fired || pledge != p.pledge || (slack-p.slack).Abs() > max(p.slack/4, timing.AnswerDelay) {
+		var majority uint64
+		if p.pledge, p.slack = pledge, slack; p.majority {
+			majority = 1
+		}
+		out.Numbers(protocol.KindBeat, majority, uint64(pledge.Milliseconds()), uint64(slack.Milliseconds()))
+	}
+	if p.fired, p.valued = false, false; out.Len() == 0 {
+		return
+	}
+	if owing || pledge == timing.ClientBeat {
+		pledge = p.brisk()
+	}
+	p.arm(pledge)
 }
+
+// brisk spends half of the slack on beating less often.
+func (p *pulse) brisk() time.Duration { return timing.ClientBeat + p.slack/2 }
 
 // asked shortens the silence for a client that has begun to wait.
 func (p *pulse) asked() {
-	if time.Until(p.due) > protocol.BeatInterval {
-		p.arm(protocol.BeatInterval)
+	if time.Until(p.due) > p.brisk() {
+		p.arm(p.brisk())
 	}
 }
 
-// delivered notes that values are flowing.
-func (p *pulse) delivered() { p.pledge = protocol.BeatInterval }
-
-// slacken returns the pledge that a beat carries.
-func (p *pulse) slacken() time.Duration {
-	p.pledge = min(2*p.pledge, protocol.IdleBeatInterval)
-	return p.pledge
-}
-
-// arm rounds down on the calendar clock, so that the host wakes once for many clients.
+// arm rounds a long wait down on the calendar clock, so that the host wakes once for its peers and many clients.
 func (p *pulse) arm(within time.Duration) {
 	now := time.Now()
-	wait := now.Add(within).Truncate(within / 4).Sub(now)
-	p.due = now.Add(wait)
-	p.timer.Reset(wait)
+	if within > timing.IdleBeat {
+		within = now.Add(within).Truncate(timing.IdleBeat).Sub(now)
+	}
+	p.due = now.Add(within)
+	p.timer.Reset(within)
 }

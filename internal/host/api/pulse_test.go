@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // beating returns a session whose beats are counted in place of being written.
@@ -23,9 +24,10 @@ func beating(t *testing.T) (*session, *atomic.Int64) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		beats.Add(1)
-		s.pulse.slacken()
-		s.pulse.spoke(s.owed > 0)
+		s.pulse.fired = true
+		s.pulse.speak(new(protocol.Buffer), s.owed > 0, 0)
 	})
+	s.pulse.majority, s.pulse.following = true, true
 	t.Cleanup(func() { s.pulse.timer.Stop() })
 	return s, beats
 }
@@ -48,18 +50,35 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 		near, far := io.Pipe()
 		go func() { _, _, _ = s.readFrame(bufio.NewReader(near)) }()
 		_, _ = far.Write([]byte{0, 0, 1, 0})
-		if n := during(time.Second, beats); n != 10 {
+		if n := during(time.Second, beats); n != 50 {
 			t.Errorf("%d beats in a second of an upload", n)
 		}
 		far.Close()
 		during(5*time.Second, beats)
 
-		s.deliver(1, "host", ledger.Chunk{First: 1, Count: 1})
+		deliver := func() {
+			s.deliver(1, "host", ledger.Chunk{First: 1, Count: 1})
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.pulse.speak(&s.out, false, 0)
+		}
+		deliver()
+		if n := during(time.Second-1, beats); n != 0 {
+			t.Errorf("%d beats after a single value", n)
+		}
+		for range flowWrites {
+			deliver()
+		}
+		if first, later := during(timing.ClientBeat, beats), during(time.Second, beats); first != 1 || later != 3 {
+			t.Errorf("after a flow: %d beats at once, and %d in the next second", first, later)
+		}
+
 		s.mu.Lock()
-		s.pulse.spoke(false)
+		s.pulse.following = false
 		s.mu.Unlock()
-		if first, later := during(protocol.BeatInterval, beats), during(time.Second, beats); first != 1 || later != 2 {
-			t.Errorf("after a value: %d beats at once, and %d in the next second", first, later)
+		during(5*time.Second, beats)
+		if n := during(10*time.Minute, beats); n != 10 {
+			t.Errorf("%d beats in ten minutes for a client that follows nothing", n)
 		}
 	})
 }

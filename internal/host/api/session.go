@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -48,9 +49,12 @@ type session struct {
 	senders  map[uint64]*value.Type
 
 	// The loop owns these.
-	follows  map[uint64]*following
-	told     standing
-	reviewed time.Time
+	follows   map[uint64]*following
+	told      standing
+	reviewed  time.Time
+	following bool
+	// reviewedTurn is read by the pulse too.
+	reviewedTurn atomic.Uint64
 
 	mu    sync.Mutex
 	room  *sync.Cond
@@ -98,8 +102,9 @@ func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Con
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
-	// Beats go through the loop, so that a client leaves a host whose loop is stuck.
-	s.pulse = newPulse(func() { life.Do(s.beat) })
+	s.mu.Lock()
+	s.pulse = newPulse(s.beat)
+	s.mu.Unlock()
 	defer s.pulse.timer.Stop()
 	life.Do(s.review)
 	var running sync.WaitGroup
@@ -146,11 +151,9 @@ func (s *session) write(conn net.Conn) {
 			s.life.Do(s.review)
 		case <-s.wake:
 			s.mu.Lock()
+			s.pulse.speak(&s.out, s.owed > 0, s.grant.Body.Host().Slack())
 			s.out, spare = spare, s.out
 			s.room.Broadcast()
-			if spare.Len() > 0 {
-				s.pulse.spoke(s.owed > 0)
-			}
 			s.mu.Unlock()
 			if spare.Flush(conn) != nil {
 				return
@@ -186,9 +189,7 @@ func (s *session) handOver() {
 			for _, f := range work {
 				f(m)
 			}
-			if time.Since(s.reviewed) >= reviewEvery {
-				s.review(m)
-			}
+			s.reviewIfDue(m)
 			s.owe(-len(work) * batchWeight)
 		})
 	}
