@@ -81,10 +81,9 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 	k.signal(syscall.SIGKILL, "host3")
 	awaitHealth(t, dir, 1, "bring back host2 or host3")
 	survey := decode[protocol.Survey](t, expect(t, 1, "1 of 6 Bodies", "", "health", "--json", "--dir", dir))[0]
-	if len(survey.Troubled) != 1 || survey.Troubled[0].Body != k.Body || survey.Troubled[0].Majority {
+	if len(survey.Troubled) != 1 || survey.Troubled[0].Body != k.Body || survey.Troubled[0].Majority || scrape(t, dir)["bodyline_bodies_without_majority"] != 1 {
 		t.Errorf("without a majority: %+v", survey)
 	}
-	eventually(t, "the metrics follow", func() bool { return scrape(t, dir)["bodyline_bodies_without_majority"] == 1 })
 	// Restarting this host would not help, so it is not called unhealthy.
 	c.expect("GET /healthz", "", 200, "true")
 	expect(t, 1, "", "", "health", "--dir", k.dir("host2"))

@@ -149,11 +149,11 @@ func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
 
 // The values swell on their way in, so the loop goes on filling long after the input is refused.
 func TestALoopWorksOffWhatOverfilledIt(t *testing.T) {
-	t.Run("held at the limit", func(t *testing.T) { workOff(t, smallLimit, smallLimit, smallLimit*5/4) })
-	t.Run("under a limit that was lowered", func(t *testing.T) { workOff(t, 8*smallLimit, 3*smallLimit, 8*smallLimit) })
+	t.Run("held at the limit", func(t *testing.T) { workOff(t, smallLimit, smallLimit, smallLimit*5/4, 2*time.Minute) })
+	t.Run("under a limit that was lowered", func(t *testing.T) { workOff(t, 8*smallLimit, 3*smallLimit, 8*smallLimit, time.Minute) })
 }
 
-func workOff(t *testing.T, firstLimit, least, most int64) {
+func workOff(t *testing.T, firstLimit, least, most int64, within time.Duration) {
 	const values = 200
 	s := newSolo(t, `input "in" { type = int }
 		delay "slowly" {
@@ -184,7 +184,7 @@ func workOff(t *testing.T, firstLimit, least, most int64) {
 		t.Fatalf("the loop holds %d bytes", saved.StoredBytes())
 	}
 	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
-	if s.run(2 * time.Minute); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
+	if s.run(within); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
 		t.Errorf("%d bytes are left after %d rounds", saved.StoredBytes(), saved.Flows[saved.Graph.Port("again", "")].Head)
 	}
 }

@@ -117,7 +117,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
-	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return survey(s.host), nil })
+	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyWithin(0), nil })
 	s.routeHost()
 	s.routeLogin()
 }

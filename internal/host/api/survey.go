@@ -29,10 +29,13 @@ type surveyor struct {
 }
 
 // Survey reports on the host and all its Bodies. The caller must not modify the result.
-func (s *Server) Survey() *protocol.Survey {
+func (s *Server) Survey() *protocol.Survey { return s.surveyWithin(surveyLife) }
+
+// surveyWithin keeps what it finds, so that no later report is older than one that has been given.
+func (s *Server) surveyWithin(age time.Duration) *protocol.Survey {
 	s.surveyor.mu.Lock()
 	defer s.surveyor.mu.Unlock()
-	if time.Since(s.surveyor.taken) >= surveyLife {
+	if time.Since(s.surveyor.taken) >= age {
 		s.surveyor.latest = survey(s.host)
 		s.surveyor.taken = time.Now()
 	}
