@@ -159,7 +159,7 @@ func (h *Host) assemble(listener net.Listener) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()
-	network := transport.Config{Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Porter: (*porter)(h)}
+	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Porter: (*porter)(h)}
 	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)
@@ -187,7 +187,7 @@ func (h *Host) Start() {
 	}
 	h.started = true
 	h.transport.Start()
-	h.tasks.Go(h.watchWorkers)
+	h.watchWorkers()
 	h.tasks.Go(h.watchSurroundings)
 	if h.discovers() {
 		h.tasks.Go(h.discover)

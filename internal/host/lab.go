@@ -154,6 +154,9 @@ func writeHeapProfile(path string) error {
 func (l *lab) stops(id ident.Body) bool { return slices.Contains(l.current.Load().Stopped, id) }
 
 func (l *lab) rule(c *Conditions, peer ident.Key) impair.Rule {
+	if len(c.Cut)+len(c.Deaf)+len(c.SmallPackets)+len(c.NoDatagrams) == 0 {
+		return impair.Rule{Link: c.Link}
+	}
 	names := []string{"*", peer.String()}
 	for _, b := range l.host.unsortedBodies() {
 		if m := b.View().MemberByKey(peer); m != nil {

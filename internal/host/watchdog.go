@@ -1,6 +1,10 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/loop"
+)
 
 // A worker is stuck once stuckAfter checks in a row have found it at the same point of a turn.
 // Counting checks, not time, keeps a host that was paused from condemning its own loops.
@@ -31,18 +35,25 @@ func (s *sighting) stuck(steps uint64, late time.Duration) bool {
 	return s.repeats >= stuckAfter && (!s.starved || s.repeats >= stuckAfter+starvedChecks)
 }
 
-// watchWorkers takes the Bodies of a stuck worker off the roster. Heartbeats come from another
-// goroutine, and would otherwise vouch for members that do nothing.
+// watchWorkers takes the Bodies of a stuck worker off the roster. Heartbeats come from other
+// jobs, and would otherwise vouch for members that do nothing.
 func (h *Host) watchWorkers() {
 	last := make([]sighting, len(h.workers))
-	for slept := time.Now(); !within(h.ctx.Done(), checkEvery); slept = time.Now() {
-		late := time.Since(slept) - checkEvery
+	due := time.Now()
+	var job *loop.Job
+	job = h.loop.NewJob(func() {
+		at := time.Now()
 		for i, w := range h.workers {
-			if stuck := last[i].stuck(w.steps.Load(), late); w.stuck.Swap(stuck) != stuck {
+			if stuck := last[i].stuck(w.steps.Load(), at.Sub(due)); w.stuck.Swap(stuck) != stuck {
 				h.relist(w, stuck)
 			}
 		}
-	}
+		// On the calendar's grid, checks share their wake-ups with heartbeats.
+		wait := at.Add(checkEvery * 3 / 2).Truncate(checkEvery).Sub(at)
+		due = at.Add(wait)
+		job.WakeAfter(wait)
+	}, nil)
+	job.Wake()
 }
 
 func (h *Host) relist(w *worker, stuck bool) {

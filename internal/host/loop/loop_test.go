@@ -172,3 +172,18 @@ func TestClosingOrADeadlineFreesReaderAndWriter(t *testing.T) {
 		}
 	})
 }
+
+// A job that computes makes no system call, and may have taken the only thread that was in Go's poller.
+func TestAJobThatSpinsHoldsNobodyUp(t *testing.T) {
+	withBothPollers(t, func(_ *testing.T, l *Loop) {
+		var stop atomic.Bool
+		stopped := make(chan struct{})
+		stopper := l.NewJob(func() { stop.Store(true) }, nil)
+		l.NewJob(func() {
+			for stopper.Wake(); !stop.Load(); {
+			}
+			close(stopped)
+		}, nil).WakeAfter(20 * time.Millisecond)
+		<-stopped
+	})
+}

@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -19,9 +20,9 @@ type epoll struct {
 	loop *Loop
 	// Go's poller watches gate, which watches set unless the loop is resting.
 	set, gate, timer, interrupts, guarder int
-	gateFile, guardFile                   *os.File
+	gateFile                              *os.File
 	gateConn                              syscall.RawConn
-	gateOpen                              bool
+	gateOpen, lone                        bool
 	armed                                 time.Duration
 	alarm                                 nonblock.Alarm
 
@@ -42,11 +43,11 @@ func newPoller(l *Loop) poller {
 		}
 		return fd
 	}
-	newTimer := func() int { return keep(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)) }
+	newTimer := func(flags int) int { return keep(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, flags|unix.TFD_CLOEXEC)) }
 	p := &epoll{
 		loop: l, armed: never, watchers: map[int32]Watcher{},
 		set: keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), gate: keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
-		timer: newTimer(), guarder: newTimer(), interrupts: keep(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
+		timer: newTimer(unix.TFD_NONBLOCK), guarder: newTimer(0), interrupts: keep(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
 	}
 	// These are edge-triggered, so they need never be read.
 	failure = errors.Join(failure, unix.SetNonblock(p.gate, true), control(p.gate, unix.EPOLL_CTL_ADD, p.set, 0),
@@ -58,7 +59,7 @@ func newPoller(l *Loop) poller {
 		}
 		return newPlainPoller(l)
 	}
-	p.gateFile, p.guardFile = os.NewFile(uintptr(p.gate), "loop"), os.NewFile(uintptr(p.guarder), "guard")
+	p.gateFile, p.lone = os.NewFile(uintptr(p.gate), "loop"), runtime.GOMAXPROCS(0) == 1
 	p.gateConn, _ = p.gateFile.SyscallConn() // fails only for a nil file
 	p.fetch = func(uintptr) bool {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
@@ -79,12 +80,27 @@ func control(set, op, fd int, events uint32) error {
 	return nil
 }
 
+// keepGuard has a thread of its own, because while the driver works no thread may be in Go's poller.
+// Its return from the call also wakes the runtime's monitor, which then sees to timers and preemption.
 func (p *epoll) keepGuard() {
-	conn, _ := p.guardFile.SyscallConn()
-	_ = conn.Read(func(uintptr) bool { p.loop.relieve(); return false }) // until the file is closed
+	defer unix.Close(p.guarder)
+	for expiries := make([]byte, 8); ; p.loop.relieve() {
+		_, _ = unix.Read(p.guarder, expiries)
+		p.mu.Lock()
+		closed := p.watchers == nil
+		if p.mu.Unlock(); closed {
+			return
+		}
+	}
 }
 
-func (p *epoll) guard(d time.Duration) { _ = nonblock.SetTimer(uintptr(p.guarder), d) }
+func (p *epoll) guard(d time.Duration) {
+	if p.lone && d > 0 { // the guard cannot run unless the monitor is awake to preempt the driver, and an ordinary call wakes it
+		_ = unix.TimerfdSettime(p.guarder, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+	} else {
+		_ = nonblock.SetTimer(uintptr(p.guarder), d)
+	}
+}
 
 func (p *epoll) poll() {
 	p.fetch(0)
@@ -162,10 +178,11 @@ func (p *epoll) close() {
 	p.mu.Lock()
 	orphans := p.watchers
 	p.watchers = nil
+	p.guard(1)
 	p.mu.Unlock()
 	for _, w := range orphans {
 		_ = w.Close()
 	}
 	p.alarm.Close()
-	_ = errors.Join(p.gateFile.Close(), p.guardFile.Close(), unix.Close(p.set), unix.Close(p.timer), unix.Close(p.interrupts))
+	_ = errors.Join(p.gateFile.Close(), unix.Close(p.set), unix.Close(p.timer), unix.Close(p.interrupts))
 }

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -15,14 +16,19 @@ import (
 // readsPerPass keeps a socket that never runs dry from starving the others.
 const readsPerPass = 32
 
+// movable is a socket of package nonblock.
+type movable interface {
+	Move(to func(fd int) (nonblock.Socket, error)) error
+}
+
 // Serve calls read, which is from then on the only reader of conn, and returns when it does.
 //
-// If the Loop polls, and conn is a nonblock.Conn or leads to one by NetConn, then read runs as a Task
+// If the Loop polls, and conn is of package nonblock or leads to one by NetConn, then read runs as a Task
 // that waits whenever the socket is dry. It must wait for anything else within Task.Aside, and conn
 // cannot be read after it returns. Otherwise the Task is nil. Writing works as before, from anywhere.
-func (l *Loop) Serve(conn net.Conn, read func(*Task)) {
+func (l *Loop) Serve(conn io.Closer, read func(*Task)) {
 	s := &socket{loop: l, writable: make(chan struct{}, 1)}
-	if tcp := beneath(conn); tcp == nil || !l.Polls() || tcp.Move(s.take) != nil {
+	if bare := beneath(conn); bare == nil || !l.Polls() || bare.Move(s.take) != nil {
 		read(nil)
 		return
 	}
@@ -33,10 +39,10 @@ func (l *Loop) Serve(conn net.Conn, read func(*Task)) {
 	s.reader.Store(nil)
 }
 
-func beneath(conn net.Conn) *nonblock.Conn {
+func beneath(conn io.Closer) movable {
 	for {
 		switch c := conn.(type) {
-		case *nonblock.Conn:
+		case movable:
 			return c
 		case interface{ NetConn() net.Conn }:
 			conn = c.NetConn()

@@ -17,9 +17,7 @@ import (
 // Conn is a TCP connection. Waiting for it, deadlines and Close are its Socket's work.
 type Conn struct {
 	net.Conn
-	// moving is held shared to use the socket in any way but a transfer.
-	moving  sync.RWMutex
-	socket  Socket
+	handle
 	in, out transfer
 }
 
@@ -37,7 +35,7 @@ type transfer struct {
 // Wrap takes over a connection.
 func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
-	c := &Conn{Conn: tcp, socket: runtimeSocket{raw, tcp}}
+	c := &Conn{Conn: tcp, handle: handle{socket: runtimeSocket{raw, tcp}}}
 	c.in.attempt = func(fd uintptr) bool { return c.in.move(read, fd) }
 	c.out.attempt = func(fd uintptr) bool {
 		for len(c.out.rest) > 0 && c.out.failure == nil {
@@ -95,6 +93,4 @@ func (c *Conn) TryWrite(p []byte) (int, error) {
 }
 
 // Control calls f with the descriptor, unless the connection is closed.
-func (c *Conn) Control(f func(fd int)) {
-	_ = c.use(func(s Socket) error { return s.Control(func(fd uintptr) { f(int(fd)) }) })
-}
+func (c *Conn) Control(f func(fd int)) { c.control(func(fd uintptr) { f(int(fd)) }) }

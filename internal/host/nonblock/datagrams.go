@@ -8,10 +8,7 @@ import (
 )
 
 // Datagrams is a UDP socket.
-type Datagrams struct {
-	*net.UDPConn
-	raw syscall.RawConn
-}
+type Datagrams struct{ handle }
 
 // ListenDatagrams opens a UDP socket at the address and port of a TCP one.
 func ListenDatagrams(at net.TCPAddr) (*Datagrams, error) {
@@ -20,31 +17,39 @@ func ListenDatagrams(at net.TCPAddr) (*Datagrams, error) {
 		return nil, err
 	}
 	raw, err := conn.SyscallConn()
-	return &Datagrams{conn, raw}, err
+	return &Datagrams{handle{socket: runtimeSocket{raw, conn}}}, err
 }
+
+// Move is as for a Conn, and must come before Serve.
+func (d *Datagrams) Move(to func(fd int) (Socket, error)) error { return d.move(to) }
+
+// Close ends Serve.
+func (d *Datagrams) Close() error { return d.use(Socket.Close) }
 
 // Send never waits. A datagram that cannot be sent is lost, as any may be.
 func (d *Datagrams) Send(p []byte, to *Address) {
-	_ = d.raw.Control(func(fd uintptr) { sendTo(fd, p, to) })
+	d.control(func(fd uintptr) { sendTo(fd, p, to) })
 }
 
 // Serve passes on each datagram until the socket is closed. take keeps neither argument.
 func (d *Datagrams) Serve(buffer []byte, take func(p []byte, from *Address)) {
 	var from Address
-	drain := func(fd uintptr) bool {
-		n, err := receiveFrom(fd, buffer, &from)
+	var n int
+	var err error
+	receive := func(fd uintptr) bool {
+		n, err = receiveFrom(fd, buffer, &from)
+		return err != syscall.EAGAIN
+	}
+	for d.socket.Read(receive) == nil {
 		if err == nil {
 			take(buffer[:n], &from)
 		}
-		return err != syscall.EAGAIN
-	}
-	for d.raw.Read(drain) == nil {
 	}
 }
 
 // Unread reports whether a datagram waits.
 func (d *Datagrams) Unread() (waits bool) {
-	_ = d.raw.Control(func(fd uintptr) { waits = readable(fd) })
+	d.control(func(fd uintptr) { waits = readable(fd) })
 	return waits
 }
 

@@ -3,6 +3,7 @@ package nonblock
 import (
 	"cmp"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +27,13 @@ type runtimeSocket struct {
 	lifetime
 }
 
+// handle is a Socket that can be exchanged for another.
+type handle struct {
+	// moving is held shared to use the socket in any way but waiting for it.
+	moving sync.RWMutex
+	socket Socket
+}
+
 // Move takes the connection out of Go's poller and gives its descriptor to another Socket.
 // It waits for transfers that are under way, and drops any deadlines. After an error nothing has changed.
 func (c *Conn) Move(to func(fd int) (Socket, error)) error {
@@ -33,10 +41,14 @@ func (c *Conn) Move(to func(fd int) (Socket, error)) error {
 	defer c.in.mu.Unlock()
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
-	c.moving.Lock()
-	defer c.moving.Unlock()
+	return c.move(to)
+}
+
+func (h *handle) move(to func(fd int) (Socket, error)) error {
+	h.moving.Lock()
+	defer h.moving.Unlock()
 	fd, err := -1, net.ErrClosed
-	_ = c.socket.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	_ = h.socket.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
 	if err != nil {
 		return err
 	}
@@ -45,15 +57,19 @@ func (c *Conn) Move(to func(fd int) (Socket, error)) error {
 		_ = unix.Close(fd)
 		return err
 	}
-	_ = c.socket.Close() // the connection lives on in fd
-	c.socket = socket
+	_ = h.socket.Close() // the connection lives on in fd
+	h.socket = socket
 	return nil
 }
 
-func (c *Conn) use(f func(Socket) error) error {
-	c.moving.RLock()
-	defer c.moving.RUnlock()
-	return f(c.socket)
+func (h *handle) use(f func(Socket) error) error {
+	h.moving.RLock()
+	defer h.moving.RUnlock()
+	return f(h.socket)
+}
+
+func (h *handle) control(f func(fd uintptr)) {
+	_ = h.use(func(s Socket) error { return s.Control(f) })
 }
 
 // Close implements net.Conn, as do the three that set deadlines.

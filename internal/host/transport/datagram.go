@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
@@ -82,7 +83,7 @@ func (t *Transport) listenForDatagrams() {
 }
 
 func (t *Transport) serveDatagrams(port *nonblock.Datagrams, find func(tag [tagBytes]byte) *session) {
-	t.tasks.Go(func() {
+	read := func(*loop.Task) {
 		var plain bytes.Reader
 		frames := bufio.NewReaderSize(&plain, 64)
 		port.Serve(make([]byte, datagramBytes), func(p []byte, from *nonblock.Address) {
@@ -95,7 +96,8 @@ func (t *Transport) serveDatagrams(port *nonblock.Datagrams, find func(tag [tagB
 				s.receiveDatagram(frames)
 			}
 		})
-	})
+	}
+	t.tasks.Go(func() { t.config.Loop.Serve(port, read) })
 }
 
 // openBypass gives a session its datagrams if it can, and returns the function that ends them.

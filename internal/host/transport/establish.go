@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 var (
@@ -158,7 +159,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 func (t *Transport) run(p *peer, s *session) {
 	t.config.Logger.Debug("peer connected", "peer", p.key.Short(), "address", s.socket.RemoteAddr())
 	s.flush()
-	s.end(s.receive(bufio.NewReader(s.tls)))
+	t.config.Loop.Serve(s.socket, func(*loop.Task) { s.end(s.receive(bufio.NewReader(s.tls))) })
 
 	s.mu.Lock()
 	cause, link := s.cause, s.link

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 	"github.com/hearthnet/bodyline/internal/host/transport/impair"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -47,7 +48,9 @@ func startAs(t testing.TB, private []byte, network *impair.Network) *node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	n.addr = listener.Addr().String()
-	config := transport.Config{Certificate: n.certificate, Key: n.key, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
+	turns := loop.New()
+	t.Cleanup(turns.Close)
+	config := transport.Config{Loop: turns, Certificate: n.certificate, Key: n.key, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
 	if network != nil {
 		config.Wrap = network.Wrap
 		t.Cleanup(func() { n.impair(impair.Rule{}) })

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // session is one connection to a peer. This file has its roster: which Bodies each side has
@@ -28,7 +29,7 @@ type session struct {
 	cause error
 	link  liveness.Link
 	// timer polls the link at armed. progressAt is the last read of the stream that it knows of.
-	timer             *time.Timer
+	timer             *loop.Job
 	armed, progressAt time.Duration
 	bypass            bypass
 
@@ -95,7 +96,7 @@ func newSession(host *Transport, peer ident.Key, process uint64, socket *socket,
 		theirBodies: map[uint64]ident.Body{},
 		channels:    map[uint64]*Channel{},
 	}
-	s.timer = time.AfterFunc(timing.Never, s.poll)
+	s.timer = host.config.Loop.NewJob(s.poll, nil)
 	return s
 }
 
@@ -213,7 +214,7 @@ func (s *session) end(cause error) {
 	first := s.cause == nil
 	if first {
 		s.cause = cause
-		s.timer.Stop()
+		s.timer.StopTimer()
 		for body := range s.ours {
 			s.disconnect(body)
 		}

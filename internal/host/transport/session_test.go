@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // stillWire is a Wire on which nothing happens.
@@ -41,7 +42,9 @@ func (h *tally) move(from, to *Channel) {
 
 func stillSession(t *testing.T) (*session, *stillWire, *tally) {
 	wire, handler := new(stillWire), &tally{t: t}
-	s := newSession(new(Transport), ident.Key{}, 0, &socket{Wire: wire}, nil, liveness.Link{})
+	idle := loop.New()
+	t.Cleanup(idle.Close)
+	s := newSession(&Transport{config: Config{Loop: idle}}, ident.Key{}, 0, &socket{Wire: wire}, nil, liveness.Link{})
 	s.link.Open(s.began, false)
 	s.writing = true // so that nothing is written
 	t.Cleanup(func() { s.end(errClosed) })

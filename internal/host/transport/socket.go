@@ -57,6 +57,9 @@ func newSocket(conn net.Conn) (*socket, error) {
 	return &socket{Wire: tcpWire{tcp}, tcp: tcpWire{tcp}}, err
 }
 
+// NetConn lets a loop find the descriptor.
+func (s *socket) NetConn() net.Conn { return s.tcp.Conn }
+
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Wire.Read(p)
 	if n > 0 {

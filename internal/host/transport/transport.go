@@ -22,6 +22,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // Config is what a Transport starts from.
@@ -32,6 +33,8 @@ type Config struct {
 	// Listener accepts TCP connections. The Transport closes it.
 	Listener net.Listener
 	Logger   *slog.Logger
+	// Loop reads the sockets and times the beats. It must outlast the Transport.
+	Loop *loop.Loop
 	// Wrap, if set, is put around each wire once its peer is known.
 	Wrap func(peer ident.Key, wire Wire) Wire
 	// Porter, if set, lets this host knock and be knocked at.
@@ -56,11 +59,10 @@ type Transport struct {
 	clients *clientListener
 	// Handshakes in each direction are bounded apart, so that neither can starve the other.
 	inbound, outbound turnstile
-	// stirred wakes the watcher while it is dozing.
-	stirred chan struct{}
-	dozing  atomic.Bool
-	slack   atomic.Int64
-	board   switchboard
+	watcher           watcher
+	dozing            atomic.Bool
+	slack             atomic.Int64
+	board             switchboard
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -114,11 +116,11 @@ func New(config Config) *Transport {
 		process:  rand.Uint64(),
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
-		stirred:  make(chan struct{}, 1),
 		peers:    map[ident.Key]*peer{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = newClientListener(t.ctx, config.Listener.Addr())
+	t.watcher.job = config.Loop.NewJob(t.watch, nil)
 	t.listenForDatagrams()
 	return t
 }
@@ -126,7 +128,8 @@ func New(config Config) *Transport {
 // Start begins accepting connections and watching sessions.
 func (t *Transport) Start() {
 	t.tasks.Go(t.accept)
-	t.tasks.Go(t.watch)
+	t.watcher.wake = now()
+	t.watcher.job.Wake()
 }
 
 // Clients yields the TLS connections that did not ask for the peer protocol.

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // linger keeps a session whose last Body has stopped, in case that is only restarting.
@@ -15,40 +16,39 @@ const linger = 5 * time.Second
 
 var errUnwanted = errors.New("no Body is shared any more")
 
+// watcher is the job that calls watch, and what only that uses.
+type watcher struct {
+	job         *loop.Job
+	self        liveness.Self
+	sessions    []*session
+	wake, swept time.Duration
+}
+
 // watch measures this host's own stalls, and tends all sessions. It dozes while none is busy.
 func (t *Transport) watch() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var sessions []*session
-	var self liveness.Self
-	for wake, swept := now(), now(); ; {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-timer.C:
-		case <-t.stirred:
-		}
-		calendar := time.Now()
-		at := calendar.Sub(origin)
-		sessions = t.sessions(sessions[:0])
-		self.Peers, self.Calendar = len(sessions), time.Duration(calendar.UnixNano())-at
-		self.Woke(at, at-wake)
-		t.slack.Store(int64(self.Slack()))
-		if at-swept >= timing.IdleBeat/2 {
-			swept = at
-			t.sweep(at)
-		}
-		t.dozing.Store(true)
-		wake = self.After(at, timing.IdleBeat)
-		for _, s := range sessions {
-			if held, busy := s.socket.pace(at), s.share(self); held || busy {
-				t.dozing.Store(false)
-				wake = self.After(at, timing.BriskBeat)
-			}
-		}
-		clear(sessions)
-		timer.Reset(wake - now())
+	if t.ctx.Err() != nil {
+		return
 	}
+	w, calendar := &t.watcher, time.Now()
+	at := calendar.Sub(origin)
+	w.sessions = t.sessions(w.sessions[:0])
+	w.self.Peers, w.self.Calendar = len(w.sessions), time.Duration(calendar.UnixNano())-at
+	w.self.Woke(at, at-w.wake)
+	t.slack.Store(int64(w.self.Slack()))
+	if at-w.swept >= timing.IdleBeat/2 {
+		w.swept = at
+		t.sweep(at)
+	}
+	t.dozing.Store(true)
+	w.wake = w.self.After(at, timing.IdleBeat)
+	for _, s := range w.sessions {
+		if held, busy := s.socket.pace(at), s.share(w.self); held || busy {
+			t.dozing.Store(false)
+			w.wake = w.self.After(at, timing.BriskBeat)
+		}
+	}
+	clear(w.sessions)
+	w.job.WakeAfter(w.wake - now())
 }
 
 // Slack is how late this host may be through stalls of its own.
@@ -57,10 +57,7 @@ func (t *Transport) Slack() time.Duration { return time.Duration(t.slack.Load())
 // stir ends the watcher's doze.
 func (t *Transport) stir() {
 	if t.dozing.Load() && t.dozing.Swap(false) {
-		select {
-		case t.stirred <- struct{}{}:
-		default:
-		}
+		t.watcher.job.Wake()
 	}
 }
 
@@ -77,7 +74,7 @@ func (s *session) arm(at time.Duration) {
 	const slop = 2 * time.Millisecond // waking this early is cheaper than moving the timer
 	if next := s.link.Next(at); s.cause == nil && (next < s.armed || next > s.armed+slop) {
 		s.armed = next
-		s.timer.Reset(next - at)
+		s.timer.WakeAfter(next - at)
 	}
 }
 
