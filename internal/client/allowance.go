@@ -15,9 +15,11 @@ const burstGrants, behindGrants = 16, 2
 // allowance is the credit that a sender's host has granted, and how much of it is used. All are a credit.Weight.
 type allowance struct {
 	granted, flying, undecided int
-	// shortSince is the first of the receipts in a row that found more to send than credit.
+	// The sender has had more to send than credit since shortSince, when it had shortOf undecided.
 	shortSince time.Time
-	behind     bool
+	shortOf    int
+	// behind is set once that has grown, which a backlog from an outage does not.
+	behind bool
 }
 
 func (a *allowance) size() int { return cmp.Or(a.granted, credit.Initial) }
@@ -44,8 +46,11 @@ func (a *allowance) grant(weight int, now time.Time) {
 		a.shortSince, a.behind = time.Time{}, false
 	case a.undecided <= a.size():
 	case a.shortSince.IsZero():
-		a.shortSince = now
+		a.shortSince, a.shortOf = now, a.undecided
 	case now.Sub(a.shortSince) > timing.QueueTime:
-		a.behind = true
+		a.shortSince, a.shortOf, a.behind = now, a.undecided, a.behind || a.undecided >= a.shortOf
 	}
 }
+
+// hoards reports whether a sender that would rather be refused than wait should give up its oldest values.
+func (a *allowance) hoards() bool { return a.behind && a.undecided > 2*behindGrants*a.size() }

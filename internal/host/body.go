@@ -116,6 +116,9 @@ func (b *Body) publish(view *ledger.View, program *body.Program, running *Life) 
 		b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission})
 	}
 	close(old.replaced)
+	if b.Allowance().MemoryBytes > 0 {
+		b.host.budget.review()
+	}
 }
 
 // supervise keeps a Member running until the Body is forgotten or the host stops.

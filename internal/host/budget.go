@@ -1,11 +1,15 @@
 package host
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
@@ -59,8 +63,18 @@ type usage struct {
 	// traffic counts the bytes of all its events, and counted those before the present count.
 	traffic atomic.Int64
 	counted int64
-	// memory is its credit.Memory.
-	memory atomic.Int64
+	granted atomic.Pointer[portion]
+}
+
+// portion is what a Body may use of its host's memory, as worked out for one state and allowance.
+type portion struct {
+	of        *bodyState
+	allowance int64
+
+	memory   credit.Memory
+	reserved int64
+	// unable gives the reason for each module, by name, that has no room here.
+	unable map[string]string
 }
 
 // use notes the events of a turn.
@@ -75,15 +89,52 @@ func (b *Body) use(events []schedule.Event) {
 // Uses notes bytes that have come in for the Body.
 func (b *Body) Uses(bytes int64) {
 	if total := b.traffic.Add(bytes); total/lookBytes != (total-bytes)/lookBytes {
-		select {
-		case b.host.budget.look <- struct{}{}:
-		default:
-		}
+		b.host.budget.review()
+	}
+}
+
+func (b *budget) review() {
+	select {
+	case b.look <- struct{}{}:
+	default:
 	}
 }
 
 // reshare works out the Body's share again, and reports whether that has changed.
 func (b *Body) reshare() bool {
-	share := int64(credit.Share(b.host.budget.bytes, b.host.budget.busy, b.Allowance().MemoryBytes, 0))
-	return b.memory.Swap(share) != share
+	old, state, allowance := b.portion(), b.state.Load(), b.Allowance().MemoryBytes
+	var next portion
+	if state != old.of || allowance != old.allowance {
+		next.reserved, next.unable = fitModules(state, b.host.Key(), allowance)
+	} else {
+		next = old
+	}
+	next.of, next.allowance, next.memory = state, allowance, credit.Share(b.host.budget.bytes, b.host.budget.busy, allowance, next.reserved)
+	b.granted.Store(&next)
+	return next.memory != old.memory || !maps.Equal(next.unable, old.unable)
+}
+
+func (b *Body) portion() portion { return *cmp.Or(b.granted.Load(), &portion{}) }
+
+// fitModules returns the memory of the modules that are placed here, and says which do not fit the allowance beside those.
+func fitModules(state *bodyState, self ident.Key, allowance int64) (reserved int64, unable map[string]string) {
+	program, member := state.program, state.view.MemberByKey(self)
+	if program == nil || member == nil || allowance == 0 {
+		return 0, nil
+	}
+	unable = map[string]string{}
+	for _, here := range [...]bool{true, false} {
+		for c, instance := range program.Instances {
+			module, sized := instance.Processor.(interface{ MemoryBytes() int64 })
+			host, placed := state.view.Plan.HostOf(c)
+			switch {
+			case !sized || here != (placed && host.Member == member.ID && state.view.Plan.Program == program.Hash):
+			case reserved+module.MemoryBytes() > allowance:
+				unable[program.Components[c].Name] = fmt.Sprintf("its memory_mib does not fit in the %d MiB that this host allows the Body", allowance>>20)
+			case here:
+				reserved += module.MemoryBytes()
+			}
+		}
+	}
+	return reserved, unable
 }

@@ -2,12 +2,12 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -72,10 +72,13 @@ func (h *Host) lives() []*Life {
 func (l *Life) declare() {
 	h := l.body.host
 	found := h.surroundings.Load()
+	portion, unable := l.body.portion(), map[string]string{}
+	maps.Copy(unable, portion.unable)
+	maps.Copy(unable, l.unable)
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
-		Unable: l.unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
-		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: credit.Memory(l.body.memory.Load()),
+		Unable: unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
+		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: portion.memory,
 	}
 	switch {
 	case l.mount == nil:

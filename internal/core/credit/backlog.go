@@ -7,7 +7,7 @@ import (
 )
 
 // leastBacklog is how many values may wait on a connection, however slowly it passes them.
-const leastBacklog = 256
+const leastBacklog = 64
 
 // Backlog follows one connection from review to review, to tell whether its reader keeps up.
 type Backlog struct {

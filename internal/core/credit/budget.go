@@ -13,13 +13,13 @@ const (
 )
 
 // Share divides a host's budget equally among its busy Bodies. A Body also gets no more than its
-// allowance, unless that is 0, and what it has reserved for modules comes out of its own share.
+// allowance, unless that is 0, less what it has reserved of that for modules.
 func Share(budget int64, busy int, allowance, reserved int64) Memory {
 	share := budget / int64(max(busy, 1))
 	if allowance > 0 {
-		share = min(share, allowance)
+		share = min(share, allowance-reserved)
 	}
-	return min(max(Memory(coarse(share-reserved, 1)), leastShare), WholeShare)
+	return min(max(Memory(coarse(share, 1)), leastShare), WholeShare)
 }
 
 // Of scales a buffer that has this size in a whole share.

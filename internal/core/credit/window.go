@@ -31,7 +31,7 @@ func Weight(count, bytes int) int {
 // measures that, by Little's law, so it follows a change in one round trip. Its zero value is ready.
 type Window struct {
 	size int
-	// base is how long an answer takes without a queue.
+	// base is the quickest answer. Slower ones must not raise it, or busy hosts would pass for distant ones.
 	base time.Duration
 }
 
@@ -43,15 +43,14 @@ func (w *Window) horizon() time.Duration {
 	return min(timing.QueueTime+w.base+w.base/2, timing.MostQueueTime)
 }
 
+// Timely reports whether an answer came within the horizon.
+func (w *Window) Timely(took time.Duration) bool { return took <= w.horizon() }
+
 // Answered takes the time that an answer took, and the weight that was unanswered when it set out.
 func (w *Window) Answered(took time.Duration, ahead, most int) {
-	if w.base == 0 || took < w.base {
-		w.base = max(took, 1)
-	} else if w.Size() <= 2*floor {
-		w.base += (took - w.base) / 8 // the queue cannot be this sender's own
-	}
+	w.base = min(cmp.Or(w.base, timing.MostQueueTime), max(took, 1))
 	// A timely answer shows only how much is possible at least, and a late one how much at most.
-	if fits := floor + within(w.horizon(), took, ahead); took <= w.horizon() {
+	if fits := floor + within(w.horizon(), took, ahead); w.Timely(took) {
 		w.size = min(max(w.Size(), fits), most)
 	} else {
 		w.size = min(w.Size(), fits, most)

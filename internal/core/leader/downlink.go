@@ -25,9 +25,9 @@ type downlink struct {
 	plannedRank planner.Rank
 
 	// epoch is the one whose start was sent here. Its runner has not heard of the last untold
-	// bytes of its saved steps.
-	epoch, savedSteps uint64
-	untold            int
+	// bytes of its saved steps, and waits to hear up to awaitedSteps.
+	epoch, savedSteps, awaitedSteps uint64
+	untold                          int
 	// fed is set from when values go to the runner until it sends a step.
 	fed bool
 
@@ -147,10 +147,11 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
 func (link *downlink) flush() {
-	tuning := link.member.Tuning
-	if link.untold > 0 && (link.Pending() || link.untold >= min(tuning.UnsavedBytes, tuning.CacheBytes)/8) {
-		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index)
-		link.untold = 0
+	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
+		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.room()))
+		if link.untold = 0; link.savedSteps >= link.awaitedSteps {
+			link.awaitedSteps = 0
+		}
 	}
 	link.Flush()
 	link.Carry(msg.KindPiecesFromLeader)

@@ -70,6 +70,8 @@ func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
 		l.openFeed(&feed{link: link, id: id, stream: stream, next: next, credit: credit, ahead: true})
 	case msg.UpRefill:
 		l.credit(link.runnerFeeds[in.Uint()], in.Small())
+	case msg.UpAwaitSteps:
+		link.awaitedSteps, l.awaited = in.Uint(), l.awaited || len(l.entry) > 0
 	case msg.UpClose:
 		l.closeFeed(link.runnerFeeds[in.Uint()])
 	case msg.UpFetch:

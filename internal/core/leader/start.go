@@ -28,7 +28,7 @@ func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
 			continue
 		}
-		link.epoch, link.savedSteps, link.untold, link.held = plan.Epoch, 0, 0, nil
+		link.epoch, link.savedSteps, link.awaitedSteps, link.untold, link.held = plan.Epoch, 0, 0, 0, nil
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}

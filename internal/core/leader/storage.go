@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -21,9 +22,9 @@ type storage struct {
 	// blocked gives the reason for each input or source, by name, that feeds a full backlog.
 	blocked map[string]string
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
-	appliedBytes, headroom int64
-	limit                  limit
-	admissionDue           time.Duration
+	appliedBytes, headroom, stored int64
+	limit                          limit
+	admissionDue                   time.Duration
 	// paused gives the reason for each component, by name, that waits for room.
 	paused   map[string]string
 	overflow overflow
@@ -70,6 +71,12 @@ func (l *Leader) storageLimit() limit {
 	return least
 }
 
+// room is about how much runners may emit before some would be paused. It is never none, since
+// the others are what empties a full Body.
+func (l *Leader) room() int64 {
+	return min(max(l.limit.bytes+l.limit.bytes/8-l.stored-l.appliedBytes, credit.Initial), 1<<30)
+}
+
 func (l *Leader) hasRoom(seat uint64) bool {
 	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.hello.Seat == seat && !link.hello.Condition.Full })
 }
@@ -86,7 +93,7 @@ func (l *Leader) pollStorage() {
 	// The error stream has a bound of its own, and must never hold up the program.
 	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
 	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, timing.Never
-	l.headroom = min(max(limit-stored, limit/64, 1), 64<<20)
+	l.stored, l.headroom = stored, min(max(limit-stored, limit/64, 1), 64<<20)
 	if stored >= limit {
 		l.block(limit, stored)
 		l.admissionDue = l.member.Now + timing.AdmissionInterval

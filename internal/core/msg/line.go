@@ -10,21 +10,22 @@ import (
 
 // What a member sends up its line. Each item is its kind, a number and a payload.
 const (
-	UpHello    = iota + 1 // a hello, first and after each change
-	UpProgram             // asks for the deployed program
-	UpSubmit              // operation; a Command
-	UpAsk                 // operation; a Question
-	UpSend                // operation; a send record
-	UpResend              // the same, for values that may be in the log already
-	UpFollow              // subscription; a followRequest
-	UpCredit              // subscription; bytes
-	UpUnfollow            // subscription
-	UpStep                // epoch; a step record
-	UpOpen                // epoch; feed, stream, next, credit
-	UpRefill              // epoch; feed, bytes
-	UpClose               // epoch; feed
-	UpFetch               // epoch; component, keys
-	UpArrived             // bytes of values that have come down
+	UpHello      = iota + 1 // a hello, first and after each change
+	UpProgram               // asks for the deployed program
+	UpSubmit                // operation; a Command
+	UpAsk                   // operation; a Question
+	UpSend                  // operation; a send record
+	UpResend                // the same, for values that may be in the log already
+	UpFollow                // subscription; a followRequest
+	UpCredit                // subscription; bytes
+	UpUnfollow              // subscription
+	UpStep                  // epoch; a step record
+	UpOpen                  // epoch; feed, stream, next, credit
+	UpRefill                // epoch; feed, bytes
+	UpClose                 // epoch; feed
+	UpFetch                 // epoch; component, keys
+	UpAwaitSteps            // epoch; the steps whose saving the runner waits for
+	UpArrived               // bytes of values that have come down
 
 	UpOffer       // operation; its parcel and size, whether it is a repeat, a send record without its values
 	UpOfferStep   // epoch; the parcel and size of a step record
@@ -45,7 +46,7 @@ const (
 	DownEnded                 // subscription; an Error
 	DownStart                 // epoch; where the member's components stand
 	DownFeed                  // epoch; feed, chunk
-	DownStepsSaved            // epoch; steps, log index
+	DownStepsSaved            // epoch; steps, log index, bytes that the Body has room for
 	DownWatch                 // epoch; stream, whether watched
 	DownFetched               // epoch; component, keys and values
 	DownStartPiece            // epoch; the beginning of a long downStart

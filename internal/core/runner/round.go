@@ -30,8 +30,11 @@ type tally struct {
 	late  bool
 }
 
+// leastStepBytes may be made in a round however little credit is left, so that a step is worth its cost.
+const leastStepBytes = 64 << 10
+
 func (r *Runner) hasRoom() bool {
-	return r.produced-r.passed < stepBytes && r.produced < memoryBytes && !r.late
+	return r.produced-r.passed < min(max(r.StepCredit-r.unsavedBytes, leastStepBytes), stepBytes) && r.produced < memoryBytes && !r.late
 }
 
 func (r *Runner) inTurn() bool { return r.work < r.turnEnd && r.hasRoom() }

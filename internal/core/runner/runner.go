@@ -44,7 +44,7 @@ type Config struct {
 	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
 	Margin time.Duration
 
-	// CacheBytes and UnsavedBytes may be changed between rounds.
+	// CacheBytes may be changed between rounds.
 	CacheBytes, WindowBytes, UnsavedBytes int
 	// What a call makes is shipped if it is more than LargeBytes.
 	LargeBytes int
@@ -90,6 +90,8 @@ type Runner struct {
 	savedIndex        uint64
 	unsaved           []int // the size of each step in flight
 	unsavedBytes      int
+	// StepCredit bounds those bytes. It starts as UnsavedBytes, and may be changed between rounds.
+	StepCredit int
 }
 
 // New starts a Runner from what AppendStart wrote.
@@ -97,7 +99,7 @@ func New(config Config, start []byte) (*Runner, error) {
 	n := len(config.Graph.Nodes)
 	r := &Runner{
 		Config: config, graph: config.Graph, units: make([]*unit, n), ready: make([]uint64, (n+63)/64),
-		shared: map[int]*window{}, feeds: map[uint64]*window{},
+		shared: map[int]*window{}, feeds: map[uint64]*window{}, StepCredit: config.UnsavedBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
 	return r, r.readStart(start)
@@ -170,12 +172,12 @@ func (r *Runner) countReady() (count int) {
 // Ready reports whether a Round at the Body's time now would do anything.
 func (r *Runner) Ready(now int64) bool {
 	due, set := r.NextTimer()
-	return r.unsavedBytes < r.UnsavedBytes && (set && due <= now || r.nextReady(0) < len(r.units))
+	return r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units))
 }
 
 // NextTimer returns the Body's time at which a timer can next fire.
 func (r *Runner) NextTimer() (due int64, set bool) {
-	if len(r.timers) == 0 || r.unsavedBytes >= r.UnsavedBytes {
+	if len(r.timers) == 0 || r.unsavedBytes >= r.StepCredit {
 		return 0, false
 	}
 	return r.timers[0].firesAt, true

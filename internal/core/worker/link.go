@@ -33,6 +33,7 @@ func (l runnerLink) Step(step *ledger.Step) int {
 		l.record = record
 	}
 	l.line.Put(msg.UpStep, step.Epoch, record)
+	l.steps.add(len(record), l.member.Now)
 	return len(record)
 }
 

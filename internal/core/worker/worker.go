@@ -25,7 +25,6 @@ type Worker struct {
 	// ahead is the last plan that came before it was saved.
 	ahead *ledger.Plan
 	work
-	strain strain
 }
 
 // New returns a Worker that runs nothing.
@@ -44,6 +43,7 @@ type work struct {
 	held    []int
 	runner  *runner.Runner
 	record  []byte
+	steps   steps
 }
 
 type watch struct {
@@ -107,7 +107,7 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 			return false
 		}
 	case msg.DownStepsSaved:
-		w.runner.Saved(in.Uint(), in.Uint())
+		w.stepsSaved(in.Uint(), in.Uint(), in.Small())
 	case msg.DownParcelLanded:
 		w.runner.Landed()
 	case msg.DownParcelSaved:
@@ -131,7 +131,6 @@ func (w *Worker) Round() (err error) {
 		err = w.startRunner()
 	}
 	if w.runner == nil {
-		w.strain.finishedAt = w.member.Now
 		return err
 	}
 	for _, watch := range w.watches {
@@ -141,12 +140,11 @@ func (w *Worker) Round() (err error) {
 		w.runner.Hold(w.held)
 	}
 	w.watches, w.held = nil, nil
+	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
 	w.runner.Oversee(w.member.Now)
 	now := w.clock.Latest()
 	w.member.Env.Called(w.runner.Round(now))
-	if !w.runner.Ready(now) {
-		w.strain.finishedAt = w.member.Now
-	}
+	w.awaitSteps()
 	return nil
 }
 
@@ -158,7 +156,7 @@ func (w *Worker) startRunner() error {
 	started, err := runner.New(runner.Config{
 		Link:  runnerLink{w},
 		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Host: w.member.Self,
-		CacheBytes: tuning.CacheBytes, WindowBytes: tuning.WindowBytes, UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
+		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
 	if err != nil {
 		return err

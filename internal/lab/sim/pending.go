@@ -6,11 +6,6 @@ var pending = map[string]string{
 	"far-hosts": "9 of 400: noticing the loss takes 2.3 s, or a host that is needed has to dial and greet first",
 	"harsh-far": "4 of 400: as far-hosts, or every host starts at once",
 
-	"flooded-neighbour": "1 of 100: a flooded Body's turn holds the loop for up to a second, and each hop of a recovery waits for one",
-	"overload-10":       "1 of 40: after a loss, new values wait behind the backlog that was let in",
-	"disks-fill-read":   "10 of 10: nothing refuses values for want of room, so writes fail and every Body on the disks stops",
-	"disks-fill-deploy": "10 of 10: as disks-fill-read",
-
 	"large-values-20":     "10 of 10: a new leader starts every large value again",
 	"large-values-80":     "8 of 10: as large-values-20",
 	"large-values-steady": "1 of 10: a large value crosses the leader's links again for each host on its path",

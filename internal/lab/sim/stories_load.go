@@ -149,16 +149,16 @@ func (w *world) floodedNeighbour() {
 	w.unload()
 }
 
-// strainedHosts has every host short of time. The Bodies must refuse some values, and take everything again afterwards.
+// strainedHosts has every host short of time. The Bodies must slow their senders, and take everything again afterwards.
 func (w *world) strainedHosts() {
 	w.excuseAll(true)
 	end := w.surgeAll(40_000)
-	w.await("refusals", settleLimit, func() bool { return w.tally().shed > 20 })
+	w.await("senders to be slowed", settleLimit, func() bool { return w.tally().shed > 20 })
 	w.slowness = 0
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
 	if shed := w.measure(3).shed; shed > 0 {
-		w.fail("%d sends were refused for a strain that had ended", shed)
+		w.fail("%d sends were slowed for a strain that had ended", shed)
 	}
 }
 
@@ -173,7 +173,7 @@ func (w *world) fillDisks() heal {
 	n.recover()
 	w.excused = true
 	w.review()
-	refusals, theirs, end := w.refusals, n.refusals, w.surge(200)
+	refusals, theirs, end := w.refusals, n.refusals, w.surge(800)
 	w.await("values to be refused for want of room", settleLimit, func() bool { return w.refusals > refusals+20 })
 	if w.wait(history.RecoveryLimit); !strings.Contains(w.refusal, "disk") && !strings.Contains(w.refusal, "room") {
 		w.fail("the disks are full, but the reason given is %q", w.refusal)

@@ -26,6 +26,7 @@ const (
 )
 
 type processor struct {
+	memoryBytes    int64
 	module         *module
 	key            *component.Expr
 	in, out, state *component.Type
@@ -73,6 +74,7 @@ func Build(b component.Builder) component.Processor {
 	if err != nil {
 		b.Fail("module", "%v", err)
 	}
+	p.memoryBytes = mib << 20
 	key := moduleKey{sha256.Sum256(code), uint32(mib)}
 	b.(codeBudget).Compiles("module", key, weight)
 	if p.module, err = load(code, key); err != nil {
@@ -81,6 +83,9 @@ func Build(b component.Builder) component.Processor {
 	runtime.AddCleanup(p, (*sandbox).close, p.sandbox)
 	return p
 }
+
+// MemoryBytes is what its host must set aside while the module runs there.
+func (p *processor) MemoryBytes() int64 { return p.memoryBytes }
 
 func (p *processor) Process(ctx component.Context, _ int, v component.Value) error {
 	c := &call{processor: p, ctx: ctx, value: p.in.AppendJSON(nil, v)}

@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
+
+// steps is the credit for what a runner emits: what was lately saved in a set time, and the Body has room for.
+type steps struct {
+	window credit.Window
+	// room is how much more the Body may store, as the leader last said, unless that is 0.
+	room int
+	// unsaved follows the first saved ones, and takes bytes.
+	unsaved []unsavedStep
+	saved   uint64
+	bytes   int
+	// awaited is the last step of which the leader was asked to tell at once. Other news may take its time.
+	awaited uint64
+}
+
+type unsavedStep struct {
+	at           time.Duration
+	bytes, ahead int
+}
+
+func (s *steps) add(bytes int, now time.Duration) {
+	s.bytes += bytes
+	s.unsaved = append(s.unsaved, unsavedStep{now, bytes, s.bytes})
+}
+
+func (w *Worker) widest() int { return w.member.Condition.Memory.Of(w.member.Tuning.UnsavedBytes) }
+
+func (w *Worker) stepCredit() int {
+	size := min(w.steps.window.Size(), w.widest())
+	if w.steps.room > 0 {
+		return min(size, w.steps.room)
+	}
+	return size
+}
+
+// awaitSteps asks for news once half the credit is used. At ordinary rates that never happens.
+func (w *Worker) awaitSteps() {
+	if s := &w.steps; s.awaited <= s.saved && len(s.unsaved) > 0 && 2*s.bytes >= w.stepCredit() {
+		s.awaited = s.saved + uint64(len(s.unsaved))
+		w.line.PutUints(msg.UpAwaitSteps, w.plan.Epoch, s.awaited)
+	}
+}
+
+func (w *Worker) stepsSaved(count, index uint64, room int) {
+	s, prompt := &w.steps, w.steps.awaited > w.steps.saved
+	var last unsavedStep
+	for ; s.saved < count && len(s.unsaved) > 0; s.saved++ {
+		last, s.unsaved = s.unsaved[0], s.unsaved[1:]
+		s.bytes -= last.bytes
+	}
+	if took := w.member.Env.Now() - last.at; last.ahead > 0 && (prompt || s.window.Timely(took)) {
+		s.window.Answered(took, last.ahead, w.widest())
+	}
+	s.room = room
+	w.runner.Saved(count, index)
+}
