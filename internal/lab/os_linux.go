@@ -23,9 +23,19 @@ func UsageOf(pid int) Usage {
 	return Usage{
 		CPU:          time.Duration(cpu.Nano()),
 		Written:      procNumber(pid, "io", "write_bytes"),
+		Switches:     switchesOf(pid),
 		Resident:     procNumber(pid, "status", "VmRSS") << 10,
 		PeakResident: procNumber(pid, "status", "VmHWM") << 10,
 	}
+}
+
+func switchesOf(pid int) (switches int64) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		status := "task/" + thread.Name() + "/status"
+		switches += procNumber(pid, status, "voluntary_ctxt_switches") + procNumber(pid, status, "nonvoluntary_ctxt_switches")
+	}
+	return switches
 }
 
 func procNumber(pid int, file, name string) (number int64) {

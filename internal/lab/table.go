@@ -43,6 +43,7 @@ func (r *Report) String() string {
 		t.Row("latency", "p50 %v, p99 %v, p99.9 %v, max %v; %d missing", s.P50, s.P99, s.P999, s.Max, s.Missing)
 		t.Row("generator", "p99 %v behind schedule", s.GeneratorP99)
 		t.Row("CPU per input", "%.1f µs: servers %.1f, client %.1f", s.TotalMicros, s.ServerMicros, s.ClientMicros)
+		t.Row("servers", "%.3f cores, %.0f context switches a second", s.Cost.ServerCores, s.Cost.Switches)
 		t.Row("written", "%.0f bytes per input", s.Bytes)
 		t.Row("needless replans", "%d in %.0f s", s.Replans, s.Cost.Seconds)
 		for _, server := range s.Cost.Servers {
@@ -51,7 +52,7 @@ func (r *Report) String() string {
 		}
 	}
 	if idle := r.Idle; idle != nil {
-		t.Row("idle", "%.4f cores, %d bytes written in %.0f s", idle.ServerCores, idle.BytesWritten, idle.Seconds)
+		t.Row("idle", "%.4f cores, %.0f context switches a second, %d bytes written in %.0f s", idle.ServerCores, idle.Switches, idle.BytesWritten, idle.Seconds)
 	}
 	for _, loss := range r.Losses {
 		name := fmt.Sprintf("%d × %s", len(loss.Trials), loss.Kind)

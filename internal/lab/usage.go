@@ -10,17 +10,21 @@ type Usage struct {
 	CPU time.Duration
 	// Written counts the bytes that it caused to go to a disk.
 	Written int64
+	// Switches counts the times that its living threads left a core.
+	Switches int64
 	// Resident is its memory now, and PeakResident the most that it has had.
 	Resident, PeakResident int64
 }
 
 // Cost is what the processes used during a stretch of time.
 type Cost struct {
-	Seconds      float64      `json:"seconds"`
-	ServerCores  float64      `json:"server_cores"`
-	ClientCores  float64      `json:"client_cores"`
-	BytesWritten int64        `json:"bytes_written"`
-	Servers      []ServerCost `json:"servers"`
+	Seconds      float64 `json:"seconds"`
+	ServerCores  float64 `json:"server_cores"`
+	ClientCores  float64 `json:"client_cores"`
+	BytesWritten int64   `json:"bytes_written"`
+	// Switches is the servers' context switches a second.
+	Switches float64      `json:"switches_per_second"`
+	Servers  []ServerCost `json:"servers"`
 }
 
 // ServerCost is one server's part of a Cost.
@@ -54,6 +58,7 @@ func meter(servers []Server) func() Cost {
 				RSS: MiB(now.Resident), PeakRSS: MiB(now.PeakResident),
 			}
 			cost.ServerCores += part.Cores
+			cost.Switches += float64(max(now.Switches-before[i].Switches, 0)) / cost.Seconds
 			cost.BytesWritten += part.BytesWritten
 			cost.Servers = append(cost.Servers, part)
 		}
