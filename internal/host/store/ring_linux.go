@@ -17,6 +17,7 @@ import (
 // These follow linux/io_uring.h.
 const (
 	ringOpWrite        = 23
+	ringAsync          = 1 << 4
 	ringCoopTaskrun    = 1 << 8
 	ringEntriesAt      = 0x10000000
 	ringCompletionSize = 16
@@ -36,8 +37,8 @@ type ringParams struct {
 }
 
 type ringSubmission struct {
-	op              uint8
-	_               [3]uint8
+	op, flags       uint8
+	_               uint16
 	fd              int32
 	offset, address uint64
 	length          uint32
@@ -119,12 +120,12 @@ func (r *ring) open(path string) (err error) {
 func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 	r.waiter.Store(t)
 	*(*ringSubmission)(unsafe.Pointer(&r.entries[0])) = ringSubmission{
-		op: ringOpWrite, fd: int32(r.file.Fd()), offset: uint64(offset),
+		op: ringOpWrite, flags: ringAsync, fd: int32(r.file.Fd()), offset: uint64(offset),
 		address: uint64(uintptr(unsafe.Pointer(&sectors[0]))), length: uint32(len(sectors)),
 	}
 	r.word(r.params.submit.tail).Add(1)
-	// This is no raw call: the filesystem may wait for its journal to note the time of the change.
-	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0); errno != 0 {
+	// The filesystem may wait for its journal, so a kernel thread starts the write. This call then cannot block, and may be raw.
+	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0); errno != 0 {
 		return errno
 	}
 	queue := r.params.complete
