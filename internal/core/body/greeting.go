@@ -99,7 +99,12 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	if saved := m.local.Saved(); saved != nil {
 		g.Height, g.Head, g.Applied = saved.View.Height, saved.View.Head, saved.Place()
 	}
-	m.peers.SendJSON(p, msg.KindGreeting, g, wire.Control)
+	lane := wire.Control
+	if p.ToldLeading && now.Leading == 0 {
+		lane = wire.Ordinary // behind the term's last entries, without which its successor could not win
+	}
+	p.ToldLeading = now.Leading != 0
+	m.peers.SendJSON(p, msg.KindGreeting, g, lane)
 	m.peers.Probe(p)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.
 	p.MustGreet = now != m.announced

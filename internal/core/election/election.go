@@ -31,10 +31,10 @@ type campaign struct {
 	contested bool
 	backoff   time.Duration
 	luck      float64
-	// first is set during a campaign that nothing came before.
-	first bool
-	term  uint64
-	due   time.Duration
+	// asked is set during its own pre-vote, and first if nothing came before that.
+	asked, first bool
+	term         uint64
+	due          time.Duration
 }
 
 // New returns an Election that is not campaigning.
@@ -86,9 +86,18 @@ func (e *Election) Receive(p *peers.Peer, message []byte) {
 	case replica.IsPreVote(message) && e.Led():
 		// The candidate may only have noticed the leader's loss first. If so, it need not ask again.
 		p.PreVote = message
+	case replica.IsPreVote(message) && e.crosses(p):
 	default:
 		e.member.Replica.Receive(p.Seat, message)
 	}
+}
+
+// crosses reports whether a pre-vote has crossed this member's own, and comes from a holder that should
+// give way. If each granted the other's, the vote would be split.
+func (e *Election) crosses(p *peers.Peer) bool {
+	m, end := e.member, p.Greeting.End
+	return e.running && e.asked && m.Env.Now() < e.since+p.RoundTrip(m.Now) && end.Index != 0 && !m.Replica.End().Before(end) &&
+		cmp.Or(cmp.Compare(p.Greeting.Priority, e.Priority()), cmp.Compare(m.Replica.Seat(), p.Seat)) < 0
 }
 
 // Poll campaigns if that is due. It is for a started replica that is not Led.
@@ -122,7 +131,7 @@ func (e *Election) Poll() {
 		}
 		first := !e.contested
 		e.contest()
-		e.first = first
+		e.asked, e.first = true, first
 		r.Campaign()
 	}
 	e.due = e.next(saved.View.Holders)
@@ -199,7 +208,8 @@ func (e *Election) Load(key ident.Key) int {
 }
 
 func (e *Election) contest() {
-	e.since, e.contested, e.first, e.luck = e.member.Now, true, false, float64(e.member.Env.Random()%1024)/1024
+	e.since, e.contested, e.asked, e.first = e.member.Now, true, false, false
+	e.luck = float64(e.member.Env.Random()%1024) / 1024
 }
 
 // Voted gives a candidate that this holder has agreed to time to win.

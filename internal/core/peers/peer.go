@@ -21,8 +21,8 @@ type Peer struct {
 	Seat       uint64
 	WallOffset time.Duration
 	Diverges   bool
-	// MustGreet and ToldView are per session.
-	MustGreet, ToldView bool
+	// MustGreet and ToldView are per session. ToldLeading is set if the last greeting claimed the lead.
+	MustGreet, ToldView, ToldLeading bool
 
 	// Within one boot, greetings and lines only count up, so replays are recognised.
 	LastBoot, LastGreeting, LastLine uint64

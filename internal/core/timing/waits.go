@@ -23,3 +23,7 @@ func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
 
 // LineWait is how long a plan waits for a member that is in touch but has no line yet.
 func LineWait(trip time.Duration) time.Duration { return Slack + trip }
+
+// Wedge is how long a leader whose links have broken goes without a commit before it resigns.
+// A session that has come back needs a trip to greet, and one to catch up.
+func Wedge(trip time.Duration) time.Duration { return WedgeTime + 2*trip }
