@@ -111,7 +111,7 @@ func countsOn(view *ledger.View, id ledger.MemberID) bool {
 // awaitsLines reports whether a member that is in touch is probably about to open its line.
 func (l *Leader) awaitsLines() bool {
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
-		return p.Present() && l.downlink(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.LineWait(p.RoundTrip(l.member.Now)))
+		return p.Present() && l.downlink(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.LineWait(l.peers.PlausibleTrip(p)))
 	})
 }
 

@@ -53,3 +53,15 @@ func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
 	}
 	return trip
 }
+
+// PlausibleTrip is a peer's round trip, but no longer than the longest that has been timed with anyone.
+// A peer that alone does not answer is probably not far away but failing.
+func (s *Set) PlausibleTrip(p *Peer) time.Duration {
+	var timed time.Duration
+	for _, other := range s.All {
+		if other.Greeted {
+			timed = max(timed, other.probe.took)
+		}
+	}
+	return min(p.RoundTrip(s.member.Now), timed)
+}
