@@ -25,6 +25,17 @@ Half the window is acted on while the other half is being claimed. Only one clai
 back, and two could be saved in either order. Actions run in rounds off the loop, each checking the lease itself, because a
 trip through the loop for each action would wait for the host's pacing.
 
+## The lease
+
+Each claim records its lease: 200 ms and twice the time that a claim takes to save, so that a renewal arrives in time. It was a fixed second, which
+every move of a busy effect waited out, and which at a distance had lapsed before the claim's answer came. The ledger keeps only the last claim's
+lease, so each covers what is left of the one before, in case its own answer is lost. A slow action raises it to 1 s, to spare ten renewals a second.
+
+The window was also capped at 250 ms of work and 128 values, whatever the link. Both now grow with the delay, and the window by 16 times a round:
+doubling left an effect 4 s behind after 30 s at 500 values a second and commits of 1.2 s, and four times still took 5.8 s to catch up on real hosts 300 ms apart.
+Counting the wait from the claim's time in the log would
+save the time to notice the loss, but would rest on the Body's time, which a calendar can step. It was not done.
+
 ## Settling after a pause
 
 A woken host knows which values it acted on, and it is tempting to settle its whole last claim. But that claim may never have
