@@ -20,6 +20,8 @@ const (
 	// However fast the device, the window is nearWindow, or enough for farRate values a second if that is more.
 	nearWindow = 128
 	farRate    = 2000
+	// The window grows at most so many times in a round, since a few fast actions may be luck.
+	growth = 16
 	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
 	ackBytes = 1 << 20
 )
@@ -308,7 +310,7 @@ func (f *effect) acted() {
 		saving := f.lease.saving
 		fits := min(claimsAhead*saving, f.lease.needed()) * time.Duration(count) / max(r.took, 1)
 		most := min(max(nearWindow, saving*farRate/time.Second), ledger.MaxClaim/2)
-		f.window = int(max(1, min(fits, time.Duration(4*f.window), most)))
+		f.window = int(max(1, min(fits, time.Duration(growth*f.window), most)))
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {
