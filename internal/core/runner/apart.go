@@ -51,13 +51,13 @@ func (u *unit) leave() {
 	}
 	r, missed := u.runner, false
 	for _, key := range u.needs {
-		missed = u.find(key) == nil || missed
+		missed = u.find(key) == noCell || missed
 	}
 	if missed {
 		u.fetch()
 		return
 	}
-	u.needs, u.away, u.askedIn = nil, true, r.rounds
+	u.needs, u.away, u.askedIn = nil, true, uint32(r.rounds)
 	r.lull(u)
 	r.leaving = append(r.leaving, u)
 }

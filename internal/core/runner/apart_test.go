@@ -34,7 +34,7 @@ func TestACallThatDoesNotEndFailsOnlyItsValue(t *testing.T) {
 	h := startFar(t, "map \"it\" {\n from = in\n to = value\n}\nmap \"next\" {\n from = it\n to = value\n}", 1<<20)
 	stuck, release, ended := make(chan bool), make(chan bool), make(chan bool)
 	h.Instances[1].Apart = true
-	h.Instances[1].Processor = component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+	h.mapper().Processor = component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
 		if ctx.Emit(0, v); v.Int() == 2 {
 			stuck <- true
 			<-release

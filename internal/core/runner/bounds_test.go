@@ -89,6 +89,14 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	return h
 }
 
+// mapper returns the component after the input, to be given other behaviour.
+func (h *farHost) mapper() *component.Instance {
+	for _, u := range h.units {
+		u.chain = nil
+	}
+	return &h.Instances[1]
+}
+
 // feed sends the next count numbers.
 func (h *farHost) feed(count int) {
 	chunk := ledger.Chunk{First: h.fed + 1, Count: count}
@@ -165,7 +173,7 @@ func (a alarm) Process(ctx component.Context, _ int, v component.Value) error {
 
 func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
 	h := startFar(t, "map \"alarm\" {\n from = in\n to = value\n}", 1<<20)
-	h.Instances[1].Processor = alarm{h.Instances[0].Inbox}
+	h.mapper().Processor = alarm{h.Instances[0].Inbox}
 	u := h.units[1]
 	u.timer("2")
 	for i := 1; i < maxTimers; i++ {
@@ -191,7 +199,7 @@ func (longAlarm) Process(ctx component.Context, _ int, v component.Value) error 
 func TestTimerNamesCountAsBytes(t *testing.T) {
 	const fit = maxTimerBytes / maxKeyBytes
 	h := startFar(t, "map \"alarm\" {\n from = in\n to = value\n}", 1<<20)
-	h.Instances[1].Processor = longAlarm{}
+	h.mapper().Processor = longAlarm{}
 	h.feed(fit + 1)
 	h.finish(func() {})
 	if strings.Count(h.failures, "timers are at the limit of 64 MiB") != 1 || len(h.timers) != fit || h.stored < maxTimerBytes {
@@ -252,8 +260,8 @@ func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
 	const keys, values = 20_000, 8
 	h := startFar(t, "map \"wide\" {\n from = in\n to = value\n}", 1<<30)
 	calls, padding := 0, strings.Repeat("x", 200)
-	h.Instances[1].State = component.IntType
-	h.Instances[1].Processor = component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
+	h.Instances[1].State, h.units[1].state = component.IntType, newState(component.IntType)
+	h.mapper().Processor = component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
 		calls++
 		for i := range keys {
 			ctx.Load(fmt.Sprint(padding, i))

@@ -21,13 +21,15 @@ type shipper struct {
 	// shipments are on their way to the log, and landed ones wait there to be saved.
 	shipments, landed []shipment
 	shippedBytes      int
+	// Shipments are numbered from 1. shipping is set while one is being made.
+	madeShipments, savedShipments uint32
+	shipping                      bool
 	// deferred holds the units that wait for shippedBytes to fall before they make more.
 	deferred []*unit
 }
 
 type shipment struct {
 	stopped map[*unit]bool
-	cells   []*cell
 	bytes   int
 }
 
@@ -56,6 +58,11 @@ func (u *unit) goOn() {
 
 // setBulkAside takes the bulky components' work out of the draft, and returns it as a step's record.
 func (r *Runner) setBulkAside() []ledger.Span {
+	for _, u := range r.bulky {
+		if u.chain != nil && u.chain.ranIn == r.rounds { // what it took that way cannot be written
+			r.bulky = append(r.bulky, u.chain.units[0])
+		}
+	}
 	stopped, aside := r.downstream(r.bulky), []*unit(nil)
 	r.touched = slices.DeleteFunc(r.touched, func(u *unit) bool {
 		if stopped[u] {
@@ -63,15 +70,11 @@ func (r *Runner) setBulkAside() []ledger.Span {
 		}
 		return stopped[u]
 	})
-	quotable, cells := r.quotable(aside), []*cell(nil)
-	for _, u := range aside {
-		cells = append(cells, u.dirtyCells...)
-	}
-	for _, c := range cells {
-		c.shipments++
-	}
+	quotable := r.quotable(aside)
+	r.madeShipments, r.shipping = r.madeShipments+1, true
 	record := r.compose(aside).Append(nil)
-	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, cells, len(record)}), r.shippedBytes+len(record)
+	r.shipping = false
+	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, len(record)}), r.shippedBytes+len(record)
 	for u := range stopped {
 		u.stop()
 	}
@@ -145,9 +148,7 @@ func (r *Runner) Shipped(index uint64) {
 	if len(r.landed) == 0 {
 		return
 	}
-	for _, c := range r.landed[0].cells {
-		c.shipments--
-	}
+	r.savedShipments++
 	r.landed[0], r.landed = shipment{}, r.landed[1:]
 	r.readFloor = max(r.readFloor, index) // its keys may leave the cache from now on
 }

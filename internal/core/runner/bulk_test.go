@@ -122,8 +122,8 @@ func TestAKeyStaysCachedWhileItsShipmentIsUnsaved(t *testing.T) {
 		w.send([]byte{0})
 		w.withholdBulk()
 	}
-	if len(s.shipments) != 1 || len(s.units[1].cells) != 1 {
-		t.Errorf("with %d shipments unsaved, %d keys are cached", len(s.shipments), len(s.units[1].cells))
+	if len(s.shipments) != 1 || s.units[1].size() != 1 {
+		t.Errorf("with %d shipments unsaved, %d keys are cached", len(s.shipments), s.units[1].size())
 	}
 }
 
@@ -135,11 +135,11 @@ func TestAComponentGoesOnOnceItsShipmentIsInTheLogAndKeepsItsKeyUntilThatIsSaved
 	pass(&s.down, len(s.down))
 	keep := s.units[1]
 	s.evict()
-	if s.evict(); !keep.mayRun() || len(keep.cells) != 1 {
-		t.Errorf("before it is saved, mayRun is %v and %d keys are cached", keep.mayRun(), len(keep.cells))
+	if s.evict(); !keep.mayRun() || keep.size() != 1 {
+		t.Errorf("before it is saved, mayRun is %v and %d keys are cached", keep.mayRun(), keep.size())
 	}
 	w.settle()
-	if s.evict(); len(keep.cells) != 0 {
+	if s.evict(); keep.size() != 0 {
 		t.Error("the key stays pinned")
 	}
 }

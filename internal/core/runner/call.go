@@ -2,9 +2,11 @@ package runner
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // causeBytes bounds the cause of a failure, and failureSteps is the price of writing one.
@@ -21,15 +23,17 @@ type call struct {
 	timers  []timerUndo
 	reports []string
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
-	found *cell
+	found int32
+	// former holds what the registers of the cells held.
+	former vm.Registers
 	// missed is set once the call has read a key that is not here, and long once it has proved too long
 	// for the loop. Its results are then worthless.
 	missed, long bool
 }
 
 type cellUndo struct {
-	cell *cell
-	content
+	id    int32
+	holds holding
 }
 
 type timerUndo struct {
@@ -39,8 +43,9 @@ type timerUndo struct {
 }
 
 func (c *call) open(u *unit) *call {
-	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, nil, 0, false, false, 0
+	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, noCell, 0, false, false, 0
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
+	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
 	return c
 }
 
@@ -70,7 +75,7 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 		r.announce(w)
 	}
 	for _, undo := range c.cells {
-		c.unit.changeCell(undo.cell)
+		c.unit.changeCell(undo.id)
 	}
 	for _, undo := range c.timers {
 		c.unit.changeTimer(undo.timer)
@@ -87,7 +92,10 @@ func (c *call) undo() {
 		w.made, w.fresh = w.made[:len(w.made)-1], w.fresh-1
 	}
 	for i := len(c.cells) - 1; i >= 0; i-- {
-		c.cells[i].cell.content = c.cells[i].content
+		u, id := c.unit, c.cells[i].id
+		u.cells[id].holds = c.cells[i].holds
+		copy(u.registers(id).Words, c.former.Words[i*u.shape.Words:])
+		copy(u.registers(id).Values, c.former.Values[i*u.shape.Values:])
 	}
 	for i := len(c.timers) - 1; i >= 0; i-- {
 		undo := c.timers[i]

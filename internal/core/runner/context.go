@@ -30,11 +30,11 @@ func (c *call) push(w *window, v component.Value, size int) {
 }
 
 func (c *call) Load(key string) (component.Value, bool) {
-	cell := c.find(key)
-	if cell == nil {
+	id := c.find(key)
+	if id == noCell {
 		return component.Value{}, false
 	}
-	v, found, unfit := cell.load(&c.runner.arena)
+	v, found, unfit := c.unit.load(id, &c.runner.arena)
 	if unfit != nil {
 		startAfresh(c, key, unfit)
 	}
@@ -42,30 +42,36 @@ func (c *call) Load(key string) (component.Value, bool) {
 }
 
 func (c *call) Store(key string, v component.Value) {
-	c.write(key, v, true)
+	c.checkStateKey(key)
 	c.spend(len(key))
 	c.measure(c.unit.instance.State, v)
+	c.write(key, v, present)
 }
 
 func (c *call) Delete(key string) {
 	c.spend(len(key))
-	c.write(key, component.Value{}, false)
+	c.write(key, component.Value{}, absent)
 }
 
-func (c *call) write(key string, v component.Value, present bool) {
-	if cell := c.find(key); cell != nil {
-		c.cells = append(c.cells, cellUndo{cell, cell.content})
-		cell.content = content{value: v, present: present}
+func (c *call) write(key string, v component.Value, holds holding) {
+	u, id := c.unit, c.find(key)
+	if id == noCell {
+		return
+	}
+	registers := u.registers(id)
+	c.cells = append(c.cells, cellUndo{id, u.cells[id].holds})
+	c.former.Words, c.former.Values = append(c.former.Words, registers.Words...), append(c.former.Values, registers.Values...)
+	if u.cells[id].holds = holds; holds == present {
+		registers.Set(&u.shape.Place, v)
 	}
 }
 
-func (c *call) find(key string) *cell {
-	if c.found != nil && c.found.key == key {
-		return c.found
+func (c *call) find(key string) int32 {
+	if c.found == noCell || c.unit.key(c.found) != key {
+		c.checkStateKey(key)
+		c.found = c.unit.find(key)
+		c.missed = c.missed || c.found == noCell
 	}
-	c.checkStateKey(key)
-	c.found = c.unit.find(key)
-	c.missed = c.missed || c.found == nil
 	return c.found
 }
 

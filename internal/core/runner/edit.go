@@ -103,15 +103,6 @@ func (u *unit) beginWith(first func(*call) error) bool {
 	return true
 }
 
-// isStale reports whether a stored form is in an earlier layout.
-func (u *unit) isStale(stored []byte) bool {
-	if u.converter == nil {
-		return false
-	}
-	layout, _ := handover.Unmark(stored)
-	return layout != u.layout
-}
-
 // startAfresh drops state in an earlier layout that does not convert.
 func startAfresh(ctx component.Context, key string, cause error) {
 	ctx.Report(fmt.Sprintf("%v; the key %q starts afresh", cause, key))

@@ -14,7 +14,7 @@ import (
 const errandTime = 5 * time.Millisecond
 
 // errand is some of a unit's calls, made apart from the loop. It is their component.Context. It reads
-// the unit's state and timers, which stand still meanwhile, and changes nothing: each call leaves
+// the unit's state and timers, which stand still meanwhile, and changes neither: each call leaves
 // a result, which the loop carries out as a call of its own.
 type errand struct {
 	scope
@@ -52,6 +52,12 @@ type errand struct {
 	long bool
 	// abandoned is set once the loop has stopped waiting. The errand must then leave the unit alone.
 	abandoned bool
+}
+
+// content is how a key stands.
+type content struct {
+	value component.Value
+	holds holding
 }
 
 // setting is how a timer stands.
@@ -179,12 +185,13 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	e.checkStateKey(key)
 	e.keys = append(e.keys, key)
 	if changed, ok := e.state[key]; ok {
-		return changed.value, changed.present
+		return changed.value, changed.holds == present
 	}
 	var unfit error
 	e.look(func(u *unit) {
-		if cell := u.cells[key]; cell != nil {
-			v, found, unfit = cell.load(nil)
+		if id := u.lookup(key); id != noCell {
+			u.cells[id].used = true
+			v, found, unfit = u.load(id, nil)
 		} else if !u.whole {
 			e.missed, e.lacks = true, e.keys
 		}
@@ -201,18 +208,18 @@ func (e *errand) Missed() bool { return e.missed }
 func (e *errand) Store(key string, v component.Value) {
 	e.checkStateKey(key)
 	e.measure(e.unit.instance.State, v)
-	e.write(key, v, true)
+	e.write(key, v, present)
 }
 
 func (e *errand) Delete(key string) {
 	e.checkStateKey(key)
-	e.write(key, component.Value{}, false)
+	e.write(key, component.Value{}, absent)
 }
 
-func (e *errand) write(key string, v component.Value, present bool) {
+func (e *errand) write(key string, v component.Value, holds holding) {
 	e.spend(len(key))
-	change(e, e.state, key, content{value: v, present: present})
-	e.acts = append(e.acts, func(c *call) { c.write(key, v, present) })
+	change(e, e.state, key, content{v, holds})
+	e.acts = append(e.acts, func(c *call) { c.write(key, v, holds) })
 }
 
 func (e *errand) SetTimer(name string, at time.Time) {

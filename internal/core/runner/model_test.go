@@ -29,6 +29,7 @@ func TestAnyRunMatchesSequentialEvaluation(t *testing.T) {
 				CacheBytes: pick(1, 2<<10, 1<<20), WindowBytes: pick(64, 1<<10, 1<<20), UnsavedBytes: pick(1, 2<<10, 1<<20),
 				LargeBytes: pick(1, 12, 1<<20),
 			})}
+			m.of, m.reorder = component.StringType, m.shuffle
 			for i := range pick(10, 40, 100) {
 				m.inputs = append(m.inputs, valueOn("in", i))
 			}
@@ -45,6 +46,9 @@ type model struct {
 	*world
 	nodes  []node
 	inputs []component.Value
+	of     *component.Type
+	// reorder deploys the same program again.
+	reorder func()
 }
 
 // run acts at random until all inputs are in and for a while longer, with an upset now and then.
@@ -65,7 +69,7 @@ func (m *model) act(s *site) {
 	case 0:
 		var values [][]byte
 		for _, v := range m.inputs[m.sent():min(int(m.sent())+random.IntN(8), len(m.inputs))] {
-			values = append(values, component.StringType.Append(nil, v))
+			values = append(values, m.of.Append(nil, v))
 		}
 		if len(values) > 0 {
 			m.send(values...)
@@ -102,8 +106,8 @@ func (m *model) upset() {
 	}
 }
 
-// reorder deploys the same graph, with its components as written or shuffled.
-func (m *model) reorder() {
+// shuffle deploys the same graph, with its components as written or shuffled.
+func (m *model) shuffle() {
 	order := m.random.Perm(len(m.nodes))
 	if m.random.IntN(2) == 0 {
 		slices.Sort(order)

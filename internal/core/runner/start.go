@@ -73,6 +73,7 @@ func (r *Runner) readStart(start []byte) error {
 			r.connect(u)
 		}
 	}
+	r.joinChains()
 	r.openFeeds()
 	return nil
 }

@@ -1,41 +1,52 @@
 package runner
 
-const (
-	// A sweep gives up once it has met this many cells that must stay.
-	maxPinnedLooks = 256
-	// fetchBytes bounds the keys that are asked for in one trip.
-	fetchBytes = 1 << 20
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
-// cache holds every cell, in the order in which they are considered for eviction.
-type cache struct {
-	cells   []*cell
-	bytes   int
-	missing missing
+// Beyond its stored bytes, a cached key costs about cellBytes, and more for each of its registers.
+const cellBytes, wordBytes, valueBytes = 72, 8, 72
+
+// state is what a unit has of its component's saved state.
+type state struct {
+	table
+	// stale holds the stored forms of the cells that are stale, by key.
+	stale map[string][]byte
+	// The state has had layout earlier types. If any, converter reads them.
+	layout    int
+	converter *handover.Converter
+	// whole is set while the table has every key that exists. It can then drop a deleted key at
+	// once, which it last did in the step dropped.
+	whole   bool
+	dropped uint64
+	// aliases is set if state can share memory with the values that it was made from.
+	aliases bool
 }
 
-// missing is the keys of the next fetch, in the order in which calls wanted them.
-type missing struct {
-	keys  []string
-	has   map[string]bool
-	bytes int
-}
-
-func (m *missing) add(key string) {
-	if m.has == nil {
-		m.has = map[string]bool{}
+func newState(t *component.Type) state {
+	if t == nil {
+		return state{}
 	}
-	if !m.has[key] && m.bytes+len(key) < fetchBytes {
-		m.keys, m.has[key], m.bytes = append(m.keys, key), true, m.bytes+len(key)+1
-	}
+	return state{table: table{shape: vm.ShapeOf(t)}, aliases: t.HasText()}
 }
 
-// find brings a key into memory, or notes it as missing and returns nil.
-func (u *unit) find(key string) *cell {
+func (s *state) weight(c *cell) int {
+	return cellBytes + wordBytes*s.shape.Words + valueBytes*s.shape.Values + max(int(c.stored), int(c.length))
+}
+
+// find brings a key into memory, or notes it as missing and returns noCell.
+func (u *unit) find(key string) int32 {
 	r := u.runner
-	if c := u.cells[key]; c != nil {
-		c.used, c.seen = true, r.rounds
-		return c
+	if id := u.lookup(key); id != noCell {
+		u.cells[id].used, u.cells[id].seen = true, uint32(r.rounds)
+		return id
 	}
 	if u.whole {
 		return u.remember(key, nil)
@@ -45,78 +56,72 @@ func (u *unit) find(key string) *cell {
 		return u.remember(key, stored)
 	}
 	r.cache.missing.add(key)
-	return nil
+	return noCell
 }
 
 // remember caches a key's stored form, which is empty if the key is absent.
-func (u *unit) remember(key string, stored []byte) *cell {
-	c := newCell(u, key)
+func (u *unit) remember(key string, stored []byte) int32 {
+	r, id := u.runner, u.add(key)
+	c := &u.cells[id]
+	c.used, c.seen = true, uint32(r.rounds)
 	if len(stored) > 0 && u.instance.State != nil {
-		c.hold(stored)
-		c.stored = int32(len(key) + len(stored))
-	}
-	if u.cells == nil {
-		u.cells = map[string]*cell{}
-	}
-	u.cells[c.key] = c
-	u.runner.cache.cells = append(u.runner.cache.cells, c)
-	u.runner.cache.bytes += c.weight()
-	return c
-}
-
-// fetch asks for the keys that a call has missed, if any.
-func (u *unit) fetch() {
-	r := u.runner
-	if len(r.cache.missing.keys) > 0 {
-		u.fetching, u.askedIn = true, r.rounds
-		r.lull(u)
-		r.Link.Fetch(u.index, r.cache.missing.keys)
-	}
-	r.cache.missing = missing{}
-}
-
-// Fetched answers Link.Fetch with some or all of the keys and their stored forms.
-func (r *Runner) Fetched(c int, keys, stored [][]byte) {
-	if c >= len(r.units) || r.units[c] == nil || !r.units[c].fetching {
-		return
-	}
-	u := r.units[c]
-	for i, key := range keys {
-		if u.cells[string(key)] == nil {
-			u.remember(string(key), stored[i])
+		c.stored, c.holds = int32(len(key)+len(stored)), present
+		if layout, _ := handover.Unmark(stored); u.converter != nil && layout != u.layout || !u.hold(id, stored) {
+			if u.stale == nil {
+				u.stale = map[string][]byte{}
+			}
+			c.holds, u.stale[strings.Clone(key)] = stale, bytes.Clone(stored)
 		}
 	}
-	u.fetching = false
-	u.unpark()
-	r.wake(u)
+	r.cache.bytes += u.weight(c)
+	return id
 }
 
-// pinned reports whether a cell is unsaved, or may be needed by a call that is apart or waits for one more key.
-func (c *cell) pinned() bool {
-	u := c.unit
-	return c.step > u.runner.savedSteps || c.shipments > 0 || u.stops > 0 || (u.fetching || u.away) && c.seen == u.askedIn ||
-		u.away && u.errand != nil
-}
-
-// evict drops saved cells that were not used since the last sweep passed them.
-func (r *Runner) evict() {
-	cache := &r.cache
-	for looks, pinned := len(cache.cells), 0; looks > 0 && pinned < maxPinnedLooks && cache.bytes > r.CacheBytes; looks-- {
-		c := cache.cells[0]
-		cache.cells[0], cache.cells = nil, cache.cells[1:]
-		if c.pinned() {
-			pinned++
-		}
-		if c.used || c.pinned() {
-			c.used = false
-			cache.cells = append(cache.cells, c)
-			continue
-		}
-		delete(c.unit.cells, c.key)
-		cache.bytes -= c.weight()
-		c.unit.whole = c.unit.whole && !c.present
-		if c.step > 0 {
-			r.readFloor = max(r.readFloor, r.savedIndex)
-		}
+// hold sets a cell's registers from a stored form, and shares no memory with that.
+func (s *state) hold(id int32, stored []byte) bool {
+	_, data := handover.Unmark(stored)
+	if s.aliases {
+		data = bytes.Clone(data)
 	}
+	registers := s.registers(id)
+	return registers.Decode(s.shape.Layout, data, nil)
+}
+
+// load fails for a cell in an earlier layout that does not convert. It stays so until it is next stored.
+func (u *unit) load(id int32, arena *value.Arena) (v component.Value, found bool, unfit error) {
+	switch u.cells[id].holds {
+	case absent:
+		return v, false, nil
+	case present:
+		registers := u.registers(id)
+		return registers.Get(&u.shape.Place, arena), true, nil
+	}
+	layout, data := handover.Unmark(u.stale[u.key(id)])
+	if u.converter == nil || layout == u.layout {
+		// Going on as if the key were absent would give wrong answers.
+		panic(fmt.Sprintf("the saved state of %s does not have its type", u.runner.graph.Components[u.index].Name))
+	}
+	v, unfit = u.converter.Decode(layout, data)
+	return v, unfit == nil, unfit
+}
+
+// appendStored appends the stored form of a cell that calls have changed, which is empty if it is
+// absent. The cell lets go of the arena and the messages that its value came from.
+func (s *state) appendStored(dst []byte, id int32) []byte {
+	registers, start := s.registers(id), len(dst)
+	if s.stale != nil {
+		delete(s.stale, s.key(id))
+	}
+	if s.cells[id].holds == absent {
+		clear(registers.Values)
+		return dst
+	}
+	if dst = registers.Append(handover.Mark(dst, s.layout), s.shape.Layout); s.aliases {
+		s.hold(id, dst[start:])
+		return dst
+	}
+	for i, v := range registers.Values {
+		registers.Values[i] = v.Keep()
+	}
+	return dst
 }

@@ -15,22 +15,23 @@ type draft struct {
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
 	buffer []byte
+	// rows is where a wave gathers the values of each of its links.
+	rows [][]byte
 }
 
 // changes is one unit's share of the draft.
 type changes struct {
 	inStep      bool
 	takenFrom   []*inlet
-	dirtyCells  []*cell
+	dirtyCells  []int32
 	dirtyTimers []*timer
 	failed      int
 	failures    []byte
 }
 
-func (u *unit) changeCell(c *cell) {
-	if !c.dirty {
-		c.dirty = true
-		u.dirtyCells = append(u.dirtyCells, c)
+func (u *unit) changeCell(id int32) {
+	if c := &u.cells[id]; !c.dirty {
+		c.dirty, u.dirtyCells = true, append(u.dirtyCells, id)
 	}
 }
 
@@ -112,10 +113,10 @@ func (r *Runner) rowsAfter(w *window, seq uint64) []byte {
 	r.buffer = w.seal(seq, r.buffer)
 	rest := w.after(seq)
 	if len(rest.chunks) == 0 {
-		return rest.rows.Rest()
+		return rest.rows
 	}
 	start := len(r.buffer)
-	r.buffer = append(r.buffer, rest.rows.Rest()...)
+	r.buffer = append(r.buffer, rest.rows...)
 	for _, chunk := range rest.chunks {
 		r.buffer = append(r.buffer, chunk.Values...)
 	}
@@ -133,7 +134,7 @@ func (w *window) unconsumed() int {
 	var waiting uint64
 	for _, in := range w.readers {
 		if in.unit.stops > 0 {
-			return w.fresh // whatever it consumed is in a later step
+			return int(min(uint64(w.fresh), w.last()-w.base)) // whatever it consumed is in a later step
 		}
 		waiting = max(waiting, in.available())
 	}
@@ -141,19 +142,23 @@ func (w *window) unconsumed() int {
 }
 
 func (r *Runner) addCells(u *unit) (growth int64) {
-	for _, c := range u.dirtyCells {
-		key := r.keep(c.key)
+	for _, id := range u.dirtyCells {
+		c, key := &u.cells[id], r.keep(u.key(id))
 		start, stored := len(r.buffer), 0
-		if c.present {
-			r.buffer = c.appendStored(r.buffer)
+		if r.buffer = u.appendStored(r.buffer, id); c.holds == present {
 			stored = len(key) + len(r.buffer) - start
-			c.settle(r.buffer[start:])
 		}
 		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})
 		growth += int64(stored) - int64(c.stored)
-		r.cache.bytes -= c.weight()
-		c.stored, c.step, c.dirty = int32(stored), r.steps, false
-		r.cache.bytes += c.weight()
+		r.cache.bytes += max(stored, len(key)) - max(int(c.stored), len(key))
+		if c.stored, c.step, c.dirty = int32(stored), r.steps, false; r.shipping {
+			c.shipment = r.madeShipments
+		}
+		// Dropping stops well before the cache is full, since it pins the other cells until it is saved.
+		if stored == 0 && u.whole && c.shipment <= r.savedShipments && r.cache.bytes < r.CacheBytes/2 {
+			u.forget(id)
+			u.dropped = r.steps
+		}
 	}
 	u.dirtyCells = u.dirtyCells[:0]
 	return growth

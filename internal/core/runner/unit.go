@@ -3,6 +3,7 @@ package runner
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -40,18 +41,13 @@ type unit struct {
 	// them fails, it is passive, and they only fill its slots.
 	primer  *handover.Primer
 	passive bool
-	// The state has had layout earlier types. If any, converter reads them.
-	layout    int
-	converter *handover.Converter
 
-	cells map[string]*cell
-	// whole is set while cells holds every key that exists.
-	whole bool
-	// aliases is set if state can share memory with the values that it was made from.
-	aliases bool
+	// chain is nil unless the unit is a routine.
+	chain *chain
+	state
 	// fetching is set while keys are on their way. Those that it used in the round askedIn must stay.
 	fetching   bool
-	askedIn    uint64
+	askedIn    uint32
 	timers     map[string]*timer
 	timerBytes int      // of their names
 	parked     []*timer // due, but the unit cannot take them on the loop
@@ -64,9 +60,7 @@ type unit struct {
 }
 
 func newUnit(r *Runner, c int) *unit {
-	u := &unit{runner: r, index: c, instance: &r.Instances[c]}
-	u.aliases = u.instance.State != nil && u.instance.State.HasText()
-	return u
+	return &unit{runner: r, index: c, instance: &r.Instances[c], state: newState(r.Instances[c].State)}
 }
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
@@ -118,17 +112,33 @@ func (u *unit) drain(in *inlet, share int) (done int) {
 	if w.local && !w.written() && len(w.readers) == 1 {
 		public -= uint64(w.fresh)
 	}
-	for rest, end := w.after(in.cursor), w.last(); in.cursor < end && (w.local || share > 0) && r.inTurn(); done++ {
-		next := rest.next()
-		if !u.handle(in, &next) {
-			u.probe(in, rest, end-in.cursor-1)
-			break
+	// The chain is left for this turn once it has turned down two values in a row.
+	leads, refusals := u.chain != nil && u.chain.units[0] == u, 0
+	if w.local {
+		share = math.MaxInt
+	}
+	for rest, end := w.after(in.cursor), w.last(); in.cursor < end && share > 0 && r.inTurn(); {
+		taken, bytes := 0, 0
+		if leads = leads && u.chain.isClear(); leads {
+			if taken, bytes = u.chain.run(&rest, end-in.cursor, share); taken > 0 {
+				refusals = 0
+			}
 		}
-		share -= next.size + 1
+		if taken == 0 {
+			next := rest.next()
+			if !u.handle(in, &next) {
+				u.probe(in, rest, end-in.cursor-1)
+				break
+			}
+			taken, bytes, refusals = 1, next.size+1, refusals+1
+			if leads = leads && refusals < 2; leads {
+				u.chain.catchUp()
+			}
+		}
 		if in.cursor >= public {
-			r.passed += next.size + 1
+			r.passed += bytes
 		}
-		in.cursor++
+		in.cursor, done, share = in.cursor+uint64(taken), done+taken, share-bytes
 	}
 	u.took(in, done)
 	return done
@@ -177,13 +187,16 @@ func (u *unit) touch() {
 }
 
 func (u *unit) took(in *inlet, count int) {
-	if count == 0 {
-		return
+	if count > 0 {
+		u.count(in, count)
+		u.runner.stir(in.window)
 	}
+}
+
+func (u *unit) count(in *inlet, count int) {
 	if in.taken == 0 {
 		u.takenFrom = append(u.takenFrom, in)
 	}
 	in.taken, u.runner.calls = in.taken+count, u.runner.calls+count
 	u.touch()
-	u.runner.stir(in.window)
 }

@@ -39,21 +39,36 @@ func (i *item) encoded(t *component.Type) []byte {
 
 // items reads values in order. Its user knows how many there are.
 type items struct {
-	rows   wire.Reader
-	chunks []ledger.Chunk
-	made   []item
+	rows, after []byte
+	chunks      []ledger.Chunk
+	made        []item
+}
+
+func (it *items) peek() item {
+	for len(it.rows) == 0 && len(it.chunks) > 0 {
+		it.rows, it.chunks = it.chunks[0].Values, it.chunks[1:]
+	}
+	if len(it.rows) == 0 {
+		return it.made[0]
+	}
+	rows := wire.NewReader(it.rows)
+	row := rows.Bytes()
+	it.after = rows.Rest()
+	return item{row: row, size: len(row)}
+}
+
+// skip passes the value that peek gave.
+func (it *items) skip() {
+	if len(it.rows) > 0 {
+		it.rows = it.after
+	} else {
+		it.made = it.made[1:]
+	}
 }
 
 func (it *items) next() item {
-	for !it.rows.More() && len(it.chunks) > 0 {
-		it.rows, it.chunks = wire.NewReader(it.chunks[0].Values), it.chunks[1:]
-	}
-	if it.rows.More() {
-		row := it.rows.Bytes()
-		return item{row: row, size: len(row)}
-	}
-	next := it.made[0]
-	it.made = it.made[1:]
+	next := it.peek()
+	it.skip()
 	return next
 }
 
@@ -67,7 +82,7 @@ func (v *values) after(seq uint64) items {
 		return items{made: v.made[seq-v.sealed:]}
 	}
 	chunks := v.chunks[sort.Search(len(v.chunks), func(i int) bool { return v.chunks[i].Last() > seq }):]
-	return items{wire.NewReader(chunks[0].From(seq + 1).Values), chunks[1:], v.made}
+	return items{rows: chunks[0].From(seq + 1).Values, chunks: chunks[1:], made: v.made}
 }
 
 // add takes count rows. Nothing may be in made.
@@ -96,6 +111,16 @@ func (v *values) seal(seq uint64, buffer []byte) []byte {
 	clear(v.made)
 	v.made = v.made[:0]
 	return buffer
+}
+
+// skip passes over values that nobody needs, nor any before them.
+func (v *values) skip(count int) {
+	last := v.last()
+	if v.base < last {
+		v.seal(last, nil)
+		v.dropThrough(last)
+	}
+	v.startAfter(last + uint64(count))
 }
 
 // dropThrough forgets the encoded values up to seq, and returns their bytes.

@@ -145,6 +145,9 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 // announce wakes the readers of a window that has new values.
 func (r *Runner) announce(w *window) {
 	for _, in := range w.readers {
+		if in.available() == 0 {
+			continue
+		}
 		if !in.queued {
 			in.queued = true
 			in.unit.waiting = append(in.unit.waiting, in)

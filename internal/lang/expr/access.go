@@ -10,6 +10,7 @@ import (
 	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // splatItem names the item in list[*].field. No program can spell it.
@@ -26,15 +27,15 @@ func (c *checker) slotOf(name string) int {
 
 func (c *checker) variable(path hcl.Traversal) node {
 	name, at := path.RootName(), path[0].SourceRange()
-	slot := c.slotOf(name)
+	number := c.slotOf(name)
 	c.trace("variable", name)
 	switch {
-	case slot >= 0:
-		c.outmost = min(c.outmost, slot)
-		return c.slotted(slot, path)
+	case number >= 0:
+		c.outmost = min(c.outmost, number)
+		return c.traverse(node{of: c.Vars[number].Type, run: slot(number)}, c.pathOf(path[:1]), path[1:])
 	case name == "now" && !c.Timeless:
 		c.outmost = -1
-		now := node{of: value.TimeType, run: func(f *frame) value.Value { return value.UnixNano(f.Now) }}
+		now := node{of: value.TimeType, run: (*Coder).Now}
 		return c.traverse(now, "", path[1:])
 	case (name == "const" || name == "param") && c.Constant != nil && len(path) > 1:
 		v, of := c.Constant(path.SourceRange(), name, stepName(path[1]))
@@ -46,16 +47,8 @@ func (c *checker) variable(path hcl.Traversal) node {
 	panic(c.unknown(name, at))
 }
 
-// slotted reads a variable. The commonest expression of all, value.field, is a place too.
-func (c *checker) slotted(slot int, path hcl.Traversal) node {
-	root := placed(place{int32(slot), allFields}, c.Vars[slot].Type)
-	n := c.traverse(root, c.pathOf(path[:1]), path[1:])
-	if len(path) == 2 && root.of.Kind() == value.KindRecord {
-		field, _ := root.of.FieldIndex(stepName(path[1]))
-		return placed(place{int32(slot), int32(field)}, n.of)
-	}
-	return n
-}
+// slot reads a variable.
+func slot(number int) code { return func(c *Coder) vm.Place { return c.slots[number] } }
 
 func (c *checker) unknown(name string, at hcl.Range) *Mistake {
 	var names []string
@@ -133,51 +126,49 @@ func (c *checker) index(whole, key node) node {
 		return node{of: whole.of, run: whole.run}
 	}
 	of, part := accessor(whole.of.Required(), key)
-	if whole.of.Nullable() {
-		of = value.OptionalOf(of)
-	}
 	run := whole.run
-	return node{of: of, run: func(f *frame) value.Value {
-		v := run(f)
-		if v.IsNull() {
-			return v
-		}
-		return part(f, v)
+	if !whole.of.Nullable() {
+		return node{of: of, run: func(c *Coder) vm.Place { return part(c, run(c)) }}
+	}
+	of = value.OptionalOf(of)
+	return node{of: of, run: func(c *Coder) vm.Place {
+		v := run(c)
+		return c.Choose(c.IsNull(v), of, func() vm.Place { return v }, func() vm.Place { return part(c, v) })
 	}}
 }
 
-func accessor(whole *value.Type, key node) (*value.Type, func(*frame, value.Value) value.Value) {
+func accessor(whole *value.Type, key node) (*value.Type, func(*Coder, vm.Place) vm.Place) {
+	by := func(key code, get vm.Function) func(*Coder, vm.Place) vm.Place {
+		return func(c *Coder, v vm.Place) vm.Place { return c.Call(whole.Elem(), get, v, key(c)) }
+	}
 	switch whole.Kind() {
 	case value.KindList:
-		position := convert(key, value.IntType).run
-		return whole.Elem(), func(f *frame, list value.Value) value.Value { return item(list, position(f).Int()) }
+		return whole.Elem(), by(convert(key, tInt).run, func(_ *vm.Machine, args []val) val { return item(args[0], args[1].Int()) })
 	case value.KindMap:
-		name := convert(key, value.StringType).run
-		return whole.Elem(), func(f *frame, entries value.Value) value.Value {
-			key := f.scan(name(f)).Text()
-			entry, found := entries.Get(key)
+		return whole.Elem(), by(convert(key, tString).run, func(m *vm.Machine, args []val) val {
+			entry, found := args[0].Get(m.Scan(args[1]).Text())
 			if !found {
-				fail("the map has no key %.40q; lookup(map, key, fallback) allows that", key)
+				vm.Failf("the map has no key %.40q; lookup(map, key, fallback) allows that", args[1].Text())
 			}
 			return entry
-		}
+		})
 	case value.KindRecord:
 		if !key.constant {
 			reject(key.at, "a record's field must be named by a constant; tomap(record) gives a map")
 		}
-		name := convert(key, value.StringType).run(nil).Text()
+		name := convert(key, value.StringType).known().Text()
 		field, found := whole.FieldIndex(name)
 		if !found {
 			reject(key.at, "unknown field %q%s", name, Suggest(name, whole.FieldNames()))
 		}
-		return whole.Fields()[field].Type, func(_ *frame, record value.Value) value.Value { return record.Index(field) }
+		return whole.Fields()[field].Type, func(c *Coder, record vm.Place) vm.Place { return c.Field(record, whole, field) }
 	}
 	panic(Mistakef(key.at, "%s has no fields or items", whole))
 }
 
 func item(list value.Value, position int64) value.Value {
 	if position < 0 || position >= int64(list.Len()) {
-		fail("there is no item %d in a list of %d", position, list.Len())
+		vm.Failf("there is no item %d in a list of %d", position, list.Len())
 	}
 	return list.Index(int(position))
 }

@@ -61,7 +61,7 @@ func footprint(v value.Value) int64 {
 }
 
 // compute evaluates a constant, and pays for the work and the result.
-func (b *Budget) compute(at hcl.Range, root operand) (value.Value, error) {
+func (b *Budget) compute(at hcl.Range, root code) (value.Value, error) {
 	evaluator := Evaluator{Allowance: maxCompileSteps}
 	v, err := evaluator.Eval(&Expr{root: root})
 	if b != nil {

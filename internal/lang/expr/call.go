@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // Short names for the tables of functions.
@@ -79,25 +80,48 @@ func (c call) arity(least, most int, usage string) {
 type form struct {
 	result  typ
 	params  []typ
-	compile func(args []node) code
+	compile func(args []code) code
 }
 
 func one(result, a typ, compute func(a val) val) form {
-	return form{result, []typ{a}, func(args []node) code {
-		a := args[0].operand()
-		return func(f *frame) val { return compute(a.get(f)) }
-	}}
+	return called(result, []typ{a}, func(_ *vm.Machine, args []val) val { return compute(args[0]) })
 }
 
 func two(result, a, b typ, compute func(a, b val) val) form {
-	return form{result, []typ{a, b}, func(args []node) code { return binary(args[0], args[1], compute) }}
+	return called(result, []typ{a, b}, func(_ *vm.Machine, args []val) val { return compute(args[0], args[1]) })
 }
 
 func three(result, a, b, c typ, compute func(a, b, c val) val) form {
-	return form{result, []typ{a, b, c}, func(args []node) code {
-		a, b, c := args[0].operand(), args[1].operand(), args[2].operand()
-		return func(f *frame) val { return compute(a.get(f), b.get(f), c.get(f)) }
-	}}
+	return called(result, []typ{a, b, c}, func(_ *vm.Machine, args []val) val { return compute(args[0], args[1], args[2]) })
+}
+
+// called charges for the length of each text and list that a function takes or gives.
+func called(result typ, params []typ, function vm.Function) form {
+	if free := function; slices.ContainsFunc(append(params, result), func(t typ) bool { return t.HasText() || t.Elem() != nil }) {
+		function = func(m *vm.Machine, args []val) val {
+			for _, arg := range args {
+				paid(m, arg)
+			}
+			return paid(m, free(m, args))
+		}
+	}
+	return form{result, params, func(args []code) code { return calling(result, function, args...).run }}
+}
+
+func paid(m *vm.Machine, v val) val {
+	if v.Kind() == value.KindList {
+		return m.Walk(v)
+	}
+	return m.Scan(v)
+}
+
+// direct is a form that the machine has instructions for.
+func direct(result typ, params []typ, write func(c *Coder, args []vm.Place) vm.Place) form {
+	return form{result, params, func(args []code) code { return func(c *Coder) vm.Place { return write(c, c.all(args)) } }}
+}
+
+func operation(result, a, b typ, op vm.Op) form {
+	return direct(result, []typ{a, b}, func(c *Coder, args []vm.Place) vm.Place { return c.Compute(op, result, args[0], args[1]) })
 }
 
 // forms returns a function that takes the first of these forms that its arguments fit.
@@ -106,7 +130,7 @@ func forms(choices ...form) function { return func(c call) node { return c.choos
 func (c call) choose(choices ...form) node {
 	for _, choice := range choices {
 		if args, ok := c.fit(choice.params); ok {
-			return paid(node{of: choice.result, run: choice.compile(args)})
+			return node{of: choice.result, run: choice.compile(args)}
 		}
 	}
 	if only := choices[0].params; len(choices) == 1 && len(only) == len(c.args) {
@@ -117,31 +141,19 @@ func (c call) choose(choices ...form) node {
 	panic(c.misfit(choices))
 }
 
-func (c call) fit(params []typ) ([]node, bool) {
+func (c call) fit(params []typ) ([]code, bool) {
 	if len(params) != len(c.args) {
 		return nil, false
 	}
-	args := make([]node, len(params))
+	args := make([]code, len(params))
 	for i, param := range params {
 		arg, err := tryConvert(c.args[i], param)
 		if err != nil {
 			return nil, false
 		}
-		args[i] = paid(arg)
+		args[i] = arg.run
 	}
 	return args, true
-}
-
-// paid charges for the length of each text and list that a form takes or gives.
-func paid(n node) node {
-	from := n.operand()
-	switch n.of.Kind() {
-	case value.KindString, value.KindBytes:
-		return n.computed(func(f *frame) val { return f.scan(from.get(f)) })
-	case value.KindList:
-		return n.computed(func(f *frame) val { return f.walk(from.get(f)) })
-	}
-	return n
 }
 
 func (c call) misfit(choices []form) *Mistake {

@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // wantedPart returns the type that a part should have if the whole is to be a want, or nil.
@@ -20,13 +21,7 @@ func wantedPart(want *value.Type, name string) *value.Type {
 	return want.Required().Elem()
 }
 
-func runAll(f *frame, runs []code) []value.Value {
-	results := make([]value.Value, len(runs))
-	for i, run := range runs {
-		results[i] = run(f)
-	}
-	return results
-}
+func listOf(_ *vm.Machine, items []val) val { return value.List(slices.Clone(items)...) }
 
 func (c *checker) list(e *hclsyntax.TupleConsExpr, want *value.Type) node {
 	items := make([]node, len(e.Exprs))
@@ -35,7 +30,7 @@ func (c *checker) list(e *hclsyntax.TupleConsExpr, want *value.Type) node {
 	}
 	c.trace("list", len(items))
 	elem, runs := unify(items...)
-	return node{of: value.ListOf(elem), run: func(f *frame) value.Value { return value.List(runAll(f, runs)...) }}
+	return calling(value.ListOf(elem), listOf, runs...)
 }
 
 // KeyName returns the name that an item of an object is given, bare or in quotes.
@@ -52,7 +47,7 @@ func KeyName(key hcl.Expression) (string, bool) {
 }
 
 func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
-	fields, byName := make([]value.Field, len(e.Items)), map[string]operand{}
+	fields, byName := make([]value.Field, len(e.Items)), map[string]code{}
 	for i, item := range e.Items {
 		name, ok := KeyName(item.KeyExpr)
 		if !ok {
@@ -61,7 +56,7 @@ func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
 			reject(item.KeyExpr.Range(), "the field %q is given twice", name)
 		}
 		n := c.check(item.ValueExpr, wantedPart(want, name))
-		fields[i], byName[name] = value.Field{Name: name, Type: n.of}, n.operand()
+		fields[i], byName[name] = value.Field{Name: name, Type: n.of}, n.run
 		c.trace("field", name)
 	}
 	c.trace("record", len(fields))
@@ -72,23 +67,18 @@ func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
 			of = v.Type
 		}
 	}
-	parts := make([]operand, len(fields))
+	parts := make([]code, len(fields))
 	for i, field := range of.Fields() {
 		parts[i] = byName[field.Name]
 	}
-	return node{of: of, run: func(f *frame) value.Value {
-		return f.Arena.Record(len(parts), func(fields []value.Value) {
-			for i, part := range parts {
-				fields[i] = part.get(f)
-			}
-		})
-	}}
+	return node{of: of, run: func(c *Coder) vm.Place { return vm.Record(c.all(parts)...) }}
 }
 
-// loop is a compiled for expression.
+// loop is a checked for expression.
 type loop struct {
 	source, keep, key, result code
 	slot, cost                int
+	of                        typ
 }
 
 func (c *checker) loop(e *hclsyntax.ForExpr, want *value.Type) node {
@@ -112,46 +102,72 @@ func (c *checker) loop(e *hclsyntax.ForExpr, want *value.Type) node {
 		l.keep = c.check(e.CondExpr, value.BoolType).run
 	}
 	result := c.branch(e.CondExpr, true, e.ValExpr, wantedPart(want, ""))
-	n := node{of: value.ListOf(result.of), run: l.list}
+	l.of = value.ListOf(result.of)
 	if e.KeyExpr != nil {
 		l.key = c.branch(e.CondExpr, true, e.KeyExpr, value.StringType).run
-		n = node{of: value.MapOf(result.of), run: l.entries}
+		l.of = value.MapOf(result.of)
 	}
 	l.result, l.cost, c.Vars = result.run, l.cost+c.nodes+1, c.Vars[:l.slot]
-	return n
+	return node{of: l.of, run: l.assemble}
+}
+
+// body is a loop's code in one program.
+type body struct {
+	position, item    vm.Place
+	keep, key, result *vm.Block
+	cost              int
+}
+
+func (l *loop) assemble(c *Coder) vm.Place {
+	source := l.source(c)
+	b := &body{position: c.Variable(), item: c.Variable(), cost: l.cost}
+	c.slots[l.slot], c.slots[l.slot+1] = b.position, b.item
+	block := func(part code) *vm.Block {
+		if part == nil {
+			return nil
+		}
+		return c.Block(func() vm.Place { return part(c) })
+	}
+	if b.keep, b.key, b.result = block(l.keep), block(l.key), block(l.result); l.key != nil {
+		return c.Call(l.of, b.entries, source)
+	}
+	return c.Call(l.of, b.list, source)
 }
 
 // each binds the loop's variables to every item that its condition keeps.
-func (l *loop) each(f *frame, visit func()) {
-	source := l.source(f)
+func (b *body) each(m *vm.Machine, source val, visit func()) {
+	m.Pay(min(source.Len(), maxSteps/b.cost+1) * b.cost)
+	items := source.Items()
 	for i := range source.Len() {
-		f.spend(l.cost)
-		if source.Kind() == value.KindList {
-			f.slots[l.slot], f.slots[l.slot+1] = value.Int(int64(i)), source.Index(i)
-		} else {
-			copy(f.slots[l.slot:], source.Items()[2*i:2*i+2])
+		position, item := value.Int(int64(i)), items[i]
+		if source.Kind() == value.KindMap {
+			position, item = items[2*i], items[2*i+1]
 		}
-		if l.keep == nil || l.keep(f).Bool() {
+		m.Set(&b.position, position)
+		if m.Set(&b.item, item); b.keep == nil || m.Enter(b.keep).Bool() {
 			visit()
 		}
 	}
 }
 
-func (l *loop) list(f *frame) value.Value {
-	var items []value.Value
-	l.each(f, func() { items = append(items, l.result(f)) })
+func (b *body) list(m *vm.Machine, args []val) val {
+	var items []val
+	if b.keep == nil && args[0].Len() < baseSteps/b.cost {
+		items = make([]val, 0, args[0].Len())
+	}
+	b.each(m, args[0], func() { items = append(items, m.Enter(b.result)) })
 	return value.List(slices.Clip(items)...)
 }
 
-func (l *loop) entries(f *frame) value.Value {
-	entries := map[string]value.Value{}
-	l.each(f, func() {
-		key := f.scan(l.key(f)).Text()
+func (b *body) entries(m *vm.Machine, args []val) val {
+	entries := map[string]val{}
+	b.each(m, args[0], func() {
+		key := m.Scan(m.Enter(b.key)).Text()
 		if _, repeated := entries[key]; repeated {
-			fail("the key %.40q occurs twice", key)
+			vm.Failf("the key %.40q occurs twice", key)
 		}
-		f.spend(sortingSteps)
-		entries[key] = l.result(f)
+		m.Pay(sortingSteps)
+		entries[key] = m.Enter(b.result)
 	})
 	return value.Map(entries)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 const maxNesting = 500
@@ -45,25 +46,32 @@ func Compile(e hcl.Expression, want *value.Type, env Env) (compiled *Expr, mista
 	mistake = Catch(func() {
 		c.declare(e.Range())
 		n := c.check(e, want)
-		compiled = &Expr{label: env.Label, of: n.of, root: n.operand()}
+		compiled = &Expr{label: env.Label, of: n.of, root: n.run, vars: len(env.Vars)}
 	})
 	return compiled, mistake
 }
 
 // Fixed returns an expression that always gives v.
 func Fixed(v value.Value, of *value.Type) *Expr {
-	return &Expr{of: of, root: constant(v, of).operand()}
+	return &Expr{of: of, root: constant(v, of).run}
 }
 
 // Variable returns the expression that is just its variable number i.
 func Variable(i int, of *value.Type) *Expr {
-	return &Expr{of: of, root: operand{place: place{int32(i), allFields}}}
+	return &Expr{of: of, root: slot(i), vars: i + 1}
 }
 
-// Then returns an expression that passes e's results through next, which gives type of.
-func (e *Expr) Then(of *value.Type, next func(value.Value) (value.Value, error)) *Expr {
-	first := e.root
-	return &Expr{label: e.label, of: of, root: operand{run: func(f *frame) value.Value { return must(next(first.get(f))) }}}
+// AsKey returns an expression for e's results as strings of up to so many bytes. All but text becomes JSON.
+func (e *Expr) AsKey(bytes int) *Expr {
+	key := e.root
+	if of := e.of; of.Kind() != value.KindString && of.Kind() != value.KindEnum {
+		key = asJSON(of, key).run
+	}
+	return &Expr{label: e.label, of: tString, vars: e.vars, root: func(c *Coder) vm.Place {
+		text := key(c)
+		c.Within(text, bytes)
+		return text
+	}}
 }
 
 // node is one checked part of an expression. Closures capture its code, never the node, so a
@@ -72,13 +80,18 @@ type node struct {
 	of       *value.Type
 	run      code
 	constant bool
-	place    *place // if run only reads one
 	at       hcl.Range
 	budget   *Budget // nil for a constant that the checker made up
 }
 
 func constant(v value.Value, of *value.Type) node {
-	return node{of: of, constant: true, run: func(*frame) value.Value { return v }}
+	return node{of: of, constant: true, run: func(*Coder) vm.Place { return vm.Constant(v) }}
+}
+
+// known returns the value of a constant.
+func (n node) known() value.Value {
+	v, _ := n.run(nil).Known()
+	return v
 }
 
 type checker struct {
@@ -143,7 +156,7 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 // fold computes a node that reads no variable. If that fails under a condition, the condition
 // may be there to prevent it, so the failure is left for later.
 func (c *checker) fold(n node) node {
-	v, err := c.Budget.compute(n.at, n.operand())
+	v, err := c.Budget.compute(n.at, n.run)
 	if err == nil {
 		n.run, n.constant = constant(v, n.of).run, true
 	} else if c.guards == 0 {
@@ -165,19 +178,37 @@ func tryConvert(n node, to *value.Type) (node, error) {
 	if conversion != nil && n.budget != nil && to.Length() > nodeBytes {
 		n.budget.Hold(n.at, int64(to.Length())) // a conversion has a part for each of the type's
 	}
-	from := n.operand()
-	switch n.of = to; {
-	case conversion == nil:
-	case n.constant:
-		var v value.Value
-		v, err = n.budget.compute(n.at, operand{run: func(f *frame) value.Value { return conversion(from.get(f)) }})
-		n.run = constant(v, to).run
-	case to == value.FloatType:
-		n = n.computed(func(f *frame) value.Value { return value.Float(from.get(f).Float()) })
-	default:
-		n = n.computed(func(f *frame) value.Value { return conversion(f.walk(from.get(f))) })
+	from, run := n.of, n.run
+	if n.of = to; conversion == nil {
+		return n, err
 	}
-	return n, err
+	if n.constant {
+		var v value.Value
+		v, err = n.budget.compute(n.at, calling(to, func(_ *vm.Machine, args []val) val { return conversion(args[0]) }, run).run)
+		n.run = constant(v, to).run
+		return n, err
+	}
+	return node{of: to, at: n.at, run: func(c *Coder) vm.Place { return c.convert(run(c), from, to) }}, err
+}
+
+// convert writes a conversion that is known to be possible. Records are converted field by field.
+func (c *Coder) convert(p vm.Place, from, to *value.Type) vm.Place {
+	conversion, _ := Convert(from, to)
+	switch {
+	case conversion == nil:
+		return p
+	case from.Kind() == value.KindInt:
+		return c.Float(p)
+	case from.Kind() != value.KindRecord || to.Required().Kind() != value.KindRecord:
+		return c.Call(to, func(m *vm.Machine, args []val) val { return conversion(m.Walk(args[0])) }, p)
+	}
+	fields := make([]vm.Place, len(to.Required().Fields()))
+	for i, field := range to.Required().Fields() {
+		if j, present := from.FieldIndex(field.Name); present {
+			fields[i] = c.convert(c.Field(p, from, j), from.Fields()[j].Type, field.Type)
+		}
+	}
+	return vm.Record(fields...)
 }
 
 // common returns the narrowest type that holds all the nodes. A constant such as "open" or "2m"
@@ -291,13 +322,14 @@ func (c *checker) template(parts ...hclsyntax.Expression) node {
 		runs[i] = text(c.check(part, nil)).run
 	}
 	c.trace("template")
-	return node{of: value.StringType, run: func(f *frame) value.Value {
-		joined := make([]byte, 0, 128)
-		for _, run := range runs {
-			joined = append(joined, f.scan(run(f)).Text()...)
-		}
-		return value.String(string(joined))
-	}}
+	return calling(tString, func(m *vm.Machine, parts []val) val {
+		return m.Text(func(joined []byte) []byte {
+			for _, part := range parts {
+				joined = append(joined, m.Scan(part).Text()...)
+			}
+			return joined
+		})
+	}, runs...)
 }
 
 // text makes a string of any value.
@@ -305,6 +337,15 @@ func text(n node) node {
 	if as, err := tryConvert(n, value.StringType); err == nil {
 		return as
 	}
-	of, run := n.of, n.run
-	return node{of: value.StringType, run: func(f *frame) value.Value { return value.String(of.Format(f.walk(run(f)))) }}
+	of := n.of
+	if of.Kind() == value.KindInt {
+		return asJSON(of, n.run)
+	}
+	return calling(tString, func(m *vm.Machine, args []val) val { return value.String(of.Format(m.Walk(args[0]))) }, n.run)
+}
+
+func asJSON(of typ, run code) node {
+	return calling(tString, func(m *vm.Machine, args []val) val {
+		return m.Text(func(text []byte) []byte { return of.AppendJSON(text, m.Walk(args[0])) })
+	}, run)
 }

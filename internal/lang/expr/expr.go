@@ -1,4 +1,4 @@
-// Package expr checks the types of HCL expressions and compiles them to closures.
+// Package expr checks the types of HCL expressions and compiles them for the machine of package vm.
 //
 // HCL's own evaluator is dynamically typed, so only its parser is used. Every mistake that types
 // can show is found by Compile. What is left for Eval is arithmetic that does not fit, a missing
@@ -6,25 +6,22 @@
 package expr
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // The work that one evaluation may do, in steps of a few nanoseconds each. The limit grows with
 // the arguments, so a large value can be walked, but not once for each of its items. Matching
-// patterns is apart from that, and counts only toward maxSpent.
+// patterns is apart from that, and counts only toward the limit of a whole call.
 const (
-	maxSpent     = 1_000_000_000
 	maxSteps     = 50_000_000
 	baseSteps    = 2_000_000
 	stepsPerByte = 8
-	bytesPerStep = 8
 )
 
 // maxSlots bounds the variables in scope at once: a kind's own and those of nested loops.
@@ -38,80 +35,39 @@ type Var struct {
 
 // Expr is a compiled expression. It is safe for concurrent use.
 type Expr struct {
-	root  operand
+	root  code
 	label string
 	of    *value.Type
+	// vars counts its variables.
+	vars int
+	// alone is its code when it is not part of a Routine's. It is assembled on first use.
+	alone atomic.Pointer[standalone]
 }
 
-// code computes one part of an expression. It reports an error by panicking with a failure,
-// which keeps error checks out of every operator.
-type code func(*frame) value.Value
-
-type failure struct{ error }
-
-func fail(format string, args ...any) { panic(failure{fmt.Errorf(format, args...)}) }
+// standalone has its variables in its first registers.
+type standalone struct {
+	*vm.Program
+	result vm.Place
+}
 
 // must returns v, or fails the evaluation with err.
 func must[T any](v T, err error) T {
 	if err != nil {
-		panic(failure{err})
+		vm.Fail(err)
 	}
 	return v
 }
 
 // Evaluator computes expressions, one at a time.
-type Evaluator struct {
-	// Now is the variable now, in Unix nanoseconds.
-	Now int64
-	// Arena, unless it is nil, holds the records that expressions make.
-	Arena *value.Arena
-	// Spent counts the steps of all its work, which fails once that passes Allowance. Zero allows the most.
-	Spent, Allowance int64
+type Evaluator vm.Machine
 
-	steps int64
-	slots [maxSlots]value.Value
-}
+// Spend pays for work before it is done, in steps of a few nanoseconds. After an error it must not be done.
+func (ev *Evaluator) Spend(steps int64) error { return (*vm.Machine)(ev).Spend(steps) }
 
-// frame is an Evaluator as the code of an expression sees it.
-type frame Evaluator
+// Forget lets go of the values that the Evaluator has seen.
+func (ev *Evaluator) Forget() { (*vm.Machine)(ev).Forget() }
 
 var evaluators = sync.Pool{New: func() any { return new(Evaluator) }}
-
-func (f *frame) spend(steps int) {
-	if f.steps -= int64(steps); f.steps < 0 {
-		panic(failure{errTooMuch})
-	}
-	f.labour(int64(steps))
-}
-
-// labour is spend for work that does not count toward the limit of one evaluation.
-func (f *frame) labour(steps int64) {
-	if err := (*Evaluator)(f).Spend(steps); err != nil {
-		panic(failure{err})
-	}
-}
-
-var errTooMuch = errors.New("too much work for one value")
-
-// Spend pays for work before it is done. After an error it must not be.
-func (ev *Evaluator) Spend(steps int64) error {
-	if ev.Spent += steps; ev.Spent > cmp.Or(ev.Allowance, maxSpent) {
-		return errTooMuch
-	}
-	return nil
-}
-
-// walk pays for visiting every part of v, and returns it.
-func (f *frame) walk(v value.Value) value.Value {
-	f.spend(v.Size() / 2)
-	return v
-}
-
-// scan pays for copying or searching the top level of v, and returns it.
-func (f *frame) scan(v value.Value) value.Value {
-	f.spend(len(v.Items()) + len(v.Text())/bytesPerStep)
-	return v
-}
 
 // Type returns the type of the expression's results.
 func (e *Expr) Type() *value.Type { return e.of }
@@ -126,38 +82,46 @@ func (e *Expr) Eval(now time.Time, args ...value.Value) (value.Value, error) {
 	return result, err
 }
 
+func (e *Expr) assembled() *standalone {
+	alone := e.alone.Load()
+	if alone == nil {
+		var c Coder
+		for i := range e.vars {
+			c.slots[i] = c.Variable()
+		}
+		result := e.root(&c)
+		alone = &standalone{c.Finish(), result}
+		e.alone.Store(alone)
+	}
+	return alone
+}
+
 // Eval is Expr.Eval in the Evaluator's memory, and at its time.
 func (ev *Evaluator) Eval(e *Expr, args ...value.Value) (result value.Value, err error) {
-	f, steps := (*frame)(ev), int64(baseSteps)
-	for i, arg := range args {
-		f.slots[i] = arg
-		steps += stepsPerByte * int64(arg.Size())
+	m, alone, finished := (*vm.Machine)(ev), e.assembled(), false
+	m.Start(alone.Program)
+	m.Limit(e.label, stepsFor(args))
+	for i := range min(e.vars, len(args)) {
+		m.Values[i] = args[i]
 	}
-	f.steps = min(steps, maxSteps)
-	finished := false
 	defer func() {
 		if !finished {
-			err = e.explain(recover())
+			result, err = value.Value{}, m.Explain(recover())
 		}
 	}()
+	m.Run(0)
 	// Size overestimates small numbers fourfold; the exact limit applies when a value is saved.
-	if result = e.root.get(f); result.Size() > 4*shape.MaxValueBytes {
-		fail("the result is larger than the limit of %d MiB", shape.MaxValueBytes>>20)
+	if result = m.Get(&alone.result, m.Arena); result.Size() > 4*shape.MaxValueBytes {
+		vm.Failf("the result is larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
 	finished = true
 	return result, nil
 }
 
-// Forget lets go of the values that the Evaluator has seen.
-func (ev *Evaluator) Forget() { clear(ev.slots[:]) }
-
-func (e *Expr) explain(caught any) error {
-	failed, ok := caught.(failure)
-	switch {
-	case !ok:
-		panic(caught)
-	case e.label == "":
-		return failed.error
+func stepsFor(args []value.Value) int64 {
+	steps := int64(baseSteps)
+	for _, arg := range args {
+		steps += stepsPerByte * int64(arg.Size())
 	}
-	return fmt.Errorf("%s: %w", e.label, failed.error)
+	return min(steps, maxSteps)
 }

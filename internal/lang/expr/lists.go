@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // sortingSteps is the charge for sorting or hashing one item.
@@ -15,8 +16,7 @@ var listFunctions = map[string]function{
 	"length": func(c call) node {
 		c.arity(1, 1, "list, map or text")
 		if of := c.args[0].of; of.Kind() == value.KindList || of.Kind() == value.KindMap || of.Kind() == value.KindRecord || of == tBytes {
-			run := c.args[0].run
-			return node{of: tInt, run: func(f *frame) val { return value.Int(int64(run(f).Len())) }}
+			return calling(tInt, func(_ *vm.Machine, args []val) val { return value.Int(int64(args[0].Len())) }, c.args[0].run)
 		}
 		return c.choose(one(tInt, tString, characters))
 	},
@@ -34,12 +34,12 @@ var listFunctions = map[string]function{
 		if len(c.args) == 3 {
 			end = convert(c.args[2], tInt).run
 		}
-		return node{of: c.args[0].of, run: func(f *frame) val {
-			items := list(f).Items()
-			from := bound(start(f).Int(), len(items))
-			part := items[from:max(from, bound(end(f).Int(), len(items)))]
-			return f.scan(value.List(slices.Clone(part)...)) // or state would keep the whole list in memory
-		}}
+		return calling(c.args[0].of, func(m *vm.Machine, args []val) val {
+			items := args[0].Items()
+			from := bound(args[1].Int(), len(items))
+			part := items[from:max(from, bound(args[2].Int(), len(items)))]
+			return m.Scan(value.List(slices.Clone(part)...)) // or state would keep the whole list in memory
+		}, list, start, end)
 	},
 	"reverse": func(c call) node {
 		return rearrange(c, func(_ typ, items []val) []val { slices.Reverse(items); return items })
@@ -56,7 +56,7 @@ var listFunctions = map[string]function{
 		c.arity(1, 1, "list of lists")
 		lists := listArgument(c.args[0]).run
 		inner := listArgument(node{of: c.args[0].of.Elem(), at: c.at})
-		return node{of: inner.of, run: func(f *frame) val { return flatten(f, f.scan(lists(f)).Items()) }}
+		return calling(inner.of, func(m *vm.Machine, args []val) val { return flatten(m, m.Scan(args[0]).Items()) }, lists)
 	},
 	"range":   forms(one(value.ListOf(tInt), tInt, func(end val) val { return count(value.Int(0), end) }), two(value.ListOf(tInt), tInt, tInt, count)),
 	"anytrue": forms(one(tBool, value.ListOf(tBool), func(list val) val { return value.Bool(slices.ContainsFunc(list.Items(), val.Bool)) })),
@@ -73,8 +73,9 @@ func listArgument(n node) node {
 }
 
 func singleton(item node) node {
-	run := item.run
-	return node{of: value.ListOf(item.of), at: item.at, run: func(f *frame) val { return value.List(run(f)) }}
+	list := calling(value.ListOf(item.of), listOf, item.run)
+	list.at = item.at
+	return list
 }
 
 func contains(c call) node {
@@ -84,19 +85,20 @@ func contains(c call) node {
 		return c.choose(textTest(strings.Contains))
 	case value.KindMap, value.KindRecord:
 		entries, key := mapArgument(c.args[0]).run, convert(c.args[1], tString).run
-		return node{of: tBool, run: func(f *frame) val {
-			_, found := entries(f).Get(f.scan(key(f)).Text())
+		return calling(tBool, func(m *vm.Machine, args []val) val {
+			_, found := args[0].Get(m.Scan(args[1]).Text())
 			return value.Bool(found)
-		}}
+		}, entries, key)
 	}
 	list := listArgument(c.args[0])
 	if elem := c.args[1].of.Required(); list.constant && list.of.Elem() == tString && writtenAsText(elem) {
 		list = convert(list, value.ListOf(elem))
 	}
-	_, runs := unify(list, singleton(likeOther(c.args[1], list.of.Elem())))
-	return node{of: tBool, run: func(f *frame) val {
-		return value.Bool(slices.ContainsFunc(f.walk(runs[0](f)).Items(), runs[1](f).Index(0).Equal))
-	}}
+	item := likeOther(c.args[1], list.of.Elem())
+	of := common(list, singleton(item))
+	return calling(tBool, func(m *vm.Machine, args []val) val {
+		return value.Bool(slices.ContainsFunc(m.Walk(args[0]).Items(), args[1].Equal))
+	}, convert(list, of).run, convert(item, of.Elem()).run)
 }
 
 func concat(c call) node {
@@ -105,13 +107,13 @@ func concat(c call) node {
 		listArgument(arg)
 	}
 	of, runs := unify(c.args...)
-	return node{of: of, run: func(f *frame) val { return flatten(f, runAll(f, runs)) }}
+	return calling(of, flatten, runs...)
 }
 
-func flatten(f *frame, lists []val) val {
+func flatten(m *vm.Machine, lists []val) val {
 	total := 0
 	for _, list := range lists {
-		total += f.scan(list).Len()
+		total += m.Scan(list).Len()
 	}
 	items := make([]val, 0, total)
 	for _, list := range lists {
@@ -123,21 +125,17 @@ func flatten(f *frame, lists []val) val {
 func end(c call, position func(list val) int) node {
 	c.arity(1, 1, "list")
 	run := listArgument(c.args[0]).run
-	return node{of: c.args[0].of.Elem(), run: func(f *frame) val {
-		list := nonEmpty(run(f))
-		return list.Index(position(list))
-	}}
+	return calling(c.args[0].of.Elem(), func(_ *vm.Machine, args []val) val { return args[0].Index(position(nonEmpty(args[0]))) }, run)
 }
 
 // rearrange returns a function that changes a copy of a list's items.
 func rearrange(c call, change func(elem typ, items []val) []val) node {
 	c.arity(1, 1, "list")
 	of, run := c.args[0].of, listArgument(c.args[0]).run
-	return node{of: of, run: func(f *frame) val {
-		list := f.walk(run(f))
-		f.spend(list.Len() * sortingSteps)
-		return value.List(change(of.Elem(), slices.Clone(list.Items()))...)
-	}}
+	return calling(of, func(m *vm.Machine, args []val) val {
+		m.Pay(m.Walk(args[0]).Len() * sortingSteps)
+		return value.List(change(of.Elem(), slices.Clone(args[0].Items()))...)
+	}, run)
 }
 
 func distinct(elem typ, items []val) []val {
@@ -151,9 +149,9 @@ func distinct(elem typ, items []val) []val {
 }
 
 func count(start, end val) val {
-	length := max(subtract(end.Int(), start.Int()), 0)
+	length := max(vm.Subtract(end.Int(), start.Int()), 0)
 	if length > baseSteps/2 {
-		fail("a range may have %d items at most", baseSteps/2)
+		vm.Failf("a range may have %d items at most", baseSteps/2)
 	}
 	items := make([]val, length)
 	for i := range items {

@@ -6,6 +6,7 @@ import (
 	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // symbols names the operators that are looked up like functions.
@@ -37,11 +38,10 @@ func (c *checker) binary(e *hclsyntax.BinaryOpExpr) node {
 func (c *checker) shortCircuit(e *hclsyntax.BinaryOpExpr, goOn bool) node {
 	left, right := c.check(e.LHS, value.BoolType).run, c.branch(e.LHS, goOn, e.RHS, value.BoolType).run
 	c.trace("logic", goOn)
-	return node{of: value.BoolType, run: func(f *frame) value.Value {
-		if first := left(f); first.Bool() != goOn {
-			return first
-		}
-		return right(f)
+	return node{of: tBool, run: func(c *Coder) vm.Place {
+		result := c.Assign(c.Allocate(tBool), left(c), tBool)
+		c.If(result, goOn, func() { c.Assign(result, right(c), tBool) })
+		return result
 	}}
 }
 
@@ -49,12 +49,8 @@ func (c *checker) equality(a, b node, wanted bool) node {
 	c.trace("equal", wanted)
 	a, b = likeOther(a, b.of), likeOther(b, a.of)
 	of := common(a, b)
-	left, right := convert(a, of).operand(), convert(b, of).operand()
-	return node{of: value.BoolType, run: func(f *frame) value.Value {
-		x, y := left.get(f), right.get(f)
-		f.spend(min(x.Size(), y.Size()) / bytesPerStep)
-		return value.Bool(x.Equal(y) == wanted)
-	}}
+	left, right := convert(a, of).run, convert(b, of).run
+	return node{of: tBool, run: func(c *Coder) vm.Place { return c.Equal(wanted, of, left(c), right(c)) }}
 }
 
 // likeOther insists that text which is compared with an enum, time or duration is one too, so
@@ -71,11 +67,8 @@ func (c *checker) conditional(e *hclsyntax.ConditionalExpr, want *value.Type) no
 	of, runs := unify(c.branch(e.Condition, true, e.TrueResult, want), c.branch(e.Condition, false, e.FalseResult, want))
 	yes, no := runs[0], runs[1]
 	c.trace("if")
-	return node{of: of, run: func(f *frame) value.Value {
-		if test(f).Bool() {
-			return yes(f)
-		}
-		return no(f)
+	return node{of: of, run: func(c *Coder) vm.Place {
+		return c.Choose(test(c), of, func() vm.Place { return yes(c) }, func() vm.Place { return no(c) })
 	}}
 }
 

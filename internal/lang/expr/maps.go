@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // mapFunctions work on maps, records and optionals.
@@ -22,20 +23,18 @@ var mapFunctions = map[string]function{
 		c.arity(2, 2, "map, key")
 		entries := mapArgument(c.args[0])
 		run, key := entries.run, convert(c.args[1], tString).run
-		return node{of: entries.of, run: func(f *frame) val { return splice(f.scan(run(f)), f.scan(key(f))) }}
+		return calling(entries.of, func(m *vm.Machine, args []val) val { return splice(m.Scan(args[0]), m.Scan(args[1])) }, run, key)
 	},
 	"merge":    merge,
 	"coalesce": coalesce,
 	"required": func(c call) node {
 		c.arity(1, 1, "optional")
-		run := c.args[0].run
-		return node{of: present(c.args[0].of), run: func(f *frame) val {
-			v := run(f)
-			if v.IsNull() {
-				fail("a required value is null")
+		return calling(present(c.args[0].of), func(_ *vm.Machine, args []val) val {
+			if args[0].IsNull() {
+				vm.Failf("a required value is null")
 			}
-			return v
-		}}
+			return args[0]
+		}, c.args[0].run)
 	},
 }
 
@@ -55,26 +54,25 @@ func mapArgument(n node) node {
 func everyOther(c call, first int) node {
 	c.arity(1, 1, "map")
 	entries := mapArgument(c.args[0])
-	run := entries.run
-	return node{of: value.ListOf([]typ{tString, entries.of.Elem()}[first]), run: func(f *frame) val {
-		pairs := f.scan(run(f)).Items()
+	return calling(value.ListOf([]typ{tString, entries.of.Elem()}[first]), func(m *vm.Machine, args []val) val {
+		pairs := m.Scan(args[0]).Items()
 		items := make([]val, len(pairs)/2)
 		for i := range items {
 			items[i] = pairs[2*i+first]
 		}
 		return value.List(items...)
-	}}
+	}, entries.run)
 }
 
 func lookup(c call) node {
 	c.arity(2, 3, "map, key, fallback")
 	entries := mapArgument(c.args[0])
 	run, key := entries.run, convert(c.args[1], tString).run
-	found := node{of: value.OptionalOf(entries.of.Elem()), at: c.at, run: func(f *frame) val {
-		entry, _ := run(f).Get(f.scan(key(f)).Text())
+	found := calling(value.OptionalOf(entries.of.Elem()), func(m *vm.Machine, args []val) val {
+		entry, _ := args[0].Get(m.Scan(args[1]).Text())
 		return entry
-	}}
-	if found.of == value.NothingType {
+	}, run, key)
+	if found.at = c.at; found.of == value.NothingType {
 		found.of = value.NullType
 	}
 	return coalesce(call{args: append([]node{found}, c.args[2:]...)})
@@ -82,15 +80,11 @@ func lookup(c call) node {
 
 func put(c call) node {
 	c.arity(3, 3, "map, key, value")
-	key, item := convert(c.args[1], tString).run, c.args[2].run
-	entry := node{of: value.MapOf(c.args[2].of), at: c.args[2].at, run: func(f *frame) val {
-		return value.SortedMap([]val{f.scan(key(f)), item(f)})
-	}}
-	of, runs := unify(mapArgument(c.args[0]), entry)
-	return node{of: of, run: func(f *frame) val {
-		pair := runs[1](f).Items()
-		return splice(f.scan(runs[0](f)), pair[0], pair...)
-	}}
+	key, entries, item := convert(c.args[1], tString), mapArgument(c.args[0]), c.args[2]
+	of := common(entries, node{of: value.MapOf(item.of), at: item.at})
+	return calling(of, func(m *vm.Machine, args []val) val {
+		return splice(m.Scan(args[2]), m.Scan(args[0]), args[:2]...)
+	}, key.run, convert(item, of.Elem()).run, convert(entries, of).run)
 }
 
 // splice returns a map with pair, if there is one, in place of what it has under key.
@@ -113,42 +107,42 @@ func merge(c call) node {
 		c.args[i] = mapArgument(arg)
 	}
 	of, runs := unify(c.args...)
-	return node{of: of, run: func(f *frame) val {
+	return calling(of, func(m *vm.Machine, args []val) val {
 		merged := map[string]val{}
-		for _, run := range runs {
-			for pair := range slices.Chunk(run(f).Items(), 2) {
-				f.spend(sortingSteps)
-				merged[f.scan(pair[0]).Text()] = pair[1]
+		for _, entries := range args {
+			for pair := range slices.Chunk(entries.Items(), 2) {
+				m.Pay(sortingSteps)
+				merged[m.Scan(pair[0]).Text()] = pair[1]
 			}
 		}
 		return value.Map(merged)
-	}}
+	}, runs...)
 }
 
 func mergeRecords(records []node) node {
 	latest := map[string]value.Field{}
 	for _, record := range records {
+		if record.budget != nil {
+			record.budget.Hold(record.at, nodeBytes*int64(len(record.of.Fields()))) // each may take an instruction
+		}
 		for _, field := range record.of.Fields() {
 			latest[field.Name] = field
 		}
 	}
 	of := value.RecordOf(slices.Collect(maps.Values(latest))...)
-	runs, places := make([]code, len(records)), make([][]int, len(records))
+	runs, types := make([]code, len(records)), make([]typ, len(records))
 	for i, record := range records {
-		runs[i] = record.run
-		for _, field := range record.of.Fields() {
-			place, _ := of.FieldIndex(field.Name)
-			places[i] = append(places[i], place)
-		}
+		runs[i], types[i] = record.run, record.of
 	}
-	return node{of: of, run: func(f *frame) val {
-		return f.Arena.Record(len(of.Fields()), func(fields []val) {
-			for i, run := range runs {
-				for j, field := range f.scan(run(f)).Items() {
-					fields[places[i][j]] = field
-				}
+	return node{of: of, run: func(c *Coder) vm.Place {
+		fields := make([]vm.Place, len(of.Fields()))
+		for i, record := range c.all(runs) {
+			for j, field := range types[i].Fields() {
+				place, _ := of.FieldIndex(field.Name)
+				fields[place] = c.Field(record, types[i], j)
 			}
-		})
+		}
+		return vm.Record(fields...)
 	}}
 }
 
@@ -173,12 +167,11 @@ func coalesce(c call) node {
 	if !c.args[last].of.Nullable() {
 		of = present(of)
 	}
-	return node{of: of, run: func(f *frame) val {
-		for _, run := range runs[:last] {
-			if v := run(f); !v.IsNull() {
-				return v
-			}
+	return node{of: of, run: func(c *Coder) vm.Place {
+		result := c.Assign(c.Variable(), runs[0](c), of)
+		for _, run := range runs[1:] {
+			c.If(c.IsNull(result), true, func() { c.Assign(result, run(c), of) })
 		}
-		return runs[last](f)
+		return result
 	}}
 }

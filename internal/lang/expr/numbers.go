@@ -9,73 +9,77 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 var operators = map[string]function{
 	"+": forms(
-		two(tInt, tInt, tInt, func(a, b val) val { return value.Int(add(a.Int(), b.Int())) }),
-		two(tFloat, tFloat, tFloat, func(a, b val) val { return finite(a.Float() + b.Float()) }),
-		two(tDuration, tDuration, tDuration, func(a, b val) val { return nanos(add(a.Int(), b.Int())) }),
-		two(tTime, tTime, tDuration, func(a, b val) val { return value.UnixNano(add(a.Int(), b.Int())) }),
-		two(tTime, tDuration, tTime, func(a, b val) val { return value.UnixNano(add(a.Int(), b.Int())) })),
+		operation(tInt, tInt, tInt, vm.Sum),
+		operation(tFloat, tFloat, tFloat, vm.FloatSum),
+		operation(tDuration, tDuration, tDuration, vm.Sum),
+		operation(tTime, tTime, tDuration, vm.Sum),
+		operation(tTime, tDuration, tTime, vm.Sum)),
 	"-": forms(
-		two(tInt, tInt, tInt, func(a, b val) val { return value.Int(subtract(a.Int(), b.Int())) }),
-		two(tFloat, tFloat, tFloat, func(a, b val) val { return finite(a.Float() - b.Float()) }),
-		two(tDuration, tDuration, tDuration, func(a, b val) val { return nanos(subtract(a.Int(), b.Int())) }),
-		two(tTime, tTime, tDuration, func(a, b val) val { return value.UnixNano(subtract(a.Int(), b.Int())) }),
-		two(tDuration, tTime, tTime, func(a, b val) val { return nanos(subtract(a.Int(), b.Int())) }),
-		one(tInt, tInt, func(a val) val { return value.Int(subtract(0, a.Int())) }),
+		operation(tInt, tInt, tInt, vm.Difference),
+		operation(tFloat, tFloat, tFloat, vm.FloatDifference),
+		operation(tDuration, tDuration, tDuration, vm.Difference),
+		operation(tTime, tTime, tDuration, vm.Difference),
+		operation(tDuration, tTime, tTime, vm.Difference),
+		one(tInt, tInt, func(a val) val { return value.Int(vm.Subtract(0, a.Int())) }),
 		one(tFloat, tFloat, func(a val) val { return value.Float(0 - a.Float()) }),
-		one(tDuration, tDuration, func(a val) val { return nanos(subtract(0, a.Int())) })),
+		one(tDuration, tDuration, func(a val) val { return nanos(vm.Subtract(0, a.Int())) })),
 	"*": forms(
-		two(tInt, tInt, tInt, func(a, b val) val { return value.Int(multiply(a.Int(), b.Int())) }),
-		two(tFloat, tFloat, tFloat, func(a, b val) val { return finite(a.Float() * b.Float()) }),
-		two(tDuration, tDuration, tInt, func(a, b val) val { return nanos(multiply(a.Int(), b.Int())) }),
-		two(tDuration, tInt, tDuration, func(a, b val) val { return nanos(multiply(a.Int(), b.Int())) }),
+		operation(tInt, tInt, tInt, vm.Product),
+		operation(tFloat, tFloat, tFloat, vm.FloatProduct),
+		operation(tDuration, tDuration, tInt, vm.Product),
+		operation(tDuration, tInt, tDuration, vm.Product),
 		two(tDuration, tDuration, tFloat, func(a, b val) val { return nanos(whole(math.Round(a.Float() * b.Float()))) }),
 		two(tDuration, tFloat, tDuration, func(a, b val) val { return nanos(whole(math.Round(a.Float() * b.Float()))) })),
 	"/": forms(
-		two(tFloat, tInt, tInt, quotient), two(tFloat, tFloat, tFloat, quotient), two(tFloat, tDuration, tDuration, quotient),
+		direct(tFloat, []typ{tInt, tInt}, func(c *Coder, args []vm.Place) vm.Place {
+			return c.Compute(vm.FloatQuotient, tFloat, c.Float(args[0]), c.Float(args[1]))
+		}),
+		operation(tFloat, tFloat, tFloat, vm.FloatQuotient), two(tFloat, tDuration, tDuration, quotient),
 		two(tDuration, tDuration, tFloat, func(a, b val) val { return nanos(whole(math.Round(quotient(a, b).Float()))) })),
-	"%":  forms(two(tInt, tInt, tInt, func(a, b val) val { return value.Int(a.Int() % divisor(b.Int())) })),
-	"!":  forms(one(tBool, tBool, func(a val) val { return value.Bool(!a.Bool()) })),
-	"<":  comparison(func(a, b val) val { return value.Bool(compare(a, b) < 0) }),
-	"<=": comparison(func(a, b val) val { return value.Bool(compare(a, b) <= 0) }),
-	">":  comparison(func(a, b val) val { return value.Bool(compare(a, b) > 0) }),
-	">=": comparison(func(a, b val) val { return value.Bool(compare(a, b) >= 0) }),
+	"%":  forms(operation(tInt, tInt, tInt, vm.Remainder)),
+	"!":  forms(direct(tBool, []typ{tBool}, func(c *Coder, args []vm.Place) vm.Place { return c.Not(args[0]) })),
+	"<":  comparison(vm.Less),
+	"<=": comparison(vm.Less | vm.Equal),
+	">":  comparison(vm.Greater),
+	">=": comparison(vm.Greater | vm.Equal),
 }
 
 var numberFunctions = map[string]function{
 	"div": forms(two(tInt, tInt, tInt, func(a, b val) val {
 		if b.Int() == -1 {
-			return value.Int(subtract(0, a.Int()))
+			return value.Int(vm.Subtract(0, a.Int()))
 		}
-		return value.Int(a.Int() / divisor(b.Int()))
+		return value.Int(a.Int() / vm.Divisor(b.Int()))
 	})),
 	"abs": forms(
-		one(tInt, tInt, func(a val) val { return value.Int(max(a.Int(), subtract(0, a.Int()))) }),
+		one(tInt, tInt, func(a val) val { return value.Int(max(a.Int(), vm.Subtract(0, a.Int()))) }),
 		one(tFloat, tFloat, func(a val) val { return value.Float(math.Abs(a.Float())) }),
-		one(tDuration, tDuration, func(a val) val { return nanos(max(a.Int(), subtract(0, a.Int()))) })),
+		one(tDuration, tDuration, func(a val) val { return nanos(max(a.Int(), vm.Subtract(0, a.Int()))) })),
 	"floor": forms(sameInt, toWhole(math.Floor)),
 	"ceil":  forms(sameInt, toWhole(math.Ceil)),
 	"round": forms(sameInt, toWhole(math.Round), two(tFloat, tFloat, tInt, func(a, places val) val {
-		return finite(roundTo(a.Float(), places.Int()))
+		return vm.Finite(roundTo(a.Float(), places.Int()))
 	})),
-	"sqrt": forms(one(tFloat, tFloat, func(a val) val { return finite(math.Sqrt(a.Float())) })),
-	"exp":  forms(one(tFloat, tFloat, func(a val) val { return finite(math.Exp(a.Float())) })),
-	"log":  forms(one(tFloat, tFloat, func(a val) val { return finite(math.Log(a.Float())) })),
-	"pow":  forms(two(tFloat, tFloat, tFloat, func(a, b val) val { return finite(math.Pow(a.Float(), b.Float())) })),
+	"sqrt": forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Sqrt(a.Float())) })),
+	"exp":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Exp(a.Float())) })),
+	"log":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Log(a.Float())) })),
+	"pow":  forms(two(tFloat, tFloat, tFloat, func(a, b val) val { return vm.Finite(math.Pow(a.Float(), b.Float())) })),
 	"int": forms(sameInt, toWhole(math.Trunc), one(tInt, tString, func(a val) val {
 		n, err := value.ParseWhole(strings.TrimSpace(a.Text()))
 		if err != nil {
-			fail("%.40q is not an int", a.Text())
+			vm.Failf("%.40q is not an int", a.Text())
 		}
 		return value.Int(n)
 	})),
 	"float": forms(one(tFloat, tFloat, func(a val) val { return a }), one(tFloat, tString, func(a val) val {
 		f, err := strconv.ParseFloat(strings.TrimSpace(a.Text()), 64)
 		if err != nil || !value.Finite(f) {
-			fail("%.40q is not a number", a.Text())
+			vm.Failf("%.40q is not a number", a.Text())
 		}
 		return value.Float(f)
 	})),
@@ -98,48 +102,13 @@ var (
 	orderedTypes = []typ{tInt, tFloat, tString, tTime, tDuration}
 )
 
-func overflowIf(overflowed bool) {
-	if overflowed {
-		fail("overflow: the result does not fit in 64 bits")
-	}
-}
-
-func add(a, b int64) int64 {
-	overflowIf((a+b > a) != (b > 0))
-	return a + b
-}
-
-func subtract(a, b int64) int64 {
-	overflowIf((a-b < a) != (b > 0))
-	return a - b
-}
-
-func multiply(a, b int64) int64 {
-	if a != int64(int32(a)) || b != int64(int32(b)) { // the test takes a division
-		overflowIf(a != 0 && (a*b/a != b || a == -1 && b == math.MinInt64))
-	}
-	return a * b
-}
-
-func divisor[N int64 | float64](n N) N {
-	if n == 0 {
-		fail("division by zero")
-	}
-	return n
-}
-
-func quotient(a, b val) val { return finite(a.Float() / divisor(b.Float())) }
-
-func finite(f float64) val {
-	if !value.Finite(f) {
-		fail("the result is %v, not a finite number", f)
-	}
-	return value.Float(f)
-}
+func quotient(a, b val) val { return vm.Finite(a.Float() / vm.Divisor(b.Float())) }
 
 // whole converts a float that has no fraction.
 func whole(f float64) int64 {
-	overflowIf(f < math.MinInt64 || f >= -math.MinInt64)
+	if f < math.MinInt64 || f >= -math.MinInt64 {
+		vm.Fail(vm.ErrOverflow)
+	}
 	return int64(f)
 }
 
@@ -151,7 +120,7 @@ func nanos(n int64) val { return value.Duration(time.Duration(n)) }
 
 func wholeSum(list val) (sum int64) {
 	for _, item := range list.Items() {
-		sum = add(sum, item.Int())
+		sum = vm.Add(sum, item.Int())
 	}
 	return sum
 }
@@ -161,12 +130,12 @@ func floatSum(list val) val {
 	for _, item := range list.Items() {
 		sum += item.Float()
 	}
-	return finite(sum)
+	return vm.Finite(sum)
 }
 
 func nonEmpty(list val) val {
 	if list.Len() == 0 {
-		fail("the list is empty")
+		vm.Failf("the list is empty")
 	}
 	return list
 }
@@ -191,8 +160,13 @@ func ordered(formFor func(typ) form) function {
 	return forms(choices...)
 }
 
-func comparison(test func(a, b val) val) function {
-	return ordered(func(t typ) form { return two(tBool, t, t, test) })
+func comparison(order vm.Order) function {
+	return ordered(func(t typ) form {
+		if t == tString {
+			return two(tBool, t, t, func(a, b val) val { return value.Bool(order.Has(compare(a, b))) })
+		}
+		return direct(tBool, []typ{t, t}, func(c *Coder, args []vm.Place) vm.Place { return c.Compare(order, t, args[0], args[1]) })
+	})
 }
 
 // further returns the greater of two values, or the lesser if direction is negative.

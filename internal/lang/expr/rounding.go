@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // roundTo rounds a number as it is printed, with halves away from zero. The float nearest to
@@ -39,7 +40,7 @@ func roundTo(f float64, places int64) float64 {
 // fixed writes the digits of round(number, places), and as many zeros as fill the places.
 func fixed(number, places val) val {
 	count := int(min(max(places.Int(), -400), 20))
-	text := strconv.FormatFloat(finite(roundTo(number.Float(), int64(count))).Float(), 'f', -1, 64)
+	text := strconv.FormatFloat(vm.Finite(roundTo(number.Float(), int64(count))).Float(), 'f', -1, 64)
 	if whole, fraction, _ := strings.Cut(text, "."); count > 0 {
 		text = whole + "." + fraction + strings.Repeat("0", count-len(fraction))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 var textFunctions = map[string]function{
@@ -59,8 +60,7 @@ var textFunctions = map[string]function{
 	"base64decode": forms(one(tBytes, tString, func(a val) val { return value.Bytes(must(base64.StdEncoding.DecodeString(a.Text()))) })),
 	"jsonencode": func(c call) node {
 		c.arity(1, 1, "value")
-		of, run := c.args[0].of, c.args[0].run
-		return node{of: tString, run: func(f *frame) val { return value.String(string(of.AppendJSON(nil, f.walk(run(f))))) }}
+		return asJSON(c.args[0].of, c.args[0].run)
 	},
 	"matches": pattern(tBool, func(pattern *regexp.Regexp, text string) val { return value.Bool(pattern.MatchString(text)) }),
 	"regex": pattern(value.ListOf(tString), func(pattern *regexp.Regexp, text string) val {
@@ -83,7 +83,7 @@ func characters(text val) val { return value.Int(int64(utf8.RuneCountInString(te
 // willFit refuses, before it is built, a result that may be far larger than its arguments.
 func willFit(bytes int64) {
 	if bytes > shape.MaxValueBytes {
-		fail("the result is larger than the limit of %d MiB", shape.MaxValueBytes>>20)
+		vm.Failf("the result is larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
 }
 
@@ -113,13 +113,14 @@ func pattern(result typ, use func(*regexp.Regexp, string) val) function {
 		if !c.args[0].constant {
 			reject(c.args[0].at, "a pattern must be a constant, and comes before the text")
 		}
-		source, subject := convert(c.args[0], tString).run(nil).Text(), convert(c.args[1], tString).run
+		source, subject := convert(c.args[0], tString).known().Text(), convert(c.args[1], tString).run
 		compiled, states := compilePattern(c.args[0], source)
-		return node{of: result, run: func(f *frame) val {
-			text := subject(f)
-			f.labour(stateSteps * states * int64(text.Len()+1))
-			return use(compiled, text.Text())
-		}}
+		return calling(result, func(m *vm.Machine, args []val) val {
+			if err := m.Spend(stateSteps * states * int64(args[0].Len()+1)); err != nil {
+				vm.Fail(err)
+			}
+			return use(compiled, args[0].Text())
+		}, subject)
 	}
 }
 

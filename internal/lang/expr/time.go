@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // WeekdayType is the enum of the days of the week.
@@ -25,8 +26,8 @@ var timeFunctions = map[string]function{
 	"hours":   inUnits(time.Hour),
 	"unix":    forms(one(tInt, tTime, func(a val) val { return value.Int(a.Time().Unix()) })),
 	"fromunix": forms(
-		one(tTime, tInt, func(a val) val { return value.UnixNano(multiply(a.Int(), 1e9)) }),
-		one(tTime, tFloat, func(a val) val { return value.UnixNano(multiply(whole(math.Round(a.Float()*1e6)), 1e3)) })),
+		one(tTime, tInt, func(a val) val { return value.UnixNano(vm.Multiply(a.Int(), 1e9)) }),
+		one(tTime, tFloat, func(a val) val { return value.UnixNano(vm.Multiply(whole(math.Round(a.Float()*1e6)), 1e3)) })),
 	"year":    localNumber(time.Time.Year),
 	"month":   localNumber(func(t time.Time) int { return int(t.Month()) }),
 	"day":     localNumber(time.Time.Day),

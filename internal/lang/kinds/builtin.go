@@ -1,5 +1,5 @@
-// Package kinds holds the built-in component kinds that touch no device. They are written
-// against package component alone, as anyone's kinds are.
+// Package kinds holds the built-in component kinds that touch no device. Those that are all
+// expressions are code for package vm, and the others are written against package component, as anyone's kinds are.
 package kinds
 
 import (

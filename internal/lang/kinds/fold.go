@@ -1,6 +1,10 @@
 package kinds
 
-import "github.com/hearthnet/bodyline/component"
+import (
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
+)
 
 // maxWidenings bounds the search for a state type. Each round widens some part for good.
 const maxWidenings = 8
@@ -57,11 +61,6 @@ func (a accumulator) advance(ctx component.Context, key string, v component.Valu
 	return state, previous, err
 }
 
-type fold struct {
-	accumulator
-	when, emit *component.Expr
-}
-
 func buildFold(b component.Builder) component.Processor {
 	in := valueOf(b.From())
 	var of *component.Type
@@ -69,22 +68,22 @@ func buildFold(b component.Builder) component.Processor {
 		of = b.Declared()
 	}
 	a, state, previous := readAccumulator(b, in, of, "next")
-	f := &fold{a, optionalExpr(b, "when", component.BoolType, in, state, previous), emitted(b, 1, in, state, previous)}
-	if f.when == nil {
+	when, result := optionalExpr(b, "when", component.BoolType, in, state, previous), emitted(b, 1, in, state, previous)
+	if when == nil {
 		presentEmitted(b, state.Type)
 	}
-	return byKey(b, in.Type, f.take)
-}
-
-func (f *fold) take(ctx component.Context, key string, v component.Value) error {
-	state, previous, err := f.advance(ctx, key, v)
-	if err != nil {
-		return err
-	}
-	if emits, err := holds(ctx, f.when, v, state, previous); !emits {
-		return err
-	}
-	return emit(ctx, f.emit, v, state, previous)
+	key := b.Key(in)
+	return newRoutine(func(c *expr.Coder, v vm.Place) {
+		before, found := c.Load(c.Eval(key, v), state.Type)
+		c.If(found, false, func() { c.Assign(before, c.Eval(a.start, v), state.Type) })
+		after := c.Eval(a.next, v, before)
+		emit := func() { c.Emit(0, c.Eval(result, v, after, before)) }
+		if c.Store(after); when == nil {
+			emit()
+		} else {
+			c.If(c.Eval(when, v, after, before), true, emit)
+		}
+	})
 }
 
 // script is a state machine: a fold that can also change when time passes, and emit any number

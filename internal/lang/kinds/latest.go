@@ -1,10 +1,11 @@
 package kinds
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // The kinds here remember the latest of something, and never wait.
@@ -17,19 +18,25 @@ func buildChanged(b component.Builder) component.Processor {
 	if !b.Has("by") {
 		b.Present(presentIf(first))
 	}
-	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
-		current, err := ctx.Evaluator().Eval(by, v)
-		if err != nil {
-			return err
-		}
-		last, seen := ctx.Load(key)
-		if seen && last.Equal(current) {
-			return nil
-		}
-		if ctx.Store(key, current); seen || first {
-			ctx.Emit(0, v)
-		}
-		return nil
+	key := b.Key(valueOf(of))
+	return newRoutine(func(c *expr.Coder, v vm.Place) {
+		name, current := c.Eval(key, v), c.Eval(by, v)
+		ifChanged(c, name, current, by.Type(), func(seen vm.Place) {
+			if first {
+				seen = vm.Constant(component.Bool(true))
+			}
+			c.If(seen, true, func() { c.Emit(0, v) })
+		})
+	})
+}
+
+// ifChanged stores a value under a key and goes on to then, unless that is what the key has.
+func ifChanged(c *expr.Coder, key, current vm.Place, of *component.Type, then func(seen vm.Place)) {
+	last, seen := c.Load(key, of)
+	same := c.Choose(seen, component.BoolType, func() vm.Place { return c.Equal(true, of, last, current) }, func() vm.Place { return seen })
+	c.If(same, false, func() {
+		c.Store(current)
+		then(seen)
 	})
 }
 
@@ -47,19 +54,13 @@ func buildThreshold(b component.Builder) component.Processor {
 	result := emitted(b, 1, valueOf(of), component.Var{Name: "state", Type: component.BoolType})
 	b.State(component.BoolType)
 	presentEmitted(b, component.BoolType)
-	return byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
-		isOn, onErr := holds(ctx, on, v)
-		isOff, offErr := holds(ctx, off, v)
-		if err := errors.Join(onErr, offErr); err != nil {
-			return err
-		} else if isOn && isOff {
-			return errors.New("on and off are both true for this value")
-		}
-		if last, seen := ctx.Load(key); isOn == isOff || seen && last.Bool() == isOn {
-			return nil
-		}
-		ctx.Store(key, component.Bool(isOn))
-		return emit(ctx, result, v, component.Bool(isOn))
+	key := b.Key(valueOf(of))
+	return newRoutine(func(c *expr.Coder, v vm.Place) {
+		name, isOn, isOff := c.Eval(key, v), c.Eval(on, v), c.Eval(off, v)
+		c.If(isOn, true, func() { c.If(isOff, true, func() { c.Fail("on and off are both true for this value") }) })
+		c.If(c.Equal(false, component.BoolType, isOn, isOff), true, func() {
+			ifChanged(c, name, isOn, component.BoolType, func(vm.Place) { c.Emit(0, c.Eval(result, v, isOn)) })
+		})
 	})
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 func buildMerge(b component.Builder) component.Processor {
@@ -14,33 +16,18 @@ func buildMerge(b component.Builder) component.Processor {
 	return component.Forward{}
 }
 
-type mapper struct{ to *component.Expr }
-
 func buildMap(b component.Builder) component.Processor {
 	in := valueOf(b.From())
 	to := b.Expr("to", b.Declared(), in)
 	b.Port("", to.Type())
-	return mapper{to}
+	return newRoutine(func(c *expr.Coder, v vm.Place) { c.Emit(0, c.Eval(to, v)) })
 }
-
-func (m mapper) Process(ctx component.Context, _ int, v component.Value) error {
-	return emit(ctx, m.to, v)
-}
-
-type filter struct{ when *component.Expr }
 
 func buildFilter(b component.Builder) component.Processor {
 	of := b.From()
 	b.Port("", of)
-	return filter{b.Expr("when", component.BoolType, valueOf(of))}
-}
-
-func (f filter) Process(ctx component.Context, _ int, v component.Value) error {
-	passes, err := holds(ctx, f.when, v)
-	if passes {
-		ctx.Emit(0, v)
-	}
-	return err
+	when := b.Expr("when", component.BoolType, valueOf(of))
+	return newRoutine(func(c *expr.Coder, v vm.Place) { c.If(c.Eval(when, v), true, func() { c.Emit(0, v) }) })
 }
 
 func buildRoute(b component.Builder) component.Processor {
@@ -54,21 +41,19 @@ func buildRoute(b component.Builder) component.Processor {
 		conditions = append(conditions, b.Expr("ports."+name, component.BoolType, valueOf(of)))
 	}
 	other := b.Port("other", of)
-	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
-		taken := false
-		for port := 0; port < other && (all || !taken); port++ {
-			matches, err := holds(ctx, conditions[port], v)
-			if err != nil {
-				return err
-			} else if matches {
-				ctx.Emit(port, v)
-				taken = true
+	return newRoutine(func(c *expr.Coder, v vm.Place) {
+		taken := c.Allocate(component.BoolType)
+		set := func(to bool) { c.Assign(taken, vm.Constant(component.Bool(to)), component.BoolType) }
+		set(false)
+		for port, condition := range conditions {
+			try := func() { c.If(c.Eval(condition, v), true, func() { set(true); c.Emit(port, v) }) }
+			if all {
+				try()
+			} else {
+				c.If(taken, false, try)
 			}
 		}
-		if !taken {
-			ctx.Emit(other, v)
-		}
-		return nil
+		c.If(taken, false, func() { c.Emit(other, v) })
 	})
 }
 

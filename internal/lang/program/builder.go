@@ -197,19 +197,10 @@ func (b *builder) Key(vars ...expr.Var) *expr.Expr {
 	key := b.compile(b.require("key"), nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
 	of, text := b.share(key.Type())
 	// Text is its own key, so a string that becomes an enum, or gains members, keeps its state.
-	isText := of.Kind() == value.KindString || of.Kind() == value.KindEnum
-	if !isText {
+	if of.Kind() != value.KindString && of.Kind() != value.KindEnum {
 		b.layout.WriteString(text)
 	}
-	return key.Then(value.StringType, func(v value.Value) (value.Value, error) {
-		if !isText {
-			v = value.String(string(of.AppendJSON(make([]byte, 0, 64), v)))
-		}
-		if v.Len() > maxKeyBytes {
-			return v, fmt.Errorf("longer than the limit of %d bytes", maxKeyBytes)
-		}
-		return v, nil
-	})
+	return key.AsKey(maxKeyBytes)
 }
 
 func (b *builder) edge(edge shape.Edge, inbox, outbox *value.Type) {

@@ -127,6 +127,15 @@ func (t *Type) DecodeWithin(arena *Arena, data []byte, items int) (Value, error)
 	return v, nil
 }
 
+// DecodeFirst is DecodeIn for the value at the start of data. It returns its width, or 0 if it is malformed.
+func (t *Type) DecodeFirst(arena *Arena, data []byte) (v Value, width int) {
+	r := reader{rest: data, arena: arena}
+	if v = r.value(t); r.failed {
+		return v, 0
+	}
+	return v, len(data) - len(r.rest)
+}
+
 // Validate checks bytes from outside the Body, without allocating. It refuses all that Decode
 // does, and strings that are not UTF-8.
 func (t *Type) Validate(data []byte) error {

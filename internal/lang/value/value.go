@@ -90,6 +90,11 @@ func floatBits(f float64) uint64 {
 	return math.Float64bits(f)
 }
 
+// FromWord returns the bool, int, float, time or duration whose Int is word.
+func FromWord(kind Kind, word int64) Value { return Value{head: wordHeads[kind&7], word: uint64(word)} }
+
+var wordHeads = [8]head{KindBool: Bool(false).head, KindInt: Int(0).head, KindFloat: Float(0).head, KindTime: UnixNano(0).head, KindDuration: Duration(0).head}
+
 // Duration returns d as a Value.
 func Duration(d time.Duration) Value {
 	return Value{head: head(KindDuration) | 7<<sizeShift, word: uint64(d)}
@@ -159,7 +164,7 @@ func (v Value) Size() int { return int(v.head.size()) + 1 }
 // Bool returns the value of a bool.
 func (v Value) Bool() bool { return v.word != 0 }
 
-// Int returns the value of an int, or the nanoseconds of a time or duration.
+// Int returns the value of an int, the nanoseconds of a time or duration, or the bits of a float or bool.
 func (v Value) Int() int64 { return int64(v.word) }
 
 // Float returns the value of a float or an int.

@@ -1,0 +1,111 @@
+package runner
+
+import "strings"
+
+const (
+	// A sweep gives up once it has met this many cells that must stay.
+	maxPinnedLooks = 256
+	// fetchBytes bounds the keys that are asked for in one trip.
+	fetchBytes = 1 << 20
+)
+
+// cache bounds the tables of all units together.
+type cache struct {
+	bytes int
+	// The next sweep starts at this cell of this unit.
+	unit    int
+	cell    int32
+	missing missing
+}
+
+// missing is the keys of the next fetch, in the order in which calls wanted them.
+type missing struct {
+	keys  []string
+	has   map[string]bool
+	bytes int
+}
+
+func (m *missing) add(key string) {
+	if m.has == nil {
+		m.has = map[string]bool{}
+	}
+	if !m.has[key] && m.bytes+len(key) < fetchBytes {
+		key = strings.Clone(key)
+		m.keys, m.has[key], m.bytes = append(m.keys, key), true, m.bytes+len(key)+1
+	}
+}
+
+// fetch asks for the keys that a call has missed, if any.
+func (u *unit) fetch() {
+	r := u.runner
+	if len(r.cache.missing.keys) > 0 {
+		u.fetching, u.askedIn = true, uint32(r.rounds)
+		r.lull(u)
+		r.Link.Fetch(u.index, r.cache.missing.keys)
+	}
+	r.cache.missing = missing{}
+}
+
+// Fetched answers Link.Fetch with some or all of the keys and their stored forms.
+func (r *Runner) Fetched(c int, keys, stored [][]byte) {
+	if c >= len(r.units) || r.units[c] == nil || !r.units[c].fetching {
+		return
+	}
+	u := r.units[c]
+	for i, key := range keys {
+		if u.lookup(string(key)) == noCell {
+			u.remember(string(key), stored[i])
+		}
+	}
+	u.fetching = false
+	u.unpark()
+	r.wake(u)
+}
+
+// pinned reports whether a cell is unsaved, or may be needed by a call that is leaving or waits for one more key.
+func (u *unit) pinned(c *cell) bool {
+	r := u.runner
+	return c.step > r.savedSteps || c.shipment > r.savedShipments || u.stops > 0 || (u.fetching || u.away) && c.seen == u.askedIn ||
+		u.whole && u.dropped > r.savedSteps
+}
+
+// evict drops saved cells that were not used since the last sweep passed them.
+func (r *Runner) evict() {
+	cache, pinned := &r.cache, 0
+	for looks := len(r.units); looks > 0 && cache.bytes > r.CacheBytes; looks-- {
+		if u := r.units[cache.unit]; u != nil && (!u.away || u.errand == nil) {
+			for ; int(cache.cell) < len(u.cells); cache.cell++ {
+				if cache.bytes <= r.CacheBytes || pinned >= maxPinnedLooks {
+					return
+				}
+				if c := &u.cells[cache.cell]; c.live && u.pinned(c) {
+					pinned, c.used = pinned+1, false
+				} else if c.live && !c.used {
+					u.evict(cache.cell)
+				} else {
+					c.used = false
+				}
+			}
+			if len(u.free) > maxPinnedLooks && len(u.free) > 2*u.size() {
+				u.table = u.packed()
+			}
+		}
+		cache.unit, cache.cell = (cache.unit+1)%len(r.units), 0
+	}
+}
+
+func (u *unit) evict(id int32) {
+	r, c := u.runner, &u.cells[id]
+	if c.step > 0 || u.whole && u.dropped > 0 {
+		r.readFloor = max(r.readFloor, r.savedIndex)
+	}
+	if u.whole = u.whole && c.holds == absent; c.holds == stale {
+		delete(u.stale, u.key(id))
+	}
+	u.forget(id)
+}
+
+func (u *unit) forget(id int32) {
+	u.runner.cache.bytes -= u.weight(&u.cells[id])
+	u.remove(id)
+}

@@ -1,0 +1,182 @@
+package runner
+
+import (
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
+)
+
+// A chain is a unit that is all expressions, with those that read only from it, and so on. They are
+// compiled into one program, which takes a value through them all in registers. It changes nothing until
+// it has ended, so a value that fails, lacks a key, or is large or slow can be left to ordinary calls.
+
+const (
+	maxChainUnits = 256
+	// smallBytes bounds each part of a value in a chain, so that no whole can be past a value's limits.
+	smallBytes = value.MaxItems / 70
+)
+
+type chain struct {
+	// units starts with the head, and has each before its readers.
+	units []*unit
+	// code is nil until the chain first runs.
+	code *chainCode
+	// ranIn is the last round in which it did.
+	ranIn uint64
+}
+
+type chainCode struct {
+	*vm.Program
+	value  vm.Place
+	layout vm.Layout
+	small  int
+	sites  []chainSite
+	links  []link
+	loads  []keyLoad
+}
+
+// chainSite is what a run does if it has passed a site.
+type chainSite struct {
+	passes int
+	// writes are positions in links.
+	writes []int
+	stores []keyStore
+}
+
+// link is a stream that a chain emits on.
+type link struct {
+	window *window
+	site   int
+	// joined are its readers in the chain. If there are others, or it is written, it has a layout.
+	joined  []*inlet
+	written bool
+	layout  vm.Layout
+}
+
+type keyLoad struct {
+	unit       *unit
+	key, found vm.Place
+	layout     vm.Layout
+	// cell is the one that the present run has found.
+	cell int32
+}
+
+type keyStore struct {
+	load   int
+	layout vm.Layout
+}
+
+// isRoutine reports whether a unit's behaviour can be part of a chain.
+func (u *unit) isRoutine() bool {
+	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart {
+		return false
+	}
+	switch u.instance.Processor.(type) {
+	case component.Relay:
+		return u.instance.Inbox == nil
+	case component.Forward, expr.Routine:
+		return true
+	}
+	return false
+}
+
+func (u *unit) follows() bool { return len(u.inlets) == 1 && u.inlets[0].window.writer.isRoutine() }
+
+// joinChains puts every routine in a chain. Every inlet must have its shared window.
+func (r *Runner) joinChains() {
+	var heads []*unit
+	for _, u := range r.units {
+		if u.isRoutine() && len(u.inlets) > 0 && !u.follows() {
+			heads = append(heads, u)
+		}
+	}
+	for ; len(heads) > 0; heads = heads[1:] {
+		c := &chain{units: []*unit{heads[0]}}
+		for i := 0; i < len(c.units); i++ {
+			c.units[i].chain = c
+			for _, w := range c.units[i].outlets {
+				for _, in := range w.readers {
+					switch reader := in.unit; {
+					case !reader.isRoutine() || !reader.follows():
+					case len(c.units) < maxChainUnits:
+						c.units = append(c.units, reader)
+					default:
+						heads = append(heads, reader)
+					}
+				}
+			}
+		}
+	}
+}
+
+// linker assembles a chain. It is the expr.Effects of the unit whose code it is writing.
+type linker struct {
+	*chainCode
+	coder expr.Coder
+	unit  *unit
+	load  int
+}
+
+func (c *chain) assemble() *chainCode {
+	head := c.units[0]
+	l := &linker{chainCode: &chainCode{small: min(smallBytes, head.runner.LargeBytes)}}
+	l.coder.Effects = l
+	t := head.inlets[0].window.valueType
+	l.value = l.coder.Allocate(t)
+	l.layout = l.coder.Layout(l.value, t)
+	l.coder.Trust(l.value)
+	l.join(head, l.value)
+	l.Program = l.coder.Finish()
+	return l.chainCode
+}
+
+func (l *linker) join(u *unit, v vm.Place) {
+	defer func(outer *unit, load int) { l.unit, l.load = outer, load }(l.unit, l.load)
+	l.unit = u
+	if routine, ok := u.instance.Processor.(expr.Routine); ok {
+		routine.Assemble(&l.coder, v)
+	} else {
+		l.Emit(0, v) // its only outlet
+	}
+}
+
+func (l *linker) site() int {
+	site := l.coder.Site()
+	if site == len(l.sites) {
+		l.sites = append(l.sites, chainSite{})
+	}
+	return site
+}
+
+func (l *linker) Emit(port int, v vm.Place) {
+	w := l.unit.outlets[port]
+	out := link{window: w, site: l.site(), written: w.written()}
+	l.coder.Bound(v, l.small)
+	for _, edge := range l.unit.runner.graph.Streams[w.stream].Readers {
+		if reader := l.unit.runner.units[l.unit.runner.graph.Edges[edge].Reader]; reader != nil && reader.chain == l.unit.chain && reader != reader.chain.units[0] {
+			out.joined = append(out.joined, &reader.inlets[0])
+		}
+	}
+	if out.written || len(out.joined) < len(w.readers) {
+		out.layout = l.coder.Layout(v, w.valueType)
+		l.sites[out.site].writes = append(l.sites[out.site].writes, len(l.links))
+	}
+	l.links = append(l.links, out)
+	for _, in := range out.joined {
+		l.join(in.unit, v)
+	}
+}
+
+func (l *linker) Load(key vm.Place, of *value.Type) (state, found vm.Place) {
+	state, found, l.load = l.coder.Allocate(of), l.coder.Allocate(value.BoolType), len(l.loads)
+	l.loads = append(l.loads, keyLoad{unit: l.unit, key: key, found: found, layout: l.coder.Layout(state, of)})
+	l.coder.Request(l.load)
+	return state, found
+}
+
+func (l *linker) Store(state vm.Place) {
+	site := l.site()
+	l.coder.Bound(state, l.small)
+	l.sites[site].stores = append(l.sites[site].stores, keyStore{l.load, l.coder.Layout(state, l.unit.instance.State)})
+}

@@ -1,0 +1,147 @@
+package vm
+
+import (
+	"encoding/binary"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// Layout lists the registers of a value in the order of its binary form.
+type Layout []leaf
+
+type leaf struct {
+	coding coding
+	reg    int32
+	of     *value.Type
+}
+
+// coding is how a leaf is read and written. Those before asString are in words.
+type coding uint8
+
+const (
+	asVarint coding = iota
+	asFloat
+	asBool
+	asString
+	asBytes
+	asValue
+)
+
+func codingOf(t *value.Type) coding {
+	switch t.Kind() {
+	case value.KindInt, value.KindTime, value.KindDuration:
+		return asVarint
+	case value.KindFloat:
+		return asFloat
+	case value.KindBool:
+		return asBool
+	case value.KindString:
+		return asString
+	case value.KindBytes:
+		return asBytes
+	}
+	return asValue
+}
+
+// Shape is a type in registers of its own, counted from zero.
+type Shape struct {
+	Place         Place
+	Layout        Layout
+	Words, Values int
+}
+
+// ShapeOf lays a type out.
+func ShapeOf(t *value.Type) Shape {
+	var a Assembler
+	place := a.Allocate(t)
+	return Shape{place, a.Layout(place, t), a.program.words, a.program.values}
+}
+
+// Decode reads a value's binary form into its registers, and reports whether that was well formed.
+// Texts share memory with data.
+func (r *Registers) Decode(l Layout, data []byte, arena *value.Arena) bool {
+	at := 0
+	for i := range l {
+		leaf := &l[i]
+		if at >= len(data) {
+			return false
+		}
+		if leaf.coding == asFloat || leaf.coding == asValue {
+			v, width := leaf.of.DecodeFirst(arena, data[at:])
+			if at += width; width == 0 {
+				return false
+			} else if leaf.coding == asFloat {
+				r.Words[leaf.reg] = v.Int()
+			} else {
+				r.Values[leaf.reg] = v
+			}
+			continue
+		}
+		n, width := uint64(data[at]), 1
+		if n >= 0x80 {
+			if n, width = binary.Uvarint(data[at:]); width <= 0 {
+				return false
+			}
+		}
+		switch at += width; {
+		case leaf.coding == asVarint:
+			r.Words[leaf.reg] = int64(n>>1) ^ -int64(n&1)
+		case leaf.coding == asBool:
+			if r.Words[leaf.reg] = int64(n); n > 1 {
+				return false
+			}
+		case n > uint64(len(data)-at):
+			return false
+		case leaf.coding == asString:
+			r.Values[leaf.reg], at = value.String(wire.View(data[at:at+int(n)])), at+int(n)
+		default:
+			r.Values[leaf.reg], at = value.Bytes(data[at:at+int(n)]), at+int(n)
+		}
+	}
+	return at == len(data)
+}
+
+// Append appends the binary form of the value in some registers.
+func (r *Registers) Append(dst []byte, l Layout) []byte {
+	for i := range l {
+		switch leaf := &l[i]; leaf.coding {
+		case asVarint:
+			dst = binary.AppendVarint(dst, r.Words[leaf.reg])
+		case asFloat:
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(r.Words[leaf.reg]))
+		case asBool:
+			dst = append(dst, byte(r.Words[leaf.reg]))
+		case asString, asBytes:
+			dst = wire.AppendBytes(dst, r.Values[leaf.reg].Text())
+		default:
+			dst = leaf.of.Append(dst, r.Values[leaf.reg])
+		}
+	}
+	return dst
+}
+
+// CopyTo copies a value into the registers of its type's Shape, and returns about how large it is.
+func (r *Registers) CopyTo(to Registers, l Layout) (size int) {
+	words, values := 0, 0
+	for i := range l {
+		if leaf := &l[i]; leaf.coding < asString {
+			to.Words[words], words, size = r.Words[leaf.reg], words+1, size+4
+		} else {
+			to.Values[values], values, size = r.Values[leaf.reg], values+1, size+r.Values[leaf.reg].Size()
+		}
+	}
+	return size
+}
+
+// CopyFrom is the reverse of CopyTo.
+func (r *Registers) CopyFrom(from Registers, l Layout) {
+	words, values := 0, 0
+	for i := range l {
+		if leaf := &l[i]; leaf.coding < asString {
+			r.Words[leaf.reg], words = from.Words[words], words+1
+		} else {
+			r.Values[leaf.reg], values = from.Values[values], values+1
+		}
+	}
+}
