@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -62,7 +61,7 @@ func newLife(b *Body, m *mount) *Life {
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l
-	l.task.Start(schedule.Event{Call: l.begin, Posted: time.Since(origin)})
+	l.task.Start(schedule.Event{Call: l.begin})
 	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
 	return l
 }
@@ -166,7 +165,6 @@ func (l *Life) begin() {
 func (l *Life) turn(events []schedule.Event) {
 	defer l.contain()
 	l.turns.Add(1)
-	wait := l.task.Waited(events, time.Since(origin))
 	for i := range events {
 		if l.ending() {
 			return
@@ -181,13 +179,12 @@ func (l *Life) turn(events []schedule.Event) {
 	if l.ending() || l.member == nil {
 		return
 	}
-	l.member.Waited(wait)
 	due := l.member.Poll()
 	if l.changed && !l.ending() {
 		l.catchUp()
 		due = 0
 	}
-	l.task.SetMending(l.member.Mending())
+	l.task.SetNeed(l.member.Mending(), l.member.CatchingUp())
 	l.worker.scheduler.WakeAt(&l.task, due)
 }
 

@@ -48,11 +48,7 @@ func (b *Body) Loop() *loop.Loop { return b.host.loop }
 // WaveGap is how far apart this host wants a client's waves of values.
 func (h *Host) WaveGap() time.Duration { return schedule.WaveGap(runtime.NumCPU(), h.busy.Load()) }
 
-// origin is where the times of events count from. Go's clock is cheaper to read than now.
-var origin = time.Now()
-
 func (w *worker) post(l *Life, e schedule.Event) {
-	e.Posted = time.Since(origin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.scheduler.Add(&l.task, e) {

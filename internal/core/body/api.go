@@ -108,9 +108,6 @@ func (m *Member) Locate(stream Follow, done func(next uint64, err *Error)) {
 // Self names this member and this boot of it.
 func (m *Member) Self() ledger.Host { return m.local.Self }
 
-// Waited says how long the calls before the next Poll have waited for the host to get to them.
-func (m *Member) Waited(wait time.Duration) { m.worker.Waited(wait) }
-
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {
 	m.local.Condition, m.conditionSet, m.uplink.stale = condition, true, true
@@ -123,4 +120,11 @@ func (m *Member) Mending() bool {
 		return l.Mending()
 	}
 	return m.local.Active() && !m.uplink.welcomed
+}
+
+// CatchingUp reports whether the member is still fetching what the leader had when they met.
+// Its host can then let Bodies go first whose values wait for it.
+func (m *Member) CatchingUp() bool {
+	r, leader := m.local.Replica, m.peers.Leading()
+	return r != nil && m.leader == nil && leader != nil && r.Started() && (r.Filling() || r.Last().Index < leader.Greeting.Applied.Index)
 }

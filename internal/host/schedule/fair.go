@@ -9,10 +9,9 @@ import (
 const (
 	// A loop forgets half of the time that it has given a task in each halfLife.
 	halfLife = 200 * time.Millisecond
-	// A Body counts as recovering for recoveryTime after losing a peer, and as catching up for
-	// catchUpTime after meeting one. Nothing is lost by erring, since one that asks little gets it.
+	// A Body counts as recovering for recoveryTime after losing a peer. Nothing is lost by erring,
+	// since one that asks little gets it.
 	recoveryTime = 4 * time.Second
-	catchUpTime  = 10 * time.Second
 	// When a loop has too little time, each class may have precedence times as much as the next.
 	precedence = 8
 
@@ -39,8 +38,8 @@ const (
 // account is what a task has had of its loop's time, and what it is entitled to.
 type account struct {
 	// lostAt and metAt are when a peer last went and came.
-	lostAt, metAt atomic.Int64
-	mending       bool
+	lostAt, metAt   atomic.Int64
+	mending, behind bool
 
 	// used is right as of era, which counts half-lives.
 	used, era time.Duration
@@ -64,7 +63,7 @@ func (a *account) rate(at time.Duration) {
 	switch lostAt, metAt := time.Duration(a.lostAt.Load()), time.Duration(a.metAt.Load()); {
 	case a.mending || lostAt > metAt && at-lostAt < recoveryTime:
 		a.class, a.rank = recovering, a.used/precedence-waited*precedence
-	case at-metAt < catchUpTime:
+	case a.behind:
 		a.class, a.rank = catchingUp, a.used*precedence-waited
 	default:
 		a.class, a.rank = working, a.used-waited
@@ -77,21 +76,9 @@ func (a *account) hog() bool { return a.lastTurn > hogTurn }
 func (a *account) Lost(at time.Duration) { a.lostAt.Store(int64(at)) }
 func (a *account) Met(at time.Duration)  { a.metAt.Store(int64(at)) }
 
-// SetMending says whether the Body is waiting on this host for a leader, a plan or a holder.
-func (a *account) SetMending(mending bool) { a.mending = mending }
-
-// Waited is how long the events of a turn have waited, by the clock of their posting. The task's own
-// last turn does not count: refusing values would not make a slow component faster.
-func (a *account) Waited(events []Event, now time.Duration) time.Duration {
-	if len(events) == 0 {
-		return 0
-	}
-	wait := max(now-events[0].Posted-a.lastTurn, 0)
-	if a.class == catchingUp { // its rests make it wait even on a host with time to spare
-		return wait / (1 + restPerTurn)
-	}
-	return wait
-}
+// SetNeed says whether the Body is waiting on this host for a leader, a plan or a holder, and
+// whether its member is only catching up.
+func (a *account) SetNeed(mending, behind bool) { a.mending, a.behind = mending, behind }
 
 // budget holds catching up back while a loop has undisturbed Bodies to serve.
 type budget struct {

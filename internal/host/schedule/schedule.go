@@ -30,8 +30,6 @@ type Event struct {
 	Call    func()
 	From    any
 	Message []byte
-	// Posted is by any clock of the caller's.
-	Posted time.Duration
 	// An Urgent event overtakes those that wait, as far as the last that is Urgent or a Barrier.
 	Urgent, Barrier bool
 }

@@ -69,16 +69,11 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 	t.Error("it waited for longer than its own last turn took")
 }
 
-func TestWaitingForItsOwnTurnOrRestIsNoStrainOnABody(t *testing.T) {
-	events := []Event{{Posted: 0}, {Posted: time.Hour}}
-	if wait := new(account).Waited(events, time.Hour); wait < time.Hour {
-		t.Errorf("behind others, its events waited %v", wait)
-	}
-	if wait := (&account{lastTurn: time.Hour}).Waited(events, time.Hour); wait > time.Minute {
-		t.Errorf("behind itself, its events waited %v", wait)
-	}
-	if wait := (&account{class: catchingUp}).Waited(events, time.Hour); wait > time.Hour/restPerTurn {
-		t.Errorf("with its rests, its events waited %v", wait)
+func TestMeetingAPeerDoesNotDemoteABodyThatIsUpToDate(t *testing.T) {
+	var a account
+	a.Met(time.Hour)
+	if a.rate(time.Hour); a.class != working {
+		t.Errorf("its class is %d", a.class)
 	}
 }
 
@@ -102,7 +97,7 @@ func TestARestingBodyHasItsTurnAfterwardsOrWhenItEnds(t *testing.T) {
 	s.budget = budget{worked: &account{}, workedAt: at}
 	resting, ending := new(Task), new(Task)
 	for _, task := range []*Task{resting, ending} {
-		task.Met(at)
+		task.SetNeed(false, true)
 		task.restUntil = at + rest
 		s.Add(task, Event{})
 	}

@@ -42,13 +42,8 @@ func (t *Transport) accept() {
 			time.Sleep(250 * time.Millisecond)
 			continue
 		}
-		leave, err := t.inbound.enter(t.ctx)
-		if err != nil {
-			conn.Close()
-			return
-		}
 		t.tasks.Go(func() {
-			if err := t.serve(conn, config, leave); err != nil {
+			if err := t.serve(conn, config); err != nil {
 				conn.Close()
 				t.config.Logger.Debug("connection refused", "from", conn.RemoteAddr(), "error", err)
 			}
@@ -57,15 +52,23 @@ func (t *Transport) accept() {
 }
 
 // serve passes an accepted connection on, as a peer's, a knock or a client's.
-func (t *Transport) serve(conn net.Conn, config *tls.Config, shaken func()) error {
-	defer shaken()
+func (t *Transport) serve(conn net.Conn, config *tls.Config) error {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	socket, err := newSocket(conn)
 	if err != nil {
 		return err
 	}
-	secure := tls.Server(socket, config)
+	// A connection takes a place only once it has spoken, so idle ones keep nobody waiting.
+	shaken := func() {}
+	defer func() { shaken() }()
+	secure := tls.Server(socket, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		leave, err := t.inbound.enter(ctx)
+		if err == nil {
+			shaken = leave
+		}
+		return config, err
+	}})
 	if err := secure.HandshakeContext(ctx); err != nil {
 		var plain tls.RecordHeaderError
 		if errors.As(err, &plain) && plain.Conn != nil {

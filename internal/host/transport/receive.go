@@ -84,9 +84,9 @@ func (s *session) addressee(f *frame) *Channel {
 
 // hold charges a message to a channel's backlog, and reports whether the channel is still up.
 func (s *session) hold(c *Channel, size int) bool {
-	s.countHeld(c, size+messageOverhead)
-	for s.heldBytes > maxBacklogBytes {
-		s.shed(func(c *Channel) int { return c.heldBytes })
+	c.heldBytes += size + messageOverhead
+	if c.heldBytes > maxBacklogBytes {
+		s.announce(c.endpoint)
 	}
 	return !c.down
 }
@@ -97,11 +97,6 @@ func (c *Channel) Done(size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !c.down {
-		s.countHeld(c, -size-messageOverhead)
+		c.heldBytes -= size + messageOverhead
 	}
-}
-
-func (s *session) countHeld(c *Channel, bytes int) {
-	c.heldBytes += bytes
-	s.heldBytes += bytes
 }

@@ -21,9 +21,8 @@ const (
 // A small message is framed straight into ready. A large one, and whatever follows it in its
 // lane, waits there; the lanes take turns to add a piece to each write.
 type outbox struct {
-	ready       []byte
-	turns       []*lane
-	queuedBytes int
+	ready []byte
+	turns []*lane
 	// writing is set while some goroutine is the session's writer.
 	writing bool
 	// work is set while ready has a message.
@@ -94,16 +93,11 @@ func (s *session) enqueue(c *Channel, in wire.Lane, message []byte) {
 			s.turns = append(s.turns, l)
 		}
 		l.queue = append(l.queue, message)
-		s.countQueued(c, len(message)+messageOverhead)
-		for s.queuedBytes > maxBacklogBytes {
-			s.shed(func(c *Channel) int { return c.queuedBytes })
+		c.queuedBytes += len(message) + messageOverhead
+		if c.queuedBytes > maxBacklogBytes {
+			s.announce(c.endpoint)
 		}
 	}
-}
-
-func (o *outbox) countQueued(c *Channel, bytes int) {
-	c.queuedBytes += bytes
-	o.queuedBytes += bytes
 }
 
 // opened returns ready, begun with the beat that starts every write.
@@ -139,10 +133,10 @@ func (o *outbox) takeTurn(frames []byte) []byte {
 	}
 	c := l.channel
 	frames, rest := appendPiece(frames, l.kind, c.theirSlot, c.slot, l.queue[0])
-	o.countQueued(c, len(rest)-len(l.queue[0]))
+	c.queuedBytes += len(rest) - len(l.queue[0])
 	if l.queue[0] = rest; len(rest) == 0 {
 		l.queue[0], l.queue = nil, l.queue[1:]
-		o.countQueued(c, -messageOverhead)
+		c.queuedBytes -= messageOverhead
 	}
 	if len(l.queue) > 0 {
 		o.turns = append(o.turns, l)

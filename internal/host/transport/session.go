@@ -41,8 +41,6 @@ type session struct {
 	channels    map[uint64]*Channel
 
 	outbox
-	// heldBytes counts what has been received and not yet dealt with.
-	heldBytes int
 }
 
 // listing is a Body on our roster.
@@ -188,25 +186,12 @@ func (s *session) disconnect(body ident.Body) {
 	for i := range c.lanes {
 		c.lanes[i].queue = nil
 	}
-	s.queuedBytes -= c.queuedBytes
-	s.heldBytes -= c.heldBytes
 	l.endpoint.handler.Down(c)
 }
 
-// maxBacklogBytes bounds what waits in each direction between two hosts.
+// maxBacklogBytes is far more than credit lets one Body have waiting in either direction. A member that
+// ignores its credit gets a new channel, and so cannot take the memory of a host that others share.
 const maxBacklogBytes = 256 << 20
-
-// shed ends the channel with the largest backlog, and offers the peer a new one in its place.
-// A Body that floods a link thus pays for it alone.
-func (s *session) shed(backlog func(*Channel) int) {
-	var worst *Channel
-	for _, c := range s.channels {
-		if worst == nil || backlog(c) > backlog(worst) {
-			worst = c
-		}
-	}
-	s.announce(worst.endpoint)
-}
 
 // end closes the session, if it is still open.
 func (s *session) end(cause error) {

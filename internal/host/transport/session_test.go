@@ -57,11 +57,11 @@ func TestAReceiverThatFallsBehindLosesItsChannel(t *testing.T) {
 	frames, _ := appendPiece(appendOpen(nil, 7, ident.Body{1}), framePiece, 1, 7, []byte("first"))
 	_ = s.receive(bufio.NewReader(bytes.NewReader(frames)))
 	first := handler.up
-	s.countHeld(first, maxBacklogBytes)
+	first.heldBytes += maxBacklogBytes
 	frames, _ = appendPiece(nil, framePiece, 1, 7, []byte("too much"))
 	_ = s.receive(bufio.NewReader(bytes.NewReader(frames)))
-	if handler.messages != 1 || handler.up == first || handler.up == nil || s.heldBytes != 0 {
-		t.Fatalf("%d messages, %d bytes held, channel replaced: %v", handler.messages, s.heldBytes, handler.up != first)
+	if handler.messages != 1 || handler.up == first || handler.up == nil || handler.up.heldBytes != 0 {
+		t.Fatalf("%d messages, channel replaced: %v", handler.messages, handler.up != first)
 	}
 }
 
@@ -75,8 +75,8 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		s, _, handler := stillSession(t)
 		s.end(s.receive(bufio.NewReader(bytes.NewReader(frames))))
-		if handler.up != nil || s.heldBytes != 0 {
-			t.Fatalf("after the end: %d bytes held, still up: %v", s.heldBytes, handler.up != nil)
+		if handler.up != nil {
+			t.Fatalf("the channel is still up after the end")
 		}
 	})
 }

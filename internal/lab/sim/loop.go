@@ -47,7 +47,7 @@ func (p *process) do(f func()) { p.post(schedule.Event{Call: f}) }
 
 func (p *process) post(e schedule.Event) {
 	if l := p.hostLoop(); !p.dead {
-		if e.Posted = p.now; l.scheduler.Add(&p.task, e) {
+		if l.scheduler.Add(&p.task, e) {
 			l.wakeAt(p.now + p.between(0, p.batching))
 		}
 	}
@@ -108,7 +108,6 @@ func (p *process) turn() time.Duration {
 		return 0
 	}
 	l.events, l.spent = l.scheduler.Take(&p.task, l.events), turnCost
-	wait := p.task.Waited(l.events, p.now)
 	for _, e := range l.events {
 		switch l.spent += eventCost + byteCost*time.Duration(len(e.Message)); {
 		case p.dead:
@@ -119,9 +118,8 @@ func (p *process) turn() time.Duration {
 		}
 	}
 	if !p.dead {
-		p.member.Waited(wait)
 		due := p.member.Poll()
-		p.task.SetMending(p.member.Mending())
+		p.task.SetNeed(p.member.Mending(), p.member.CatchingUp())
 		l.scheduler.WakeAt(&p.task, uptime+p.now+min(due-p.Now(), time.Hour))
 	}
 	return l.spent * time.Duration(l.owner.slowness)
