@@ -3,11 +3,15 @@ package credit
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
 // lightWeight is the most that a sender with nothing else under way may send without taking its turn.
 const lightWeight = 2 << 10
+
+// An item that keeps to its grant waits for under one horizon, and none for over staleHorizons.
+const staleHorizons = 3
 
 // Gate lets the items of many senders through one Window: each sender's in order, and the senders
 // in turn. Its zero value is ready.
@@ -18,6 +22,8 @@ type Gate[T any] struct {
 	senders       map[uint64]*sender[T]
 	// turns holds the senders with items waiting, the one that has waited longest first.
 	turns []*sender[T]
+	// moved counts the time in which answers have been coming, up to the last at answeredAt.
+	moved, answeredAt time.Duration
 }
 
 type sender[T any] struct {
@@ -34,7 +40,7 @@ type Ticket[T any] struct {
 	Sender uint64
 	Weight int
 
-	enteredAt, passedAt time.Duration
+	enteredAt, passedAt, moved time.Duration
 	// own is its sender's weight when it entered, and ahead what was unanswered when it passed.
 	own, ahead int
 	light      bool
@@ -54,7 +60,7 @@ func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
 		g.senders[s.id] = s
 	}
 	s.held += t.Weight
-	t.enteredAt, t.own = now, s.held
+	t.enteredAt, t.moved, t.own = now, g.moved, s.held
 	t.light = len(s.waiting) == 0 && Light(s.held) && g.light < g.window.Size()/2
 	if t.light || len(g.turns) == 0 && g.flying < g.window.Size() {
 		g.pass(t, now)
@@ -108,6 +114,7 @@ func (g *Gate[T]) Release(t *Ticket[T]) {
 // Answered is Release for an item that went all the way. It returns the sender's credit from now on.
 func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) int {
 	g.Release(t)
+	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
 	return g.window.Grant(now-t.enteredAt, t.own, 2*most)
 }
@@ -119,12 +126,16 @@ func (g *Gate[T]) leave(t *Ticket[T]) {
 	}
 }
 
-// WaitingSince reports whether any sender waits for its turn, and since when the first does.
-func (g *Gate[T]) WaitingSince() (since time.Duration, waiting bool) {
-	if len(g.turns) == 0 {
-		return 0, false
+// Deadline is when the first sender's items should be refused. That is at once if they have grown old
+// while answers came, since it then had more credit than there is now. A silence may be a loss, and is waited out.
+func (g *Gate[T]) Deadline() time.Duration {
+	switch {
+	case len(g.turns) == 0:
+		return timing.Never
+	case g.moved-g.turns[0].waiting[0].moved > staleHorizons*g.window.horizon():
+		return 0
 	}
-	return g.turns[0].since, true
+	return g.turns[0].since + timing.CreditPatience
 }
 
 // Expire takes out the waiting items of that first sender.

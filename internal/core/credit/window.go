@@ -58,9 +58,9 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 }
 
 // Grant returns the weight that one sender may have unanswered, given an answer to it. That is
-// enough for the next windowful to be at hand, and while answers are quick, for a burst as well.
+// enough for the next values to be at hand, and while answers are quick, for a burst as well.
 func (w *Window) Grant(took time.Duration, ahead, most int) int {
-	horizon := 2 * w.horizon()
+	horizon := w.horizon() * 3 / 2
 	burst := int(Initial * max(horizon-took, 0) / horizon)
 	return max(min(within(horizon, took, ahead)+burst, most), LeastGrant)
 }

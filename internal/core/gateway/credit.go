@@ -19,24 +19,28 @@ func (g *Gateway) canHold(op *operation) bool {
 
 // launchQueued puts on the line what it has credit for. Only sends need any.
 func (g *Gateway) launchQueued() {
-	now := g.member.Now
-	for g.gate.Ready() {
-		g.launch(g.gate.Next(now))
-	}
+	g.launchWaiting()
 	for _, op := range g.queued {
-		if !op.isSend() || g.gate.Enter(&op.ticket, now) {
+		if !op.isSend() || g.gate.Enter(&op.ticket, g.member.Now) {
 			g.launch(op)
 		}
 	}
 	clear(g.queued)
 	g.queued = g.queued[:0]
-	for {
-		since, waiting := g.gate.WaitingSince()
-		if !waiting || !g.member.Due(since+timing.CreditPatience) {
+	g.member.WakeAt(g.gate.Deadline())
+}
+
+func (g *Gateway) launchWaiting() {
+	for now := g.member.Now; ; {
+		switch {
+		case g.gate.Deadline() <= now:
+			for _, op := range g.gate.Expire() {
+				g.finish(op, msg.Reply{Err: msg.Overload("the Body saves values more slowly than they come", timing.QueueTime)})
+			}
+		case g.gate.Ready():
+			g.launch(g.gate.Next(now))
+		default:
 			return
-		}
-		for _, op := range g.gate.Expire() {
-			g.finish(op, msg.Reply{Err: msg.Overload("the Body saves values more slowly than they come", timing.BacklogTime)})
 		}
 	}
 }

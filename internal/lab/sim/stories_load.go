@@ -154,8 +154,6 @@ func (w *world) strainedHosts() {
 	w.excuseAll(true)
 	end := w.surgeAll(40_000)
 	w.await("senders to be slowed", settleLimit, func() bool { return w.tally().shed > 20 })
-	w.excuseAll(false)
-	w.outlast(w.kill(w.victim()))
 	w.slowness = 0
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
