@@ -3,8 +3,8 @@ package credit
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // lightWeight is the most that a sender with nothing else under way may send without taking its turn.

@@ -10,7 +10,7 @@ import (
 func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {
 	const at = time.Hour
 	rank := func(used, sinceLoss, sinceMeeting time.Duration, mending bool) time.Duration {
-		a := account{used: used, era: at / halfLife, mending: mending}
+		a := account{used: used, era: at / halfLife, mending: mending, behind: sinceMeeting < time.Second}
 		a.lostAt.Store(int64(at - sinceLoss))
 		a.metAt.Store(int64(at - sinceMeeting))
 		a.rate(at)
@@ -22,7 +22,7 @@ func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {
 		rank(2*used, time.Second, long, false),        // it has just lost a peer
 		rank(used, long, long, false),                 // it is undisturbed
 		rank(4*used, long, long, false),               // and busier
-		rank(used, time.Second, time.Second/2, false), // its peer is back
+		rank(used, time.Second, time.Second/2, false), // it is back, and behind
 		rank(100*used, long, long, true),              // no claim excuses hogging
 	}
 	if !slices.IsSorted(ranks) || len(slices.Compact(ranks)) != 6 {
