@@ -68,9 +68,13 @@ func (l *Leader) pollPaths() {
 func (l *Leader) reviewPaths(elapsed time.Duration) {
 	graph := l.tip.Graph
 	l.pathsAt, l.slow = l.member.Now, nil
+	var farthest time.Duration // values on their way to a runner and back are no queue
+	for _, link := range l.downlinks {
+		farthest = max(farthest, link.Peer.RoundTrip(l.member.Now))
+	}
 	for i, edge := range graph.Edges {
-		room, long := l.backlogs[i].Review(l.tip.Flows[edge.Stream].Head, l.tip.Cursors[i], elapsed)
-		if !long {
+		room, limited := l.backlogs[i].Review(l.tip.Flows[edge.Stream].Head, l.tip.Cursors[i], elapsed, timing.BacklogTime+farthest)
+		if !limited {
 			continue
 		}
 		reader := &graph.Components[edge.Reader]
