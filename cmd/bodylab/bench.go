@@ -21,6 +21,7 @@ import (
 
 type benchOptions struct {
 	lab.Bench
+	readersApart bool
 	site
 	hosts, cores        int
 	kinds               []string
@@ -45,6 +46,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.Duration, "duration", 15*time.Second, "of the steady run; 0 skips it")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the hosts without load for this long")
 	flags.BoolVar(&o.NoClients, "no-clients", false, "connect no client to the idle Bodies")
+	flags.BoolVar(&o.readersApart, "readers-apart", false, "read through a second client; with a low --rate, that times an idle reader")
 	flags.IntVar(&o.Losses, "losses", 2, "of each kind, half of them of the leader")
 	flags.StringSliceVar(&o.kinds, "kinds", []string{"kill", "pause", "term"}, "of loss")
 	flags.DurationVar(&o.Away, "away", time.Second, "how long a lost host stays away at least")
@@ -113,6 +115,7 @@ func (o *benchOptions) measure(ctx context.Context, cluster *hosts.Cluster) (*la
 	if err != nil {
 		return nil, err
 	}
+	system.ReadersApart = o.readersApart
 	if o.profiles != "" {
 		o.DuringSteady = func(ctx context.Context, length time.Duration) error { return profile(ctx, system, o.profiles, length) }
 	}

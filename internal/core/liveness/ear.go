@@ -22,10 +22,10 @@ const (
 	// An arrival shows at most a glimpse of the link, because sparse beats slip between stalls.
 	// Evidence fades by 1/e in memory of such glimpses.
 	glimpse = 50 * time.Millisecond
-	memory  = 6 * time.Second
-	// weight turns lateness into debt. One hiccup adds at most mostCharge.
-	weight     = 4
-	mostCharge = 300 * time.Millisecond
+	memory  = 10 * time.Second
+	// weight turns lateness into debt. One hiccup adds at most mostCharge, and that much is forgiven.
+	weight     = 8
+	mostCharge = 200 * time.Millisecond
 	mostDebt   = 4 * time.Second
 )
 
@@ -47,8 +47,8 @@ type Ear struct {
 	debt time.Duration
 	// worst is the fading maximum, for a link that is worse than a radio.
 	worst time.Duration
-	// unproven is what remains of the probation.
-	unproven time.Duration
+	// unproven is what remains of the probation, and watched is the sum of all glimpses.
+	unproven, watched time.Duration
 }
 
 // Listen begins a silence, and keeps what is known of the link.
@@ -67,6 +67,7 @@ func (e *Ear) Hear(now time.Duration) { e.hear(now, e.Overdue(now)-e.Slack) }
 func (e *Ear) hear(now, late time.Duration) {
 	seen := min(now-e.heard, glimpse)
 	e.debt, e.worst, e.unproven = fade(e.debt, seen, memory), fade(e.worst, seen, memory), max(e.unproven-seen, 0)
+	e.watched += seen
 	e.charge(late)
 	e.Listen(now)
 }
@@ -76,11 +77,8 @@ func (e *Ear) charge(late time.Duration) {
 		return
 	}
 	e.debt, e.worst = min(e.debt+min(weight*(late-harmless), mostCharge), mostDebt), max(e.worst, late)
-	if e.unproven > 0 {
+	if late > 2*harmless && e.watched < memory {
 		e.unproven = timing.Probation
-	}
-	if e.debt > mostDebt/2 { // nothing is left to learn
-		e.unproven = 0
 	}
 }
 
@@ -105,8 +103,10 @@ func (e *Ear) Patience() time.Duration {
 	if e.unproven > 0 {
 		return e.least() + max(timing.RadioMargin, e.worst)
 	}
-	return e.least() + max(min(e.debt, timing.RadioMargin), e.worst)
+	return e.least() + max(min(e.debt-mostCharge, timing.RadioMargin), e.worst)
 }
+
+func (e *Ear) onRadio() bool { return e.debt-mostCharge >= timing.RadioMargin }
 
 // least is the patience for a flawless link.
 func (e *Ear) least() time.Duration { return timing.Margin + e.Slack }

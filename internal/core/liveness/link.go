@@ -43,6 +43,8 @@ type Link struct {
 	// streamed is the Sent of the last write to arrive. The stream has been behind the datagrams,
 	// and standing still, since stuckAt, or is not if that is 0.
 	streamed, stuckAt time.Duration
+	// blackouts counts up for each long silence that no witness could vouch through, and down for the others.
+	blackouts int
 	// known is set once there has been a session.
 	known bool
 }
@@ -74,7 +76,7 @@ func (l *Link) Open(now time.Duration, sameLink bool) {
 	*l = Link{Self: was.Self, known: true, voice: voice{spokeAt: now, pledged: timing.IdleBeat, answerAt: now, urgent: true}}
 	l.ear.unproven = timing.Probation
 	if sameLink && was.known {
-		l.ear, l.roundTrip = was.ear, was.roundTrip
+		l.ear, l.roundTrip, l.blackouts = was.ear, was.roundTrip, was.blackouts
 		if was.gaveUp && now-was.ear.heard < absence { // it was there all along
 			l.ear.charge(now - was.ear.heard)
 		}
@@ -87,8 +89,14 @@ func (l *Link) Open(now time.Duration, sameLink bool) {
 // Heard is when the peer last was.
 func (l *Link) Heard() time.Duration { return l.ear.heard }
 
-// Patience is how late the peer may well be.
-func (l *Link) Patience() time.Duration { return l.ear.Patience() }
+// Patience is how late the peer may well be. If the stalls are its own radio's, all its links share
+// them, and the witnesses add nothing.
+func (l *Link) Patience() time.Duration {
+	if l.blackouts > 1 && l.ear.onRadio() {
+		return 2 * l.ear.Patience()
+	}
+	return l.ear.Patience()
+}
 
 // Reaches reports whether datagrams get to the peer.
 func (l *Link) Reaches() bool { return l.newest.Hears }
@@ -161,7 +169,8 @@ func (l *Link) Progress(at time.Duration) {
 
 // Arrive takes a beat.
 func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
-	late := l.ear.Overdue(now) - l.ear.Slack
+	// A lost packet says little if the first probe made up for it.
+	late := l.ear.Overdue(now) - l.ear.Slack - l.ear.least()/4 - l.roundTrip
 	if datagram {
 		l.datagramAt, l.hears = now, true
 	} else {
@@ -196,9 +205,12 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 	if l.roundTrip != 0 {
 		l.ear.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
 	}
-	// A host that has just started takes the word of a peer that knows the link.
+	// A young link takes the word of the other direction. So a host that has restarted has nothing to learn.
+	if l.ear.watched < memory {
+		l.ear.debt = max(l.ear.debt, min(beat.Debt, mostDebt))
+	}
 	if l.ear.unproven > 0 && !beat.Learning && l.newestAt == 0 {
-		l.ear.debt, l.ear.unproven = max(l.ear.debt, min(beat.Debt, mostDebt)), 0
+		l.ear.unproven, l.ear.watched = 0, memory
 	}
 	l.newest, l.newestAt = beat, now
 	l.ear.Pledge, l.ear.Slack = min(beat.Pledge, timing.IdleBeat), beat.Slack
@@ -209,8 +221,8 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 
 func (l *Link) hear(now, late time.Duration) {
 	// If Poll is overdue, then so was this read.
-	l.ear.hear(now, late-max(l.Self.stall, now-max(l.expected, l.ear.heard)))
 	l.heardAgain()
+	l.ear.hear(now, late-max(l.Self.stall, now-max(l.expected, l.ear.heard)))
 }
 
 func (l *Link) streamOnly() bool {

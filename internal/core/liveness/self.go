@@ -10,6 +10,7 @@ const (
 	// A host asks for stallWeight times its longest recent stall, beyond what any timer is late by.
 	stallWeight = 6
 	timerSlop   = 5 * time.Millisecond
+	// Stalls fade by 1/e in stallMemory, and more slowly while there are few chances to see one.
 	stallMemory = 10 * time.Second
 	// crowd is more peers than one Body needs.
 	crowd = 16
@@ -25,24 +26,45 @@ type Self struct {
 
 	// stall is the longest recent one, as it had faded by at.
 	stall, at time.Duration
+	// watched is how long its timers have lately been frequent.
+	watched time.Duration
+	busyAt  time.Duration
 }
 
 // Woke notes how late a timer fired.
 func (s *Self) Woke(now, late time.Duration) {
-	s.stall, s.at = fade(s.stall, now-s.at, stallMemory), now
+	if s.watched += now - s.at; now-s.at-late > 2*timing.BriskBeat {
+		s.watched = 0
+	}
+	s.stall, s.at = fade(s.stall, min(now-s.at, timing.StrainedBeat), stallMemory), now
 	if late < absence {
 		s.stall = max(s.stall, late-timerSlop)
 	}
+}
+
+// Watch returns when to call Woke next. It dozes from a while after the host was last busy.
+func (s *Self) Watch(now time.Duration, busy bool) (wake time.Duration, dozing bool) {
+	if busy {
+		s.busyAt = now
+	}
+	if s.busyAt == 0 || now-s.busyAt > timing.IdleBeat {
+		return s.After(now, timing.IdleBeat), true
+	}
+	return s.After(now, timing.BriskBeat), false
 }
 
 func (s *Self) crowded() bool { return s.Peers > crowd }
 
 // Slack is what the host asks of others for its stalls.
 func (s *Self) Slack() time.Duration {
-	if s.crowded() {
-		return stallWeight*s.stall + timing.CrowdMargin
+	slack := stallWeight * s.stall
+	switch {
+	case s.crowded():
+		slack += timing.CrowdMargin
+	case s.watched < timing.IdleBeat:
+		slack += timing.DozeMargin
 	}
-	return stallWeight * s.stall
+	return slack
 }
 
 // After returns the first multiple of a period that follows a moment.

@@ -17,8 +17,8 @@ const (
 	None Opinion = iota
 	// Heard answers that the peer has spoken since.
 	Heard
+	// Late is by a quarter of the link's patience, Silent by half, and Suspect by all of it.
 	Late
-	// Silent is later than a flawless link would be, and Suspect later than this link has been.
 	Silent
 	Suspect
 )
@@ -63,6 +63,11 @@ type inquiry struct {
 }
 
 func (l *Link) heardAgain() {
+	if l.told >= Silent && l.vouchedAt == 0 {
+		l.blackouts = min(l.blackouts+1, 4)
+	} else if l.told >= Silent {
+		l.blackouts = max(l.blackouts-1, 0)
+	}
 	l.inquiry = inquiry{answered: l.asked || l.answered, expected: l.expected}
 }
 
@@ -84,18 +89,18 @@ func (l *Link) alone() time.Duration {
 	if l.streamOnly() {
 		return timing.MaxSilence
 	}
-	return l.ear.Patience() + max(l.ear.Patience(), timing.LoneMargin)
+	return l.Patience() + max(l.Patience(), timing.LoneMargin)
 }
 
 // reaches returns when this host comes to hold an opinion.
 func (l *Link) reaches(opinion Opinion) time.Duration {
 	switch opinion {
 	case Late:
-		return l.ear.after(l.ear.least() / 4)
+		return l.ear.after(l.ear.Patience() / 4)
 	case Silent:
-		return l.ear.after(l.ear.least() / 2)
+		return l.ear.after(l.ear.Patience() / 2)
 	}
-	return l.ear.Deadline()
+	return l.ear.after(l.Patience())
 }
 
 // end returns when the peer counts as lost unless it is heard first, and why.
@@ -104,7 +109,7 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 	if l.theirs >= Silent {
 		confirmed := l.reaches(Silent + Suspect - l.theirs)
 		if l.vouchedAt != 0 {
-			confirmed = max(confirmed, l.vouchedAt+l.ear.Patience())
+			confirmed = max(confirmed, l.vouchedAt+l.Patience())
 		}
 		if confirmed < at {
 			at, loss = confirmed, Confirmed
@@ -121,9 +126,7 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 // Next returns when Poll is due.
 func (l *Link) Next(now time.Duration) time.Duration {
 	next, _ := l.end()
-	if next = min(next, l.beatDue()); l.probeAt != 0 {
-		next = min(next, l.probeAt)
-	}
+	next = min(next, l.beatDue(), l.probeDue())
 	if l.told < Suspect {
 		next = min(next, l.reaches(max(l.told+1, Late)))
 	}
@@ -163,7 +166,7 @@ func (l *Link) Poll(now time.Duration, unread func() bool) (duty Duty) {
 	case now >= end:
 		l.gaveUp = true
 		return Duty{Tell: Suspect, Lost: loss}
-	case opinion > l.told || l.probeAt != 0 && now >= l.probeAt:
+	case opinion > l.told || now >= l.probeDue():
 		l.probe(now, opinion, &duty)
 	}
 	duty.Beat = duty.Beat || now >= l.beatDue()
@@ -177,7 +180,14 @@ func (l *Link) excuseStream(now, paused time.Duration) {
 	}
 }
 
-// probe asks the peer, and now and then the witnesses. After the first it suspects the way of datagrams too.
+func (l *Link) probeDue() time.Duration {
+	if l.probeAt == 0 {
+		return l.ear.after(l.ear.least() / 4)
+	}
+	return l.probeAt
+}
+
+// probe asks the peer, and now and then the witnesses. In the end it suspects the way of datagrams too.
 func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
 	l.ear.Ask(now)
 	if opinion > l.told || opinion != None && l.probes%4 == 0 {
@@ -186,5 +196,5 @@ func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
 	if l.probes++; opinion >= Silent {
 		l.hears, duty.Stream = false, true
 	}
-	duty.Beat, l.probeAt = true, now+max(tick, l.ear.Patience()/8, l.roundTrip/4)
+	duty.Beat, l.probeAt = true, now+max(tick, min(tick<<min(l.probes/2, 8), l.ear.Patience()/8), l.roundTrip/4)
 }

@@ -36,13 +36,25 @@ func start(t testing.TB) *node { return startAs(t, nil, nil) }
 func startImpaired(t testing.TB) *node { return startAs(t, nil, impair.NewNetwork()) }
 
 func startAs(t testing.TB, private []byte, network *impair.Network) *node {
+	n := startWith(t, private, func(config *transport.Config) {
+		if network != nil {
+			config.Wrap = network.Wrap
+		}
+	})
+	if n.network = network; network != nil {
+		t.Cleanup(func() { n.impair(impair.Rule{}) })
+	}
+	return n
+}
+
+func startWith(t testing.TB, private []byte, adjust func(*transport.Config)) *node {
 	t.Helper()
 	var err error
 	if private == nil {
 		private, err = transport.NewPrivateKey()
 		must(t, err)
 	}
-	n := &node{private: private, network: network}
+	n := &node{private: private}
 	n.certificate, n.key, err = transport.Certificate(private)
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -51,10 +63,7 @@ func startAs(t testing.TB, private []byte, network *impair.Network) *node {
 	turns := loop.New()
 	t.Cleanup(turns.Close)
 	config := transport.Config{Loop: turns, Certificate: n.certificate, Key: n.key, Listener: listener, Logger: slog.New(slog.DiscardHandler)}
-	if network != nil {
-		config.Wrap = network.Wrap
-		t.Cleanup(func() { n.impair(impair.Rule{}) })
-	}
+	adjust(&config)
 	n.Transport = transport.New(config)
 	n.Start()
 	t.Cleanup(n.Close)

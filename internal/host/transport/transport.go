@@ -189,6 +189,8 @@ type Link struct {
 	Seen string
 	// Tolerance is the silence that would now count as loss, if the link is up.
 	Tolerance time.Duration
+	// Datagrams is set while the peer gets this host's.
+	Datagrams bool
 	// Problem is why the last attempt to connect failed, if the link is down.
 	Problem string
 }
@@ -202,6 +204,7 @@ func (t *Transport) Links() []Link {
 		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem}
 		if p.session != nil {
 			link.Up, link.Tolerance = true, p.session.tolerance()
+			link.Datagrams = p.session.reaches()
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

@@ -40,12 +40,13 @@ func (t *Transport) watch() {
 		t.sweep(at)
 	}
 	t.dozing.Store(true)
-	w.wake = w.self.After(at, timing.IdleBeat)
+	var busy, dozing bool
 	for _, s := range w.sessions {
-		if held, busy := s.socket.pace(at), s.share(w.self); held || busy {
-			t.dozing.Store(false)
-			w.wake = w.self.After(at, timing.BriskBeat)
-		}
+		full := s.socket.pace(at)
+		busy = s.share(w.self) || full || busy
+	}
+	if w.wake, dozing = w.self.Watch(at, busy); !dozing {
+		t.dozing.Store(false)
 	}
 	clear(w.sessions)
 	w.job.WakeAfter(w.wake - now())
@@ -174,6 +175,12 @@ func (s *session) consider(opinion liveness.Opinion) {
 	s.link.Told(now(), opinion)
 	s.mu.Unlock()
 	s.poll()
+}
+
+func (s *session) reaches() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.link.Reaches()
 }
 
 func (s *session) lastHeard() time.Duration {

@@ -23,6 +23,8 @@ type System struct {
 	// via names the host that clients start at, or is empty if they follow the leader.
 	via    string
 	random *rand.Rand
+	// ReadersApart gives the receivers a client of their own, which no send keeps busy.
+	ReadersApart bool
 }
 
 // NewSystem prepares count hosts with the profiles of `bodyline up`. Those with a display also
@@ -36,7 +38,7 @@ func NewSystem(cluster *Cluster, count int, shape workload.Shape, via string, se
 			return nil, err
 		}
 	}
-	s := &System{cluster, via, rand.New(rand.NewPCG(seed, 0x6c6f7373))}
+	s := &System{Cluster: cluster, via: via, random: rand.New(rand.NewPCG(seed, 0x6c6f7373))}
 	if via != "" && s.host(via) == nil {
 		return nil, fmt.Errorf("there is no host named %q: they are host1 to host%d", via, count)
 	}
@@ -73,7 +75,21 @@ func (s *System) Deploy(ctx context.Context, program *workload.Program, checker 
 		options = bodyline.Options{Dir: s.host(s.via).Dir}
 	}
 	client, err := body.Connect(options)
-	return Session{client}, err
+	if err != nil || !s.ReadersApart {
+		return Session{client}, err
+	}
+	readers, err := body.Connect(options)
+	return apart{Session{client}, Session{readers}}, err
+}
+
+// apart is a Session whose receivers have another.
+type apart struct {
+	Session
+	readers Session
+}
+
+func (a apart) Receive(ctx context.Context, output string, got func(lab.Delivery)) error {
+	return a.readers.Receive(ctx, output, got)
 }
 
 // Servers implements lab.System.
