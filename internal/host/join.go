@@ -27,7 +27,7 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	m := membership{Share: rand.Uint64()}
 	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
 	var b *Body
-	if m.View, err = body.Found(store.Share(m.Share), founder, rand.Uint64(), h.wall(), ancestor); err == nil {
+	if m.View, err = body.Found(store.Share(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
 		b, err = h.enrol(m, offers)
 	}
 	if err != nil {
@@ -100,7 +100,7 @@ func (h *Host) Salvage(id ident.Body) (body.Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	return body.Salvage(store.Share(b.share))
+	return body.Salvage(store.Share(b.share), body.Tuning{})
 }
 
 // Forget stops a Body's member and deletes what this host holds of that Body.

@@ -1,9 +1,11 @@
 package body
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -15,11 +17,32 @@ type Image interface {
 	Close()
 }
 
-// backup waits for the member's own replica to reach a log index, and then for a checkpoint.
+// backup waits for the member's own replica to reach a log index, then for a checkpoint, and then for its blobs.
 type backup struct {
 	index uint64
 	asked bool
+	image *pinned
 	done  func(Image, *Error)
+}
+
+// pinned is an Image whose blobs stay on the disk until it is closed.
+type pinned struct {
+	*replica.Whole
+	member  *Member
+	release func()
+}
+
+func (p *pinned) Each(visit func(key, value []byte) bool) error {
+	err := p.Whole.Each(visit)
+	if missing := (replica.Missing{}); errors.As(err, &missing) {
+		owner{p.member}.Post(func() { p.member.local.Blobs.Fetch(missing.ID) }) // which finds the damage, and mends it
+	}
+	return err
+}
+
+func (p *pinned) Close() {
+	p.Whole.Close()
+	owner{p.member}.Post(p.release)
 }
 
 // Backup gives an image of everything that was saved before the call.
@@ -40,47 +63,83 @@ func (m *Member) pollBackups() {
 	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.Seat())) {
 		m.failBackups("this host's copy of the Body is being replaced")
 	}
-	for _, b := range m.backups {
-		if b.asked || m.local.Saved().Index < b.index {
-			continue
+	for _, b := range slices.Clone(m.backups) {
+		if b.image != nil {
+			m.awaitBlobs(b)
+		} else if !b.asked && m.local.Saved().Index >= b.index {
+			b.asked = true
+			m.local.WakeAt(m.local.Now)
+			m.local.Replica.Backup(func(image *replica.Image) { m.pin(b, image) })
 		}
-		b.asked = true
-		m.local.WakeAt(m.local.Now)
-		m.local.Replica.Backup(func(image *replica.Image) {
-			i := slices.Index(m.backups, b)
-			if i < 0 {
-				image.Close()
-				return
-			}
-			m.backups = slices.Delete(m.backups, i, i+1)
-			b.done(image, nil)
-		})
 	}
+}
+
+func (m *Member) pin(b *backup, image *replica.Image) {
+	whole, err := image.Whole(m.local.Blobs.Files)
+	if err == nil && slices.Contains(m.backups, b) {
+		b.image = &pinned{whole, m, m.local.Blobs.Pin(whole.Blobs)}
+		return
+	}
+	if image.Close(); err != nil {
+		m.failBackups(err.Error())
+	}
+}
+
+func (m *Member) awaitBlobs(b *backup) {
+	store := m.local.Blobs
+	lacking := slices.DeleteFunc(slices.Clone(b.image.Blobs), store.Sealed)
+	starved := slices.IndexFunc(lacking, store.Starved)
+	if len(lacking) > 0 && starved < 0 {
+		return
+	}
+	if starved >= 0 && !m.local.Saved().UsesBlob(lacking[starved]) {
+		// The Body has moved on, and let it go.
+		b.image.Close()
+		b.image, b.asked = nil, false
+		m.local.WakeAt(m.local.Now)
+		return
+	}
+	m.backups = slices.DeleteFunc(m.backups, func(other *backup) bool { return other == b })
+	if starved < 0 {
+		b.done(b.image, nil)
+		return
+	}
+	b.image.Close()
+	b.done(nil, &Error{Code: Unavailable, Reason: "no host in reach has one of the Body's large values"})
 }
 
 func (m *Member) failBackups(reason string) {
 	backups := m.backups
 	m.backups = nil
 	for _, b := range backups {
+		if b.image != nil {
+			b.image.Close()
+		}
 		b.done(nil, &Error{Code: Unavailable, Reason: reason})
 	}
 }
 
 // Found writes a new Body's first state into empty storage. With an ancestor, the new Body keeps
 // that one's program, state and waiting values, and names it.
-func Found(storage disk.Storage, founder ledger.Member, nonce uint64, now time.Time, ancestor Image) (*ledger.View, error) {
+func Found(storage disk.Storage, tuning Tuning, founder ledger.Member, nonce uint64, now time.Time, ancestor Image) (*ledger.View, error) {
 	var each func(func(key, value []byte) bool) error
 	if ancestor != nil {
 		each = ancestor.Each
 	}
-	return replica.Found(storage, ledger.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
+	return replica.Found(storage, tuning.WithDefaults().PieceBytes, ledger.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
 }
 
 // Salvage returns everything that a stopped member's storage holds.
-func Salvage(storage disk.Storage) (Image, error) {
+func Salvage(storage disk.Storage, tuning Tuning) (Image, error) {
 	image, err := replica.Salvage(storage)
 	if err != nil {
 		return nil, err
 	}
-	return image, nil
+	whole, err := image.Whole(blob.Files{Disk: storage.Blobs, PieceBytes: tuning.WithDefaults().PieceBytes})
+	if err != nil {
+		image.Close()
+		return nil, err
+	}
+	whole.Lenient = true
+	return whole, nil
 }

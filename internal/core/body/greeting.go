@@ -56,7 +56,7 @@ func (m *Member) presence() msg.Presence {
 	m.clock.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
-		now.Ready, now.Filling, now.Priority = now.Started && !m.local.Stalled(), r.Filling(), m.election.Priority()
+		now.Ready, now.Filling, now.Priority = now.Started && !m.local.Stalled(), r.Filling() || m.custody.Filling(), m.election.Priority()
 		now.Awaits, now.End = m.check.Awaits(), m.election.End()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()

@@ -43,7 +43,7 @@ func newSolo(t *testing.T, source string) *solo {
 	}
 	compiled, err := program.Compile("test.hcl", []byte(source), registry, nil)
 	if err == nil {
-		config.View, err = Found(*config.Storage, ledger.Member{Name: "a", Key: config.Key, Offers: []string{ledger.Storage}}, 1, s.Wall(), nil)
+		config.View, err = Found(*config.Storage, Tuning{}, ledger.Member{Name: "a", Key: config.Key, Offers: []string{ledger.Storage}}, 1, s.Wall(), nil)
 	}
 	if err == nil {
 		s.member, err = New(config, s)

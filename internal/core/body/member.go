@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/custody"
 	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/gateway"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leader"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -24,6 +24,9 @@ import (
 // localHops bounds the trips between a leader and its own runner within one round.
 const localHops = 8
 
+// appendPieces times PieceBytes of log entries share a message at most.
+const appendPieces = 16
+
 // Member is one host's part in one Body.
 type Member struct {
 	config Config
@@ -36,6 +39,7 @@ type Member struct {
 	clock    *bodytime.Clock
 	gateway  *gateway.Gateway
 	worker   *worker.Worker
+	custody  *custody.Custody
 	// leader is nil unless this member leads.
 	leader *leader.Leader
 
@@ -43,6 +47,7 @@ type Member struct {
 	backups []*backup
 	// loading is the program that is being built.
 	loading      ident.Hash
+	stopLoading  func()
 	conditionSet bool
 	// announced is what the peers were last told, and greetings counts the tellings.
 	announced msg.Presence
@@ -62,13 +67,18 @@ func New(config Config, env Env) (*Member, error) {
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
 	m.uplink.lines = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
+	m.custody = custody.New(self)
+	if err := m.openBlobs(); err != nil {
+		return nil, err
+	}
+
 	view := config.View
 	if config.Storage != nil {
 		var err error
 		m.local.Replica, err = replica.Open(replica.Config{
 			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses,
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, PageBytes: config.Tuning.PageBytes,
-			AppendBytes: line.MessagePieces * config.Tuning.PieceBytes, StockBytes: config.Tuning.StockBytes(),
+			AppendBytes: appendPieces * config.Tuning.PieceBytes,
 		})
 		if err != nil {
 			return nil, err
@@ -100,6 +110,7 @@ func (m *Member) Poll() (next time.Duration) {
 	m.advance()
 	m.pollElection()
 	m.pollUplink()
+	m.pollBlobs()
 	m.exchange()
 	if m.leader != nil {
 		m.leader.ProposeIfRipe()
@@ -110,6 +121,7 @@ func (m *Member) Poll() (next time.Duration) {
 		m.pollBackups()
 	}
 	if m.healthy() {
+		m.pollBlobs()
 		m.flush()
 	}
 	return m.local.Next
@@ -165,7 +177,7 @@ func (m *Member) advance() {
 		m.adopt(saved.View)
 		if hash := saved.Graph.Hash; hash == m.View().Program && m.lacks(hash) {
 			if encoded := saved.Source(); m.healthy() {
-				m.build(hash, encoded)
+				m.fetchProgram(hash, encoded)
 			}
 		}
 	}

@@ -16,9 +16,16 @@ func (m *Member) lacks(hash ident.Hash) bool {
 	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
 }
 
+// fetchProgram builds a stored program, once its blob is here if it is one.
+func (m *Member) fetchProgram(hash ident.Hash, stored []byte) {
+	if m.loading = hash; m.stopLoading != nil {
+		m.stopLoading()
+	}
+	m.stopLoading = m.local.Unpack.Resolve([]*[]byte{&stored}, true, func() { m.build(hash, stored) })
+}
+
 // build builds an encoded program off the loop.
 func (m *Member) build(hash ident.Hash, encoded []byte) {
-	m.loading = hash
 	var program Program
 	var err error
 	m.local.Env.Go(func() { program, err = m.config.load(encoded) }, func() {

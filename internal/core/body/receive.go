@@ -38,6 +38,7 @@ func (m sessions) Down(key ident.Key) {
 func (m *Member) lose(p *peers.Peer) {
 	seat := p.Seat
 	p.Lose(m.local.Now)
+	m.local.Blobs.Lose(p.Key)
 	if seat != 0 && m.local.Replica != nil {
 		m.local.Replica.Reconnected(seat)
 	}
@@ -92,12 +93,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		}
 	case msg.KindFromLeader:
 		m.receiveFromLeader(p, &in)
-	case msg.KindPiecesToLeader:
-		if m.leader != nil {
-			m.leader.ReceivePieces(p, &in)
-		}
-	case msg.KindPiecesFromLeader:
-		m.receivePiecesFromLeader(p, &in)
+	case msg.KindBlobs:
+		m.local.Blobs.Receive(p.Key, &in)
 	case msg.KindVouch:
 		m.check.Vouched(in.Uint())
 	}

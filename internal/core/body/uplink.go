@@ -31,14 +31,13 @@ type uplink struct {
 	start []byte
 	// arrived counts the bytes of values that the leader has not been told have come.
 	arrived int
-	// parcels gathers what is coming down in pieces.
-	parcels []ledger.Parcel
+	// holdings is what the leader was last told of the blobs here.
+	holdings msg.Holdings
 }
 
 func (u *uplink) flush() {
 	if u.line != nil {
 		u.line.Flush()
-		u.line.Carry(msg.KindPiecesToLeader)
 	}
 }
 
@@ -139,8 +138,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.receiveView(payload)
 		m.local.WakeAt(m.local.Now)
 	case msg.DownProgram:
-		if hash := ident.Sum(payload); hash == m.View().Program && m.lacks(hash) {
-			m.build(hash, payload)
+		if hash := ledger.ProgramHash(payload); hash == m.View().Program && m.lacks(hash) {
+			m.fetchProgram(hash, payload)
 		}
 		m.uplink.asked = ident.Hash{}
 	case msg.DownTime:
@@ -167,12 +166,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		if chunk := ledger.ReadChunk(&in); in.Err() == nil {
 			m.gateway.Deliver(number, chunk)
 		}
-	case msg.DownWanted:
-		return m.gateway.TakeUp(number)
-	case msg.DownPiecesTaken:
-		return m.uplink.line.PiecesTaken()
-	case msg.DownParcel:
-		return m.takeParcel(number, in.Uint(), in.Uint())
+	case msg.DownGone:
+		m.gateway.Gone(number, in.Uint())
 	case msg.DownEnded:
 		reason, ok := msg.Decode[Error](payload)
 		m.gateway.End(number, &reason)

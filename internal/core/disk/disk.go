@@ -12,6 +12,7 @@ var ErrDamaged = errors.New("stored data is damaged")
 type Storage struct {
 	Log     Log
 	State   State
+	Blobs   Blobs
 	Lineage Lineage
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
 	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared.

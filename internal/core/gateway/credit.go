@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -20,13 +22,14 @@ func (g *Gateway) canHold(op *operation) bool {
 // launchQueued puts on the line what it has credit for. Only sends need any.
 func (g *Gateway) launchQueued() {
 	g.launchWaiting()
-	for _, op := range g.queued {
-		if !op.isSend() || g.gate.Enter(&op.ticket, g.member.Now) {
+	var held orders
+	g.queued = slices.DeleteFunc(g.queued, func(op *operation) bool {
+		goes := held.mayGo(op)
+		if goes && (!op.isSend() || g.gate.Enter(&op.ticket, g.member.Now)) {
 			g.launch(op)
 		}
-	}
-	clear(g.queued)
-	g.queued = g.queued[:0]
+		return goes
+	})
 	g.member.WakeAt(g.gate.Deadline())
 }
 
@@ -45,11 +48,24 @@ func (g *Gateway) launchWaiting() {
 	}
 }
 
+// excuse takes no credit for a send that waits for blobs, or behind one. Its wait says nothing of
+// the line, and must not hold up other senders.
+func (g *Gateway) excuse(op *operation) {
+	if op.isSend() && op.bulk > 0 {
+		g.lastBulk[op.order] = op
+	}
+	if op.excused = op.isSend() && g.lastBulk[op.order] != nil; op.excused {
+		g.gate.Release(&op.ticket)
+	}
+}
+
 // settle gives back the credit of an operation that the leader has answered.
 func (g *Gateway) settle(op *operation, r msg.Reply) {
 	switch {
-	case !op.isSend():
-	case r.Err != nil || op.bulk != nil:
+	case g.lastBulk[op.order] == op:
+		delete(g.lastBulk, op.order)
+	case !op.isSend() || op.excused:
+	case r.Err != nil:
 		g.gate.Release(&op.ticket)
 	default:
 		op.credit = g.gate.Answered(&op.ticket, g.member.Env.Now(), g.widest())

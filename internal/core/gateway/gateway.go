@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -22,7 +23,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// maxOperationBytes keeps an operation within one message or one parcel.
+// maxOperationBytes keeps an operation within one message.
 const maxOperationBytes = 32 << 20
 
 // Owner is the member that a Gateway works for.
@@ -44,6 +45,8 @@ type Gateway struct {
 	// gate holds the sends that wait for credit on the line, and held is the weight of all that are unanswered.
 	gate credit.Gate[*operation]
 	held int
+	// lastBulk has each sender's last send of blobs on this line, until that is answered.
+	lastBulk map[uint64]*operation
 
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
@@ -55,7 +58,7 @@ type Gateway struct {
 
 // New returns a Gateway that has no line yet.
 func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
-	return &Gateway{member: self, peers: set, owner: owner, sent: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
+	return &Gateway{member: self, peers: set, owner: owner, sent: map[uint64]*operation{}, lastBulk: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
 }
 
 // LineOpened gives the gateway a line to the leader.
@@ -64,15 +67,20 @@ func (g *Gateway) LineOpened(to *line.Line) { g.line = to }
 type operation struct {
 	id, kind uint64
 	payload  []byte
-	// A large send's values are in bulk, not payload.
-	bulk   []byte
-	parcel uint64
+	// order is shared by the operations that must keep theirs, and is 0 for one that need not.
+	order uint64
+	// An operation that has bulk bytes for blobs gets its payload from pack, and holds them until release.
+	bulk    int
+	pack    func(*blob.Packer) []byte
+	release func()
 	// unsure is set once an attempt has gone unanswered.
 	unsure bool
 	done   func(msg.Reply)
 	// Only a send has a weight on its ticket, and credit is its sender's once it is answered.
 	ticket credit.Ticket[*operation]
 	credit int
+	// excused is set once it has given its credit back early.
+	excused bool
 }
 
 // Submit saves a command.
@@ -80,7 +88,16 @@ func (g *Gateway) Submit(command ledger.Command, done func(ledger.Result, *msg.E
 	if command.Continues() {
 		command.Nonce = g.member.Draw()
 	}
-	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(command)}, func(r msg.Reply) { done(r.Result, r.Err) })
+	op := &operation{kind: msg.UpSubmit, order: msg.Order(&command)}
+	if bulk := command.Bulk(); bulk > g.member.Tuning.PieceBytes {
+		op.bulk, op.pack = bulk, func(p *blob.Packer) []byte {
+			command.Pack(p)
+			return wire.MustJSON(command)
+		}
+	} else {
+		op.payload = wire.MustJSON(command)
+	}
+	g.enqueue(op, func(r msg.Reply) { done(r.Result, r.Err) })
 }
 
 // Barrier gives a log index that is past everything saved before the call.
@@ -91,16 +108,20 @@ func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
 // Send saves a batch of one sender's values, which nobody modifies afterwards.
 func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
 	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), After: batch.After, First: batch.First, Count: batch.Count, Values: batch.Values}
-	op := &operation{kind: msg.UpSend}
+	op := &operation{kind: msg.UpSend, order: send.Sender}
 	if batch.Retry {
 		op.kind = msg.UpResend
 	}
-	// Many senders of values of a few pieces each would fill the line as well as one of a larger.
-	if len(send.Values) > min(send.Count, local.LargePieces)*g.member.Tuning.PieceBytes {
-		op.bulk, send.Values = send.Values, nil
+	if blob.Needed(send.Values, g.member.Tuning.PieceBytes) {
+		large := send
+		op.bulk, op.pack = len(send.Values), func(p *blob.Packer) []byte {
+			large.Pack(p)
+			return large.Append(nil)
+		}
+	} else {
+		op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
 	}
-	op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
-	op.ticket = credit.Ticket[*operation]{Item: op, Sender: batch.Sender, Weight: credit.Weight(send.Count, len(send.Values))}
+	op.ticket = credit.Ticket[*operation]{Item: op, Sender: batch.Sender, Weight: credit.Weight(send.Count, len(send.Values)-op.bulk)}
 	g.enqueue(op, func(r msg.Reply) {
 		receipt := *cmp.Or(r.Receipt, &msg.Receipt{})
 		receipt.Err, receipt.Credit = r.Err, op.credit
@@ -113,11 +134,15 @@ func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
 
 // Ask answers from the leader's saved state or, failing that, this member's own.
 func (g *Gateway) Ask(question query.Question, done func(query.Answer, *msg.Error)) {
+	if question.Preview != nil {
+		question.Preview = ledger.Outline(question.Preview)
+	}
 	g.enqueue(&operation{kind: msg.UpAsk, payload: wire.MustJSON(question)}, func(r msg.Reply) {
 		if saved := g.member.Saved(); r.Err != nil && r.Err.Code == msg.Unavailable && saved != nil && !g.member.Stopped {
 			r = g.member.Answer(question)
 		}
-		done(*cmp.Or(r.Answer, &query.Answer{}), r.Err)
+		answer := cmp.Or(r.Answer, &query.Answer{})
+		g.complete(answer, func() { done(*answer, r.Err) })
 	})
 }
 
@@ -125,7 +150,7 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 	switch {
 	case g.member.Stopped:
 		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: "the host stopped"}}) })
-	case len(op.payload)+len(op.bulk) > maxOperationBytes:
+	case len(op.payload)+op.bulk > maxOperationBytes:
 		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
 		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: reason}}) })
 	case op.isSend() && !g.canHold(op):
@@ -134,13 +159,16 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 		})
 	default:
 		g.lastID, g.held = g.lastID+1, g.held+op.ticket.Weight
-		op.id, op.done, g.queued = g.lastID, done, append(g.queued, op)
+		if op.id, op.done, g.queued = g.lastID, done, append(g.queued, op); op.pack != nil {
+			g.pack(op)
+		}
 	}
 }
 
 // HasWork reports whether Poll would put something on the line.
 func (g *Gateway) HasWork() bool {
-	return g.line != nil && (len(g.queued) > 0 || g.gate.Ready() || len(g.stirred) > 0)
+	var held orders
+	return g.line != nil && (slices.ContainsFunc(g.queued, held.mayGo) || g.gate.Ready() || len(g.stirred) > 0)
 }
 
 // Poll puts queued operations on the line. Without one, it fails them once patience runs out.
@@ -162,11 +190,8 @@ func (g *Gateway) Poll() {
 func (g *Gateway) launch(op *operation) {
 	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each line")
 	g.sent[op.id] = op
-	if op.bulk != nil {
-		g.offer(op)
-	} else {
-		g.line.Put(op.kind, op.id, op.payload)
-	}
+	g.line.Put(op.kind, op.id, op.payload)
+	g.excuse(op)
 }
 
 func (op *operation) isSend() bool { return op.kind == msg.UpSend || op.kind == msg.UpResend }
@@ -193,7 +218,9 @@ func (g *Gateway) Answer(id uint64, r msg.Reply) bool {
 }
 
 func (g *Gateway) finish(op *operation, r msg.Reply) {
-	g.held -= op.ticket.Weight
+	if g.held -= op.ticket.Weight; op.release != nil {
+		op.release()
+	}
 	if r.Err != nil {
 		r.Err.Unsure = op.unsure
 	}
@@ -212,6 +239,7 @@ func (g *Gateway) LineLost(welcomed bool) {
 	}
 	unanswered := slices.Collect(maps.Values(g.sent))
 	clear(g.sent)
+	clear(g.lastBulk)
 	for _, op := range unanswered {
 		op.unsure = op.kind != msg.UpAsk
 		if op.kind == msg.UpSend {
@@ -221,7 +249,7 @@ func (g *Gateway) LineLost(welcomed bool) {
 	g.queued = slices.Concat(unanswered, g.gate.Reset(), g.queued)
 	slices.SortFunc(g.queued, func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
 	for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
-		g.subscriptions[id].open = false
+		g.subscriptions[id].open, g.subscriptions[id].starvedAt = false, 0
 		g.subscriptions[id].stir()
 	}
 }

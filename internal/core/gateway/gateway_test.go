@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/flight"
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -21,74 +20,48 @@ func connected() *Gateway {
 	return g
 }
 
-// piece stands for one in what sentUp returns.
-var piece = [2]uint64{}
-
-// sentUp plays a round, and returns the kind and number of each item that went up the line, and
-// then the pieces that went beside it.
-func sentUp(g *Gateway) (items [][2]uint64) {
+// sentUp plays a round, and returns the number of each item that went up the line.
+func sentUp(t *testing.T, g *Gateway) (items []uint64) {
 	g.Poll()
 	g.line.Flush()
-	g.line.Carry(msg.KindPiecesToLeader)
 	for _, message := range coretest.Looped(g.peers) {
+		if len(message) > 1<<20 {
+			t.Errorf("a message has %d bytes", len(message))
+		}
 		in := wire.NewReader(message)
-		kind := in.Uint()
-		for range 5 { // the rest of the heads of the message and of the line
+		for range 6 { // the heads of the message and of the line
 			in.Uint()
 		}
 		for ; in.More(); in.Bytes() {
-			if kind == msg.KindPiecesToLeader {
-				items = append(items, piece)
-			} else {
-				items = append(items, [2]uint64{in.Uint(), in.Uint()})
-			}
+			in.Uint()
+			items = append(items, in.Uint())
 		}
 	}
 	return items
 }
 
-func sendLarge(g *Gateway, first uint64, pieces int) {
-	g.Send(msg.Batch{Sender: 1, First: first, Count: 1, Values: make([]byte, pieces*g.member.Tuning.PieceBytes)}, func(msg.Receipt) {})
-}
-
-func TestNoSendWaitsBehindALargeOne(t *testing.T) {
+func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 	g := connected()
-	expect := func(when string, want ...[2]uint64) {
+	env := g.member.Env.(*coretest.Env)
+	expect := func(when string, want ...uint64) {
 		t.Helper()
-		if got := sentUp(g); !slices.Equal(got, want) {
+		if got := sentUp(t, g); !slices.Equal(got, want) || g.HasWork() {
 			t.Fatalf("%s, the line got %v, not %v", when, got, want)
 		}
 	}
-	sendLarge(g, 1, 3)
-	sendLarge(g, 2, 3)
-	g.Send(msg.Batch{Sender: 1, First: 3, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
-	sendLarge(g, 4, 3)
-	g.Send(msg.Batch{Sender: 2, First: 1, Count: 1, Values: []byte{0}}, func(msg.Receipt) {})
-	expect("at first", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpSend, 3}, [2]uint64{msg.UpOffer, 4}, [2]uint64{msg.UpSend, 5})
+	send := func(sender, first uint64, size int) {
+		g.Send(msg.Batch{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}, func(msg.Receipt) {})
+	}
+	send(1, 1, 1<<20)
+	send(1, 2, 1)
+	send(2, 1, 1)
+	expect("while it is hashed", 3)
+	env.Finish()
+	expect("once it is named", 1, 2)
 	up := g.line
 	g.LineLost(true)
 	g.LineOpened(up)
-	expect("on a new line", [2]uint64{msg.UpOffer, 1}, [2]uint64{msg.UpOffer, 2}, [2]uint64{msg.UpResend, 3}, [2]uint64{msg.UpOffer, 4}, [2]uint64{msg.UpResend, 5})
-	g.TakeUp(1)
-	expect("once the leader wants one", slices.Repeat([][2]uint64{piece}, flight.Narrowest)...)
-	expect("with no answer")
-	for range flight.Narrowest {
-		g.line.PiecesTaken()
-	}
-	expect("with the answers", piece, piece)
-}
-
-func TestALargeSendStopsOnceItIsAnswered(t *testing.T) {
-	g := connected()
-	sendLarge(g, 1, 40)
-	sentUp(g)
-	g.TakeUp(1)
-	sentUp(g)
-	g.Answer(1, msg.Reply{})
-	g.line.PiecesTaken()
-	if got := sentUp(g); len(got) > 0 || g.line.Waiting() > 0 {
-		t.Errorf("the line got %v, and has pieces left for %d members", got, g.line.Waiting())
-	}
+	expect("on a new line", 1, 2, 3)
 }
 
 func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
@@ -120,7 +93,7 @@ func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
 	for range 8 {
 		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}, func(r msg.Receipt) { errs = append(errs, r.Err) })
 	}
-	if items := sentUp(g); len(items) != 2 || g.HasWork() {
+	if items := sentUp(t, g); len(items) != 2 || g.HasWork() {
 		t.Fatalf("%v are on the line, and the gateway wants to go on: %v", items, g.HasWork())
 	}
 	g.member.Now += timing.CreditPatience

@@ -4,6 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
 )
 
 // subscription carries one Follow across lines.
@@ -11,13 +12,15 @@ type subscription struct {
 	gateway *Gateway
 	id      uint64
 	request msg.Follow
-	deliver func(ledger.Chunk)
+	queue   *unpack.Queue
 	failed  func(*msg.Error)
 	// located is set by Locate.
 	located func(next uint64)
 
 	// held bytes are with the follower, and freed ones have not been credited to the leader yet.
 	held, freed int
+	// starvedAt is the last value whose blob the leader was told that nobody has.
+	starvedAt uint64
 	// open is set while the leader knows of the subscription.
 	open, closed, stirred bool
 }
@@ -25,7 +28,8 @@ type subscription struct {
 // Follow delivers a stream's saved values in order until it is closed or fails.
 func (g *Gateway) Follow(request msg.Follow, deliver func(ledger.Chunk), failed func(*msg.Error)) msg.Subscription {
 	g.lastID++
-	s := &subscription{gateway: g, id: g.lastID, request: request, deliver: deliver, failed: failed}
+	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
+	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve})
 	g.subscriptions[s.id] = s
 	s.stir()
 	if g.member.Stopped {
@@ -47,7 +51,25 @@ func (g *Gateway) Locate(stream msg.Follow, done func(next uint64, err *msg.Erro
 
 func (s *subscription) window() int { return s.gateway.member.Tuning.WindowBytes }
 
-func (s *subscription) Done(size int) {
+func (s *subscription) Done(size int) { s.queue.Done(size) }
+
+// starve has the leader say when a value is no longer kept, which is all that excuses its blob.
+func (s *subscription) starve(seq uint64) {
+	if s.open && s.starvedAt != seq {
+		s.starvedAt = seq
+		s.gateway.line.PutUints(msg.UpStarved, s.id, seq)
+	}
+}
+
+// Gone passes over a subscription's values up to seq, if nobody has them.
+func (g *Gateway) Gone(id, seq uint64) {
+	if s := g.subscriptions[id]; s != nil {
+		s.starvedAt = 0
+		s.queue.Skip(seq)
+	}
+}
+
+func (s *subscription) credit(size int) {
 	s.held, s.freed = s.held-size, s.freed+size
 	if s.freed >= s.window()/4 && !s.closed {
 		s.stir()
@@ -57,6 +79,7 @@ func (s *subscription) Done(size int) {
 func (s *subscription) Close() {
 	if !s.closed {
 		s.closed = true
+		s.queue.Close()
 		delete(s.gateway.subscriptions, s.id)
 		s.stir()
 	}
@@ -95,7 +118,7 @@ func (g *Gateway) Deliver(id uint64, chunk ledger.Chunk) {
 		s.located(chunk.First)
 	} else if chunk.Count > 0 {
 		s.held += len(chunk.Values)
-		s.deliver(chunk)
+		s.queue.Add(chunk)
 	}
 }
 
@@ -103,6 +126,7 @@ func (g *Gateway) Deliver(id uint64, chunk ledger.Chunk) {
 func (g *Gateway) End(id uint64, reason *msg.Error) {
 	if s := g.subscriptions[id]; s != nil {
 		s.closed, s.open = true, false
+		s.queue.Close()
 		delete(g.subscriptions, id)
 		s.failed(reason)
 	}

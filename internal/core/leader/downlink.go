@@ -40,15 +40,8 @@ type downlink struct {
 	travelling int
 	parked     []*feed
 
-	// The parcels that are coming up and going down are in order.
-	inbound       []*inbound
-	outbound      []*outbound
-	outboundBytes int
-	// early holds the pieces that have overtaken their offer, and so are of parcels past lastOffered.
-	early       []ledger.Piece
-	lastOffered uint64
-	// stocked is the member's seat, once that is sent the pieces that are bound for the log.
-	stocked uint64
+	pending  []pending
+	holdings msg.Holdings
 }
 
 func (l *Leader) downlink(p *peers.Peer) *downlink {
@@ -138,8 +131,6 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	l.downlinks = slices.DeleteFunc(l.downlinks, func(other *downlink) bool { return other == link })
 	link.closed = true
 	l.closeFeeds(link)
-	link.Abandon()
-	l.member.Replica.NotSupplying(link.stocked)
 	if link.planned {
 		l.replanForLoss(link.name() + " " + cause)
 	}
@@ -154,5 +145,4 @@ func (link *downlink) flush() {
 		}
 	}
 	link.Flush()
-	link.Carry(msg.KindPiecesFromLeader)
 }

@@ -60,7 +60,7 @@ func (l *Leader) enter(w waitingSend) bool {
 		}
 	}
 	if w.link.admits(w.operation, w.send, w.again) {
-		w.link.appendSend(w.send, w.record, waiter{operation: w.operation})
+		w.link.awaitSend(w.send, w.record, w.operation)
 	}
 	return true
 }
@@ -118,7 +118,7 @@ func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error
 		return refusal
 	}
 	// The log would reject it too, but only after a large value had travelled.
-	if gap := send.Gap(max(l.tip.Senders[send.Sender].Cursor, from.lastInbound(send.Sender))); gap != nil {
+	if gap := send.Gap(max(l.tip.Senders[send.Sender].Cursor, from.lastPending(send.Sender))); gap != nil {
 		return errorOf(gap)
 	}
 	return nil

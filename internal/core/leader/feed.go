@@ -27,8 +27,8 @@ type feed struct {
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow msg.Follow
-	// shipping is the last of its parcels that are on their way.
-	shipping *outbound
+	// starvedAt is a value whose blob the follower cannot find, or 0.
+	starvedAt uint64
 
 	begun, queued, parked, closed bool
 }
@@ -43,6 +43,7 @@ const (
 type feeds struct {
 	byStream [2]map[int][]*feed
 	queue    []*feed
+	starved  []*feed
 	chunks   []ledger.Chunk
 	// indexed is the program whose streams the followers' feeds are listed under.
 	indexed ident.Hash
@@ -102,7 +103,7 @@ func (l *Leader) credit(f *feed, bytes int) {
 }
 
 func (l *Leader) enqueue(f *feed) {
-	if !f.queued && !f.parked && f.room() > 0 {
+	if !f.queued && !f.parked && f.credit > 0 {
 		f.queued = true
 		l.queue = append(l.queue, f)
 	}
@@ -111,6 +112,7 @@ func (l *Leader) enqueue(f *feed) {
 // pollFeeds passes on what each stream has gained since the last time.
 func (l *Leader) pollFeeds() {
 	l.reindex()
+	l.pollStarved()
 	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.tip.Touched()} {
 		for _, stream := range touched {
 			for _, f := range l.byStream[readers][stream] {
@@ -138,12 +140,12 @@ func (l *Leader) pump(f *feed) {
 		read, head = l.tip.Read, l.tip.Flows
 	}
 	light := l.member.Tuning.WindowBytes / lightShare
-	for f.room() > 0 && f.next <= head[f.stream].Head && !f.parked {
-		if l.saved.OnDisk(f.stream, f.next) && (f.link.full() || f.link.laden() && f.link.large(l.saved.Backlog(f.stream))) {
+	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
+		if l.saved.OnDisk(f.stream, f.next) && f.link.full() {
 			f.park()
 			return
 		}
-		if l.chunks = read(f.stream, f.next, f.room(), l.chunks[:0]); len(l.chunks) == 0 {
+		if l.chunks = read(f.stream, f.next, f.credit, l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
 		for _, chunk := range l.chunks {
@@ -152,38 +154,22 @@ func (l *Leader) pump(f *feed) {
 			}
 			if light -= len(chunk.Values); light < 0 && f.link.full() {
 				f.park()
-			} else if f.link.large(int64(len(chunk.Values))) || f.credit <= 0 && f.shipping != nil {
-				f.ship(chunk)
-			} else {
-				f.send(chunk)
-			}
-			if f.parked {
 				break
 			}
+			f.send(chunk)
 		}
 		clear(l.chunks)
 	}
 }
 
 func (f *feed) send(chunk ledger.Chunk) {
-	if f.pass(chunk); f.shipping != nil {
-		f.shipping.behind = append(f.shipping.behind, chunk)
-	} else {
-		f.put(chunk)
-	}
-}
-
-func (f *feed) put(chunk ledger.Chunk) {
+	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
 	if link := f.link; f.ahead {
-		link.fed = true
+		link.fed = link.fed || !chunk.Named() // no entry waits for a blob to be fetched
 		link.travelling += link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id)
 	} else {
 		link.travelling += link.PutChunk(msg.DownChunk, f.id, chunk)
 	}
-}
-
-func (f *feed) pass(chunk ledger.Chunk) {
-	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
 }
 
 func (f *feed) park() { f.parked, f.link.parked = true, append(f.link.parked, f) }

@@ -3,7 +3,6 @@ package leader
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -25,25 +24,5 @@ func TestManyFeedsTakeTurnsOnTheLineAndSmallValuesPass(t *testing.T) {
 				turn, link.travelling, link.follows[turn].next, link.follows[bulky].next)
 		}
 		link.arrived(link.travelling)
-	}
-}
-
-func TestAFeedWithAParcelOnItsWayGoesIntoABoundedDebt(t *testing.T) {
-	const size = 2 << 20
-	saved := coretest.LedgerWithValues(t, size, 10, size, size, size, size, size, size)
-	l, link := looped(saved)
-	link.Peer = &peers.Peer{}
-	f := &feed{link: link, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 1 << 20}
-	l.openFeed(f)
-	if l.pollFeeds(); len(link.outbound) != 5 || link.Pending() {
-		t.Fatalf("%d parcels are on their way, and items have overtaken them: %v", len(link.outbound), link.Pending())
-	}
-	for range 3 {
-		link.Abandon()
-		link.pollOutbound()
-		l.pollFeeds()
-	}
-	if f.credit < -l.member.Tuning.FlightBytes-size || f.next > saved.Flows[f.stream].Head {
-		t.Errorf("with no new credit, the feed reached value %d and owes %d bytes", f.next, -f.credit)
 	}
 }

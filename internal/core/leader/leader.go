@@ -45,7 +45,7 @@ type Leader struct {
 	clockDue time.Duration
 
 	proposer
-	pieceLogger
+	reserver
 	lingerer
 	feeds
 	entrance
@@ -86,6 +86,9 @@ func (l *Leader) Open() {
 	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
 	l.openedIndex, l.peers.Me.LastLine = l.saved.Index, 0
 	l.clock.Lead(l.tip, l.term)
+	for _, unfinished := range l.saved.Parcels {
+		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected
+	}
 	l.planDue = timing.Never
 	l.Replan(m.View().Member(m.Self.Member).Name+" was elected leader", 0)
 	l.takeEarly()
@@ -112,7 +115,7 @@ func (l *Leader) Poll() {
 	l.pollTroubles()
 	l.pollPlan()
 	l.pollSeats()
-	l.pollParcels()
+	l.pollBlobs()
 	l.pollFeeds()
 	if link := l.downlink(l.peers.Me); link != nil {
 		link.flush()

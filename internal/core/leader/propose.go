@@ -30,10 +30,7 @@ type proposer struct {
 // waiter says who is told when a record is saved.
 type waiter struct {
 	link *downlink
-	// size is that of the record, and unwrapped that of any parcel that it stands for.
-	size, unwrapped int
-	// A piece takes none of the room for unsaved records, because pieces have room of their own.
-	piece bool
+	size int
 	// A send has an operation, a sender and a range, and a step has an epoch.
 	operation, sender, first, last uint64
 	epoch                          uint64
@@ -67,9 +64,7 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.flowing, l.flowedAt = true, m.Now
 	}
 	w.size = len(record)
-	if l.waiters = append(l.waiters, w); !w.piece {
-		l.unsavedBytes += w.size
-	}
+	l.waiters, l.unsavedBytes = append(l.waiters, w), l.unsavedBytes+w.size
 	return result, nil
 }
 
@@ -154,10 +149,7 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	}
 	w := l.waiters[0]
 	l.waiters[0], l.waiters = waiter{}, l.waiters[1:]
-	if l.progressAt = l.member.Now; !w.piece {
-		l.unsavedBytes -= w.size
-	}
-	l.appliedBytes += int64(w.size + w.unwrapped)
+	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
 		invariant.Check(l.tip.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")

@@ -44,7 +44,7 @@ func (l *Leader) pollSeats() {
 	view := l.tip.View
 	if holders := view.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.
-		if slices.Contains(holders.Voters, m.Replica.Seat()) {
+		if slices.Contains(holders.Voters, m.Replica.Seat()) && l.blobsHandedOver(holders.Voters) {
 			l.reseat(&ledger.Reseat{Holders: ledger.Holders{Voters: holders.Voters, Learners: holders.Learners}})
 		}
 	} else if len(view.Parting) > 0 {
@@ -85,7 +85,7 @@ func (l *Leader) review() (seats []reconfig.Seat) {
 		}
 		switch quiet := m.Now - absent[id]; {
 		case !votes && (!wanted || !ready || l.leaving(member) || l.full(member)):
-		case !votes && flowing && match >= l.mark && match > 0:
+		case !votes && flowing && match >= l.mark && match > 0 && !l.lacksBlobs(id):
 			seats = append(seats, seat(reconfig.Standby))
 		case !votes:
 			seats, l.seatsDue = append(seats, seat(reconfig.Behind)), min(l.seatsDue, m.Now+timing.SeatsInterval)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
@@ -46,13 +47,15 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 		link.arrived(int(number))
 	case msg.UpStep:
 		link.fed = false
-		return number != 0 && link.appendStep(payload, payload, waiter{link: link, epoch: number})
-	case msg.UpOffer:
-		return link.takeOffer(number, &in)
-	case msg.UpOfferStep:
-		return link.takeStepOffer(number, &in)
-	case msg.UpPiecesTaken:
-		return link.PiecesTaken()
+		return number != 0 && link.appendStep(payload, waiter{link: link, epoch: number})
+	case msg.UpShip:
+		link.takeShipment(number, payload)
+	case msg.UpHoldings:
+		holdings, ok := msg.Decode[msg.Holdings](payload)
+		link.takeHoldings(holdings)
+		return ok
+	case msg.UpStarved:
+		l.takeStarved(link.follows[number], in.Uint())
 	default:
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}
@@ -81,11 +84,13 @@ func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
 		}
 		// A runner keeps what it has written until that is saved, so the saved state will do.
 		found := wire.AppendUints(nil, uint64(c))
-		for in.More() && len(found) < fetchBytes {
+		for named := 0; in.More() && len(found)+named < fetchBytes; {
 			key := in.Bytes()
-			found = wire.AppendBytes(wire.AppendBytes(found, key), l.saved.State(c, key))
+			stored := l.saved.State(c, key)
+			ref, _ := blob.Read(stored)
+			found, named = wire.AppendBytes(wire.AppendBytes(found, key), stored), named+ref.Size
 		}
-		link.putFetched(found)
+		link.Put(msg.DownFetched, link.epoch, found)
 	default:
 		return false
 	}
@@ -106,12 +111,12 @@ func errorOf(rejection *ledger.Rejection) *msg.Error {
 
 func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
 	switch {
-	case command.LeaderOnly() || command.Watch != nil:
+	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
 	case command.Unhurried:
 		link.leader.linger(link, operation, command)
 	default:
-		link.submit(operation, command)
+		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(operation, command) }})
 	}
 }
 
@@ -139,9 +144,9 @@ func (link *downlink) admits(operation uint64, send ledger.Send, again bool) boo
 }
 
 // appendSend puts the record of a send in the log, to be answered by sendSaved.
-func (link *downlink) appendSend(send ledger.Send, record []byte, w waiter) {
-	l, operation := link.leader, w.operation
-	w.link, w.sender, w.first, w.last = link, send.Sender, send.First, send.Last()
+func (link *downlink) appendSend(send ledger.Send, record []byte, operation uint64) {
+	l := link.leader
+	w := waiter{link: link, operation: operation, sender: send.Sender, first: send.First, last: send.Last()}
 	if _, rejection := l.append(record, w); rejection != nil {
 		l.confirm(func() {
 			r := msg.Reply{Err: errorOf(rejection)}
@@ -165,9 +170,9 @@ func (link *downlink) sendSaved(w waiter) {
 }
 
 // appendStep puts the record of a runner's step in the log, and reports whether the line can go on.
-func (link *downlink) appendStep(step, record []byte, w waiter) bool {
+func (link *downlink) appendStep(record []byte, w waiter) bool {
 	l := link.leader
-	if host, ok := ledger.StepHost(step); !ok || host != link.host {
+	if host, ok := ledger.StepHost(record); !ok || host != link.host {
 		return false
 	}
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.

@@ -65,7 +65,7 @@ func (link *downlink) putFirstValues(plan *ledger.Plan) {
 			l.chunks = l.tip.Read(stream, seq, share, l.chunks[:0])
 			seq = 0
 			for _, chunk := range l.chunks {
-				if share -= len(chunk.Values); share < 0 || link.large(int64(len(chunk.Values))) {
+				if share -= len(chunk.Values); share < 0 {
 					share = 0
 					break
 				}

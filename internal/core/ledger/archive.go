@@ -32,7 +32,7 @@ func (l *Ledger) Versions() []Version {
 	}
 	var earlier []Version
 	l.getJSON(archived, nil, &earlier)
-	return append([]Version{{Hash: l.Graph.Hash, Name: l.Graph.Filename, Bytes: len(l.Source())}}, earlier...)
+	return append([]Version{{Hash: l.Graph.Hash, Name: l.Graph.Filename, Bytes: programBytes(l.Source())}}, earlier...)
 }
 
 // SourceOf is Source for any of the Versions. It returns nil for another hash.

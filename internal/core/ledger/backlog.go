@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -30,8 +31,13 @@ type stock struct {
 	Narrower []narrower `json:"n,omitempty"`
 	// Heard is the last value of an inbox, unless that was large.
 	Heard []byte `json:"h,omitempty"`
+	// Lost holds the last value of each Ref whose blob was given up.
+	Lost []uint64 `json:"l,omitempty"`
 
 	recent chunks
+	// named holds the Refs among the waiting values, which stand for namedBytes.
+	named      []named
+	namedBytes int64
 	// expired is the last value known to have outlived the outbox's keep time.
 	expired uint64
 	// The stored chunk that holds value measuredAt starts at offset measured.
@@ -81,7 +87,10 @@ func (l *Ledger) addChunk(stream int, chunk Chunk) {
 	} else {
 		l.loan.note(stream, chunk)
 	}
-	if stream != ErrorStream && l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream {
+	if ref, ok := blob.First(chunk.Values); ok {
+		l.nameInStream(stream, chunk.Last(), ref)
+		l.stocks[stream].Heard = nil
+	} else if stream != ErrorStream && l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream {
 		l.stocks[stream].hear(chunk)
 	}
 	l.stocks[stream].recent.add(chunk)
@@ -120,6 +129,7 @@ func (l *Ledger) Tidy() {
 // are no longer kept are passed over.
 func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
 	found := l.readAsWritten(stream, seq, maxBytes, into)
+	l.stocks[stream].markLost(found[len(into):])
 	return found[:len(into)+len(l.widen(stream, found[len(into):], maxBytes))]
 }
 
@@ -184,7 +194,9 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
 }
 
 // Backlog is about how many bytes of a stream are waiting.
-func (l *Ledger) Backlog(stream int) int64 {
+func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.namedBacklog(stream) }
+
+func (l *Ledger) plainBacklog(stream int) int64 {
 	s := &l.stocks[stream]
 	floor := l.unneeded(stream)
 	if floor >= s.Stored {
@@ -211,7 +223,7 @@ func (l *Ledger) RoughBacklog(stream int) int64 {
 	if floor >= s.Stored {
 		return l.Backlog(stream)
 	}
-	return (s.Added - s.measured) / int64(head+1-max(s.measuredAt, 1)) * int64(head-floor)
+	return (s.Added-s.measured)/int64(head+1-max(s.measuredAt, 1))*int64(head-floor) + l.namedBacklog(stream)
 }
 
 func (l *Ledger) keepDoubt(stream int, seq uint64) {
@@ -220,17 +232,25 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 		l.fail(fmt.Errorf("%w: claimed value %d is missing", disk.ErrDamaged, seq))
 		return
 	}
+	l.stocks[stream].markLost(found[:1])
 	r := wire.NewReader(found[0].Values)
-	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), wire.AppendBytes(nil, r.Bytes()))
+	value := wire.AppendBytes(nil, r.Bytes())
+	if ref, ok := blob.First(found[0].Values); ok {
+		ref.Run = min(ref.Run, 1)
+		value = ref.AppendField(nil)
+	}
+	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), value)
 }
 
+// doubtValue returns a value in doubt, packed.
 func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
 	kept := []Chunk{{First: seq, Count: 1, Values: l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq))}}
-	r := wire.NewReader(l.widen(stream, kept, 1)[0].Values)
-	return r.Bytes()
+	return l.widen(stream, kept, 1)[0].Values
 }
 
 func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
-	chunk.Values = wire.AppendBytes(nil, l.doubtValue(stream, seq))
+	if chunk.Values = l.doubtValue(stream, seq); len(chunk.Values) == 0 {
+		chunk.Values = wire.AppendBytes(nil, "")
+	}
 	l.addChunk(stream, chunk)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -43,6 +43,9 @@ type Books struct {
 	Failing         Troubles  `json:"failing,omitempty"`
 	DismissedErrors uint64    `json:"dismissed_errors,omitempty"`
 	troubleEdits    uint64
+
+	// Reserved holds the blobs that records are about to name, oldest first.
+	Reserved []Reservation `json:"reserved,omitempty"`
 
 	Parcels []Parcel `json:"parcels,omitempty"`
 	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
@@ -98,6 +101,8 @@ type shelf interface {
 	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
 	keepDoubt(stream int, seq uint64)
 	requeue(stream int, seq uint64, chunk Chunk)
+	// letGo follows the end of a reservation.
+	letGo(id blob.ID)
 	// leave comes just before a deploy.
 	leave(k *carry)
 	// reshape follows a deploy. kept gives each new stream's old position, or None.
@@ -151,7 +156,7 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 		}
 		return Result{}, b.applyStep(term, &b.step)
 	case kindPiece:
-		return Result{}, b.applyPiece(term, record)
+		return Result{}, b.applyPiece(term, &r)
 	case kindUnwrap:
 		return Result{}, b.applyUnwrap(term, MemberID(r.Uint()))
 	case kindCommand:
@@ -176,8 +181,8 @@ func (b *Books) Encode(command Command) []byte {
 	}
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
 		// The program travels beside the record, so that the chain stays small.
-		program = EncodeProgram(deploy.Program)
-		command.Deploy = &Deploy{Hash: ident.Sum(program), Discard: deploy.Discard, Edit: b.editOf(deploy.Program)}
+		program = deploy.storedProgram()
+		command.Deploy = &Deploy{Hash: ProgramHash(program), Discard: deploy.Discard, Edit: b.editOf(deploy.Program)}
 	}
 	return append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), program...)
 }
@@ -201,6 +206,11 @@ func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
 		return Result{}, b.countLoss(c.Counted, true)
 	case c.Watch != nil:
 		return Result{}, b.watch(c.Watch)
+	case c.Reserve != nil:
+		return Result{}, b.reserve(c.Reserve)
+	case c.Unreserve != nil:
+		b.unreserve(c.Unreserve)
+		return Result{}, nil
 	case c.Barrier != nil:
 		return Result{}, nil
 	}
@@ -212,9 +222,11 @@ func (b *Books) Live(term uint64) bool {
 	return !b.Void && b.View.Plan.Term == term && b.View.Plan.Program == b.View.Program
 }
 
-// append adds count values to the end of a stream.
-func (b *Books) append(stream, count int, values []byte) {
-	b.shelf.addChunk(stream, b.nextChunk(stream, count, values))
+// append adds values to the end of a stream. Each blob.Ref among them is a chunk of its own.
+func (b *Books) append(stream int, values []byte) {
+	for count, stretch := range blob.Stretches(values) {
+		b.shelf.addChunk(stream, b.nextChunk(stream, count, stretch))
+	}
 }
 
 func (b *Books) nextChunk(stream, count int, values []byte) Chunk {
@@ -252,6 +264,7 @@ func (b *Books) clone(shelf shelf) Books {
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
 	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)
+	c.Reserved = slices.Clone(b.Reserved)
 	c.Parcels, c.SpentNames = slices.Clone(b.Parcels), slices.Clip(b.SpentNames)
 	for i := range c.Parcels {
 		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)

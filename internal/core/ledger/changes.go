@@ -134,7 +134,7 @@ const previewBytes = 4 << 20
 func (l *Ledger) describeState(c int, of string) string {
 	pairs := l.AllState(c)
 	t, err := value.ParseType(of)
-	if err != nil || len(pairs) == 0 {
+	if err != nil || len(pairs) == 0 || l.NamesState(c) {
 		return someState(c, of)
 	}
 	first := pairs[0]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -61,11 +62,13 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 	// The copies are without the room that decoding left to grow in.
 	l.Books, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
 	l.Index, l.Term = stored.Index, stored.Term
-	return l, nil
+	l.loadUses()
+	return l, l.err
 }
 
 func newLedger(state disk.Reader, area byte) *Ledger {
 	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1)}
+	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
 	l.Books = Books{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
 	return l
 }
@@ -79,6 +82,7 @@ type Checkpoint struct {
 	streams []streamChange
 	parcels []disk.Change
 	dropped []folder
+	unused  []blob.ID
 	implied int
 }
 
@@ -92,16 +96,18 @@ type streamChange struct {
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
-	parcels := l.stowParcels()
+	for stream := range l.stocks {
+		l.Expire(stream, l.Time)
+	}
+	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.flushing, l.fresh = l.fresh, overlay{}
-	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, implied: l.implied}
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))
 	for stream := range l.stocks {
-		l.Expire(stream, l.Time)
 		s, floor := &l.stocks[stream], l.unneeded(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
-		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: s.Heard}
+		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: s.Heard, Lost: s.Lost}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(len(chunk.Values))
@@ -153,7 +159,7 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 	var values []byte
 	for rest := s.add; len(rest) > 0; {
 		joined, began := rest[0], rest[0].Time
-		if len(joined.Values) >= storedChunkBytes {
+		if len(joined.Values) >= storedChunkBytes || joined.Named() {
 			changes, rest = c.storeChunk(changes, &s, joined), rest[1:]
 			continue
 		}
@@ -161,7 +167,7 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 		for rest = rest[1:]; len(rest) > 0 && len(values) < storedChunkBytes; rest = rest[1:] {
 			next := rest[0]
 			if next.Epoch != joined.Epoch || next.First != joined.Last()+1 || next.Time-began > storedChunkSpan ||
-				len(next.Values) >= storedChunkBytes {
+				len(next.Values) >= storedChunkBytes || next.Named() {
 				break
 			}
 			joined.Count, joined.Time, values = joined.Count+next.Count, next.Time, append(values, next.Values...)
@@ -188,6 +194,7 @@ func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Ch
 // EndCheckpoint follows a successful Write.
 func (l *Ledger) EndCheckpoint(c *Checkpoint) {
 	l.flushing, l.implied = nil, l.implied-c.implied
+	l.endDropping(c.unused)
 	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {
 		written[change.folder.id] = change

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -15,7 +16,7 @@ type Chunk struct {
 	Epoch  uint64
 	Member MemberID
 	Time   int64
-	// Values holds Count values, each appended with wire.AppendBytes.
+	// Values holds Count values, each appended with wire.AppendBytes, or one blob.Ref for them all.
 	Values []byte
 }
 
@@ -26,9 +27,21 @@ func (c Chunk) Last() uint64 { return c.First + uint64(c.Count) - 1 }
 func (c Chunk) From(seq uint64) Chunk {
 	if seq > c.First {
 		skip := int(min(seq-c.First, uint64(c.Count)))
-		c.First, c.Count, c.Values = c.First+uint64(skip), c.Count-skip, wire.Skip(c.Values, skip)
+		c.First, c.Count = c.First+uint64(skip), c.Count-skip
+		if ref, ok := blob.First(c.Values); ok && c.Count > 0 {
+			ref.Skip, ref.Run = ref.Skip+skip, c.Count
+			c.Values = ref.AppendField(nil)
+		} else {
+			c.Values = wire.Skip(c.Values, skip)
+		}
 	}
 	return c
+}
+
+// Named reports whether the chunk's values are in a blob.
+func (c Chunk) Named() bool {
+	_, ok := blob.First(c.Values)
+	return ok
 }
 
 // AppendHeader encodes all that comes before the chunk's Values.

@@ -54,7 +54,7 @@ func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 		})
 		r.must(Command{Deploy: &Deploy{Program: p}})
 		out := r.Graph.Outbox("out")
-		r.append(out, 1, pack("kept"))
+		r.append(out, pack("kept"))
 		r.View.Clock = r.View.Clock.after(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
 		for _, c := range []struct {
 			age   time.Duration

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"time"
@@ -51,6 +52,9 @@ type Command struct {
 	Ack         *Ack        `json:"ack,omitempty"`
 	Counted     *LossReport `json:"counted,omitempty"`
 	Watch       *Watch      `json:"watch,omitempty"`
+	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
+	Reserve   *Reserve `json:"reserve,omitempty"`
+	Unreserve []uint64 `json:"unreserve,omitempty"`
 	// Barrier changes nothing. Once it is saved, so is everything before it.
 	Barrier *struct{} `json:"barrier,omitempty"`
 }
@@ -103,6 +107,8 @@ type Retire struct {
 type Deploy struct {
 	Program *shape.Program `json:"program,omitempty"`
 	Discard []string       `json:"discard,omitempty"`
+	// Whole, if set, is the program as a blob, and Program is then only its Outline.
+	Whole *blob.ID `json:"whole,omitempty"`
 	// Hash and Edit stand for Program in the chain. The ledger fills them in.
 	Hash ident.Hash  `json:"hash,omitzero"`
 	Edit *shape.Edit `json:"edit,omitempty"`
@@ -164,6 +170,9 @@ type Ack struct {
 	// Results go to an effect's inbox, in binary form, and Failures to the error stream.
 	Results  [][]byte  `json:"results,omitempty"`
 	Failures []Failure `json:"failures,omitempty"`
+	// PackedResults and PackedFailures take their place if any is large. See Command.Pack.
+	PackedResults  []byte `json:"packed_results,omitempty"`
+	PackedFailures []byte `json:"packed_failures,omitempty"`
 	// Unsure lists actions that may or may not have happened. They are kept as in doubt.
 	Unsure []uint64 `json:"unsure,omitempty"`
 }
@@ -241,6 +250,8 @@ type Doubt struct {
 	NotDone bool `json:"not_done,omitempty"`
 	// Value is in the binary form of the component's outbox type. Only reports carry it.
 	Value []byte `json:"value,omitempty"`
+	// Named is a blob.Ref in its place, until the gateway has fetched that.
+	Named []byte `json:"named,omitempty"`
 }
 
 // Link is one record of the continuity chain. Hash is the SHA-256 of Record, which is a

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
 )
 
 // Digest sums up the values that a named sender has saved, so that a run which gives other values
@@ -15,6 +17,16 @@ type Digest struct {
 	// Sum covers the saved values up to the sender's cursor, and Marks[i] those up to number 1<<i.
 	Sum   uint64   `json:"sum"`
 	Marks []uint64 `json:"marks,omitempty"`
+	// NamedFrom is the first value that was summed as its blob.Ref, as every large one after it is.
+	NamedFrom uint64 `json:"named_from,omitempty"`
+}
+
+// Summed returns what the Digest has taken in of the value numbered n.
+func (d *Digest) Summed(n uint64, value []byte) []byte {
+	if d.NamedFrom == 0 || n < d.NamedFrom || len(value) <= blob.PieceBytes {
+		return value
+	}
+	return (&blob.Packer{PieceBytes: blob.PieceBytes}).Value(value).Append(nil)
 }
 
 // Add takes in the next saved value, in binary form.
@@ -37,7 +49,7 @@ func (d *Digest) clone() *Digest {
 	if d == nil {
 		return nil
 	}
-	return &Digest{TypeTag: d.TypeTag, Sum: d.Sum, Marks: slices.Clone(d.Marks)}
+	return &Digest{TypeTag: d.TypeTag, Sum: d.Sum, Marks: slices.Clone(d.Marks), NamedFrom: d.NamedFrom}
 }
 
 // SumAt returns what the Digest's Sum was after value n, if that is kept.

@@ -29,9 +29,9 @@ func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
 
 // PackEntry appends a finished entry to dst, compressed if that is worthwhile. An entry holds each
 // value once for every host on its path, mostly unchanged, and every replica would be sent those
-// repeats and write them. An entry of pieces is abridged instead.
+// repeats and write them.
 func PackEntry(dst, entry []byte) []byte {
-	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes || OpensWithPiece(entry) {
+	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes {
 		return append(dst, entry...)
 	}
 	block := s2.Encode(slices.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)

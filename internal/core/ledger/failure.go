@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -57,10 +58,13 @@ func (f *Failure) Size() int {
 func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, wire.MustJSON(f)) }
 
 // appendFailures adds to the error stream, and counts each failure against its component.
-func (b *Books) appendFailures(count int, failures []byte) {
-	b.append(ErrorStream, count, failures)
+func (b *Books) appendFailures(failures []byte) {
+	b.append(ErrorStream, failures)
 	for text := range wire.Each(failures) {
-		component, cause := blame(text)
+		if ref, ok := blob.Read(text); ok {
+			text = ref.Head
+		}
+		component, cause, _ := blame(text)
 		if c, known := b.Graph.Index(component); known {
 			b.Accounts[c].Failed++
 		}
@@ -68,8 +72,8 @@ func (b *Books) appendFailures(count int, failures []byte) {
 	}
 }
 
-// blame reads a failure's first two fields, and not its value, which may be large.
-func blame(text []byte) (component, cause string) {
+// blame reads a failure's first two fields, which take so many bytes, and not its value, which may be large.
+func blame(text []byte) (component, cause string, size int) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	var tokens [5]json.Token
 	for i := range tokens {
@@ -77,7 +81,7 @@ func blame(text []byte) (component, cause string) {
 	}
 	component, _ = tokens[2].(string)
 	cause, _ = tokens[4].(string)
-	return component, cause
+	return component, cause, int(decoder.InputOffset())
 }
 
 // DroppedFailures counts the values that the error stream has let go, and that the owner has
@@ -90,7 +94,7 @@ func (l *Ledger) DroppedFailures() uint64 {
 	}
 	l.Expire(ErrorStream, 0)
 	gone := l.unneeded(ErrorStream)
-	if l.stocks[ErrorStream].Added > keptErrorBytes {
+	if l.stocks[ErrorStream].Added > keptErrorBytes || l.stocks[ErrorStream].Cleared > gone {
 		// What expired before this replica started shows only by its absence.
 		for _, oldest := range l.Read(ErrorStream, gone+1, 1, nil) {
 			gone = oldest.First - 1

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"weak"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -64,9 +65,12 @@ func EncodeProgram(p *shape.Program) []byte {
 // tip, in its saved state and from its leader, and a Graph is a quarter of its memory.
 var graphs sync.Map
 
-// DecodeGraph reads what EncodeProgram wrote.
+// DecodeGraph reads what EncodeProgram wrote, or the outline in a Ref to that.
 func DecodeGraph(data []byte) (*Graph, error) {
-	hash := ident.Sum(data)
+	hash := ProgramHash(data)
+	if ref, ok := blob.Read(data); ok {
+		data = ref.Note
+	}
 	if known, ok := graphs.Load(hash); ok {
 		if g := known.(weak.Pointer[Graph]).Value(); g != nil {
 			return g, nil

@@ -92,6 +92,9 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		part.Version, part.Timed = l.Accounts[old].Version, l.Accounts[old].Timers > 0
 		if k.graph.Components[c].Presents {
 			part.State, part.Earlier = l.State(old, nil), l.layoutsAfter(k, c)
+			if l.NamesState(old) {
+				part.State = nil
+			}
 		} else if node.Inbox != None && k.streams[node.Inbox] != None {
 			inbox := k.streams[node.Inbox]
 			part.Heard = l.widened(l.stocks[inbox].Heard, l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)

@@ -22,6 +22,7 @@ const (
 	parcelKeys   = 'u' // by unfinished parcel, then offset
 	layoutKeys   = 'l' // by account
 	handoverKeys = 'o'
+	useKeys      = 'n' // by the folder and key that name a blob
 )
 
 // folder is the keys of one kind that belong to one account or flow.

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Ledger is one replica's saved state: the Books as of one log position, with the component
@@ -19,6 +21,7 @@ type Ledger struct {
 	KeepFrom uint64
 
 	keys
+	blobUses
 	stocks  []stock // by stream
 	touched touched
 	holding touched // the streams with values in memory
@@ -54,12 +57,13 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 		l.Void = l.Void || rejection != nil
 		each(result, rejection)
 	}
+	l.endConsumedUses()
 }
 
 // Err returns the first error in reading the disk. Nothing read since then can be trusted.
 func (l *Ledger) Err() error { return l.err }
 
-// State returns the value of one key of a component's state, or nil.
+// State returns the value of one key of a component's state, which may be a blob.Ref, or nil.
 func (l *Ledger) State(c int, key []byte) []byte { return l.get(l.stateFolder(c, false), key) }
 
 // AllState returns all of a component's state.
@@ -73,7 +77,7 @@ func (l *Ledger) Timers(c int) []Pair {
 	return l.all(l.stateFolder(c, true))
 }
 
-// Source returns the deployed program as EncodeProgram wrote it.
+// Source returns the deployed program as EncodeProgram wrote it, or a blob.Ref to that.
 func (l *Ledger) Source() []byte { return l.get(folder{kind: programKeys}, nil) }
 
 // History returns the first record of the chain and the most recent ones.
@@ -108,8 +112,13 @@ func (l *Ledger) decodeLink(stored []byte) (link Link) {
 func (l *Ledger) DoubtsWithValues(maxBytes int) []Doubt {
 	doubts := append([]Doubt(nil), l.Doubts...)
 	for i := 0; i < len(doubts) && maxBytes > 0; i++ {
-		doubts[i].Value = l.doubtValue(l.Graph.Outbox(doubts[i].Component), doubts[i].Seq)
-		maxBytes -= len(doubts[i].Value)
+		r := wire.NewReader(l.doubtValue(l.Graph.Outbox(doubts[i].Component), doubts[i].Seq))
+		value, named := r.Marked()
+		if ref, _ := blob.Read(value); named {
+			doubts[i].Named, maxBytes = value, maxBytes-ref.Bytes()
+		} else {
+			doubts[i].Value, maxBytes = value, maxBytes-len(value)
+		}
 	}
 	return doubts
 }
@@ -134,13 +143,16 @@ func (l *Ledger) Traffic() map[string]Traffic {
 	return all
 }
 
-// StoredBytes is about the size of all state and backlog.
+// StoredBytes is about the size of all state and backlog, and of what is reserved.
 func (l *Ledger) StoredBytes() (total int64) {
 	for c := range l.Accounts {
 		total += l.Accounts[c].Bytes
 	}
 	for stream := range l.stocks {
 		total += l.Backlog(stream)
+	}
+	for _, r := range l.Reserved {
+		total += int64(r.Size)
 	}
 	return total
 }
@@ -171,8 +183,12 @@ func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
 	l.copyLent()
 	l.stocks = carryOver(l.stocks, kept)
 	l.dropped = append(l.dropped, dropped...)
-	l.touched, l.holding = touched{}, touched{}
+	for _, f := range dropped {
+		l.endUses(f)
+	}
+	l.touched, l.holding, l.naming = touched{}, touched{}, touched{}
 	for stream := range kept {
+		l.naming.add(stream)
 		l.holding.add(stream)
 	}
 }

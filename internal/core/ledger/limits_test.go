@@ -55,7 +55,7 @@ func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
 	r := newRig(t)
 	failure := pack(strings.Repeat("x", keptErrorBytes/8))
 	for range 10 {
-		r.append(ErrorStream, 1, failure)
+		r.append(ErrorStream, failure)
 	}
 	if r.Expire(ErrorStream, 0); r.FirstKept(ErrorStream) != 4 {
 		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", r.FirstKept(ErrorStream))

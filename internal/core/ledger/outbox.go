@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // MaxClaim bounds the values that an effect has claimed but not confirmed.
@@ -83,16 +82,11 @@ func (b *Books) ack(ack *Ack) (Result, *Rejection) {
 // takeOutcomes records what an effect's actions led to.
 func (b *Books) takeOutcomes(outbox int, ack *Ack) {
 	inbox := b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
-	if inbox != None && len(ack.Results) > 0 {
-		var values []byte
-		for _, result := range ack.Results {
-			values = wire.AppendBytes(values, result)
-		}
-		b.append(inbox, len(ack.Results), values)
+	results, failures := ack.outcomes()
+	if inbox != None {
+		b.append(inbox, results)
 	}
-	for _, failure := range ack.Failures {
-		b.appendFailures(1, failure.Append(nil))
-	}
+	b.appendFailures(failures)
 	for seq := b.Flows[outbox].Acked + 1; seq <= ack.Seq; seq++ {
 		if slices.Contains(ack.Unsure, seq) {
 			b.doubt(outbox, ack.Component, seq)

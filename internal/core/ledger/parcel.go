@@ -10,12 +10,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// Format 1 logged a large send or step as a parcel. Nothing makes one now, but its logs are still read.
+
 // maxParcelBytes leaves room for the largest step.
 const maxParcelBytes = 4 * shape.MaxValueBytes
 
-// Parcel is a large send or step that enters the log in pieces, so that other records can pass
-// between them. It means nothing until a last, small record unwraps it: it is judged at that
-// position, as if it stood there whole. Each member has at most one under way.
+// Parcel is a record that entered the log in pieces. It means nothing until a last, small record
+// unwraps it, and is judged at that position. Each member has at most one under way.
 type Parcel struct {
 	Member MemberID `json:"member"`
 	// ID prefixes the part of Data that a checkpoint has stored.
@@ -24,97 +25,49 @@ type Parcel struct {
 	Data []byte `json:"-"`
 }
 
-// Span is some of a parcel's bytes. If they are a value that the log already holds, Quote says which.
-type Span struct {
-	Data  []byte
-	Quote Quote
+// quote names a value that a step of this epoch is about to consume. seq is 0 if there is none.
+type quote struct {
+	epoch  uint64
+	stream int
+	seq    uint64
 }
 
-// Quote names a value that a step of this epoch is about to consume. Seq is 0 if there is none.
-type Quote struct {
-	Epoch  uint64
-	Stream int
-	Seq    uint64
+// piece adds bytes, or a quoted value, to a member's parcel. One at offset 0 takes the place of
+// any unfinished parcel, so one with no size just discards that.
+type piece struct {
+	member       MemberID
+	size, offset int
+	quote        quote
+	data         []byte
 }
 
-// Piece is the record that adds a span to a member's parcel of Size bytes. One at Offset 0 takes
-// the place of any unfinished parcel, so one with no Size just discards that.
-type Piece struct {
-	Member MemberID
-	// Parcel tells the piece from those of other parcels while it travels. The ledger ignores it.
-	Parcel       uint64
-	Size, Offset int
-	Span
+// Discard makes the record that drops an unfinished parcel.
+func (p Parcel) Discard() []byte {
+	return wire.AppendUints(nil, kindPiece, uint64(p.Member), 0, 0, 0, 0, 0, 0)
 }
 
-// AppendHeader encodes all of the record that comes before its Literal.
-func (p Piece) AppendHeader(dst []byte) []byte {
-	q := p.Quote
-	return wire.AppendUints(dst, kindPiece, uint64(p.Member), p.Parcel, uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
+func readPiece(r *wire.Reader) (p piece, ok bool) {
+	p.member, _, p.size, p.offset = MemberID(r.Uint()), r.Uint(), r.Small(), r.Small()
+	p.quote, p.data = quote{epoch: r.Uint(), stream: r.Small(), seq: r.Uint()}, r.Rest()
+	return p, r.Err() == nil && p.size <= maxParcelBytes
 }
 
-// PieceOverhead is more than AppendField adds to a piece's Literal.
-const PieceOverhead = 64
-
-// AppendField appends the whole record as wire.AppendBytes would.
-func (p Piece) AppendField(dst []byte) []byte {
-	header := p.AppendHeader(make([]byte, 0, PieceOverhead))
-	dst = wire.AppendUints(dst, uint64(len(header)+len(p.Literal())))
-	return append(append(dst, header...), p.Literal()...)
-}
-
-// Length adds up spans.
-func Length(spans []Span) (bytes int) {
-	for _, span := range spans {
-		bytes += len(span.Data)
-	}
-	return bytes
-}
-
-// Literal returns the bytes that have to travel.
-func (s Span) Literal() []byte {
-	if s.Quote.Seq != 0 {
-		return nil
-	}
-	return s.Data
-}
-
-// ReadPiece decodes a piece record.
-func ReadPiece(record []byte) (piece Piece, ok bool) {
-	r := wire.NewReader(record)
-	kind := r.Uint()
-	piece = Piece{Member: MemberID(r.Uint()), Parcel: r.Uint(), Size: r.Small(), Offset: r.Small()}
-	piece.Quote, piece.Data = Quote{Epoch: r.Uint(), Stream: r.Small(), Seq: r.Uint()}, r.Rest()
-	return piece, kind == kindPiece && r.Err() == nil && piece.Size <= maxParcelBytes
-}
-
-// Unwrap makes the record that applies a member's parcel.
-func Unwrap(member MemberID) []byte { return wire.AppendUints(nil, kindUnwrap, uint64(member)) }
-
-// Add takes the next piece, and reports whether it fits. If not, nothing changes.
-func (p *Parcel) Add(piece Piece) bool {
+// add takes the next piece, and reports whether it fits. If not, nothing changes.
+func (p *Parcel) add(piece piece) bool {
 	switch {
-	case piece.Offset+len(piece.Data) > piece.Size:
+	case piece.offset+len(piece.data) > piece.size:
 		return false
-	case piece.Offset == 0:
-		p.Size, p.Data = piece.Size, make([]byte, 0, piece.Size)
-	case piece.Offset != len(p.Data) || piece.Size != p.Size:
+	case piece.offset == 0:
+		p.Size, p.Data = piece.size, make([]byte, 0, piece.size)
+	case piece.offset != len(p.Data) || piece.size != p.Size:
 		return false
 	}
-	p.Data = append(p.Data, piece.Data...)
+	p.Data = append(p.Data, piece.data...)
 	return true
 }
 
-// Whole returns the parcel's bytes, or nil while some are missing.
-func (p *Parcel) Whole() []byte {
-	if len(p.Data) < p.Size {
-		return nil
-	}
-	return p.Data
-}
-
-// Parcel returns the one that a member has under way, which is empty if there is none.
-func (b *Books) Parcel(member MemberID) Parcel {
+// parcel returns the one that a member has under way, which is empty if there is none.
+func (b *Books) parcel(member MemberID) Parcel {
 	for _, parcel := range b.Parcels {
 		if parcel.Member == member {
 			return parcel
@@ -127,26 +80,26 @@ func (b *Books) discardParcel(member MemberID) {
 	b.Parcels = slices.DeleteFunc(b.Parcels, func(p Parcel) bool { return p.Member == member })
 }
 
-func (b *Books) applyPiece(term uint64, record []byte) *Rejection {
-	piece, ok := ReadPiece(record)
+func (b *Books) applyPiece(term uint64, r *wire.Reader) *Rejection {
+	piece, ok := readPiece(r)
 	if !ok {
 		return errMalformed
 	}
 	quoted := 0
-	if piece.Quote.Seq != 0 {
-		if piece.Data = b.lookUp(term, piece.Quote); piece.Data == nil {
-			return reject(Superseded, "the quoted value is not waiting in epoch %d", piece.Quote.Epoch)
+	if piece.quote.seq != 0 {
+		if piece.data = b.lookUp(term, piece.quote); piece.data == nil {
+			return reject(Superseded, "the quoted value is not waiting in epoch %d", piece.quote.epoch)
 		}
-		quoted = len(piece.Data)
+		quoted = len(piece.data)
 	}
-	parcel := b.Parcel(piece.Member)
-	if !parcel.Add(piece) {
+	parcel := b.parcel(piece.member)
+	if !parcel.add(piece) {
 		return reject(Superseded, "the piece does not continue a parcel")
 	}
-	if piece.Offset == 0 {
+	if piece.offset == 0 {
 		parcel.ID = b.newID()
 	}
-	if b.discardParcel(piece.Member); parcel.Size > 0 {
+	if b.discardParcel(piece.member); parcel.Size > 0 {
 		b.Parcels = append(b.Parcels, parcel)
 	}
 	b.implied += quoted
@@ -155,18 +108,18 @@ func (b *Books) applyPiece(term uint64, record []byte) *Rejection {
 
 // lookUp returns a quoted value, or nil. Only one that a component has yet to consume is sure to
 // be kept by every replica, and only within an epoch does its number mean what the runner saw.
-func (b *Books) lookUp(term uint64, q Quote) []byte {
-	if q.Epoch != b.View.Plan.Epoch || !b.Live(term) || q.Stream >= len(b.Flows) || b.Graph.IsOutbox(q.Stream) ||
-		q.Seq <= b.consumed(q.Stream) || q.Seq > b.Flows[q.Stream].Head {
+func (b *Books) lookUp(term uint64, q quote) []byte {
+	if q.epoch != b.View.Plan.Epoch || !b.Live(term) || q.stream >= len(b.Flows) || b.Graph.IsOutbox(q.stream) ||
+		q.seq <= b.consumed(q.stream) || q.seq > b.Flows[q.stream].Head {
 		return nil
 	}
-	return b.shelf.value(q.Stream, q.Seq)
+	return b.shelf.value(q.stream, q.seq)
 }
 
 func (b *Books) applyUnwrap(term uint64, member MemberID) *Rejection {
-	parcel := b.Parcel(member)
-	record := parcel.Whole()
-	if len(record) == 0 || !isSend(uint64(record[0])) && record[0] != kindStep {
+	parcel := b.parcel(member)
+	record := parcel.Data
+	if len(record) == 0 || len(record) < parcel.Size || !isSend(uint64(record[0])) && record[0] != kindStep {
 		return errMalformed
 	}
 	_, rejection := b.apply(term, record)
@@ -185,9 +138,6 @@ func (l *Ledger) value(stream int, seq uint64) []byte {
 }
 
 func (t *Tip) value(stream int, seq uint64) []byte {
-	if t.Graph.Hash != t.saved.Graph.Hash {
-		return nil
-	}
 	return firstValue(t.Read(stream, seq, 1, nil), seq)
 }
 

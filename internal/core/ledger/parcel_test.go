@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func (r *rig) accept(rejection *Rejection) {
@@ -14,9 +16,11 @@ func (r *rig) accept(rejection *Rejection) {
 	}
 }
 
-func (r *rig) piece(p Piece) *Rejection {
-	p.Member = r.host.Member
-	_, rejection := r.record(append(p.AppendHeader(nil), p.Literal()...))
+// piece applies one as format 1 wrote it.
+func (r *rig) piece(p piece) *Rejection {
+	q := p.quote
+	head := wire.AppendUints(nil, kindPiece, uint64(r.host.Member), 7, uint64(p.size), uint64(p.offset), q.epoch, uint64(q.stream), q.seq)
+	_, rejection := r.record(append(head, p.data...))
 	return rejection
 }
 
@@ -25,14 +29,14 @@ func (r *rig) ship(record []byte, between func()) {
 	r.Helper()
 	offset := 0
 	for data := range slices.Chunk(record, 4) {
-		r.accept(r.piece(Piece{Size: len(record), Offset: offset, Span: Span{Data: data}}))
+		r.accept(r.piece(piece{size: len(record), offset: offset, data: data}))
 		offset += len(data)
 		between()
 	}
 }
 
 func (r *rig) unwrap() *Rejection {
-	_, rejection := r.record(Unwrap(r.host.Member))
+	_, rejection := r.record(wire.AppendUints(nil, kindUnwrap, uint64(r.host.Member)))
 	return rejection
 }
 
@@ -62,7 +66,7 @@ func TestAPlanAmongThePiecesFencesTheirStep(t *testing.T) {
 	if rejection := r.unwrap(); rejection == nil || rejection.Kind != Superseded {
 		t.Errorf("the old epoch's step gave %v", rejection)
 	}
-	if r.accept(r.piece(Piece{})); len(r.Parcels) != 0 {
+	if _, rejection := r.record(r.Parcels[0].Discard()); rejection != nil || len(r.Parcels) != 0 {
 		t.Error("the parcel was not discarded")
 	}
 }
@@ -73,33 +77,33 @@ func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 	r.accept(r.step(r.through("first")))
 	r.restart() // so that the value is read from the disk
 	epoch, inbox, outbox := r.View.Plan.Epoch, r.Graph.Nodes[in].Inbox, r.Graph.Nodes[lamp].Outbox
-	for _, q := range []Quote{{epoch, inbox, 1}, {epoch, inbox, 3}, {epoch - 1, inbox, 2}, {epoch, outbox, 1}, {epoch, 99, 1}} {
-		if r.piece(Piece{Size: 100, Span: Span{Quote: q}}) == nil {
+	for _, q := range []quote{{epoch, inbox, 1}, {epoch, inbox, 3}, {epoch - 1, inbox, 2}, {epoch, outbox, 1}, {epoch, 99, 1}} {
+		if r.piece(piece{size: 100, quote: q}) == nil {
 			t.Errorf("%+v was accepted", q)
 		}
 	}
 	record := r.through("second").Append(nil)
 	before, after, _ := bytes.Cut(record, []byte("second"))
-	r.accept(r.piece(Piece{Size: len(record), Span: Span{Data: before}}))
-	r.accept(r.piece(Piece{Size: len(record), Offset: len(before), Span: Span{Quote: Quote{epoch, inbox, 2}}}))
-	r.accept(r.piece(Piece{Size: len(record), Offset: len(record) - len(after), Span: Span{Data: after}}))
+	r.accept(r.piece(piece{size: len(record), data: before}))
+	r.accept(r.piece(piece{size: len(record), offset: len(before), quote: quote{epoch, inbox, 2}}))
+	r.accept(r.piece(piece{size: len(record), offset: len(record) - len(after), data: after}))
 	r.accept(r.unwrap())
 	want(t, r.values(outbox), "first", "second")
 }
 
 func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	r := newRig(t)
-	two := Span{Data: []byte{kindUnwrap, byte(r.host.Member)}}
-	r.accept(r.piece(Piece{Size: 4, Span: two}))
-	for _, p := range []Piece{{Size: 4, Offset: 1, Span: two}, {Size: 5, Offset: 2, Span: two}, {Size: 1, Span: two}, {Size: maxParcelBytes + 1}} {
-		if r.piece(p) == nil || len(r.Parcel(r.host.Member).Data) != 2 {
+	two := []byte{kindUnwrap, byte(r.host.Member)}
+	r.accept(r.piece(piece{size: 4, data: two}))
+	for _, p := range []piece{{size: 4, offset: 1, data: two}, {size: 5, offset: 2, data: two}, {size: 1, data: two}, {size: maxParcelBytes + 1}} {
+		if r.piece(p) == nil || len(r.parcel(r.host.Member).Data) != 2 {
 			t.Errorf("%+v was accepted", p)
 		}
 	}
 	if r.unwrap() == nil {
 		t.Error("half a parcel was unwrapped")
 	}
-	if r.accept(r.piece(Piece{Size: 2, Span: two})); r.unwrap() == nil {
+	if r.accept(r.piece(piece{size: 2, data: two})); r.unwrap() == nil {
 		t.Error("a parcel unwrapped itself")
 	}
 }
@@ -131,7 +135,7 @@ func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
 func TestACheckpointHoldsNoCopyOfAnUnfinishedParcel(t *testing.T) {
 	r := newRig(t)
 	const arrived = 4 << 20
-	r.accept(r.piece(Piece{Size: 2 * arrived, Span: Span{Data: make([]byte, arrived)}}))
+	r.accept(r.piece(piece{size: 2 * arrived, data: make([]byte, arrived)}))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	r.BeginCheckpoint()

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -90,7 +91,7 @@ func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if gap := send.Gap(sender.Cursor); gap != nil {
 		return gap
 	}
-	if !wire.Holds(send.Values, send.Count, shape.MaxValueBytes) {
+	if !blob.Holds(send.Values, send.Count, shape.MaxValueBytes, false) {
 		return reject(Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
 	if send.First > sender.Cursor+1 {
@@ -98,7 +99,7 @@ func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
 	}
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
-	b.append(b.Graph.Nodes[c].Inbox, send.Count-known, values)
+	b.append(b.Graph.Nodes[c].Inbox, values)
 	sender.digest(send.TypeTag, values)
 	sender.Cursor = send.Last()
 	b.use(sender)
@@ -113,8 +114,11 @@ func (s *Sender) digest(typeTag uint32, values []byte) {
 	}
 	n := s.Cursor
 	s.Digest.reach(n)
-	for value := range wire.Each(values) {
-		n++
+	for r := wire.NewReader(values); r.More(); {
+		value, named := r.Marked()
+		if n++; named && s.Digest.NamedFrom == 0 {
+			s.Digest.NamedFrom = n
+		}
 		s.Digest.Add(value)
 		s.Digest.reach(n)
 	}

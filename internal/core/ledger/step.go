@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -73,6 +74,14 @@ func (s *Step) Append(dst []byte) []byte {
 		dst = wire.AppendBytes(wire.AppendBytes(dst, w.Key), w.Value)
 	}
 	return wire.AppendBytes(wire.AppendUints(dst, uint64(s.Failed)), s.Failures)
+}
+
+// Read decodes what Append wrote, and reports whether it could.
+func (s *Step) Read(record []byte) bool {
+	r := wire.NewReader(record)
+	kind := r.Uint()
+	s.read(&r)
+	return kind == kindStep && r.Err() == nil
 }
 
 func (s *Step) read(r *wire.Reader) {
@@ -168,7 +177,7 @@ func (b *Books) withinParts(s *Step) bool {
 		}
 		previous = e.Stream
 		owner := g.Streams[e.Stream].Owner
-		if !inPart(owner) || e.Stream == g.Nodes[owner].Inbox || !wire.Holds(e.Values, e.Written, maxEncodedBytes) {
+		if !inPart(owner) || e.Stream == g.Nodes[owner].Inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
 			return false
 		}
 	}
@@ -178,7 +187,7 @@ func (b *Books) withinParts(s *Step) bool {
 			return false
 		}
 	}
-	return wire.Holds(s.Failures, s.Failed, maxEncodedBytes)
+	return blob.Holds(s.Failures, s.Failed, maxEncodedBytes, false)
 }
 
 // maxEncodedBytes leaves room for the framing of the largest value.
@@ -223,14 +232,14 @@ func (b *Books) advance(s *Step) {
 	for _, e := range s.Emissions {
 		b.Flows[e.Stream].Head += uint64(e.Count - e.Written)
 		if e.Written > 0 {
-			b.append(e.Stream, e.Written, e.Values)
+			b.append(e.Stream, e.Values)
 		}
 	}
 	for _, w := range s.Writes {
 		b.shelf.put(b.stateFolder(w.Component, w.Timer), w.Key, w.Value)
 	}
 	if s.Failed > 0 {
-		b.appendFailures(s.Failed, s.Failures)
+		b.appendFailures(s.Failures)
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
@@ -80,6 +81,7 @@ func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
 	}
 }
 
+func (*Tip) letGo(blob.ID)              {}
 func (*Tip) leave(*carry)               {}
 func (*Tip) put(folder, []byte, []byte) {}
 func (*Tip) keepDoubt(int, uint64)      {}

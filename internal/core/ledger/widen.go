@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -59,7 +60,7 @@ func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uin
 		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, unusable))
 	}
 	return func(dst []byte, seq uint64, data []byte) []byte {
-		layout, _ := slices.BinarySearchFunc(earlier, seq, func(n narrower, seq uint64) int { return cmp.Compare(n.Through, seq) })
+		layout := layoutOf(earlier, seq)
 		if unusable != nil || layout == len(earlier) {
 			return append(dst, data...)
 		}
@@ -69,6 +70,12 @@ func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uin
 		}
 		return of.Append(dst, v)
 	}
+}
+
+// layoutOf returns the position of the type that a value was written in.
+func layoutOf(earlier []narrower, seq uint64) int {
+	layout, _ := slices.BinarySearchFunc(earlier, seq, func(n narrower, seq uint64) int { return cmp.Compare(n.Through, seq) })
+	return layout
 }
 
 // widenedBytes is the least that one read converts, so that a chunk is not fetched again for each value.
@@ -85,6 +92,12 @@ func (l *Ledger) widen(stream int, chunks []Chunk, maxBytes int) []Chunk {
 	var one []byte
 	for i := range chunks {
 		chunk, written := &chunks[i], chunks[i].Values
+		if ref, ok := blob.First(written); ok {
+			if from := layoutOf(earlier, chunk.First); from < len(earlier) {
+				chunk.Values = widenRef(ref, earlier[from:], l.Graph.Streams[stream].Type)
+			}
+			continue
+		}
 		chunk.Count, chunk.Values = 0, nil
 		for data := range wire.Each(written) {
 			one = convert(one[:0], chunk.Last()+1, data)

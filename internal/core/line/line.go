@@ -29,8 +29,6 @@ type Line struct {
 	numbering
 	// out is nil between messages, and otherwise borrowed.
 	out, scratch []byte
-
-	carrier
 }
 
 // New makes one end of a line, which sends messages of this kind.

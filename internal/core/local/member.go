@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
 )
 
 // Member is what all parts of a member know of it. Only package body changes it, apart from the Round.
@@ -27,6 +29,8 @@ type Member struct {
 	// Replica is nil on a host that has no working disk.
 	Replica   *replica.Replica
 	Condition msg.Condition
+	Blobs     *blob.Store
+	Unpack    *unpack.Set
 
 	// Leads is set while the member has a leader part.
 	Leads bool

@@ -1,6 +1,10 @@
 package local
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+)
 
 // Tuning holds sizes that only tests change, so that short runs reach the paths that large
 // data does. A zero field means its default.
@@ -17,9 +21,9 @@ type Tuning struct {
 	WindowBytes int
 	// UnsavedBytes bounds what is proposed but not yet saved.
 	UnsavedBytes int
-	// PieceBytes is the size of one piece of a large value.
+	// PieceBytes is the size of one piece of a blob, and that past which a value that is sent is one.
 	PieceBytes int
-	// FlightBytes bounds the pieces that are unanswered on a line, and those that wait for their turn there.
+	// FlightBytes bounds the pieces that are on their way, and with that the memory for blobs.
 	FlightBytes int
 }
 
@@ -32,16 +36,13 @@ func (t Tuning) WithDefaults() Tuning {
 		CacheBytes:      cmp.Or(t.CacheBytes, 16<<20),
 		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
-		PieceBytes:      cmp.Or(t.PieceBytes, 64<<10),
+		PieceBytes:      cmp.Or(t.PieceBytes, blob.PieceBytes),
 		FlightBytes:     cmp.Or(t.FlightBytes, 8<<20),
 	}
 }
 
-// LargePieces is the most pieces that are not a parcel. A client's full batch of small values is not one.
-const LargePieces = 5
+// largePieces is more than a client's full batch of small values.
+const largePieces = 5
 
-// LargeBytes is the size past which something travels in pieces.
-func (t Tuning) LargeBytes() int { return LargePieces * t.PieceBytes }
-
-// StockBytes of one member's pieces are kept by a replica, which is more than a leader asks it for at once.
-func (t Tuning) StockBytes() int { return 8 * t.FlightBytes }
+// LargeBytes is the size past which what one call of a component makes goes in blobs.
+func (t Tuning) LargeBytes() int { return largePieces * t.PieceBytes }

@@ -27,9 +27,9 @@ const (
 	UpAwaitSteps            // epoch; the steps whose saving the runner waits for
 	UpArrived               // bytes of values that have come down
 
-	UpOffer       // operation; its parcel and size, whether it is a repeat, a send record without its values
-	UpOfferStep   // epoch; the parcel and size of a step record
-	UpPiecesTaken // answers a message of pieces
+	UpShip     // epoch; a step record that may name blobs, and that later steps may pass
+	UpHoldings // the member's Holdings
+	UpStarved  // subscription; a value whose blob nobody in touch has
 
 	UpTime // asks for the time
 )
@@ -55,11 +55,9 @@ const (
 	DownFirst                 // epoch; stream, a chunk that the runner is about to ask for
 	DownTroubles              // the whole list
 
-	DownWanted       // operation that was offered
-	DownPiecesTaken  // answers a message of pieces
-	DownParcelLanded // epoch, whose next step that was offered is in the log
-	DownParcelSaved  // epoch; the log index by which such a step is saved
-	DownParcel       // the number of the item whose payload a parcel is; its kind, the parcel's id
+	DownLanded  // epoch, whose next shipped step is in the log
+	DownShipped // epoch; the log index by which such a step is saved
+	DownGone    // subscription that has starved; the last value that is no longer kept
 
 	DownTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading, its setbacks
 )
@@ -73,6 +71,28 @@ type Hello struct {
 	Seat   uint64 `json:"seat,omitempty"`
 	// Shaky says that the member doubts its own links.
 	Shaky bool `json:"shaky,omitempty"`
+}
+
+// Holdings is which blobs a member has synced.
+type Holdings struct {
+	Seat uint64 `json:"seat,omitempty"`
+	// Reserved numbers the reservations that it has applied, and has the blobs of.
+	Reserved []uint64 `json:"reserved,omitempty"`
+	// It has every blob that came into use before the log index LacksSince, or all if that is 0.
+	// During a change of holders, Height says how far it has applied the chain.
+	LacksSince uint64 `json:"lacks_since,omitempty"`
+	Height     uint64 `json:"height,omitempty"`
+}
+
+// Order returns what a command shares with those that it must not pass, as a send does its sender, or 0.
+func Order(command *ledger.Command) uint64 {
+	switch {
+	case command.Ack != nil:
+		return command.Ack.Reader
+	case command.Claim != nil:
+		return command.Claim.Tenure
+	}
+	return 0
 }
 
 // Reply answers an operation.

@@ -18,8 +18,7 @@ const (
 	KindToLeader
 	KindFromLeader
 	KindVouch // the receiver's boot
-	KindPiecesToLeader
-	KindPiecesFromLeader
+	KindBlobs // see package blob
 	KindProbe // a number for KindEcho to bring back
 	KindEcho
 	KindRelay // an envelope of package relay, without boot or count

@@ -2,7 +2,6 @@
 package query
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -37,8 +36,8 @@ type Answer struct {
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
 	Changes     []ledger.Change           `json:"changes,omitempty"`
 	Versions    []ledger.Version          `json:"versions,omitempty"`
-	// Program is a shape.Program, or is empty if it is not kept.
-	Program json.RawMessage `json:"program,omitempty"`
+	// Program is a shape.Program in JSON, or is empty if it is not kept.
+	Program []byte `json:"program,omitempty"`
 }
 
 const (

@@ -89,9 +89,6 @@ func (r *Replica) Congested() bool {
 	return r.ledger != nil && r.checkpointing && r.unwritten() > r.mostUnwritten()
 }
 
-// Busy reports whether the state store is a good part of the way to being Congested.
-func (r *Replica) Busy() bool { return r.checkpointing && r.unwritten() > r.mostUnwritten()/2 }
-
 func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.CheckpointBytes, 1<<20) }
 
 // outgrown reports whether enough has been applied to be worth a checkpoint. While little of it
@@ -99,7 +96,7 @@ func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.Chec
 // A large store waits too: it compacts fewer files, and takes in less backlog that is about to go.
 func (r *Replica) outgrown() bool {
 	applied, enough := r.unwritten(), int(r.stagger(int64(r.CheckpointBytes)))
-	return applied >= lightStretch*enough ||
+	return applied+r.ledger.UnusedBlobBytes() >= lightStretch*enough ||
 		applied >= enough && int64(applied) >= r.storedBytes/storedShare && r.ledger.Held() >= enough/lightStretch
 }
 

@@ -34,10 +34,9 @@ type consensus struct {
 	// commits holds, for each follower, an append that says only how far the log is committed.
 	commits   []*pb.Message
 	commitDue time.Duration
-	// urgent is set from a continuity record's commit until the followers have been told.
+	// urgent is set from the commit of a continuity record or a reservation until the followers have been told.
 	urgent   bool
 	probeDue time.Duration
-	supplied map[uint64]supply // by seat
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -131,7 +130,7 @@ func (r *Replica) noteRole() {
 		leading = status.GetTerm()
 	}
 	if leading != r.leading {
-		r.leading, r.commits, r.supplied = leading, nil, map[uint64]supply{}
+		r.leading, r.commits = leading, nil
 		r.closeOutgoing()
 	}
 }
@@ -157,12 +156,11 @@ func (r *Replica) applyWaiting() {
 	for len(r.applies) > 0 && !r.Congested() && r.Err() == nil {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
-		height := r.ledger.View.Height
+		height, reserved := r.ledger.View.Height, r.ledger.LastReserved()
 		for _, entry := range request.Entries {
 			r.apply(entry)
-			r.useUp(entry)
 		}
-		r.urgent = r.urgent || r.ledger.View.Height != height
+		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved
 		r.respond(request.Responses)
 	}
 	r.noteCongestion()

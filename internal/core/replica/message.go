@@ -14,7 +14,6 @@ const (
 	kindPage
 	kindPageAck
 	kindCommitted
-	kindLacking
 )
 
 // IsPreVote reports whether a message asks to start an election.
@@ -38,7 +37,6 @@ func (r *Replica) transmit(message *pb.Message) {
 	if message.GetType() == pb.MsgPreVote {
 		kind = kindPreVote
 	}
-	r.abridge(message)
 	size := 64
 	for _, entry := range message.Entries {
 		size += 16 + len(entry.Data)
@@ -89,13 +87,11 @@ func (r *Replica) Receive(from uint64, data []byte) {
 		if in.Err() == nil && message.GetType() == pb.MsgPreVote {
 			r.tellCommitted(message)
 		}
-		if in.Err() == nil && r.accepts(message) && r.restore(message) {
+		if in.Err() == nil && r.accepts(message) {
 			r.step(message)
 		}
 	case kindCommitted:
 		r.receiveCommitted(from, &in)
-	case kindLacking:
-		r.receiveLacking(from, &in)
 	case kindPage:
 		r.receivePage(from, &in)
 	case kindPageAck:

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
@@ -14,12 +15,12 @@ import (
 const offlineBatchBytes = 4 << 20
 
 // Found writes a new Body's first state into empty storage. If ancestor is not nil, it visits
-// the keys and values of the Image to start from.
-func Found(storage disk.Storage, found ledger.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*ledger.View, error) {
+// the keys and values of the Whole to start from.
+func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*ledger.View, error) {
 	if stored, _, err := storage.Log.Load(); err != nil || stored != nil {
 		return nil, errors.Join(errors.New("the storage already holds a Body"), err)
 	}
-	first, err := firstLedger(storage.State, found, now, ancestor)
+	first, err := firstLedger(storage.State, blob.Files{Disk: storage.Blobs, PieceBytes: pieceBytes}, found, now, ancestor)
 	if err != nil {
 		return nil, err
 	}
@@ -35,14 +36,19 @@ func Found(storage disk.Storage, found ledger.Found, now int64, ancestor func(vi
 	return first.View, <-done
 }
 
-func firstLedger(state disk.State, found ledger.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
+func firstLedger(state disk.State, files blob.Files, found ledger.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
 	if ancestor == nil {
 		return ledger.New(state, 0, found, now)
 	}
 	var batch []disk.Change
 	var size int
 	var failed error
+	restored := map[blob.ID]bool{}
 	err := ancestor(func(key, value []byte) bool {
+		if id, isBlob, err := restoreBlob(files, key, value); isBlob {
+			restored[id], failed = true, err
+			return err == nil
+		}
 		batch = append(batch, disk.Change{Key: append([]byte{0}, key...), Value: bytes.Clone(value)})
 		if size += len(key) + len(value); size >= offlineBatchBytes {
 			failed, batch, size = state.Write(batch), nil, 0
@@ -57,6 +63,9 @@ func firstLedger(state disk.State, found ledger.Found, now int64, ancestor func(
 	}
 	first, err := ledger.Open(state, 0)
 	if err != nil {
+		return nil, err
+	}
+	if err := first.LoseBlobs(func(id blob.ID) bool { return !restored[id] }); err != nil {
 		return nil, err
 	}
 	return first, first.Refound(found, now)

@@ -42,8 +42,6 @@ type Config struct {
 	CheckpointBytes, KeptLogBytes, PageBytes int
 	// AppendBytes of entries at most share a message.
 	AppendBytes int
-	// StockBytes of each member's pieces at most wait for their entries.
-	StockBytes int
 }
 
 // witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.
@@ -70,7 +68,8 @@ type Replica struct {
 	copier
 	// appended has, by seat, the index and the leader's term of the last large append.
 	appended map[uint64]Position
-	stock    stock
+	// loaded is the index of the last entry that this boot found.
+	loaded uint64
 
 	err error
 }
@@ -113,6 +112,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 	if err := r.log.load(extents, r.checkpoint); err != nil {
 		return err
 	}
+	r.loaded = r.log.last()
 	// A commit index is written only with entries, so a checkpoint can be ahead of it.
 	r.meta.commit = max(r.meta.commit, r.checkpoint.Index)
 	if r.meta.commit > r.log.last() {
@@ -182,6 +182,12 @@ func (r *Replica) SaveWitnesses() uint64 {
 
 // Ledger is the saved state, or nil while the replica has none that it can trust.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Replayed reports whether the ledger has applied all that an earlier boot may have.
+func (r *Replica) Replayed() bool { return r.ledger.Index >= min(r.loaded, r.log.last()) }
+
+// Checkpointed is the index of the last checkpoint that is on disk.
+func (r *Replica) Checkpointed() uint64 { return r.checkpoint.Index }
 
 // Condemn takes the replica out of Raft for good, and calls then once that is on disk.
 func (r *Replica) Condemn(standing Standing, then func()) {
@@ -265,7 +271,7 @@ func (r *Replica) guard() {
 
 // Poll does what is due, and returns when it should be called again at the latest.
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
-	next = min(r.pollConsensus(now), r.pollCheckpoint(now), r.stock.poll(now))
+	next = min(r.pollConsensus(now), r.pollCheckpoint(now))
 	switch {
 	case !r.Witnesses.changed || r.meta.seat == 0:
 		r.witnessDue = 0

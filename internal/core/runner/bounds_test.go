@@ -32,7 +32,7 @@ type farHost struct {
 
 func (*farHost) Open(uint64, int, uint64, int)           {}
 func (*farHost) Credit(uint64, int)                      {}
-func (*farHost) Ship([]ledger.Span)                      {}
+func (*farHost) Ship([]byte)                             {}
 func (*farHost) Close(uint64)                            {}
 func (*farHost) Read(int, string, uint64) ([]byte, bool) { return nil, false }
 

@@ -1,18 +1,10 @@
 package runner
 
-import (
-	"bytes"
-	"slices"
-
-	"github.com/hearthnet/bodyline/internal/core/ledger"
-)
+import "slices"
 
 // A step with something large in it is slow to save, and a Runner's steps are saved in order. So
 // the components that made it, and those after them here, get a step of their own, which is shipped
 // on the side. They stand still until it is in the log, and nothing that the others do depends on it.
-
-// quoteClue is how much of a value's beginning is searched for.
-const quoteClue = 64
 
 // shipper follows the steps that go to Link.Ship.
 type shipper struct {
@@ -57,7 +49,7 @@ func (u *unit) goOn() {
 }
 
 // setBulkAside takes the bulky components' work out of the draft, and returns it as a step's record.
-func (r *Runner) setBulkAside() []ledger.Span {
+func (r *Runner) setBulkAside() []byte {
 	for _, u := range r.bulky {
 		if u.chain != nil && u.chain.ranIn == r.rounds { // what it took that way cannot be written
 			r.bulky = append(r.bulky, u.chain.units[0])
@@ -70,7 +62,6 @@ func (r *Runner) setBulkAside() []ledger.Span {
 		}
 		return stopped[u]
 	})
-	quotable := r.quotable(aside)
 	r.madeShipments, r.shipping = r.madeShipments+1, true
 	record := r.compose(aside).Append(nil)
 	r.shipping = false
@@ -78,7 +69,7 @@ func (r *Runner) setBulkAside() []ledger.Span {
 	for u := range stopped {
 		u.stop()
 	}
-	return quote(nil, record, quotable)
+	return record
 }
 
 // downstream returns some units, and all that they feed without leaving this Runner.
@@ -95,39 +86,6 @@ func (r *Runner) downstream(from []*unit) map[*unit]bool {
 		}
 	}
 	return found
-}
-
-// quotable returns the large values that some units have taken from the log in this round.
-func (r *Runner) quotable(units []*unit) (spans []ledger.Span) {
-	for _, u := range units {
-		for _, in := range u.takenFrom {
-			w, seq := in.window, in.cursor-uint64(in.taken)
-			if w.local {
-				continue
-			}
-			for rest := w.after(seq); seq < in.cursor; seq++ {
-				if row := rest.next().row; len(row) > r.LargeBytes {
-					spans = append(spans, ledger.Span{Data: row, Quote: ledger.Quote{Epoch: r.Plan.Epoch, Stream: w.stream, Seq: seq + 1}})
-				}
-			}
-		}
-	}
-	return spans
-}
-
-// quote appends a record to spans, and names the values that it only passes on instead of repeating them.
-func quote(spans []ledger.Span, record []byte, values []ledger.Span) []ledger.Span {
-	for i, v := range values {
-		at := bytes.Index(record, v.Data[:min(len(v.Data), quoteClue)])
-		if at >= 0 && bytes.HasPrefix(record[at:], v.Data) {
-			spans = append(quote(spans, record[:at], values[i+1:]), v)
-			return quote(spans, record[at+len(v.Data):], values)
-		}
-	}
-	if len(record) == 0 {
-		return spans
-	}
-	return append(spans, ledger.Span{Data: record})
 }
 
 // Landed says that the oldest step that went to Link.Ship is in the leader's log, so later ones follow it.

@@ -1,9 +1,7 @@
 package runner
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -80,25 +78,6 @@ func TestUnsavedBulkIsBounded(t *testing.T) {
 		if w.saved.Accounts[c].Bytes < 500 {
 			t.Errorf("%s never got to store its text", w.saved.Graph.Components[c].Name)
 		}
-	}
-}
-
-func TestAStepNamesTheLargeValuesThatItPassesOn(t *testing.T) {
-	w := startBulk(t, `input "in" { type = bytes }
-output "left" { from = in }
-output "right" { from = in }`)
-	value := wire.AppendBytes(nil, bytes.Repeat([]byte("large "), 50))
-	// Its length is spelled in a needless third byte, so the log's form of it is not the step's.
-	odd := slices.Concat([]byte{value[0], value[1] | 0x80, 0}, value[2:])
-	w.send(value, odd)
-	w.settle()
-	for _, name := range []string{"left", "right"} {
-		if got := w.outbox(name); len(got) != 2 || !bytes.Equal(got[0], value) || !bytes.Equal(got[1], value) {
-			t.Errorf("%s got %q", name, got)
-		}
-	}
-	if w.quoted < 2*len(value) {
-		t.Errorf("only %d bytes were named", w.quoted)
 	}
 }
 

@@ -75,8 +75,6 @@ type world struct {
 
 	sender uint64
 	sites  []*site
-	// quoted counts the bytes that steps have named instead of repeating.
-	quoted int
 }
 
 type proposal struct {
@@ -323,18 +321,10 @@ func (s *site) Step(step *ledger.Step) int {
 }
 
 // Ship sends each span as a piece, in its own time.
-func (s *site) Ship(spans []ledger.Span) {
-	w, piece := s.world, ledger.Piece{Member: ledger.MemberID(s.Host.Boot)}
-	for _, span := range spans {
-		piece.Size += len(span.Data)
-	}
-	for _, piece.Span = range spans {
-		record := append(piece.AppendHeader(nil), piece.Literal()...)
-		s.aside = append(s.aside, func() { w.propose(record, nil) })
-		piece.Offset, w.quoted = piece.Offset+len(piece.Data), w.quoted+len(piece.Data)-len(piece.Literal())
-	}
+func (s *site) Ship(record []byte) {
+	w := s.world
 	s.aside = append(s.aside, func() {
-		w.propose(ledger.Unwrap(piece.Member), func() {
+		w.propose(record, func() {
 			index := w.saved.Index
 			s.down = append(s.down, func() { s.Shipped(index) })
 		})

@@ -22,7 +22,7 @@ type Link interface {
 	Step(step *ledger.Step) int
 	// Ship keeps and submits the record of a large step, after all so far but perhaps after later ones too.
 	// It is not counted by Runner.Saved, but answered by Runner.Landed and then Runner.Shipped.
-	Ship(record []ledger.Span)
+	Ship(record []byte)
 	// Read returns a key from this member's own replica, if that has reached the log index floor.
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)
 	// Fetch asks the leader for keys, which come back through Runner.Fetched.

@@ -34,7 +34,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledge
 
 		var state []ledger.Pair
 		whole := account.Bytes == 0
-		if !whole && preload && account.Bytes <= min(preloadBytes, budget) {
+		if !whole && preload && !saved.NamesState(c) && account.Bytes <= min(preloadBytes, budget) {
 			state, whole = saved.AllState(c), true
 			budget -= account.Bytes
 		}

@@ -49,7 +49,7 @@ func (r *Runner) submit() {
 		return
 	}
 	slices.SortFunc(r.touched, inGraphOrder)
-	var bulk []ledger.Span
+	var bulk []byte
 	if len(r.bulky) > 0 {
 		bulk = r.setBulkAside()
 	}

@@ -119,10 +119,12 @@ const (
 const (
 	// PieceQueue is about how long a queue pieces may build in the network.
 	PieceQueue = 100 * time.Millisecond
-	// LagTime is how long saved pieces wait for the slower replicas' disks. At the pace of the majority
-	// those would fall ever further behind, and the next loss may make one of them needed.
-	// They wait as long for a busy state store, which would otherwise come to hold up every record.
-	LagTime = time.Second
+	// PieceRetry is how soon a link that is not taking pieces is looked at again.
+	PieceRetry = time.Millisecond
+	// PiecePatience is how long pieces are awaited from one peer, or from the disk, before others are asked too.
+	PiecePatience = time.Second
+	// BlobPatience is how long a blob that nobody asks for stays reserved or in memory, in case somebody does again.
+	BlobPatience = 30 * time.Second
 )
 
 // The Body's time.

@@ -34,9 +34,9 @@ func (w *Worker) feedFirst() error {
 	first := w.first
 	w.first = nil
 	for _, f := range first {
-		if err := w.runner.Feed(f.feed, f.chunk); err != nil {
-			return err
+		if q := w.feeds[f.feed]; q != nil {
+			q.Add(f.chunk)
 		}
 	}
-	return nil
+	return w.broken
 }

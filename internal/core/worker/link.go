@@ -3,6 +3,7 @@ package worker
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -18,14 +19,17 @@ func (l runnerLink) Apart(work, then func()) { l.member.Env.Apart(work, then) }
 
 func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
 	next, credit = l.skipFirst(feed, stream, next, credit)
+	l.openQueue(feed)
 	l.line.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
 }
 
-func (l runnerLink) Credit(feed uint64, bytes int) {
-	l.line.PutUints(msg.UpRefill, l.plan.Epoch, feed, uint64(bytes))
-}
+func (l runnerLink) Credit(feed uint64, bytes int) { l.feeds[feed].Done(bytes) }
 
-func (l runnerLink) Close(feed uint64) { l.line.PutUints(msg.UpClose, l.plan.Epoch, feed) }
+func (l runnerLink) Close(feed uint64) {
+	l.feeds[feed].Close()
+	delete(l.feeds, feed)
+	l.line.PutUints(msg.UpClose, l.plan.Epoch, feed)
+}
 
 func (l runnerLink) Step(step *ledger.Step) int {
 	record := step.Append(l.record[:0])
@@ -43,7 +47,8 @@ func (l runnerLink) Read(c int, key string, floor uint64) ([]byte, bool) {
 		return nil, false
 	}
 	stored := saved.State(c, []byte(key))
-	return stored, saved.Err() == nil
+	_, named := blob.Read(stored)
+	return stored, saved.Err() == nil && !named
 }
 
 func (l runnerLink) Fetch(c int, keys []string) {
@@ -54,8 +59,4 @@ func (l runnerLink) Fetch(c int, keys []string) {
 	l.line.Put(msg.UpFetch, l.plan.Epoch, payload)
 }
 
-func (l runnerLink) Ship(spans []ledger.Span) {
-	shipper, id := l.runner, l.line.NewParcel()
-	l.line.PutUints(msg.UpOfferStep, l.plan.Epoch, id, uint64(ledger.Length(spans)))
-	l.line.Ship(id, spans, func() bool { return l.runner == shipper })
-}
+func (l runnerLink) Ship(record []byte) { l.ship(record) }

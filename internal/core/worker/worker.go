@@ -31,7 +31,16 @@ type Worker struct {
 func New(m *local.Member, clock *bodytime.Clock) *Worker { return &Worker{member: m, clock: clock} }
 
 // Stop ends this member's part in the epoch.
-func (w *Worker) Stop() { w.work, w.ahead = work{}, nil }
+func (w *Worker) Stop() {
+	w.begin(work{})
+	w.ahead = nil
+}
+
+// begin replaces the work.
+func (w *Worker) begin(next work) {
+	w.close()
+	w.work = next
+}
 
 // work is this member's part in one epoch. It lasts no longer than the line that started it.
 type work struct {
@@ -44,6 +53,7 @@ type work struct {
 	runner  *runner.Runner
 	record  []byte
 	steps   steps
+	bulk
 }
 
 type watch struct {
@@ -54,7 +64,7 @@ type watch struct {
 // FollowPlan stops work that a newer view has ended.
 func (w *Worker) FollowPlan(view *ledger.View) {
 	if plan := w.plan; plan != nil && (view.Plan.Epoch > plan.Epoch || view.Program != plan.Program) {
-		w.work = work{}
+		w.begin(work{})
 	}
 }
 
@@ -66,7 +76,8 @@ func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
 		plan = w.ahead
 	}
 	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
-		w.line, w.work = from, work{plan: plan, start: start}
+		w.begin(work{plan: plan, start: start})
+		w.line = from
 		w.member.WakeAt(w.member.Now)
 	}
 }
@@ -102,31 +113,26 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	switch kind {
 	case msg.DownFeed:
 		feed, chunk := in.Uint(), ledger.ReadChunk(in)
-		if err := w.runner.Feed(feed, chunk); err != nil {
-			w.member.Env.Log("ending the epoch", "reason", err.Error())
-			return false
+		if q := w.feeds[feed]; q != nil {
+			q.Add(chunk)
 		}
 	case msg.DownStepsSaved:
 		w.stepsSaved(in.Uint(), in.Uint(), in.Small())
-	case msg.DownParcelLanded:
-		w.runner.Landed()
-	case msg.DownParcelSaved:
+	case msg.DownLanded:
+		return w.landed()
+	case msg.DownShipped:
 		w.runner.Shipped(in.Uint())
 	case msg.DownFetched:
-		c := in.Small()
-		var keys, stored [][]byte
-		for in.More() {
-			keys, stored = append(keys, in.Bytes()), append(stored, in.Bytes())
-		}
-		if in.Err() == nil {
-			w.runner.Fetched(c, keys, stored)
-		}
+		w.takeFetched(in)
 	}
 	return true
 }
 
 // Round gives the runner its turn, starting it first if it can be. An error must end the line.
 func (w *Worker) Round() (err error) {
+	if w.broken != nil {
+		return w.broken
+	}
 	if w.plan != nil && w.runner == nil {
 		err = w.startRunner()
 	}

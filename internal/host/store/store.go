@@ -70,6 +70,7 @@ func (s *Store) Share(id uint64) disk.Storage {
 	return disk.Storage{
 		Log:     &logShare{store: s, id: id},
 		State:   &stateShare{reader{store: s, from: s.state.DB, id: id}},
+		Blobs:   &blobShare{store: s, dir: s.blobDir(id)},
 		Lineage: s.manifest.Lineage,
 		Reboot:  s.manifest.Reboot,
 	}
@@ -84,8 +85,11 @@ func (s *Store) Drop(id uint64) error {
 	return s.finishDrop(id)
 }
 
-// finishDrop deletes the log of a share whose state is gone, and then the reminder to do so.
+// finishDrop deletes the blobs and the log of a share whose state is gone, and then the reminder to do so.
 func (s *Store) finishDrop(id uint64) error {
+	if err := s.use(func() error { return s.fs.RemoveAll(s.blobDir(id)) }); err != nil {
+		return err
+	}
 	if err := s.appends.wait(logOp{kind: opDrop, id: id}, 0); err != nil {
 		return err
 	}

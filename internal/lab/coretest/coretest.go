@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -12,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -22,6 +24,14 @@ type Env struct {
 	// Backlog is what every link has yet to take.
 	Backlog int
 	SentTo  map[ident.Key]int
+	jobs    []func()
+}
+
+// Finish runs what has been given to Go, and what that gives it.
+func (e *Env) Finish() {
+	for ; len(e.jobs) > 0; e.jobs = e.jobs[1:] {
+		e.jobs[0]()
+	}
 }
 
 func (e *Env) Now() time.Duration                       { return e.Clock }
@@ -31,7 +41,7 @@ func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane) { e.SentTo[to]++ }
 func (*Env) Called(int)                                 {}
 func (*Env) Apart(_, _ func())                          {}
 func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }
-func (*Env) Go(_, _ func())                             {}
+func (e *Env) Go(work, then func())                     { e.jobs = append(e.jobs, work, then) }
 func (*Env) Post(f func())                              { f() }
 func (*Env) Changed()                                   {}
 func (*Env) Restart(error)                              {}
@@ -41,8 +51,18 @@ func (*Env) Log(string, ...any)                         {}
 func Member() (*local.Member, *peers.Set, *Env) {
 	env := &Env{SentTo: map[ident.Key]int{}}
 	m := &local.Member{Env: env, Tuning: local.Tuning{}.WithDefaults()}
+	m.Blobs, _ = blob.Open(blob.Config{Owner: blobOwner{env: env}, Files: blob.Files{PieceBytes: m.Tuning.PieceBytes}}) // fails only with a disk
+	m.Unpack = &unpack.Set{Store: m.Blobs}
 	return m, peers.NewSet(m), env
 }
+
+type blobOwner struct {
+	blob.Owner
+	env *Env
+}
+
+func (o blobOwner) Now() time.Duration { return o.env.Clock }
+func (blobOwner) WakeAt(time.Duration) {}
 
 // Looped takes the messages that a member has sent itself.
 func Looped(set *peers.Set) (messages [][]byte) {
@@ -61,14 +81,16 @@ func (l *log) Append(b disk.Batch, done func(error)) { l.meta = b.Meta; done(nil
 func (l *log) Trim(uint64)                           {}
 
 // Storage returns an empty disk for a member that never restarts.
-func Storage() disk.Storage { return disk.Storage{Log: &log{}, State: testkit.Memory{}} }
+func Storage() disk.Storage {
+	return disk.Storage{Log: &log{}, State: testkit.Memory{}, Blobs: testkit.Blobs{}}
+}
 
 // Holder returns the only holder of a new Body. Its replica has not started.
 func Holder(t *testing.T) (*local.Member, *peers.Set) {
 	m, set, env := Member()
 	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
 	storage, founder := Storage(), ledger.Member{Name: "a", Key: m.Key, Offers: []string{ledger.Storage}}
-	view, err := replica.Found(storage, ledger.Found{Nonce: 1, Founder: founder}, 1, nil)
+	view, err := replica.Found(storage, m.Tuning.PieceBytes, ledger.Found{Nonce: 1, Founder: founder}, 1, nil)
 	testkit.Must(t, err)
 	m.SetView(view)
 	m.Self = ledger.Host{Member: view.Members[0].ID, Boot: 1}

@@ -18,6 +18,7 @@ type files struct {
 	meta    []byte
 	entries []disk.Entry
 	state   table
+	blobs   map[string]blobFile
 	lineage disk.Lineage
 	reboot  uint64
 	signs   hardware.Signs
@@ -78,7 +79,7 @@ func (d *drive) recognise(signs hardware.Signs) {
 
 func (d *drive) storage() *disk.Storage {
 	d.failure = nil
-	return &disk.Storage{Log: d, State: d, Lineage: d.lineage, Reboot: d.reboot}
+	return &disk.Storage{Log: d, State: d, Blobs: blobDrive{d}, Lineage: d.lineage, Reboot: d.reboot}
 }
 
 // crash keeps some first part of the unsynced writes, and forgets some of the trims.
@@ -90,6 +91,7 @@ func (d *drive) crash() {
 		}
 		d.apply(w.Batch)
 	}
+	d.crashBlobs()
 	gone := d.position(d.trimmed + 1)
 	d.entries, d.trimmed, d.queue = d.entries[pick(&d.world.timeline, gone, random.IntN(gone+1)):], 0, nil
 }

@@ -49,8 +49,8 @@ var mutants = []struct {
 		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},
 		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
 	}},
-	{"missing pieces overlooked", bulkStory, []edit{{"ledger/abridge.go",
-		"len(entry) == size && uint64(crc32.Checksum(entry, castagnoli)) == sum", "sum != 0"}}},
+	{"a blob counts as saved on one disk", "power-cuts", []edit{{"leader/blobs.go",
+		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }
 

@@ -87,7 +87,7 @@ func (m *machine) member() ledger.Member {
 
 func (w *world) build(offers [][]string) {
 	founder := w.newMachine(offers[0])
-	view, err := body.Found(*founder.drive.storage(), founder.member(), w.random.Uint64(), dawn, nil)
+	view, err := body.Found(*founder.drive.storage(), w.tuning, founder.member(), w.random.Uint64(), dawn, nil)
 	w.must(err)
 	founder.view, founder.sound, w.newest = view, []uint64{0}, view
 	founder.start()

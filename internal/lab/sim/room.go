@@ -27,7 +27,7 @@ func (m *machine) free() int {
 func (m *machine) stored() (bytes int) {
 	for _, member := range m.household() {
 		d := member.drive
-		bytes += entryBytes(d.entries[d.position(d.trimmed+1):])
+		bytes += entryBytes(d.entries[d.position(d.trimmed+1):]) + d.blobBytes()
 		for _, row := range d.state {
 			bytes += len(row.Key) + len(row.Value)
 		}

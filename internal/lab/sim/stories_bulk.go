@@ -46,6 +46,8 @@ func (w *world) drawBulkProgram() {
 	switch w.result.Story {
 	case unevenStory:
 		w.tuning.KeptLogBytes = bulkBytes
+	case bulkStory + "-state-stall": // only what is in the log can clog the state store
+		w.tuning.PieceBytes = 2 * bulkBytes
 	case resultStory, deployStory:
 		w.workload = paths
 	case crampedStory, returnStory, steadyStory, bulkStory + "-20", bulkStory + "-80":

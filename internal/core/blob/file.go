@@ -1,0 +1,94 @@
+package blob
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+)
+
+const sumBytes = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Files keeps each blob as a file: its bytes, and then a checksum of each piece. The checksums tell
+// which pieces an unfinished file has, and which of a sealed one have been damaged. Its methods block.
+type Files struct {
+	Disk       disk.Blobs
+	PieceBytes int
+}
+
+func (id ID) fileName() string { return id.Hash.String() + "-" + strconv.Itoa(id.Size) }
+
+func parseFileName(name string) (id ID, ok bool) {
+	hash, size, _ := strings.Cut(name, "-")
+	var err error
+	id.Size, err = strconv.Atoi(size)
+	return id, err == nil && id.Hash.UnmarshalText([]byte(hash)) == nil && id.Size > 0 && id.Size <= MaxBytes
+}
+
+// whole is every piece of a blob.
+func (f Files) whole(id ID) span { return span{0, (id.Size + f.PieceBytes - 1) / f.PieceBytes} }
+
+// bounds gives the offsets of some pieces.
+func (f Files) bounds(id ID, s span) (from, to int) {
+	return s.first * f.PieceBytes, min(s.end*f.PieceBytes, id.Size)
+}
+
+func (f Files) slice(id ID, data []byte, s span) []byte {
+	from, to := f.bounds(id, s)
+	return data[from:to]
+}
+
+// write stores some pieces of data, which is laid out as the whole blob.
+func (f Files) write(id ID, data []byte, some pieces) error {
+	var parts []disk.Part
+	for s := range some.spans() {
+		var sums []byte
+		for i := s.first; i < s.end; i++ {
+			sums = binary.LittleEndian.AppendUint32(sums, sum(f.slice(id, data, span{i, i + 1})))
+		}
+		parts = append(parts, disk.Part{Offset: s.first * f.PieceBytes, Data: f.slice(id, data, s)}, disk.Part{Offset: id.Size + s.first*sumBytes, Data: sums})
+	}
+	return f.Disk.Write(id.fileName(), parts)
+}
+
+// sum is never 0, which is what a hole in a file reads as.
+func sum(piece []byte) uint32 { return crc32.Checksum(piece, castagnoli) | 1 }
+
+// read fills into with some pieces, and returns those that are sound.
+func (f Files) read(id ID, s span, into []byte) (sound pieces, err error) {
+	sums := make([]byte, (s.end-s.first)*sumBytes)
+	err = f.Disk.Read(id.fileName(), []disk.Part{{Offset: s.first * f.PieceBytes, Data: into}, {Offset: id.Size + s.first*sumBytes, Data: sums}})
+	for i := s.first; i < s.end && err == nil; i++ {
+		piece := into[:min(f.PieceBytes, len(into))]
+		if sum(piece) == binary.LittleEndian.Uint32(sums) {
+			sound.add(span{i, i + 1})
+		}
+		into, sums = into[len(piece):], sums[sumBytes:]
+	}
+	return sound, err
+}
+
+// Get returns a blob, or nil if the disk does not have all of it.
+func (f Files) Get(id ID) ([]byte, error) {
+	data := make([]byte, id.Size)
+	if _, err := f.read(id, f.whole(id), data); err != nil || Identify(data) != id {
+		return nil, err
+	}
+	return data, nil
+}
+
+// Put stores a blob durably.
+func (f Files) Put(b Blob) error {
+	if Identify(b.Data) != b.ID {
+		return fmt.Errorf("%w: a large value does not match its hash", disk.ErrDamaged)
+	}
+	if err := f.write(b.ID, b.Data, allPieces(f.whole(b.ID).end)); err != nil {
+		return err
+	}
+	return f.Disk.Seal(b.fileName())
+}

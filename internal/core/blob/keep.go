@@ -1,0 +1,157 @@
+package blob
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// advance starts whatever an entry needs next from the disk or from a processor.
+func (s *Store) advance(e *entry) {
+	if e.data != nil && !e.verified && !e.verifying && e.cached.count() == s.whole(e.ID).end {
+		s.verify(e)
+	}
+	switch {
+	case e.busy:
+	case e.spoiled:
+		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.filed, e.spoiled = false, false })
+	case e.admitted && e.filed && !e.loaded && !e.verified && s.demanded(e):
+		s.load(e)
+	case e.data != nil && !e.sealed && s.belongs(e):
+		s.save(e)
+	}
+}
+
+// useFile runs work off the loop, with the entry's file to itself.
+func (s *Store) useFile(e *entry, work func() error, then func()) {
+	e.busy, e.busySince = true, s.Owner.Now()
+	var err error
+	s.Owner.Go(func() { err = work() }, func() {
+		if err != nil {
+			s.Owner.DiskFailed(err)
+			return
+		}
+		e.busy = false
+		then()
+		s.Owner.WakeAt(s.Owner.Now())
+	})
+}
+
+// awaitsDisk reports whether the file may have pieces that need not travel. A stalled disk is not waited for.
+func (s *Store) awaitsDisk(e *entry) bool {
+	if !e.filed || e.loaded || e.spoiled {
+		return false
+	}
+	if !e.busy {
+		return true
+	}
+	due := e.busySince + timing.PiecePatience
+	if s.Owner.Now() < due {
+		s.Owner.WakeAt(due)
+	}
+	return s.Owner.Now() < due
+}
+
+func (s *Store) load(e *entry) {
+	var data []byte
+	var sound pieces
+	s.useFile(e, func() (err error) {
+		data = make([]byte, e.Size)
+		sound, err = s.read(e.ID, s.whole(e.ID), data)
+		return err
+	}, func() {
+		if e.loaded = true; e.spoiled {
+			return
+		}
+		s.noteSound(e, s.whole(e.ID), sound)
+		if e.data == nil {
+			e.data, e.cached = data, sound
+		}
+		for some := range sound.without(e.cached).spans() {
+			copy(s.slice(e.ID, e.data, some), s.slice(e.ID, data, some))
+			e.cached.add(some)
+		}
+		if e.sealed && !e.verified {
+			s.complete(e)
+		}
+	})
+}
+
+// noteSound takes what a read of some pieces has shown.
+func (s *Store) noteSound(e *entry, read span, sound pieces) {
+	if e.sealed && sound.covers(read) {
+		return
+	}
+	var unsound pieces
+	unsound.add(read)
+	wasSealed := e.sealed
+	if wasSealed {
+		e.stored = allPieces(s.whole(e.ID).end)
+	}
+	e.sealed, e.stored = false, e.stored.without(unsound)
+	e.stored.addAll(sound)
+	s.changed(e)
+	if wasSealed {
+		s.activate(e.ID)
+		s.Owner.Damaged(e.ID)
+	}
+}
+
+// save writes pieces as they come, so that a restart loses none, and seals them once they are whole.
+func (s *Store) save(e *entry) {
+	data, fresh, seal := e.data, e.cached.without(e.stored), e.verified
+	if seal && e.filed && !e.loaded {
+		fresh = slices.Clone(e.cached) // what the file has was never checked against the hash
+	}
+	if fresh == nil && !seal {
+		return
+	}
+	e.filed, e.loaded = true, true
+	s.useFile(e, func() error {
+		if err := s.write(e.ID, data, fresh); err != nil || !seal {
+			return err
+		}
+		return s.Disk.Seal(e.fileName())
+	}, func() {
+		if e.spoiled {
+			return
+		}
+		if e.stored.addAll(fresh); seal {
+			e.sealed, e.stored = true, nil
+		}
+	})
+}
+
+func (s *Store) verify(e *entry) {
+	data, matches := e.data, false
+	e.verifying = true
+	s.Owner.Go(func() { matches = Identify(data) == e.ID }, func() {
+		switch {
+		case !e.verifying || &e.data[0] != &data[0]:
+		case matches:
+			s.complete(e)
+		default:
+			s.forget(e)
+			s.spoil(e)
+		}
+		s.Owner.WakeAt(s.Owner.Now())
+	})
+}
+
+func (s *Store) complete(e *entry) {
+	e.verifying, e.verified, e.usedAt = false, true, s.Owner.Now()
+	for _, f := range e.fetches {
+		f.Data = e.data
+	}
+	e.fetches = nil
+}
+
+// spoil has an entry's file removed.
+func (s *Store) spoil(e *entry) {
+	if e.filed {
+		used := e.usedAt
+		s.activate(e.ID)
+		e.spoiled, e.sealed, e.loaded, e.stored, e.usedAt = true, false, false, nil, min(used, s.Owner.Now()-timing.BlobPatience)
+		s.changed(e)
+	}
+}

@@ -1,0 +1,80 @@
+package blob
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// A blob is put together in memory. Those that somebody here waits for have room of their own, so
+// that a disk which is behind holds up no reader. What is no longer needed stays while there is room.
+const (
+	// Each room is roomFlights times FlightBytes, which is two of the largest values.
+	roomFlights = 4
+	// A blob of up to 1/smallShare of a room may overfill it by a quarter, so as not to wait for large ones.
+	smallShare = 16
+)
+
+// admit gives memory to the entries that can use it, in the order in which they are due.
+func (s *Store) admit() {
+	var rooms [2]room
+	var idle []*entry
+	for _, e := range s.active {
+		switch {
+		case !e.admitted || e.holds > 0:
+		case s.demanded(e) && (e.verified || s.obtainable(e)):
+			rooms[min(len(e.fetches), 1)].used += e.Size
+		default:
+			idle = append(idle, e)
+		}
+	}
+	for _, e := range s.active {
+		if !e.admitted && s.demanded(e) && s.obtainable(e) {
+			e.admitted = rooms[min(len(e.fetches), 1)].take(e.Size, roomFlights*s.FlightBytes)
+		}
+	}
+	s.evict(idle)
+}
+
+type room struct {
+	used int
+	// closed is set once a large blob waits, so that it is not passed for ever.
+	closed bool
+}
+
+func (r *room) take(size, limit int) bool {
+	fits := r.used == 0 || !r.closed && r.used+size <= limit || size <= limit/smallShare && r.used+size <= limit+limit/4
+	if r.closed = r.closed || !fits; fits {
+		r.used += size
+	}
+	return fits
+}
+
+// evict keeps one room of idle entries at most. It keeps less of those that the disk has, and lets them go first.
+func (s *Store) evict(idle []*entry) {
+	limit := func(e *entry) int {
+		if e.filed && !s.demanded(e) {
+			return s.FlightBytes
+		}
+		return roomFlights * s.FlightBytes
+	}
+	slices.SortStableFunc(idle, func(a, b *entry) int { return cmp.Or(limit(b)-limit(a), cmp.Compare(b.usedAt, a.usedAt)) })
+	kept, now := 0, s.Owner.Now()
+	for _, e := range idle {
+		if expires := e.usedAt + timing.BlobPatience; now < expires && (kept == 0 || kept+e.Size <= limit(e)) {
+			kept += e.Size
+			s.Owner.WakeAt(expires)
+		} else if !e.busy {
+			s.forget(e)
+		}
+	}
+}
+
+// forget lets go of an entry's memory.
+func (s *Store) forget(e *entry) {
+	e.data, e.cached, e.admitted, e.verifying, e.verified, e.loaded = nil, nil, false, false, false, false
+	if !e.sealed {
+		s.changed(e)
+	}
+}

@@ -1,0 +1,94 @@
+package blob
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// pieces is a set of a blob's pieces, by number. Nil is empty.
+type pieces []byte
+
+func allPieces(count int) (p pieces) {
+	p.add(span{0, count})
+	return p
+}
+
+// span is the pieces from first up to but excluding end.
+type span struct{ first, end int }
+
+func (p pieces) has(i int) bool { return i/8 < len(p) && p[i/8]&(1<<(i%8)) != 0 }
+
+func (p pieces) covers(s span) bool {
+	for i := s.first; i < s.end; i++ {
+		if !p.has(i) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p pieces) count() (n int) {
+	for _, b := range p {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+func (p *pieces) grow(size int) { *p = append(*p, make([]byte, max(size-len(*p), 0))...) }
+
+func (p *pieces) add(s span) {
+	p.grow((s.end + 7) / 8)
+	for i := s.first; i < s.end; i++ {
+		(*p)[i/8] |= 1 << (i % 8)
+	}
+}
+
+func (p *pieces) addAll(other pieces) {
+	p.grow(len(other))
+	for i, b := range other {
+		(*p)[i] |= b
+	}
+}
+
+// without returns a new set, which is nil if it is empty.
+func (p pieces) without(other pieces) (rest pieces) {
+	for i, b := range p {
+		if i < len(other) {
+			b &^= other[i]
+		}
+		if b != 0 {
+			rest.grow(len(p))
+			rest[i] = b
+		}
+	}
+	return rest
+}
+
+// spans yields the longest stretches in the set, in order.
+func (p pieces) spans() iter.Seq[span] {
+	return func(yield func(span) bool) {
+		for i := 0; i < 8*len(p); i++ {
+			if s := p.spanAt(i, 8*len(p)); s.end > i {
+				if i = s.end; !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p pieces) spanAt(first, most int) span {
+	s := span{first, first}
+	for s.end-first < most && p.has(s.end) {
+		s.end++
+	}
+	return s
+}
+
+// next returns the first stretch from a piece on, going round, of at most so many. The set is not empty.
+func (p pieces) next(from, most int) span {
+	for !p.has(from) {
+		from = (from + 1) % (8 * len(p))
+	}
+	return p.spanAt(from, most)
+}

@@ -1,0 +1,140 @@
+// Package custody makes a member's blobs follow its replica: it has what is reserved or in use
+// fetched, lets the rest be removed, and tells the leader how far that has come.
+package custody
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
+
+// repairs at most are under way at once, so that new blobs get their turns between them.
+const repairs = 8
+
+// Custody is one member's duty to keep blobs. It is the blob.Catalog of its Store.
+type Custody struct {
+	member *local.Member
+	// saved is nil unless the member has state in a seat that counts.
+	saved *ledger.Ledger
+	// lacking holds the blobs in use that may not be on the disk, the oldest first.
+	lacking []ledger.Use
+	// swept is the checkpoint after which files were last removed.
+	swept uint64
+}
+
+// New returns a Custody that has yet to look at the replica.
+func New(m *local.Member) *Custody { return &Custody{member: m} }
+
+// Needs implements blob.Catalog.
+func (c *Custody) Needs(id blob.ID) bool { return c.current() && c.saved.NeedsBlob(id) }
+
+// Keeps implements blob.Catalog. An earlier run may have answered for any reservation in the log,
+// so nothing goes until this one has applied as much.
+func (c *Custody) Keeps(id blob.ID) bool {
+	return !c.current() || !c.member.Replica.Replayed() || c.saved.KeepsBlob(id)
+}
+
+func (c *Custody) current() bool { return c.saved != nil && c.saved == c.member.Saved() }
+
+// Damaged has a blob fetched again.
+func (c *Custody) Damaged(id blob.ID) {
+	c.lacking = slices.Insert(c.lacking, 0, ledger.Use{ID: id, Since: 1})
+}
+
+// Poll follows the replica.
+func (c *Custody) Poll() {
+	m := c.member
+	saved := m.Saved()
+	if saved == nil || m.View().Retired(m.Replica.Seat()) || !m.Active() {
+		c.saved, c.lacking = nil, nil
+		return
+	}
+	if c.lacking = append(c.lacking, saved.GainedBlobs()...); saved != c.saved {
+		c.saved, c.lacking, c.swept = saved, saved.Blobs(), 0
+	}
+	if at := m.Replica.Checkpointed(); at != c.swept && m.Replica.Replayed() {
+		c.swept = at
+		m.Blobs.Sweep()
+	}
+	if len(saved.Reserved)+len(c.lacking) > 0 {
+		c.fetch()
+	}
+}
+
+func (c *Custody) fetch() {
+	m, holders := c.member, c.saved.View.Holders
+	seats := slices.Concat(holders.Voters, holders.Learners)
+	m.Blobs.Stagger(max(slices.Index(seats, m.Replica.Seat()), 0), len(seats))
+	for _, r := range c.saved.Reserved {
+		var maker ident.Key
+		if member := c.saved.View.Member(r.Maker); member != nil {
+			maker = member.Key
+		}
+		m.Blobs.Keep(r.ID, maker)
+	}
+	// One that nobody in touch has must not hold up the rest.
+	begun, bytes, looked, kept := 0, 0, 0, 0
+	for ; looked < len(c.lacking) && begun < repairs && bytes < m.Tuning.FlightBytes; looked++ {
+		use := c.lacking[looked]
+		if c.has(use) {
+			continue
+		}
+		c.lacking[kept], kept = use, kept+1
+		if m.Blobs.Keep(use.ID, ident.Key{}); !m.Blobs.Starved(use.ID) {
+			begun, bytes = begun+1, bytes+use.Size
+		}
+	}
+	c.lacking = slices.Delete(c.lacking, kept, looked)
+}
+
+func (c *Custody) has(use ledger.Use) bool {
+	return c.member.Blobs.Sealed(use.ID) || !c.saved.UsesBlob(use.ID)
+}
+
+// Lacking returns how many blobs in use the disk is without, and their size.
+func (c *Custody) Lacking() (count int, bytes int64) {
+	for _, use := range c.lacking {
+		if c.current() && !c.has(use) {
+			count, bytes = count+1, bytes+int64(use.Size)
+		}
+	}
+	return count, bytes
+}
+
+// Filling reports whether the disk lacks blobs that were in use before it had its state, or were damaged.
+func (c *Custody) Filling() bool { return len(c.lacking) > 0 && c.lacking[0].Since == 1 }
+
+// Tell sends the leader the member's holdings, if they are not those that it was last told, and returns them.
+func (c *Custody) Tell(to *line.Line, told msg.Holdings) msg.Holdings {
+	var h msg.Holdings
+	if c.current() {
+		h.Seat = c.member.Replica.Seat()
+		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
+		if len(c.saved.View.Holders.Outgoing) > 0 {
+			h.Height = c.saved.View.Height
+		}
+		if len(c.lacking) > 0 {
+			h.LacksSince = c.lacking[0].Since
+		}
+		for _, r := range c.saved.Reserved {
+			if c.member.Blobs.Sealed(r.ID) {
+				h.Reserved = append(h.Reserved, r.Number)
+			}
+		}
+	}
+	// A reservation that has ended need not be taken back.
+	stale := slices.ContainsFunc(told.Reserved, func(number uint64) bool {
+		return !slices.Contains(h.Reserved, number) && c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return r.Number == number })
+	})
+	gained := slices.ContainsFunc(h.Reserved, func(number uint64) bool { return !slices.Contains(told.Reserved, number) })
+	if !stale && !gained && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.Seat == told.Seat || told.Seat == 0) {
+		return told
+	}
+	to.PutJSON(msg.UpHoldings, 0, h)
+	return h
+}

@@ -1,0 +1,228 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// A record that names blobs waits here until a majority of holders has synced them. The leader only
+// reserves them and counts the answers: the bytes travel between the members, whoever leads.
+
+// pending is a record that waits for its blobs, or behind one that does.
+type pending struct {
+	// order is shared by the records of one line that must keep theirs. See msg.Order.
+	order uint64
+	// last is the number of a send's last value.
+	last  uint64
+	blobs []blob.ID
+	// moot reports whether the verdict on the record no longer depends on its blobs. It may be nil.
+	moot  func() bool
+	enter func()
+}
+
+// stepOrder is that of a runner's large steps.
+const stepOrder = 1<<64 - 1
+
+// reserver ends reservations, and holds up a change of holders for the blobs.
+type reserver struct {
+	// unclaimed says since when no record has waited for each reservation.
+	unclaimed map[uint64]time.Duration
+	// jointFrom is where the saved log stood when the present joint state was first seen there.
+	jointFrom struct{ height, index uint64 }
+}
+
+// await calls a record's enter once it may go in the log.
+func (link *downlink) await(p pending) {
+	if len(p.blobs) == 0 && !link.awaits(p.order) {
+		p.enter()
+		return
+	}
+	link.pending = append(link.pending, p)
+	link.member.WakeAt(link.member.Now)
+}
+
+func (link *downlink) awaits(order uint64) bool {
+	return order != 0 && slices.ContainsFunc(link.pending, func(p pending) bool { return p.order == order })
+}
+
+// awaitSend takes a send that has been admitted, which is before its blobs travel so that a refusal costs no bulk.
+func (link *downlink) awaitSend(send ledger.Send, record []byte, operation uint64) {
+	blobs := blob.AppendIDs(nil, send.Values)
+	if len(blobs) == 0 && !link.awaits(send.Sender) {
+		link.appendSend(send, record, operation)
+		return
+	}
+	link.await(pending{
+		order: send.Sender, last: send.Last(), blobs: blobs, enter: func() { link.appendSend(send, record, operation) },
+		// Its values may come by another line meanwhile.
+		moot: func() bool {
+			sender := link.leader.tip.Senders[send.Sender]
+			return sender == nil || send.Last() <= sender.Cursor
+		},
+	})
+}
+
+// lastPending is the last of a sender's values that wait, or 0.
+func (link *downlink) lastPending(sender uint64) (last uint64) {
+	for _, p := range link.pending {
+		if p.order == sender {
+			last = max(last, p.last)
+		}
+	}
+	return last
+}
+
+// pollBlobs lets in the records whose blobs are saved, and reserves for the others.
+func (l *Leader) pollBlobs() {
+	var entered []blob.ID
+	for n := 0; n < len(l.downlinks); n++ { // a record may end its line
+		link := l.downlinks[n]
+		var held []uint64
+		for i := 0; i < len(link.pending) && !link.closed; i++ {
+			p := link.pending[i]
+			moot := p.moot != nil && p.moot()
+			if !moot && !l.secure(link, p.blobs) || p.order != 0 && slices.Contains(held, p.order) {
+				held = append(held, p.order)
+				continue
+			}
+			link.pending, i = slices.Delete(link.pending, i, i+1), i-1
+			if p.enter(); !moot {
+				entered = append(entered, p.blobs...)
+			}
+		}
+	}
+	if len(l.tip.Reserved) > 0 {
+		l.unreserve(entered)
+	}
+}
+
+// secure reports whether a majority of holders has some blobs, and reserves any that are not yet.
+func (l *Leader) secure(from *downlink, blobs []blob.ID) bool {
+	saved, missing := true, []blob.ID(nil)
+	for _, id := range blobs {
+		if r := l.tip.Reservation(id); r == nil {
+			saved, missing = false, append(missing, id)
+		} else {
+			saved = saved && l.majority(l.tip.View.Holders, func(h msg.Holdings) bool { return slices.Contains(h.Reserved, r.Number) })
+		}
+	}
+	if len(missing) > 0 {
+		l.decide(ledger.Command{Reserve: &ledger.Reserve{Maker: from.host.Member, Blobs: missing}}, func(ledger.Result) { l.admissionDue = 0 })
+	}
+	return saved
+}
+
+// majority counts answers by seat, so that one from a disk which has been replaced counts for nothing.
+func (l *Leader) majority(holders ledger.Holders, agrees func(msg.Holdings) bool) bool {
+	return holders.Majority(func(seat uint64) bool {
+		return slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.holdings.Seat == seat && agrees(link.holdings) })
+	})
+}
+
+// unreserve ends the reservations that have served. One that nobody claims is kept for a while,
+// since its record is often offered again by another line or another runner.
+func (l *Leader) unreserve(entered []blob.ID) {
+	claimed := map[blob.ID]bool{}
+	for _, link := range l.downlinks {
+		for _, p := range link.pending {
+			for _, id := range p.blobs {
+				claimed[id] = true
+			}
+		}
+	}
+	unclaimed, ended := map[uint64]time.Duration{}, []uint64(nil)
+	for _, r := range l.tip.Reserved {
+		since, known := l.unclaimed[r.Number]
+		if !known {
+			since = l.member.Now
+		}
+		switch {
+		case claimed[r.ID]:
+		case slices.Contains(entered, r.ID) || l.member.Due(since+timing.BlobPatience):
+			ended = append(ended, r.Number)
+		default:
+			unclaimed[r.Number] = since
+		}
+	}
+	if l.unclaimed = unclaimed; len(ended) > 0 {
+		l.decide(ledger.Command{Unreserve: ended}, nil)
+	}
+}
+
+// blobsHandedOver reports whether a majority of the new holders has every blob that was saved without
+// them. Those that came into use in the joint state needed such a majority anyway.
+func (l *Leader) blobsHandedOver(voters []uint64) bool {
+	if l.jointFrom.index == 0 {
+		l.jointFrom.height, l.jointFrom.index = l.saved.View.Height, l.saved.Index
+	}
+	from := l.jointFrom
+	done := !l.saved.UsesBlobs() || l.majority(ledger.Holders{Voters: voters}, func(h msg.Holdings) bool {
+		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index)
+	})
+	if done {
+		l.jointFrom.index = 0
+	}
+	return done
+}
+
+// lacksBlobs reports whether a seat is without some that were in use by the last review of the holders.
+func (l *Leader) lacksBlobs(seat uint64) bool {
+	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+		return link.holdings.Seat == seat && link.holdings.LacksSince != 0 && link.holdings.LacksSince <= l.mark
+	})
+}
+
+func (link *downlink) takeHoldings(h msg.Holdings) {
+	if link.holdings = h; link.leader.jointFrom.index != 0 {
+		link.leader.seatsDue = 0
+	}
+}
+
+// takeShipment takes a step that the runner's other steps may pass.
+func (link *downlink) takeShipment(epoch uint64, record []byte) {
+	l := link.leader
+	link.fed = false
+	link.await(pending{order: stepOrder, blobs: l.tip.Unsaved(record), moot: func() bool { return epoch != l.running }, enter: func() {
+		if epoch != l.running {
+			return
+		}
+		link.Put(msg.DownLanded, epoch, nil)
+		saved := func(ledger.Result) {
+			if l.admissionDue = 0; !link.closed {
+				link.PutUints(msg.DownShipped, epoch, l.saved.Index)
+			}
+		}
+		if !link.appendStep(record, waiter{epoch: epoch, then: saved}) {
+			link.hangUp()
+		}
+		l.awaited = true
+	}})
+}
+
+// pollStarved tells the followers that wait for a blob in vain once its value is no longer kept.
+func (l *Leader) pollStarved() {
+	l.starved = slices.DeleteFunc(l.starved, func(f *feed) bool {
+		if f.closed || f.starvedAt == 0 || l.indexed != l.saved.Graph.Hash {
+			return f.link.follows[f.id] != f || f.starvedAt == 0
+		}
+		l.expire(f.stream)
+		if gone := l.saved.Gone(f.stream); gone >= f.starvedAt {
+			f.link.PutUints(msg.DownGone, f.id, gone)
+			f.starvedAt = 0
+		}
+		return f.starvedAt == 0
+	})
+}
+
+func (l *Leader) takeStarved(f *feed, seq uint64) {
+	if f != nil {
+		if f.starvedAt = seq; !slices.Contains(l.starved, f) {
+			l.starved = append(l.starved, f)
+		}
+	}
+}

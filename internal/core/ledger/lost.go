@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+)
+
+// One holder's disk may lack blobs that were saved on the others. A Body that is made from it alone
+// goes on without them, and says so in its error stream.
+
+// LoseBlobs gives up every value whose blob is missing.
+func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
+	if ref, ok := blob.Read(l.Source()); ok && missing(ref.ID) {
+		return errors.New("this copy lacks the Body's program, which had not reached it yet; use another holder's, or a backup")
+	}
+	for _, version := range l.Versions() {
+		if ref, ok := blob.Read(l.SourceOf(version.Hash)); ok && missing(ref.ID) {
+			l.put(archived, version.Hash[:], nil)
+		}
+	}
+	lose := func(c int, f folder, what string, drop func(key []byte)) {
+		count := 0
+		for _, key := range slices.Sorted(maps.Keys(l.uses[f])) {
+			if missing(l.uses[f][key]) {
+				drop([]byte(key))
+				count++
+			}
+		}
+		if count > 0 && c != None {
+			cause := fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from", count, what)
+			l.appendFailures(Failure{Component: l.Graph.Components[c].Name, Cause: cause}.Append(nil))
+		}
+	}
+	for c := range l.Accounts {
+		f := l.stateFolder(c, false)
+		lose(c, f, "keys of its state", func(key []byte) {
+			ref, _ := blob.Read(l.get(f, key))
+			l.Accounts[c].Bytes -= int64(len(key) + ref.Bytes())
+			l.put(f, key, nil)
+		})
+	}
+	for stream, flow := range l.Flows {
+		owner, values, doubts := l.Graph.Streams[stream].Owner, folder{chunkKeys, flow.ID}, folder{doubtKeys, flow.ID}
+		lose(owner, values, "values", func(key []byte) {
+			l.stocks[stream].Lost = append(l.stocks[stream].Lost, binary.BigEndian.Uint64(key))
+			l.endUse(values, string(key), blob.ID{})
+		})
+		lose(owner, doubts, "values in doubt", func(key []byte) { l.put(doubts, key, blob.Ref{}.AppendField(nil)) })
+	}
+	return l.err
+}
+
+// markLost empties the Refs of a stream's chunks whose blobs were given up.
+func (s *stock) markLost(chunks []Chunk) {
+	for i, chunk := range chunks {
+		if slices.Contains(s.Lost, chunk.Last()) {
+			chunks[i].Values = blob.Ref{Run: chunk.Count}.AppendField(nil)
+		}
+	}
+}

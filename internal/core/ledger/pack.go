@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// This file says where each kind of record has a blob.Ref in place of something large. Packing
+// hashes and expanding copies, so both are done off the loop.
+
+// Pack names the send's large values.
+func (s *Send) Pack(p *blob.Packer) { s.Values = p.Values(s.Values, math.MaxInt) }
+
+// Pack names the step's large values and failures, and any state or stretch of small values that is over largeBytes.
+func (s *Step) Pack(p *blob.Packer, largeBytes int) {
+	for i := range s.Emissions {
+		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, largeBytes)
+	}
+	for i, w := range s.Writes {
+		if !w.Timer && len(w.Value) > largeBytes {
+			s.Writes[i].Value = p.Value(w.Value).Append(nil)
+		}
+	}
+	s.Failures = packFailures(p, s.Failures)
+}
+
+func (s *Step) blobs() (ids []blob.ID) {
+	for _, e := range s.Emissions {
+		ids = blob.AppendIDs(ids, e.Values)
+	}
+	for _, w := range s.Writes {
+		if ref, ok := blob.Read(w.Value); ok && !w.Timer && !slices.Contains(ids, ref.ID) {
+			ids = append(ids, ref.ID)
+		}
+	}
+	return blob.AppendIDs(ids, s.Failures)
+}
+
+// packFailures leaves each failure's component and cause in the log.
+func packFailures(p *blob.Packer, failures []byte) (packed []byte) {
+	for text := range wire.Each(failures) {
+		if _, _, head := blame(text); len(text)-head > p.PieceBytes {
+			ref := p.Whole(text[head:])
+			ref.Head = text[:head]
+			packed = ref.AppendField(packed)
+		} else {
+			packed = wire.AppendBytes(packed, text)
+		}
+	}
+	return packed
+}
+
+// Bulk is about how many bytes of a command Pack could name.
+func (c *Command) Bulk() (bytes int) {
+	if c.Ack != nil {
+		for _, result := range c.Ack.Results {
+			bytes += len(result)
+		}
+		for i := range c.Ack.Failures {
+			bytes += c.Ack.Failures[i].Size()
+		}
+	}
+	if c.Deploy != nil && c.Deploy.Program != nil {
+		bytes += len(c.Deploy.Program.Source)
+		for _, file := range c.Deploy.Program.Files {
+			bytes += len(file)
+		}
+	}
+	return bytes
+}
+
+// Pack names an effect's large outcomes, or a program. It changes nothing that the command points to.
+func (c *Command) Pack(p *blob.Packer) {
+	if c.Ack != nil {
+		ack := *c.Ack
+		results, failures := ack.outcomes()
+		ack.Results, ack.Failures, ack.PackedResults, ack.PackedFailures = nil, nil, p.Values(results, p.PieceBytes), packFailures(p, failures)
+		c.Ack = &ack
+	}
+	if c.Deploy != nil && c.Deploy.Program != nil {
+		deploy := *c.Deploy
+		deploy.Program, deploy.Whole = Outline(deploy.Program), new(p.Whole(EncodeProgram(deploy.Program)).ID)
+		c.Deploy = &deploy
+	}
+}
+
+// Blobs returns those that a command names.
+func (c *Command) Blobs() (ids []blob.ID) {
+	if c.Ack != nil {
+		ids = blob.AppendIDs(blob.AppendIDs(nil, c.Ack.PackedResults), c.Ack.PackedFailures)
+	}
+	if c.Deploy != nil && c.Deploy.Whole != nil {
+		ids = append(ids, *c.Deploy.Whole)
+	}
+	return ids
+}
+
+// outcomes returns the results and failures as packed values.
+func (a *Ack) outcomes() (results, failures []byte) {
+	results, failures = slices.Clip(a.PackedResults), slices.Clip(a.PackedFailures)
+	for _, result := range a.Results {
+		results = wire.AppendBytes(results, result)
+	}
+	for _, failure := range a.Failures {
+		failures = failure.Append(failures)
+	}
+	return results, failures
+}
+
+// Outline returns a program without its source and files, on which no verdict depends.
+func Outline(p *shape.Program) *shape.Program {
+	outline := *p
+	outline.Source, outline.Files = "", nil
+	return &outline
+}
+
+// storedProgram is what the log holds of a deploy's program: all of it, or a Ref that has its outline.
+func (d *Deploy) storedProgram() []byte {
+	if d.Whole == nil {
+		return EncodeProgram(d.Program)
+	}
+	return blob.Ref{ID: *d.Whole, Note: EncodeProgram(d.Program)}.Append(nil)
+}
+
+// ProgramHash names a stored program, whether or not it is a blob.
+func ProgramHash(stored []byte) ident.Hash {
+	if ref, ok := blob.Read(stored); ok {
+		return ref.Hash
+	}
+	return ident.Sum(stored)
+}
+
+func programBytes(stored []byte) int {
+	if ref, ok := blob.Read(stored); ok {
+		return ref.Size
+	}
+	return len(stored)
+}
+
+// widenRef notes, in a Ref among values, the types that they have to pass through once they are fetched.
+func widenRef(ref blob.Ref, earlier []narrower, to string) []byte {
+	var types []string
+	if json.Unmarshal(ref.Note, &types) == nil {
+		types = types[:len(types)-1]
+	}
+	for _, n := range earlier {
+		types = append(types, n.Type)
+	}
+	ref.Note = wire.MustJSON(append(types, to))
+	return ref.AppendField(nil)
+}
+
+// Expand returns the packed values that a Ref from a stream stands for. Those that are lost, or
+// cannot be converted, are empty, which no type that can be large reads.
+func Expand(ref blob.Ref, data []byte) []byte {
+	if ref.Size == 0 {
+		return make([]byte, ref.Count())
+	}
+	values := ref.Expand(data)
+	var types []string
+	if json.Unmarshal(ref.Note, &types) != nil {
+		return values
+	}
+	layouts := make([]handover.Layout, len(types)-1)
+	for i := range layouts {
+		layouts[i].Type = types[i]
+	}
+	to, err := value.ParseType(types[len(layouts)])
+	var converter *handover.Converter
+	if err == nil {
+		converter, err = handover.NewConverter(layouts, to)
+	}
+	if err != nil {
+		return make([]byte, ref.Count())
+	}
+	var widened, one []byte
+	for data := range wire.Each(values) {
+		if v, err := converter.Decode(0, data); err == nil {
+			one = to.Append(one, v)
+		}
+		widened, one = wire.AppendBytes(widened, one), one[:0]
+	}
+	return widened
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// blobPrefix starts the keys under which a Whole has its blobs. It sorts after those of any ledger.
+const blobPrefix = "~blob"
+
+// Whole is an Image together with the blobs that it names. It may be used off the loop.
+type Whole struct {
+	*Image
+	Files blob.Files
+	Blobs []blob.ID
+	// Lenient leaves out a blob that the disk lacks, which otherwise is an error.
+	Lenient bool
+}
+
+// Whole lists the blobs that an image names.
+func (i *Image) Whole(files blob.Files) (*Whole, error) {
+	l, err := ledger.Open(i.snapshot, i.area)
+	if err != nil {
+		return nil, err
+	}
+	w := &Whole{Image: i, Files: files}
+	for _, use := range l.Blobs() {
+		w.Blobs = append(w.Blobs, use.ID)
+	}
+	return w, nil
+}
+
+// Missing is the error of a Whole whose disk lacks a blob.
+type Missing struct{ blob.ID }
+
+func (m Missing) Error() string {
+	return fmt.Sprintf("the large value %s is damaged on this disk; try again once it has been fetched anew", m.Hash.Short())
+}
+
+// Each visits the keys and values, and then the blobs. The slices are valid only during the call.
+func (w *Whole) Each(visit func(key, value []byte) bool) error {
+	more := true
+	err := w.Image.Each(func(key, value []byte) bool {
+		more = visit(key, value)
+		return more
+	})
+	for i := 0; i < len(w.Blobs) && more && err == nil; i++ {
+		var data []byte
+		switch data, err = w.Files.Get(w.Blobs[i]); {
+		case data != nil:
+			more = visit(w.Blobs[i].Append([]byte(blobPrefix)), data)
+		case err == nil && !w.Lenient:
+			err = Missing{w.Blobs[i]}
+		}
+	}
+	return err
+}
+
+// restoreBlob stores a key and value of a Whole if they are a blob, and returns its ID.
+func restoreBlob(files blob.Files, key, value []byte) (id blob.ID, isBlob bool, err error) {
+	name, isBlob := bytes.CutPrefix(key, []byte(blobPrefix))
+	if !isBlob {
+		return id, false, nil
+	}
+	r := wire.NewReader(name)
+	id, ok := blob.ReadID(&r)
+	if !ok {
+		return id, true, errors.New("a large value has no name")
+	}
+	return id, true, files.Put(blob.Blob{ID: id, Data: value})
+}

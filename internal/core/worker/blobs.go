@@ -1,0 +1,107 @@
+package worker
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A runner meets only whole values. Blobs are fetched before it is fed, and named after it has shipped a step.
+
+// bulk is what one runner has on its way in and out.
+type bulk struct {
+	feeds map[uint64]*unpack.Queue
+	// reads ends the wait for each component's state.
+	reads map[int]func()
+	// shipments have yet to land. The first launched of them are on the line.
+	shipments []*shipment
+	launched  int
+	// broken is why the runner cannot go on.
+	broken error
+}
+
+type shipment struct {
+	// record is set once the step is packed.
+	record  []byte
+	release func()
+}
+
+func (b *bulk) close() {
+	for _, q := range b.feeds {
+		q.Close()
+	}
+	for _, cancel := range b.reads {
+		cancel()
+	}
+	for _, s := range b.shipments {
+		if s.release != nil {
+			s.release()
+		}
+	}
+}
+
+func (w *Worker) openQueue(feed uint64) {
+	if w.feeds == nil {
+		w.feeds = map[uint64]*unpack.Queue{}
+	}
+	w.feeds[feed] = w.member.Unpack.NewQueue(unpack.Reader{
+		Deliver: func(chunk ledger.Chunk) {
+			if err := w.runner.Feed(feed, chunk); err != nil {
+				w.broken = err
+			}
+		},
+		Credit: func(bytes int) { w.line.PutUints(msg.UpRefill, w.plan.Epoch, feed, uint64(bytes)) },
+	})
+}
+
+func (w *Worker) takeFetched(in *wire.Reader) {
+	c := in.Small()
+	var keys, stored [][]byte
+	for in.More() {
+		keys, stored = append(keys, in.Bytes()), append(stored, in.Bytes())
+	}
+	if in.Err() != nil {
+		return
+	}
+	places := make([]*[]byte, len(stored))
+	for i := range stored {
+		places[i] = &stored[i]
+	}
+	if w.reads == nil {
+		w.reads = map[int]func(){}
+	}
+	w.reads[c] = w.member.Unpack.Resolve(places, true, func() { w.runner.Fetched(c, keys, stored) })
+}
+
+// ship names the large parts of a step off the loop, and sends such steps in order.
+func (w *Worker) ship(record []byte) {
+	s, from, tuning := &shipment{}, w.runner, w.member.Tuning
+	packer := &blob.Packer{PieceBytes: tuning.PieceBytes}
+	w.shipments = append(w.shipments, s)
+	w.member.Env.Go(func() {
+		var step ledger.Step
+		step.Read(record)
+		step.Pack(packer, tuning.LargeBytes())
+		record = step.Append(nil)
+	}, func() {
+		if w.runner != from {
+			return
+		}
+		s.record, s.release = record, w.member.Blobs.Hold(packer.Blobs)
+		for ; w.launched < len(w.shipments) && w.shipments[w.launched].record != nil; w.launched++ {
+			w.line.Put(msg.UpShip, w.plan.Epoch, w.shipments[w.launched].record)
+		}
+	})
+}
+
+func (w *Worker) landed() bool {
+	if w.launched == 0 {
+		return false
+	}
+	w.shipments[0].release()
+	w.shipments[0], w.shipments, w.launched = nil, w.shipments[1:], w.launched-1
+	w.runner.Landed()
+	return true
+}
