@@ -98,7 +98,7 @@ func (a *app) root() *cobra.Command {
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.dir, "dir", "", "the host's `folder` (default $BODYLINE_DIR, or "+dataFolder()+")")
-	flags.StringVar(&a.body, "body", "", "the start of a Body's `identity`, if the host has several")
+	flags.StringVar(&a.body, "body", "", "a Body's `name`, or the start of its identity, if the host has several")
 	flags.StringVar(&a.addr, "addr", "", "a member's `host:port`, to use a token instead of a folder")
 	flags.StringVar(&a.token, "token", "", "the `token` for --addr (default $BODYLINE_TOKEN)")
 	flags.StringVar(&a.key, "key", "", "the `key` of the member at --addr, if it did not issue the token")
@@ -119,7 +119,8 @@ func (a *app) root() *cobra.Command {
 	group("Programs", a.check(), a.format(), a.test(), a.deploy(), a.program(), a.rollback())
 	group("Values", a.send(), a.recv(), a.tap())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
-	group("Ownership", a.tokens(), a.set(), a.secret(), a.folder(), a.allow(), a.deny())
+	group("Ownership", a.tokens(), a.set(), a.label(), a.secret(), a.folder(), a.allow(), a.deny())
+	group("Many Bodies", a.coop())
 	group("Repair", a.settle(), a.dismiss(), a.vouch(), a.locate(), a.backup(), a.recover(), a.release())
 	root.AddCommand(a.version())
 	return root

@@ -2,14 +2,14 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// build describes this binary. The Go tool takes the version from the commit or its tag.
+// build describes this binary.
 type build struct {
 	Version  string `json:"version"`
 	Platform string `json:"platform"`
@@ -18,11 +18,7 @@ type build struct {
 }
 
 func thisBuild() build {
-	b := build{Version: "unknown", Platform: runtime.GOOS + "/" + runtime.GOARCH, Go: runtime.Version(), Protocol: transport.Protocol}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		b.Version = info.Main.Version
-	}
-	return b
+	return build{Version: protocol.BuildVersion(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Go: runtime.Version(), Protocol: transport.Protocol}
 }
 
 func (a *app) version() *cobra.Command {

@@ -67,13 +67,13 @@ func Inspect(dir string) (*host.Identity, error) {
 	return identity, err
 }
 
-// Pick returns the one view whose Body's identity starts with prefix.
+// Pick returns the one view whose Body's identity starts with prefix, or that has it for a name.
 func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
 	var found *ledger.View
 	var names []string
 	for _, view := range views {
-		if strings.HasPrefix(view.Body.String(), prefix) {
-			found, names = view, append(names, view.Body.Short())
+		if strings.HasPrefix(view.Body.String(), prefix) || view.Labels[ledger.NameLabel] == prefix {
+			found, names = view, append(names, strings.TrimSpace(view.Body.Short()+" "+view.Labels[ledger.NameLabel]))
 		}
 	}
 	switch {
@@ -82,7 +82,7 @@ func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
 	case len(names) > 1:
 		return nil, protocol.Errorf(body.Rejected, "this host belongs to %d Bodies, so say which with --body: %s", len(names), strings.Join(names[:min(len(names), 8)], ", "))
 	case prefix != "":
-		return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body whose identity starts with %q", prefix)
+		return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body whose name is, or whose identity starts with, %q", prefix)
 	}
 	return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body; found one with `bodyline init`, or use `bodyline join`")
 }

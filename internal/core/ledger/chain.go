@@ -20,7 +20,7 @@ const keptNonces = 64
 func (c *Command) Continues() bool {
 	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
 		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil ||
-		c.Dismiss != nil || c.End != nil || c.Release != nil
+		c.Dismiss != nil || c.Label != nil || c.End != nil || c.Release != nil
 }
 
 // LeaderOnly reports whether a command is one that no member may ask for.
@@ -73,6 +73,8 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 		rejection = next.end(Issuer{Token: c.End.Secret}, c.End)
 	case c.Release != nil:
 		b.release(&next)
+	case c.Label != nil:
+		rejection = next.label(c.Label)
 	case c.Settings != nil:
 		next.Settings = *c.Settings
 	case c.Deploy != nil:

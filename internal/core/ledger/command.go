@@ -1,10 +1,11 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"time"
 )
 
 // Command is any record other than a send or a step. Exactly one of its pointers is set,
@@ -27,17 +28,18 @@ type Command struct {
 	Remove *MemberID `json:"remove,omitempty"`
 
 	// Continuity records that members ask for.
-	Invite   *Invite   `json:"invite,omitempty"`
-	Join     *Join     `json:"join,omitempty"`
-	Update   *Update   `json:"update,omitempty"`
-	Retire   *Retire   `json:"retire,omitempty"`
-	Grant    *Token    `json:"grant,omitempty"`
-	End      *Ending   `json:"end,omitempty"`
-	Release  *struct{} `json:"release,omitempty"`
-	Settings *Settings `json:"settings,omitempty"`
-	Deploy   *Deploy   `json:"deploy,omitempty"`
-	Settle   *Settle   `json:"settle,omitempty"`
-	Dismiss  *Dismiss  `json:"dismiss,omitempty"`
+	Invite   *Invite           `json:"invite,omitempty"`
+	Join     *Join             `json:"join,omitempty"`
+	Update   *Update           `json:"update,omitempty"`
+	Retire   *Retire           `json:"retire,omitempty"`
+	Grant    *Token            `json:"grant,omitempty"`
+	End      *Ending           `json:"end,omitempty"`
+	Release  *struct{}         `json:"release,omitempty"`
+	Settings *Settings         `json:"settings,omitempty"`
+	Label    map[string]string `json:"label,omitempty"`
+	Deploy   *Deploy           `json:"deploy,omitempty"`
+	Settle   *Settle           `json:"settle,omitempty"`
+	Dismiss  *Dismiss          `json:"dismiss,omitempty"`
 	// Revoke is End as format 1 wrote it, by name.
 	Revoke *string `json:"revoke,omitempty"`
 	// Lost is Counted as format 1 wrote it, in the chain.

@@ -25,6 +25,8 @@ type Ending struct {
 	// Keep passes all that to Heir instead, or to nobody if Heir would have ended with it.
 	Keep bool   `json:"keep,omitempty"`
 	Heir Issuer `json:"heir,omitzero"`
+	// Spare is an operator's key that asked for this. If it would end too, it stands on its own instead.
+	Spare ident.Hash `json:"spare,omitzero"`
 }
 
 // Line returns the issuers that end with root: itself, and the tokens that descend from it.
@@ -43,6 +45,18 @@ func (v *View) Line(root Issuer, unnamed bool) []Issuer {
 	return line
 }
 
+// Sparing returns a copy of the View, with tokens of its own, in which the ending cannot reach its Spare.
+func (v *View) Sparing(root Issuer, ending *Ending) *View {
+	next, spare := *v, Issuer{Token: ending.Spare}
+	next.Tokens = slices.Clone(v.Tokens)
+	for i, token := range next.Tokens {
+		if token.IsKey && token.Secret == ending.Spare && slices.Contains(v.Line(root, ending.Unnamed), spare) {
+			next.Tokens[i].Issuer = spare
+		}
+	}
+	return &next
+}
+
 // checkIssuer refuses a request that was let in just before its issuer ended.
 func (v *View) checkIssuer(issuer Issuer) *Rejection {
 	member := v.Member(issuer.Member)
@@ -58,8 +72,8 @@ func (v *View) end(root Issuer, ending *Ending) *Rejection {
 	if root == (Issuer{}) {
 		return reject(Invalid, "the record names nothing to revoke")
 	}
+	v.Tokens, v.Invites = v.Sparing(root, ending).Tokens, slices.Clone(v.Invites)
 	line := v.Line(root, ending.Unnamed)
-	v.Tokens, v.Invites = slices.Clone(v.Tokens), slices.Clone(v.Invites)
 	if ending.Keep {
 		heir := ending.Heir
 		if slices.Contains(line, heir) || v.checkIssuer(heir) != nil {

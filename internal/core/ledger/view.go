@@ -31,6 +31,8 @@ type View struct {
 	Invites  []Invite `json:"invites,omitempty"`
 	Tokens   []Token  `json:"tokens,omitempty"`
 	Settings Settings `json:"settings,omitzero"`
+	// Labels are the owner's, for finding the Body among many.
+	Labels map[string]string `json:"labels,omitempty"`
 
 	// Program is the hash of the deployed program, and zero before the first deploy.
 	Program ident.Hash `json:"program,omitzero"`
@@ -87,6 +89,8 @@ type Invite struct {
 type Token struct {
 	Name   string     `json:"name"`
 	Secret ident.Hash `json:"secret"`
+	// IsKey says that Secret is a key, which its holder proves by TLS.
+	IsKey bool `json:"is_key,omitempty"`
 	// Role is interpreted by the API.
 	Role   string `json:"role,omitempty"`
 	Issuer Issuer `json:"issuer,omitzero"`

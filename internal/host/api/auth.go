@@ -37,13 +37,17 @@ func (c credential) roleIn(view *ledger.View) protocol.Role {
 	if view.MemberByKey(c.here) == nil {
 		return ""
 	}
-	for _, token := range view.Tokens {
-		if !c.token.IsZero() && token.Secret == c.token {
-			return protocol.Role(token.Role)
-		}
-	}
 	if view.MemberByKey(c.key) != nil {
 		return protocol.Owner
+	}
+	for _, token := range view.Tokens {
+		shown := c.token
+		if token.IsKey {
+			shown = c.key
+		}
+		if !shown.IsZero() && token.Secret == shown {
+			return protocol.Role(token.Role)
+		}
 	}
 	return ""
 }

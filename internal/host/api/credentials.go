@@ -119,6 +119,7 @@ func ended(view *ledger.View, root ledger.Issuer, ending ledger.Ending) protocol
 	if ending.Keep {
 		return report
 	}
+	view = view.Sparing(root, &ending)
 	line := view.Line(root, ending.Unnamed)
 	for _, token := range view.Tokens {
 		if slices.Contains(line, token.Issuer) && token.Secret != root.Token {

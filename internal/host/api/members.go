@@ -91,7 +91,7 @@ func remove(r *Request) (any, error) {
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
-	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer()}
+	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
 	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
 	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -102,6 +103,8 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "release", "sources and effects may work"
 	case c.Revoke != nil:
 		return "revoke", *c.Revoke
+	case c.Label != nil:
+		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:
 		return "settings", fmt.Sprintf("%+v", present(*c.Settings))
 	case c.Deploy != nil:

@@ -1,0 +1,239 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/coop"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// coopApp is what the commands on many Bodies share.
+type coopApp struct {
+	*app
+	folder   string
+	selected []string
+}
+
+func (a *app) coop() *cobra.Command {
+	c := &coopApp{app: a}
+	cmd := family("coop", "Look after many Bodies with one operator's key",
+		c.create(), c.admit(), c.add(), c.list(), c.rollOut(), c.replace(), c.revoke(), c.export(), c.forget())
+	cmd.PersistentFlags().StringVar(&c.folder, "operator", cmp.Or(os.Getenv("BODYLINE_OPERATOR"), dataFolder()+"-operator"), "the operator's `folder`, or $BODYLINE_OPERATOR")
+	cmd.PersistentFlags().StringArrayVarP(&c.selected, "select", "s", nil, "only Bodies with this `KEY=VALUE` among their labels, or body=START of an identity; repeatable")
+	return cmd
+}
+
+func (c *coopApp) operating(f func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error) action {
+	return func(cmd *cobra.Command, args []string) error {
+		selection, err := parseLabels(c.selected)
+		if err != nil {
+			return err
+		}
+		if c.body != "" {
+			return usagef("choose Bodies with --select here, as in --select body=%s", c.body)
+		}
+		o, err := coop.Open(c.folder)
+		if err != nil {
+			return err
+		}
+		return f(cmd.Context(), o, coop.Job{Selection: selection, Timeout: c.timeout, Progress: func(r coop.Result) {
+			_ = c.say(r, "%d/%d %s: %s %s", r.N, r.Total, r.Name, r.Outcome, r.Reason) // The job matters more.
+		}}, args)
+	}
+}
+
+func (c *coopApp) create() *cobra.Command {
+	return &cobra.Command{
+		Use: "init", Short: "Make an operator's key, or show it", Args: takes(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			o, err := coop.Create(c.folder)
+			if err != nil {
+				return err
+			}
+			return c.say(map[string]ident.Key{"key": o.Key}, "Each Body's owner lets you in with:\n  bodyline coop admit %s", o.Key)
+		},
+	}
+}
+
+func (c *coopApp) admit() *cobra.Command {
+	var admission protocol.Admission
+	var all bool
+	cmd := &cobra.Command{
+		Use: "admit KEY", Short: "As a Body's owner, let an operator in", Args: takes(1, 1),
+		Long: "The key is listed among the tokens, and `bodyline token revoke` ends it.",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := admission.Key.UnmarshalText([]byte(args[0])); err != nil {
+				return usagef("the operator's key: %v", err)
+			}
+			identity, err := client.Inspect(c.hostFolder())
+			if err != nil {
+				return err
+			}
+			bodies := []string{c.body}
+			if all {
+				bodies = nil
+				for _, view := range identity.Views {
+					if view.MemberByKey(identity.Key) != nil {
+						bodies = append(bodies, view.Body.String())
+					}
+				}
+			}
+			return c.admitTo(cmd.Context(), identity, bodies, admission)
+		},
+	}
+	cmd.Flags().StringVar(&admission.Name, "name", "operator", "what `bodyline token list` calls the key")
+	cmd.Flags().StringVar((*string)(&admission.Role), "role", "owner", "watch, use or owner")
+	cmd.Flags().BoolVar(&all, "all", false, "in every Body of this host")
+	return cmd
+}
+
+func (c *coopApp) admitTo(ctx context.Context, identity *host.Identity, bodies []string, admission protocol.Admission) error {
+	failures, addr := make([]error, len(bodies)), identity.Local
+	var admitting errgroup.Group
+	admitting.SetLimit(32)
+	for i, prefix := range bodies {
+		view, err := client.Pick(identity.Views, prefix)
+		if err != nil {
+			return err
+		}
+		if member := view.MemberByKey(identity.Key); member != nil && len(member.Addrs) > 0 {
+			addr = member.Addrs[0]
+		}
+		admitting.Go(func() error {
+			ctx, cancel := c.bounded(ctx)
+			defer cancel()
+			owner := client.WithKey(&identity.Certificate, view.Body.String(), protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
+			defer owner.Close()
+			if err := owner.Admit(ctx, admission); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", view.Body.Short(), err)
+			}
+			return nil
+		})
+	}
+	if err := errors.Join(admitting.Wait(), errors.Join(failures...)); err != nil {
+		return err
+	}
+	return c.say(map[string]any{"bodies": len(bodies), "addr": addr, "key": identity.Key},
+		"Admitted to %s. The operator finds this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), addr, identity.Key)
+}
+
+func (c *coopApp) add() *cobra.Command {
+	return &cobra.Command{
+		Use: "add HOST:PORT KEY", Short: "Find the Bodies of a host, and of the hosts that it shares them with", Args: takes(2, 2),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, _ coop.Job, args []string) error {
+			var key ident.Key
+			if err := key.UnmarshalText([]byte(args[1])); err != nil {
+				return usagef("the host's key: %v", err)
+			}
+			o.Add(key, args[0])
+			bodies, err := o.Survey(ctx, nil)
+			if err != nil {
+				return err
+			}
+			if !o.Met(key) {
+				return fmt.Errorf("no host at %s has that key and a Body that admits this operator", args[0])
+			}
+			return c.say(map[string]int{"bodies": len(bodies)}, "This operator now knows %s.", counted(len(bodies), "Body", "Bodies"))
+		}),
+	}
+}
+
+func (c *coopApp) list() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List Bodies with their health, program and hosts' versions; exit 1 if any needs attention", Args: takes(0, 0),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, _ []string) error {
+			bodies, err := o.Survey(ctx, job.Selection)
+			if err != nil {
+				return err
+			}
+			if err := c.showBodies(bodies); err != nil {
+				return err
+			}
+			total := len(bodies)
+			if ill := len(slices.DeleteFunc(bodies, func(b coop.Body) bool { return b.Problem() == "" })); ill > 0 {
+				return fmt.Errorf("%d of %d Bodies need attention", ill, total)
+			}
+			return nil
+		}),
+	}
+}
+
+func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
+	if c.json {
+		for _, b := range bodies {
+			err = errors.Join(err, c.print(b, nil))
+		}
+		return err
+	}
+	return c.print(nil, func(p *page) {
+		p.line("NAME\tBODY\tPROGRAM\tUP\tVERSIONS\tHEALTH")
+		for _, b := range bodies {
+			up := 0
+			for _, member := range b.Members {
+				if member.Up && b.Reached {
+					up++
+				}
+			}
+			versions := slices.Compact(slices.Sorted(maps.Values(b.Versions)))
+			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Members), list(versions), cmp.Or(b.Problem(), "ok"))
+		}
+	})
+}
+
+func (c *coopApp) export() *cobra.Command {
+	var addr string
+	cmd := &cobra.Command{
+		Use: "metrics", Short: "Serve every Body's health to one Prometheus job", Args: takes(0, 0),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, _ []string) error {
+			listener, err := net.Listen("tcp", addr)
+			if err != nil {
+				return err
+			}
+			mux := http.NewServeMux()
+			mux.Handle("GET /metrics", o.Exporter(job.Selection))
+			server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+			context.AfterFunc(ctx, func() { server.Close() })
+			if err := c.say(serving{listener.Addr().String(), os.Getpid()}, "Serving http://%s/metrics", listener.Addr()); err != nil {
+				return err
+			}
+			if err := server.Serve(listener); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().StringVar(&addr, "listen", "127.0.0.1:7448", "the `host:port` to serve at, to anyone who can reach it")
+	return cmd
+}
+
+func (c *coopApp) forget() *cobra.Command {
+	return &cobra.Command{
+		Use: "forget", Short: "Stop listing the selected Bodies that no longer answer", Args: takes(0, 0),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, _ []string) error {
+			if len(job.Selection) == 0 {
+				return usagef("say which with --select")
+			}
+			bodies, err := o.Survey(ctx, job.Selection)
+			bodies = slices.DeleteFunc(bodies, func(b coop.Body) bool { return b.Reached })
+			if err = cmp.Or(err, o.Forget(bodies)); err != nil {
+				return err
+			}
+			return c.say(map[string]int{"forgotten": len(bodies)}, "Forgot %s.", counted(len(bodies), "Body", "Bodies"))
+		}),
+	}
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/coop"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+func (c *coopApp) rollOut() *cobra.Command {
+	var rollout coop.Rollout
+	var discard []string
+	var all bool
+	cmd := &cobra.Command{
+		Use: "deploy PROGRAM", Short: "Roll a program out, a few Bodies first, and stop on trouble", Args: takes(1, 1), ValidArgsFunction: completePrograms,
+		Long: "Each wave is four times the last. Bodies that run the program already are left alone, so the same\ncommand resumes. A deploy that would discard saved data fails unless --discard names it.",
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) (err error) {
+			if len(job.Selection) == 0 && !all || rollout.First < 1 {
+				return usagef("choose Bodies with --select or --all, and at least 1 with --first")
+			}
+			if rollout.Request, _, err = c.readProgram(args[0]); err != nil {
+				return err
+			}
+			rollout.Job, rollout.Request.Discard = job, discard
+			return o.Deploy(ctx, rollout)
+		}),
+	}
+	discardFlag(cmd, &discard)
+	cmd.Flags().BoolVar(&all, "all", false, "every Body that this operator knows")
+	cmd.Flags().IntVar(&rollout.First, "first", 3, "the `Bodies` in the first wave")
+	cmd.Flags().DurationVar(&rollout.Soak, "soak", 30*time.Second, "how long each wave runs before it is checked")
+	cmd.Flags().BoolVar(&rollout.DespiteTrouble, "despite-trouble", false, "include Bodies in trouble and never stop, as for a fix")
+	return cmd
+}
+
+func (c *coopApp) replace() *cobra.Command {
+	return &cobra.Command{
+		Use: "replace MEMBER NEW-NAME", Short: "Put the running host in --dir in another's place, in all its Bodies", Args: takes(2, 2),
+		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did, except exec.\nThe old host's tokens pass to the operator.",
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
+			identity, err := client.Inspect(c.hostFolder())
+			if err != nil {
+				return err
+			}
+			heir := client.WithKey(&identity.Certificate, "", protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
+			defer heir.Close()
+			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: protocol.Removal{KeepTokens: true}, Heir: heir, HeirKey: identity.Key, HeirName: args[1]})
+		}),
+	}
+}
+
+func (c *coopApp) revoke() *cobra.Command {
+	var removal protocol.Removal
+	cmd := &cobra.Command{
+		Use: "revoke MEMBER", Short: "Remove a host from all its Bodies, and end what it issued", Args: takes(1, 1),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
+			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal})
+		}),
+	}
+	cmd.Flags().BoolVar(&removal.Shrink, "shrink", false, "also where fewer than three holders would remain")
+	return cmd
+}

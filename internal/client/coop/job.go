@@ -1,0 +1,91 @@
+package coop
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const bodiesAtOnce = 32
+
+// Outcome is what became of one Body in a job.
+type Outcome string
+
+// The outcomes. A job is finished when each Body is Done or Unchanged.
+const (
+	Done      Outcome = "done"
+	Unchanged Outcome = "unchanged"
+	Skipped   Outcome = "skipped"
+	Unreached Outcome = "unreached"
+	Failed    Outcome = "failed"
+)
+
+// Result reports on one Body. N counts the results so far, out of Total.
+type Result struct {
+	N       int     `json:"n"`
+	Total   int     `json:"total"`
+	Body    string  `json:"body"`
+	Name    string  `json:"name"`
+	Outcome Outcome `json:"outcome"`
+	Reason  string  `json:"reason,omitempty"`
+}
+
+// Job is what the commands that change Bodies share.
+type Job struct {
+	Selection Selection
+	// Timeout is for each Body.
+	Timeout time.Duration
+	// Progress is called for each Body, one call at a time.
+	Progress func(Result)
+}
+
+// tally counts a job's results.
+type tally struct {
+	Job
+	total  int
+	mu     sync.Mutex
+	n      int
+	counts map[Outcome]int
+}
+
+func (j Job) begin(total int) *tally { return &tally{Job: j, total: total, counts: map[Outcome]int{}} }
+
+func (t *tally) report(b Body, outcome Outcome, reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.n++
+	t.counts[outcome]++
+	t.Progress(Result{N: t.n, Total: t.total, Body: b.Body, Name: b.Name(), Outcome: outcome, Reason: reason})
+}
+
+// each changes Bodies side by side.
+func (t *tally) each(ctx context.Context, bodies []Body, change func(context.Context, Body) error) {
+	var working errgroup.Group
+	working.SetLimit(bodiesAtOnce)
+	for _, b := range bodies {
+		working.Go(func() error {
+			ctx, cancel := context.WithTimeoutCause(ctx, t.Timeout, fmt.Errorf("gave up after %v", t.Timeout))
+			defer cancel()
+			if !b.Reached {
+				t.report(b, Unreached, b.Problem())
+			} else if err := change(ctx, b); err != nil {
+				t.report(b, Failed, err.Error())
+			} else {
+				t.report(b, Done, "")
+			}
+			return nil
+		})
+	}
+	_ = working.Wait() // Failures are in the tally.
+}
+
+func (t *tally) verdict() error {
+	if left := t.total - t.counts[Done] - t.counts[Unchanged]; left > 0 {
+		return fmt.Errorf("%d of %d Bodies are left: %d unreached, %d failed, %d skipped; the same command resumes",
+			left, t.total, t.counts[Unreached], t.counts[Failed], t.counts[Skipped])
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"runtime/debug"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Census is what one host says of the Bodies that a key may see there.
+type Census struct {
+	Version string    `json:"version"`
+	Bodies  []Summary `json:"bodies"`
+}
+
+// Summary is one member's short account of a Body.
+type Summary struct {
+	Body   string            `json:"body"`
+	Labels map[string]string `json:"labels,omitempty"`
+	Height uint64            `json:"height"`
+	// Program is the running program's name, and Text the digest of its source and files.
+	Program  string          `json:"program,omitempty"`
+	Text     string          `json:"text,omitempty"`
+	Majority bool            `json:"majority"`
+	Settled  bool            `json:"settled"`
+	Survives int             `json:"survives"`
+	Troubles []Trouble       `json:"troubles,omitempty"`
+	Members  []MemberSummary `json:"members"`
+}
+
+// MemberSummary describes a member in a Summary.
+type MemberSummary struct {
+	Contact
+	Offers []string `json:"offers,omitempty"`
+	Up     bool     `json:"up"`
+}
+
+// Admission lets whoever holds a key act in a role.
+type Admission struct {
+	Name string    `json:"name"`
+	Key  ident.Key `json:"key"`
+	Role Role      `json:"role,omitempty"`
+}
+
+// TextDigest is equal for equal program text, in whichever Body and after whichever edits.
+func TextDigest(source string, files map[string][]byte) string {
+	if len(files) == 0 {
+		files = nil
+	}
+	sum := sha256.Sum256(wire.MustJSON([]any{source, files}))
+	return hex.EncodeToString(sum[:6])
+}
+
+// BuildVersion is this binary's, which the Go tool takes from the commit or its tag.
+func BuildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/transport"
+)
+
+func (s *Server) routeCoop() {
+	var texts textDigests
+	s.Mux.HandleFunc("GET /v1/bodies", func(w http.ResponseWriter, r *http.Request) {
+		census, err := s.census(r, &texts)
+		respond(w, census, err)
+	})
+	s.Handle("POST /v1/operators", protocol.Owner, admitOperator)
+	s.Handle("GET /v1/labels", protocol.Watch, func(r *Request) (any, error) { return labelsOf(r.Body.View()), nil })
+	s.Handle("POST /v1/labels", protocol.Owner, setLabels)
+}
+
+func labelsOf(view *ledger.View) map[string]string {
+	labels := map[string]string{}
+	maps.Copy(labels, view.Labels)
+	return labels
+}
+
+func setLabels(r *Request) (any, error) {
+	var changes map[string]string
+	if err := r.Decode(&changes); err != nil {
+		return nil, err
+	}
+	if len(changes) == 0 {
+		return nil, protocol.Errorf(body.Rejected, "give at least one label")
+	}
+	err := save(r.Context(), r.Body, ledger.Command{Label: changes}, func(v *ledger.View) bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
+	})
+	return labelsOf(r.Body.View()), err
+}
+
+// admitOperator makes a token of a key. A bearer's secret would not do, since each host that saw it
+// could use it in every other Body.
+func admitOperator(r *Request) (any, error) {
+	var admission protocol.Admission
+	if err := r.Decode(&admission); err != nil {
+		return nil, err
+	}
+	role := cmp.Or(admission.Role, protocol.Owner)
+	if !slices.Contains(ranks, role) || admission.Key.IsZero() {
+		return nil, protocol.Errorf(body.Rejected, "give a key, and a role of watch, use or owner")
+	}
+	if (credential{key: admission.Key, here: r.Grant.here}).roleIn(r.Body.View()) == role {
+		return done, nil
+	}
+	record := ledger.Token{Name: admission.Name, Secret: admission.Key, IsKey: true, Role: string(role), Issuer: r.Grant.issuer()}
+	return done, save(r.Context(), r.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+}
+
+func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, error) {
+	c := credential{here: s.host.Key()}
+	c.key, _ = transport.KeyOf(r.TLS)
+	var visible []*Request
+	ctx, cancel := context.WithTimeout(r.Context(), surveyPatience)
+	defer cancel()
+	for _, b := range s.host.Bodies() {
+		if role := c.roleIn(b.View()); role != "" {
+			visible = append(visible, &Request{Request: r.WithContext(ctx), Body: b, Grant: Grant{Body: b, Role: role, credential: c}})
+		}
+	}
+	if len(visible) == 0 {
+		return nil, errDenied
+	}
+	census := &protocol.Census{Version: protocol.BuildVersion(), Bodies: make([]protocol.Summary, len(visible))}
+	var asking errgroup.Group
+	for i, request := range visible {
+		asking.Go(func() error {
+			census.Bodies[i] = summarise(request, texts)
+			return nil
+		})
+	}
+	return census, asking.Wait()
+}
+
+func summarise(r *Request, texts *textDigests) protocol.Summary {
+	status, err := memberStatus(r.Context(), r.Body)
+	if err != nil {
+		status = body.Status{View: r.Body.View(), Reason: "the Body does not answer on this host"}
+	}
+	view, program := status.View, r.Body.Program()
+	report := describe(status, program)
+	summary := protocol.Summary{
+		Body: report.Body, Labels: view.Labels, Height: view.Height, Program: report.Program,
+		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: troubles(status, program),
+	}
+	if report.Majority && !view.Program.IsZero() {
+		summary.Text = texts.of(r, view.Program)
+	}
+	for i, contact := range protocol.Contacts(view) {
+		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: report.Members[i].Up})
+	}
+	return summary
+}
+
+// textDigests remembers the digest of each Body's running program, since the text is with the leader.
+type textDigests struct{ byBody sync.Map }
+
+type textDigest struct {
+	program ident.Hash
+	digest  string
+}
+
+func (t *textDigests) of(r *Request, program ident.Hash) string {
+	if known, ok := t.byBody.Load(r.Body.ID()); ok && known.(textDigest).program == program {
+		return known.(textDigest).digest
+	}
+	kept, err := keptProgram(r, program.String())
+	if err != nil {
+		return ""
+	}
+	digest := protocol.TextDigest(kept.Source, kept.Files)
+	t.byBody.Store(r.Body.ID(), textDigest{program, digest})
+	return digest
+}
