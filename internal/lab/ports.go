@@ -8,25 +8,31 @@ import (
 	"net"
 )
 
+// Hosts get one of portCount ports from firstPort. The next so many stand for their reservations.
+const firstPort, portCount = 10_000, 11_000
+
 // ReserveAddr returns a loopback address that stays free for one host, also while that is down,
 // until the reservation is closed. The port is below those that the system hands out.
 func ReserveAddr() (addr string, reservation io.Closer, err error) {
 	for range 100 {
-		addr = fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
-		if reservation, err = reserve(addr); err == nil {
+		port := firstPort + rand.IntN(portCount)
+		if reservation, err = reserve(port); err == nil {
+			addr = loopback(port)
 			break
 		}
 	}
 	return addr, reservation, err
 }
 
-// reserve holds the UDP port of the same number, which keeps out the runs of other processes.
-func reserve(addr string) (io.Closer, error) {
-	reservation, err := net.ListenPacket("udp", addr)
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// reserve holds a UDP port, which keeps out the runs of other processes. The host needs that of its own number.
+func reserve(port int) (io.Closer, error) {
+	reservation, err := net.ListenPacket("udp", loopback(port+portCount))
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", addr)
+	listener, err := net.Listen("tcp", loopback(port))
 	if err != nil {
 		return nil, errors.Join(err, reservation.Close())
 	}

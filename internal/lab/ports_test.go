@@ -2,6 +2,7 @@ package lab
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 )
 
@@ -11,7 +12,7 @@ func TestAReservedAddressIsFreeOnlyForItsHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reservation.Close()
-	if _, err := reserve(addr); err == nil {
+	if _, err := reserve(int(netip.MustParseAddrPort(addr).Port())); err == nil {
 		t.Error("it was reserved again while its host was down")
 	}
 	listener, err := net.Listen("tcp", addr)
@@ -19,4 +20,9 @@ func TestAReservedAddressIsFreeOnlyForItsHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	listener.Close()
+	datagrams, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	datagrams.Close()
 }

@@ -55,16 +55,20 @@ func (s *Self) Watch(now time.Duration, busy bool) (wake time.Duration, dozing b
 
 func (s *Self) crowded() bool { return s.Peers > crowd }
 
-// Slack is what the host asks of others for its stalls.
+// Slack is what the host asks of its peers for its stalls, seen or not.
 func (s *Self) Slack() time.Duration {
-	slack := stallWeight * s.stall
-	switch {
-	case s.crowded():
-		slack += timing.CrowdMargin
-	case s.watched < timing.IdleBeat:
-		slack += timing.DozeMargin
+	if !s.crowded() && s.watched < timing.IdleBeat {
+		return s.ClientSlack() + timing.DozeMargin
 	}
-	return slack
+	return s.ClientSlack()
+}
+
+// ClientSlack leaves out what it has merely had no chance to see, since a client's mistake is cheap.
+func (s *Self) ClientSlack() time.Duration {
+	if s.crowded() {
+		return stallWeight*s.stall + timing.CrowdMargin
+	}
+	return stallWeight * s.stall
 }
 
 // After returns the first multiple of a period that follows a moment.

@@ -20,7 +20,7 @@ const (
 	// LoneMargin is the least that a host adds when no other confirms its suspicion.
 	LoneMargin = 250 * time.Millisecond
 	// DozeMargin is asked by a host that has been too quiet to see its own stalls, and may be saving power.
-	DozeMargin = 100 * time.Millisecond
+	DozeMargin = 80 * time.Millisecond
 	// CrowdMargin is asked by a host with so many peers that a mistake about it would cost many plans.
 	CrowdMargin = 200 * time.Millisecond
 	// MaxSilence, and a round trip, is the most that anything can earn.

@@ -34,7 +34,7 @@ func (t *Transport) watch() {
 	w.sessions = t.sessions(w.sessions[:0])
 	w.self.Peers, w.self.Calendar = len(w.sessions), time.Duration(calendar.UnixNano())-at
 	w.self.Woke(at, at-w.wake)
-	t.slack.Store(int64(w.self.Slack()))
+	t.slack.Store(int64(w.self.ClientSlack()))
 	if at-w.swept >= timing.IdleBeat/2 {
 		w.swept = at
 		t.sweep(at)
@@ -52,7 +52,7 @@ func (t *Transport) watch() {
 	w.job.WakeAfter(w.wake - now())
 }
 
-// Slack is how late this host may be through stalls of its own.
+// Slack is what this host asks of its clients for its own stalls.
 func (t *Transport) Slack() time.Duration { return time.Duration(t.slack.Load()) }
 
 // stir ends the watcher's doze.
