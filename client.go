@@ -11,6 +11,14 @@ import (
 // whenever its host fails.
 func Connect(options Options) (*Client, error) { return client.Connect(options) }
 
+// Queue is Send for many values, and returns the number of the first. They leave with the client's
+// next Dispatch, or after a tenth of a second without one.
+func Queue[T any](s *Sender, values []T) uint64 { return client.Queue(s, values) }
+
+// Decode appends the values to dst, as encoding/json would read them. Their strings share a buffer
+// with others that came at the same time, so clone one that is to be kept for long.
+func Decode[T any](dst []T, d Deliveries) ([]T, error) { return client.Decode(dst, d) }
+
 type (
 	// Options say which Body to reach, and with what credential.
 	Options = client.Options
@@ -23,6 +31,8 @@ type (
 	SenderOptions = client.SenderOptions
 	// Outcome reports on one value that was sent.
 	Outcome = client.Outcome
+	// Outcomes reports on consecutive values that ended alike.
+	Outcomes = client.Outcomes
 	// Fate is how a value ended.
 	Fate = client.Fate
 
@@ -32,6 +42,8 @@ type (
 	ReceiverOptions = client.ReceiverOptions
 	// Delivery is one saved value.
 	Delivery = client.Delivery
+	// Deliveries is saved values that came together. Decode reads them.
+	Deliveries = client.Deliveries
 )
 
 // The fates of a value.

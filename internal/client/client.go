@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // Options say which Body to reach, and with what credential: either Dir, or Addr and Token.
@@ -45,6 +46,7 @@ type Client struct {
 	options     Options
 	certificate *tls.Certificate
 	home        target
+	origin      time.Time
 	// noBody says why only requests about the host itself can be made.
 	noBody error
 	// open, if set, stands in for dialling and upgrading.
@@ -69,7 +71,11 @@ type Client struct {
 	// changed is closed and replaced when the link's usability or the refusal changes.
 	changed chan struct{}
 	streams map[stream]struct{}
-	due     []stream
+	// due holds the streams that the next wave asks, and queued the senders that wait for Dispatch.
+	due    []stream
+	queued []*Sender
+	// types lets streams share a type, and with it what was worked out about it.
+	types map[string]*value.Type
 	// dozing is set while no stream needs tending.
 	dozing bool
 }
@@ -116,9 +122,9 @@ func Over(open func() net.Conn) *Client {
 func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
-		options: options, ctx: ctx, cancel: cancel, body: options.Body,
+		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(),
 		trouble: newSignal(), chores: newSignal(), roused: newSignal(),
-		changed: make(chan struct{}), streams: map[stream]struct{}{},
+		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}
 }
 
@@ -188,14 +194,28 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 
 // schedule has the link's writer ask s for what it has to send.
 func (c *Client) schedule(s stream) {
-	c.rouse()
-	if marked := s.mark(); !*marked {
-		*marked = true
-		c.due = append(c.due, s)
-		if c.link != nil {
-			c.link.wake.raise()
-		}
+	if c.enlist(s) && c.link != nil {
+		c.link.wake.raise()
 	}
+}
+
+// enlist puts s in the next wave, and reports false if it already was.
+func (c *Client) enlist(s stream) bool {
+	c.rouse()
+	if *s.mark() {
+		return false
+	}
+	*s.mark(), c.due = true, append(c.due, s)
+	return true
+}
+
+// parseType needs c.mu.
+func (c *Client) parseType(text string) (typ *value.Type, err error) {
+	if typ = c.types[text]; typ == nil {
+		typ, err = value.ParseType(text)
+		c.types[text] = typ
+	}
+	return typ, err
 }
 
 // refuse sets or clears the refusal, and tells everyone who waits on the link.

@@ -67,7 +67,8 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nonblock.Wrap(conn.(*net.TCPConn))
+	tcp, err := nonblock.Wrap(conn.(*net.TCPConn))
+	return &nonblock.Cork{Conn: tcp}, err
 }
 
 // abrupt closes without TLS's farewell, whose write could wait for a host that has gone silent.

@@ -2,10 +2,12 @@ package client
 
 import (
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
 )
 
 // tick paces timeouts and retries.
-const tick = 100 * time.Millisecond
+const tick = pipeline.Tick
 
 func (c *Client) keepHouse() {
 	timer := time.NewTimer(tick)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // SendLines sends each line of text as a JSON value, and prints the outcomes in order with the
@@ -92,7 +93,7 @@ func (f *feed) run(ctx context.Context, groups <-chan lineGroup) error {
 }
 
 func (f *feed) send(ctx context.Context, line line) {
-	replayed := f.sender != nil && f.count < f.sender.earlier.Cursor
+	replayed := f.sender != nil && f.count < f.sender.replays
 	if replayed { // Its outcome may need later lines, which need the turn.
 		defer line.endTurn()
 		line.done = nil
@@ -105,7 +106,12 @@ func (f *feed) send(ctx context.Context, line line) {
 	}
 	switch {
 	case f.sender != nil:
-		f.sender.send(line.text, line.flaw)
+		f.sender.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) {
+			if line.flaw != nil {
+				return dst, line.flaw
+			}
+			return fromJSON(typ, dst, line.text)
+		})
 	case f.options.Name != "":
 		f.outcomes <- Outcome{Outcome: Unknown, Reason: "an earlier run may have saved it: " + f.failure.Error()}
 	default:

@@ -25,7 +25,12 @@ type link struct {
 	ear    *ear
 	frames *bufio.Reader
 	gone   chan struct{}
-	wake   signal
+	// cork is nil if conn cannot be written without waiting.
+	cork *nonblock.Cork
+	// wave belongs to whoever set writing. unfinished passes that to the writer.
+	wave       protocol.Buffer
+	unfinished signal
+	wake       signal
 
 	hello protocol.Hello
 	// pledge is the longest that the host will be silent while it owes no answer, and slack is for its stalls.
@@ -37,18 +42,20 @@ type link struct {
 	gaveUp *protocol.Error
 
 	out     protocol.Buffer
-	pace    pace
-	lastID  uint64
-	calls   map[uint64]func(protocol.Reply)
-	batches map[uint64]*batch
-	follows map[uint64]*Receiver
+	writing bool
+	// restUntil is when the next wave may leave.
+	restUntil time.Duration
+	lastID    uint64
+	calls     map[uint64]func(protocol.Reply)
+	flights   flights
+	follows   map[uint64]*Receiver
 }
 
 // connect opens a link and waits for the host's hello.
 func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	l := &link{
-		client: c, target: t, gone: make(chan struct{}), wake: newSignal(), pledge: timing.IdleReaderBeat,
-		calls: map[uint64]func(protocol.Reply){}, batches: map[uint64]*batch{}, follows: map[uint64]*Receiver{},
+		client: c, target: t, gone: make(chan struct{}), wake: newSignal(), unfinished: newSignal(), pledge: timing.IdleReaderBeat,
+		calls: map[uint64]func(protocol.Reply){}, follows: map[uint64]*Receiver{},
 	}
 	var err error
 	if c.open != nil {
@@ -56,7 +63,7 @@ func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	} else if l.conn, err = c.dial(ctx, t); err != nil {
 		return nil, err
 	}
-	l.ear = newEar(l.conn)
+	l.ear, l.cork = newEar(l.conn), nonblock.CorkOf(l.conn)
 	l.frames = bufio.NewReaderSize(l.ear, 32<<10)
 	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
 	err = l.greet()
@@ -114,57 +121,31 @@ func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
 	l.wake.raise()
 }
 
-// write sends everything that is due in one write, and so batches more the longer writes take.
-func (l *link) write() {
-	c := l.client
-	var spare protocol.Buffer
-	var alarm nonblock.Alarm
-	defer alarm.Close()
-	for {
-		select {
-		case <-l.wake:
-		case <-l.gone:
-			return
-		}
-		c.mu.Lock()
-		flying := len(l.batches)
-		if c.link == l && l.usable() {
-			for _, s := range c.due {
-				*s.mark() = false
-				s.transmit(l)
-			}
-			clear(c.due)
-			c.due = c.due[:0]
-		}
-		l.out, spare = spare, l.out
-		l.brief()
-		rest := l.pace.wrote(flying, len(l.batches), l.lastID, l.hello.Gap)
-		c.mu.Unlock()
-		if err := spare.Flush(l.conn); err != nil {
-			l.fail(err)
-			return
-		}
-		alarm.Sleep(rest)
-	}
-}
-
 // brief tells the ear what to expect.
 func (l *link) brief() {
-	l.ear.expect(l.pledge, l.slack, len(l.calls)+len(l.batches) > 0)
+	l.ear.expect(l.pledge, l.slack, len(l.calls)+l.flights.count > 0)
 	l.tendVigil()
 }
 
 func (l *link) read() {
 	l.ear.accuse = l.setSilent
+	var frames []protocol.Frame
+	var touched []stream
 	for {
-		frame, err := protocol.ReadFrame(l.frames)
-		if err == nil {
-			err = l.handle(frame)
+		var err error
+		if frames, err = protocol.ReadFrames(frames[:0], l.frames); err == nil {
+			touched, err = l.handle(frames, touched)
+		}
+		for _, s := range touched {
+			s.announce()
 		}
 		if err != nil {
 			l.fail(err)
 			return
 		}
+		clear(frames)
+		clear(touched)
+		touched = touched[:0]
 	}
 }
 
@@ -174,23 +155,28 @@ func (l *link) fail(err error) {
 	l.client.drop(l, err)
 }
 
-func (l *link) handle(frame protocol.Frame) error {
+// handle takes in the frames that came together, and appends the streams that may now owe callbacks.
+func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, error) {
 	c := l.client
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.link != l {
-		c.mu.Unlock()
-		return net.ErrClosed
+		return touched, net.ErrClosed
 	}
-	touched, err := l.apply(frame)
+	for _, frame := range frames {
+		s, err := l.apply(frame)
+		if err != nil {
+			return touched, err
+		}
+		if s != nil {
+			touched = append(touched, s)
+		}
+		if frame.Kind != protocol.KindBeat {
+			c.rouse()
+		}
+	}
 	l.brief()
-	if frame.Kind != protocol.KindBeat {
-		c.rouse()
-	}
-	c.mu.Unlock()
-	if touched != nil {
-		touched.announce()
-	}
-	return err
+	return touched, nil
 }
 
 // apply takes in one frame, and returns the stream that may now owe callbacks.
@@ -198,15 +184,13 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 	switch frame.Kind {
 	case protocol.KindReceipt:
 		receipt, err := protocol.ReadReceipt(frame.Payload)
-		b := l.batches[frame.ID]
-		if err != nil || b == nil {
+		f := l.flights.take(frame.ID)
+		if err != nil || f.sender == nil {
 			return nil, err
 		}
-		delete(l.batches, frame.ID)
-		l.pace.answered(frame.ID)
 		l.note(receipt.Err)
-		b.sender.answer(b, receipt)
-		return b.sender, nil
+		f.sender.answer(f.attempt, &receipt)
+		return f.sender, nil
 	case protocol.KindChunk:
 		host, chunk, err := protocol.ReadChunk(frame.Payload)
 		r := l.follows[frame.ID]

@@ -39,6 +39,8 @@ type ReceiverOptions struct {
 	// Handle, if set, takes the place of Next. It is called in order on the goroutine that reads
 	// the connection, so it must not block. A value is acknowledged when Handle returns.
 	Handle func(Delivery)
+	// HandleAll is Handle for all the values that came together. Set only one of the two.
+	HandleAll func(Deliveries)
 }
 
 const (
@@ -54,9 +56,10 @@ type Receiver struct {
 	connection string
 	body       string
 	typ        *value.Type
-	handle     func(Delivery)
-	arrived    signal
-	over       chan struct{}
+	// consume passes on the next chunk, if there is a callback to take it.
+	consume func(arrival)
+	arrived signal
+	over    chan struct{}
 
 	// taking orders the consumers, and guards the fields up to the next gap.
 	taking sync.Mutex
@@ -64,6 +67,11 @@ type Receiver struct {
 	taken  int
 	// expected is the next sequence number.
 	expected uint64
+	// last is the chunk that the consumer has. Its credit goes back when it comes for the next.
+	last struct {
+		id   uint64
+		size int
+	}
 
 	// Client.mu guards the rest.
 	marked bool
@@ -115,13 +123,16 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 		return nil, wire.ErrMalformed
 	}
 	r := &Receiver{
-		client: c, connection: connection, handle: options.Handle, follow: *reply.Follow,
+		client: c, connection: connection, follow: *reply.Follow,
 		arrived: newSignal(), over: make(chan struct{}),
 	}
-	if r.follow.Type != "" {
-		if r.typ, err = value.ParseType(r.follow.Type); err != nil {
-			return nil, err
+	if options.HandleAll != nil {
+		r.consume = func(a arrival) {
+			options.HandleAll(Deliveries{a.First, a.Last(), a.Epoch, a.host, a.First - r.expected, a.Values, r.typ})
+			r.expected = a.Last() + 1
 		}
+	} else if options.Handle != nil {
+		r.consume = func(a arrival) { r.unpack(a, options.Handle) }
 	}
 	if options.After != nil {
 		r.follow.Next = *options.After + 1
@@ -131,6 +142,11 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
 		return nil, ErrClosed
+	}
+	if r.follow.Type != "" {
+		if r.typ, err = c.parseType(r.follow.Type); err != nil {
+			return nil, err
+		}
 	}
 	r.body = c.body
 	c.streams[r] = struct{}{}
@@ -143,7 +159,7 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 // With Handle set, Next only waits for that end.
 func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 	arrived := r.arrived
-	if r.handle != nil {
+	if r.consume != nil {
 		arrived = nil
 	}
 	for {
@@ -152,7 +168,7 @@ func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 			return Delivery{}, r.err
 		default:
 		}
-		if r.handle == nil {
+		if r.consume == nil {
 			if delivery, ok := r.take(); ok {
 				return delivery, nil
 			}
@@ -187,15 +203,14 @@ func (r *Receiver) take() (Delivery, bool) {
 func (r *Receiver) refill() bool {
 	clear(r.ready)
 	r.ready, r.taken = r.ready[:0], 0
-	return r.unpack(func(d Delivery) { r.ready = append(r.ready, d) })
+	if chunk, ok := r.dequeue(); ok {
+		r.unpack(chunk, func(d Delivery) { r.ready = append(r.ready, d) })
+	}
+	return len(r.ready) > 0
 }
 
-// unpack passes the values of the next chunk to give, and reports whether there were any.
-func (r *Receiver) unpack(give func(Delivery)) bool {
-	chunk, ok := r.dequeue()
-	if !ok {
-		return false
-	}
+// unpack passes the values of a chunk to give.
+func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 	texts := make([]byte, 0, 2*len(chunk.Values)+48*chunk.Count)
 	seq, toJSON := chunk.First, unpackFailure
 	if r.typ != nil {
@@ -208,7 +223,7 @@ func (r *Receiver) unpack(give func(Delivery)) bool {
 			r.client.mu.Lock()
 			defer r.client.mu.Unlock()
 			r.end(fmt.Errorf("value %d of %s: %w", seq, r.connection, err))
-			return seq > chunk.First
+			return
 		}
 		text := texts[start:len(texts):len(texts)]
 		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
@@ -217,13 +232,23 @@ func (r *Receiver) unpack(give func(Delivery)) bool {
 		seq++
 		r.expected = seq
 	}
-	return true
 }
 
+// dequeue takes the next chunk. What a callback has had before it is thereby acknowledged.
 func (r *Receiver) dequeue() (arrival, bool) {
 	c := r.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if r.last.size > 0 && r.consume != nil {
+		r.acknowledge(r.expected - 1)
+	}
+	if r.last.size > 0 && r.last.id == r.id {
+		if r.credit += r.last.size; r.credit >= creditBytes {
+			c.schedule(r)
+		}
+		c.rouse()
+	}
+	r.last.size = 0
 	if len(r.queue) == 0 {
 		return arrival{}, false
 	}
@@ -235,24 +260,20 @@ func (r *Receiver) dequeue() (arrival, bool) {
 		r.queue = r.queue[1:]
 	}
 	r.takenSinceAck += chunk.size
-	if chunk.id == r.id {
-		r.credit += chunk.size
-		c.rouse()
-	}
-	if r.credit >= creditBytes || r.id == 0 {
+	if r.last.id, r.last.size = chunk.id, chunk.size; r.id == 0 {
 		c.schedule(r)
 	}
 	return chunk, true
 }
 
 func (r *Receiver) announce() {
-	if r.handle == nil {
+	if r.consume == nil {
 		return
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
-	for r.unpack(r.handle) {
-		r.Ack(r.expected - 1)
+	for chunk, ok := r.dequeue(); ok; chunk, ok = r.dequeue() {
+		r.consume(chunk)
 	}
 }
 
@@ -260,10 +281,7 @@ func (r *Receiver) announce() {
 func (r *Receiver) Ack(seq uint64) {
 	r.client.mu.Lock()
 	defer r.client.mu.Unlock()
-	if r.follow.Reader != 0 {
-		r.acked = max(r.acked, min(seq, r.follow.Next-1))
-		r.client.rouse()
-	}
+	r.acknowledge(seq)
 }
 
 // Close stops receiving, and waits until the last Ack is saved. Do not call it from Handle.
@@ -286,6 +304,13 @@ func (r *Receiver) Close(ctx context.Context) error {
 }
 
 // The methods below need Client.mu.
+
+func (r *Receiver) acknowledge(seq uint64) {
+	if r.follow.Reader != 0 {
+		r.acked = max(r.acked, min(seq, r.follow.Next-1))
+		r.client.rouse()
+	}
+}
 
 func (r *Receiver) ack() protocol.Call {
 	return protocol.Call{Ack: &protocol.Ack{Output: r.follow.Component, Reader: r.follow.Reader, Seq: r.acked}}
@@ -316,7 +341,9 @@ func (r *Receiver) arrive(host []byte, chunk ledger.Chunk) {
 	}
 	r.follow.Next = chunk.Last() + 1
 	r.queue = append(r.queue, arrival{Chunk: chunk, host: r.host, id: r.id, size: size})
-	r.arrived.raise()
+	if r.consume == nil {
+		r.arrived.raise()
+	}
 }
 
 // interrupt takes the failure of the subscription.

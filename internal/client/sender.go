@@ -3,12 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -16,16 +17,15 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// Fate is how a value ended.
-type Fate string
+type (
+	// Fate is how a value ended.
+	Fate = pipeline.Fate
+	// Outcomes reports on consecutive values that ended alike.
+	Outcomes = pipeline.Run
+)
 
 // The fates.
-const (
-	Saved   Fate = "saved"   // it is on the disks of a majority of holders
-	Refused Fate = "refused" // it never entered the Body
-	Lost    Fate = "lost"    // the Body moved past it, so it will never be saved
-	Unknown Fate = "unknown" // an attempt went unanswered, so it may be saved or not
-)
+const Saved, Refused, Lost, Unknown = pipeline.Saved, pipeline.Refused, pipeline.Lost, pipeline.Unknown
 
 // Outcome reports on one value.
 type Outcome struct {
@@ -37,7 +37,7 @@ type Outcome struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-// SenderOptions configure a Sender. The zero value is usable.
+// SenderOptions configure a Sender. The zero value is usable. Callbacks must not block or call the Sender.
 type SenderOptions struct {
 	// Name makes the sender outlive this process. Opened again and given the same values from
 	// the first on, it duplicates nothing and settles what was unknown. Other values are turned down.
@@ -45,8 +45,12 @@ type SenderOptions struct {
 	Name string
 	// Timeout bounds the wait for each value's outcome. The default is DefaultTimeout.
 	Timeout time.Duration
-	// OnOutcome is called once for each value, in order. It must not block or call the Sender.
-	OnOutcome func(Outcome)
+	// OnOutcome is called once for each value, in order, and OnOutcomes once for many.
+	OnOutcome  func(Outcome)
+	OnOutcomes func(Outcomes)
+	// OnHeldBack hears of refusals whose turn has not come, because an earlier value has been without
+	// an outcome for half a second. They are given again in their turn.
+	OnHeldBack func(Outcomes)
 	// Window bounds the bytes of values without an outcome. The default is 8 MiB. A Body that is
 	// slower than the sender narrows it, to what can be saved in about a second.
 	Window int
@@ -59,11 +63,12 @@ type SenderOptions struct {
 const DefaultTimeout = 30 * time.Second
 
 const (
-	defaultWindow = 8 << 20
-	// batchWeight stands for a batch's bookkeeping, so that empty ones fill the window too.
-	batchWeight = 256
+	// DefaultWindow is the Window of a sender that sets none.
+	DefaultWindow = 8 << 20
 	// maxTextBytes admits the largest value in base64, with room for escapes and names.
 	maxTextBytes = 2 * shape.MaxValueBytes
+	// Up to groupSize values are encoded before the client's lock is taken for them.
+	groupSize = 64
 )
 
 var (
@@ -73,31 +78,27 @@ var (
 
 // Sender feeds one input. Its values are saved in order, and none twice.
 type Sender struct {
-	client  *Client
-	input   string
-	options SenderOptions
+	client *Client
 
-	// sending orders calls of Send, and guards scratch and encodeAs, which is typ as of the last.
+	// sending orders calls of Send, and guards encodeAs, which is the pipeline's type as of the last.
 	sending  sync.Mutex
-	scratch  []byte
 	encodeAs *value.Type
-	// announcing orders callbacks, and guards decided.
+	// announcing orders callbacks, and guards runs.
 	announcing sync.Mutex
-	decided    []*batch
+	runs       []Outcomes
 
-	// Client.mu guards the rest.
-	marked bool
-	// room is signalled when outcomes have been announced.
-	room *sync.Cond
-	id   uint64
-	typ  *value.Type
-	// last is the newest value's number, and announced the newest whose outcome was given.
-	last, announced uint64
-	weight          int
-	// ended is set once nothing more can be sent.
-	ended *verdict
-	pipeline
-	replay
+	// Client.mu guards the rest. marked and queued are set while it is in Client.due and Client.queued.
+	marked, queued, closed, tended bool
+	pipeline                       *pipeline.Pipeline
+	// announced is the newest value whose outcome was given. room is signalled when that moves.
+	announced uint64
+	room      sync.Cond
+	// named is the type that this link's host has been told, or empty.
+	named   string
+	options SenderOptions
+	input   string
+	// replays is the number of values that earlier runs have sent.
+	replays uint64
 }
 
 // Sender opens a sender on an input. That takes a majority.
@@ -107,20 +108,20 @@ func (c *Client) Sender(ctx context.Context, input string, options SenderOptions
 
 // senderAfter opens a sender whose first value has the number after last.
 func (c *Client) senderAfter(ctx context.Context, input string, options SenderOptions, last uint64) (*Sender, error) {
-	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	options.Window = cmp.Or(options.Window, defaultWindow)
-	s := &Sender{client: c, input: input, options: options, room: sync.NewCond(&c.mu), last: last, announced: last}
+	s := &Sender{client: c, input: input, options: options, room: sync.Cond{L: &c.mu}, announced: last}
 	reply, err := c.call(ctx, s.opening())
-	if err == nil {
-		err = s.opened(reply)
-	}
 	if err != nil {
 		return nil, err
 	}
-	s.encodeAs = s.typ
-	s.beginReplay(*reply.Sender)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s.encodeAs, err = c.senderType(reply); err != nil {
+		return nil, err
+	}
+	s.replays, s.pipeline = reply.Sender.Cursor, pipeline.New(pipeline.Options{
+		Input: input, Name: options.Name, Timeout: cmp.Or(options.Timeout, DefaultTimeout), Window: cmp.Or(options.Window, DefaultWindow),
+		BatchBytes: protocol.MaxBatchBytes, RefuseWhenFull: options.RefuseWhenFull, Now: c.now,
+	}, *reply.Sender, s.encodeAs, last)
 	c.streams[s] = struct{}{}
 	return s, nil
 }
@@ -129,92 +130,92 @@ func (s *Sender) opening() protocol.Call {
 	return protocol.Call{OpenSender: &ledger.OpenSender{Input: s.input, Name: s.options.Name, Nonce: rand.Uint64()}}
 }
 
-func (s *Sender) opened(reply protocol.Reply) error {
+func (c *Client) senderType(reply protocol.Reply) (*value.Type, error) {
 	if reply.Sender == nil {
-		return wire.ErrMalformed
+		return nil, wire.ErrMalformed
 	}
-	typ, err := value.ParseType(reply.Type)
-	if err != nil {
-		return err
-	}
-	if s.id = reply.Sender.ID; s.typ == nil || !typ.Equal(s.typ) {
-		s.typ = typ
-	}
-	return nil
+	return c.parseType(reply.Type)
 }
 
 // Send queues v, as encoding/json would write it, and returns its number.
 func (s *Sender) Send(v any) uint64 {
-	text, err := json.Marshal(v)
-	return s.send(text, err)
+	return s.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return typ.FromGo(dst, reflect.ValueOf(v)) })
 }
 
 // SendJSON queues one JSON value, and returns its number. A value of the wrong type is refused,
 // and the others go on.
-func (s *Sender) SendJSON(text []byte) uint64 { return s.send(text, nil) }
+func (s *Sender) SendJSON(text []byte) uint64 {
+	return s.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return fromJSON(typ, dst, text) })
+}
 
-func (s *Sender) send(text []byte, flaw error) uint64 {
+// Queue is Send for many values, and returns the number of the first. They leave with the client's
+// next Dispatch, or after a tenth of a second without one.
+func Queue[T any](s *Sender, values []T) uint64 {
+	return s.send(len(values), false, func(typ *value.Type, dst []byte, i int) ([]byte, error) {
+		return typ.FromGo(dst, reflect.ValueOf(&values[i]).Elem())
+	})
+}
+
+func fromJSON(typ *value.Type, dst, text []byte) ([]byte, error) {
+	if len(text) > 3*maxTextBytes { // more than the largest text with every byte escaped
+		return dst, errTooLarge
+	}
+	return typ.FromJSON(dst, text)
+}
+
+// encoder appends value i.
+type encoder func(typ *value.Type, dst []byte, i int) ([]byte, error)
+
+// send takes count values, and returns the number of the first. Unless soon, it leaves them for Dispatch.
+func (s *Sender) send(count int, soon bool, encode encoder) (first uint64) {
 	c := s.client
 	s.sending.Lock()
 	defer s.sending.Unlock()
-	typ := s.encodeAs
-	encoded, misfit := s.encode(typ, text)
-
-	c.mu.Lock()
-	for s.full() && !s.options.RefuseWhenFull {
-		s.room.Wait()
+	scratch := wire.Borrow()
+	var ends [groupSize + 1]int32
+	for taken := 0; taken < count || first == 0; {
+		// Only the last value of a group can have a flaw.
+		n, flaw := 0, error(nil)
+		for scratch = scratch[:0]; n < min(groupSize, count-taken) && flaw == nil && len(scratch) < pipeline.ReusedBytes; n++ {
+			if scratch, flaw = encode(s.encodeAs, scratch, taken+n); len(scratch)-int(ends[n]) > shape.MaxValueBytes {
+				scratch, flaw = scratch[:ends[n]], errTooLarge
+			}
+			ends[n+1] = int32(len(scratch))
+		}
+		c.mu.Lock()
+		first = cmp.Or(first, s.pipeline.Last()+1)
+		taken += s.add(scratch, ends[:n+1], flaw)
+		s.stir(soon)
+		unattended := s.closed || c.refusal == ErrClosed
+		c.mu.Unlock()
+		if unattended {
+			s.announce()
+		}
 	}
-	if typ != s.typ { // a deploy has changed it
-		typ, s.encodeAs = s.typ, s.typ
-		encoded, misfit = s.encode(typ, text)
-	}
-	flaw = cmp.Or(flaw, misfit)
-	s.last++
-	n := s.last
-	if n <= s.earlier.Cursor {
-		s.replayed(encoded, flaw)
-	} else if v := s.prejudge(flaw); v == nil {
-		s.enqueue(n, typ, encoded)
-	} else {
-		s.enqueueDecided(n, 1, *v)
-	}
-	_, tended := c.streams[s]
-	c.mu.Unlock()
-	if !tended || c.ctx.Err() != nil {
-		s.announce()
-	}
-	return n
+	wire.GiveBack(scratch)
+	return first
 }
 
-func (s *Sender) encode(typ *value.Type, text []byte) ([]byte, error) {
-	if len(text) > 3*maxTextBytes { // more than the largest text with every byte escaped
-		return nil, errTooLarge
+// add takes the values that lie between ends, and returns how many. It stops short if a deploy has
+// changed their type. It needs Client.mu, and may wait for room.
+func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error) int {
+	p := s.pipeline
+	for i := range len(ends) - 1 {
+		for !s.options.RefuseWhenFull && p.Full() {
+			s.stir(true)
+			s.room.Wait()
+		}
+		if p.Type() != s.encodeAs {
+			s.encodeAs = p.Type()
+			return i
+		}
+		var flaw error
+		if i == len(ends)-2 {
+			flaw = lastFlaw
+		}
+		p.Add(encoded[ends[i]:ends[i+1]], flaw, s.client.refusal)
 	}
-	encoded, err := typ.FromJSON(s.scratch[:0], text)
-	if len(encoded) <= protocol.MaxBatchBytes {
-		s.scratch = encoded
-	}
-	if len(encoded) > shape.MaxValueBytes {
-		return nil, errTooLarge
-	}
-	return encoded, err
-}
-
-func (s *Sender) full() bool { return s.weight >= s.options.Window || s.credit.full() }
-
-// prejudge returns the verdict on a value that cannot be sent.
-func (s *Sender) prejudge(flaw error) *verdict {
-	switch {
-	case flaw != nil:
-		return &verdict{fate: Refused, reason: flaw.Error()}
-	case s.ended != nil:
-		return s.ended
-	case s.client.refusal != nil:
-		return &verdict{fate: Refused, reason: s.client.refusal.Reason}
-	case s.full():
-		return &verdict{fate: Refused, reason: "the sender's window is full: values come faster than the Body saves them"}
-	}
-	return nil
+	return len(ends) - 1
 }
 
 // announce gives the outcomes of the decided values that have no undecided one before them.
@@ -222,24 +223,29 @@ func (s *Sender) announce() {
 	s.announcing.Lock()
 	defer s.announcing.Unlock()
 	c := s.client
+	var heldBack []Outcomes
 	c.mu.Lock()
-	s.decided = s.takeDecided(s.decided[:0])
-	c.mu.Unlock()
-	if len(s.decided) == 0 {
-		return
+	if s.runs = s.pipeline.Take(s.runs[:0]); s.tended && s.options.OnHeldBack != nil {
+		heldBack, s.tended = s.pipeline.HeldBack(nil), false
 	}
-	weight, last := 0, uint64(0)
-	for _, b := range s.decided {
-		weight, last = weight+b.weight, b.first+uint64(b.count)-1
-		for n := b.first; n <= last && s.options.OnOutcome != nil; n++ {
-			s.options.OnOutcome(b.verdict.on(n))
+	c.mu.Unlock()
+	for _, run := range s.runs {
+		if s.options.OnOutcomes != nil {
+			s.options.OnOutcomes(run)
+		}
+		for n := run.First; n <= run.Last && s.options.OnOutcome != nil; n++ {
+			s.options.OnOutcome(Outcome{n, run.Outcome, run.Epoch, run.Reason})
 		}
 	}
-	clear(s.decided)
-	c.mu.Lock()
-	s.weight, s.announced = s.weight-weight, last
-	s.room.Broadcast()
-	c.mu.Unlock()
+	for _, run := range heldBack {
+		s.options.OnHeldBack(run)
+	}
+	if len(s.runs) > 0 {
+		c.mu.Lock()
+		s.announced = s.runs[len(s.runs)-1].Last
+		s.room.Broadcast()
+		c.mu.Unlock()
+	}
 }
 
 // Flush waits until every value sent so far has had its outcome. For a named sender's earlier
@@ -253,8 +259,9 @@ func (s *Sender) Flush(ctx context.Context) error {
 	})()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.releaseUnchecked()
-	for last := s.last; s.announced < last; s.room.Wait() {
+	s.pipeline.ReleaseUnchecked()
+	s.stir(true)
+	for last := s.pipeline.Last(); s.announced < last; s.room.Wait() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -266,12 +273,14 @@ func (s *Sender) Flush(ctx context.Context) error {
 func (s *Sender) Close(ctx context.Context) error {
 	c := s.client
 	c.mu.Lock()
-	unchecked := s.endReplay()
+	unchecked := s.pipeline.EndReplay()
 	c.mu.Unlock()
 	err := cmp.Or(s.Flush(ctx), unchecked)
 	c.mu.Lock()
-	id, release := s.id, s.ended == nil && s.options.Name == "" && s.id != 0 && c.link.healthy()
-	s.end(verdict{fate: Refused, reason: "the sender was closed"})
+	id := s.pipeline.ID()
+	release := s.options.Name == "" && id != 0 && c.link.healthy()
+	s.pipeline.End("the sender was closed")
+	s.closed = true
 	delete(c.streams, s)
 	c.mu.Unlock()
 	s.announce()
@@ -283,5 +292,3 @@ func (s *Sender) Close(ctx context.Context) error {
 	}
 	return err
 }
-
-func (s *Sender) mark() *bool { return &s.marked }

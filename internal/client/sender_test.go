@@ -210,9 +210,6 @@ func TestTheWindowBoundsWhatIsUndecided(t *testing.T) {
 		for range 100 {
 			sender.Send(1)
 		}
-		if len(sender.queue) != 2 {
-			t.Fatalf("%d batches are queued", len(sender.queue))
-		}
 		h.receipt(h.expectBatch(7, 1, 1, false), body.Receipt{})
 		if len(sender.outcomes) != 100 {
 			t.Fatalf("%d outcomes", len(sender.outcomes))

@@ -4,12 +4,14 @@ package protocol
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -81,6 +83,51 @@ func ReadFrame(r *bufio.Reader) (Frame, error) {
 	if _, err := io.ReadFull(r, data); err != nil {
 		return Frame{}, err
 	}
+	return parseFrame(data)
+}
+
+// ReadFrames appends the next frame and all that came with it. Their payloads share one buffer,
+// which is the caller's to keep.
+func ReadFrames(frames []Frame, r *bufio.Reader) ([]Frame, error) {
+	size, err := FrameSize(r)
+	if err != nil {
+		return frames, err
+	}
+	if 4+size > r.Size() {
+		frame, err := ReadFrame(r)
+		return append(frames, frame), err
+	}
+	if _, err := r.Peek(4 + size); err != nil {
+		return frames, err
+	}
+	buffered, _ := r.Peek(r.Buffered())
+	whole := 0
+	for size = wholeFrame(buffered); size > 0; size = wholeFrame(buffered[whole:]) {
+		whole += size
+	}
+	data := bytes.Clone(buffered[:whole])
+	_, err = r.Discard(whole)
+	for len(data) > 0 && err == nil {
+		var frame Frame
+		size = wholeFrame(data)
+		frame, err = parseFrame(data[:size:size])
+		frames, data = append(frames, frame), data[size:]
+	}
+	return frames, err
+}
+
+// wholeFrame returns the length of the frame that data starts with, or 0 if not all of it is there.
+func wholeFrame(data []byte) int {
+	if len(data) < 4 || uint32(len(data)-4) < binary.BigEndian.Uint32(data) {
+		return 0
+	}
+	return 4 + int(binary.BigEndian.Uint32(data))
+}
+
+func parseFrame(data []byte) (Frame, error) {
+	if len(data) < 6 {
+		return Frame{}, wire.ErrMalformed
+	}
 	fields := wire.NewReader(data[5:])
 	id := fields.Uint()
 	return Frame{Kind: Kind(data[4]), ID: id, Payload: fields.Rest()}, fields.Err()
@@ -89,7 +136,7 @@ func ReadFrame(r *bufio.Reader) (Frame, error) {
 // FrameWaiting reports whether ReadFrame would return without reading.
 func FrameWaiting(r *bufio.Reader) bool {
 	buffered, _ := r.Peek(r.Buffered())
-	return len(buffered) >= 4 && uint32(len(buffered)-4) >= binary.BigEndian.Uint32(buffered)
+	return wholeFrame(buffered) > 0
 }
 
 // Buffer gathers frames for one write.
@@ -100,7 +147,7 @@ type Buffer struct {
 	size  int
 }
 
-const copyLimit = 32 << 10
+const copyLimit = pipeline.ReusedBytes
 
 // Len is the number of bytes gathered.
 func (b *Buffer) Len() int { return b.size + len(b.tail) }
@@ -159,7 +206,7 @@ func (b *Buffer) JSON(kind Kind, id uint64, message any) {
 	b.end(b.begin(kind, id), text)
 }
 
-// Batch adds a KindSend frame.
+// Batch adds a KindSend frame. An empty Type is that of the sender's last batch on this connection.
 func (b *Buffer) Batch(id uint64, batch body.Batch) {
 	start := b.begin(KindSend, id)
 	b.tail = wire.AppendUints(b.tail, batch.Sender, batch.After, batch.First, uint64(batch.Count))

@@ -71,7 +71,10 @@ func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
 // check trusts nothing that the client encoded, and fills in the batch's type.
 func (s *session) check(batch *body.Batch, typeText []byte) error {
 	typ := s.senders[batch.Sender]
-	if typ == nil || typ.String() != string(typeText) {
+	if len(typeText) == 0 && typ == nil {
+		return protocol.Errorf(body.Early, "the batch must name its type")
+	}
+	if len(typeText) > 0 && (typ == nil || typ.String() != string(typeText)) {
 		var err error
 		if typ, err = s.meet(batch.Sender, string(typeText)); err != nil {
 			return err

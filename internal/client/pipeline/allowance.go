@@ -1,4 +1,4 @@
-package client
+package pipeline
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ const burstGrants, behindGrants = 16, 2
 type allowance struct {
 	granted, flying, undecided int
 	// The sender has had more to send than credit since shortSince, when it had shortOf undecided.
-	shortSince time.Time
+	shortSince time.Duration
 	shortOf    int
 	// behind is set once that has grown, which a backlog from an outage does not.
 	behind bool
@@ -39,16 +39,16 @@ func (a *allowance) full() bool {
 }
 
 // grant takes the credit of a receipt.
-func (a *allowance) grant(weight int, now time.Time) {
+func (a *allowance) grant(weight int, now func() time.Duration) {
 	a.granted = cmp.Or(weight, a.granted)
 	switch {
 	case a.undecided < a.size()/2:
-		a.shortSince, a.behind = time.Time{}, false
+		a.shortSince, a.behind = 0, false
 	case a.undecided <= a.size():
-	case a.shortSince.IsZero():
-		a.shortSince, a.shortOf = now, a.undecided
-	case now.Sub(a.shortSince) > timing.QueueTime:
-		a.shortSince, a.shortOf, a.behind = now, a.undecided, a.behind || a.undecided >= a.shortOf
+	case a.shortSince == 0:
+		a.shortSince, a.shortOf = now(), a.undecided
+	case now()-a.shortSince > timing.QueueTime:
+		a.shortSince, a.shortOf, a.behind = now(), a.undecided, a.behind || a.undecided >= a.shortOf
 	}
 }
 

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+)
+
+// outlet joins a Sender's pipeline to the client's link. Everything here needs Client.mu.
+type outlet struct{ *Sender }
+
+func (s outlet) Launch(attempt uint64, batch body.Batch) {
+	if batch.Type == s.named {
+		batch.Type = ""
+	} else {
+		s.named = batch.Type
+	}
+	l := s.client.link
+	l.out.Batch(l.flights.add(s.Sender, attempt), batch)
+}
+
+func (s outlet) Reopen() {
+	s.named = ""
+	s.client.link.call(s.opening(), func(reply protocol.Reply) {
+		if reply.Err != nil {
+			s.pipeline.NotReopened(reply.Err)
+		} else if typ, err := s.client.senderType(reply); err != nil {
+			s.pipeline.End(err.Error())
+		} else {
+			s.pipeline.Reopened(reply.Sender.ID, typ)
+		}
+		s.stir(true)
+	})
+}
+
+// stir has the writer, or else Dispatch, and the housekeeper do what the pipeline now needs.
+func (s *Sender) stir(soon bool) {
+	c := s.client
+	if c.rouse(); s.pipeline.Decided() {
+		c.chores.raise()
+	}
+	switch {
+	case !s.pipeline.Due():
+	case soon:
+		c.schedule(s)
+	case !s.queued:
+		s.queued, c.queued = true, append(c.queued, s)
+	}
+}
+
+func (s *Sender) transmit(*link) { s.pipeline.Transmit(outlet{s}) }
+
+func (s *Sender) answer(attempt uint64, receipt *body.Receipt) {
+	if receipt.Err != nil {
+		s.named = "" // The host may have forgotten it.
+	}
+	if s.pipeline.Answer(attempt, receipt); s.pipeline.Due() && !s.queued {
+		s.client.schedule(s)
+	}
+}
+
+func (s *Sender) detach() {
+	s.named = ""
+	s.pipeline.Detach()
+}
+
+func (s *Sender) tend(time.Time) bool {
+	c := s.client
+	if c.refusal == ErrClosed {
+		s.pipeline.End(c.refusal.Reason)
+	}
+	again := s.pipeline.Tend(c.refusal)
+	if s.tended = true; s.pipeline.Due() {
+		c.schedule(s)
+	}
+	return again
+}
+
+func (s *Sender) mark() *bool { return &s.marked }

@@ -1,0 +1,138 @@
+package pipeline
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+const (
+	// ReusedBytes bounds the buffers that serve one batch after another. Up to maxSpares are kept.
+	ReusedBytes = 32 << 10
+	maxSpares   = 4
+	// batchWeight stands for a batch's bookkeeping, so that empty ones fill the window too.
+	batchWeight = 256
+	// A refusal that waits behind a value older than slow is reported ahead of its turn.
+	slow = 5 * Tick
+)
+
+// queue is the batches whose outcomes have not been taken.
+type queue struct {
+	batches, spares []*batch
+	weight          int
+	// lastBytes is the size of the newest batch, and so a guess at that of the next.
+	lastBytes int
+}
+
+// batch is consecutive values that are sent and decided together.
+type batch struct {
+	first  uint64
+	count  int
+	typ    *value.Type
+	values []byte
+	// weight is its share of the window, and cost the credit that it takes.
+	weight, cost int
+	began        time.Duration
+	// attempt is the one that awaits a receipt, or 0; under is the sender id last used.
+	attempt, under uint64
+	// A sealed batch takes no more values.
+	sealed, doubt, done bool
+	// obstacle is why the last attempt failed.
+	obstacle string
+	verdict  verdict
+	// foretold counts the values that HeldBack has given.
+	foretold int
+}
+
+func (b *batch) last() uint64 { return b.first + uint64(b.count) - 1 }
+
+func (q *queue) tail() *batch {
+	if len(q.batches) == 0 {
+		return nil
+	}
+	return q.batches[len(q.batches)-1]
+}
+
+func (q *queue) push(first uint64) (b *batch) {
+	if n := len(q.spares); n > 0 {
+		b, q.spares = q.spares[n-1], q.spares[:n-1]
+	} else {
+		b = new(batch)
+	}
+	*b = batch{first: first, weight: batchWeight, values: b.values[:0]}
+	q.batches, q.weight = append(q.batches, b), q.weight+batchWeight
+	return b
+}
+
+func (p *Pipeline) addValue(encoded []byte) {
+	b := p.tail()
+	if b == nil || b.sealed || b.typ != p.typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > p.options.BatchBytes || p.credit.fills(b.cost) {
+		b = p.push(p.last)
+		if b.typ, b.began = p.typ, p.options.Now(); cap(b.values) < p.lastBytes {
+			b.values = make([]byte, 0, min(p.lastBytes+p.lastBytes/4, p.options.BatchBytes))
+		}
+	}
+	before := len(b.values)
+	b.values = wire.AppendBytes(b.values, encoded)
+	b.count, p.lastBytes = b.count+1, len(b.values)
+	b.weight += len(b.values) - before
+	p.weight += len(b.values) - before
+	cost := credit.Weight(b.count, len(b.values))
+	b.cost, p.credit.undecided = cost, p.credit.undecided+cost-b.cost
+}
+
+func (q *queue) addDecided(first, count uint64, v verdict) {
+	if count == 0 {
+		return
+	}
+	b := q.tail()
+	if b == nil || !b.done || b.typ != nil || b.verdict.fate != v.fate || b.verdict.reason != v.reason {
+		b = q.push(first)
+		b.sealed, b.done, b.verdict = true, true, v
+	}
+	b.count += int(count)
+}
+
+// Empty reports whether every outcome has been taken.
+func (q *queue) Empty() bool { return len(q.batches) == 0 }
+
+// Decided reports whether Take has something.
+func (q *queue) Decided() bool { return len(q.batches) > 0 && q.batches[0].done }
+
+// Take appends the outcomes of the values that have no undecided one before them, and forgets those.
+func (p *Pipeline) Take(runs []Run) []Run {
+	n := 0
+	for ; n < len(p.batches) && p.batches[n].done; n++ {
+		b := p.batches[n]
+		runs = b.verdict.appendRuns(runs, b.first, b.last())
+		if p.weight -= b.weight; len(p.spares) < maxSpares {
+			p.spares = append(p.spares, b)
+		}
+	}
+	if left := len(p.batches) - n; left <= maxSpares*n { // Moving a few keeps the array.
+		copy(p.batches, p.batches[n:])
+		clear(p.batches[left:])
+		p.batches = p.batches[:left]
+	} else {
+		clear(p.batches[:n])
+		p.batches = p.batches[n:]
+	}
+	p.sent = max(p.sent-n, 0)
+	return runs
+}
+
+// HeldBack appends the refusals that Take cannot give yet, since a slow value is before them. It gives each once.
+func (p *Pipeline) HeldBack(runs []Run) []Run {
+	if len(p.batches) < 2 || p.batches[0].done || p.options.Now()-p.batches[0].began < slow {
+		return runs
+	}
+	for _, b := range p.batches {
+		if b.verdict.fate == Refused && b.foretold < b.count {
+			runs, b.foretold = b.verdict.appendRuns(runs, b.first+uint64(b.foretold), b.last()), b.count
+		}
+	}
+	return runs
+}

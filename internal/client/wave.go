@@ -1,0 +1,168 @@
+package client
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+// A wave is everything that a client writes at once. Each sets off a trip through every host and a
+// sync on every holder, which cost the same for one value as for a hundred. Gathering once, here,
+// adds less delay than gathering at each hop.
+
+// hastyBytes bounds a wave that Dispatch writes itself. A larger one is worth another thread.
+const hastyBytes = 64 << 10
+
+func (c *Client) now() time.Duration { return time.Since(c.origin) }
+
+// Dispatch sends what has been queued, in one wave, and never waits for the network. It returns how
+// long it is until another wave may leave: until then, values can as well wait with the caller.
+func (c *Client) Dispatch() time.Duration {
+	c.mu.Lock()
+	for _, s := range c.queued {
+		s.queued = false
+		c.enlist(s)
+	}
+	clear(c.queued)
+	c.queued = c.queued[:0]
+	l := c.link
+	if l == nil {
+		c.mu.Unlock()
+		return 0
+	}
+	if rest := l.restUntil - c.now(); rest > 0 || l.cork == nil || l.writing {
+		if len(c.due) > 0 {
+			l.wake.raise()
+		}
+		c.mu.Unlock()
+		return max(rest, 0)
+	}
+	l.gather()
+	until, wave := l.restUntil, &l.wave
+	l.writing = true
+	c.mu.Unlock()
+	done, err := wave.Len() == 0, error(nil)
+	if !done && wave.Len() <= hastyBytes {
+		done, err = l.cork.Gather(func() error { return wave.Flush(l.conn) })
+	}
+	if err != nil {
+		l.fail(err)
+	} else if done {
+		l.wrote()
+	} else {
+		l.unfinished.raise()
+	}
+	return max(until-c.now(), 0)
+}
+
+// write sends the waves that Dispatch does not, and finishes those that it could only begin.
+func (l *link) write() {
+	var alarm nonblock.Alarm
+	defer alarm.Close()
+	for {
+		select {
+		case <-l.unfinished:
+		case <-l.wake:
+			if !l.takeTurn(&alarm) {
+				continue
+			}
+		case <-l.gone:
+			return
+		}
+		err := l.wave.Flush(l.conn)
+		if err == nil && l.cork != nil {
+			_, err = l.cork.Write(nil)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		l.wrote()
+	}
+}
+
+// takeTurn waits out the rest, and gathers a wave unless Dispatch is writing one.
+func (l *link) takeTurn(alarm *nonblock.Alarm) bool {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if rest := l.restUntil - c.now(); rest > 0 {
+		c.mu.Unlock()
+		alarm.Sleep(rest)
+		c.mu.Lock()
+	}
+	if l.writing {
+		return false
+	}
+	l.gather()
+	l.writing = true
+	return true
+}
+
+// wrote ends a turn at writing.
+func (l *link) wrote() {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l.writing = false; l.out.Len() > 0 || len(c.due) > 0 && c.link == l && l.usable() {
+		l.wake.raise()
+	}
+}
+
+// gather moves everything that is due to l.wave. It needs Client.mu.
+func (l *link) gather() {
+	c, before := l.client, l.flights.count
+	if c.link == l && l.usable() {
+		for _, s := range c.due {
+			*s.mark() = false
+			s.transmit(l)
+		}
+		clear(c.due)
+		c.due = c.due[:0]
+	}
+	select {
+	case <-l.wake:
+	default:
+	}
+	l.wave, l.out = l.out, protocol.Buffer{}
+	l.brief()
+	// A value sent alone never waits. Others leave on a grid of the calendar clock, so that a host gets
+	// the waves of many clients together, and a process with many clients wakes once for all.
+	if gap := l.hello.Gap; gap > 0 && l.flights.count > max(before, 1) {
+		at := time.Now()
+		l.restUntil = at.Sub(c.origin) + gap - time.Duration(at.UnixNano())%gap
+	}
+}
+
+// flights are the batches that await a receipt. Their frames are numbered in order.
+type flights struct {
+	// waiting[i] is for frame settled+i+1.
+	waiting []flight
+	settled uint64
+	count   int
+}
+
+type flight struct {
+	sender  *Sender
+	attempt uint64
+}
+
+func (f *flights) add(s *Sender, attempt uint64) (id uint64) {
+	f.waiting, f.count = append(f.waiting, flight{s, attempt}), f.count+1
+	return f.settled + uint64(len(f.waiting))
+}
+
+// take returns a zero flight for a frame that awaits no receipt.
+func (f *flights) take(id uint64) (taken flight) {
+	if i := id - f.settled - 1; i < uint64(len(f.waiting)) && f.waiting[i].sender != nil {
+		taken, f.waiting[i], f.count = f.waiting[i], flight{}, f.count-1
+	}
+	if f.count == 0 {
+		f.settled, f.waiting = f.settled+uint64(len(f.waiting)), f.waiting[:0]
+	}
+	for len(f.waiting) > 0 && f.waiting[0].sender == nil {
+		f.settled, f.waiting = f.settled+1, f.waiting[1:]
+	}
+	return taken
+}
