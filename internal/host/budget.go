@@ -41,6 +41,9 @@ func (b *budget) open() {
 	b.look = make(chan struct{}, 1)
 }
 
+// Budget is the memory that the host shares among its Bodies, for values on their way and state at hand.
+func (h *Host) Budget() int64 { return h.budget.bytes }
+
 // count finds how many Bodies are busy. It sees a rise at once, and a fall after a surveyEvery.
 func (b *budget) count(lives []*Life) {
 	busy, over := 0, now()-b.countedAt >= surveyEvery*9/10

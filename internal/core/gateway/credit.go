@@ -71,3 +71,11 @@ func (g *Gateway) settle(op *operation, r msg.Reply) {
 		op.credit = g.gate.Answered(&op.ticket, g.member.Env.Now(), g.widest())
 	}
 }
+
+// followWindow is the credit of a new subscription. The first get a whole window each, and later
+// ones ever less, so that thousands take only a few times what those do.
+func (g *Gateway) followWindow() int {
+	const whole, leastShare = 8, 64
+	window := g.member.Condition.Memory.Of(g.member.Tuning.WindowBytes)
+	return max(window*whole/max(len(g.subscriptions), whole), g.member.Tuning.WindowBytes/leastShare)
+}

@@ -18,7 +18,7 @@ type subscription struct {
 	located func(next uint64)
 
 	// held bytes are with the follower, and freed ones have not been credited to the leader yet.
-	held, freed int
+	held, freed, window int
 	// starvedAt is the last value whose blob the leader was told that nobody has.
 	starvedAt uint64
 	// open is set while the leader knows of the subscription.
@@ -29,7 +29,8 @@ type subscription struct {
 func (g *Gateway) Follow(request msg.Follow, deliver func(ledger.Chunk), failed func(*msg.Error)) msg.Subscription {
 	g.lastID++
 	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
-	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve})
+	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0})
+	s.window = g.followWindow()
 	g.subscriptions[s.id] = s
 	s.stir()
 	if g.member.Stopped {
@@ -48,8 +49,6 @@ func (g *Gateway) Locate(stream msg.Follow, done func(next uint64, err *msg.Erro
 		done(next, nil)
 	}
 }
-
-func (s *subscription) window() int { return s.gateway.member.Tuning.WindowBytes }
 
 func (s *subscription) Done(size int) { s.queue.Done(size) }
 
@@ -71,7 +70,7 @@ func (g *Gateway) Gone(id, seq uint64) {
 
 func (s *subscription) credit(size int) {
 	s.held, s.freed = s.held-size, s.freed+size
-	if s.freed >= s.window()/4 && !s.closed {
+	if s.freed >= s.window/4 && !s.closed {
 		s.stir()
 	}
 }
@@ -99,7 +98,7 @@ func (s *subscription) tell(to *line.Line) {
 		to.Put(msg.UpUnfollow, s.id, nil)
 	case s.closed:
 	case !s.open:
-		to.PutJSON(msg.UpFollow, s.id, msg.FollowRequest{Follow: s.request, Credit: s.window() - s.held})
+		to.PutJSON(msg.UpFollow, s.id, msg.FollowRequest{Follow: s.request, Credit: s.window - s.held})
 	default:
 		to.PutUints(msg.UpCredit, s.id, uint64(s.freed))
 	}

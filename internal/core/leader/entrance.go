@@ -93,9 +93,11 @@ func (l *Leader) inputOf(send ledger.Send) (c int, adds bool) {
 
 // shortage says what a send must wait for, or is empty.
 func (l *Leader) shortage(send ledger.Send, input int) string {
-	room := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
+	// What is unsaved is not measured yet, so it must not be enough to take the Body far past its limit.
+	most := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
+	room := min(most, int(l.room()/2))
 	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
-		room *= 2
+		room = 2 * most
 	}
 	switch slow := l.slowed(input, send.Count); {
 	case slow != "":

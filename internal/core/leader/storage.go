@@ -109,15 +109,16 @@ func (l *Leader) block(limit, stored int64) {
 	for stream := range graph.Streams {
 		l.expire(stream)
 	}
-	held := make([]int64, len(graph.Nodes))
-	var most int64
+	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
 	for c := range held {
-		held[c] = l.saved.Holding(c)
-		most = max(most, held[c])
+		held[c], largest[c] = l.saved.Holding(c), c
 	}
+	// An input's reason names the largest that it feeds.
+	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
 	l.blocked = map[string]string{}
-	for c, bytes := range held {
-		if bytes < most/blameShare && stored < limit+limit/4 {
+	for _, c := range largest {
+		bytes := held[c]
+		if bytes < held[largest[0]]/blameShare && stored < limit+limit/4 {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", l.limit.reached(), bytes>>20, graph.Components[c].Name)

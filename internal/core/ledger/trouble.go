@@ -21,8 +21,8 @@ const (
 // The kinds that only the leader knows.
 const (
 	AtLimit    TroubleKind = "full"       // inputs refuse values, for want of room
-	Paused     TroubleKind = "paused"     // a clock or loop waits for room
-	Overloaded TroubleKind = "overloaded" // a share of new values is refused, for want of time
+	Paused     TroubleKind = "paused"     // a component waits for room
+	Overloaded TroubleKind = "overloaded" // senders are slowed, for want of time
 )
 
 const (

@@ -12,6 +12,8 @@ const (
 	// looks every BacklogInterval while values flow.
 	BacklogTime     = 500 * time.Millisecond
 	BacklogInterval = 50 * time.Millisecond
+	// WatchTurn is how long a watcher that does not read its large values keeps others waiting.
+	WatchTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.
 	CreditPatience = 3 * time.Second
 )

@@ -7,6 +7,7 @@ package unpack
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -21,6 +22,7 @@ type Set struct {
 
 	waiting []*Queue
 	out     int
+	watchers
 }
 
 // Reader takes what a Queue passes on.
@@ -31,6 +33,8 @@ type Reader struct {
 	// Starved, if it is set, is told of a value whose blob nobody in touch has. Without it, lost values
 	// are delivered empty. With it, they are passed over.
 	Starved func(seq uint64)
+	// Watches is set for a reader that holds nothing back, of which there may be any number.
+	Watches bool
 }
 
 // Queue keeps one stream's chunks in order while their blobs are fetched.
@@ -43,6 +47,8 @@ type Queue struct {
 	// excess is how much more has been delivered than was added, and is not yet done with.
 	excess int
 	closed bool
+	// turnAt is when a watcher last began a fetch.
+	turnAt time.Duration
 }
 
 type item struct {
@@ -149,6 +155,10 @@ func (q *Queue) begin() {
 	for s := q.set; q.begun < len(q.items); q.begun++ {
 		it := q.items[q.begun]
 		if it.named && q.fetching+q.excess >= s.WindowBytes && s.out >= s.FlightBytes {
+			s.asking = slices.DeleteFunc(s.asking, func(other *Queue) bool { return other == q })
+			return
+		}
+		if it.named && q.Watches && !s.takeTurn(q) {
 			return
 		}
 		switch q.fetching, s.out = q.fetching+it.ref.Bytes(), s.out+it.ref.Bytes(); {

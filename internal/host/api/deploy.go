@@ -15,10 +15,10 @@ import (
 const maxDeployBytes = 48 << 20
 
 func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, asWritten bool) (*shape.Program, error) {
-	if err := s.intake.programs.Acquire(ctx, 1); err != nil {
+	if err := s.intakes.programs.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.intake.programs.Release(1)
+	defer s.intakes.programs.Release(1)
 	checked, err := program.Recompile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files), asWritten)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
@@ -81,12 +81,12 @@ func (s *Server) withEdit(r *Request, next shape.Program, back bool) (*shape.Pro
 	}
 	running, err := deployed(r.Context(), r.Body)
 	if err == nil {
-		err = s.intake.programs.Acquire(r.Context(), 1)
+		err = s.intakes.programs.Acquire(r.Context(), 1)
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer s.intake.programs.Release(1)
+	defer s.intakes.programs.Release(1)
 	if next.Edit, err = (program.Deployed{Components: running.Components, Instances: running.Instances}).Edit(&next, s.registry, back); err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
 	}

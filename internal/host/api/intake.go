@@ -4,32 +4,62 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 const (
-	// A host takes in frameRoom of large frames at once, and largeLines of large lines of JSON, which
+	// A Body takes in frameRoom of large frames at once, and largeLines of large lines of JSON, which
 	// cost several times their size. That is two of the largest values: one arrives as one is saved.
 	frameRoom  = 2*shape.MaxValueBytes + protocol.LargeBytes
 	largeLines = 2
+	// The host has room for at least leastBodies to do so, and for more if its budget allows.
+	leastBodies = 2
+	// maxStreams of JSON lines may be open for one Body. Each has a client, with buffers of its own.
+	maxStreams = 256
 	// A client that has its turn loses its connection if it then sends nothing for stallTime.
 	stallTime = 10 * time.Second
 	// A turn lapses after turnTime, since a client that trickles, or reads no outcomes, might never end it.
 	turnTime = time.Minute
 )
 
-// intake bounds the memory that a host gives to large values on their way in. Clients take turns
-// in order of arrival. Those that wait are not read, so their values stay with them.
-// Programs, whose checking costs the most, are checked one at a time.
-type intake struct{ frames, lines, programs *semaphore.Weighted }
+// intake bounds the memory that a host gives to one Body's clients. Those with large values take turns
+// in order of arrival, and those that wait are not read, so their values stay with them.
+type intake struct {
+	frames, lines room
+	streams       *semaphore.Weighted
+}
 
-func newIntake() intake {
-	return intake{semaphore.NewWeighted(frameRoom), semaphore.NewWeighted(largeLines), semaphore.NewWeighted(1)}
+// room is a Body's own, and then the host's. No Body can fill that, so none can keep another waiting.
+type room [2]*semaphore.Weighted
+
+// intakes shares a host's room among its Bodies.
+type intakes struct {
+	frames, lines *semaphore.Weighted
+	// Programs, whose checking costs the most, are checked one at a time.
+	programs *semaphore.Weighted
+	bodies   sync.Map
+}
+
+func newIntakes(budget int64) *intakes {
+	bodies := max(budget/(4*frameRoom), leastBodies)
+	return &intakes{frames: semaphore.NewWeighted(bodies * frameRoom), lines: semaphore.NewWeighted(bodies * largeLines), programs: semaphore.NewWeighted(1)}
+}
+
+func (all *intakes) of(id ident.Body) intake {
+	in, known := all.bodies.Load(id)
+	if !known {
+		in, _ = all.bodies.LoadOrStore(id, intake{
+			room{semaphore.NewWeighted(frameRoom), all.frames}, room{semaphore.NewWeighted(largeLines), all.lines}, semaphore.NewWeighted(maxStreams),
+		})
+	}
+	return in.(intake)
 }
 
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.
@@ -38,8 +68,12 @@ func (in intake) awaitFrame(ctx context.Context, size int, memberOver <-chan str
 }
 
 // takeTurn waits for room, and keeps it until done is called, over is closed or the turn lapses.
-func takeTurn(ctx context.Context, room *semaphore.Weighted, weight int64, over <-chan struct{}) (done func(), err error) {
-	if err := room.Acquire(ctx, weight); err != nil {
+func takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}) (done func(), err error) {
+	if err := room[0].Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	if err := room[1].Acquire(ctx, weight); err != nil {
+		room[0].Release(weight)
 		return nil, err
 	}
 	turn, done := context.WithTimeout(context.Background(), turnTime)
@@ -48,7 +82,8 @@ func takeTurn(ctx context.Context, room *semaphore.Weighted, weight int64, over 
 		case <-turn.Done():
 		case <-over:
 		}
-		room.Release(weight)
+		room[1].Release(weight)
+		room[0].Release(weight)
 	}()
 	return done, nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 )
@@ -40,7 +41,7 @@ func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func())
 
 func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, large, small := newIntake(), make(chan func(), 5), make(chan func(), 1)
+		in, large, small := newIntakes(0).of(ident.Body{}), make(chan func(), 5), make(chan func(), 1)
 		for range cap(large) {
 			uploader(t, in, shape.MaxValueBytes+100, true, large)
 		}
@@ -58,7 +59,7 @@ func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
 
 func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, read := newIntake(), make(chan func(), 1)
+		in, read := newIntakes(0).of(ident.Body{}), make(chan func(), 1)
 		for _, whole := range []bool{false, false, true} {
 			uploader(t, in, shape.MaxValueBytes, whole, read)
 		}
@@ -71,7 +72,7 @@ func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 
 func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, read := newIntake(), make(chan func(), 1)
+		in, read := newIntakes(0).of(ident.Body{}), make(chan func(), 1)
 		for range 2 {
 			far := uploader(t, in, shape.MaxValueBytes, false, read)
 			go func() {
@@ -94,7 +95,7 @@ func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
 
 func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := newIntake()
+		in := newIntakes(0).of(ident.Body{})
 		var turns atomic.Int64
 		for range 2 * largeLines {
 			go func() {
@@ -107,5 +108,19 @@ func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 		if first, later := turns.Load(), during(turnTime, &turns); first != largeLines || later != largeLines {
 			t.Errorf("%d lines had a turn at once, and %d later", first, later)
 		}
+	})
+}
+
+func TestOneBodysUploadsKeepNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, read := newIntakes(0), make(chan func(), 1)
+		for range 10 {
+			uploader(t, all.of(ident.Body{1}), shape.MaxValueBytes, false, read)
+		}
+		if uploader(t, all.of(ident.Body{2}), shape.MaxValueBytes, true, read); len(read) != 1 {
+			t.Fatal("the other Body's client had to wait")
+		}
+		(<-read)()
+		time.Sleep(turnTime * 10)
 	})
 }

@@ -2,11 +2,14 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,6 +20,9 @@ import (
 
 // lastWords is how long a stream that was ended has to say why, and to acknowledge.
 const lastWords = 2 * time.Second
+
+// stallBytes of a large value must be read in each stallTime.
+const stallBytes = 64 << 10
 
 // lineStream is a response of JSON lines. It is fed by the same client that programs use, joined
 // to a session on this host, so curl gets the same outcomes as they do.
@@ -31,6 +37,10 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
 		return nil, errRemoved
 	}
+	if !r.intake.streams.TryAcquire(1) {
+		return nil, &protocol.Error{Code: body.Overloaded, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}
+	}
+	defer r.intake.streams.Release(1)
 	ctx, cancel := r.Grant.While(r.Context())
 	defer cancel()
 	controller := http.NewResponseController(r.Writer)
@@ -76,11 +86,23 @@ func (s *lineStream) Write(p []byte) (int, error) {
 		s.started = true
 		setType(w, "application/jsonl")
 	}
-	n, err := w.Write(p)
-	if err != nil {
-		return n, err
+	controller := http.NewResponseController(w)
+	if len(p) <= protocol.LargeBytes {
+		n, err := w.Write(p)
+		return n, cmp.Or(err, controller.Flush())
 	}
-	return n, http.NewResponseController(w).Flush()
+	// A large value takes room that others wait for, so its client must keep reading.
+	stalled := time.AfterFunc(stallTime, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	defer stalled.Stop()
+	written := 0
+	for piece := range slices.Chunk(p, stallBytes) {
+		n, err := w.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+		stalled.Reset(stallTime)
+	}
+	return written, controller.Flush()
 }
 
 func send(r *Request) (any, error) {

@@ -13,12 +13,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -34,7 +36,7 @@ type Server struct {
 	stop     context.CancelFunc
 	passes   passes
 	surveyor surveyor
-	intake   intake
+	intakes  *intakes
 }
 
 // Handler answers a request that has been let in. It returns the JSON response, or nil if it has
@@ -58,7 +60,7 @@ var done = struct{}{}
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intake: newIntake()}
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget())}
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
 	s.route()
@@ -138,7 +140,11 @@ func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string
 		}
 		var result any
 		if err == nil {
-			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intake})
+			var id ident.Body // some routes are about no Body
+			if grant.Body != nil {
+				id = grant.Body.ID()
+			}
+			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.of(id)})
 		}
 		respond(w, result, err)
 	}
@@ -190,6 +196,7 @@ func (s *Server) health(w http.ResponseWriter, r *http.Request) {
 var statusOf = map[body.Code]int{
 	body.Rejected:        http.StatusBadRequest,
 	body.Busy:            http.StatusTooManyRequests,
+	body.Overloaded:      http.StatusTooManyRequests,
 	body.Closed:          http.StatusGone,
 	body.Unavailable:     http.StatusServiceUnavailable,
 	protocol.Denied:      http.StatusUnauthorized,
@@ -206,6 +213,9 @@ func respond(w http.ResponseWriter, result any, err error) {
 			// A stranger may not hold the connection by trickling the rest of its request.
 			w.Header().Set("Connection", "close")
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lastWords))
+		}
+		if failure.RetryAfter > 0 {
+			w.Header().Set("Retry-After", strconv.Itoa(int((failure.RetryAfter+time.Second-1)/time.Second)))
 		}
 		reply(w, statusOf[failure.Code], protocol.Problem{Error: failure})
 	} else if result != nil {

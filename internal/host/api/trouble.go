@@ -118,7 +118,7 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 	case ledger.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
 	case ledger.Overloaded:
-		return "a share of new values is refused: " + cause, "give that host more CPU or fewer Bodies"
+		return "senders are being slowed: " + cause, "give that host more CPU or fewer Bodies"
 	}
 	return cause, ""
 }

@@ -1,0 +1,179 @@
+package credit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+const most = 8 << 20
+
+// path is a bottleneck that passes so much weight in a second, and then a delay.
+type path struct {
+	rate  int
+	delay time.Duration
+}
+
+// flood has senders that always have more, and keep to their grants, share a path for some seconds.
+// Of the second half it returns each one's weight a second, and the longest time on the path and in all.
+func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
+	const span, tick = 40 * time.Second, time.Millisecond
+	type flight struct {
+		ticket *Ticket[int]
+		due    time.Duration
+	}
+	var (
+		gate            Gate[int]
+		tickets         []*Ticket[int]
+		flying          []flight
+		now, free       time.Duration
+		grants, holding = slices.Repeat([]int{Initial}, senders), make([]int, senders)
+	)
+	passed = make([]int, senders)
+	launch := func(t *Ticket[int]) {
+		free = max(free, now) + time.Duration(t.Weight)*time.Second/time.Duration(p.rate)
+		flying = append(flying, flight{t, free + p.delay})
+	}
+	for ; now < span; now += tick {
+		for ; len(flying) > 0 && flying[0].due <= now; flying = flying[1:] {
+			t := flying[0].ticket
+			grants[t.Sender], holding[t.Sender] = gate.Answered(t, now, most), holding[t.Sender]-t.Weight
+			if now > span/2 {
+				passed[t.Sender] += t.Weight / int(span/2/time.Second)
+				onPath, inAll = max(onPath, now-t.passedAt), max(inAll, now-t.enteredAt)
+			}
+		}
+		for gate.Deadline() <= now {
+			for _, i := range gate.Expire() {
+				t := tickets[i]
+				grants[t.Sender], holding[t.Sender] = LeastGrant, holding[t.Sender]-t.Weight
+			}
+		}
+		for gate.Ready() {
+			launch(tickets[gate.Next(now)])
+		}
+		for s := range senders {
+			for holding[s] < grants[s] {
+				t := &Ticket[int]{Item: len(tickets), Sender: uint64(s), Weight: min(grants[s]/2+1, 256<<10)}
+				if tickets, holding[s] = append(tickets, t), holding[s]+t.Weight; gate.Enter(t, now) {
+					launch(t)
+				}
+			}
+		}
+	}
+	return passed, onPath, inAll
+}
+
+func TestAFloodKeepsAnyPathBusyWithAShortQueue(t *testing.T) {
+	for _, p := range []path{{100 << 10, time.Millisecond}, {1 << 20, 500 * time.Millisecond}, {10 << 20, 50 * time.Millisecond}, {200 << 20, 5 * time.Millisecond}} {
+		for _, senders := range []int{1, 8, 100} {
+			passed, onPath, inAll := p.flood(senders)
+			total := 0
+			for _, weight := range passed {
+				total += weight
+			}
+			if total < p.rate*9/10 || onPath > 1500*time.Millisecond+p.delay || inAll > 2*time.Second+4*p.delay || slices.Min(passed) < total/senders/10 {
+				t.Errorf("%+v, %d senders: %d a second pass, %d for the least; %v on the path, %v in all", p, senders, total, slices.Min(passed), onPath, inAll)
+			}
+		}
+	}
+}
+
+func TestBulkDoesNotShutOutSmallValues(t *testing.T) {
+	var gate Gate[int]
+	enter := func(sender uint64, weight int) bool {
+		return gate.Enter(&Ticket[int]{Sender: sender, Weight: weight}, 0)
+	}
+	if !enter(1, 1<<20) || enter(1, 100) || enter(2, 1<<20) || enter(2, 100) {
+		t.Error("more than the window passed, or a sender overtook itself")
+	}
+	trickles := 0
+	for enter(uint64(3+trickles), Weight(1, 8)) && trickles < 1e6 {
+		trickles++
+	}
+	if trickles < 100 || trickles > 1000 {
+		t.Errorf("%d trickles passed", trickles)
+	}
+}
+
+func TestSendersTakeTurnsAndEachKeepsItsOrder(t *testing.T) {
+	var gate Gate[int]
+	tickets := map[int]*Ticket[int]{}
+	for _, item := range []int{10, 11, 12, 13, 20, 21} {
+		tickets[item] = &Ticket[int]{Item: item, Sender: uint64(item / 10), Weight: most}
+		gate.Enter(tickets[item], 0)
+	}
+	order := []int{10}
+	for gate.Release(tickets[10]); gate.Ready(); gate.Release(tickets[order[len(order)-1]]) {
+		if order = append(order, gate.Next(0)); gate.Ready() {
+			t.Fatal("two windowfuls passed at once")
+		}
+	}
+	if !slices.Equal(order, []int{10, 11, 20, 12, 21, 13}) || len(gate.senders) > 0 {
+		t.Errorf("they passed as %v, and %d senders are remembered", order, len(gate.senders))
+	}
+}
+
+// drain plays a reader that takes so many values in each review, behind an input that is offered
+// so many. It returns the values let in and the longest backlog, of the last half of the time.
+func drain(backlog uint64, takes, offered, copies int) (admitted int, longest uint64) {
+	const reviews = 400
+	head, cursor := backlog, uint64(0)
+	b := NewBacklog(head, cursor)
+	for n := range reviews {
+		in := offered
+		if room, limited := b.Review(head, cursor, timing.BacklogInterval, timing.BacklogTime); limited {
+			in = min(in, max(room, 0))
+		}
+		head += uint64(in * copies)
+		if cursor = min(head, cursor+uint64(takes)); n >= reviews/2 {
+			admitted, longest = admitted+in, max(longest, head-cursor)
+		}
+	}
+	return admitted / (reviews / 2), longest
+}
+
+func TestABacklogSlowsItsInputsOnlyAsMuchAsItMust(t *testing.T) {
+	const takes = 1000
+	if admitted, _ := drain(0, takes, 900, 1); admitted != 900 {
+		t.Errorf("of 900 that fit, %d were let in", admitted)
+	}
+	if admitted, longest := drain(0, takes, 10*takes, 1); admitted < takes*9/10 || longest > 15*takes {
+		t.Errorf("under a flood %d were let in, and up to %d waited", admitted, longest)
+	}
+	if admitted, _ := drain(1000*takes, takes, 900, 1); admitted < takes/4 || admitted > takes/2 {
+		t.Errorf("behind an old backlog %d were let in", admitted)
+	}
+	if admitted, longest := drain(0, takes, takes, 10); admitted < takes/20 || longest > 100*takes {
+		t.Errorf("with ten made of each, %d were let in, and up to %d waited", admitted, longest)
+	}
+}
+
+func TestBodiesThatFillADiskLeaveRoomForAnother(t *testing.T) {
+	const cushion, step = 16 << 20, 1 << 20
+	for _, spare := range []int64{80 << 20, 1 << 30, 100 << 30} {
+		for hog := range 3 {
+			var stored int64
+			for stored < DiskLimit(spare, cushion) {
+				stored, spare = stored+step, spare-2*step // it is in the log too
+			}
+			if stored == 0 || spare <= 0 || hog == 0 && spare < cushion-2*step {
+				t.Errorf("Body %d stored %d, and left %d", hog+1, stored, spare)
+			}
+		}
+	}
+}
+
+func TestAShareIsFairAndWithinTheAllowance(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct{ got, want Memory }{
+		{Share(512*mib, 0, 0, 0), WholeShare}, {Share(512*mib, 64, 0, 0), 8 * mib},
+		{Share(512*mib, 1, 48*mib, 32*mib), 16 * mib}, {Share(512*mib, 1, mib, 32*mib), leastShare},
+	} {
+		if c.got != c.want {
+			t.Errorf("got %d, want %d", c.got, c.want)
+		}
+	}
+}
