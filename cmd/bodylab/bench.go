@@ -22,6 +22,7 @@ import (
 type benchOptions struct {
 	lab.Bench
 	readersApart bool
+	asJSON       bool
 	site
 	hosts, cores        int
 	kinds               []string
@@ -46,6 +47,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.Duration, "duration", 15*time.Second, "of the steady run; 0 skips it")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the hosts without load for this long")
 	flags.BoolVar(&o.NoClients, "no-clients", false, "connect no client to the idle Bodies")
+	flags.BoolVar(&o.asJSON, "as-json", false, "send and receive each value by itself and as text, not in waves of Go values")
 	flags.BoolVar(&o.readersApart, "readers-apart", false, "read through a second client; with a low --rate, that times an idle reader")
 	flags.IntVar(&o.Losses, "losses", 2, "of each kind, half of them of the leader")
 	flags.StringSliceVar(&o.kinds, "kinds", []string{"kill", "pause", "term"}, "of loss")
@@ -115,7 +117,7 @@ func (o *benchOptions) measure(ctx context.Context, cluster *hosts.Cluster) (*la
 	if err != nil {
 		return nil, err
 	}
-	system.ReadersApart = o.readersApart
+	system.ReadersApart, system.AsJSON = o.readersApart, o.asJSON
 	if o.profiles != "" {
 		o.DuringSteady = func(ctx context.Context, length time.Duration) error { return profile(ctx, system, o.profiles, length) }
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ import (
 // Load sends inputs on a schedule that nothing the system does can slow, and times each delivery
 // from its input's place in that schedule. Its methods are for one goroutine.
 type Load struct {
-	bodies []*loaded
+	bodies []*Traffic
 	seeds  *rand.Rand
 	tick   time.Duration
 	window atomic.Pointer[Window]
@@ -26,26 +27,11 @@ type Load struct {
 	workers sync.WaitGroup
 }
 
-type loaded struct {
-	program *workload.Program
-	checker *history.Checker
-	feeds   []*feed // by position in the program
-}
-
-// feed is one input's sender. Only one worker uses it, so the checker and the system number its values alike.
-type feed struct {
-	ordinal int
-	sender  *history.Sender
-	send    func([]byte)
-	due     []time.Duration
-	text    []byte
-}
-
 // DefaultTick lets each input of the reference load go at its own moment.
 const DefaultTick = 200 * time.Microsecond
 
-// NewLoad returns a Load that is sending nothing. It wakes at most once a tick, and then sends
-// all that is due; the wait counts as latency.
+// NewLoad returns a Load that is sending nothing. It wakes at most once a tick, and not while
+// the client would only hold the values. It then sends all that is due; the wait counts as latency.
 func NewLoad(seed uint64, tick time.Duration) *Load {
 	l := &Load{seeds: rand.New(rand.NewPCG(seed, 0x6c6f6164)), tick: tick}
 	l.window.Store(&Window{})
@@ -54,89 +40,98 @@ func NewLoad(seed uint64, tick time.Duration) *Load {
 
 // Add opens every input and output of a deployed program. Call it while the rate is zero.
 func (l *Load) Add(ctx context.Context, program *workload.Program, checker *history.Checker, session Session) error {
-	body := &loaded{program, checker, make([]*feed, len(program.Components))}
-	for _, at := range program.Outputs {
-		name := program.Components[at].Name
-		if err := session.Receive(ctx, name, func(d Delivery) { l.delivered(checker, name, d) }); err != nil {
-			return fmt.Errorf("reading %s: %w", name, err)
+	body := NewTraffic(program, checker, wavesOf(session), windows{l})
+	for _, at := range slices.Concat(program.Outputs, program.Inputs) {
+		if err := body.Open(ctx, at); err != nil {
+			return fmt.Errorf("opening %s: %w", program.Components[at].Name, err)
 		}
-	}
-	for i, at := range program.Inputs {
-		name := program.Components[at].Name
-		sender := checker.Sender(name, "")
-		send, err := session.Sender(ctx, name, func(n int64, outcome history.Outcome) { sender.Told(n, n, outcome) })
-		if err != nil {
-			return fmt.Errorf("opening %s: %w", name, err)
-		}
-		body.feeds[at] = &feed{ordinal: len(l.bodies) + i, sender: sender, send: send}
 	}
 	l.bodies = append(l.bodies, body)
 	return nil
 }
 
-func (l *Load) delivered(checker *history.Checker, output string, raw Delivery) {
-	now := Now()
-	if d, ok := raw.Parse(checker); ok {
-		if due, ok := checker.Delivered(output, d, now); ok {
-			l.windowAt(due).delivered(due, now-due)
-		}
-	}
+// windows is the Tally of a Load.
+type windows struct{ *Load }
+
+func (windows) Now() time.Duration                  { return Now() }
+func (windows) Told(int64, history.Outcome, string) {}
+func (w windows) Delivered(due, now time.Duration)  { w.windowAt(due).delivered(due, now-due) }
+
+func (w windows) Sent(due, now time.Duration, deliveries int) {
+	w.windowAt(due).sent(deliveries, now-due)
 }
+
+// schedule is when one Body's inputs are due, and which gets each. Several workers may draw the
+// same, and then each sends to one input in every few.
+type schedule struct {
+	*Traffic
+	start, wake time.Duration
+	gap         float64
+	next        int
+	random      rand.PCG
+	mine        []bool // by position in the program
+}
+
+func (s *schedule) due() time.Duration { return s.start + time.Duration(float64(s.next)*s.gap) }
 
 // SetRate sends this many inputs a second to each program from now on. Zero stops the load.
 func (l *Load) SetRate(rate float64) {
-	// More workers than are needed only contend for the client's locks.
-	const perWorker = 200_000
 	l.stop.Store(true)
 	l.workers.Wait()
 	l.stop.Store(false)
-	total := rate * float64(len(l.bodies))
-	workers, start, seed := int(math.Ceil(total/perWorker)), Now(), l.seeds.Uint64()
-	for worker := range workers {
-		mine := func(f *feed) bool { return f.ordinal%workers == worker }
-		l.workers.Go(func() { l.generate(start, float64(time.Second)/total, rand.NewPCG(seed, 0), mine) })
+	if rate == 0 || len(l.bodies) == 0 {
+		return
+	}
+	// More workers than are needed only contend for the client's locks.
+	perWorker := 600_000.0
+	if _, text := l.bodies[0].client.(oneByOne); text {
+		perWorker = 200_000
+	}
+	workers := make([][]*schedule, int(math.Ceil(rate*float64(len(l.bodies))/perWorker)))
+	start, gap, seed, shares := Now(), float64(time.Second)/rate, l.seeds.Uint64(), int(math.Ceil(rate/perWorker))
+	for i, body := range l.bodies {
+		for share := range shares {
+			s := &schedule{Traffic: body, gap: gap, random: *rand.NewPCG(seed, uint64(i)), mine: make([]bool, len(body.feeds))}
+			s.start = start + time.Duration(gap*float64(i)/float64(len(l.bodies)))
+			for ordinal, at := range body.program.Inputs {
+				s.mine[at] = ordinal%shares == share
+			}
+			worker := (i*shares + share) % len(workers)
+			workers[worker] = append(workers[worker], s)
+		}
+	}
+	for _, schedules := range workers {
+		l.workers.Go(func() { l.generate(schedules) })
 	}
 }
 
-// generate sends an input every gap nanoseconds from start. All workers draw the same schedule,
-// and each sends only to its own feeds.
-func (l *Load) generate(start time.Duration, gap float64, random *rand.PCG, mine func(*feed) bool) {
+func (l *Load) generate(schedules []*schedule) {
 	const longestNap = 20 * time.Millisecond // so that a slow schedule still stops promptly
-	const largestBurst = 4096
-	dueAt := func(i int) time.Duration { return start + time.Duration(float64(i)*gap) }
-	var burst []*feed
+	const largestBurst = 16384
+	var burst Burst
 	var alarm nonblock.Alarm
 	defer alarm.Close()
-	for next, woke := 0, time.Duration(0); !l.stop.Load(); {
-		if now := Now(); dueAt(next) > woke && max(dueAt(next), woke+l.tick*3/4) > now {
-			alarm.Sleep(min(max(dueAt(next), woke+l.tick)-now, longestNap))
-		}
-		woke = Now()
-		// Grouping by feed takes the checker's lock less often, the further behind the load is.
-		for end := next + largestBurst; next < end && dueAt(next) <= woke; next++ {
-			body := l.bodies[next%len(l.bodies)]
-			if f := body.feeds[body.program.Pick(random.Uint64())]; mine(f) {
-				if f.due = append(f.due, dueAt(next)); len(f.due) == 1 {
-					burst = append(burst, f)
+	for !l.stop.Load() {
+		woke := Now()
+		wake := woke + longestNap
+		for _, s := range schedules {
+			if now := Now(); s.wake <= now && s.due() <= now {
+				for end := s.next + largestBurst; s.next < end && s.due() <= now; s.next++ {
+					if at := s.program.Pick(s.random.Uint64()); s.mine[at] {
+						burst.Add(s.Traffic, at, s.due())
+					}
+				}
+				// The rest is bounded, so that no client can slow the schedule.
+				if rest := min(burst.Send(s.Traffic), 5*longestNap); s.due() > now {
+					s.wake = Now() + rest
 				}
 			}
+			wake = min(wake, max(s.wake, s.due()))
 		}
-		for _, f := range burst {
-			l.flush(f, woke)
+		if now := Now(); wake > woke && max(wake, woke+l.tick*3/4) > now {
+			alarm.Sleep(max(wake, woke+l.tick) - now)
 		}
-		burst = burst[:0]
 	}
-}
-
-func (l *Load) flush(f *feed, now time.Duration) {
-	first := f.sender.Sending(f.due...)
-	for i, due := range f.due {
-		value := f.sender.Value(first + int64(i))
-		f.text = value.AppendJSON(f.text[:0])
-		f.send(f.text)
-		l.windowAt(due).sent(f.sender.Reach(value.N), now-due)
-	}
-	f.due = f.due[:0]
 }
 
 // Window ends the current window and returns the next, which measures the inputs scheduled from

@@ -32,7 +32,8 @@ type household struct {
 
 	// sending keeps the checker and the senders numbering values alike.
 	sending sync.Mutex
-	feeds   []*feed // by position in the program
+	traffic *lab.Traffic
+	burst   lab.Burst
 	// slowest is the longest that a delivery has taken since the calm.
 	slowest atomic.Int64
 	// unsaved is set if a value has failed to be saved since the last sweep.
@@ -52,7 +53,6 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	}
 	return &household{
 		home: plan, run: r, program: program, checker: history.New(program), track: r.trackOf(plan),
-		feeds: make([]*feed, len(program.Components)),
 	}, nil
 }
 

@@ -84,6 +84,7 @@ type Checker struct {
 	// outputAt and ports are by position in Program.Components, and mostly nil.
 	outputAt []*output
 	ports    []*port
+	anyPorts bool
 
 	claims claims
 	cut    *cut

@@ -16,6 +16,35 @@ type Delivery struct {
 	Value workload.Value
 }
 
+// Deliveries is consecutive values as a reader got them.
+type Deliveries struct {
+	First, Epoch uint64
+	Host         string
+	Values       []workload.Value
+}
+
+// Reader is the reader of one output.
+type Reader struct {
+	checker *Checker
+	output  *output
+}
+
+// Reader returns the reader of the output with this name.
+func (c *Checker) Reader(name string) Reader { return Reader{c, c.outputAt[c.position(name)]} }
+
+// Delivered is Checker.Delivered for each value. It calls timed for those that should have come.
+func (r Reader) Delivered(all Deliveries, now time.Duration, timed func(sent, now time.Duration)) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	d := Delivery{Seq: all.First, Epoch: all.Epoch, Host: all.Host}
+	for _, d.Value = range all.Values {
+		if sent, ok := r.checker.delivered(r.output, &d, now); ok {
+			timed(sent, now)
+		}
+		d.Seq++
+	}
+}
+
 type output struct {
 	at     int
 	name   string
@@ -41,7 +70,11 @@ type laneKey struct {
 func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent time.Duration, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	o := c.outputAt[c.position(name)]
+	return c.delivered(c.outputAt[c.position(name)], &d, now)
+}
+
+func (c *Checker) delivered(o *output, d *Delivery, now time.Duration) (sent time.Duration, ok bool) {
+	name := o.name
 	c.summary.Delivered++
 	if d.Seq != o.seq+1 {
 		c.violate(Sequence, "%s delivered number %d after %d", name, d.Seq, o.seq)
@@ -76,7 +109,7 @@ func (o *output) laneOf(v *workload.Value) *lane {
 	return o.latest
 }
 
-func (c *Checker) changedWriter(o *output, d Delivery) {
+func (c *Checker) changedWriter(o *output, d *Delivery) {
 	if d.Epoch < o.epoch {
 		c.violate(EpochBack, "%s delivered number %d in epoch %d, after epoch %d", o.name, d.Seq, d.Epoch, o.epoch)
 	}
@@ -101,6 +134,9 @@ func (c *Checker) replay(l *lane, n int64) workload.Value {
 	v := l.sender.Value(n)
 	for _, stage := range l.route.Stages {
 		stage.Apply(&v)
+		if !c.anyPorts {
+			continue
+		}
 		if p := c.ports[stage.Component]; p != nil && stage.Whole {
 			mark := fingerprint(&v)
 			c.witness(p, stage.Count, mark, l.output.name)

@@ -50,7 +50,7 @@ func (c *Checker) shareCommonPorts() {
 }
 
 func (c *Checker) port(at int) *port {
-	if c.ports[at] == nil {
+	if c.anyPorts = true; c.ports[at] == nil {
 		c.ports[at] = &port{name: c.program.Components[at].Name, digests: map[*workload.Stage]uint64{}}
 	}
 	return c.ports[at]

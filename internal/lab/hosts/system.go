@@ -25,6 +25,8 @@ type System struct {
 	random *rand.Rand
 	// ReadersApart gives the receivers a client of their own, which no send keeps busy.
 	ReadersApart bool
+	// AsJSON has values sent and received one at a time, as text.
+	AsJSON bool
 }
 
 // NewSystem prepares count hosts with the profiles of `bodyline up`. Those with a display also
@@ -75,11 +77,16 @@ func (s *System) Deploy(ctx context.Context, program *workload.Program, checker 
 		options = bodyline.Options{Dir: s.host(s.via).Dir}
 	}
 	client, err := body.Connect(options)
-	if err != nil || !s.ReadersApart {
-		return Session{client}, err
+	var session lab.Session = Session{client}
+	if err == nil && s.ReadersApart {
+		var readers *bodyline.Client
+		readers, err = body.Connect(options)
+		session = apart{Session{client}, Session{readers}}
 	}
-	readers, err := body.Connect(options)
-	return apart{Session{client}, Session{readers}}, err
+	if s.AsJSON {
+		session = struct{ lab.Session }{session} // which hides Waves
+	}
+	return session, err
 }
 
 // apart is a Session whose receivers have another.

@@ -1,12 +1,16 @@
 package workload
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Oracle calculates what one output must deliver. It unfolds the graph before that output into
 // a tree, whose leaves are the routes, and holds its own copy of each fold's state.
 type Oracle struct {
 	Routes []*Route
 	byID   map[int64]*Route
+	room   []Stage
 }
 
 // Route is one way from an input to an Oracle's output.
@@ -23,19 +27,22 @@ type Stage struct {
 	// Whole is set if everything that the component emits reaches the output this way.
 	// Count is then the sequence number of the last value that it emitted.
 	Whole bool
+	maps  bool
 	Count uint64
 
-	// rule and kind are copies, so that a replay need not look up the component.
-	rule
-	kind  Kind
-	folds map[shortKey]foldState
-	pads  map[shortKey]string
+	// A replay reads only its stages, which are small and lie together: it starts with cold caches.
+	salt, mark int32
+	fold       *fold
 }
 
-// shortKey holds any generated key. Without pointers, a fleet's state costs the collector nothing.
-type shortKey [8]byte
+// fold holds a fold's state, by the number of the key.
+type fold struct {
+	states []foldState
+	// pads is nil unless the fold keeps them.
+	pads []string
+}
 
-type foldState struct{ count, hash int64 }
+type foldState struct{ count, hash uint32 }
 
 // Oracle returns a fresh calculation of the output at this position.
 func (p *Program) Oracle(output int) *Oracle {
@@ -46,14 +53,17 @@ func (p *Program) Oracle(output int) *Oracle {
 
 func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
 	c := &p.Components[at]
-	stage := &Stage{Component: at, Whole: whole, rule: c.rule, kind: c.Kind}
+	if len(o.room) == 0 {
+		o.room = make([]Stage, 8)
+	}
+	stage := &o.room[0]
+	o.room, *stage = o.room[1:], Stage{Component: at, Whole: whole, maps: c.Kind == Map, salt: int32(c.salt), mark: int32(c.mark)}
 	if c.Kind == Fold {
 		if !whole {
 			panic(fmt.Sprintf("workload: a filter hides the order in which values passed %s", c.Name))
 		}
-		stage.folds = map[shortKey]foldState{}
-		if c.keepPad {
-			stage.pads = map[shortKey]string{}
+		if stage.fold = new(fold); c.keepPad {
+			stage.fold.pads = []string{}
 		}
 	}
 	stages := append([]*Stage{stage}, after...)
@@ -61,18 +71,19 @@ func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
 		o.unfold(p, from, stages, whole && c.every == 0)
 	}
 	if c.Kind == Input {
-		o.add(&Route{Stages: stages})
+		o.add(p, &Route{Stages: stages})
 	}
 }
 
-func (o *Oracle) add(r *Route) {
+func (o *Oracle) add(p *Program, r *Route) {
 	id := int64(r.Input())
 	for _, s := range r.Stages {
-		if s.mark != 0 {
-			id = mix(id, s.mark)
+		c := &p.Components[s.Component]
+		if c.mark != 0 {
+			id = mix(id, c.mark)
 		}
-		if s.every != 0 {
-			r.filters = append(r.filters, s.rule)
+		if c.every != 0 {
+			r.filters = append(r.filters, c.rule)
 		}
 	}
 	if o.byID[id] != nil {
@@ -102,29 +113,38 @@ func (r *Route) Passes(n int64) bool {
 // for values that pass the route's filters, in the order in which the output delivered them.
 func (s *Stage) Apply(v *Value) {
 	s.Count++
-	switch s.kind {
-	case Map:
-		v.Hash = mix(v.Hash, s.salt)
+	switch {
+	case s.maps:
+		v.Hash = mix(v.Hash, int64(s.salt))
 		if s.mark != 0 {
-			v.Route = mix(v.Route, s.mark)
+			v.Route = mix(v.Route, int64(s.mark))
 		}
-	case Fold:
-		s.fold(v)
+	case s.fold != nil:
+		s.fold.apply(v, s.salt)
 	}
 }
 
-func (s *Stage) fold(v *Value) {
-	var key shortKey
-	if copy(key[:], v.Key) < len(v.Key) {
-		panic("workload: no generated key is as long as " + v.Key)
+func (f *fold) apply(v *Value, salt int32) {
+	number, _, ok := cutNumber(v.Key[1:])
+	if !ok {
+		panic("workload: no generated key is " + v.Key)
 	}
-	state, found := s.folds[key]
-	if !found {
-		state.hash = s.salt
+	key := int(number)
+	state := grownTo(&f.states, key)
+	if state.count == 0 {
+		state.hash = uint32(salt)
 	}
-	state = foldState{state.count + 1, mix(state.hash, v.Hash)}
-	s.folds[key], v.Hash = state, mix(state.hash, state.count)
-	if s.keepPad {
-		v.Pad, s.pads[key] = s.pads[key], v.Pad
+	*state = foldState{state.count + 1, uint32(mix(int64(state.hash), v.Hash))}
+	v.Hash = mix(int64(state.hash), int64(state.count))
+	if f.pads != nil {
+		pad := grownTo(&f.pads, key)
+		v.Pad, *pad = *pad, v.Pad
 	}
+}
+
+func grownTo[T any](items *[]T, i int) *T {
+	if i >= len(*items) {
+		*items = slices.Grow(*items, i+1-len(*items))[:i+1]
+	}
+	return &(*items)[i]
 }
