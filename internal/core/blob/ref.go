@@ -83,8 +83,9 @@ func First(values []byte) (Ref, bool) {
 // Stretches cuts packed values into each Ref alone and the plain values between, with how many each stands for.
 func Stretches(values []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		start, count := 0, 0
-		for r := wire.NewReader(values); r.More(); count++ {
+		count, rest := wire.SkipShort(values, len(values))
+		start := 0
+		for r := wire.NewReader(rest); r.More(); count++ {
 			at := len(values) - len(r.Rest())
 			field, marked := r.Marked()
 			if !marked {
@@ -106,6 +107,11 @@ func Stretches(values []byte) iter.Seq2[int, []byte] {
 
 // Holds reports whether values are exactly count, none larger than limit, and with no run unless that is allowed.
 func Holds(values []byte, count, limit int, runs bool) bool {
+	if limit >= wire.ShortBytes {
+		var short int
+		short, values = wire.SkipShort(values, len(values))
+		count -= short
+	}
 	r := wire.NewReader(values)
 	for ; r.More(); count-- {
 		field, marked := r.Marked()

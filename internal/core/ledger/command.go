@@ -218,8 +218,10 @@ type Sender struct {
 	// Source marks the sender of a source's tenure.
 	Source bool `json:"source,omitempty"`
 
-	tag       uint32 // the inbox's TypeTag in taggedFor
-	taggedFor *Graph
+	// What inputOf has found in a graph.
+	foundIn   *Graph
+	component int
+	tag       uint32
 }
 
 // Range is the sequence numbers from First to Last.

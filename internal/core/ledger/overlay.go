@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -26,6 +27,10 @@ func (o overlay) put(f folder, key, value []byte) {
 	if e == nil {
 		e = new(edits)
 		o[f] = e
+	}
+	// Left to append, a long list would be copied five times over.
+	if need := len(e.list) + len(key) + len(value) + 2*binary.MaxVarintLen32; need > cap(e.list) {
+		e.list = append(make([]byte, 0, max(need, 2*len(e.list))), e.list...)
 	}
 	e.list = wire.AppendBytes(wire.AppendBytes(e.list, key), value)
 }

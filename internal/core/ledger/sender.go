@@ -84,8 +84,8 @@ func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if send.Last() <= sender.Cursor {
 		return nil
 	}
-	c, ok := b.Graph.Index(sender.Input)
-	if !ok || !b.accepts(c, sender) || b.typeTag(sender, c) != send.TypeTag {
+	c, tag := b.inputOf(sender)
+	if c == None || !b.accepts(c, sender) || tag != send.TypeTag {
 		return reject(Superseded, "a deploy removed %s or changed its type", sender.Input)
 	}
 	if gap := send.Gap(sender.Cursor); gap != nil {
@@ -128,11 +128,15 @@ func (b *Books) accepts(c int, sender *Sender) bool {
 	return sender.Source || b.Graph.Components[c].Edge == shape.Input
 }
 
-func (b *Books) typeTag(sender *Sender, c int) uint32 {
-	if sender.taggedFor != b.Graph {
-		sender.taggedFor, sender.tag = b.Graph, TypeTag(b.Graph.Components[c].Inbox)
+// inputOf returns the component that a sender names, or None, and its inbox's TypeTag.
+func (b *Books) inputOf(sender *Sender) (c int, tag uint32) {
+	if sender.foundIn != b.Graph {
+		sender.foundIn, sender.component = b.Graph, None
+		if c, ok := b.Graph.Index(sender.Input); ok {
+			sender.component, sender.tag = c, TypeTag(b.Graph.Components[c].Inbox)
+		}
 	}
-	return sender.tag
+	return sender.component, sender.tag
 }
 
 func (b *Books) use(sender *Sender) {
@@ -197,7 +201,7 @@ func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
 		sender = &Sender{Input: open.Input}
 	}
 	if open.Name != "" && sender.Cursor == 0 {
-		sender.Digest = &Digest{TypeTag: b.typeTag(sender, c)}
+		sender.Digest = &Digest{TypeTag: TypeTag(b.Graph.Components[c].Inbox)}
 	}
 	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
 	b.Senders[sender.ID] = sender

@@ -24,11 +24,6 @@ var errOverdue = fmt.Errorf("the component took more than %v over it", patience*
 
 // absence is a unit's work apart.
 type absence struct {
-	// long is set while a built-in component's next call is taken to be too long for the loop.
-	long bool
-	// errand is set from when one leaves until its results are taken. away is set until it returns.
-	errand *errand
-	away   bool
 	// needs holds keys that the next errand must have.
 	needs []string
 	// The last checks have found the errand at the same call, which was number seen.
@@ -99,7 +94,7 @@ func (u *unit) planErrand() *errand {
 	}
 	for _, t := range u.parked[:min(len(u.parked), errandCalls)] {
 		if t.isParked() {
-			e.alarms = append(e.alarms, setting{name: t.name, due: t.due})
+			e.alarms = append(e.alarms, dueTimer{name: t.name, due: t.due})
 		}
 	}
 	if e.count = len(e.alarms); e.count > 0 {
@@ -114,6 +109,7 @@ func (u *unit) planErrand() *errand {
 	in := u.waiting[0]
 	e.inlet, e.input, e.from, e.values = in, in.input, in.window.valueType, in.window.after(in.cursor)
 	e.count = int(min(in.available(), errandCalls))
+	e.results = make([]result, 0, min(e.count, 256))
 	e.values.chunks = slices.Clone(e.values.chunks[:min(len(e.values.chunks), e.count)])
 	return e
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -17,14 +18,18 @@ import (
 // alone is a Runner that has all of a program, and a Link that saves each step at once.
 type alone struct {
 	Link
-	runner *Runner
-	feeds  map[int]uint64 // by stream
-	record []byte
+	runner  *Runner
+	feeds   map[int]uint64 // by stream
+	record  []byte
+	now     int64
+	errands []func()
 }
 
 func (a *alone) Open(feed uint64, stream int, _ uint64, _ int) { a.feeds[stream] = feed }
 func (a *alone) Credit(uint64, int)                            {}
 func (a *alone) Now() time.Duration                            { return 0 }
+
+func (a *alone) Apart(work, then func()) { a.errands = append(a.errands, work, then) }
 
 func (a *alone) Step(step *ledger.Step) int {
 	a.record = step.Append(a.record[:0])
@@ -40,8 +45,9 @@ func (a *alone) run(b testing.TB, wave []streamChunk) {
 			b.Fatal("the feed broke")
 		}
 	}
-	for r.Ready(0) {
-		r.Round(0)
+	for r.Ready(a.now) {
+		r.Round(a.now)
+		pass(&a.errands, len(a.errands))
 		r.Saved(r.steps, 0)
 	}
 }
@@ -54,7 +60,7 @@ type streamChunk struct {
 // BenchmarkInput times an input's way through a whole program. With many Bodies, each wave finds
 // its components and state out of the cache.
 func BenchmarkInput(b *testing.B) {
-	for _, shape := range []workload.Shape{workload.Reference, workload.Mixed} {
+	for _, shape := range []workload.Shape{workload.Reference, workload.Mixed, workload.Deep, workload.Wide, workload.FanOut, workload.FanIn, workload.LargeState} {
 		for _, load := range []struct{ bodies, wave int }{{1, 1000}, {60, 100}} {
 			b.Run(fmt.Sprintf("%s/bodies=%d", shape, load.bodies), func(b *testing.B) {
 				bodies, waves := manyAlone(b, shape, load.bodies, load.wave)
@@ -87,13 +93,18 @@ func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*a
 		waves = append(waves, drawWave(w, generated, seed, size))
 	}
 	for range count {
-		a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
-		config.Link, config.Instances = a, program.Load(compiled, kinds.Builtin())
-		a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false))
-		w.must(err)
-		bodies = append(bodies, a)
+		bodies = append(bodies, startAlone(w, program.Load(compiled, kinds.Builtin())))
 	}
 	return bodies, waves
+}
+
+func startAlone(w *world, instances []component.Instance) *alone {
+	a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
+	config.Link, config.Instances = a, instances
+	var err error
+	a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false))
+	w.must(err)
+	return a
 }
 
 func drawWave(w *world, generated *workload.Program, seed, size int) (wave []streamChunk) {

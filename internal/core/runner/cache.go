@@ -74,11 +74,11 @@ func (r *Runner) evict() {
 	cache, pinned := &r.cache, 0
 	for looks := len(r.units); looks > 0 && cache.bytes > r.CacheBytes; looks-- {
 		if u := r.units[cache.unit]; u != nil && (!u.away || u.errand == nil) {
-			for ; int(cache.cell) < len(u.cells); cache.cell++ {
+			for ; cache.cell < u.cells; cache.cell++ {
 				if cache.bytes <= r.CacheBytes || pinned >= maxPinnedLooks {
 					return
 				}
-				if c := &u.cells[cache.cell]; c.live && u.pinned(c) {
+				if c := u.cell(cache.cell); c.live && u.pinned(c) {
 					pinned, c.used = pinned+1, false
 				} else if c.live && !c.used {
 					u.evict(cache.cell)
@@ -87,7 +87,7 @@ func (r *Runner) evict() {
 				}
 			}
 			if len(u.free) > maxPinnedLooks && len(u.free) > 2*u.size() {
-				u.table = u.packed()
+				u.table = u.tightened()
 			}
 		}
 		cache.unit, cache.cell = (cache.unit+1)%len(r.units), 0
@@ -95,7 +95,7 @@ func (r *Runner) evict() {
 }
 
 func (u *unit) evict(id int32) {
-	r, c := u.runner, &u.cells[id]
+	r, c := u.runner, u.cell(id)
 	if c.step > 0 || u.whole && u.dropped > 0 {
 		r.readFloor = max(r.readFloor, r.savedIndex)
 	}
@@ -106,6 +106,6 @@ func (u *unit) evict(id int32) {
 }
 
 func (u *unit) forget(id int32) {
-	u.runner.cache.bytes -= u.weight(&u.cells[id])
+	u.runner.cache.bytes -= u.weight(u.cell(id))
 	u.remove(id)
 }

@@ -93,7 +93,7 @@ func (c *call) undo() {
 	}
 	for i := len(c.cells) - 1; i >= 0; i-- {
 		u, id := c.unit, c.cells[i].id
-		u.cells[id].holds = c.cells[i].holds
+		u.cell(id).holds = c.cells[i].holds
 		copy(u.registers(id).Words, c.former.Words[i*u.shape.Words:])
 		copy(u.registers(id).Values, c.former.Values[i*u.shape.Values:])
 	}

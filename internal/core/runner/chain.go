@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -52,6 +54,8 @@ type link struct {
 	joined  []*inlet
 	written bool
 	layout  vm.Layout
+	// unchanged is set if it carries the value that the head took.
+	unchanged bool
 }
 
 type keyLoad struct {
@@ -160,6 +164,7 @@ func (l *linker) Emit(port int, v vm.Place) {
 	}
 	if out.written || len(out.joined) < len(w.readers) {
 		out.layout = l.coder.Layout(v, w.valueType)
+		out.unchanged = slices.Equal(out.layout, l.layout)
 		l.sites[out.site].writes = append(l.sites[out.site].writes, len(l.links))
 	}
 	l.links = append(l.links, out)

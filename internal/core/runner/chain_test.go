@@ -137,7 +137,7 @@ func TestATableFindsWhatAMapDoes(t *testing.T) {
 			s.registers(s.add(key)).Words[0], known[key] = n, n
 		}
 		if n%5000 == 0 {
-			s.table = s.packed()
+			s.table = s.tightened()
 		}
 	}
 }

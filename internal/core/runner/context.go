@@ -59,9 +59,9 @@ func (c *call) write(key string, v component.Value, holds holding) {
 		return
 	}
 	registers := u.registers(id)
-	c.cells = append(c.cells, cellUndo{id, u.cells[id].holds})
+	c.cells = append(c.cells, cellUndo{id, u.cell(id).holds})
 	c.former.Words, c.former.Values = append(c.former.Words, registers.Words...), append(c.former.Values, registers.Values...)
-	if u.cells[id].holds = holds; holds == present {
+	if u.cell(id).holds = holds; holds == present {
 		registers.Set(&u.shape.Place, v)
 	}
 }

@@ -3,7 +3,7 @@ package runner
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +21,7 @@ type errand struct {
 	// It makes the unit's first call, or else wakes it for alarms, or else gives it count values of inlet.
 	begins bool
 	first  func(component.Context) error
-	alarms []setting
+	alarms []dueTimer
 	inlet  *inlet
 	input  int
 	from   *component.Type
@@ -30,14 +30,13 @@ type errand struct {
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
 
-	// What its calls have changed so far, and how to take back the last one's part.
-	state  map[string]content
-	timers map[string]setting
-	undo   []func()
-	// The call in progress has done acts, and used keys. It has missed if one of those is not here.
-	acts   []func(*call)
-	keys   []string
-	missed bool
+	// acts is all that its calls have done, and state and timers give the last for each name, counting from 1.
+	acts          []act
+	state, timers map[string]int
+	// The call in progress did those from firstAct on, and used keys. It has missed if one of those is not here.
+	firstAct int
+	keys     []string
+	missed   bool
 
 	// mu guards the rest, and the errand's reading of its unit.
 	mu sync.Mutex
@@ -54,22 +53,39 @@ type errand struct {
 	abandoned bool
 }
 
-// content is how a key stands.
-type content struct {
-	value component.Value
-	holds holding
+// act is one use of a Context that changes something.
+type act struct {
+	verb verb
+	// name is that of a key or timer, or the cause in a report. earlier is the last act with that name.
+	name    string
+	earlier int
+	value   component.Value
+	window  *window
+	// number is the size of what is emitted, or the time that a timer is set for. That is due then, unless it was already set.
+	number, due int64
 }
 
-// setting is how a timer stands.
-type setting struct {
+type verb uint8
+
+const (
+	emits verb = iota
+	stores
+	deletes
+	sets
+	cancels
+	fired
+	reports
+)
+
+// dueTimer is a timer as an errand left with it.
+type dueTimer struct {
 	name string
 	due  int64
-	set  bool
 }
 
 // result is what one call did, or why it failed.
 type result struct {
-	acts  []func(*call)
+	acts  []act
 	bytes int
 	err   error
 }
@@ -79,18 +95,14 @@ var errAbandoned = errors.New("the call was given up")
 // run is the only part of a Runner that is not on its loop.
 func (e *errand) run() {
 	clock := e.unit.runner.Link.Now
-	e.state, e.timers = map[string]content{}, map[string]setting{}
+	e.acts = make([]act, 0, min(2*e.count, 512))
+	e.state, e.timers = map[string]int{}, map[string]int{}
 	for n, began := 0, clock(); n < e.count && clock()-began < errandTime; n++ {
-		if e.alarms != nil && e.overtaken(e.alarms[n]) || !e.attempt(n) {
+		// An earlier call may have changed a timer that was due.
+		if e.alarms != nil && e.timers[e.alarms[n].name] > 0 || !e.attempt(n) {
 			return
 		}
 	}
-}
-
-// overtaken reports whether an earlier call has changed an alarm's timer.
-func (e *errand) overtaken(a setting) bool {
-	_, changed := e.timers[a.name]
-	return changed
 }
 
 // attempt makes call number n, and reports whether to go on. After one that has missed a key, the
@@ -99,13 +111,11 @@ func (e *errand) attempt(n int) bool {
 	e.mu.Lock()
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
-	e.bytes, e.acts, e.keys, e.undo, e.evaluator.Spent = 0, nil, e.keys[:0], e.undo[:0], 0
+	e.bytes, e.firstAct, e.keys, e.evaluator.Spent = 0, len(e.acts), e.keys[:0], 0
 	err := guard(func() error { return e.call(n) })
 	if err != nil {
 		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
-		for i := len(e.undo) - 1; i >= 0; i-- {
-			e.undo[i]()
-		}
+		e.undo()
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -117,7 +127,7 @@ func (e *errand) attempt(n int) bool {
 		e.lacks = nil
 		return len(e.needs) < lookAhead
 	}
-	e.results, e.long = append(e.results, result{e.acts, e.bytes, err}), e.evaluator.Spent > quickSteps
+	e.results, e.long = append(e.results, result{e.acts[e.firstAct:], e.bytes, err}), e.evaluator.Spent > quickSteps
 	e.made += e.bytes
 	return e.made < stepBytes
 }
@@ -127,7 +137,8 @@ func (e *errand) call(n int) error {
 	case e.begins:
 		return e.first(e)
 	case e.alarms != nil:
-		e.timers[e.alarms[n].name] = setting{}
+		e.do(act{verb: fired, name: e.alarms[n].name})
+		e.firstAct++ // whatever becomes of the call
 		return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due)
 	}
 	v, err := e.from.Decode(e.values.next().row)
@@ -144,8 +155,21 @@ func (o result) replay(c *call) error {
 		return o.err
 	}
 	return guard(func() error {
-		for _, act := range o.acts {
-			act(c)
+		for i := range o.acts {
+			switch a := &o.acts[i]; a.verb {
+			case emits:
+				c.push(a.window, a.value, int(a.number))
+			case stores:
+				c.write(a.name, a.value, present)
+			case deletes:
+				c.write(a.name, a.value, absent)
+			case sets:
+				c.SetTimer(a.name, time.Unix(0, a.number))
+			case cancels:
+				c.CancelTimer(a.name)
+			case reports:
+				c.reports = append(c.reports, a.name)
+			}
 		}
 		c.bytes = o.bytes
 		return nil
@@ -162,35 +186,50 @@ func (e *errand) look(read func(*unit)) {
 	read(e.unit)
 }
 
-// change sets an entry of one of the errand's maps.
-func change[V any](e *errand, table map[string]V, name string, to V) {
-	before, had := table[name]
-	table[name] = to
-	e.undo = append(e.undo, func() {
-		if table[name] = before; !had {
-			delete(table, name)
+// names returns the index that has acts like this one, if any does.
+func (e *errand) names(v verb) map[string]int {
+	switch v {
+	case stores, deletes:
+		return e.state
+	case sets, cancels, fired:
+		return e.timers
+	}
+	return nil
+}
+
+func (e *errand) do(a act) {
+	if names := e.names(a.verb); names != nil {
+		a.earlier, names[a.name] = names[a.name], len(e.acts)+1
+	}
+	e.acts = append(e.acts, a)
+}
+
+func (e *errand) undo() {
+	for _, a := range slices.Backward(e.acts[e.firstAct:]) {
+		if names := e.names(a.verb); names != nil {
+			names[a.name] = a.earlier
 		}
-	})
+	}
+	e.acts = e.acts[:e.firstAct]
 }
 
 func (e *errand) Emit(port int, v component.Value) { e.push(e.port(port), v) }
 func (e *errand) Hand(v component.Value)           { e.push(e.outbox(), v) }
 
 func (e *errand) push(w *window, v component.Value) {
-	size := e.measure(w.valueType, v)
-	e.acts = append(e.acts, func(c *call) { c.push(w, v, size) })
+	e.do(act{verb: emits, window: w, value: v, number: int64(e.measure(w.valueType, v))})
 }
 
 func (e *errand) Load(key string) (v component.Value, found bool) {
 	e.checkStateKey(key)
 	e.keys = append(e.keys, key)
-	if changed, ok := e.state[key]; ok {
-		return changed.value, changed.holds == present
+	if n := e.state[key]; n > 0 {
+		return e.acts[n-1].value, e.acts[n-1].verb == stores
 	}
 	var unfit error
 	e.look(func(u *unit) {
 		if id := u.lookup(key); id != noCell {
-			u.cells[id].used = true
+			u.cell(id).used = true
 			v, found, unfit = u.load(id, nil)
 		} else if !u.whole {
 			e.missed, e.lacks = true, e.keys
@@ -207,53 +246,48 @@ func (e *errand) Missed() bool { return e.missed }
 
 func (e *errand) Store(key string, v component.Value) {
 	e.checkStateKey(key)
+	e.spend(len(key))
 	e.measure(e.unit.instance.State, v)
-	e.write(key, v, present)
+	e.do(act{verb: stores, name: key, value: v})
 }
 
 func (e *errand) Delete(key string) {
 	e.checkStateKey(key)
-	e.write(key, component.Value{}, absent)
-}
-
-func (e *errand) write(key string, v component.Value, holds holding) {
 	e.spend(len(key))
-	change(e, e.state, key, content{v, holds})
-	e.acts = append(e.acts, func(c *call) { c.write(key, v, holds) })
+	e.do(act{verb: deletes, name: key})
 }
 
 func (e *errand) SetTimer(name string, at time.Time) {
 	checkKey(name)
-	now := setting{due: unixNano(at), set: true}
-	if _, changed := e.timers[name]; !changed {
+	a := act{verb: sets, name: name, number: unixNano(at), due: unixNano(at)}
+	if n := e.timers[name]; n == 0 {
 		e.look(func(u *unit) {
-			if t := u.timers[name]; t != nil && t.set && t.asked == now.due {
-				now.due = t.due
+			if t := u.timers[name]; t != nil && t.set && t.asked == a.number {
+				a.due = t.due
 			}
 		})
+	} else if last := e.acts[n-1]; last.verb == sets && last.number == a.number {
+		a.due = last.due
 	}
 	e.spend(len(name) + timerOverhead)
-	change(e, e.timers, name, now)
-	e.acts = append(e.acts, func(c *call) { c.SetTimer(name, at) })
+	e.do(a)
 }
 
 func (e *errand) CancelTimer(name string) {
 	e.spend(len(name))
-	change(e, e.timers, name, setting{})
-	e.acts = append(e.acts, func(c *call) { c.CancelTimer(name) })
+	e.do(act{verb: cancels, name: name})
 }
 
 func (e *errand) Timer(name string) (due time.Time, set bool) {
-	if a, changed := e.timers[name]; !changed {
+	if n := e.timers[name]; n == 0 {
 		e.look(func(u *unit) { due, set = u.timerDue(name) })
-	} else if a.set {
-		return time.Unix(0, a.due), true
+	} else if last := e.acts[n-1]; last.verb == sets {
+		return time.Unix(0, last.due), true
 	}
 	return due, set
 }
 
 func (e *errand) Report(cause string) {
 	e.spend(reportBytes)
-	cause = strings.Clone(cause[:min(len(cause), causeBytes)])
-	e.acts = append(e.acts, func(c *call) { c.reports = append(c.reports, cause) })
+	e.do(act{verb: reports, name: cause})
 }

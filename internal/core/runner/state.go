@@ -12,7 +12,11 @@ import (
 )
 
 // Beyond its stored bytes, a cached key costs about cellBytes, and more for each of its registers.
-const cellBytes, wordBytes, valueBytes = 72, 8, 72
+const cellBytes, wordBytes, valueBytes = 72, 8, 32
+
+// State that is more than words is packed between waves, if it takes up to packedBytes so. It is then one
+// object, in which the collector need not look.
+const packedBytes = 256
 
 // state is what a unit has of its component's saved state.
 type state struct {
@@ -45,7 +49,7 @@ func (s *state) weight(c *cell) int {
 func (u *unit) find(key string) int32 {
 	r := u.runner
 	if id := u.lookup(key); id != noCell {
-		u.cells[id].used, u.cells[id].seen = true, uint32(r.rounds)
+		u.cell(id).used, u.cell(id).seen = true, uint32(r.rounds)
 		return id
 	}
 	if u.whole {
@@ -62,7 +66,7 @@ func (u *unit) find(key string) int32 {
 // remember caches a key's stored form, which is empty if the key is absent.
 func (u *unit) remember(key string, stored []byte) int32 {
 	r, id := u.runner, u.add(key)
-	c := &u.cells[id]
+	c := u.cell(id)
 	c.used, c.seen = true, uint32(r.rounds)
 	if len(stored) > 0 && u.instance.State != nil {
 		c.stored, c.holds = int32(len(key)+len(stored)), present
@@ -80,29 +84,39 @@ func (u *unit) remember(key string, stored []byte) int32 {
 // hold sets a cell's registers from a stored form, and shares no memory with that.
 func (s *state) hold(id int32, stored []byte) bool {
 	_, data := handover.Unmark(stored)
-	if s.aliases {
+	registers, c := s.registers(id), s.cell(id)
+	if s.packs(stored) {
+		clear(registers.Values)
+		registers.Values[0], c.holds = value.Bytes(bytes.Clone(data)), packed
+		return true
+	} else if s.aliases {
 		data = bytes.Clone(data)
 	}
-	registers := s.registers(id)
 	return registers.Decode(s.shape.Layout, data, nil)
 }
 
+func (s *state) packs(stored []byte) bool { return s.shape.Values > 0 && len(stored) <= packedBytes }
+
 // load fails for a cell in an earlier layout that does not convert. It stays so until it is next stored.
 func (u *unit) load(id int32, arena *value.Arena) (v component.Value, found bool, unfit error) {
-	switch u.cells[id].holds {
+	switch u.cell(id).holds {
 	case absent:
 		return v, false, nil
 	case present:
 		registers := u.registers(id)
 		return registers.Get(&u.shape.Place, arena), true, nil
+	case packed:
+		if v, err := u.instance.State.DecodeIn(arena, u.registers(id).Values[0].Bytes()); err == nil {
+			return v, true, nil
+		}
+	case stale:
+		if layout, data := handover.Unmark(u.stale[u.key(id)]); u.converter != nil && layout != u.layout {
+			v, unfit = u.converter.Decode(layout, data)
+			return v, unfit == nil, unfit
+		}
 	}
-	layout, data := handover.Unmark(u.stale[u.key(id)])
-	if u.converter == nil || layout == u.layout {
-		// Going on as if the key were absent would give wrong answers.
-		panic(fmt.Sprintf("the saved state of %s does not have its type", u.runner.graph.Components[u.index].Name))
-	}
-	v, unfit = u.converter.Decode(layout, data)
-	return v, unfit == nil, unfit
+	// Going on as if the key were absent would give wrong answers.
+	panic(fmt.Sprintf("the saved state of %s does not have its type", u.runner.graph.Components[u.index].Name))
 }
 
 // appendStored appends the stored form of a cell that calls have changed, which is empty if it is
@@ -112,11 +126,11 @@ func (s *state) appendStored(dst []byte, id int32) []byte {
 	if s.stale != nil {
 		delete(s.stale, s.key(id))
 	}
-	if s.cells[id].holds == absent {
+	if s.cell(id).holds == absent {
 		clear(registers.Values)
 		return dst
 	}
-	if dst = registers.Append(handover.Mark(dst, s.layout), s.shape.Layout); s.aliases {
+	if dst = registers.Append(handover.Mark(dst, s.layout), s.shape.Layout); s.aliases || s.packs(dst[start:]) {
 		s.hold(id, dst[start:])
 		return dst
 	}

@@ -30,7 +30,7 @@ type changes struct {
 }
 
 func (u *unit) changeCell(id int32) {
-	if c := &u.cells[id]; !c.dirty {
+	if c := u.cell(id); !c.dirty {
 		c.dirty, u.dirtyCells = true, append(u.dirtyCells, id)
 	}
 }
@@ -110,6 +110,9 @@ func (r *Runner) addEmissions(u *unit) {
 
 // rowsAfter returns a window's last values in one piece, and leaves none of them decoded.
 func (r *Runner) rowsAfter(w *window, seq uint64) []byte {
+	if seq == w.last() && len(w.made) == 0 {
+		return nil
+	}
 	r.buffer = w.seal(seq, r.buffer)
 	rest := w.after(seq)
 	if len(rest.chunks) == 0 {
@@ -143,9 +146,9 @@ func (w *window) unconsumed() int {
 
 func (r *Runner) addCells(u *unit) (growth int64) {
 	for _, id := range u.dirtyCells {
-		c, key := &u.cells[id], r.keep(u.key(id))
+		c, key := u.cell(id), r.keep(u.key(id))
 		start, stored := len(r.buffer), 0
-		if r.buffer = u.appendStored(r.buffer, id); c.holds == present {
+		if r.buffer = u.appendStored(r.buffer, id); c.holds != absent {
 			stored = len(key) + len(r.buffer) - start
 		}
 		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})

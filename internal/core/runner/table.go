@@ -3,6 +3,7 @@ package runner
 import (
 	"hash/maphash"
 	"strings"
+	"unsafe"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -22,9 +23,10 @@ var keySeed = maphash.MakeSeed()
 type table struct {
 	shape vm.Shape
 	// index is open addressing. An entry is a key's hash, and its cell's number plus one.
-	index  []uint64
-	cells  []cell
-	words  []int64
+	index []uint64
+	// rows has each cell, and then its words, so that one trip to memory finds both.
+	rows   []int64
+	cells  int32
 	values []value.Value
 	// long holds the keys that do not fit in their cells, and is no longer than it need be.
 	long []string
@@ -51,20 +53,28 @@ type holding uint8
 const (
 	absent holding = iota
 	present
+	// packed state is its stored form, in the first of its Values.
+	packed
 	// stale state is not in registers, since it is in an earlier layout or malformed.
 	stale
 )
 
-func (t *table) size() int { return len(t.cells) - len(t.free) }
+func (t *table) size() int { return int(t.cells) - len(t.free) }
+
+const cellWords = int(unsafe.Sizeof(cell{})+7) / 8
+
+func (t *table) cell(id int32) *cell {
+	return (*cell)(unsafe.Pointer(&t.rows[int(id)*(cellWords+t.shape.Words)]))
+}
 
 func (t *table) registers(id int32) vm.Registers {
-	words, values := int(id)*t.shape.Words, int(id)*t.shape.Values
-	return vm.Registers{Words: t.words[words : words+t.shape.Words], Values: t.values[values : values+t.shape.Values]}
+	words, values := int(id)*(cellWords+t.shape.Words)+cellWords, int(id)*t.shape.Values
+	return vm.Registers{Words: t.rows[words : words+t.shape.Words], Values: t.values[values : values+t.shape.Values]}
 }
 
 // key is valid until the table next changes.
 func (t *table) key(id int32) string {
-	if c := &t.cells[id]; c.length <= roomBytes {
+	if c := t.cell(id); c.length <= roomBytes {
 		return wire.View(c.room[:c.length])
 	}
 	return t.long[id]
@@ -90,14 +100,14 @@ func (t *table) add(key string) (id int32) {
 	if n := len(t.free); n > 0 {
 		id, t.free = t.free[n-1], t.free[:n-1]
 	} else {
-		id, t.cells = int32(len(t.cells)), append(t.cells, cell{})
-		t.words, t.values = append(t.words, make([]int64, t.shape.Words)...), append(t.values, make([]value.Value, t.shape.Values)...)
+		id, t.cells = t.cells, t.cells+1
+		t.rows, t.values = append(t.rows, make([]int64, cellWords+t.shape.Words)...), append(t.values, make([]value.Value, t.shape.Values)...)
 	}
-	c := &t.cells[id]
+	c := t.cell(id)
 	if *c = (cell{length: uint16(len(key)), live: true}); len(key) <= roomBytes {
 		copy(c.room[:], key)
 	} else {
-		t.long = append(t.long, make([]string, len(t.cells)-len(t.long))...)
+		t.long = append(t.long, make([]string, int(t.cells)-len(t.long))...)
 		t.long[id] = strings.Clone(key)
 	}
 	if old := t.index; 4*t.size() > 3*len(old) {
@@ -134,23 +144,23 @@ func (t *table) remove(id int32) {
 		}
 	}
 	t.index[hole] = 0
-	if t.cells[id].length > roomBytes {
+	if t.cell(id).length > roomBytes {
 		t.long[id] = ""
 	}
 	clear(t.registers(id).Values)
-	t.cells[id], t.free = cell{}, append(t.free, id)
+	*t.cell(id), t.free = cell{}, append(t.free, id)
 }
 
-// packed returns the same table without its free cells, and so with new numbers.
-func (t *table) packed() table {
-	packed := table{shape: t.shape}
-	for id := range int32(len(t.cells)) {
-		if t.cells[id].live {
-			to := packed.add(t.key(id))
-			packed.cells[to] = t.cells[id]
-			copy(packed.registers(to).Words, t.registers(id).Words)
-			copy(packed.registers(to).Values, t.registers(id).Values)
+// tightened returns the same table without its free cells, and so with new numbers.
+func (t *table) tightened() table {
+	tight := table{shape: t.shape}
+	for id := range t.cells {
+		if t.cell(id).live {
+			to := tight.add(t.key(id))
+			*tight.cell(to) = *t.cell(id)
+			copy(tight.registers(to).Words, t.registers(id).Words)
+			copy(tight.registers(to).Values, t.registers(id).Values)
 		}
 	}
-	return packed
+	return tight
 }

@@ -25,38 +25,43 @@ const (
 	lookAhead = 256
 )
 
-// unit is one component as it runs here.
+// unit is one component as it runs here. What a wave needs of every unit that it passes comes first,
+// since that is seldom in the cache.
 type unit struct {
-	runner   *Runner
-	index    int
+	runner  *Runner
+	index   int
+	version uint64
+	inlets  []inlet
+	outlets []*window
+	// stops counts the shipments that the unit waits for.
+	stops       int32
+	begun, held bool
+	// fetching is set while keys are on their way.
+	fetching bool
+	// long is set while a built-in component's next call is taken to be too long for the loop.
+	long bool
+	// errand is set from when one leaves until its results are taken. away is set until it returns.
+	errand *errand
+	away   bool
+	changes
+
 	instance *component.Instance
-	inlets   []inlet
-	outlets  []*window
 	// waiting holds the inlets that may have values, in the order in which they get a turn.
 	waiting []*inlet
-
-	version uint64
-	begun   bool
-	// primer is set until the unit has been given the present values of a deploy. If acting on
-	// them fails, it is passive, and they only fill its slots.
-	primer  *handover.Primer
-	passive bool
-
 	// chain is nil unless the unit is a routine.
 	chain *chain
 	state
-	// fetching is set while keys are on their way. Those that it used in the round askedIn must stay.
-	fetching   bool
-	askedIn    uint32
+	// While it is fetching or leaving, the keys that it used in the round askedIn must stay.
+	askedIn uint32
+
+	// primer is set until the unit has been given the present values of a deploy. If acting on
+	// them fails, it is passive, and they only fill its slots.
+	primer     *handover.Primer
+	passive    bool
 	timers     map[string]*timer
 	timerBytes int      // of their names
 	parked     []*timer // due, but the unit cannot take them on the loop
-	held       bool
-	// stops counts the shipments that the unit waits for.
-	stops int
-
 	absence
-	changes
 }
 
 func newUnit(r *Runner, c int) *unit {

@@ -13,14 +13,14 @@ import (
 // values holds a stretch of a stream. They stay encoded until a call needs them, so they take no
 // more memory than their credit says. Only those that calls made in this round are not encoded.
 type values struct {
-	valueType *component.Type
 	// The chunks follow the value numbered base, and made follows them.
 	base, sealed uint64
-	chunks       []ledger.Chunk
 	made         []item
+	chunks       []ledger.Chunk
 	bytes        int
 	// The last borrowed chunks are in memory that lasts only for this round.
-	borrowed int
+	borrowed  int
+	valueType *component.Type
 }
 
 // item is one value, as a row or else decoded.

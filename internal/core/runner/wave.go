@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
@@ -82,7 +83,7 @@ func (w *wave) take(from *items, count uint64, share *int) {
 		}
 		computing = false
 		for _, site := range m.Trail {
-			w.commit(&w.sites[site])
+			w.commit(&w.sites[site], next.row)
 		}
 		from.skip()
 		*share, r.work = *share-next.size-1, r.work+steps+int(m.Spent)+next.size/vm.BytesPerStep
@@ -95,24 +96,31 @@ func (w *wave) load(l *keyLoad) bool {
 		w.runner.cache.missing = missing{} // the ordinary call asks for it
 		return false
 	}
-	holds := u.cells[l.cell].holds
-	if m.Set(&l.found, value.Bool(holds == present)); holds == present {
+	holds := u.cell(l.cell).holds
+	switch m.Set(&l.found, value.Bool(holds != absent)); holds {
+	case present:
 		m.CopyFrom(u.registers(l.cell), l.layout)
+	case packed:
+		return m.Decode(l.layout, u.registers(l.cell).Values[0].Bytes(), m.Arena)
 	}
 	return holds != stale
 }
 
-func (w *wave) commit(site *chainSite) {
+func (w *wave) commit(site *chainSite, row []byte) {
 	r, m := w.runner, w.machine
 	site.passes++
 	for _, i := range site.writes {
 		rows := r.rows[i]
-		r.rows[i] = value.EndRow(m.Append(append(rows, 0), w.links[i].layout), len(rows), 1)
+		if l := &w.links[i]; l.unchanged && row != nil {
+			r.rows[i] = wire.AppendBytes(rows, row)
+		} else {
+			r.rows[i] = value.EndRow(m.Append(append(rows, 0), l.layout), len(rows), 1)
+		}
 		r.produced += len(r.rows[i]) - len(rows)
 	}
 	for i := range site.stores {
 		l := &w.loads[site.stores[i].load]
-		size, c := m.CopyTo(l.unit.registers(l.cell), site.stores[i].layout), &l.unit.cells[l.cell]
+		size, c := m.CopyTo(l.unit.registers(l.cell), site.stores[i].layout), l.unit.cell(l.cell)
 		if c.holds = present; !c.dirty {
 			r.produced += size + int(c.length)
 			l.unit.changeCell(l.cell)

@@ -18,26 +18,23 @@ const feedsPerWindow = 16
 // own, fed from the backlog, and returns once it has caught up. So it holds up nobody.
 type window struct {
 	stream int
-	values
-
-	writer  *unit // if it is local
-	readers []*inlet
-	// strays counts the local readers of a shared window's stream that have their own.
-	strays int
 	// shared is set in such a reader's own window.
 	shared *window
-
-	// local windows are filled here. The last fresh items belong to the step being drafted.
-	local, watched bool
+	// strays counts the local readers of a shared window's stream that have their own.
+	strays int
+	// local windows are filled here. The last fresh values belong to the step being drafted.
 	fresh          int
+	local, watched bool
 	// remote is set if someone outside this Runner reads the stream.
-	remote bool
+	remote  bool
+	stirred bool
+	readers []*inlet
+	values
 
-	feed uint64
+	writer *unit // if it is local
+	feed   uint64
 	// freed counts the bytes that have left the window since the feed last got credit.
 	freed int
-
-	stirred bool
 }
 
 // inlet is one edge into a local component.

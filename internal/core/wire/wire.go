@@ -48,8 +48,9 @@ func Each(packed []byte) iter.Seq[[]byte] {
 
 // Skip returns packed without its first n fields.
 func Skip(packed []byte, n int) []byte {
-	r := NewReader(packed)
-	for ; n > 0 && r.More(); n-- {
+	short, rest := SkipShort(packed, n)
+	r := NewReader(rest)
+	for n -= short; n > 0 && r.More(); n-- {
 		r.Bytes()
 	}
 	return r.Rest()
@@ -57,6 +58,11 @@ func Skip(packed []byte, n int) []byte {
 
 // Holds reports whether packed is exactly count fields, none longer than limit.
 func Holds(packed []byte, count, limit int) bool {
+	if limit >= ShortBytes {
+		var short int
+		short, packed = SkipShort(packed, len(packed))
+		count -= short
+	}
 	r := NewReader(packed)
 	for ; r.More(); count-- {
 		if len(r.Bytes()) > limit {
@@ -86,7 +92,7 @@ func (r *Reader) Uint() uint64 {
 		r.rest = r.rest[1:]
 		return uint64(n)
 	}
-	n, size := binary.Uvarint(r.rest)
+	n, size := Uvarint(r.rest)
 	if size <= 0 {
 		return r.fail()
 	}
@@ -123,6 +129,11 @@ func (r *Reader) Count() int {
 
 // Bytes reads what AppendBytes wrote.
 func (r *Reader) Bytes() []byte {
+	if rest := r.rest; len(rest) > 0 && int(rest[0]) < min(len(rest), 0x80) {
+		end := 1 + int(rest[0])
+		r.rest = rest[end:]
+		return rest[1:end:end]
+	}
 	n := r.Count()
 	field := r.rest[:n:n]
 	r.rest = r.rest[n:]

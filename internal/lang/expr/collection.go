@@ -21,7 +21,7 @@ func wantedPart(want *value.Type, name string) *value.Type {
 	return want.Required().Elem()
 }
 
-func listOf(_ *vm.Machine, items []val) val { return value.List(slices.Clone(items)...) }
+func listOf(m *vm.Machine, items []val) val { return m.Arena.ListOf(items...) }
 
 func (c *checker) list(e *hclsyntax.TupleConsExpr, want *value.Type) node {
 	items := make([]node, len(e.Exprs))
@@ -135,33 +135,39 @@ func (l *loop) assemble(c *Coder) vm.Place {
 }
 
 // each binds the loop's variables to every item that its condition keeps.
-func (b *body) each(m *vm.Machine, source val, visit func()) {
-	m.Pay(min(source.Len(), maxSteps/b.cost+1) * b.cost)
-	items := source.Items()
+func (b *body) each(m *vm.Machine, source val, visit func(i int)) {
+	items, isMap := source.Items(), source.Kind() == value.KindMap
 	for i := range source.Len() {
 		position, item := value.Int(int64(i)), items[i]
-		if source.Kind() == value.KindMap {
+		if isMap {
 			position, item = items[2*i], items[2*i+1]
 		}
-		m.Set(&b.position, position)
-		if m.Set(&b.item, item); b.keep == nil || m.Enter(b.keep).Bool() {
-			visit()
+		m.Values[b.position.Register()], m.Values[b.item.Register()] = position, item
+		if b.keep == nil || m.Enter(b.keep).Bool() {
+			visit(i)
 		}
 	}
 }
 
+// source pays for the whole loop, and returns what it goes over.
+func (b *body) source(m *vm.Machine, args []val) val {
+	m.Pay(min(args[0].Len(), maxSteps/b.cost+1) * b.cost)
+	return args[0]
+}
+
 func (b *body) list(m *vm.Machine, args []val) val {
-	var items []val
-	if b.keep == nil && args[0].Len() < baseSteps/b.cost {
-		items = make([]val, 0, args[0].Len())
+	source := b.source(m, args)
+	if b.keep == nil {
+		return m.Arena.List(source.Len(), func(items []val) { b.each(m, source, func(i int) { items[i] = m.Enter(b.result) }) })
 	}
-	b.each(m, args[0], func() { items = append(items, m.Enter(b.result)) })
+	var items []val
+	b.each(m, source, func(int) { items = append(items, m.Enter(b.result)) })
 	return value.List(slices.Clip(items)...)
 }
 
 func (b *body) entries(m *vm.Machine, args []val) val {
 	entries := map[string]val{}
-	b.each(m, args[0], func() {
+	b.each(m, b.source(m, args), func(int) {
 		key := m.Scan(m.Enter(b.key)).Text()
 		if _, repeated := entries[key]; repeated {
 			vm.Failf("the key %.40q occurs twice", key)

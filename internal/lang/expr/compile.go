@@ -346,6 +346,11 @@ func text(n node) node {
 
 func asJSON(of typ, run code) node {
 	return calling(tString, func(m *vm.Machine, args []val) val {
-		return m.Text(func(text []byte) []byte { return of.AppendJSON(text, m.Walk(args[0])) })
+		return m.Text(func(text []byte) []byte {
+			if of == tInt {
+				return strconv.AppendInt(text, args[0].Int(), 10)
+			}
+			return of.AppendJSON(text, m.Walk(args[0]))
+		})
 	}, run)
 }

@@ -38,7 +38,7 @@ var listFunctions = map[string]function{
 			items := args[0].Items()
 			from := bound(args[1].Int(), len(items))
 			part := items[from:max(from, bound(args[2].Int(), len(items)))]
-			return m.Scan(value.List(slices.Clone(part)...)) // or state would keep the whole list in memory
+			return m.Scan(m.Arena.ListOf(part...)) // a copy, or state would keep the whole list in memory
 		}, list, start, end)
 	},
 	"reverse": func(c call) node {
@@ -115,11 +115,11 @@ func flatten(m *vm.Machine, lists []val) val {
 	for _, list := range lists {
 		total += m.Scan(list).Len()
 	}
-	items := make([]val, 0, total)
-	for _, list := range lists {
-		items = append(items, list.Items()...)
-	}
-	return value.List(items...)
+	return m.Arena.List(total, func(items []val) {
+		for _, list := range lists {
+			items = items[copy(items, list.Items()):]
+		}
+	})
 }
 
 func end(c call, position func(list val) int) node {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // pageItems is how many items pack puts under one key.
@@ -16,7 +17,9 @@ const pageItems = 32
 // older items into pages.
 type queue struct {
 	ctx component.Context
-	key string
+	// memory is the call's own, in which keys and short lists cost no allocation.
+	memory *vm.Machine
+	key    string
 	// first and next number the oldest item and the one to come. bytes is their total weight.
 	first, next, bytes int64
 	// Items with numbers below packed are in pages.
@@ -32,7 +35,8 @@ func queueType(of *component.Type) *component.Type {
 }
 
 func openQueue(ctx component.Context, key string) queue {
-	q := queue{ctx: ctx, key: ":" + key}
+	q := queue{ctx: ctx, memory: (*vm.Machine)(ctx.Evaluator())}
+	q.key = q.memory.Text(func(text []byte) []byte { return append(append(text, ':'), key...) }).Text()
 	if state, found := ctx.Load(q.key); found {
 		counts := state.Index(0).Items()
 		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
@@ -42,7 +46,9 @@ func openQueue(ctx component.Context, key string) queue {
 
 func (q *queue) length() int64 { return q.next - q.first }
 
-func (q *queue) itemKey(n int64) string { return strconv.FormatInt(n, 10) + q.key }
+func (q *queue) itemKey(n int64) string {
+	return q.memory.Text(func(text []byte) []byte { return append(strconv.AppendInt(text, n, 10), q.key...) }).Text()
+}
 
 // lastWith returns the number of the last item that is stored together with item n.
 func (q *queue) lastWith(n int64) int64 {
@@ -66,8 +72,11 @@ func (q *queue) run(n int64) (stamps, values []component.Value) {
 	return stamps[2*gone:], values[gone:]
 }
 
-func (q *queue) store(last int64, stamps, values []component.Value) {
-	q.ctx.Store(q.itemKey(last), component.Record(component.List(stamps...), component.List(values...)))
+func (q *queue) store(key string, numbers, values []component.Value) {
+	arena := q.memory.Arena
+	q.ctx.Store(key, arena.Record(2, func(fields []component.Value) {
+		fields[0], fields[1] = arena.ListOf(numbers...), arena.ListOf(values...)
+	}))
 }
 
 // oldest returns the time of the item that pop would return.
@@ -76,14 +85,14 @@ func (q *queue) oldest() time.Time {
 	return q.ctx.When(component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()})
 }
 
-// all returns the values, oldest first.
-func (q *queue) all() []component.Value {
-	all := make([]component.Value, 0, q.length())
-	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
-		_, values := q.run(n)
-		all = append(all, values...)
-	}
-	return all
+// all returns a list of the values, oldest first.
+func (q *queue) all() component.Value {
+	return q.memory.Arena.List(int(q.length()), func(all []component.Value) {
+		for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+			_, values := q.run(n)
+			all = all[copy(all, values):]
+		}
+	})
 }
 
 // weight is a value's size, or more if it has many tiny items, so that a window which is within
@@ -95,7 +104,7 @@ func weight(v component.Value) int64 {
 func (q *queue) push(at time.Time, v component.Value) {
 	stamp := q.ctx.Stamp(at)
 	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), v}
-	q.store(q.next, item[:2], item[2:])
+	q.store(q.itemKey(q.next), item[:2], item[2:])
 	q.next, q.bytes = q.next+1, q.bytes+weight(v)
 }
 
@@ -112,13 +121,13 @@ func (q *queue) pop() component.Value {
 // all, where a page that grew with each push would write it many times.
 func (q *queue) pack() {
 	for n := max(q.first, q.packed); q.length() >= pageItems && n < q.next-q.next%pageItems; q.packed = n {
-		var stamps, values []component.Value
+		stamps, values := make([]component.Value, 0, 2*pageItems), make([]component.Value, 0, pageItems)
 		for end := n - n%pageItems + pageItems; n < end; n++ {
 			stamp, value := q.run(n)
 			stamps, values = append(stamps, stamp...), append(values, value...)
 			q.ctx.Delete(q.itemKey(n))
 		}
-		q.store(n-1, stamps, values)
+		q.store(q.itemKey(n-1), stamps, values)
 	}
 }
 
@@ -128,6 +137,5 @@ func (q *queue) save() {
 		q.ctx.Delete(q.key)
 		return
 	}
-	counts := component.List(component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
-	q.ctx.Store(q.key, component.Record(counts, component.List()))
+	q.store(q.key, []component.Value{component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed)}, nil)
 }

@@ -60,11 +60,11 @@ func (window) close(ctx component.Context, key string) error {
 
 // drain empties a queue, and emits its values as one list.
 func drain(q *queue) {
-	items := make([]component.Value, q.length())
-	for i := range items {
-		items[i] = q.pop()
-	}
-	q.ctx.Emit(0, component.List(items...))
+	q.ctx.Emit(0, q.memory.Arena.List(int(q.length()), func(items []component.Value) {
+		for i := range items {
+			items[i] = q.pop()
+		}
+	}))
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
@@ -73,7 +73,7 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 	w.evict(&q)
 	q.pack()
 	q.save()
-	ctx.Emit(0, component.List(q.all()...))
+	ctx.Emit(0, q.all())
 	if w.span > 0 {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}

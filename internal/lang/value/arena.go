@@ -16,8 +16,9 @@ type block [blockFields]Value
 // blocks are shared by all arenas, so that the next one works in memory that is still in the cache.
 var blocks = sync.Pool{New: func() any { return new(block) }}
 
-// Arena is memory for records that all die together, as nearly all those of one round do. A value
-// that uses any of it is borrowed, and is void after Reset unless it went through Keep.
+// Arena is memory for records and short lists that all die together, as nearly all those of one round
+// do. A value that uses any of it is borrowed, and is void after Reset unless it went through Keep.
+// So a value that is made from a part of another's Items must copy that part.
 // The nil Arena is the heap.
 type Arena struct {
 	blocks []*block
@@ -30,6 +31,18 @@ func (a *Arena) Record(count int, fill func(fields []Value)) Value {
 	fields, mark := a.take(count)
 	fill(fields)
 	return collection(head(KindRecord)|mark, fields)
+}
+
+// List returns a list of count items, which fill must set.
+func (a *Arena) List(count int, fill func(items []Value)) Value {
+	items, mark := a.take(count)
+	fill(items)
+	return collection(head(KindList)|mark, items)
+}
+
+// ListOf returns a list of copies of some items.
+func (a *Arena) ListOf(items ...Value) Value {
+	return a.List(len(items), func(to []Value) { copy(to, items) })
 }
 
 func (a *Arena) take(count int) (fields []Value, mark head) {

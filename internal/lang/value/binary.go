@@ -112,7 +112,7 @@ func appendText(dst []byte, text string) []byte {
 // Decode reads the binary form of one value. Its strings and bytes share memory with data.
 func (t *Type) Decode(data []byte) (Value, error) { return t.DecodeIn(nil, data) }
 
-// DecodeIn is Decode with its records in an arena.
+// DecodeIn is Decode with its records and short lists in an arena.
 func (t *Type) DecodeIn(arena *Arena, data []byte) (Value, error) {
 	return t.DecodeWithin(arena, data, MaxItems)
 }
@@ -147,6 +147,8 @@ func (t *Type) Validate(data []byte) error {
 // skip passes over one value, and returns it if it is a string.
 func (r *reader) skip(t *Type) (text []byte) {
 	switch t.kind {
+	case KindInt, KindTime, KindDuration:
+		r.varint()
 	case KindString:
 		if text = r.text(); !utf8.Valid(text) {
 			r.fail()
@@ -155,7 +157,13 @@ func (r *reader) skip(t *Type) (text []byte) {
 		if r.below(2) == 1 {
 			r.skip(t.elem)
 		}
-	case KindList, KindMap, KindRecord:
+	case KindRecord:
+		if r.itemCount(t) > 0 {
+			for i := range t.fields {
+				r.skip(t.fields[i].Type)
+			}
+		}
+	case KindList, KindMap:
 		var previous []byte
 		for i, count := 0, r.itemCount(t); i < count && !r.failed; i++ {
 			if key := r.skip(t.itemType(i)); t.kind == KindMap && i%2 == 0 {
@@ -210,11 +218,7 @@ func (r *reader) value(t *Type) Value {
 		r.below(1)
 		return Value{}
 	}
-	var arena *Arena // a part of a list or map can become a value of its own, which would lose the mark
-	if t.kind == KindRecord {
-		arena = r.arena
-	}
-	items, mark := arena.take(r.itemCount(t))
+	items, mark := r.arena.take(r.itemCount(t))
 	r.promised += len(items)
 	for i := 0; i < len(items) && !r.failed; i++ {
 		r.promised--
@@ -250,7 +254,12 @@ func (r *reader) statedCount(t *Type) int {
 
 // below reads an unsigned number that must be less than limit.
 func (r *reader) below(limit int) int {
-	n, width := binary.Uvarint(r.rest)
+	n, width := uint64(0), 1
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		n = uint64(r.rest[0])
+	} else {
+		n, width = wire.Uvarint(r.rest)
+	}
 	if width <= 0 || limit <= 0 || n >= uint64(limit) {
 		r.fail()
 		return 0
@@ -260,13 +269,13 @@ func (r *reader) below(limit int) int {
 }
 
 func (r *reader) varint() int64 {
-	n, width := binary.Varint(r.rest)
+	n, width := wire.Uvarint(r.rest)
 	if width <= 0 {
 		r.fail()
 		return 0
 	}
 	r.rest = r.rest[width:]
-	return n
+	return int64(n>>1) ^ -int64(n&1)
 }
 
 func (r *reader) float() float64 {

@@ -80,7 +80,7 @@ func (r *Registers) Decode(l Layout, data []byte, arena *value.Arena) bool {
 		}
 		n, width := uint64(data[at]), 1
 		if n >= 0x80 {
-			if n, width = binary.Uvarint(data[at:]); width <= 0 {
+			if n, width = wire.Uvarint(data[at:]); width <= 0 {
 				return false
 			}
 		}

@@ -1,7 +1,6 @@
 package vm
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -88,7 +87,7 @@ var errTooMuch = errors.New("too much work for one value")
 
 // Spend pays for work before it is done. After an error it must not be.
 func (m *Machine) Spend(steps int64) error {
-	if m.Spent += steps; m.Spent > cmp.Or(m.Allowance, maxSpent) {
+	if m.Spent += steps; m.Spent > m.Allowance && (m.Allowance > 0 || m.Spent > maxSpent) {
 		return errTooMuch
 	}
 	return nil
@@ -121,6 +120,8 @@ func (m *Machine) Text(write func([]byte) []byte) value.Value {
 	text := write(m.texts)
 	if len(text) <= cap(m.texts) {
 		m.texts = m.texts[len(text):len(text)]
+	} else if len(text) < textBytes {
+		m.texts = nil // or all texts like this one would miss it too
 	}
 	return value.String(wire.View(text))
 }

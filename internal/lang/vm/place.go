@@ -38,6 +38,9 @@ func Record(fields ...Place) Place { return Place{form: spread, fields: fields} 
 // Known returns what a constant place holds.
 func (p Place) Known() (v value.Value, known bool) { return p.value, p.form == constant }
 
+// Register returns the position in Registers.Values of a place from Assembler.Variable.
+func (p *Place) Register() int32 { return p.reg }
+
 // Large appends the parts of a place whose size is not fixed.
 func (p Place) Large(parts []Place) []Place {
 	if p.form == boxed || p.form == constant && !isWord(p.value.Kind()) {
