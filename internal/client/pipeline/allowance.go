@@ -42,6 +42,8 @@ func (a *allowance) full() bool {
 func (a *allowance) grant(weight int, now func() time.Duration) {
 	a.granted = cmp.Or(weight, a.granted)
 	switch {
+	case weight == credit.LeastGrant: // it comes with a refusal for want of time
+		a.behind = true
 	case a.undecided < a.size()/2:
 		a.shortSince, a.behind = 0, false
 	case a.undecided <= a.size():

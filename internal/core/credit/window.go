@@ -30,6 +30,9 @@ func Weight(count, bytes int) int {
 // Window bounds what is unanswered to what can be answered within its horizon. Each answer
 // measures that, by Little's law, so it follows a change in one round trip. Its zero value is ready.
 type Window struct {
+	// Precedence lengthens the horizon, so that on a path that two windows share the other narrows first.
+	Precedence time.Duration
+
 	size int
 	// base is the quickest answer. Slower ones must not raise it, or busy hosts would pass for distant ones.
 	base time.Duration
@@ -40,7 +43,7 @@ func (w *Window) Size() int { return cmp.Or(w.size, Initial) }
 
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
-	return min(timing.QueueTime+w.base, timing.MostQueueTime)
+	return min(timing.QueueTime+w.base, timing.MostQueueTime) + w.Precedence
 }
 
 // Timely reports whether an answer came within the horizon.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // steps is the credit for what a runner emits: what was lately saved in a set time, and the Body has room for.
@@ -50,6 +51,7 @@ func (w *Worker) awaitSteps() {
 
 func (w *Worker) stepsSaved(count, index uint64, room int) {
 	s, prompt := &w.steps, w.steps.awaited > w.steps.saved
+	s.window.Precedence = timing.QueueTime // over sends, since finishing work comes before taking more
 	var last unsavedStep
 	for ; s.saved < count && len(s.unsaved) > 0; s.saved++ {
 		last, s.unsaved = s.unsaved[0], s.unsaved[1:]
