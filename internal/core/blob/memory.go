@@ -74,7 +74,7 @@ func (s *Store) evict(idle []*entry) {
 // forget lets go of an entry's memory.
 func (s *Store) forget(e *entry) {
 	e.data, e.cached, e.admitted, e.verifying, e.verified, e.loaded = nil, nil, false, false, false, false
-	if !e.sealed {
+	if e.given = nil; !e.sealed {
 		s.changed(e)
 	}
 }

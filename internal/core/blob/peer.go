@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/flight"
@@ -12,7 +13,7 @@ import (
 const (
 	itemWant   = iota + 1 // asks for an itemHave now, and at each change
 	itemUnwant            // ends that
-	itemHave              // the pieces that the sender can serve
+	itemHave              // the pieces that the sender can serve, and those that it has been asked for
 	itemAsk               // a number, and a span of pieces
 	itemPieces            // that number, and the bytes, or none if the sender lacks them or the time
 )
@@ -25,9 +26,9 @@ type peer struct {
 	items []byte
 
 	// offers has what it has said of each blob that is sought here.
-	offers map[ID]pieces
-	asks   []ask
-	window flight.Window
+	offers, given map[ID]pieces
+	asks          []ask
+	window        flight.Window
 
 	// wants holds the blobs that it seeks, and untold those of them that have changed here.
 	wants  map[ID]bool
@@ -49,7 +50,7 @@ func (s *Store) meet(key ident.Key) *peer {
 			return p
 		}
 	}
-	p := &peer{key: key, offers: map[ID]pieces{}, wants: map[ID]bool{}}
+	p := &peer{key: key, offers: map[ID]pieces{}, given: map[ID]pieces{}, wants: map[ID]bool{}}
 	s.peers = append(s.peers, p)
 	for _, e := range s.active {
 		if e.sought {
@@ -94,8 +95,8 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 				s.spoil(e)
 			}
 		case itemHave:
-			if e, offer := s.entries[id], pieces(in.Bytes()); e != nil && e.sought {
-				p.offers[id] = offer.without(offer.without(allPieces(s.whole(id).end)))
+			if e, offer, given := s.entries[id], pieces(in.Bytes()), pieces(in.Bytes()); e != nil && e.sought {
+				p.offers[id], p.given[id] = offer.without(offer.without(allPieces(s.whole(id).end))), given
 			}
 		case itemAsk:
 			p.requests = append(p.requests, request{id, in.Uint(), span{in.Small(), in.Small()}, s.Owner.Now()})
@@ -109,9 +110,12 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 func (s *Store) tell() {
 	for _, p := range s.peers {
 		s.serve(p)
+	}
+	for _, p := range s.peers {
 		for _, id := range p.untold {
 			p.say(itemHave, id)
-			p.items = wire.AppendBytes(p.items, []byte(s.offered(s.entries[id])))
+			e := cmp.Or(s.entries[id], &entry{})
+			p.items = wire.AppendBytes(wire.AppendBytes(p.items, []byte(s.offered(e))), []byte(e.given))
 		}
 		if p.untold = p.untold[:0]; len(p.items) > 0 {
 			s.messages++

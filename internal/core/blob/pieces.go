@@ -85,10 +85,17 @@ func (p pieces) spanAt(first, most int) span {
 	return s
 }
 
-// next returns the first stretch from a piece on, going round, of at most so many. The set is not empty.
-func (p pieces) next(from, most int) span {
-	for !p.has(from) {
-		from = (from + 1) % (8 * len(p))
+// pick returns a stretch of at most so many from a set that is not empty. It goes on from a piece if it
+// can, and otherwise from the middle of the longest stretch, whose start another member may be working on.
+func (p pieces) pick(from, most int) span {
+	if !p.has(from) {
+		var longest span
+		for s := range p.spans() {
+			if s.end-s.first > longest.end-longest.first {
+				longest = s
+			}
+		}
+		from = max(longest.first, min((longest.first+longest.end)/2, longest.end-most))
 	}
 	return p.spanAt(from, most)
 }

@@ -42,14 +42,16 @@ func (s *Store) Starved(id ID) bool {
 
 // pull asks each peer for as much as its link will carry without a queue.
 func (s *Store) pull() {
+	var open []*entry
 	for _, e := range s.active {
 		seeks := s.demanded(e) && !e.verified && (!e.sealed || !s.awaitsDisk(e))
-		s.seek(e, seeks)
-		if !seeks || !e.admitted || s.awaitsDisk(e) {
-			continue
+		if s.seek(e, seeks); seeks && e.admitted && !s.awaitsDisk(e) {
+			open = append(open, e)
 		}
-		// What only one peer has comes first, so that its link carries nothing that another could.
-		for _, rare := range [...]bool{true, false} {
+	}
+	// What only one peer has comes first, so that its link carries nothing that another could.
+	for _, rare := range [...]bool{true, false} {
+		for _, e := range open {
 			for _, p := range s.peers {
 				s.askFor(p, e, rare)
 			}
@@ -61,8 +63,9 @@ func (s *Store) seek(e *entry, seeks bool) {
 	if e.sought == seeks {
 		return
 	}
-	e.sought = seeks
+	e.sought, e.next = seeks, s.whole(e.ID).end*s.turn/s.turns
 	for _, p := range s.peers {
+		delete(p.given, e.ID)
 		if delete(p.offers, e.ID); seeks {
 			p.say(itemWant, e.ID)
 		} else {
@@ -81,7 +84,10 @@ func (s *Store) askFor(p *peer, e *entry, rare bool) {
 	}
 	for open != nil && !p.window.Full() {
 		s.messages++
-		a := ask{s.messages, e, open.next(s.whole(e.ID).end*s.turn/s.turns, min(p.window.Share(), askPieces)), s.Owner.Now()}
+		a := ask{s.messages, e, open.pick(e.next, min(p.window.Share(), askPieces)), s.Owner.Now()}
+		if rare {
+			e.next = a.end
+		}
 		p.say(itemAsk, e.ID)
 		p.items, p.asks = wire.AppendUints(p.items, a.number, uint64(a.first), uint64(a.end)), append(p.asks, a)
 		p.window.Sent(a.at, a.end-a.first)
@@ -94,6 +100,9 @@ func (s *Store) askFor(p *peer, e *entry, rare bool) {
 // taken returns the pieces that a peer is not to be asked for. One that another is slow to send is not among them.
 func (s *Store) taken(by *peer, e *entry, rare bool) (taken pieces) {
 	now := s.Owner.Now()
+	if rare {
+		taken.addAll(by.given[e.ID])
+	}
 	for _, p := range s.peers {
 		if rare && p != by {
 			taken.addAll(s.offer(p, e))

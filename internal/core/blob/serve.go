@@ -90,6 +90,10 @@ func (p *peer) refuse(r request) {
 }
 
 func (s *Store) answer(p *peer, e *entry, r request) {
+	if e.holds > 0 {
+		e.given.add(r.span)
+		s.changed(e)
+	}
 	from, to := s.bounds(e.ID, r.span)
 	size := to - from
 	message := wire.AppendUints(e.Append(wire.AppendUints(s.Owner.BlobMessage(64+size), 0, itemPieces)), r.number, uint64(size))

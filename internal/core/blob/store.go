@@ -84,6 +84,9 @@ type entry struct {
 	// sought is set while peers are asked what they have, and maker is presumed to have all.
 	sought bool
 	maker  ident.Key
+	// next is the piece to ask for next. On the maker, given holds those that some peer has been sent.
+	next  int
+	given pieces
 
 	listed bool
 	due    int64
