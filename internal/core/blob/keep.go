@@ -15,9 +15,9 @@ func (s *Store) advance(e *entry) {
 	case e.busy:
 	case e.spoiled:
 		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.filed, e.spoiled = false, false })
-	case e.admitted && e.filed && !e.loaded && !e.verified && s.demanded(e):
+	case e.admitted && e.filed && !e.loaded && !e.verified && e.demanded():
 		s.load(e)
-	case e.data != nil && !e.sealed && s.belongs(e):
+	case e.data != nil && e.belongs:
 		s.save(e)
 	}
 }

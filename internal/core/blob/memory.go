@@ -23,14 +23,14 @@ func (s *Store) admit() {
 	for _, e := range s.active {
 		switch {
 		case !e.admitted || e.holds > 0:
-		case s.demanded(e) && (e.verified || s.obtainable(e)):
+		case e.demanded() && (e.verified || s.obtainable(e)):
 			rooms[min(len(e.fetches), 1)].used += e.Size
 		default:
 			idle = append(idle, e)
 		}
 	}
 	for _, e := range s.active {
-		if !e.admitted && s.demanded(e) && s.obtainable(e) {
+		if !e.admitted && e.demanded() && s.obtainable(e) {
 			e.admitted = rooms[min(len(e.fetches), 1)].take(e.Size, roomFlights*s.FlightBytes)
 		}
 	}
@@ -54,7 +54,7 @@ func (r *room) take(size, limit int) bool {
 // evict keeps one room of idle entries at most. It keeps less of those that the disk has, and lets them go first.
 func (s *Store) evict(idle []*entry) {
 	limit := func(e *entry) int {
-		if e.filed && !s.demanded(e) {
+		if e.filed && !e.demanded() {
 			return s.FlightBytes
 		}
 		return roomFlights * s.FlightBytes
@@ -74,7 +74,8 @@ func (s *Store) evict(idle []*entry) {
 // forget lets go of an entry's memory.
 func (s *Store) forget(e *entry) {
 	e.data, e.cached, e.admitted, e.verifying, e.verified, e.loaded = nil, nil, false, false, false, false
-	if e.given = nil; !e.sealed {
+	e.given = nil
+	if e.stir(); !e.sealed {
 		s.changed(e)
 	}
 }

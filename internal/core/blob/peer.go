@@ -25,10 +25,9 @@ type peer struct {
 	heard uint64
 	items []byte
 
-	// offers has what it has said of each blob that is sought here.
-	offers, given map[ID]pieces
-	asks          []ask
-	window        flight.Window
+	// unanswered holds the numbers of what it has been asked for.
+	unanswered map[uint64]bool
+	window     flight.Window
 
 	// wants holds the blobs that it seeks, and untold those of them that have changed here.
 	wants  map[ID]bool
@@ -50,11 +49,11 @@ func (s *Store) meet(key ident.Key) *peer {
 			return p
 		}
 	}
-	p := &peer{key: key, offers: map[ID]pieces{}, given: map[ID]pieces{}, wants: map[ID]bool{}}
+	p := &peer{key: key, unanswered: map[uint64]bool{}, wants: map[ID]bool{}}
 	s.peers = append(s.peers, p)
 	for _, e := range s.active {
 		if e.sought {
-			p.say(itemWant, e.ID)
+			s.addSource(e, p)
 		}
 	}
 	return p
@@ -62,10 +61,16 @@ func (s *Store) meet(key ident.Key) *peer {
 
 // Lose ends Meet. What was asked of the member is asked of others.
 func (s *Store) Lose(key ident.Key) {
-	s.peers = slices.DeleteFunc(s.peers, func(p *peer) bool {
-		s.unswept = s.unswept || p.key == key && len(p.wants) > 0
-		return p.key == key
-	})
+	i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.key == key })
+	if i < 0 {
+		return
+	}
+	lost := s.peers[i]
+	s.peers, s.unswept = slices.Delete(s.peers, i, i+1), s.unswept || len(lost.wants) > 0
+	for _, e := range s.active {
+		e.sources = slices.DeleteFunc(e.sources, func(from *source) bool { return from.peer == lost })
+		e.stir()
+	}
 }
 
 // Stagger says that this member is so manyth of the count that pull at once.
@@ -95,9 +100,7 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 				s.spoil(e)
 			}
 		case itemHave:
-			if e, offer, given := s.entries[id], pieces(in.Bytes()), pieces(in.Bytes()); e != nil && e.sought {
-				p.offers[id], p.given[id] = offer.without(offer.without(allPieces(s.whole(id).end))), given
-			}
+			s.takeHave(p, id, in.Bytes(), in.Bytes())
 		case itemAsk:
 			p.requests = append(p.requests, request{id, in.Uint(), span{in.Small(), in.Small()}, s.Owner.Now()})
 		case itemPieces:

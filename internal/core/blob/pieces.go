@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"iter"
 	"math/bits"
 )
@@ -9,7 +10,8 @@ import (
 type pieces []byte
 
 func allPieces(count int) (p pieces) {
-	p.add(span{0, count})
+	p = bytes.Repeat([]byte{0xff}, count/8)
+	p.add(span{count / 8 * 8, count})
 	return p
 }
 
@@ -25,6 +27,16 @@ func (p pieces) covers(s span) bool {
 		}
 	}
 	return true
+}
+
+// exceeds reports whether the set has a piece that another lacks.
+func (p pieces) exceeds(other pieces) bool {
+	for i, b := range p {
+		if b != 0 && (i >= len(other) || b&^other[i] != 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p pieces) count() (n int) {

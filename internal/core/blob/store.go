@@ -49,9 +49,9 @@ type Config struct {
 type Store struct {
 	Config
 	entries map[ID]*entry
-	// active holds the entries that take memory or have something to do, by when they are due.
-	active []*entry
-	peers  []*peer
+	// active holds the entries that take memory or have something to do, by when they are due. open is scratch space.
+	active, open []*entry
+	peers        []*peer
 	// received counts the bytes that have come. It is the clock by which entries are due.
 	received int64
 	// messages numbers what is sent, so that a replay is recognised.
@@ -82,15 +82,20 @@ type entry struct {
 	holds, pins int
 	fetches     []*Fetch
 	// sought is set while peers are asked what they have, and maker is presumed to have all.
-	sought bool
-	maker  ident.Key
+	sought  bool
+	maker   ident.Key
+	sources []*source
+	// overdue is when an ask of one source may be made of another, or 0.
+	overdue time.Duration
 	// next is the piece to ask for next. On the maker, given holds those that some peer has been sent.
 	next  int
 	given pieces
 
-	listed bool
-	due    int64
-	usedAt time.Duration
+	// belongs is set if the blob should be on the disk and is not, as of this Poll.
+	belongs bool
+	listed  bool
+	due     int64
+	usedAt  time.Duration
 }
 
 // Open lists what the disk has.
@@ -220,6 +225,9 @@ func (s *Store) Poll() {
 	}
 	if len(s.active) > 0 {
 		slices.SortStableFunc(s.active, func(a, b *entry) int { return cmp.Compare(a.due, b.due) })
+		for _, e := range s.active {
+			e.belongs = s.Disk != nil && !e.sealed && (e.pins > 0 || s.Owner.Needs(e.ID))
+		}
 		s.admit()
 		for _, e := range s.active {
 			s.advance(e)
@@ -249,15 +257,12 @@ func (s *Store) isGarbage(e *entry) bool {
 	return e.pins == 0 && len(e.fetches) == 0 && !s.Owner.Keeps(e.ID) && !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.wants[e.ID] })
 }
 
-// belongs reports whether an entry should be on the disk.
-func (s *Store) belongs(e *entry) bool { return s.Disk != nil && (e.pins > 0 || s.Owner.Needs(e.ID)) }
-
 // demanded reports whether an entry's bytes are needed in memory.
-func (s *Store) demanded(e *entry) bool { return len(e.fetches) > 0 || !e.sealed && s.belongs(e) }
+func (e *entry) demanded() bool { return len(e.fetches) > 0 || e.belongs }
 
 // retire takes an entry that has nothing left to do off the active list.
 func (s *Store) retire(e *entry) bool {
-	if e.admitted || e.busy || e.spoiled || e.sought || s.demanded(e) {
+	if e.admitted || e.busy || e.spoiled || e.sought || e.demanded() {
 		return false
 	}
 	if e.listed = false; !e.filed && e.pins == 0 {

@@ -128,11 +128,8 @@ func (c *Custody) Tell(to *line.Line, told msg.Holdings) msg.Holdings {
 		}
 	}
 	// A reservation that has ended need not be taken back.
-	stale := slices.ContainsFunc(told.Reserved, func(number uint64) bool {
-		return !slices.Contains(h.Reserved, number) && c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return r.Number == number })
-	})
-	gained := slices.ContainsFunc(h.Reserved, func(number uint64) bool { return !slices.Contains(told.Reserved, number) })
-	if !stale && !gained && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.Seat == told.Seat || told.Seat == 0) {
+	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
+	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.Seat == told.Seat || told.Seat == 0) {
 		return told
 	}
 	to.PutJSON(msg.UpHoldings, 0, h)

@@ -105,10 +105,10 @@ func (l *Leader) pollBlobs() {
 func (l *Leader) secure(from *downlink, blobs []blob.ID) bool {
 	saved, missing := true, []blob.ID(nil)
 	for _, id := range blobs {
-		if r := l.tip.Reservation(id); r == nil {
+		if number := l.tip.Reservation(id); number == 0 {
 			saved, missing = false, append(missing, id)
 		} else {
-			saved = saved && l.majority(l.tip.View.Holders, func(h msg.Holdings) bool { return slices.Contains(h.Reserved, r.Number) })
+			saved = saved && l.majority(l.tip.View.Holders, func(h msg.Holdings) bool { return h.Has(number) })
 		}
 	}
 	if len(missing) > 0 {

@@ -192,10 +192,10 @@ func (l *Ledger) endDropping(unused []blob.ID) {
 func (l *Ledger) UsesBlob(id blob.ID) bool { return l.blobs[id] != nil && l.blobs[id].uses > 0 }
 
 // NeedsBlob reports whether a blob is in use or reserved.
-func (l *Ledger) NeedsBlob(id blob.ID) bool { return l.UsesBlob(id) || l.Reservation(id) != nil }
+func (l *Ledger) NeedsBlob(id blob.ID) bool { return l.UsesBlob(id) || l.Reservation(id) != 0 }
 
 // KeepsBlob reports whether a blob is needed, or has been since the last checkpoint that was written.
-func (l *Ledger) KeepsBlob(id blob.ID) bool { return l.blobs[id] != nil || l.Reservation(id) != nil }
+func (l *Ledger) KeepsBlob(id blob.ID) bool { return l.blobs[id] != nil || l.Reservation(id) != 0 }
 
 // UnusedBlobBytes is how much the next checkpoint would let go.
 func (l *Ledger) UnusedBlobBytes() int { return l.unusedBytes }

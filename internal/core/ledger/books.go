@@ -45,7 +45,8 @@ type Books struct {
 	troubleEdits    uint64
 
 	// Reserved holds the blobs that records are about to name, oldest first.
-	Reserved []Reservation `json:"reserved,omitempty"`
+	Reserved []Reservation      `json:"reserved,omitempty"`
+	reserved map[blob.ID]uint64 // its index, or nil
 
 	Parcels []Parcel `json:"parcels,omitempty"`
 	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
@@ -264,7 +265,7 @@ func (b *Books) clone(shelf shelf) Books {
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
 	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)
-	c.Reserved = slices.Clone(b.Reserved)
+	c.Reserved, c.reserved = slices.Clone(b.Reserved), nil
 	c.Parcels, c.SpentNames = slices.Clone(b.Parcels), slices.Clip(b.SpentNames)
 	for i := range c.Parcels {
 		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)

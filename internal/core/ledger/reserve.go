@@ -21,14 +21,15 @@ type Reservation struct {
 	Maker  MemberID `json:"maker"`
 }
 
-// Reservation returns that of a blob, or nil.
-func (b *Books) Reservation(id blob.ID) *Reservation {
-	for i := range b.Reserved {
-		if b.Reserved[i].ID == id {
-			return &b.Reserved[i]
+// Reservation returns the Number of a blob's, or 0.
+func (b *Books) Reservation(id blob.ID) uint64 {
+	if b.reserved == nil && len(b.Reserved) > 0 {
+		b.reserved = map[blob.ID]uint64{}
+		for _, r := range b.Reserved {
+			b.reserved[r.ID] = r.Number
 		}
 	}
-	return nil
+	return b.reserved[id]
 }
 
 func (b *Books) reserve(reserve *Reserve) *Rejection {
@@ -36,8 +37,11 @@ func (b *Books) reserve(reserve *Reserve) *Rejection {
 		return errMalformed
 	}
 	for _, id := range reserve.Blobs {
-		if b.Reservation(id) == nil {
-			b.Reserved = append(b.Reserved, Reservation{id, b.newID(), reserve.Maker})
+		if b.Reservation(id) != 0 {
+			continue
+		}
+		if b.Reserved = append(b.Reserved, Reservation{id, b.newID(), reserve.Maker}); b.reserved != nil {
+			b.reserved[id] = b.LastID
 		}
 	}
 	return nil
@@ -47,6 +51,7 @@ func (b *Books) unreserve(numbers []uint64) {
 	b.Reserved = slices.DeleteFunc(b.Reserved, func(r Reservation) bool {
 		ends := slices.Contains(numbers, r.Number)
 		if ends {
+			delete(b.reserved, r.ID)
 			b.shelf.letGo(r.ID)
 		}
 		return ends

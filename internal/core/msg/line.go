@@ -2,6 +2,7 @@ package msg
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -82,6 +83,12 @@ type Holdings struct {
 	// During a change of holders, Height says how far it has applied the chain.
 	LacksSince uint64 `json:"lacks_since,omitempty"`
 	Height     uint64 `json:"height,omitempty"`
+}
+
+// Has reports whether a reservation is among the Reserved, which are in order.
+func (h Holdings) Has(number uint64) bool {
+	_, found := slices.BinarySearch(h.Reserved, number)
+	return found
 }
 
 // Order returns what a command shares with those that it must not pass, as a send does its sender, or 0.
