@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -87,7 +88,11 @@ func (p *Pipeline) Type() *value.Type { return p.typ }
 func (p *Pipeline) Last() uint64 { return p.last }
 
 // Full reports whether the next value would be refused for want of room.
-func (p *Pipeline) Full() bool { return p.weight >= p.options.Window || p.credit.full() }
+// One large value does not fill the window alone, or the links would idle between each and the next.
+func (p *Pipeline) Full() bool {
+	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.PieceBytes
+	return p.weight >= p.options.Window && !alone || p.credit.full()
+}
 
 // Add takes the next value, or the flaw that kept it from being encoded. refusal is set while no
 // host can take work.

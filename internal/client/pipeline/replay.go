@@ -52,7 +52,7 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 	n := p.last
 	saved := p.earlier.LostAmong(n, n) == nil
 	if p.held++; saved && p.digest != nil {
-		p.digest.Add(encoded)
+		p.digest.Add(p.earlier.Digest.Summed(n, encoded))
 	} else if !saved && flaw != nil && len(p.flaws) < maxFlaws {
 		p.flaws = append(p.flaws, heldFlaw{n, flaw.Error()})
 	}

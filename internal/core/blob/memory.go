@@ -14,6 +14,8 @@ const (
 	roomFlights = 4
 	// A blob of up to 1/smallShare of a room may overfill it by a quarter, so as not to wait for large ones.
 	smallShare = 16
+	// mostIdle entries stay at most, however small, since each Poll looks at them.
+	mostIdle = 32
 )
 
 // admit gives memory to the entries that can use it, in the order in which they are due.
@@ -61,8 +63,8 @@ func (s *Store) evict(idle []*entry) {
 	}
 	slices.SortStableFunc(idle, func(a, b *entry) int { return cmp.Or(limit(b)-limit(a), cmp.Compare(b.usedAt, a.usedAt)) })
 	kept, now := 0, s.Owner.Now()
-	for _, e := range idle {
-		if expires := e.usedAt + timing.BlobPatience; now < expires && (kept == 0 || kept+e.Size <= limit(e)) {
+	for i, e := range idle {
+		if expires := e.usedAt + timing.BlobPatience; now < expires && i < mostIdle && (kept == 0 || kept+e.Size <= limit(e)) {
 			kept += e.Size
 			s.Owner.WakeAt(expires)
 		} else if !e.busy {

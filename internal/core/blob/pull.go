@@ -167,7 +167,11 @@ func (s *Store) takePieces(p *peer, id ID, number uint64, data []byte) {
 		return
 	}
 	delete(p.unanswered, number)
-	p.window.Answered(s.Owner.Now(), flight.Limits{Widest: max(s.FlightBytes/s.PieceBytes/2, flight.Narrowest), Queue: timing.PieceQueue})
+	if len(data) == 0 {
+		p.window.Refused()
+	} else {
+		p.window.Answered(s.Owner.Now(), flight.Limits{Widest: max(s.FlightBytes/s.PieceBytes/2, flight.Narrowest), Queue: timing.PieceQueue})
+	}
 	s.received += int64(len(data))
 	e := s.entries[id]
 	from, i := e.source(p), -1

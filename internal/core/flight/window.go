@@ -56,6 +56,14 @@ func (w *Window) Sent(now time.Duration, units int) {
 	w.unanswered, w.flying = append(w.unanswered, message{now, units}), w.flying+units
 }
 
+// Refused takes word that the oldest message waited too long at the other end to be served.
+func (w *Window) Refused() {
+	if len(w.unanswered) > 0 {
+		w.flying, w.unanswered = w.flying-w.unanswered[0].units, w.unanswered[1:]
+		w.extra = min(w.extra, float64(w.flying))
+	}
+}
+
 // Answered takes the answer to the oldest message.
 func (w *Window) Answered(now time.Duration, limits Limits) {
 	if len(w.unanswered) == 0 {

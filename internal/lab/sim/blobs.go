@@ -7,18 +7,19 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 )
 
-// blobFile is one file of a drive's blobs. Its slices are replaced, never edited.
+// blobFile is one file of a drive's blobs, as the writes that made it. They are only appended to, so a copy is an image.
 type blobFile struct {
-	// synced is what a power cut is sure to leave of data.
-	data, synced []byte
-	sealed       bool
+	writes []disk.Part
+	bytes  int
+	// synced counts the writes that a power cut is sure to leave.
+	synced int
+	sealed bool
 }
 
 // blobDrive is a drive as disk.Blobs.
 type blobDrive struct{ *drive }
 
 func (d blobDrive) set(name string, file *blobFile) {
-	d.blobs = maps.Clone(d.blobs) // an image may share it
 	if d.blobs == nil {
 		d.blobs = map[string]blobFile{}
 	}
@@ -37,31 +38,34 @@ func (d blobDrive) List() (map[string]bool, error) {
 
 func (d blobDrive) Write(name string, parts []disk.Part) error {
 	file := d.blobs[name]
-	data := slices.Clone(file.data)
+	bytes := 0
 	for _, part := range parts {
-		data = append(data, make([]byte, max(0, part.Offset+len(part.Data)-len(data)))...)
-		copy(data[part.Offset:], part.Data)
+		file.writes, bytes = append(file.writes, disk.Part{Offset: part.Offset, Data: slices.Clone(part.Data)}), bytes+len(part.Data)
 	}
-	if d.uses++; !d.fits(len(data) - len(file.data)) {
+	if d.uses++; !d.fits(bytes) {
 		return errFull
 	}
-	file.data = data
+	file.bytes += bytes
 	d.set(name, &file)
 	return nil
 }
 
 func (d blobDrive) Seal(name string) error {
 	d.uses++
-	data := d.blobs[name].data
-	d.set(name, &blobFile{data, data, true})
+	file := d.blobs[name]
+	file.synced, file.sealed = len(file.writes), true
+	d.set(name, &file)
 	return nil
 }
 
 func (d blobDrive) Read(name string, parts []disk.Part) error {
 	d.uses++
-	data := d.blobs[name].data
-	for _, part := range parts {
-		copy(part.Data, data[min(part.Offset, len(data)):])
+	for _, written := range d.blobs[name].writes {
+		for _, part := range parts {
+			if from := max(written.Offset, part.Offset); from < written.Offset+len(written.Data) && from < part.Offset+len(part.Data) {
+				copy(part.Data[from-part.Offset:], written.Data[from-written.Offset:])
+			}
+		}
 	}
 	return d.readError()
 }
@@ -72,21 +76,29 @@ func (d blobDrive) Remove(name string) error {
 	return nil
 }
 
-// crashBlobs keeps some first part of each file that was not synced.
+// crashBlobs loses some of the writes that were not synced, in any order.
 func (d *drive) crashBlobs() {
 	for _, name := range slices.Sorted(maps.Keys(d.blobs)) {
-		if file := d.blobs[name]; file.sealed {
-			blobDrive{d}.set(name, &blobFile{file.synced, file.synced, true})
-		} else {
-			kept := pick(&d.world.timeline, len(file.data), len(file.data)-d.world.random.IntN(len(file.data)+1))
-			blobDrive{d}.set(name, &blobFile{data: file.data[:kept]})
-		}
+		file, oneIn := d.blobs[name], pick(&d.world.timeline, 1, 8, 1000)
+		unsynced := slices.DeleteFunc(slices.Clone(file.writes[file.synced:]), func(disk.Part) bool { return d.world.random.IntN(oneIn) == 0 })
+		file.writes = slices.Concat(file.writes[:file.synced], unsynced)
+		d.blobs[name] = file
 	}
+}
+
+// copyBlobs returns a copy that later writes leave alone.
+func copyBlobs(blobs map[string]blobFile) map[string]blobFile {
+	copied := make(map[string]blobFile, len(blobs))
+	for name, file := range blobs {
+		file.writes = slices.Clip(file.writes)
+		copied[name] = file
+	}
+	return copied
 }
 
 func (d *drive) blobBytes() (bytes int) {
 	for _, file := range d.blobs {
-		bytes += len(file.data)
+		bytes += file.bytes
 	}
 	return bytes
 }

@@ -67,7 +67,10 @@ func (d *drive) erase() {
 	d.load(files{lineage: disk.Lineage{Copied: d.world.random.Uint64(), Behind: d.world.random.Uint64()}})
 }
 
-func (d *drive) load(image files) { d.files, d.trimmed, d.damaged = image, 0, false }
+func (d *drive) load(image files) {
+	image.blobs = copyBlobs(image.blobs)
+	d.files, d.trimmed, d.damaged = image, 0, false
+}
 
 // recognise does what a store does with the signs of the machine that opens it.
 func (d *drive) recognise(signs hardware.Signs) {
@@ -129,7 +132,7 @@ func (d *drive) apply(b disk.Batch) {
 // image returns a copy that later appends leave alone.
 func (d *drive) image() files {
 	image := d.files
-	image.entries = slices.Clip(image.entries)
+	image.entries, image.blobs = slices.Clip(image.entries), copyBlobs(image.blobs)
 	return image
 }
 
