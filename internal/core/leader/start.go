@@ -13,7 +13,7 @@ import (
 // tip's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
 func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
 	return plan.Retiming == nil && plan.Program == l.saved.View.Plan.Program && l.tip.View.Height == l.saved.View.Height+1 &&
-		!slices.ContainsFunc(l.waiters, func(w waiter) bool { return w.epoch != 0 })
+		slices.EqualFunc(l.tip.Accounts, l.saved.Accounts, func(tip, saved ledger.Account) bool { return tip.Version == saved.Version })
 }
 
 // start lets the hosts act on a plan, unless they already do, or another is on its way.
