@@ -58,11 +58,12 @@ stretches by itself if the link has got slower, and a Body at rest sends nothing
 - **That an unanswered probe means distance.** A member whose large packets vanish then held each plan for 1.25 s. A plan now allows no more than the longest trip that has been completed with anybody.
 - **That any announced end will do as a pre-vote.** One from a holder that had since voted let a latecomer depose the winner. It counts only if no term has begun since that holder's last entry.
 - **That a greeting may always overtake.** The news of a resignation passed the term's last entries, so the successor seemed unable to win, and the old leader won and resigned in a loop.
+- **That the leader's own list shows every unsaved step.** It missed one that came in pieces, and in 1 seed of 5,000 a runner started from before that step and stuck. The ledger's versions now decide.
 - Two more faults showed only at a distance. A standby had 100 ms to acknowledge, so a busy Body kept one holder for ever. And a returning host waited 3 s for a quick answer about the time.
 
 ## What is left at 500 ms
 
-About 3 of 1,000 seeds of `far-hosts` and 1 to 2 in 100 of `harsh-far` still miss 5 s, nearly all by under half a second. Either the loss took 2 s to
+About 3 of 1,000 seeds of `far-hosts` and 1 to 3 in 100 of `harsh-far` still miss 5 s. Either the loss took 2 s to
 believe and the path is long, or hosts had to start first: dialling takes three round trips, and greeting and clearing a reboot two more.
 Making the plan at the election would save one more trip, but needs lines to a candidate, and a tip over entries that are not yet applied. It was not built.
 
@@ -80,3 +81,4 @@ that wait apart. The rest goes, in order, to:
 | A client of the lost host | Handshakes with the other members, and again if it prefers the leader and chose before there was one |
 
 Traces on a loaded machine put the client last in every loss of the leader. A spare connection to the likely successor would take it off the path.
+Putting off its second move by 100 ms made no difference beyond the noise, in two alternating pairs of runs, and was dropped.

@@ -3,8 +3,8 @@ package sim
 // pending names the stories that the product cannot pass yet, with the seeds that fail and the cause.
 // No seed draws them and no test plays them, but --story does. Fix the cause, and delete the line.
 var pending = map[string]string{
-	"far-hosts": "9 of 400: noticing the loss takes 2.3 s, or a host that is needed has to dial and greet first",
-	"harsh-far": "4 of 400: as far-hosts, or every host starts at once",
+	"far-hosts": "3 of 1000: noticing the loss takes 2 s, or a host that is needed has to dial and greet first",
+	"harsh-far": "11 of 400: as far-hosts, or every host starts at once",
 
 	"harsh-narrow": "15 of 400: a backlog on full links holds up a path, and each new plan throws away the large steps under way",
 }
