@@ -8,26 +8,26 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// hear takes a greeting.
+// hear takes a greeting. A contact begins only with one that answers this member's challenge, so
+// nothing that was said before it, by this boot or a dead one, is evidence of anything.
 func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
-	if boot != p.LastBoot {
-		p.LastBoot, p.LastGreeting, p.LastLine = boot, 0, 0
+	switch {
+	case !p.Greeted:
+	case boot == p.Boot && g.Number <= p.Greeting.Number:
+		return
+	case boot != p.Boot || g.Challenge != p.Greeting.Challenge:
+		m.lose(p)
 	}
-	if g.Number <= p.LastGreeting {
+	answer, first := g.Challenge != p.Heard, !p.Greeted
+	if p.Heard = g.Challenge; first && g.Heard != m.peers.Challenge(p) {
+		m.greet(p, m.presence())
 		return
 	}
-	p.LastGreeting = g.Number
-	heard := g.Heard == m.local.Self.Boot
-	answer := boot != p.Boot || !heard
-	if answer {
-		m.lose(p)
-		p.ToldView = false
+	if first {
+		p.Begin(boot, m.local.Now)
 	}
 	before, seat := p.Greeting, p.Seat
-	p.Boot, p.Greeting, p.WallOffset, p.TimeOffset = boot, g, timing.Offset(g.Wall, m.local.Now), timing.Offset(g.Time, m.local.Now)
-	if heard && !p.Greeted {
-		p.Greeted, p.GreetedAt = true, m.local.Now
-	}
+	p.Greeting, p.WallOffset, p.TimeOffset = g, timing.Offset(g.Wall, m.local.Now), timing.Offset(g.Time, m.local.Now)
 	if g.Leading != before.Leading {
 		p.LedAt = m.local.Now
 	}
@@ -87,8 +87,8 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	}
 	m.greetings++
 	g := msg.Greeting{
-		Presence: now, Number: m.greetings, Heard: p.Boot, Wall: m.local.Env.Wall().UnixNano(), Witnesses: m.check.Witnesses.Seen,
-		Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges,
+		Presence: now, Number: m.greetings, Challenge: m.peers.Challenge(p), Heard: p.Heard, Wall: m.local.Env.Wall().UnixNano(),
+		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges,
 	}
 	p.ToldKept = m.check.Keeps(p)
 	g.Kept = p.ToldKept

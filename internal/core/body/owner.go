@@ -32,13 +32,15 @@ func (o owner) Reaches(seat uint64) bool {
 	return p != nil && p.Greeting.Started
 }
 
-func (o owner) Message(size int) []byte { return o.peers.Message(msg.KindReplica, size) }
+func (o owner) Message(size int) []byte {
+	return wire.AppendUints(o.peers.Message(msg.KindReplica, size+5), o.local.Replica.Seat())
+}
 
 func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
-	lane := wire.Ordinary
-	if bulk {
+	lane, in := wire.Ordinary, wire.NewReader(peers.Content(message))
+	if _ = in.Uint(); bulk {
 		lane = wire.Pages
-	} else if replica.IsBallot(peers.Content(message)) {
+	} else if replica.IsBallot(in.Rest()) {
 		lane = wire.Control
 	}
 	if p := o.peers.InSeat(seat); p != nil {

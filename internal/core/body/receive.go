@@ -86,7 +86,10 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	}
 	switch kind {
 	case msg.KindReplica:
-		m.election.Receive(p, in.Rest())
+		// The greeting from a new seat can overtake what the old one acknowledged, which must not count for it.
+		if in.Uint() == p.Seat {
+			m.election.Receive(p, in.Rest())
+		}
 	case msg.KindToLeader:
 		if m.leader != nil { // otherwise the member will see from a greeting that this is not the leader
 			m.leader.Receive(p, &in)

@@ -14,7 +14,7 @@ import (
 const (
 	KindGreeting = iota + 1
 	KindView
-	KindReplica
+	KindReplica // the sender's seat, which one boot may change
 	KindToLeader
 	KindFromLeader
 	KindVouch // the receiver's boot
@@ -58,8 +58,9 @@ type Presence struct {
 type Greeting struct {
 	Presence
 	Number uint64 `json:"number"`
-	// Heard is the receiver's boot, if the sender has heard from it in this session.
-	Heard uint64 `json:"heard,omitempty"`
+	// Challenge is new in each of the sender's contacts with the receiver, and Heard is the last that it had from there.
+	Challenge uint64 `json:"challenge"`
+	Heard     uint64 `json:"heard,omitempty"`
 	// Kept says that the sender has saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
 	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can

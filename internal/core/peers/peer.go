@@ -12,7 +12,7 @@ import (
 type Peer struct {
 	Key ident.Key
 	Up  bool
-	// Boot is the one heard in this session. Greeted is set once that boot has heard this one.
+	// A contact is Greeted once a Boot has answered this member's challenge.
 	Boot      uint64
 	Greeted   bool
 	GreetedAt time.Duration
@@ -24,8 +24,10 @@ type Peer struct {
 	// MustGreet and ToldView are per session. ToldLeading is set if the last greeting claimed the lead.
 	MustGreet, ToldView, ToldLeading bool
 
-	// Within one boot, greetings and lines only count up, so replays are recognised.
-	LastBoot, LastGreeting, LastLine uint64
+	// Heard is the last challenge that came from the peer, and ended counts the contacts that are over.
+	Heard, ended uint64
+	// Within one boot, lines only count up, so replays are recognised.
+	lastBoot, LastLine uint64
 
 	// KeptAt is the count of syncs at which this member has the peer's boot on disk, and ToldKept
 	// is set once the peer has heard so.
@@ -49,6 +51,14 @@ type Peer struct {
 // Present reports whether a peer is in touch and taking part.
 func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 
+// Begin starts a contact with a boot that has answered the challenge.
+func (p *Peer) Begin(boot uint64, now time.Duration) {
+	if boot != p.lastBoot {
+		p.lastBoot, p.LastLine = boot, 0
+	}
+	p.Boot, p.Greeted, p.GreetedAt, p.ToldView = boot, true, now, false
+}
+
 // Lose forgets everything that depended on messages to and from the peer arriving.
 func (p *Peer) Lose(now time.Duration) {
 	if p.Greeted {
@@ -58,4 +68,5 @@ func (p *Peer) Lose(now time.Duration) {
 	}
 	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
 	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false
+	p.Heard, p.ended = 0, p.ended+1
 }

@@ -49,6 +49,9 @@ func (s *Set) Up(key ident.Key) {
 	}
 }
 
+// Challenge is a number that no message from before the present contact with a peer can hold.
+func (s *Set) Challenge(p *Peer) uint64 { return s.member.Self.Boot + p.ended }
+
 // ByKey returns a peer, or nil.
 func (s *Set) ByKey(key ident.Key) *Peer {
 	for _, p := range s.All {

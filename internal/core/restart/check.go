@@ -39,7 +39,7 @@ func New(m *local.Member, set *peers.Set, e *election.Election, owner Owner) *Ch
 // round. It reports whether the peer must be told what was found.
 func (c *Check) Examine(p *peers.Peer) (tell bool) {
 	g := &p.Greeting
-	if !g.Absent && !c.member.Forked && c.contradicts(g) || (g.Diverges || g.Forked) && p.Greeted {
+	if !g.Absent && !c.member.Forked && c.contradicts(g) || g.Diverges || g.Forked {
 		tell, p.Diverges = !p.Diverges, true
 		c.owner.Fork()
 		return tell
@@ -48,7 +48,7 @@ func (c *Check) Examine(p *peers.Peer) (tell bool) {
 		c.owner.RetireSeat("another member has seen this disk further on, or under another boot")
 	}
 	p.Seat = 0
-	if !p.Greeted || g.Seat == 0 || !c.maySit(p, g.Seat) {
+	if g.Seat == 0 || !c.maySit(p, g.Seat) {
 		return false
 	}
 	if _, refuted := c.Witnesses.Against(g.Seat, g.Chain); refuted {
@@ -69,7 +69,7 @@ func (c *Check) Examine(p *peers.Peer) (tell bool) {
 // Recollect takes a peer's word on the boots of the others. No promise rests on this, but it gives
 // away a clone that was cleared while this member was recorded as away.
 func (c *Check) Recollect(from *peers.Peer) {
-	if c.member.Replica == nil || !from.Greeted || from.Diverges {
+	if c.member.Replica == nil || from.Diverges {
 		return
 	}
 	view := c.member.View()

@@ -45,9 +45,11 @@ func (w *world) fillDisk(m *machine) heal {
 	}), m)
 }
 
-// mayHarm reports whether one more disk can lose its data within promise 2.
+// mayHarm reports whether one more disk can lose its data within promise 2. During a change,
+// it must be a minority of both sets: a sole holder is needed until the plan shows the new ones alone.
 func (w *world) mayHarm(m *machine) bool {
-	return !w.harmed && len(w.newest.Holders.Voters) >= 3 && m.backup.view != nil
+	holders := w.newest.Needed()
+	return !w.harmed && len(holders.Voters) >= 3 && len(holders.Outgoing) != 1 && m.backup.view != nil
 }
 
 // harm stops the machine and spoils its disk.

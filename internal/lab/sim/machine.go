@@ -97,6 +97,7 @@ type process struct {
 	channels map[ident.Key]*end
 	knocks   map[*machine]knocking
 	diskless bool
+	declared declaration
 	// shown is the last view whose plan the checker has seen from here.
 	shown *ledger.View
 	// keptTime is the Clock.Term of the last plan that it took part in.

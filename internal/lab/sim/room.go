@@ -74,6 +74,12 @@ func (w *world) leaveRoom(m *machine, bytes int) heal {
 	return w.bring("small disk", func() { m.diskBytes = 0; survey() }, m)
 }
 
+// declaration is what a process was last told of its room. One that is paused has yet to take it in.
+type declaration struct {
+	full bool
+	room int64
+}
+
 // declareRoom tells the member when its disk becomes too full for new work, and when that ends, as its host would.
 func (m *machine) declareRoom() {
 	p, full := m.process, m.free() < headroom
@@ -83,9 +89,10 @@ func (m *machine) declareRoom() {
 		return
 	}
 	room := credit.DiskLimit(int64(m.free()-headroom), headroom/4)
-	if p == nil || p.diskless || p.condition.Full == full && p.condition.DiskRoom == room {
+	if p == nil || p.diskless || p.declared == (declaration{full, room}) {
 		return
 	}
+	p.declared = declaration{full, room}
 	m.trace(m.name, "has room for", room)
 	m.amend(func(c *body.Condition) {
 		if c.Full, c.DiskRoom, c.Withdrawn = full, room, nil; full {

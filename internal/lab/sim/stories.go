@@ -73,7 +73,6 @@ var stories = slices.Concat([]story{
 	{crampedStory, 0, 3, (*world).largeValues},
 	{"flapping-leader", 0, 3, func(w *world) { w.flapUnderBacklog(w.leader) }},
 	{"flapping-replica", 0, 3, func(w *world) { w.flapUnderBacklog(w.otherStorer) }},
-	{"old-line", 3, 3, (*world).oldLine},
 	{"intruders", 4, 3, (*world).intruders},
 
 	{"live-edits", 0, 0, (*world).liveEdits},
@@ -113,7 +112,7 @@ var stories = slices.Concat([]story{
 	{"image-past-a-cut", 3, 3, func(w *world) { w.imagePastACut(2 * time.Second) }},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}, readStories, timeStories, choiceStories, rebootStories, harshStories())
+}, replayStories, readStories, timeStories, choiceStories, rebootStories, harshStories())
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {
@@ -176,23 +175,6 @@ func (w *world) quickRestarts() {
 	for range 4 {
 		w.flurry()
 		w.kill(w.leader())()
-		w.recover()
-	}
-}
-
-// oldLine replays to a restarted member what the same leader told its last boot.
-func (w *world) oldLine() {
-	for range 4 {
-		m := w.follower()
-		old := slices.Clone(w.link(w.leader(), m).overheard)
-		w.kill(m)()
-		for range 100 {
-			p, from := m.process, w.leader().key
-			for _, message := range old {
-				p.do(func() { p.member.Receive(from, message) })
-			}
-			w.wait(10 * ms)
-		}
 		w.recover()
 	}
 }
