@@ -14,6 +14,9 @@ const (
 	checkpointEntries = 20_000
 	// lightStretch times as much log may pass between checkpoints that have little to write.
 	lightStretch = 4
+	// In a flood, checkpoints come floodGap apart, or after floodStretch times as much log.
+	floodGap     = time.Second
+	floodStretch = 6
 	// A checkpoint may hold 1/storedShare of what is stored, up to that same stretch.
 	storedShare = 16
 	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
@@ -25,6 +28,8 @@ type checkpointer struct {
 	checkpoint    Position
 	checkpointing bool
 	checkpointDue time.Duration
+	// floodUntil is floodGap after the last one began.
+	floodUntil time.Duration
 	// staggered is set while the checkpoints come at moments of this replica's own.
 	staggered bool
 	// storedBytes is the size of the state and backlog at the last checkpoint.
@@ -100,6 +105,12 @@ func (r *Replica) outgrown() bool {
 		applied >= enough && int64(applied) >= r.storedBytes/storedShare && r.ledger.Held() >= enough/lightStretch
 }
 
+// flooded reports whether a checkpoint would follow the last too soon. Each stores the hot keys, and
+// the values that are on their way to readers, which the next deletes.
+func (r *Replica) flooded(now time.Duration) bool {
+	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < 2*r.CheckpointBytes
+}
+
 // stagger shortens the way to the first checkpoint by a random part. Bodies that start or return
 // together would otherwise all write theirs at once, ever after, and stall the hosts that they share.
 func (r *Replica) stagger(limit int64) int64 {
@@ -122,7 +133,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.checkpointDue == 0 {
 		r.checkpointDue = now + time.Duration(r.stagger(int64(checkpointDelay)))
 	}
-	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && !r.outgrown() {
+	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now)) {
 		return r.checkpointDue
 	}
 	checkpoint, waiters := r.ledger.BeginCheckpoint(), r.waiters
@@ -130,6 +141,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return never
 	}
 	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
+	r.floodUntil = now + floodGap
 	state := r.Storage.State
 	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
 		invariant.Check(r.checkpoint.Index <= checkpoint.Index && checkpoint.Index <= r.ledger.Index, "checkpoints advance, and hold only what is applied")
