@@ -99,7 +99,10 @@ func (j *Job) runApart() {
 }
 
 // charge takes one long run for an accident, such as the thread's being preempted, and two for a habit.
-func (j *Job) charge(took time.Duration) { j.cost += (min(took, 3*heavy) - j.cost) / 4 }
+func (j *Job) charge(took time.Duration) {
+	j.cost += (min(took, 3*heavy) - j.cost) / 4
+	j.loop.worked += took
+}
 
 type queue struct {
 	jobs  []*Job

@@ -8,6 +8,7 @@ package loop
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const (
 	heavy = time.Millisecond
 	// patience is how long one job may keep the others waiting.
 	patience = 5 * time.Millisecond
+
+	// brief is how long the driver may keep its thread from Go's scheduler while it has nothing to do.
+	brief = time.Millisecond
 
 	never = time.Duration(1<<63 - 1)
 )
@@ -49,6 +53,8 @@ type poller interface {
 // Loop runs jobs. It is safe for concurrent use.
 type Loop struct {
 	poller poller
+	// briefUntil is when a WaitBriefly is brief no longer.
+	briefUntil atomic.Int64
 
 	mu sync.Mutex
 	// queues has the jobs of this pass, and next those that must wait for the next.
@@ -59,6 +65,8 @@ type Loop struct {
 	// asleep is set while the driver must be interrupted to notice a job.
 	asleep    bool
 	restUntil time.Duration
+	// worked is how long all jobs have run.
+	worked time.Duration
 	// shift counts the drivers. The present one has been in a job since busySince, if that is not 0.
 	shift     uint64
 	busySince time.Duration
@@ -89,6 +97,13 @@ func (l *Loop) Rest(d time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.restUntil = now() + d
+}
+
+// Worked is how long all jobs have run so far, added up.
+func (l *Loop) Worked() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.worked
 }
 
 func (l *Loop) rouse() {

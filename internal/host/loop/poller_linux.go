@@ -61,15 +61,20 @@ func newPoller(l *Loop) poller {
 	}
 	p.gateFile, p.lone = os.NewFile(uintptr(p.gate), "loop"), runtime.GOMAXPROCS(0) == 1
 	p.gateConn, _ = p.gateFile.SyscallConn() // fails only for a nil file
-	p.fetch = func(uintptr) bool {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
-		if p.ready = int(n); errno != 0 {
-			p.ready = 0
-		}
-		return n != 0
-	}
+	p.fetch = func(uintptr) bool { return p.wait(0) }
 	go p.keepGuard()
 	return p
+}
+
+// wait reports false if nothing came in time.
+func (p *epoll) wait(limit time.Duration) bool {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.set), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(limit.Milliseconds()), 0, 0)
+		if p.ready, limit = int(n), 0; errno != unix.EINTR {
+			p.ready = max(p.ready, 0)
+			return p.ready > 0
+		}
+	}
 }
 
 func control(set, op, fd int, events uint32) error {
@@ -114,8 +119,10 @@ func (p *epoll) sleep(until time.Duration) {
 		_ = nonblock.SetTimer(uintptr(p.timer), max(until-at, 1))
 	}
 	p.armed = until
-	p.setGate(true)
-	_ = p.gateConn.Read(p.fetch) // only the driver closes it
+	if p.lone || now() > time.Duration(p.loop.briefUntil.Load()) || !p.wait(brief) {
+		p.setGate(true)
+		_ = p.gateConn.Read(p.fetch) // only the driver closes it
+	}
 	p.loop.awake()
 	p.tell()
 }

@@ -39,6 +39,14 @@ func (t *Task) Done() <-chan struct{} { return t.done }
 // Wait returns after the next Wake, or sooner.
 func (t *Task) Wait() { t.yield(struct{}{}) }
 
+// WaitBriefly is Wait for an io_uring, which finishes its work by interrupting the thread that began it.
+// Go's poller answers an interruption by waking a second thread, so for a moment the loop waits without it.
+func (t *Task) WaitBriefly() {
+	t.loop.briefUntil.Store(int64(now() + brief))
+	t.Wait()
+	t.loop.briefUntil.Store(0)
+}
+
 // Sleep returns after d.
 func (t *Task) Sleep(d time.Duration) {
 	for until := now() + d; d > 0; d = until - now() {

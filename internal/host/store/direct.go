@@ -37,9 +37,9 @@ type direct struct {
 	sector int64
 	// task is the committer, which must step aside for whatever blocks.
 	task *loop.Task
-	// The writer has opened segment, of which written bytes had been written before.
+	// The writer has opened segment, which is at path.
 	segment uint32
-	written int64
+	path    string
 }
 
 // goDirect has frames written as whole sectors from now on, and reports false if the system cannot.
@@ -61,33 +61,24 @@ func (d *direct) paddingAfter(end int64) int64 {
 	return -end & (d.sector - 1)
 }
 
-// persist makes a frame durable. One that would lengthen its file goes through the cache, as does
-// the first after frames without padding.
+// persist makes a frame durable. A very large one goes through the cache, as does the first
+// after frames without padding.
 func (l *segmentLog) persist(f *frame) error {
 	d := &l.direct
 	if d.writer != nil && d.segment != f.segment {
-		if err := l.aside(l.openDirect); err != nil {
+		d.segment, d.path = f.segment, l.files.path(f.segment)
+		if err := l.aside(func() error { return d.writer.open(d.path) }); err != nil {
 			return err
 		}
 	}
-	if d.writer == nil || f.offset%d.sector != 0 || f.size() > maxDirectFrame || f.offset+f.size() > d.written {
+	if d.writer == nil || f.offset%d.sector != 0 || f.size() > maxDirectFrame {
 		return l.aside(func() error { return l.writeCached(f) })
 	}
 	sectors := append(f.append(d.writer.buffer()), l.table...)
 	for _, data := range l.data {
 		sectors = append(sectors, data...)
 	}
-	return l.files.fs.writeThrough(d.task, l.headPath, len(sectors), func() error { return d.writer.write(d.task, sectors, f.offset) })
-}
-
-func (l *segmentLog) openDirect() error {
-	info, err := l.head.Stat()
-	if err != nil {
-		return err
-	}
-	l.headPath = l.files.path(l.headNumber())
-	l.direct.segment, l.direct.written = l.headNumber(), info.Size()
-	return l.direct.writer.open(l.headPath)
+	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error { return d.writer.write(d.task, sectors, f.offset) })
 }
 
 func (l *segmentLog) writeCached(f *frame) error {

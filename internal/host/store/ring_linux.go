@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -119,6 +118,17 @@ func (r *ring) open(path string) (err error) {
 
 func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 	r.waiter.Store(t)
+	for len(sectors) > 0 { // a disk that fills takes a part, and then says why
+		n, err := r.writeSome(t, sectors, offset)
+		if err != nil {
+			return err
+		}
+		sectors, offset = sectors[n:], offset+int64(n)
+	}
+	return nil
+}
+
+func (r *ring) writeSome(t *loop.Task, sectors []byte, offset int64) (int32, error) {
 	*(*ringSubmission)(unsafe.Pointer(&r.entries[0])) = ringSubmission{
 		op: ringOpWrite, flags: ringAsync, fd: int32(r.file.Fd()), offset: uint64(offset),
 		address: uint64(uintptr(unsafe.Pointer(&sectors[0]))), length: uint32(len(sectors)),
@@ -126,23 +136,23 @@ func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 	r.word(r.params.submit.tail).Add(1)
 	// The filesystem may wait for its journal, so a kernel thread starts the write. This call then cannot block, and may be raw.
 	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0); errno != 0 {
-		return errno
+		return 0, errno
 	}
 	queue := r.params.complete
 	head := r.word(queue.head)
 	for head.Load() == r.word(queue.tail).Load() {
 		if r.orphaned.Load() {
-			return ErrClosed
+			return 0, ErrClosed
 		}
-		t.Wait()
+		t.WaitBriefly()
 	}
 	result := int32(r.word(queue.entries + (head.Load()&r.word(queue.mask).Load())*ringCompletionSize + 8).Load())
 	if head.Add(1); result < 0 {
-		return unix.Errno(-result)
-	} else if int(result) < len(sectors) {
-		return fmt.Errorf("%w: %d of %d bytes", io.ErrShortWrite, result, len(sectors))
+		return 0, unix.Errno(-result)
+	} else if result == 0 {
+		return 0, io.ErrShortWrite
 	}
-	return nil
+	return result, nil
 }
 
 func (r *ring) Ready(completed, _ bool) {

@@ -30,7 +30,6 @@ type segmentLog struct {
 	head           vfs.File // the last of the segments in used
 	used           []int64  // bytes of frames in each segment from oldest on
 	headFrames     int64
-	headPath       string
 	direct         direct
 
 	// Scratch space of the committer.
