@@ -26,6 +26,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/store"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -71,8 +72,12 @@ type Host struct {
 	saver     *saver
 	workers   []*worker
 	// busy counts the Bodies that have much to do.
-	busy    atomic.Int64
-	budget  budget
+	busy   atomic.Int64
+	budget budget
+	waves  struct {
+		sync.Mutex
+		schedule.Waves
+	}
 	builder builder
 	// lab is nil unless lab conditions are on.
 	lab *lab

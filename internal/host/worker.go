@@ -1,7 +1,6 @@
 package host
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +45,11 @@ func (h *Host) Loop() *loop.Loop { return h.loop }
 func (b *Body) Loop() *loop.Loop { return b.host.loop }
 
 // WaveGap is how far apart this host wants a client's waves of values.
-func (h *Host) WaveGap() time.Duration { return schedule.WaveGap(runtime.NumCPU(), h.busy.Load()) }
+func (h *Host) WaveGap() time.Duration {
+	h.waves.Lock()
+	defer h.waves.Unlock()
+	return h.waves.Gap(now(), h.loop.Worked())
+}
 
 func (w *worker) post(l *Life, e schedule.Event) {
 	w.mu.Lock()

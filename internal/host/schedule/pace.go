@@ -6,26 +6,17 @@ import (
 )
 
 const (
-	// Each Body that is busy beside the first adds periodPerBody to a round, up to maxPeriod.
-	periodPerBody = 200 * time.Microsecond
-	maxPeriod     = 8 * time.Millisecond
-	// Go's timers cannot time a shorter period than minPeriod.
-	minPeriod = time.Millisecond
-	// roundsPerWave rounds of a busy host pass between the waves of one client.
-	roundsPerWave = 4
+	// Each Body that is busy adds periodPerBody to a round, up to maxPeriod. A value waits for
+	// it at every hop, so a shorter one than minPeriod costs more than it saves.
+	periodPerBody = 50 * time.Microsecond
+	minPeriod     = time.Millisecond
+	maxPeriod     = 2 * time.Millisecond
 	// A Body is busy if it had busyTurns turns in the last census.
 	censusTime = 100 * time.Millisecond
 	busyTurns  = 4
 )
 
-// WaveGap is how far apart a host wants a client's waves of values. One wave takes about a
-// millisecond of CPU across a Body, which a small machine cannot spare a thousand times a second.
-func WaveGap(cores int, busy int64) time.Duration {
-	small := min(max(12*time.Millisecond/time.Duration(cores), minPeriod), 6*time.Millisecond)
-	return max(small, roundsPerWave*period(busy).Truncate(minPeriod))
-}
-
-func period(busy int64) time.Duration { return min(time.Duration(busy-1)*periodPerBody, maxPeriod) }
+func period(busy int64) time.Duration { return min(time.Duration(busy)*periodPerBody, maxPeriod) }
 
 // pacer decides how long a loop rests between rounds. Most of a round's cost is fixed
 // (wake-ups, writes, a sync), so resting trades latency for CPU: whatever arrives meanwhile wakes
