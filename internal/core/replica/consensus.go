@@ -37,6 +37,7 @@ type consensus struct {
 	// urgent is set from the commit of a continuity record or a reservation until the followers have been told.
 	urgent   bool
 	probeDue time.Duration
+	thrift   thrift
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -90,6 +91,7 @@ func (r *Replica) SetFloor(floor Position) { r.floor = floor }
 func (r *Replica) Resign() {
 	defer r.guard()
 	if r.leading != 0 {
+		r.thrift.reset(r.transmit)
 		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.leading + 1)})
 	}
 }
@@ -106,6 +108,7 @@ func (r *Replica) Reconnected(seat uint64) {
 	defer r.guard()
 	r.abortCopy(seat)
 	if r.leading != 0 {
+		r.thrift.reset(r.transmit)
 		r.node.ReportUnreachable(seat)
 		r.node.Tick()
 	}
@@ -114,6 +117,11 @@ func (r *Replica) Reconnected(seat uint64) {
 func (r *Replica) step(message *pb.Message) {
 	if r.node == nil {
 		return
+	}
+	if from := message.GetFrom(); message.GetType() == pb.MsgAppResp && !message.GetReject() && r.leading == message.GetTerm() && from != r.meta.seat {
+		if holders := r.ledger.View.Holders; len(holders.Outgoing) == 0 && holders.Votes(from) {
+			r.thrift.acknowledged(from, message.GetIndex(), len(holders.Voters)/2, r.Owner.Now())
+		}
 	}
 	_ = r.node.Step(message) // fails only for a response from a seat that is gone
 	// Asking costs allocations, and only a vote or a newer term can change who leads.
@@ -131,6 +139,7 @@ func (r *Replica) noteRole() {
 	}
 	if leading != r.leading {
 		r.leading, r.commits = leading, nil
+		r.thrift = thrift{}
 		r.closeOutgoing()
 	}
 }
@@ -177,6 +186,7 @@ func (r *Replica) apply(entry *pb.Entry) {
 	// The ledger's verdict decides, so Raft never sees a change that it would panic on.
 	if r.ledger.View != before {
 		if change := confChange(before.Holders, r.ledger.View.Holders); change != nil {
+			r.thrift.reset(r.transmit)
 			r.node.ApplyConfChange(change)
 			r.noteRole()
 		}
@@ -197,7 +207,11 @@ func (r *Replica) send(message *pb.Message) {
 			r.commits = append(r.commits, message)
 			return
 		}
+		if r.leading == message.GetTerm() && r.thrift.withhold(message, r.Owner.Now(), r.AppendBytes) {
+			return
+		}
 	}
+	r.thrift.release(to, r.transmit)
 	r.transmit(message)
 }
 
@@ -225,7 +239,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 		}
 	})
 	r.log.release(r.ledger.Index, needed)
-	return min(r.pollCommits(now, probing), r.pollProbe(now, behind || probing))
+	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing))
 }
 
 // pollCommits tells followers of commits that no entry has carried to them. Under load an entry
@@ -242,6 +256,7 @@ func (r *Replica) pollCommits(now time.Duration, probing bool) (next time.Durati
 		return r.commitDue
 	}
 	for _, message := range r.commits {
+		r.thrift.release(message.GetTo(), r.transmit)
 		r.transmit(message)
 	}
 	r.commits, r.commitDue, r.urgent = r.commits[:0], 0, false

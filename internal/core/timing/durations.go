@@ -153,3 +153,15 @@ const (
 	// TroublePatience is how long an effect must fail on one value, or a host be overloaded, to be listed.
 	TroublePatience = 10 * time.Second
 )
+
+// Followers that no commit waits for. journal/rounds.md has the measurements.
+const (
+	// BatchTime is the longest that entries are withheld from them.
+	BatchTime = 100 * time.Millisecond
+	// They get them sooner if a commit takes twice its usual time, and MinHedge. Where that
+	// would be over MaxHedge, nothing is withheld.
+	MinHedge = 2 * time.Millisecond
+	MaxHedge = 40 * time.Millisecond
+	// RaceInterval is how often the quickest followers are chosen anew.
+	RaceInterval = time.Second
+)

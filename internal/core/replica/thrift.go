@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// batchAppends at most are withheld from a follower at once.
+const batchAppends = 16
+
+// thrift spares a busy Body the rounds that no commit waits for. The followers race to save an entry.
+// Enough of the winners to make a majority then get each entry at once, and the rest get them in
+// batches. It only delays and joins messages, so it does not bear on safety.
+type thrift struct {
+	// newest is the last entry to have been sent to anyone, and brisk says that it soon followed another.
+	newest moment
+	brisk  bool
+	// race is the entry whose acknowledgements choose prompt, which is complete once patience is set.
+	race     moment
+	prompt   []uint64
+	patience time.Duration
+
+	batches []batch
+	// awaited is a withheld entry that is not known to be committed.
+	awaited moment
+}
+
+// moment is when an entry was first sent.
+type moment struct {
+	index uint64
+	at    time.Duration
+}
+
+// batch is what has been withheld from one follower.
+type batch struct {
+	message        *pb.Message
+	appends, bytes int
+	since          time.Duration
+}
+
+// withhold reports whether it has taken an append, which has entries, to send later.
+func (t *thrift) withhold(m *pb.Message, now time.Duration, mostBytes int) bool {
+	last := m.GetIndex() + uint64(len(m.Entries))
+	if last > t.newest.index {
+		t.brisk, t.newest = now-t.newest.at < timing.BatchTime/2, moment{last, now}
+		if t.race.index == 0 || now-t.race.at > timing.RaceInterval {
+			t.race, t.prompt, t.patience = t.newest, t.prompt[:0], 0
+		}
+	}
+	if !t.brisk || t.patience == 0 || t.patience > timing.MaxHedge || last < t.newest.index || slices.Contains(t.prompt, m.GetTo()) {
+		return false
+	}
+	bytes := 0
+	for _, entry := range m.Entries {
+		bytes += len(entry.Data)
+	}
+	if i := t.find(m.GetTo()); i < 0 && bytes < mostBytes {
+		m.Entries = slices.Clone(m.Entries) // the slice is Raft's
+		t.batches = append(t.batches, batch{message: m, appends: 1, bytes: bytes, since: now})
+	} else if i < 0 || !t.batches[i].join(m, bytes, mostBytes) {
+		return false
+	}
+	if t.awaited.index == 0 {
+		t.awaited = t.newest
+	}
+	return true
+}
+
+func (t *thrift) find(seat uint64) int {
+	return slices.IndexFunc(t.batches, func(b batch) bool { return b.message.GetTo() == seat })
+}
+
+func (b *batch) join(m *pb.Message, bytes, mostBytes int) bool {
+	held := b.message
+	if b.appends == batchAppends || b.bytes+bytes > mostBytes || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
+		return false
+	}
+	held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
+	b.appends, b.bytes = b.appends+1, b.bytes+bytes
+	return true
+}
+
+// acknowledged notes that a voter has saved the log up to index. A majority needs so many followers.
+func (t *thrift) acknowledged(seat, index uint64, needed int, now time.Duration) {
+	if t.race.index != 0 && index >= t.race.index && t.patience == 0 && !slices.Contains(t.prompt, seat) {
+		if t.prompt = append(t.prompt, seat); len(t.prompt) >= needed {
+			t.patience = 2*(now-t.race.at) + timing.MinHedge
+		}
+	}
+}
+
+// release sends what has been withheld from a seat, which must precede any other message to it.
+func (t *thrift) release(seat uint64, transmit func(*pb.Message)) {
+	if i := t.find(seat); i >= 0 {
+		transmit(t.batches[i].message)
+		t.batches = slices.Delete(t.batches, i, i+1)
+	}
+}
+
+// reset sends all that has been withheld, and has the followers race again.
+func (t *thrift) reset(transmit func(*pb.Message)) {
+	for _, b := range t.batches {
+		transmit(b.message)
+	}
+	*t = thrift{newest: t.newest}
+}
+
+// poll gives up on the prompt followers if a commit is late, and ends the batches that are old.
+func (t *thrift) poll(now time.Duration, committed uint64, transmit func(*pb.Message)) (next time.Duration) {
+	if len(t.batches) == 0 || t.newest.index <= committed {
+		t.awaited = moment{}
+	} else if t.awaited.index <= committed {
+		t.awaited = t.newest
+	}
+	if next = never; t.awaited.index != 0 {
+		next = t.awaited.at + t.patience
+	}
+	if now >= next {
+		t.reset(transmit)
+		return never
+	}
+	for len(t.batches) > 0 && now >= t.batches[0].since+timing.BatchTime {
+		t.release(t.batches[0].message.GetTo(), transmit)
+	}
+	if len(t.batches) > 0 {
+		next = min(next, t.batches[0].since+timing.BatchTime)
+	}
+	return next
+}

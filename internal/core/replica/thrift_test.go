@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// spread is a leader with followers in seats 2 and 3.
+type spread struct {
+	t *testing.T
+	thrift
+	now            time.Duration
+	last           uint64
+	sent, messages [4]uint64
+}
+
+func (s *spread) transmit(m *pb.Message) {
+	if m.GetIndex() != s.sent[m.GetTo()] {
+		s.t.Fatalf("seat %d has %d entries, and was sent those after %d", m.GetTo(), s.sent[m.GetTo()], m.GetIndex())
+	}
+	s.sent[m.GetTo()] += uint64(len(m.Entries))
+	s.messages[m.GetTo()]++
+}
+
+// wave proposes an entry after a gap. The quick follower, if any, saves what it has been sent.
+func (s *spread) wave(gap time.Duration, quick uint64) {
+	s.now += gap
+	for to := uint64(2); to <= 3; to++ {
+		if m := (&pb.Message{To: new(to), Index: new(s.last), Entries: []*pb.Entry{{Data: []byte("x")}}}); !s.withhold(m, s.now, 1<<10) {
+			s.release(to, s.transmit)
+			s.transmit(m)
+		}
+	}
+	if s.last++; quick != 0 {
+		s.acknowledged(quick, s.sent[quick], 1, s.now+time.Millisecond)
+		s.poll(s.now, s.sent[quick], s.transmit)
+	}
+}
+
+func TestOnlyAFollowerThatNoCommitWaitsForGetsBatches(t *testing.T) {
+	s := &spread{t: t}
+	for range 10 {
+		s.wave(timing.BatchTime, 3)
+	}
+	if s.messages != [4]uint64{2: 10, 3: 10} {
+		t.Fatalf("a quiet Body sent %v", s.messages)
+	}
+	for range 100 {
+		if s.wave(2*time.Millisecond, 3); s.sent[3] != s.last || s.last-s.sent[2] > batchAppends {
+			t.Fatalf("of %d entries, %v were sent", s.last, s.sent)
+		}
+	}
+	if s.messages[2] > 25 {
+		t.Errorf("a busy Body sent %v", s.messages)
+	}
+	if next := s.poll(s.now, s.last, s.transmit); next > s.now+timing.BatchTime || s.poll(next, s.last, s.transmit) != never || s.sent[2] != s.last {
+		t.Errorf("after the last wave, %v of %d entries were sent", s.sent, s.last)
+	}
+}
+
+func TestAPromptFollowerThatFallsSilentLosesItsPlace(t *testing.T) {
+	s := &spread{t: t}
+	for range 5 {
+		s.wave(2*time.Millisecond, 3)
+	}
+	committed := s.last
+	s.wave(2*time.Millisecond, 0)
+	next := s.poll(s.now, committed, s.transmit)
+	if s.poll(next, committed, s.transmit); next > s.now+2*time.Millisecond+timing.MinHedge || s.sent[2] != s.last {
+		t.Fatalf("after %v, %v of %d entries were sent", next-s.now, s.sent, s.last)
+	}
+	for range 5 {
+		s.wave(2*time.Millisecond, 2)
+	}
+	if s.sent[2] != s.last || s.sent[3] == s.last {
+		t.Errorf("of %d entries, %v were sent", s.last, s.sent)
+	}
+}
