@@ -161,7 +161,7 @@ const (
 	// They get them sooner if a commit takes twice its usual time, and MinHedge. Where that
 	// would be over MaxHedge, nothing is withheld.
 	MinHedge = 2 * time.Millisecond
-	MaxHedge = 40 * time.Millisecond
+	MaxHedge = 14 * time.Millisecond
 	// RaceInterval is how often the quickest followers are chosen anew.
 	RaceInterval = time.Second
 )

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// heavy is the usual cost above which a job is worth waking another thread for.
-	heavy = time.Millisecond
 	// patience is how long one job may keep the others waiting.
 	patience = 5 * time.Millisecond
 
@@ -65,6 +63,7 @@ type Loop struct {
 	// asleep is set while the driver must be interrupted to notice a job.
 	asleep    bool
 	restUntil time.Duration
+	share     share
 	// worked is how long all jobs have run.
 	worked time.Duration
 	// shift counts the drivers. The present one has been in a job since busySince, if that is not 0.
@@ -78,7 +77,7 @@ type Loop struct {
 func New() *Loop { return start(newPoller) }
 
 func start(with func(*Loop) poller) *Loop {
-	l := &Loop{pass: 1}
+	l := &Loop{pass: 1, share: share{limit: heavy}}
 	l.poller = with(l)
 	go l.drive(0)
 	return l
@@ -125,7 +124,7 @@ func (l *Loop) drive(shift uint64) {
 			return
 		case j == nil:
 			l.await()
-		case j.cost > heavy && !j.flushing || l.closed:
+		case j.cost > l.share.limit && !j.flushing || l.closed:
 			go j.runApart()
 		default:
 			l.runHere(j, shift)
@@ -158,8 +157,9 @@ func (l *Loop) runHere(j *Job, shift uint64) {
 	if l.shift == shift {
 		l.busySince = 0
 	}
-	if !j.flushing {
-		j.charge(now() - began)
+	ended := now()
+	if l.share.note(began, ended); !j.flushing {
+		j.charge(ended - began)
 	}
 	if j.flushing = !j.flushing && j.flush != nil; j.flushing {
 		l.push(j, flushing)

@@ -187,3 +187,16 @@ func TestAJobThatSpinsHoldsNobodyUp(t *testing.T) {
 		<-stopped
 	})
 }
+
+func TestABusyDriverHandsSmallerJobsOn(t *testing.T) {
+	s, at := share{limit: heavy}, time.Duration(0)
+	for _, c := range []struct{ inEachMillisecond, want time.Duration }{{heavy / 3, heavy}, {heavy / 2, light}, {heavy / 3, light}, {heavy / 5, heavy}} {
+		for range 1000 {
+			at += time.Millisecond
+			s.note(at-c.inEachMillisecond, at)
+		}
+		if s.limit != c.want {
+			t.Errorf("after steps of %v, the limit is %v", c.inEachMillisecond, s.limit)
+		}
+	}
+}

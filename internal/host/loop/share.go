@@ -1,0 +1,32 @@
+package loop
+
+import "time"
+
+const (
+	// A job that usually takes longer than heavy is always worth waking another thread for, and one under light never.
+	heavy = time.Millisecond
+	light = heavy / 16
+	// shareTime is how often the driver's share of the work is reviewed.
+	shareTime = 50 * time.Millisecond
+)
+
+// share keeps the driver idle for over half of its time. Every message waits for it at every
+// hop, so a host with work for several cores must use them before the first is full.
+type share struct {
+	// limit is the usual cost above which a job runs apart.
+	limit        time.Duration
+	since, spent time.Duration
+}
+
+// note counts a step that the driver took itself.
+func (s *share) note(began, ended time.Duration) {
+	s.spent += ended - began
+	if span := ended - s.since; span >= shareTime {
+		if s.spent > span/5*2 {
+			s.limit = max(s.limit/2, light)
+		} else if s.spent < span/4 {
+			s.limit = min(s.limit*2, heavy)
+		}
+		s.since, s.spent = ended, 0
+	}
+}
