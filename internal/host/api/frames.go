@@ -25,26 +25,38 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 			return err
 		}
 		s.owe(callWeight)
-		go func() {
-			reply := answer(s.ctx, s.grant, call)
+		s.call(call, func(reply protocol.Reply) {
 			s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
-		}()
+		})
 	case protocol.KindFollow:
-		var request body.Follow
-		if err := json.Unmarshal(frame.Payload, &request); err != nil {
+		var follow body.Follow
+		if err := json.Unmarshal(frame.Payload, &follow); err != nil {
 			return err
 		}
-		s.gathered = append(s.gathered, func(m *body.Member) { s.follow(m, id, request) })
+		s.gather(func(m *body.Member) { s.follow(m, id, follow) })
 	case protocol.KindCredit:
 		r := wire.NewReader(frame.Payload)
 		size := r.Small()
-		s.gathered = append(s.gathered, func(*body.Member) { s.credit(id, size) })
+		s.gather(func(*body.Member) { s.credit(id, size) })
 	case protocol.KindUnfollow:
-		s.gathered = append(s.gathered, func(*body.Member) { s.unfollow(id) })
+		s.gather(func(*body.Member) { s.unfollow(id) })
 	default:
 		return wire.ErrMalformed
 	}
 	return nil
+}
+
+// call spares acknowledgements, which never stop coming, a goroutine.
+func (s *session) call(call protocol.Call, done func(protocol.Reply)) {
+	if ack := call.Ack; ack != nil && s.grant.Allow(protocol.Use) == nil {
+		if command, err := acknowledgement(s.grant.Body, *ack); err == nil {
+			s.gather(func(m *body.Member) {
+				m.Submit(command, func(_ ledger.Result, err *body.Error) { done(protocol.Reply{Err: err}) })
+			})
+			return
+		}
+	}
+	go func() { done(answer(s.ctx, s.grant, call)) }()
 }
 
 func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
@@ -64,7 +76,7 @@ func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
 		done(body.Receipt{Err: asFailure(err)})
 		return nil
 	}
-	s.gathered = append(s.gathered, func(m *body.Member) { m.Send(batch, done) })
+	s.gathered = append(s.gathered, request{batch: batch, done: done})
 	return nil
 }
 

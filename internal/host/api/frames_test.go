@@ -19,7 +19,7 @@ func (c *closeCounter) Close() { c.closed++ }
 
 func TestAClientThatFollowsManyStreamsAndReadsNoneHoldsBoundedMemory(t *testing.T) {
 	const streams, size = 100, 1 << 20
-	s, subscriptions := &session{follows: map[uint64]*following{}}, new(closeCounter)
+	s, subscriptions := &session{wake: func() {}, follows: map[uint64]*following{}}, new(closeCounter)
 	chunk := ledger.Chunk{First: 1, Count: 1, Values: make([]byte, size)}
 	for id := range uint64(streams) {
 		s.follows[id] = &following{Subscription: subscriptions}

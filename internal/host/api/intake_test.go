@@ -31,7 +31,7 @@ func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func())
 		}
 	}()
 	go func() {
-		if _, done, err := s.readFrame(bufio.NewReader(&s.in)); err == nil {
+		if _, done, err := s.readFrames(nil, bufio.NewReader(&s.in)); err == nil {
 			read <- done
 		}
 	}()

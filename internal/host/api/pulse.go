@@ -19,7 +19,7 @@ type pulse struct {
 	// pledge and slack are what the client was last told.
 	pledge, slack time.Duration
 	due           time.Time
-	timer         *time.Timer
+	wakeAfter     func(time.Duration)
 	// following and majority are as the loop last saw them.
 	following, majority bool
 	// fired is set when a beat is due, and valued while the next write has values.
@@ -28,9 +28,9 @@ type pulse struct {
 	valuedAt      time.Time
 }
 
-// newPulse calls overdue whenever a beat is needed.
-func newPulse(overdue func()) pulse {
-	p := pulse{pledge: timing.IdleReaderBeat, timer: time.AfterFunc(time.Hour, overdue)}
+// newPulse tells wakeAfter when the next beat is needed.
+func newPulse(wakeAfter func(time.Duration)) pulse {
+	p := pulse{pledge: timing.IdleReaderBeat, wakeAfter: wakeAfter}
 	p.arm(p.pledge)
 	return p
 }
@@ -90,5 +90,5 @@ func (p *pulse) arm(within time.Duration) {
 		within = now.Add(within).Truncate(timing.IdleBeat).Sub(now)
 	}
 	p.due = now.Add(within)
-	p.timer.Reset(within)
+	p.wakeAfter(within)
 }

@@ -16,19 +16,20 @@ import (
 
 // beating returns a session whose beats are counted in place of being written.
 func beating(t *testing.T) (*session, *atomic.Int64) {
-	s, beats := &session{follows: map[uint64]*following{1: {}}}, new(atomic.Int64)
+	s, beats := &session{wake: func() {}, follows: map[uint64]*following{1: {}}}, new(atomic.Int64)
 	s.room = sync.NewCond(&s.mu)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pulse = newPulse(func() {
+	timer := time.AfterFunc(time.Hour, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		beats.Add(1)
 		s.pulse.fired = true
 		s.pulse.speak(new(protocol.Buffer), s.owed > 0, 0)
 	})
+	s.pulse = newPulse(func(d time.Duration) { timer.Reset(d) })
 	s.pulse.majority, s.pulse.following = true, true
-	t.Cleanup(func() { s.pulse.timer.Stop() })
+	t.Cleanup(func() { timer.Stop() })
 	return s, beats
 }
 
@@ -48,7 +49,7 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 		}
 
 		near, far := io.Pipe()
-		go func() { _, _, _ = s.readFrame(bufio.NewReader(near)) }()
+		go func() { _, _, _ = s.readFrames(nil, bufio.NewReader(near)) }()
 		_, _ = far.Write([]byte{0, 0, 1, 0})
 		if n := during(time.Second, beats); n != 50 {
 			t.Errorf("%d beats in a second of an upload", n)

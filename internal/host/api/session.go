@@ -14,6 +14,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -28,8 +30,6 @@ const (
 	callWeight  = 16 << 10
 	maxFollows  = 2 * shape.MaxComponents
 	maxSenders  = 4096
-	// maxGathered bounds the requests handed to the loop at once.
-	maxGathered = 1024
 )
 
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
@@ -38,14 +38,18 @@ type session struct {
 	grant Grant
 	life  *host.Life
 	ctx   context.Context
-	wake  chan struct{}
+	conn  net.Conn
+	// cork is nil if conn cannot be written without waiting. wake has flush called.
+	cork *nonblock.Cork
+	wake func()
 	// roaming is set if the client can dial other members, and so is told of them.
 	roaming bool
 
-	// The reading goroutine owns these.
+	// The reader owns these. task is nil unless it runs on the process's loop.
+	task     *loop.Task
 	in       guardedReader
 	intake   intake
-	gathered []func(*body.Member)
+	gathered []request
 	senders  map[uint64]*value.Type
 
 	// The loop owns these.
@@ -61,6 +65,9 @@ type session struct {
 	out   protocol.Buffer
 	owed  int
 	pulse pulse
+	// stirred is set by emit, and writing while somebody is writing what was taken from out.
+	stirred, writing bool
+	taken            protocol.Buffer
 }
 
 type following struct {
@@ -97,23 +104,31 @@ func upgrade(r *Request) (any, error) {
 func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Conn, roaming bool) {
 	ctx, cancel := r.Grant.While(ctx)
 	s := &session{
-		roaming: roaming, grant: r.Grant, life: life, ctx: ctx, wake: make(chan struct{}, 1),
+		roaming: roaming, grant: r.Grant, life: life, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
 		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
+	process := r.Body.Loop()
+	s.wake = process.NewJob(s.flush, nil).Wake
+	beat := process.NewJob(s.beat, nil)
 	s.mu.Lock()
-	s.pulse = newPulse(s.beat)
+	s.pulse = newPulse(beat.WakeAfter)
 	s.mu.Unlock()
-	defer s.pulse.timer.Stop()
+	defer beat.StopTimer()
+	changed := r.Body.Changed()
 	life.Do(s.review)
 	var running sync.WaitGroup
-	running.Go(func() { s.write(conn); cancel() })
-	running.Go(func() { s.read(); cancel() })
-	select {
-	case <-ctx.Done():
-	case <-life.Done():
-		cancel()
+	running.Go(func() { process.Serve(conn, s.read); cancel() })
+	for ctx.Err() == nil {
+		select {
+		case <-changed:
+			changed = r.Body.Changed()
+			life.Do(s.review)
+		case <-ctx.Done():
+		case <-life.Done():
+			cancel()
+		}
 	}
 	_ = conn.SetDeadline(time.Now())
 	s.mu.Lock()
@@ -127,97 +142,84 @@ func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Con
 	})
 }
 
-// emit adds frames to the next write, and takes settled off what is owed.
-func (s *session) emit(settled int, add func(*protocol.Buffer)) {
-	s.mu.Lock()
-	add(&s.out)
-	s.owed -= settled
-	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+// request is a batch to send, or else other work for the Body's loop.
+type request struct {
+	batch body.Batch
+	done  func(body.Receipt)
+	other func(*body.Member)
 }
 
-func (s *session) write(conn net.Conn) {
-	var spare protocol.Buffer
-	changed := s.grant.Body.Changed()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-changed:
-			changed = s.grant.Body.Changed()
-			s.life.Do(s.review)
-		case <-s.wake:
-			s.mu.Lock()
-			s.pulse.speak(&s.out, s.owed > 0, s.grant.Body.Host().Slack())
-			s.out, spare = spare, s.out
-			s.room.Broadcast()
-			s.mu.Unlock()
-			if spare.Flush(conn) != nil {
-				return
-			}
-		}
-	}
+func (s *session) gather(work func(*body.Member)) {
+	s.gathered = append(s.gathered, request{other: work})
 }
 
 // read hands the loop everything that arrived together as one piece of work.
-func (s *session) read() {
-	frames := bufio.NewReaderSize(&s.in, 32<<10)
-	defer s.handOver() // or a large frame's turn might never end
-	for {
-		frame, done, err := s.readFrame(frames)
-		if err != nil || s.take(frame, done) != nil {
-			return
+func (s *session) read(task *loop.Task) {
+	s.task = task
+	in := bufio.NewReaderSize(&s.in, 32<<10)
+	var frames []protocol.Frame
+	for s.awaitRoom() {
+		var done func()
+		var err error
+		frames, done, err = s.readFrames(frames[:0], in)
+		s.gathered = make([]request, 0, len(frames))
+		for i := 0; i < len(frames) && err == nil; i++ {
+			err = s.take(frames[i], done)
 		}
-		if len(s.gathered) < maxGathered && protocol.FrameWaiting(frames) {
-			continue
-		}
-		s.handOver()
-		if !s.awaitRoom() {
+		clear(frames)
+		if s.handOver(); err != nil {
 			return
 		}
 	}
 }
 
 func (s *session) handOver() {
-	if work := s.gathered; len(work) > 0 {
-		s.gathered = nil
-		s.owe(len(work) * batchWeight)
-		s.life.Do(func(m *body.Member) {
-			for _, f := range work {
-				f(m)
-			}
-			s.reviewIfDue(m)
-			s.owe(-len(work) * batchWeight)
-		})
+	work := s.gathered
+	if s.gathered = nil; len(work) == 0 {
+		return
 	}
+	s.owe(len(work) * batchWeight)
+	s.life.Do(func(m *body.Member) {
+		for i := range work {
+			if r := &work[i]; r.other != nil {
+				r.other(m)
+			} else {
+				m.Send(r.batch, r.done)
+			}
+		}
+		s.reviewIfDue(m)
+		s.owe(-len(work) * batchWeight)
+	})
 }
 
-// readFrame owes for a frame from its first byte on, since the client of a long upload is waiting.
-// A large one waits for its turn, which lasts until done is called.
-func (s *session) readFrame(frames *bufio.Reader) (frame protocol.Frame, done func(), err error) {
-	size, err := protocol.FrameSize(frames)
+// readFrames owes for a frame from its first byte on, since the client of a long upload is waiting.
+// A large one comes alone and waits for its turn, which lasts until done is called.
+func (s *session) readFrames(frames []protocol.Frame, in *bufio.Reader) (_ []protocol.Frame, done func(), err error) {
+	size, err := protocol.FrameSize(in)
 	if err != nil {
-		return frame, nil, err
+		return frames, nil, err
 	}
-	if !protocol.FrameWaiting(frames) {
+	if !protocol.FrameWaiting(in) {
 		s.owe(1)
 		defer s.owe(-1)
 	}
 	done = func() {}
 	if size > protocol.LargeBytes {
-		if done, err = s.intake.awaitFrame(s.ctx, size, s.life.Done()); err != nil {
-			return frame, nil, err
+		if done, err = s.awaitTurn(size); err != nil {
+			return frames, nil, err
 		}
 	}
 	s.in.hasTurn = size > protocol.LargeBytes
-	frame, err = protocol.ReadFrame(frames)
+	frames, err = protocol.ReadFrames(frames, in)
 	if s.in.hasTurn = false; err != nil {
 		done()
 	}
-	return frame, done, err
+	return frames, done, err
+}
+
+func (s *session) awaitTurn(size int) (done func(), err error) {
+	s.task.Aside(func() { done, err = s.intake.awaitFrame(s.ctx, size, s.life.Done()) })
+	return done, err
 }
 
 func (s *session) owe(weight int) {
@@ -232,10 +234,18 @@ func (s *session) owe(weight int) {
 }
 
 func (s *session) awaitRoom() bool {
+	full := func() bool { return (s.owed > maxOwedBytes || s.out.Len() > maxOwedBytes) && s.ctx.Err() == nil }
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	for (s.owed > maxOwedBytes || s.out.Len() > maxOwedBytes) && s.ctx.Err() == nil {
-		s.room.Wait()
+	wait := full()
+	s.mu.Unlock()
+	if wait {
+		s.task.Aside(func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for full() {
+				s.room.Wait()
+			}
+		})
 	}
 	return s.ctx.Err() == nil
 }

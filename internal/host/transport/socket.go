@@ -26,7 +26,7 @@ type Wire interface {
 const unsentBytes = 64 << 10
 
 // tcpWire is a Wire on a real socket.
-type tcpWire struct{ *nonblock.Conn }
+type tcpWire struct{ *nonblock.Cork }
 
 func (w tcpWire) limitUnsent() {
 	// Without this option the link still works, and is only less fair.
@@ -54,11 +54,12 @@ type socket struct {
 
 func newSocket(conn net.Conn) (*socket, error) {
 	tcp, err := nonblock.Wrap(conn.(*net.TCPConn))
-	return &socket{Wire: tcpWire{tcp}, tcp: tcpWire{tcp}}, err
+	bare := tcpWire{&nonblock.Cork{Conn: tcp}}
+	return &socket{Wire: bare, tcp: bare}, err
 }
 
-// NetConn lets a loop find the descriptor.
-func (s *socket) NetConn() net.Conn { return s.tcp.Conn }
+// NetConn lets a loop find the descriptor, and a client's session the cork.
+func (s *socket) NetConn() net.Conn { return s.tcp.Cork }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Wire.Read(p)
