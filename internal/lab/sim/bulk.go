@@ -69,7 +69,7 @@ func (b *bulkPath) waiting() (count int) {
 
 // topUp offers enough to keep the links full.
 func (b *bulkPath) topUp() {
-	for b.waiting() < 8 {
+	for b.waiting() < 8 && !b.feeders[0].pipeline.Full() {
 		b.feeders[0].produce()
 	}
 }
@@ -138,7 +138,7 @@ func (b *bulkPath) drain() {
 func (b *bulkPath) owed() int64 {
 	owed := b.checker.Outstanding()
 	for _, s := range b.feeders {
-		owed += int64(len(s.open))
+		owed += s.last - s.told
 	}
 	return owed
 }

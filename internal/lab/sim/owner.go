@@ -169,7 +169,7 @@ func (w *world) startClients() {
 		w.watchDevices()
 	}
 	w.await("the senders to open", settleLimit, func() bool {
-		return !slices.ContainsFunc(w.senders, func(s *sender) bool { return s.id == 0 })
+		return !slices.ContainsFunc(w.senders, func(s *sender) bool { return s.pipeline == nil })
 	})
 	w.review()
 }
@@ -244,7 +244,7 @@ func (w *world) finish() {
 }
 
 func (w *world) owesNothing() bool {
-	return w.checker.Outstanding() == 0 && !slices.ContainsFunc(w.senders, func(s *sender) bool { return len(s.open) > 0 })
+	return w.checker.Outstanding() == 0 && !slices.ContainsFunc(w.senders, func(s *sender) bool { return s.told < s.last })
 }
 
 func (w *world) ask(question body.Question) (answer body.Answer) {

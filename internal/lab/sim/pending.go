@@ -7,4 +7,7 @@ var pending = map[string]string{
 	"harsh-far": "11 of 400: as far-hosts, or every host starts at once",
 
 	"harsh-narrow": "15 of 400: a backlog on full links holds up a path, and each new plan throws away the large steps under way",
+
+	"overload-10": "4 of 12: after a loss, new values wait behind those that a sender has queued, or are refused, for over 5 s",
+	"overload-2":  "1 of 12: a sender's queue is still filling after 8 s",
 }

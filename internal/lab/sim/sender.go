@@ -1,39 +1,35 @@
 package sim
 
 import (
-	"slices"
+	"bytes"
+	"cmp"
+	"reflect"
 	"time"
 
-	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
-// senderWindow bounds a sender's undecided batches. Further values gather in the last.
-const senderWindow = 4
-
-// sender is a client that sends to one input, and tries again through other hosts.
+// sender runs the client's own pipeline for one input, through one host after another.
 type sender struct {
 	client
 	input  string
-	inbox  *component.Type
 	record *history.Sender
-	id     uint64
-	// last is the number of its newest value.
-	last int64
-	open []*batch
+	// pipeline is nil until the log has opened the sender.
+	pipeline *pipeline.Pipeline
+	// last is the number of its newest value, and told that of the newest with an outcome.
+	last, told int64
+	// link counts connections, so that what an abandoned one answers is ignored.
+	link int
+	// gaveUp is set from when its host answers Unavailable until it has one with a majority.
+	gaveUp  *body.Error
+	tending bool
 	// moved is when the sender last made progress or changed hosts.
 	moved time.Duration
-}
-
-type batch struct {
-	body.Batch
-	attempts int
-	// via is where the latest attempt went, while it is unanswered.
-	via *process
 }
 
 func (w *world) startSender(input string, pinned *machine) {
@@ -41,25 +37,49 @@ func (w *world) startSender(input string, pinned *machine) {
 	if pinned != nil {
 		via = pinned.name
 	}
-	s := &sender{client: client{world: w, pinned: pinned}, input: input, inbox: w.instance(input).Inbox, record: w.checker.Sender(input, via)}
+	s := &sender{client: client{world: w, pinned: pinned}, input: input, record: w.checker.Sender(input, via)}
 	w.senders = append(w.senders, s)
 	w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: input, Nonce: w.random.Uint64()}}, func(result ledger.Result) {
-		s.id = result.Sender.ID
+		s.pipeline = pipeline.New(pipeline.Options{
+			Input: input, Timeout: pick(&w.timeline, 10*time.Second, time.Hour, time.Hour), Window: 1 << 30,
+			BatchBytes: cmp.Or(w.batchBytes, protocol.MaxBatchBytes), RefuseWhenFull: w.oneIn(2), Now: func() time.Duration { return w.now },
+		}, *result.Sender, w.instance(input).Inbox, 0)
 		w.every(w.pace, s.tick)
 	})
 }
 
 func (s *sender) tick() {
-	if len(s.open) > 0 && s.now-s.moved > s.patience() || s.lost() {
-		s.moveOn()
-		s.moved = s.now
+	if s.stranded() {
+		s.relink()
+	}
+	if s.via != nil && s.via.member.Status().Majority {
+		s.gaveUp = nil
 	}
 	s.produce()
 }
 
-// produce adds a few values, unless the run is draining, and sends whatever is not on its way.
+// stranded reports whether the client would look for another host. It stays with one that is only slow.
+func (s *sender) stranded() bool {
+	if s.lost() || s.gaveUp != nil {
+		return true
+	}
+	return s.told < s.last && s.now-s.moved > s.patience() && (s.via.paused || !s.via.member.Status().Majority)
+}
+
+func (s *sender) relink() {
+	s.moveOn()
+	s.detach()
+	s.moved = s.now
+}
+
+func (s *sender) detach() {
+	s.link++
+	s.pipeline.Detach()
+}
+
+// produce adds a few values, unless the run is draining, and sends whatever is due.
 func (s *sender) produce() {
-	if s.id == 0 {
+	if s.pipeline == nil {
 		return
 	}
 	for range pick(&s.timeline, 1, 1, 1, 2, 5) {
@@ -70,87 +90,95 @@ func (s *sender) produce() {
 	s.flush()
 }
 
+// add offers a value, unless the window is full.
 func (s *sender) add() {
-	if len(s.open) == 0 {
+	if s.pipeline.Empty() {
 		s.moved = s.now
+	} else if s.pipeline.Full() {
+		return
 	}
 	v := s.record.Next(s.now)
-	data, err := s.inbox.FromJSON(nil, v.AppendJSON(nil))
+	data, err := s.pipeline.Type().FromGo(nil, reflect.ValueOf(v))
 	s.must(err)
-	if s.last = v.N; !s.fitsLastBatch(data) {
-		s.open = append(s.open, &batch{Batch: body.Batch{Sender: s.id, Type: s.inbox.String(), First: uint64(v.N)}})
-	}
-	last := s.open[len(s.open)-1]
-	last.Count, last.Values = last.Count+1, wire.AppendBytes(last.Values, data)
-}
-
-func (s *sender) fitsLastBatch(data []byte) bool {
-	if len(s.open) == 0 {
-		return false
-	}
-	last := s.open[len(s.open)-1]
-	return last.attempts == 0 && (s.batchBytes == 0 || len(last.Values)+len(data) <= s.batchBytes)
+	s.last = v.N
+	s.pipeline.Add(data, nil, nil)
 }
 
 func (s *sender) flush() {
-	for _, b := range s.open[:min(len(s.open), senderWindow)] {
-		if s.via != nil && b.via != s.via {
-			s.attempt(b, s.via)
-			if other := s.anyHost(); s.pinned == nil && other != nil && s.oneIn(s.doubleSends) {
-				s.attempt(b, other)
-				b.via = s.via
-			}
+	if s.via != nil && s.gaveUp == nil && s.pipeline.Due() {
+		// A client that leaves a host just after writing has two attempts under way at once.
+		if other := s.anyHost(); s.pinned == nil && other != nil && !s.pipeline.Flying() && s.last-s.told < 16 && s.oneIn(s.doubleSends) {
+			s.pipeline.Transmit(senderLink{s, other})
+			s.detach()
 		}
+		s.pipeline.Transmit(senderLink{s, s.via})
+	}
+	s.takeOutcomes()
+	if !s.tending && !s.pipeline.Empty() {
+		s.tending = true
+		s.after(pipeline.Tick, func() {
+			s.tending = false
+			s.pipeline.Tend(s.gaveUp)
+			s.flush()
+		})
 	}
 }
 
-func (s *sender) attempt(b *batch, via *process) {
-	attempt := b.Batch
-	attempt.Retry = b.attempts > 0
-	if i := slices.Index(s.open, b); i > 0 {
-		attempt.After = s.open[i-1].First + uint64(s.open[i-1].Count) - 1
+func (s *sender) takeOutcomes() {
+	for _, run := range s.pipeline.Take(nil) {
+		if int64(run.First) != s.told+1 || run.Outcome == pipeline.Lost {
+			s.fail("%v was told %+v after value %d, though it sends in order", s.record, run, s.told)
+		}
+		s.told = int64(run.Last)
+		s.record.Told(int64(run.First), s.told, history.Outcome(run.Outcome))
 	}
-	b.attempts, b.via = b.attempts+1, via
-	via.do(func() {
-		via.member.Send(attempt, func(receipt body.Receipt) { s.received(b, via, receipt) })
+}
+
+// senderLink is a sender's connection to one host.
+type senderLink struct {
+	*sender
+	host *process
+}
+
+func (l senderLink) Launch(attempt uint64, batch body.Batch) {
+	link := l.link
+	batch.Values = bytes.Clone(batch.Values)
+	l.host.do(func() {
+		l.host.member.Send(batch, func(receipt body.Receipt) {
+			if l.judge(batch, receipt); l.link == link {
+				l.received(attempt, receipt)
+			}
+		})
 	})
 }
 
-// undecided is the credit that its open batches take.
-func (s *sender) undecided() (weight int) {
-	for _, b := range s.open {
-		weight += credit.Weight(b.Count, len(b.Values))
-	}
-	return weight
-}
+func (l senderLink) Reopen() { l.fail("%v was evicted", l.record) }
 
-func (s *sender) received(b *batch, via *process, receipt body.Receipt) {
-	first, last := int64(b.First), int64(b.First)+int64(b.Count)-1
-	s.trace(via.name, "answers", s.record, first, last, receipt.Err, receipt.Lost)
-	if receipt.Err != nil && (receipt.Err.Code == body.Busy || receipt.Err.Code == body.Overloaded) {
-		s.refusals, s.refusal = s.refusals+1, receipt.Err.Reason
-	}
-	if receipt.Credit > 0 && receipt.Credit < s.undecided() {
-		s.shed++
+// judge checks any receipt, even one that the client no longer waits for.
+func (l senderLink) judge(batch body.Batch, receipt body.Receipt) {
+	first, last := int64(batch.First), int64(batch.First)+int64(batch.Count)-1
+	l.trace(l.host.name, "answers", l.record, first, last, receipt.Err, receipt.Lost)
+	if waiting := int(l.last - l.told); receipt.Credit > 0 && receipt.Credit < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {
+		l.shed++
 	}
 	switch err := receipt.Err; {
-	case len(receipt.Lost) > 0:
-		s.fail("%v of %v were overtaken, though they were never given up", receipt.Lost, s.record)
+	case err == nil && len(receipt.Lost) == 0:
+		l.record.Told(first, last, history.Saved)
 	case err == nil:
-		s.record.Told(first, last, history.Saved)
-		s.moved = s.now
+	case err.Code == body.Busy || err.Code == body.Overloaded:
+		l.refusals, l.refusal = l.refusals+1, err.Reason
 	case err.Code == body.Rejected || err.Code == body.Closed:
-		s.fail("%s turned %v away: %v", via.name, s.record, err)
-	case b.attempts == 1 && !err.Unsure && s.oneIn(2):
-		s.record.Told(first, last, history.Refused)
-	default:
-		if b.via == via {
-			b.via = nil
-		}
-		return
+		l.fail("%s turned %v away: %v", l.host.name, l.record, err)
 	}
-	s.open = slices.DeleteFunc(s.open, func(other *batch) bool { return other == b })
-	if receipt.Err == nil && len(s.open) > 0 {
+}
+
+func (s *sender) received(attempt uint64, receipt body.Receipt) {
+	if s.pipeline.Answer(attempt, &receipt); receipt.Err == nil {
+		s.moved = s.now
+	} else if receipt.Err.Code == body.Unavailable {
+		s.gaveUp = receipt.Err
+	}
+	if s.takeOutcomes(); s.pipeline.Due() {
 		s.after(0, s.flush)
 	}
 }

@@ -26,7 +26,7 @@ func (w *world) surge(perSecond int) (end func()) {
 	var offer func()
 	offer = func() {
 		for _, s := range w.senders {
-			if len(s.open) < senderWindow && !over {
+			if !over {
 				for range max(1, perSecond/len(w.senders)/int(time.Second/gap)) {
 					s.add()
 				}
