@@ -145,7 +145,8 @@ func (l *Link) period(now time.Duration) time.Duration {
 		return timing.BriskBeat
 	case l.newest.Learning && !l.Self.crowded():
 		return timing.LearningBeat
-	case l.Busy(now) || l.Self.Slack() > timing.RadioMargin: // MaxSilence must leave room for the slack
+	// Stalls and distance use up the time that promise 4 leaves, so a long beat cannot be afforded too.
+	case l.Busy(now) || l.Self.Slack() > timing.RadioMargin || l.roundTrip > timing.StrainedBeat:
 		return timing.StrainedBeat
 	}
 	return timing.IdleBeat

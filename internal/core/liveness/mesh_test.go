@@ -222,7 +222,7 @@ func (m *mesh) write(e *end, work bool, then func(to *end)) {
 	}
 	due := m.now + e.delay(m.now)
 	if m.random.Float64() < m.loss {
-		due += timing.ResendMargin
+		due += timing.ResendMargin + 2*(due-m.now)
 	}
 	e.streamAt = max(e.streamAt+1, due)
 	m.carry(e, e.streamAt, e.Write(m.now, work && !m.noProbes), false, then)
@@ -302,6 +302,7 @@ var (
 		{name: "bad Wi-Fi, independent", delay: independent},
 		{name: "round trips of 100 ms", delay: profile("50ms")},
 		{name: "round trips of 500 ms", delay: profile("250ms")},
+		{name: "round trips of 500 ms, 1% lost", delay: profile("250ms"), loss: 0.01},
 		{name: "stalls of 10 ms", delay: wire.delay, stall: 10 * ms},
 		{name: "stalls of 50 ms", delay: wire.delay, stall: 50 * ms},
 	}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -49,9 +50,9 @@ type Duty struct {
 // inquiry is what is being done about the present silence.
 type inquiry struct {
 	// probeAt is when the next probe is due, or 0 before the first.
-	probeAt time.Duration
-	probes  int
-	told    Opinion
+	probeAt, firstProbeAt time.Duration
+	probes                int
+	told                  Opinion
 	// theirs is the gravest opinion of any witness, and vouchedAt when one last heard the peer.
 	theirs    Opinion
 	vouchedAt time.Duration
@@ -82,30 +83,33 @@ func (l *Link) Told(now time.Duration, opinion Opinion) {
 	}
 }
 
-// Tolerance is how long the peer would have to be silent at most, once it was due.
-func (l *Link) Tolerance() time.Duration { return min(l.alone(), timing.MaxSilence) }
+// Tolerance is about how long the peer would have to be silent, once it was due, if no witness helped.
+func (l *Link) Tolerance() time.Duration { return min(l.Patience()+l.loneMargin(), timing.MaxSilence) }
 
-func (l *Link) alone() time.Duration {
+func (l *Link) loneMargin() time.Duration {
 	if l.streamOnly() {
 		return timing.MaxSilence
 	}
-	return l.Patience() + max(l.Patience(), timing.LoneMargin)
+	return max(l.Patience(), timing.LoneMargin)
 }
 
-// reaches returns when this host comes to hold an opinion.
+// reaches returns when this host comes to hold an opinion. A single lost packet can make the peer
+// late, so anything graver waits until the first probe could have been answered.
 func (l *Link) reaches(opinion Opinion) time.Duration {
+	late := l.Patience()
 	switch opinion {
 	case Late:
 		return l.ear.after(l.ear.Patience() / 4)
 	case Silent:
-		return l.ear.after(l.ear.Patience() / 2)
+		late = l.ear.Patience() / 2
 	}
-	return l.ear.after(l.Patience())
+	probed := cmp.Or(l.firstProbeAt, l.probeDue())
+	return max(l.ear.after(late), probed+l.roundTrip+late-l.ear.least()/4)
 }
 
 // end returns when the peer counts as lost unless it is heard first, and why.
 func (l *Link) end() (at time.Duration, loss Loss) {
-	at, loss = min(l.ear.after(l.alone()), l.ear.heard+l.ear.excused+timing.MaxSilence+l.roundTrip), Alone
+	at, loss = min(l.reaches(Suspect)+l.loneMargin(), l.ear.heard+l.ear.excused+timing.MaxSilence+l.roundTrip), Alone
 	if l.theirs >= Silent {
 		confirmed := l.reaches(Silent + Suspect - l.theirs)
 		if l.vouchedAt != 0 {
@@ -190,6 +194,7 @@ func (l *Link) probeDue() time.Duration {
 // probe asks the peer, and now and then the witnesses. In the end it suspects the way of datagrams too.
 func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
 	l.ear.Ask(now)
+	l.firstProbeAt = cmp.Or(l.firstProbeAt, now)
 	if opinion > l.told || opinion != None && l.probes%4 == 0 {
 		duty.Tell, l.told = opinion, opinion
 	}

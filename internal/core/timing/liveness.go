@@ -5,7 +5,7 @@ import "time"
 // Noticing a loss. journal/failure-detection.md has the measurements behind these.
 const (
 	// A link beats every BriskBeat while work flows, and every IdleBeat otherwise. In between are
-	// LearningBeat, while the peer has yet to learn the link, and StrainedBeat, from a host that stalls.
+	// LearningBeat, while the peer has yet to learn the link, and StrainedBeat, from a host that stalls or is far away.
 	BriskBeat    = 20 * time.Millisecond
 	LearningBeat = 50 * time.Millisecond
 	StrainedBeat = 250 * time.Millisecond
