@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// checkpointDelay bounds how long a quiet Body's applied entries stay only in the log.
+	// checkpointDelay bounds how long applied entries stay only in the log, unless they are a trickle.
 	checkpointDelay = time.Minute
+	trickleDelay    = time.Hour
 	// checkpointEntries bounds the replay after a restart when entries are small.
 	checkpointEntries = 20_000
 	// lightStretch times as much log may pass between checkpoints that have little to write.
@@ -28,8 +29,8 @@ type checkpointer struct {
 	checkpoint    Position
 	checkpointing bool
 	checkpointDue time.Duration
-	// floodUntil is floodGap after the last one began.
-	floodUntil time.Duration
+	// floodUntil is floodGap after the last one began, and trickleUntil is trickleDelay after.
+	floodUntil, trickleUntil time.Duration
 	// staggered is set while the checkpoints come at moments of this replica's own.
 	staggered bool
 	// storedBytes is the size of the state and backlog at the last checkpoint.
@@ -111,6 +112,14 @@ func (r *Replica) flooded(now time.Duration) bool {
 	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < 2*r.CheckpointBytes
 }
 
+// trickling reports whether a checkpoint would free next to nothing. Even then it writes tens of
+// KiB, which each minute would be more than a quiet Body's whole log.
+func (r *Replica) trickling(now time.Duration) bool {
+	little := r.CheckpointBytes / lightStretch
+	return r.staggered && now < r.trickleUntil && r.unwritten() < little && r.storedBytes-r.ledger.StoredBytes() < int64(little) &&
+		r.ledger.UnusedBlobBytes() == 0 && !slices.ContainsFunc(r.outgoing, (*outgoing).broken)
+}
+
 // stagger shortens the way to the first checkpoint by a random part. Bodies that start or return
 // together would otherwise all write theirs at once, ever after, and stall the hosts that they share.
 func (r *Replica) stagger(limit int64) int64 {
@@ -130,7 +139,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if behind == 0 && len(r.waiters) == 0 && !slices.ContainsFunc(r.outgoing, (*outgoing).broken) {
 		return never
 	}
-	if r.checkpointDue == 0 {
+	if r.checkpointDue == 0 || now >= r.checkpointDue && r.trickling(now) {
 		r.checkpointDue = now + time.Duration(r.stagger(int64(checkpointDelay)))
 	}
 	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now)) {
@@ -142,6 +151,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	}
 	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
 	r.floodUntil = now + floodGap
+	r.trickleUntil = now + trickleDelay
 	state := r.Storage.State
 	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
 		invariant.Check(r.checkpoint.Index <= checkpoint.Index && checkpoint.Index <= r.ledger.Index, "checkpoints advance, and hold only what is applied")

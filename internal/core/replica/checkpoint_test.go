@@ -46,3 +46,26 @@ func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATricklePutsItsCheckpointOff(t *testing.T) {
+	const least = 1 << 20
+	saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &Replica{Config: Config{CheckpointBytes: least}, ledger: saved, checkpointer: checkpointer{staggered: true, trickleUntil: trickleDelay}}
+	r.log.reset(Position{})
+	r.log.extend(1, 100)
+	saved.Index = 1
+	for now := time.Duration(1); now < trickleDelay; {
+		if now = r.pollCheckpoint(now); r.checkpointing {
+			t.Fatal("a trickle got a checkpoint within the hour")
+		}
+	}
+	if r.trickling(trickleDelay) {
+		t.Error("it is put off for ever")
+	}
+	if r.storedBytes = least; r.trickling(0) {
+		t.Error("it is put off although it would free much")
+	}
+}
