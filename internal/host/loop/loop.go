@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// patience is how long one job may keep the others waiting.
-	patience = 5 * time.Millisecond
+	// One job may keep the others waiting for patience, or at most twice that.
+	patience = 4 * time.Millisecond
+	// steadyTime without a long sleep marks a stream of work.
+	steadyTime = 50 * time.Millisecond
 
 	// brief is how long the driver may keep its thread from Go's scheduler while it has nothing to do.
 	brief = time.Millisecond
@@ -69,8 +71,9 @@ type Loop struct {
 	// shift counts the drivers. The present one has been in a job since busySince, if that is not 0.
 	shift     uint64
 	busySince time.Duration
-	guarded   bool
-	closed    bool
+	// guardedUntil is when relieve is called, or 0. The driver has not slept long since activeSince.
+	guardedUntil, activeSince time.Duration
+	closed                    bool
 }
 
 // New starts a Loop. Where the system cannot poll for it, sockets keep their own goroutines.
@@ -143,10 +146,10 @@ func (l *Loop) take() *Job {
 }
 
 func (l *Loop) runHere(j *Job, shift uint64) {
-	if !l.guarded {
-		l.setGuard(patience)
-	}
 	began, step := now(), j.run
+	if l.guardedUntil < began+patience {
+		l.setGuard(2 * patience)
+	}
 	if j.flushing {
 		step = j.flush
 	}
@@ -179,7 +182,8 @@ func (l *Loop) await() {
 	}
 	clear(l.next)
 	l.next = l.next[:0]
-	if l.asleep = idle && rest <= 0; idle && l.guarded {
+	// A loop that has been waking often will wake again before the guard is due.
+	if l.asleep = idle && rest <= 0; idle && l.guardedUntil != 0 && at-l.activeSince < steadyTime {
 		l.setGuard(0)
 	}
 	l.mu.Unlock()
@@ -194,7 +198,11 @@ func (l *Loop) await() {
 	}
 	l.mu.Lock()
 	l.asleep = false
-	for at := now(); l.timers.next() <= at; {
+	woke := now()
+	if woke-at >= patience {
+		l.activeSince = woke
+	}
+	for l.timers.next() <= woke {
 		l.enqueue(l.timers.pop())
 	}
 }
@@ -207,7 +215,9 @@ func (l *Loop) awake() {
 }
 
 func (l *Loop) setGuard(d time.Duration) {
-	l.guarded = d > 0
+	if l.guardedUntil = 0; d > 0 {
+		l.guardedUntil = now() + d
+	}
 	l.poller.guard(d)
 }
 
@@ -217,11 +227,11 @@ func (l *Loop) relieve() {
 	defer l.mu.Unlock()
 	switch left := l.busySince + patience - now(); {
 	case l.busySince == 0:
-		l.guarded = false
+		l.guardedUntil = 0
 	case left > 0:
 		l.setGuard(left)
 	default:
-		l.shift, l.busySince, l.guarded = l.shift+1, 0, false
+		l.shift, l.busySince, l.guardedUntil = l.shift+1, 0, 0
 		go l.drive(l.shift)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -22,8 +23,38 @@ func call(number, fd uintptr, p []byte) (int, error) {
 	return int(n), nil
 }
 
+// reading relates the clock that counts suspend to Go's two, which are read without a system call.
+type reading struct{ wallAhead, bootAhead time.Duration }
+
+var (
+	origin = time.Now()
+	latest atomic.Pointer[reading]
+)
+
 // Uptime reads a steady clock that counts time spent suspended.
+//
+// A suspend moves the calendar against Go's steady clock, so the kernel is asked only when that has happened.
 func Uptime() time.Duration {
+	const slop = time.Millisecond
+	for {
+		at := time.Now()
+		steady, last := at.Sub(origin), latest.Load()
+		wallAhead := time.Duration(at.UnixNano()) - steady
+		if last != nil && (wallAhead-last.wallAhead).Abs() < slop {
+			return steady + last.bootAhead
+		}
+		next := &reading{wallAhead, bootTime() - steady}
+		if time.Since(at) > slop/2 { // the thread was preempted between the clocks
+			continue
+		}
+		if last != nil && (next.bootAhead-last.bootAhead).Abs() < slop { // only the calendar was set
+			next.bootAhead = last.bootAhead
+		}
+		latest.CompareAndSwap(last, next)
+	}
+}
+
+func bootTime() time.Duration {
 	var t unix.Timespec
 	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0); errno != 0 {
 		panic("no clock that counts suspend: " + errno.Error())
