@@ -18,8 +18,10 @@ type allowance struct {
 	// The sender has had more to send than credit since shortSince, when it had shortOf undecided.
 	shortSince time.Duration
 	shortOf    int
-	// behind is set once that has grown, which a backlog from an outage does not.
-	behind bool
+	// behind is set once that has grown, which a backlog from an outage does not. It lasts until
+	// the sender has been within its credit for a while since shortAt.
+	behind  bool
+	shortAt time.Duration
 }
 
 func (a *allowance) size() int { return cmp.Or(a.granted, credit.Initial) }
@@ -41,16 +43,17 @@ func (a *allowance) full() bool {
 // grant takes the credit of a receipt.
 func (a *allowance) grant(weight int, now func() time.Duration) {
 	a.granted = cmp.Or(weight, a.granted)
-	switch {
+	if a.undecided <= a.size() && weight != credit.LeastGrant {
+		a.shortSince, a.behind = 0, a.behind && now()-a.shortAt < timing.CreditPatience
+		return
+	}
+	switch a.shortAt = now(); {
 	case weight == credit.LeastGrant: // it comes with a refusal for want of time
 		a.behind = true
-	case a.undecided < a.size()/2:
-		a.shortSince, a.behind = 0, false
-	case a.undecided <= a.size():
 	case a.shortSince == 0:
-		a.shortSince, a.shortOf = now(), a.undecided
-	case now()-a.shortSince > timing.QueueTime:
-		a.shortSince, a.shortOf, a.behind = now(), a.undecided, a.behind || a.undecided >= a.shortOf
+		a.shortSince, a.shortOf = a.shortAt, a.undecided
+	case a.shortAt-a.shortSince > timing.QueueTime:
+		a.shortSince, a.shortOf, a.behind = a.shortAt, a.undecided, a.behind || a.undecided >= min(a.shortOf, (burstGrants-2)*a.size())
 	}
 }
 
