@@ -39,6 +39,8 @@ type Ticket[T any] struct {
 	Item   T
 	Sender uint64
 	Weight int
+	// Owed is set for an item that would only come again if it were refused for its age.
+	Owed bool
 
 	enteredAt, passedAt, moved time.Duration
 	// own is its sender's weight when it entered, and ahead what was unanswered when it passed.
@@ -132,7 +134,7 @@ func (g *Gate[T]) Deadline() time.Duration {
 	switch {
 	case len(g.turns) == 0:
 		return timing.Never
-	case g.moved-g.turns[0].waiting[0].moved > staleHorizons*g.window.horizon():
+	case !g.turns[0].waiting[0].Owed && g.moved-g.turns[0].waiting[0].moved > staleHorizons*g.window.horizon():
 		return 0
 	}
 	return g.turns[0].since + timing.CreditPatience

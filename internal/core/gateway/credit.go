@@ -25,6 +25,7 @@ func (g *Gateway) launchQueued() {
 	var held orders
 	g.queued = slices.DeleteFunc(g.queued, func(op *operation) bool {
 		goes := held.mayGo(op)
+		op.ticket.Owed = op.kind == msg.UpResend
 		if goes && (!op.isSend() || g.gate.Enter(&op.ticket, g.member.Now)) {
 			g.launch(op)
 		}
