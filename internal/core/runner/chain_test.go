@@ -93,8 +93,9 @@ func TestChainsMatchOrdinaryCalls(t *testing.T) {
 			calm.deploy(compiled, plain, 1)
 			m := &model{world: newWorld(t, seed, Config{
 				CacheBytes: pick(1, 2<<10, 1<<20), WindowBytes: pick(256, 1<<20), UnsavedBytes: pick(1, 2<<10, 1<<20), LargeBytes: pick(40, 70, 1<<20),
+				SpreadValues: pick(0, 1),
 			})}
-			m.of, m.reorder = plain[0].Inbox, func() { m.deploy(compiled, chained, pick(1, 1, 2)) }
+			m.of, m.reorder = plain[0].Inbox, func() { m.deploy(compiled, chained, pick(1, 1, 2, 3)) }
 			for range 150 {
 				v, err := m.of.ParseJSON(fmt.Appendf(nil, `{"n": %d, "x": %d.5, "s": %q, "o": %s, "l": [], "r": {"on": %v, "w": %q}}`, random.IntN(1000),
 					random.IntN(9)-4, strings.Repeat("é", pick(0, 1, 2, 3, 30)), []string{"null", "3"}[pick(0, 1)], pick(0, 1) == 0, "ab"[pick(0, 1):][:1]))

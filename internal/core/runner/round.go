@@ -9,6 +9,8 @@ import (
 // round is the working memory of one round.
 type round struct {
 	call call
+	wave wave
+	spread
 	// arena holds the records that its calls decode and make.
 	arena value.Arena
 	// The units that have changed, and the windows.
@@ -33,9 +35,12 @@ type tally struct {
 // leastStepBytes may be made in a round however little credit is left, so that a step is worth its cost.
 const leastStepBytes = 64 << 10
 
-func (r *Runner) hasRoom() bool {
-	return r.produced-r.passed < min(max(r.StepCredit-r.unsavedBytes, leastStepBytes), stepBytes) && r.produced < memoryBytes && !r.late
+// room is how many more bytes the round may make.
+func (r *Runner) room() int {
+	return min(min(max(r.StepCredit-r.unsavedBytes, leastStepBytes), stepBytes)+r.passed, memoryBytes) - r.produced
 }
+
+func (r *Runner) hasRoom() bool { return r.room() > 0 && !r.late }
 
 func (r *Runner) inTurn() bool { return r.work < r.turnEnd && r.hasRoom() }
 
@@ -54,6 +59,7 @@ func (r *Runner) keepTime() {
 // tidy ends a round, once nothing in its memory is needed.
 func (r *Runner) tidy() {
 	r.arena.Reset()
+	r.spread.tidy()
 	r.call.evaluator.Forget()
 	if r.tally = (tally{}); cap(r.call.scratch) > keptBufferBytes {
 		r.call.scratch = nil

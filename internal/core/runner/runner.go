@@ -48,6 +48,8 @@ type Config struct {
 	CacheBytes, WindowBytes, UnsavedBytes int
 	// What a call makes is shipped if it is more than LargeBytes.
 	LargeBytes int
+	// SpreadValues, unless it is zero, stands for spreadValues.
+	SpreadValues int
 }
 
 const (
@@ -113,10 +115,16 @@ func (r *Runner) Round(now int64) (calls int) {
 	}
 	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
 	r.fireTimers()
+	rested := r.spreadChains()
 	share := roundBytes / max(1, r.countReady())
 	r.runReady(r.resume, len(r.units), share)
 	if r.hasRoom() {
 		r.runReady(0, r.resume, share)
+	}
+	for _, u := range rested {
+		if len(u.waiting) > 0 {
+			r.wake(u)
+		}
 	}
 	r.submit()
 	r.settleWindows()

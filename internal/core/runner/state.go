@@ -45,11 +45,20 @@ func (s *state) weight(c *cell) int {
 	return cellBytes + wordBytes*s.shape.Words + valueBytes*s.shape.Values + max(int(c.stored), int(c.length))
 }
 
+// cached returns the cell of a key that a call uses, or noCell.
+func (u *unit) cached(key string) int32 {
+	id := u.lookup(key)
+	if id != noCell {
+		c := u.cell(id)
+		c.used, c.seen = true, uint32(u.runner.rounds)
+	}
+	return id
+}
+
 // find brings a key into memory, or notes it as missing and returns noCell.
 func (u *unit) find(key string) int32 {
 	r := u.runner
-	if id := u.lookup(key); id != noCell {
-		u.cell(id).used, u.cell(id).seen = true, uint32(r.rounds)
+	if id := u.cached(key); id != noCell {
 		return id
 	}
 	if u.whole {

@@ -15,8 +15,6 @@ type draft struct {
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
 	buffer []byte
-	// rows is where a wave gathers the values of each of its links.
-	rows [][]byte
 }
 
 // changes is one unit's share of the draft.

@@ -118,7 +118,7 @@ func (u *unit) drain(in *inlet, share int) (done int) {
 		public -= uint64(w.fresh)
 	}
 	// The chain is left for this turn once it has turned down two values in a row.
-	leads, refusals := u.chain != nil && u.chain.units[0] == u, 0
+	leads, refusals := u.leads(), 0
 	if w.local {
 		share = math.MaxInt
 	}

@@ -9,6 +9,8 @@ import (
 // rowSteps is the price of taking one value through a chain, besides its instructions.
 const rowSteps = 8
 
+func (u *unit) leads() bool { return u.chain != nil && u.chain.units[0] == u }
+
 // isClear reports whether a value could go through the whole chain without overtaking another.
 func (c *chain) isClear() bool {
 	for _, u := range c.units[1:] {
@@ -35,42 +37,53 @@ func (c *chain) current() *chainCode {
 // wave is values on their way through a chain.
 type wave struct {
 	*chainCode
-	runner  *Runner
+	chain   *chain
 	machine *vm.Machine
-	done    int
+	from    items
+	// It ends once it has done steps of work, or produced so many bytes.
+	steps, room int
+	// apart is set if it may be taken off the loop, where it can use only the keys that are cached.
+	apart bool
+
+	// rows gathers the values of each link.
+	rows                        [][]byte
+	done, bytes, work, produced int
+	// refused is set if the next value needs ordinary calls.
+	refused bool
+}
+
+func (w *wave) begin(c *chain, from items, steps, room int) {
+	*w = wave{chainCode: c.current(), chain: c, from: from, steps: steps, room: room, rows: w.rows}
+	for len(w.rows) < len(w.links) {
+		w.rows = append(w.rows, nil)
+	}
 }
 
 // run takes up to count values of the head's inlet through the chain, and at most share bytes. It
 // stops before the first that needs ordinary calls, and returns how many it took, and their bytes.
 func (c *chain) run(from *items, count uint64, share int) (done, bytes int) {
 	r := c.units[0].runner
-	w := wave{chainCode: c.current(), runner: r, machine: (*vm.Machine)(r.call.Evaluator())}
-	for len(r.rows) < len(w.links) {
-		r.rows = append(r.rows, nil)
-	}
-	w.machine.Start(w.Program)
-	left := share
-	w.take(from, count, &left)
-	if w.done > 0 {
-		c.ranIn = r.rounds
-		w.deliver()
-	}
-	return w.done, share - left
+	w := &r.wave
+	w.begin(c, *from, r.turnEnd-r.work, r.room())
+	w.take((*vm.Machine)(r.call.Evaluator()), count, share)
+	*from = w.from
+	w.deliver()
+	return w.done, w.bytes
 }
 
-func (w *wave) take(from *items, count uint64, share *int) {
-	r, m, computing := w.runner, w.machine, false
+func (w *wave) take(m *vm.Machine, count uint64, share int) {
 	defer func() {
-		if computing {
+		if w.refused {
 			_ = recover() // an ordinary call will fail in the same way, and say why
 		}
 	}()
-	for steps := rowSteps + w.Length(); uint64(w.done) < count && *share > 0 && r.inTurn(); w.done++ {
-		next := from.peek()
-		if next.size > w.small {
+	w.machine = m
+	m.Start(w.Program)
+	for steps := rowSteps + w.Length(); uint64(w.done) < count && w.bytes < share && w.work < w.steps && w.produced < w.room; w.done++ {
+		next := w.from.peek()
+		if w.refused, m.Spent, m.Trail = true, 0, m.Trail[:0]; next.size > w.small {
 			return
 		}
-		computing, m.Spent, m.Trail = true, 0, m.Trail[:0]
 		if next.row == nil {
 			m.Set(&w.value, next.value)
 		} else if !m.Decode(w.layout, next.row, m.Arena) {
@@ -81,19 +94,24 @@ func (w *wave) take(from *items, count uint64, share *int) {
 				return
 			}
 		}
-		computing = false
+		w.refused = false
 		for _, site := range m.Trail {
 			w.commit(&w.sites[site], next.row)
 		}
-		from.skip()
-		*share, r.work = *share-next.size-1, r.work+steps+int(m.Spent)+next.size/vm.BytesPerStep
+		w.from.skip()
+		w.bytes, w.work = w.bytes+next.size+1, w.work+steps+int(m.Spent)+next.size/vm.BytesPerStep
 	}
 }
 
 func (w *wave) load(l *keyLoad) bool {
 	m, u := w.machine, l.unit
-	if l.cell = u.find(m.Get(&l.key, nil).Text()); l.cell == noCell {
-		w.runner.cache.missing = missing{} // the ordinary call asks for it
+	key := m.Get(&l.key, nil).Text()
+	if l.cell = u.cached(key); l.cell == noCell && !w.apart {
+		r := u.runner
+		l.cell = u.find(key)
+		r.cache.missing, w.steps = missing{}, r.turnEnd-r.work // if it is missing, the ordinary call asks for it
+	}
+	if l.cell == noCell {
 		return false
 	}
 	holds := u.cell(l.cell).holds
@@ -107,22 +125,22 @@ func (w *wave) load(l *keyLoad) bool {
 }
 
 func (w *wave) commit(site *chainSite, row []byte) {
-	r, m := w.runner, w.machine
+	m := w.machine
 	site.passes++
 	for _, i := range site.writes {
-		rows := r.rows[i]
+		rows := w.rows[i]
 		if l := &w.links[i]; l.unchanged && row != nil {
-			r.rows[i] = wire.AppendBytes(rows, row)
+			w.rows[i] = wire.AppendBytes(rows, row)
 		} else {
-			r.rows[i] = value.EndRow(m.Append(append(rows, 0), l.layout), len(rows), 1)
+			w.rows[i] = value.EndRow(m.Append(append(rows, 0), l.layout), len(rows), 1)
 		}
-		r.produced += len(r.rows[i]) - len(rows)
+		w.produced += len(w.rows[i]) - len(rows)
 	}
 	for i := range site.stores {
 		l := &w.loads[site.stores[i].load]
 		size, c := m.CopyTo(l.unit.registers(l.cell), site.stores[i].layout), l.unit.cell(l.cell)
 		if c.holds = present; !c.dirty {
-			r.produced += size + int(c.length)
+			w.produced += size + int(c.length)
 			l.unit.changeCell(l.cell)
 		}
 	}
@@ -130,7 +148,11 @@ func (w *wave) commit(site *chainSite, row []byte) {
 
 // deliver accounts for all that the wave has emitted, as if each unit had taken its values in turn.
 func (w *wave) deliver() {
-	r := w.runner
+	r := w.chain.units[0].runner
+	if w.from = (items{}); w.done == 0 {
+		return
+	}
+	w.chain.ranIn, r.work, r.produced = r.rounds, r.work+w.work, r.produced+w.produced
 	for i := range w.links {
 		l := &w.links[i]
 		out, count := l.window, w.sites[l.site].passes
@@ -141,9 +163,9 @@ func (w *wave) deliver() {
 			out.skip(count)
 		} else {
 			r.buffer = out.seal(out.sealed, r.buffer)
-			r.buffer = append(r.buffer, r.rows[i]...)
-			out.add(r.buffer[len(r.buffer)-len(r.rows[i]):], count)
-			out.borrowed, r.rows[i] = out.borrowed+1, r.rows[i][:0]
+			r.buffer = append(r.buffer, w.rows[i]...)
+			out.add(r.buffer[len(r.buffer)-len(w.rows[i]):], count)
+			out.borrowed, w.rows[i] = out.borrowed+1, w.rows[i][:0]
 		}
 		out.fresh += count
 		for _, in := range l.joined {

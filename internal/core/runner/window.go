@@ -135,6 +135,7 @@ func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
 		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
 	}
 	w.add(chunk.Values, chunk.Count)
+	r.fed += chunk.Count
 	r.announce(w)
 	return nil
 }
