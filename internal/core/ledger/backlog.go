@@ -29,7 +29,7 @@ type stock struct {
 	Cleared uint64 `json:"c,omitempty"`
 	// Narrower lists the types that values which may still be read were written in, oldest first.
 	Narrower []narrower `json:"n,omitempty"`
-	// Heard is the last value of an inbox, unless that was large.
+	// Heard is the last value of an inbox or outbox, unless that was large.
 	Heard []byte `json:"h,omitempty"`
 	// Lost holds the last value of each Ref whose blob was given up.
 	Lost []uint64 `json:"l,omitempty"`
@@ -90,7 +90,7 @@ func (l *Ledger) addChunk(stream int, chunk Chunk) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.stocks[stream].Heard = nil
-	} else if stream != ErrorStream && l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream {
+	} else if stream != ErrorStream && (l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream || l.Graph.IsOutbox(stream)) {
 		l.stocks[stream].hear(chunk)
 	}
 	l.stocks[stream].recent.add(chunk)

@@ -103,10 +103,10 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 	return plan
 }
 
-// maxHeardBytes bounds the last value that is kept of each inbox, since every checkpoint repeats them.
+// maxHeardBytes bounds the last value that is kept of each inbox and outbox, since every checkpoint repeats them.
 const maxHeardBytes = 1 << 10
 
-// hear keeps the last value of a chunk, so that a component which is added later can know it.
+// hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
 func (s *stock) hear(chunk Chunk) {
 	r := wire.NewReader(wire.Skip(chunk.Values, chunk.Count-1))
 	if last := r.Bytes(); len(last) <= maxHeardBytes {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
@@ -69,7 +70,10 @@ func (k *keys) get(f folder, key []byte) []byte {
 type Pair struct{ Key, Value []byte }
 
 // all returns a copy of a folder, in order of key.
-func (k *keys) all(f folder) []Pair {
+func (k *keys) all(f folder) []Pair { return k.first(f, math.MaxInt) }
+
+// first returns a copy of up to n pairs from the start of a folder.
+func (k *keys) first(f folder, n int) []Pair {
 	var pairs []Pair
 	add := func(key, value []byte) {
 		if len(value) > 0 {
@@ -83,13 +87,13 @@ func (k *keys) all(f folder) []Pair {
 		if _, newer := changed[string(key[len(start):])]; !newer {
 			add(key[len(start):], value)
 		}
-		return true
+		return len(pairs) < n
 	}))
 	for key, value := range changed {
 		add([]byte(key), value)
 	}
 	slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) })
-	return pairs
+	return pairs[:min(len(pairs), n)]
 }
 
 // changes lists an overlay as writes, in order of key.

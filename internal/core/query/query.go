@@ -11,10 +11,11 @@ import (
 
 // Question selects the parts of an Answer.
 type Question struct {
-	History bool `json:"history,omitempty"`
-	Losses  bool `json:"losses,omitempty"`
-	Traffic bool `json:"traffic,omitempty"`
-	Pending bool `json:"pending,omitempty"`
+	History bool         `json:"history,omitempty"`
+	Losses  bool         `json:"losses,omitempty"`
+	Traffic bool         `json:"traffic,omitempty"`
+	Pending bool         `json:"pending,omitempty"`
+	Look    *ledger.Look `json:"look,omitempty"`
 	// Preview asks what deploying this program would change.
 	Preview *shape.Program `json:"preview,omitempty"`
 	// Versions lists the programs that are kept, and Program asks for one of them.
@@ -29,6 +30,9 @@ type Answer struct {
 	Losses  []ledger.Loss             `json:"losses,omitempty"`
 	Doubts  []ledger.Doubt            `json:"doubts,omitempty"`
 	Pending map[string]ledger.Pending `json:"pending,omitempty"`
+	// Glances answers a Look at the program LookedAt.
+	Glances  map[string]ledger.Glance `json:"glances,omitempty"`
+	LookedAt ident.Hash               `json:"looked_at,omitzero"`
 	// Troubles comes with Losses.
 	Troubles ledger.Troubles `json:"troubles,omitempty"`
 	// Traffic is by component name. StoredBytes is state and backlog together.
@@ -59,6 +63,9 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Pending {
 		answer.Pending = saved.Pending()
+	}
+	if q.Look != nil {
+		answer.Glances, answer.LookedAt = saved.Glances(*q.Look), saved.Graph.Hash
 	}
 	if q.Traffic {
 		answer.Traffic, answer.StoredBytes = saved.Traffic(), saved.StoredBytes()

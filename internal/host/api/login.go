@@ -145,12 +145,25 @@ func (s *Server) link(r *Request) (any, error) {
 func (s *Server) login(r *http.Request) (protocol.Token, error) {
 	link, ok := s.passes.find(bearerOf(r), false)
 	if !ok {
-		return protocol.Token{}, errLink
+		return s.stay(r)
 	}
 	token, err := enrolBrowser(r.Context(), link)
 	if err != nil {
 		token = protocol.Token{Name: "visitor", Role: protocol.Watch}
-		token.Token, err = s.passes.add(pass{issuer: link.issuer, visit: true, expires: time.Now().Add(visitLife)})
+		token.Token, err = s.passes.add(pass{issuer: link.issuer, role: link.role, visit: true, expires: time.Now().Add(visitLife)})
+	}
+	return token, err
+}
+
+// stay gives a visitor the token that could not be saved when it came.
+func (s *Server) stay(r *http.Request) (protocol.Token, error) {
+	visit, ok := s.passes.find(bearerOf(r), true)
+	if !ok {
+		return protocol.Token{}, errLink
+	}
+	token, err := enrolBrowser(r.Context(), visit)
+	if err == nil {
+		s.passes.drop(bearerOf(r))
 	}
 	return token, err
 }

@@ -106,7 +106,8 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 	case c.Label != nil:
 		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:
-		return "settings", fmt.Sprintf("%+v", present(*c.Settings))
+		s := present(*c.Settings)
+		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v", s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots)
 	case c.Deploy != nil:
 		return "deploy", "program " + c.Deploy.Hash.Short()
 	case c.Lost != nil:

@@ -120,6 +120,7 @@ func (s *Server) route() {
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
 	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyWithin(0), nil })
+	s.routeValues()
 	s.routeCoop()
 	s.routeHost()
 	s.routeLogin()

@@ -33,7 +33,7 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	if height != r.height && ctx.Err() == nil {
 		if history, err := api.History(ctx, b); err == nil {
 			r.height, r.lossesStale = height, time.Time{}
-			r.Events = timeline(history.Records, b.View())
+			r.Events = timeline(history.Records, b.View(), b.Program())
 		}
 	}
 	if time.Now().Before(r.lossesStale) || ctx.Err() != nil {

@@ -79,6 +79,8 @@ type pulse struct {
 	// Counts is nil while no saved state is in reach.
 	Counts   *counts   `json:"counts"`
 	Displays []display `json:"displays"`
+	// Values is by component name.
+	Values map[string]standing `json:"values"`
 	reports
 }
 
@@ -138,6 +140,9 @@ func (s *scene) refresh() error {
 		if traffic, err := api.Traffic(ctx, s.body); err == nil {
 			next.Counts = count(program, traffic)
 			s.displays.sample(traffic)
+		}
+		if status.Majority {
+			next.Values = standings(ctx, s.body)
 		}
 	}
 	s.reports.refresh(ctx, s.body, view.Height)

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -24,7 +25,7 @@ type event struct {
 var routine = []string{"token", "revoke", "invite", "holders", "loss"}
 
 // timeline lists the latest events, newest first.
-func timeline(records []protocol.Record, view *ledger.View) []event {
+func timeline(records []protocol.Record, view *ledger.View, program *body.Program) []event {
 	records = slices.DeleteFunc(records, func(r protocol.Record) bool { return slices.Contains(routine, r.Kind) })
 	var events []event
 	var before *ledger.Plan
@@ -33,7 +34,7 @@ func timeline(records []protocol.Record, view *ledger.View) []event {
 		var command ledger.Command
 		if json.Unmarshal([]byte(record.Record), &command) == nil && command.Plan != nil {
 			if before != nil {
-				e.Summary, e.Detail = difference(before, command.Plan, view), record.Summary
+				e.Summary, e.Detail = difference(before, command.Plan, view, program), record.Summary
 			}
 			before = command.Plan
 		}
@@ -44,7 +45,7 @@ func timeline(records []protocol.Record, view *ledger.View) []event {
 }
 
 // difference says what a plan changed, which its cause does not: a new leader knows only who is up.
-func difference(before, after *ledger.Plan, view *ledger.View) string {
+func difference(before, after *ledger.Plan, view *ledger.View, program *body.Program) string {
 	var changes []string
 	compare := func(these, those *ledger.Plan, verb string) {
 		for _, h := range these.Hosts {
@@ -55,25 +56,42 @@ func difference(before, after *ledger.Plan, view *ledger.View) string {
 	}
 	compare(before, after, " dropped out")
 	compare(after, before, " came in")
-	var placed, moved, refused int
+	var placed, moved, refused []int
 	for c := range after.Placement {
 		was, wasPlaced := before.HostOf(c)
 		switch is, isPlaced := after.HostOf(c); {
 		case !isPlaced:
-			refused++
+			refused = append(refused, c)
 		case !wasPlaced || before.Program != after.Program:
-			placed++
+			placed = append(placed, c)
 		case is.Member != was.Member:
-			moved++
+			moved = append(moved, c)
 		}
 	}
-	count := func(n int, verb string) {
-		if n > 0 {
-			changes = append(changes, english.Plural(n, "component", "")+" "+verb)
+	count := func(components []int, verb string) {
+		if len(components) == 0 {
+			return
 		}
+		change := english.Plural(len(components), "component", "") + " " + verb
+		if program != nil && program.Hash == after.Program {
+			change += " (" + namesOf(components, program) + ")"
+		}
+		changes = append(changes, change)
 	}
 	count(placed, "placed")
 	count(moved, "moved")
 	count(refused, "refused")
 	return cmp.Or(strings.Join(changes, ", "), "nothing moved")
+}
+
+func namesOf(components []int, program *body.Program) string {
+	const most = 5
+	var names []string
+	for _, c := range components[:min(len(components), most)] {
+		names = append(names, program.Components[c].Name)
+	}
+	if len(components) > most {
+		names = append(names, "…")
+	}
+	return strings.Join(names, ", ")
 }

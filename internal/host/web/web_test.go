@@ -28,7 +28,7 @@ func TestDifferenceSaysWhatAPlanChanged(t *testing.T) {
 	before := &ledger.Plan{Hosts: []ledger.Host{{Member: 1}, {Member: 2}}, Placement: []byte{1, 1, 1, 2, 0}}
 	after := &ledger.Plan{Hosts: []ledger.Host{{Member: 2}, {Member: 3}}, Placement: []byte{1, 2, 0, 1, 2}}
 	const want = "pi dropped out, phone came in, 1 component placed, 2 components moved, 1 component refused"
-	if got := difference(before, after, view); got != want {
+	if got := difference(before, after, view, nil); got != want {
 		t.Errorf("got %q", got)
 	}
 }

@@ -30,7 +30,8 @@ export function redraw(element, facts, build) {
   element.replaceChildren(...build().filter(Boolean));
 }
 
-const hues = [168, 218, 32, 282, 338, 96, 192, 252];
+// Neighbours in this order are far apart on the wheel, and none is the red that marks trouble.
+const hues = [215, 38, 150, 290, 185, 325, 80, 255];
 
 // tint gives an element the colour of a member.
 export function tint(element, members, name) {

@@ -1,7 +1,7 @@
 // The graph: a column for each host, and a row for each set of connected components. Rows keep the
 // wires short however large the program, and on a phone a row's hosts stack instead.
 
-import { button, byId, bytes, compact, counted, el, perSecond, redraw, setText, tint } from "./dom.js";
+import { button, byId, bytes, compact, counted, el, perSecond, redraw, setText, tint, when } from "./dom.js";
 import { Rates } from "./rates.js";
 
 const pageSize = 400;
@@ -18,6 +18,8 @@ let chips = new Map();
 let rows = [];
 let latest = null;
 let rates = new Rates();
+
+let standings = {};
 
 export function showGraph(current, currentStatus) {
   if (current.version !== layout?.version) {
@@ -173,7 +175,8 @@ function curve(a, b, origin, blocked) {
   return `M${x1},${y1}C${x1 + leave[0] * bend},${y1 + leave[1] * bend} ${x2 - dx * bend},${y2 - dy * bend} ${x2},${y2}${barb(1)}${barb(-1)}`;
 }
 
-export function showTraffic({ layout: version, time, counts }) {
+export function showTraffic({ layout: version, time, counts, values }) {
+  standings = values ?? {};
   if (!counts || program(version) !== program(layout.version)) [latest, rates] = [null, new Rates()];
   else if (time !== latest?.time) {
     latest = { time, ...counts };
@@ -223,6 +226,9 @@ function describe() {
     ["Kind", kind],
     [host && halted(host) ? "Last ran on" : "Runs on", host],
     ["Refused", layout.refusals?.find((refusal) => refusal.components.includes(picked))?.reason],
+    ["Value", standings[name]?.text],
+    ["Timer", standings[name]?.due && when(standings[name].due)],
+    ["Values stop", standings[name]?.why],
     ["Needs", needs.join(", ")],
     ["Reads", names(from)],
     ["Read by", names(readers(picked))],
@@ -239,6 +245,7 @@ function describe() {
 byId("search").oninput = () => {
   limit = pageSize;
   draw();
+  graph.querySelector(".chip.match")?.scrollIntoView({ block: "nearest" });
 };
 byId("more").onclick = () => {
   limit += pageSize;

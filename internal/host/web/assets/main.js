@@ -2,9 +2,10 @@
 
 import { byId, setText } from "./dom.js";
 import { showGraph, showTraffic } from "./graph.js";
+import { showHome } from "./home.js";
 import { showAttention, showDisplays, showMembers, showSilence, showTimeline, showVerdict } from "./panels.js";
 import { showInputs } from "./send.js";
-import { call, SignedOut, signIn, signOut } from "./session.js";
+import { call, SignedOut, signIn, signOut, stay } from "./session.js";
 
 let layout = null;
 let pulse = null;
@@ -27,11 +28,13 @@ async function poll() {
   showVerdict(layout, pulse);
   showMembers(layout, pulse.status);
   showAttention(pulse);
+  showHome(layout, pulse.values, !watching);
   showDisplays(pulse.displays);
   showInputs(layout, !watching);
   showGraph(layout, pulse.status);
   showTraffic(pulse);
   showTimeline(pulse.events ?? []);
+  if (watching && pulse.status.majority) await stay();
 }
 
 function showSignedOut(reason) {

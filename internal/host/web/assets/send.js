@@ -31,7 +31,7 @@ function showForm() {
 
 const hints = { int: "a whole number", float: "a number", string: "text", time: "2027-01-31T18:30:00Z", duration: "90s", bytes: "base64" };
 
-function control(field) {
+export function control(field) {
   const choices = field.kind === "bool" ? ["true", "false"] : field.choices;
   const element = choices
     ? el("select", field.optional && new Option("(none)", ""), choices.map((choice) => new Option(choice, choice)))
@@ -45,7 +45,7 @@ function control(field) {
   return element;
 }
 
-function toJSON(field, text) {
+export function toJSON(field, text) {
   if (field.optional && text === "") return "null";
   if (["string", "enum", "time", "duration", "bytes"].includes(field.kind)) return JSON.stringify(text);
   try {
@@ -56,9 +56,9 @@ function toJSON(field, text) {
   }
 }
 
-async function send() {
+async function send(name, value) {
   try {
-    const response = await call(`/v1/send/${encodeURIComponent(input.value)}?timeout=10s`, { method: "POST", body: read(), patience: 25000 });
+    const response = await call(`/v1/send/${encodeURIComponent(name)}?timeout=10s`, { method: "POST", body: value, patience: 25000 });
     const answer = JSON.parse((await response.text()).split("\n")[0]);
     if (answer.error) throw new Error(answer.error.reason);
     return answer;
@@ -74,10 +74,20 @@ const outcomes = { saved: "Saved", refused: "Refused", lost: "Lost", unknown: "I
 const bounce = 500;
 let last = { what: null, at: 0 };
 
-function bounced(at) {
-  const [before, what] = [last, JSON.stringify([input.value, read()])];
+function bounced(name, value, at) {
+  const [before, what] = [last, JSON.stringify([name, value])];
   last = { what, at };
   return what === before.what && at - before.at < bounce;
+}
+
+// deliver sends a value that was asked for at a moment, and says in report what became of it.
+export async function deliver(name, value, at, report) {
+  if (bounced(name, value, at)) return;
+  report.className = "";
+  setText(report, "Sending…");
+  const { outcome, reason } = await send(name, value);
+  report.className = outcome === "saved" ? "good" : "bad";
+  setText(report, outcomes[outcome] + (reason ? `: ${reason}` : ""));
 }
 
 input.onchange = showForm;
@@ -85,13 +95,7 @@ input.onchange = showForm;
 byId("submit").onclick = (event) => event.detail < 2;
 byId("send").onsubmit = async (event) => {
   event.preventDefault();
-  if (bounced(event.timeStamp)) return;
-  const [submit, report] = [byId("submit"), byId("outcome")];
-  submit.disabled = true;
-  report.className = "";
-  setText(report, "Sending…");
-  const { outcome, reason } = await send();
-  submit.disabled = false;
-  report.className = outcome === "saved" ? "good" : "bad";
-  setText(report, outcomes[outcome] + (reason ? `: ${reason}` : ""));
+  byId("submit").disabled = true;
+  await deliver(input.value, read(), event.timeStamp, byId("outcome"));
+  byId("submit").disabled = false;
 };

@@ -48,6 +48,18 @@ export async function signIn() {
   }
 }
 
+let visiting = true;
+
+// stay trades a visitor's pass, which a host gives while it can save nothing, for the token that the link was for.
+export async function stay() {
+  if (!visiting) return;
+  try {
+    keep((await (await call("/v1/page/login", { method: "POST" })).json()).token);
+  } catch (error) {
+    visiting = !(error instanceof SignedOut); // This was no visitor's pass.
+  }
+}
+
 const succeeds = (request) => request.then(() => true, () => false);
 const accepted = (token) => succeeds(call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token }));
 const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));

@@ -1,0 +1,34 @@
+package protocol
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Values says where components stand, in the program's order.
+type Values struct {
+	Components []Standing `json:"components"`
+}
+
+// Standing is one component's present values. Each is JSON, and is left out if there is none.
+type Standing struct {
+	Name string `json:"name"`
+	Kind string `json:"kind"`
+	// Value is what it stands at: a variable's value, a fold's result, the last value of an input or output.
+	Value json.RawMessage `json:"value,omitempty"`
+	// State is what it remembers. Keys has that by key, for the first keys if MoreKeys.
+	State    json.RawMessage            `json:"state,omitempty"`
+	Keys     map[string]json.RawMessage `json:"keys,omitempty"`
+	MoreKeys bool                       `json:"more_keys,omitempty"`
+	// Timers lists up to 100 of its timers, the soonest first.
+	Timers []Timer `json:"timers,omitempty"`
+	Flow   Flow    `json:"traffic"`
+	// Why says what keeps values from passing here, if anything does.
+	Why string `json:"why,omitempty"`
+}
+
+// Timer is a wait that is running. Key is empty unless the component is keyed.
+type Timer struct {
+	Key string    `json:"key,omitempty"`
+	Due time.Time `json:"due"`
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// A Glance has at most glancePairs keys and timers, and no state larger than glanceStateBytes.
+	glancePairs      = 100
+	glanceStateBytes = 16 << 10
+	// glanceBytes bounds the state in one answer.
+	glanceBytes = 4 << 20
+)
+
+// Look asks where components stand.
+type Look struct {
+	// Component, if set, is the only one, and all its keys are listed unless Key names one.
+	// Otherwise each component gives only the state that has no key.
+	Component string  `json:"component,omitempty"`
+	Key       *string `json:"key,omitempty"`
+}
+
+// Glance is where one component stands, in its stored forms.
+type Glance struct {
+	// Heard and Handed are the last values of its inbox and outbox, unless those were large.
+	Heard  []byte `json:"heard,omitempty"`
+	Handed []byte `json:"handed,omitempty"`
+	// State has an empty Value where that is too large to show. More says that keys were left out.
+	State   []Pair            `json:"state,omitempty"`
+	More    bool              `json:"more,omitempty"`
+	Layouts []handover.Layout `json:"layouts,omitempty"`
+	Timers  []Alarm           `json:"timers,omitempty"`
+}
+
+// Alarm is a timer, and when it is due in Unix nanoseconds as the time stood in Epoch.
+type Alarm struct {
+	Name  string `json:"name"`
+	Due   int64  `json:"due"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Glances answers a Look, by component name.
+func (l *Ledger) Glances(look Look) map[string]Glance {
+	all, room := map[string]Glance{}, glanceBytes
+	for c := range l.Graph.Components {
+		if name := l.Graph.Components[c].Name; look.Component == "" || look.Component == name {
+			all[name] = l.glance(c, look, &room)
+		}
+	}
+	return all
+}
+
+func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
+	node, account := l.Graph.Nodes[c], l.Accounts[c]
+	if node.Inbox != None {
+		g.Heard = l.stocks[node.Inbox].Heard
+	}
+	if node.Outbox != None {
+		g.Handed = l.stocks[node.Outbox].Heard
+	}
+	switch {
+	case account.Bytes == 0:
+	case look.Component != "" && look.Key == nil:
+		g.State = l.first(l.stateFolder(c, false), glancePairs+1)
+		g.State, g.More = g.State[:min(len(g.State), glancePairs)], len(g.State) > glancePairs
+	default:
+		var key []byte
+		if look.Key != nil {
+			key = []byte(*look.Key)
+		}
+		if value := l.State(c, key); len(value) > 0 {
+			g.State = []Pair{{Key: key, Value: value}}
+		}
+	}
+	for i, pair := range g.State {
+		if len(pair.Value) > min(glanceStateBytes, *room) {
+			g.State[i].Value = nil
+		}
+		*room -= len(g.State[i].Value)
+	}
+	if len(g.State) > 0 {
+		g.Layouts = l.Layouts(c)
+	}
+	if account.Timers > 0 && *room > 0 {
+		for _, timer := range l.first(l.stateFolder(c, true), glancePairs) {
+			stored := wire.NewReader(timer.Value)
+			g.Timers = append(g.Timers, Alarm{Name: string(timer.Key), Due: stored.Int(), Epoch: stored.Uint()})
+			*room -= len(timer.Key) + len(timer.Value)
+		}
+	}
+	return g
+}

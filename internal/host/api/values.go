@@ -1,0 +1,139 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+func (s *Server) routeValues() {
+	look := func(r *Request) (any, error) {
+		look := ledger.Look{Component: r.PathValue("component")}
+		if key := r.PathValue("key"); key != "" {
+			look.Key = &key
+		}
+		return Values(r.Context(), r.Body, look)
+	}
+	for _, path := range []string{"", "/{component}", "/{component}/{key...}"} {
+		s.Handle("GET /v1/values"+path, protocol.Watch, look)
+	}
+	s.Handle("GET /v1/why/{component}", protocol.Watch, why)
+}
+
+// Values reports saved values and timers. It needs a majority, since an old value could pass for the present one.
+func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, error) {
+	report, _, err := valuesOf(ctx, b, look)
+	return report, err
+}
+
+func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, *body.Program, error) {
+	answer, err := ask(ctx, b, body.Question{Look: &look, Traffic: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	report := &protocol.Values{Components: []protocol.Standing{}}
+	if answer.LookedAt.IsZero() {
+		return report, nil, nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, catchUp)
+	defer cancel()
+	var program *body.Program
+	if untilBuilt(waiting, b, func() bool { program = b.Program(); return program != nil && program.Hash == answer.LookedAt }) != nil {
+		return nil, nil, protocol.Errorf(body.Unavailable, "the program is changing; ask again")
+	}
+	status, err := memberStatus(ctx, b)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !status.Majority {
+		return nil, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
+	}
+	hindrances := hindrancesOf(status, program)
+	for c := range program.Components {
+		name := program.Components[c].Name
+		if glance, looked := answer.Glances[name]; looked {
+			standing := standingOf(program, c, glance, status.View.Clock)
+			standing.Flow = protocol.Flow(answer.Traffic[name])
+			standing.Why = whyValuesStop(standing, &program.Components[c], hindrances[name])
+			report.Components = append(report.Components, standing)
+		}
+	}
+	if look.Component != "" && len(report.Components) == 0 {
+		return nil, nil, protocol.Errorf(body.Rejected, "the program has no component named %q", look.Component)
+	}
+	return report, program, nil
+}
+
+var tooLarge = json.RawMessage(`"(too large to show)"`)
+
+func standingOf(program *body.Program, c int, glance ledger.Glance, clock ledger.Clock) protocol.Standing {
+	spec, instance := &program.Components[c], program.Instances[c]
+	s := protocol.Standing{Name: spec.Name, Kind: spec.Kind, MoreKeys: glance.More}
+	if last, typ := glance.Heard, instance.Inbox; typ != nil && last != nil {
+		s.Value, _ = typ.ToJSON(nil, last) // What cannot be read is left out.
+	}
+	if last, typ := glance.Handed, instance.Outbox; typ != nil && last != nil {
+		s.Value, _ = typ.ToJSON(nil, last)
+	}
+	for _, pair := range glance.State {
+		state, present := readState(instance, glance.Layouts, pair.Value)
+		if len(pair.Key) == 0 {
+			if s.State = state; instance.Present != nil {
+				s.Value = present
+			}
+			continue
+		}
+		if s.Keys == nil {
+			s.Keys = map[string]json.RawMessage{}
+		}
+		s.Keys[string(pair.Key)] = state
+	}
+	for _, timer := range glance.Timers {
+		due := timer.Due
+		if !isDated(instance) {
+			due = clock.Corrected(due, timer.Epoch)
+		}
+		s.Timers = append(s.Timers, protocol.Timer{Key: timer.Name, Due: time.Unix(0, due).UTC()})
+	}
+	slices.SortStableFunc(s.Timers, func(a, b protocol.Timer) int { return a.Due.Compare(b.Due) })
+	return s
+}
+
+func isDated(instance component.Instance) bool {
+	_, dated := instance.Processor.(component.Dated)
+	return dated
+}
+
+// readState returns stored state as JSON, and the present value that it stands for.
+func readState(instance component.Instance, layouts []handover.Layout, stored []byte) (state, present json.RawMessage) {
+	if _, large := blob.Read(stored); large || len(stored) == 0 {
+		return tooLarge, nil
+	}
+	if instance.State == nil {
+		return nil, nil
+	}
+	converter, err := handover.NewConverter(layouts, instance.State)
+	layout, data := handover.Unmark(stored)
+	if err != nil || layout < 0 || layout > len(layouts) {
+		return nil, nil
+	}
+	v, err := converter.Decode(layout, data)
+	if err != nil {
+		return nil, nil
+	}
+	if instance.Present != nil {
+		if now, presence := instance.Present(v); presence != component.Absent {
+			present = instance.Ports[0].AppendJSON(nil, now)
+		}
+	}
+	return instance.State.AppendJSON(nil, v), present
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// why reports on a component and everything upstream of it.
+func why(r *Request) (any, error) {
+	report, program, err := valuesOf(r.Context(), r.Body, ledger.Look{})
+	if err != nil {
+		return nil, err
+	}
+	name := r.PathValue("component")
+	c := slices.IndexFunc(report.Components, func(s protocol.Standing) bool { return s.Name == name })
+	if c < 0 {
+		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)
+	}
+	leads := map[string]bool{}
+	program.Upstream(c, func(up int) bool {
+		first := !leads[program.Components[up].Name]
+		leads[program.Components[up].Name] = true
+		return first
+	})
+	report.Components = slices.DeleteFunc(report.Components, func(s protocol.Standing) bool { return !leads[s.Name] })
+	return report, nil
+}
+
+// hindrancesOf gives, by component, what the Body as a whole knows to be in its way.
+func hindrancesOf(status body.Status, program *body.Program) map[string][]string {
+	found := map[string][]string{}
+	if status.View.Plan.Program == program.Hash {
+		for c, reason := range refusals(&status.View.Plan) {
+			found[program.Components[c].Name] = []string{"it does not run: " + reason}
+		}
+	}
+	for _, trouble := range troubles(status, program) {
+		if trouble.Component != "" && trouble.Kind != protocol.NotRunning {
+			found[trouble.Component] = append(found[trouble.Component], trouble.Summary)
+		}
+	}
+	return found
+}
+
+// holdsBack says why a kind passes on fewer values than it takes.
+var holdsBack = map[string]string{
+	"filter":    "its `when` was false",
+	"changed":   "they equalled the one before",
+	"threshold": "they did not change its state",
+	"debounce":  "a newer one came within its `for`",
+	"delay":     "their time has not come",
+}
+
+// whyValuesStop works from counts and present state, since the Body keeps no trace of single values.
+func whyValuesStop(s protocol.Standing, spec *shape.Component, hindrances []string) string {
+	reasons, flow := hindrances, s.Flow
+	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
+	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
+	kept := flow.In - min(flow.In, flow.Out+flow.Failed)
+	switch {
+	case flow.In+flow.Out+flow.Waiting == 0:
+		add("no value has reached it")
+	case s.Kind == "gate" && s.State == nil:
+		add("its `by` has given no value yet")
+	case s.Kind == "gate" && string(s.State) != "true":
+		add("its `by` last gave %.80s", s.State)
+	case s.Kind == "combine" && s.Value == nil:
+		add("a source has given no value yet; it has %.200s", s.State)
+	case kept > 0 && holdsBack[s.Kind] != "":
+		add("it did not pass %s, because %s", values(kept), holdsBack[s.Kind])
+	case flow.Out == 0 && flow.In > flow.Failed && spec.Edge == shape.Inner:
+		add("it has taken %s and passed none on", values(flow.In))
+	}
+	if flow.Waiting > 0 {
+		add("it has yet to take %s", values(flow.Waiting))
+	}
+	if flow.Unacknowledged > 0 && spec.Edge == shape.Effect {
+		add("it has yet to act on %s", values(flow.Unacknowledged))
+	}
+	return strings.Join(reasons, "; ")
+}
