@@ -21,8 +21,15 @@ func (a *app) send() *cobra.Command {
 			"all were saved. --timeout bounds the wait for each.",
 		ValidArgsFunction: a.completeComponents("input"),
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
-			out := &outcomes{JSONLines: client.JSONLines[client.Outcome]{Writer: bufio.NewWriter(os.Stdout)}, json: a.json}
-			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout}, os.Stdin, out); err != nil {
+			out := &outcomes{JSONLines: client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, json: a.json}
+			said := ""
+			heldBack := func(refused client.Outcomes) {
+				if refused.Reason != said {
+					said = refused.Reason
+					fmt.Fprintf(stderr, "bodyline: while a line awaits its outcome, later ones are refused: %s\n", said)
+				}
+			}
+			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout, OnHeldBack: heldBack}, os.Stdin, out); err != nil {
 				return err
 			}
 			if out.earlier > 0 {

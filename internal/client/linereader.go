@@ -47,9 +47,14 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 		r := bufio.NewReaderSize(text, 64<<10)
 		rationed, _ := text.(Rationed)
 		var group lineGroup
+		var room []byte // for the lines that were read together
 		for number := uint64(1); group.err == nil; number++ {
-			next := line{label: label{number: number}}
+			if len(room) == 0 {
+				room = make([]byte, r.Buffered())
+			}
+			next := line{label: label{number: number}, text: room[:0]}
 			group.err = next.read(ctx, r, rationed)
+			room = room[min(len(next.text), len(room)):]
 			if number == 1 && (bytes.HasPrefix(next.text, []byte("\xff\xfe")) || bytes.HasPrefix(next.text, []byte("\xfe\xff"))) {
 				next.text, group.err = nil, errors.New("the input is UTF-16; save it as UTF-8")
 			}
@@ -65,7 +70,7 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 			}
 			select {
 			case groups <- group:
-				group.lines = nil
+				group.lines = make([]line, 0, len(group.lines))
 			case <-ctx.Done():
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -19,11 +20,8 @@ import (
 func (c *Client) SendLines(ctx context.Context, input string, options SenderOptions, text io.Reader, out Printer[Outcome]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	f := &feed{
-		client: c, input: input, options: options,
-		labels: numbering{shrunk: newSignal()}, outcomes: make(chan Outcome, linesAhead+1),
-	}
-	f.options.OnOutcome = func(o Outcome) { f.outcomes <- o }
+	f := &feed{client: c, input: input, options: options, labels: numbering{shrunk: newSignal()}, decided: newSignal()}
+	f.options.OnOutcome, f.options.OnOutcomes = nil, f.decide
 	if err := f.open(ctx); err != nil && !transient(err) {
 		return err
 	}
@@ -33,7 +31,7 @@ func (c *Client) SendLines(ctx context.Context, input string, options SenderOpti
 	if f.sender != nil {
 		err = cmp.Or(err, f.sender.Close(ctx))
 	}
-	close(f.outcomes)
+	close(f.decided)
 	return cmp.Or(<-printed, err)
 }
 
@@ -59,8 +57,13 @@ type feed struct {
 	count uint64
 
 	labels numbering
-	// outcomes fills up only at the end of a replay's long wait, when nothing is in flight.
-	outcomes chan Outcome
+	// unsent lines have their labels, and go to the sender together.
+	unsent []line
+
+	// outcomes wait to be printed. The labels bound them.
+	mu       sync.Mutex
+	outcomes []Outcomes
+	decided  signal
 }
 
 func (f *feed) open(ctx context.Context) error {
@@ -79,8 +82,9 @@ func (f *feed) run(ctx context.Context, groups <-chan lineGroup) error {
 				if ctx.Err() != nil {
 					break
 				}
-				f.send(ctx, line)
+				f.take(ctx, line)
 			}
+			f.send()
 			if errors.Is(group.err, io.EOF) {
 				return context.Cause(ctx)
 			} else if group.err != nil {
@@ -92,44 +96,70 @@ func (f *feed) run(ctx context.Context, groups <-chan lineGroup) error {
 	}
 }
 
-func (f *feed) send(ctx context.Context, line line) {
+func (f *feed) take(ctx context.Context, line line) {
 	replayed := f.sender != nil && f.count < f.sender.replays
-	if replayed { // Its outcome may need later lines, which need the turn.
+	if replayed && line.done != nil { // Its outcome may need later lines, which need the turn.
 		defer line.endTurn()
+		defer f.send()
 		line.done = nil
 	}
-	if !f.labels.add(ctx, line.label, replayed) {
-		return
+	if !f.labels.tryAdd(line.label, replayed) {
+		if f.send(); !f.labels.add(ctx, line.label, replayed) {
+			return
+		}
 	}
 	if f.sender == nil && time.Since(f.tried) > time.Second {
 		_ = f.open(ctx) // A failure is this line's outcome.
 	}
 	switch {
 	case f.sender != nil:
-		f.sender.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) {
-			if line.flaw != nil {
-				return dst, line.flaw
-			}
-			return fromJSON(typ, dst, line.text)
-		})
+		f.unsent = append(f.unsent, line)
 	case f.options.Name != "":
-		f.outcomes <- Outcome{Outcome: Unknown, Reason: "an earlier run may have saved it: " + f.failure.Error()}
+		f.decide(Outcomes{Outcome: Unknown, Reason: "an earlier run may have saved it: " + f.failure.Error()})
 	default:
-		f.outcomes <- Outcome{Outcome: Refused, Reason: f.failure.Error()}
+		f.decide(Outcomes{Outcome: Refused, Reason: f.failure.Error()})
 	}
 	f.count++
 }
 
+func (f *feed) send() {
+	if len(f.unsent) == 0 {
+		return
+	}
+	f.sender.send(len(f.unsent), true, func(typ *value.Type, dst []byte, i int) ([]byte, error) {
+		if flaw := f.unsent[i].flaw; flaw != nil {
+			return dst, flaw
+		}
+		return fromJSON(typ, dst, f.unsent[i].text)
+	})
+	clear(f.unsent)
+	f.unsent = f.unsent[:0]
+}
+
+func (f *feed) decide(run Outcomes) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.outcomes = append(f.outcomes, run)
+	f.decided.raise()
+}
+
 // print drains the outcomes even after out has failed, so that nobody waits for it.
 func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
-	for outcome := range f.outcomes {
-		label := f.labels.take()
-		outcome.N = label.number
-		label.endTurn()
-		if err != nil {
-			continue
+	var runs []Outcomes
+	for range f.decided {
+		f.mu.Lock()
+		runs, f.outcomes = f.outcomes, runs[:0]
+		f.mu.Unlock()
+		for _, run := range runs {
+			for range run.Last - run.First + 1 {
+				label := f.labels.take()
+				if label.endTurn(); err == nil {
+					err = out.Print(Outcome{label.number, run.Outcome, run.Epoch, run.Reason})
+				}
+			}
 		}
-		if err = out.Print(outcome); err == nil && len(f.outcomes) == 0 {
+		f.labels.shrunk.raise()
+		if err == nil && len(runs) > 0 {
 			err = out.Flush()
 		}
 		if err != nil {

@@ -62,7 +62,7 @@ func (s *stretch) extend(l label) bool {
 	return fits
 }
 
-// take removes the oldest line.
+// take removes the oldest line. The caller raises shrunk.
 func (n *numbering) take() label {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -72,6 +72,5 @@ func (n *numbering) take() label {
 		n.stretches = n.stretches[1:]
 	}
 	n.lines--
-	n.shrunk.raise()
 	return oldest
 }

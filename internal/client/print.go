@@ -69,7 +69,12 @@ func (d Delivery) AppendJSON(dst []byte) []byte {
 }
 
 func appendText(dst []byte, text string) []byte {
-	return value.StringType.AppendJSON(dst, value.String(strings.ToValidUTF8(text, "\ufffd")))
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return value.StringType.AppendJSON(dst, value.String(strings.ToValidUTF8(text, "\ufffd")))
+		}
+	}
+	return append(append(append(dst, '"'), text...), '"')
 }
 
 // JSONLines is a Printer of one JSON object a line.

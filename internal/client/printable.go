@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"unicode"
@@ -14,6 +15,10 @@ func Printable(text []byte) []byte {
 	var escaped []byte
 	copied := 0
 	for at := 0; at < len(text); {
+		if at+8 <= len(text) && visible(binary.LittleEndian.Uint64(text[at:])) {
+			at += 8
+			continue
+		}
 		if b := text[at]; ' ' <= b && b <= '~' || b == '\n' || b == '\t' {
 			at++
 			continue
@@ -28,4 +33,10 @@ func Printable(text []byte) []byte {
 		return text
 	}
 	return slices.Concat(escaped, text[copied:])
+}
+
+// visible reports whether eight bytes are all from ' ' to '~'.
+func visible(word uint64) bool {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	return (word|(word-' '*ones)|(word+ones))&highs == 0
 }

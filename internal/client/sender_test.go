@@ -284,3 +284,62 @@ func TestAValueThatWasGivenUpHoldsBackNoOther(t *testing.T) {
 		sender.expect("1 refused", "2 saved")
 	})
 }
+
+func TestRefusalsBehindAValueInDoubtAreHeardOfAtOnce(t *testing.T) {
+	play(t, func(s *stage) {
+		h, heard := s.host("a", false), make(chan Outcomes, 8)
+		sender := h.sender(SenderOptions{OnHeldBack: func(o Outcomes) { heard <- o }}, ledger.Sender{ID: 7})
+		sender.Send(1)
+		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, true)
+		for n := uint64(2); n <= 3; n++ {
+			sender.Send(n)
+			time.Sleep(time.Second)
+			if synctest.Wait(); len(heard) != 1 {
+				t.Fatalf("%d reports came for value %d", len(heard), n)
+			}
+			if o := <-heard; o.First != n || o.Last != n || o.Outcome != Refused {
+				t.Fatalf("for value %d came %+v", n, o)
+			}
+		}
+		sender.expect()
+		time.Sleep(DefaultTimeout)
+		sender.expect("1 unknown", "2 refused", "3 refused")
+	})
+}
+
+func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		if first := Queue(sender.Sender, []any{1, 2, "three", 4}); first != 1 {
+			t.Fatalf("the first is number %d", first)
+		}
+		h.expectNothing()
+		s.client.Dispatch()
+		h.receipt(h.expectBatch(7, 1, 2, false), body.Receipt{})
+		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{})
+		sender.expect("1 saved", "2 saved", "3 refused", "4 saved")
+		Queue(sender.Sender, make([]int, 3*groupSize))
+		h.expectBatch(7, 5, 3*groupSize, false)
+	})
+}
+
+func TestASenderNamesItsTypeOnlyUntilItsHostKnowsIt(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		expect := func(want string) uint64 {
+			frame := h.expect(protocol.KindSend)
+			if _, named, _ := protocol.ReadBatch(frame.Payload); string(named) != want {
+				t.Fatalf("the type is %q, not %q", named, want)
+			}
+			return frame.ID
+		}
+		sender.Send(1)
+		h.receipt(expect("int"), body.Receipt{})
+		sender.Send(2)
+		h.refuse(expect(""), body.Early, false)
+		h.receipt(expect("int"), body.Receipt{})
+		sender.expect("1 saved", "2 saved")
+	})
+}

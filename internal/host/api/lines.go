@@ -112,7 +112,7 @@ func send(r *Request) (any, error) {
 		return nil, err
 	}
 	return streamLines(r, func(s *lineStream) error {
-		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriter(s)}
+		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(s, 16<<10)}
 		cut := func() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
 		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: cut}, r.intake}
 		return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, out)
@@ -166,7 +166,7 @@ func deliver(r *Request, open opener) (any, error) {
 			r.Writer.Header().Set("Bodyline-Reader", strconv.FormatUint(reader, 10))
 		}
 		if _, err = s.Write(nil); err == nil && *count > 0 {
-			err = receiver.Drain(s.ctx, *count, acknowledging == "true", client.JSONLines[client.Delivery]{Writer: bufio.NewWriter(s)})
+			err = receiver.Drain(s.ctx, *count, acknowledging == "true", client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)
 		defer cancel()

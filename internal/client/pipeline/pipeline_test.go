@@ -1,0 +1,49 @@
+package pipeline
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+func TestRefusalsBeyondTheWindowShareOneBatch(t *testing.T) {
+	p := New(Options{Timeout: time.Hour, Window: 1, BatchBytes: 100, Now: func() time.Duration { return 0 }}, ledger.Sender{ID: 7}, value.IntType, 0)
+	for range 100 {
+		p.Add([]byte{2}, nil, nil)
+	}
+	if len(p.batches) != 2 {
+		t.Fatalf("%d batches are queued", len(p.batches))
+	}
+}
+
+func TestRunsSayOfEachValueWhatItsReceiptDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		v := verdict{forgotten: random.Uint64N(30)}
+		for at := random.Uint64N(10) + 1; at < 30; at += 2 + random.Uint64N(10) {
+			last := at + random.Uint64N(4)
+			v.lost, at = append(v.lost, ledger.Range{First: at, Last: last}), last
+		}
+		n := 1 + random.Uint64N(20)
+		for _, run := range v.appendRuns(nil, n, 25) {
+			for ; n <= run.Last; n++ {
+				want := Saved
+				if slices.ContainsFunc(v.lost, func(r ledger.Range) bool { return r.First <= n && n <= r.Last }) {
+					want = Lost
+				} else if n <= v.forgotten {
+					want = Unknown
+				}
+				if n < run.First || run.Outcome != want {
+					t.Fatalf("by %+v, value %d is %s, not in %+v", v, n, want, run)
+				}
+			}
+		}
+		if n != 26 {
+			t.Fatalf("by %+v, the runs end before %d", v, n)
+		}
+	}
+}
