@@ -174,6 +174,12 @@ func (q *Queue) begin() {
 	}
 }
 
+// hasRoom lets a second of the largest values come while the first is in use, or the link would idle.
+func (q *Queue) hasRoom(bytes int) bool {
+	s, own := q.set, q.fetching+q.excess
+	return own < s.WindowBytes || s.out < s.FlightBytes || own < bytes+s.WindowBytes && s.out < 3*s.FlightBytes
+}
+
 func (q *Queue) pass(it *item) {
 	if !it.named {
 		q.Deliver(it.chunk)

@@ -153,6 +153,13 @@ func (s *Sender) Told(first, last int64, outcome Outcome) {
 	}
 }
 
+// WasSaved reports whether the sender has been told so of a value that has yet to pass every output.
+func (s *Sender) WasSaved(n int64) bool {
+	s.checker.mutex.Lock()
+	defer s.checker.mutex.Unlock()
+	return n > s.base && n <= s.sent() && s.fates[n-s.base-1]&toldSaved != 0
+}
+
 func (s *Sender) String() string {
 	return fmt.Sprintf("sender %d (%s)", s.ID, s.checker.program.Components[s.input].Name)
 }

@@ -94,7 +94,6 @@ func (d *drive) crash() {
 		}
 		d.apply(w.Batch)
 	}
-	d.crashBlobs()
 	gone := d.position(d.trimmed + 1)
 	d.entries, d.trimmed, d.queue = d.entries[pick(&d.world.timeline, gone, random.IntN(gone+1)):], 0, nil
 }

@@ -159,6 +159,7 @@ func (m *machine) stop(powerCut bool) {
 	m.marker = max(m.marker, m.drive.syncs)
 	if m.drive.crash(); powerCut {
 		m.marker, m.watched = 0, false
+		m.drive.crashBlobs()
 	}
 }
 

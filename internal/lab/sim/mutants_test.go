@@ -49,8 +49,12 @@ var mutants = []struct {
 		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},
 		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
 	}},
-	{"a blob counts as saved on one disk", "power-cuts", []edit{{"leader/blobs.go",
+	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
+	{"holders leave without their blobs", heirsStory, []edit{
+		{"leader/blobs.go", "done := !l.saved.UsesBlobs() ||", "done := true ||"},
+		{"leader/reseat.go", " && !l.lacksBlobs(id)", ""},
+	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }
 

@@ -16,7 +16,7 @@ const (
 	bulkStory = "large-values"
 	// In unevenStory only one holder's links may be the slowest, so the others could leave it behind.
 	unevenStory = "large-values-uneven"
-	// In crampedStory batches and the room for pieces are to scale too, so offers, feeds and entries wait for room.
+	// In crampedStory batches and the room for pieces are to scale too, so blobs wait for room.
 	crampedStory = "large-values-cramped"
 	// These have the room of crampedStory.
 	steadyStory = "large-values-steady"
@@ -32,6 +32,7 @@ var bulkStories = []story{
 	{returnStory, 3, 3, (*world).returnToBacklog},
 	{resultStory, 5, 5, (*world).largeResult},
 	{deployStory, 5, 5, (*world).largeDeploy},
+	{heirsStory, 3, 3, (*world).passToHeirs},
 	{steadyStory, 5, 5, func(w *world) { w.streamOfBulk(40, false) }},
 	{bulkStory + "-20", 0, 3, func(w *world) { w.streamOfBulk(20, true) }},
 	{bulkStory + "-80", 0, 3, func(w *world) { w.streamOfBulk(80, true) }},
@@ -50,7 +51,7 @@ func (w *world) drawBulkProgram() {
 		w.tuning.PieceBytes = 2 * bulkBytes
 	case resultStory, deployStory:
 		w.workload = paths
-	case crampedStory, returnStory, steadyStory, bulkStory + "-20", bulkStory + "-80":
+	case crampedStory, heirsStory, returnStory, steadyStory, bulkStory + "-20", bulkStory + "-80":
 		w.tuning.FlightBytes, w.batchBytes = bulkBytes/2, bulkBytes/64
 	}
 }
@@ -81,7 +82,7 @@ func (w *world) largeValues() {
 	bulk.drain()
 }
 
-// returnToBacklog brings a holder back just as more large values than its stock holds are let
+// returnToBacklog brings a holder back just as many large values are let
 // through. Once it has what it missed, the links slow and the leader is lost, so it is needed.
 func (w *world) returnToBacklog() {
 	bulk, holder := w.watchBulk(), w.follower()
@@ -174,7 +175,7 @@ func (w *world) awaitLevelLogs() {
 
 func thinning(l *link) *int { return &l.thin }
 
-// In the stories whose names begin with flapStory, pieces are of 8 bytes, so nearly everything is a parcel.
+// In the stories whose names begin with flapStory, pieces are of 8 bytes, so nearly everything is a blob.
 const flapStory = "flapping-"
 
 // flapUnderBacklog has a host's links flap while the paths have a flood to work through, and so many hops to make.

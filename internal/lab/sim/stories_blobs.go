@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+// heirsStory follows unread large values from their send to the last holder that inherits them.
+const heirsStory = bulkStory + "-heirs"
+
+// passToHeirs replaces every holder on thin links, where the log reaches a newcomer long before the
+// blobs do. At every moment a majority of the holders must have each saved one, and at the end none.
+func (w *world) passToHeirs() {
+	bulk := w.watchBulk()
+	read := w.stall(w.readers[0])
+	w.linkRate = 4 * thinRate
+	guarding := true
+	var guard func()
+	guard = func() {
+		if bulk.requireHeld(); guarding {
+			w.after(20*ms, guard)
+		}
+	}
+	guard()
+	bulk.topUp()
+	w.draining = true
+	w.review()
+	w.await("the large values to be saved", settleLimit, func() bool { return len(bulk.savedPads()) >= 6 })
+	for _, m := range w.members() {
+		w.replace(m)
+		w.await(m.name+" to leave", 2*settleLimit, func() bool { return m.gone })
+	}
+	guarding, w.linkRate = false, 0
+	w.wait(time.Second)
+	read()
+	bulk.drain()
+	w.draining = true
+	w.review()
+	w.await("the blobs to be collected", 3*settleLimit, func() bool {
+		return !slices.ContainsFunc(w.holders(), func(m *machine) bool { return m.drive.blobBytes() >= bulkBytes })
+	})
+	w.rest(0)
+}
+
+// savedPads returns the different large texts that senders have been told are saved.
+func (b *bulkPath) savedPads() map[string]bool {
+	pads := map[string]bool{}
+	for _, s := range b.feeders {
+		for n := b.reached[s.record.ID] + 1; n <= s.last; n++ {
+			if pad := s.record.Value(n).Pad; len(pad) == bulkBytes && s.record.WasSaved(n) {
+				pads[pad[:64]] = true
+			}
+		}
+	}
+	return pads
+}
+
+// requireHeld checks promise 2 on the disks themselves. In a joint state, the old holders still answer for it.
+func (b *bulkPath) requireHeld() {
+	holders := ledger.Holders{Voters: b.newest.Holders.Voters}
+	if outgoing := b.newest.Holders.Outgoing; len(outgoing) > 0 {
+		holders.Voters = outgoing
+	}
+	held := map[string]bool{}
+	for _, m := range b.machines {
+		for name, file := range m.drive.blobs {
+			if file.bytes >= bulkBytes && holders.Majority(func(seat uint64) bool { return b.seals(seat, name) }) {
+				held[name] = true
+			}
+		}
+	}
+	if saved := len(b.savedPads()); len(held) < saved {
+		b.checker.Report(history.Missing, "%d large values are saved, but a majority of holders has only %d", saved, len(held))
+	}
+}
+
+func (w *world) seals(seat uint64, name string) bool {
+	member := w.newest.MemberBySeat(seat)
+	return member != nil && w.machine(member.Name).drive.blobs[name].sealed
+}
