@@ -93,6 +93,9 @@ func showStatus(p *page, s *protocol.Status) {
 	if s.Vouchable && s.Disk != "" {
 		p.line("\tIf the folder was only moved, `bodyline vouch` puts it back in use.")
 	}
+	if s.Fetching > 0 {
+		p.line("Fetching\t%s of large values", size(s.Fetching))
+	}
 	if s.Copy != nil {
 		p.line("Copying\t%s of about %s", size(s.Copy.Bytes), size(s.Copy.Total))
 	}

@@ -90,7 +90,7 @@ func (p *Pipeline) Last() uint64 { return p.last }
 // Full reports whether the next value would be refused for want of room.
 // One large value does not fill the window alone, or the links would idle between each and the next.
 func (p *Pipeline) Full() bool {
-	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.PieceBytes
+	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.LargeBytes
 	return p.weight >= p.options.Window && !alone || p.credit.full()
 }
 

@@ -43,6 +43,8 @@ type Status struct {
 	Vouchable bool   `json:"vouchable,omitempty"`
 	// Copy is set while this host is receiving the Body's state.
 	Copy *Progress `json:"copy,omitempty"`
+	// Fetching is the size of the saved large values that this host should hold, and has yet to get.
+	Fetching int64 `json:"fetching_bytes,omitempty"`
 }
 
 // Progress says how many bytes of about Total are done.

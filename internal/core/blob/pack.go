@@ -6,8 +6,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// PieceBytes is the size of the pieces in which blobs travel, and past which a value is one. Only tests use another.
-const PieceBytes = 64 << 10
+// These are the sizes everywhere but in tests.
+const (
+	// PieceBytes is that of the pieces in which blobs travel.
+	PieceBytes = 64 << 10
+	// LargeBytes is that past which a value is a blob. It is more than a client's full batch of small values.
+	LargeBytes  = LargePieces * PieceBytes
+	LargePieces = 5
+)
 
 const (
 	// A Ref carries up to 1/literalShare of a piece of its value.
@@ -24,11 +30,13 @@ type Blob struct {
 
 // Packer replaces large values by Refs. It hashes them, so it is used off the loop.
 type Packer struct {
-	// PieceBytes is the size past which a value is large.
 	PieceBytes int
 	// Blobs gathers what the Refs name. They share memory with the values.
 	Blobs []Blob
 }
+
+// Large reports whether so many bytes are worth a blob.
+func (p *Packer) Large(bytes int) bool { return bytes > LargePieces*p.PieceBytes }
 
 // Whole names data as it is.
 func (p *Packer) Whole(data []byte) Ref {
@@ -52,22 +60,22 @@ func (p *Packer) Value(value []byte) Ref {
 }
 
 // Needed reports whether Packer.Values would change packed values, runs aside.
-func Needed(values []byte, pieceBytes int) bool {
+func Needed(values []byte, largeBytes int) bool {
 	for r := wire.NewReader(values); r.More(); {
-		if field, marked := r.Marked(); marked || len(field) > pieceBytes {
+		if field, marked := r.Marked(); marked || len(field) > largeBytes {
 			return true
 		}
 	}
 	return false
 }
 
-// Values names the large ones among packed values, and each stretch of small ones that is over
-// runBytes. Whatever was marked before is not afterwards, so no client can forge a Ref.
-func (p *Packer) Values(values []byte, runBytes int) (packed []byte) {
+// Values names the large ones among packed values, and with runs each large stretch of small
+// ones. Whatever was marked before is not afterwards, so no client can forge a Ref.
+func (p *Packer) Values(values []byte, runs bool) (packed []byte) {
 	var run []byte
 	count := 0
 	endRun := func() {
-		if len(run) > runBytes {
+		if runs && p.Large(len(run)) {
 			ref := p.Whole(run)
 			ref.Run, run = count, nil
 			packed = ref.AppendField(packed)
@@ -75,7 +83,7 @@ func (p *Packer) Values(values []byte, runBytes int) (packed []byte) {
 		packed, run, count = append(packed, run...), run[:0], 0
 	}
 	for value := range wire.Each(values) {
-		if len(value) > p.PieceBytes {
+		if p.Large(len(value)) {
 			endRun()
 			packed = p.Value(value).AppendField(packed)
 		} else if run, count = wire.AppendBytes(run, value), count+1; len(run) >= runPieces*p.PieceBytes {

@@ -23,7 +23,7 @@ func TestPackedValuesComeBackAsTheyWere(t *testing.T) {
 		var sent, plain []byte
 		count := random.IntN(40)
 		for range count {
-			value := noise(random, []int{0, 3, 60, 64, 65, 300}[random.IntN(6)])
+			value := noise(random, []int{0, 3, 59, 60, 61, 300}[random.IntN(6)])
 			if random.IntN(8) == 0 { // a client's attempt at a Ref
 				value = Ref{ID: Identify(value)}.Append(nil)
 				sent = wire.AppendMarked(sent, value)
@@ -32,9 +32,9 @@ func TestPackedValuesComeBackAsTheyWere(t *testing.T) {
 			}
 			plain = wire.AppendBytes(plain, value)
 		}
-		p := &Packer{PieceBytes: 64}
-		packed := p.Values(sent, 100)
-		if !Holds(packed, count, 2000, true) || !Needed(sent, 64) && !bytes.Equal(sent, plain) {
+		p := &Packer{PieceBytes: 12}
+		packed := p.Values(sent, true)
+		if !Holds(packed, count, 2000, true) || !Needed(sent, 60) && !bytes.Equal(sent, plain) {
 			t.Fatalf("%d values were packed as %x", count, packed)
 		}
 		var got []byte

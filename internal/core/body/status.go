@@ -39,8 +39,7 @@ type Status struct {
 	Rebooted bool
 	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
 	Copied, CopyTotal int64
-	// LacksBlobs counts the large values that this member should hold and has yet to fetch, of LacksBytes in all.
-	LacksBlobs int
+	// LacksBytes is the size of the blobs in use that this member should hold, and has yet to fetch.
 	LacksBytes int64
 	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
 	Idle bool
@@ -78,7 +77,7 @@ func (m *Member) Status() Status {
 	// What is left of a seat that was handed back is of no concern, whatever has happened to it.
 	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !view.Retired(r.Seat())) {
 		s.Copied, s.CopyTotal = r.Copying()
-		s.LacksBlobs, s.LacksBytes = m.custody.Lacking()
+		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -16,7 +17,7 @@ const (
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
 	valueWeight, batchWeight = 32, 128
 	// Values over largeBytes are fetched at their receivers' pace, and so count as largeWeight.
-	largeBytes, largeWeight = 64 << 10, 4 << 10
+	largeBytes, largeWeight = blob.LargeBytes, 4 << 10
 )
 
 // Weight is the credit that a batch of values takes.

@@ -96,14 +96,14 @@ func (c *Custody) has(use ledger.Use) bool {
 	return c.member.Blobs.Sealed(use.ID) || !c.saved.UsesBlob(use.ID)
 }
 
-// Lacking returns how many blobs in use the disk is without, and their size.
-func (c *Custody) Lacking() (count int, bytes int64) {
+// Lacking returns the size of the blobs in use that the disk is without.
+func (c *Custody) Lacking() (bytes int64) {
 	for _, use := range c.lacking {
 		if c.current() && !c.has(use) {
-			count, bytes = count+1, bytes+int64(use.Size)
+			bytes += int64(use.Size)
 		}
 	}
-	return count, bytes
+	return bytes
 }
 
 // Filling reports whether the disk lacks blobs that were in use before it had its state, or were damaged.

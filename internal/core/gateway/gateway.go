@@ -89,7 +89,7 @@ func (g *Gateway) Submit(command ledger.Command, done func(ledger.Result, *msg.E
 		command.Nonce = g.member.Draw()
 	}
 	op := &operation{kind: msg.UpSubmit, order: msg.Order(&command)}
-	if bulk := command.Bulk(); bulk > g.member.Tuning.PieceBytes {
+	if bulk := command.Bulk(); bulk > g.member.Tuning.LargeBytes() {
 		op.bulk, op.pack = bulk, func(p *blob.Packer) []byte {
 			command.Pack(p)
 			return wire.MustJSON(command)
@@ -112,7 +112,7 @@ func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
 	if batch.Retry {
 		op.kind = msg.UpResend
 	}
-	if blob.Needed(send.Values, g.member.Tuning.PieceBytes) {
+	if blob.Needed(send.Values, g.member.Tuning.LargeBytes()) {
 		large := send
 		op.bulk, op.pack = len(send.Values), func(p *blob.Packer) []byte {
 			large.Pack(p)

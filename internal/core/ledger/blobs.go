@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -124,6 +125,18 @@ func (l *Ledger) letGo(id blob.ID) {
 func (l *Ledger) endUses(f folder) {
 	for _, key := range slices.Sorted(maps.Keys(l.uses[f])) {
 		l.endUse(f, key, blob.ID{})
+	}
+}
+
+// presents is where a Handover uses the blobs of its present values, which their components may overwrite.
+var presents = folder{kind: handoverKeys}
+
+func (l *Ledger) keepPresents(plan handover.Plan) {
+	l.endUses(presents)
+	for _, c := range slices.Sorted(maps.Keys(plan)) {
+		if ref, ok := blob.Read(plan[c].State); ok {
+			l.beginUse(presents, string(numberKey(uint64(c))), ref)
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// text is a value of type string that is large for a packer with pieces of 64 bytes.
+// text is a value of type string that is large for a packer with pieces of 12 bytes.
 func text(of string) string { return string(wire.AppendBytes(nil, strings.Repeat(of, 100))) }
 
 func (r *rig) sendLarge(p *blob.Packer, sender, first uint64, values ...string) {
@@ -23,7 +23,7 @@ func (r *rig) sendLarge(p *blob.Packer, sender, first uint64, values ...string) 
 // passLarge takes values to the lamp, and keeps the first as state.
 func (r *rig) passLarge(p *blob.Packer, values ...string) *Step {
 	step := r.through(values...)
-	step.Pack(p, 64)
+	step.Pack(p)
 	return step
 }
 
@@ -48,7 +48,7 @@ func (r *rig) checkpoint() {
 }
 
 func TestABlobIsKeptUntilACheckpointHasNoUseForIt(t *testing.T) {
-	r, p := newRig(t), &blob.Packer{PieceBytes: 64}
+	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
 	r.sendLarge(p, r.open("", 1), 1, text("a"), text("b"), "c")
 	a, b := p.Blobs[0].ID, p.Blobs[1].ID
 	needs := func(when string, wantA, wantB bool) {
@@ -98,7 +98,7 @@ func TestAReservationTakesRoomAndKeepsItsBlob(t *testing.T) {
 }
 
 func TestManySmallValuesShareABlobAndAreReadFromAnyOfThem(t *testing.T) {
-	r, p := newRig(t), &blob.Packer{PieceBytes: 64}
+	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
 	values := strings.Split(strings.Repeat("one two three ", 10), " ")
 	r.accept(r.send(r.open("", 1), 1, values...))
 	r.accept(r.step(r.passLarge(p, values...)))
@@ -113,7 +113,7 @@ func TestManySmallValuesShareABlobAndAreReadFromAnyOfThem(t *testing.T) {
 }
 
 func TestAWaitingBlobIsWidenedOnceItIsFetched(t *testing.T) {
-	r, p := newRig(t), &blob.Packer{PieceBytes: 64}
+	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
 	r.sendLarge(p, r.open("", 1), 1, text("a"))
 	wider := program()
 	wider.Components[in].Inbox = "optional(string)"
@@ -123,7 +123,7 @@ func TestAWaitingBlobIsWidenedOnceItIsFetched(t *testing.T) {
 }
 
 func TestABodyFromADiskThatLacksBlobsSaysWhatIsLost(t *testing.T) {
-	r, p := newRig(t), &blob.Packer{PieceBytes: 64}
+	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
 	r.sendLarge(p, r.open("", 1), 1, text("a"), text("b"))
 	r.accept(r.step(r.passLarge(p, text("a"), text("b"))))
 	if err := r.LoseBlobs(func(id blob.ID) bool { return id == p.Blobs[0].ID }); err != nil {

@@ -23,7 +23,7 @@ type Digest struct {
 
 // Summed returns what the Digest has taken in of the value numbered n.
 func (d *Digest) Summed(n uint64, value []byte) []byte {
-	if d.NamedFrom == 0 || n < d.NamedFrom || len(value) <= blob.PieceBytes {
+	if d.NamedFrom == 0 || n < d.NamedFrom || len(value) <= blob.LargeBytes {
 		return value
 	}
 	return (&blob.Packer{PieceBytes: blob.PieceBytes}).Value(value).Append(nil)

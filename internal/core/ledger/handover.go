@@ -49,6 +49,7 @@ func (l *Ledger) handOver(k *carry) {
 		stored = wire.MustJSON(plan)
 	}
 	l.put(folder{kind: handoverKeys}, nil, stored)
+	l.keepPresents(plan)
 	for stream, old := range k.streams {
 		if old != None && l.Graph.Streams[old].Type != k.graph.Streams[stream].Type {
 			l.retype(old, k.graph.Streams[stream].Type)
@@ -92,9 +93,6 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		part.Version, part.Timed = l.Accounts[old].Version, l.Accounts[old].Timers > 0
 		if k.graph.Components[c].Presents {
 			part.State, part.Earlier = l.State(old, nil), l.layoutsAfter(k, c)
-			if l.NamesState(old) {
-				part.State = nil
-			}
 		} else if node.Inbox != None && k.streams[node.Inbox] != None {
 			inbox := k.streams[node.Inbox]
 			part.Heard = l.widened(l.stocks[inbox].Heard, l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)

@@ -23,6 +23,10 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 			l.put(archived, version.Hash[:], nil)
 		}
 	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(l.uses[presents])), missing) {
+		l.HandedOver = false
+		l.endUses(presents)
+	}
 	lose := func(c int, f folder, what string, drop func(key []byte)) {
 		count := 0
 		for _, key := range slices.Sorted(maps.Keys(l.uses[f])) {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/json"
-	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -17,15 +16,15 @@ import (
 // hashes and expanding copies, so both are done off the loop.
 
 // Pack names the send's large values.
-func (s *Send) Pack(p *blob.Packer) { s.Values = p.Values(s.Values, math.MaxInt) }
+func (s *Send) Pack(p *blob.Packer) { s.Values = p.Values(s.Values, false) }
 
-// Pack names the step's large values and failures, and any state or stretch of small values that is over largeBytes.
-func (s *Step) Pack(p *blob.Packer, largeBytes int) {
+// Pack names the step's large values, stretches of small ones, state and failures.
+func (s *Step) Pack(p *blob.Packer) {
 	for i := range s.Emissions {
-		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, largeBytes)
+		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, true)
 	}
 	for i, w := range s.Writes {
-		if !w.Timer && len(w.Value) > largeBytes {
+		if !w.Timer && p.Large(len(w.Value)) {
 			s.Writes[i].Value = p.Value(w.Value).Append(nil)
 		}
 	}
@@ -47,7 +46,7 @@ func (s *Step) blobs() (ids []blob.ID) {
 // packFailures leaves each failure's component and cause in the log.
 func packFailures(p *blob.Packer, failures []byte) (packed []byte) {
 	for text := range wire.Each(failures) {
-		if _, _, head := blame(text); len(text)-head > p.PieceBytes {
+		if _, _, head := blame(text); p.Large(len(text) - head) {
 			ref := p.Whole(text[head:])
 			ref.Head = text[:head]
 			packed = ref.AppendField(packed)
@@ -82,7 +81,7 @@ func (c *Command) Pack(p *blob.Packer) {
 	if c.Ack != nil {
 		ack := *c.Ack
 		results, failures := ack.outcomes()
-		ack.Results, ack.Failures, ack.PackedResults, ack.PackedFailures = nil, nil, p.Values(results, p.PieceBytes), packFailures(p, failures)
+		ack.Results, ack.Failures, ack.PackedResults, ack.PackedFailures = nil, nil, p.Values(results, true), packFailures(p, failures)
 		c.Ack = &ack
 	}
 	if c.Deploy != nil && c.Deploy.Program != nil {

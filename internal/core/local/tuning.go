@@ -21,7 +21,7 @@ type Tuning struct {
 	WindowBytes int
 	// UnsavedBytes bounds what is proposed but not yet saved.
 	UnsavedBytes int
-	// PieceBytes is the size of one piece of a blob, and that past which a value that is sent is one.
+	// PieceBytes is the size of one piece of a blob.
 	PieceBytes int
 	// FlightBytes bounds the pieces that are on their way, and with that the memory for blobs.
 	FlightBytes int
@@ -41,8 +41,5 @@ func (t Tuning) WithDefaults() Tuning {
 	}
 }
 
-// largePieces is more than a client's full batch of small values.
-const largePieces = 5
-
-// LargeBytes is the size past which what one call of a component makes goes in blobs.
-func (t Tuning) LargeBytes() int { return largePieces * t.PieceBytes }
+// LargeBytes is the size past which a value, or what one call of a component makes, goes in blobs.
+func (t Tuning) LargeBytes() int { return blob.LargePieces * t.PieceBytes }

@@ -3,6 +3,8 @@ package runner
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -33,6 +35,22 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, ho
 		return wire.AppendBytes(dst, "")
 	}
 	return wire.AppendBytes(dst, wire.MustJSON(left))
+}
+
+// Presents returns the stored forms of the present values in a start, and a function that makes the start anew with them as they then are.
+func Presents(start []byte) (stored []*[]byte, rewrite func() []byte) {
+	in := wire.NewReader(start)
+	index := in.Uint()
+	left, _ := readInheritance(&in) // New reports it
+	for _, c := range slices.Sorted(maps.Keys(left.Plan)) {
+		stored = append(stored, &left.Plan[c].State)
+	}
+	return stored, func() []byte {
+		if len(stored) == 0 {
+			return start
+		}
+		return append(wire.AppendBytes(wire.AppendUints(nil, index), wire.MustJSON(left)), in.Rest()...)
+	}
 }
 
 func readInheritance(in *wire.Reader) (left inheritance, err error) {

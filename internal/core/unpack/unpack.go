@@ -154,7 +154,7 @@ func (q *Queue) poll() {
 func (q *Queue) begin() {
 	for s := q.set; q.begun < len(q.items); q.begun++ {
 		it := q.items[q.begun]
-		if it.named && q.fetching+q.excess >= s.WindowBytes && s.out >= s.FlightBytes {
+		if it.named && !q.hasRoom(it.ref.Bytes()) {
 			s.asking = slices.DeleteFunc(s.asking, func(other *Queue) bool { return other == q })
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -13,7 +14,7 @@ import (
 // bulk is what one runner has on its way in and out.
 type bulk struct {
 	feeds map[uint64]*unpack.Queue
-	// reads ends the wait for each component's state.
+	// reads ends the wait for each component's state, and for the start.
 	reads map[int]func()
 	// shipments have yet to land. The first launched of them are on the line.
 	shipments []*shipment
@@ -40,6 +41,13 @@ func (b *bulk) close() {
 			s.release()
 		}
 	}
+}
+
+// completeStart holds the start back until the present values that a deploy has left in it are here.
+func (w *Worker) completeStart() {
+	stored, rewrite := runner.Presents(w.start)
+	w.start, w.reads = nil, map[int]func(){}
+	w.reads[ledger.None] = w.member.Unpack.Resolve(stored, true, func() { w.start = rewrite() })
 }
 
 func (w *Worker) openQueue(feed uint64) {
@@ -69,21 +77,18 @@ func (w *Worker) takeFetched(in *wire.Reader) {
 	for i := range stored {
 		places[i] = &stored[i]
 	}
-	if w.reads == nil {
-		w.reads = map[int]func(){}
-	}
 	w.reads[c] = w.member.Unpack.Resolve(places, true, func() { w.runner.Fetched(c, keys, stored) })
 }
 
 // ship names the large parts of a step off the loop, and sends such steps in order.
 func (w *Worker) ship(record []byte) {
-	s, from, tuning := &shipment{}, w.runner, w.member.Tuning
-	packer := &blob.Packer{PieceBytes: tuning.PieceBytes}
+	s, from := &shipment{}, w.runner
+	packer := &blob.Packer{PieceBytes: w.member.Tuning.PieceBytes}
 	w.shipments = append(w.shipments, s)
 	w.member.Env.Go(func() {
 		var step ledger.Step
 		step.Read(record)
-		step.Pack(packer, tuning.LargeBytes())
+		step.Pack(packer)
 		record = step.Append(nil)
 	}, func() {
 		if w.runner != from {

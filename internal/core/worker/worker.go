@@ -78,6 +78,7 @@ func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
 	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
 		w.begin(work{plan: plan, start: start})
 		w.line = from
+		w.completeStart()
 		w.member.WakeAt(w.member.Now)
 	}
 }
@@ -156,7 +157,7 @@ func (w *Worker) Round() (err error) {
 
 func (w *Worker) startRunner() error {
 	program, tuning := w.member.Program(), w.member.Tuning
-	if program == nil || program.Hash != w.plan.Program || !w.clock.Checked() {
+	if w.start == nil || program == nil || program.Hash != w.plan.Program || !w.clock.Checked() {
 		return nil
 	}
 	started, err := runner.New(runner.Config{

@@ -66,7 +66,8 @@ func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
 		return err
 	}
 	s.grant.Body.Uses(int64(len(payload)))
-	weight := len(payload) + batchWeight
+	// A large batch has had its turn at the intake. It may take long to save, and the connection must be read meanwhile.
+	weight := min(len(payload), protocol.LargeBytes) + batchWeight
 	s.owe(weight)
 	done := func(receipt body.Receipt) {
 		release()

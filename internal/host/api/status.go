@@ -38,6 +38,7 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 	if s.CopyTotal > 0 {
 		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
+	report.Fetching = s.LacksBytes
 	for _, m := range view.Members {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
