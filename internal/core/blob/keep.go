@@ -15,7 +15,7 @@ func (s *Store) advance(e *entry) {
 	case e.busy:
 	case e.spoiled:
 		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.filed, e.spoiled = false, false })
-	case e.admitted && e.filed && !e.loaded && !e.verified && e.demanded():
+	case e.admitted && e.filed && !e.loaded && (!e.verified || e.suspect) && e.demanded():
 		s.load(e)
 	case e.data != nil && e.belongs:
 		s.save(e)
@@ -60,7 +60,7 @@ func (s *Store) load(e *entry) {
 		sound, err = s.read(e.ID, s.whole(e.ID), data)
 		return err
 	}, func() {
-		if e.loaded = true; e.spoiled {
+		if e.loaded, e.suspect = true, false; e.spoiled {
 			return
 		}
 		s.noteSound(e, s.whole(e.ID), sound)

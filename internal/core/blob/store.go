@@ -74,6 +74,8 @@ type entry struct {
 	// The file has the stored pieces. Those of an unfinished one are unknown until it is loaded.
 	filed, loaded, sealed bool
 	stored                pieces
+	// suspect is set until the file has been read again.
+	suspect bool
 	// busy is set while the file is in use off the loop, and spoiled if it is to be removed.
 	busy, spoiled bool
 	busySince     time.Duration
@@ -177,6 +179,14 @@ func (s *Store) Pin(ids []ID) (release func()) {
 	}
 }
 
+// Check reads a sealed blob from the disk, and has it mended if it is damaged.
+func (s *Store) Check(id ID) {
+	if s.Sealed(id) {
+		e := s.activate(id)
+		e.suspect, e.loaded = true, false
+	}
+}
+
 // Sealed reports whether the disk has synced all of a blob.
 func (s *Store) Sealed(id ID) bool {
 	e := s.entries[id]
@@ -258,7 +268,7 @@ func (s *Store) isGarbage(e *entry) bool {
 }
 
 // demanded reports whether an entry's bytes are needed in memory.
-func (e *entry) demanded() bool { return len(e.fetches) > 0 || e.belongs }
+func (e *entry) demanded() bool { return len(e.fetches) > 0 || e.belongs || e.suspect && e.filed }
 
 // retire takes an entry that has nothing left to do off the active list.
 func (s *Store) retire(e *entry) bool {

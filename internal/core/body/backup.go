@@ -34,8 +34,12 @@ type pinned struct {
 
 func (p *pinned) Each(visit func(key, value []byte) bool) error {
 	err := p.Whole.Each(visit)
-	if missing := (replica.Missing{}); errors.As(err, &missing) {
-		owner{p.member}.Post(func() { p.member.local.Blobs.Fetch(missing.ID) }) // which finds the damage, and mends it
+	if errors.Is(err, replica.ErrMissing) {
+		owner{p.member}.Post(func() {
+			for _, id := range p.Blobs {
+				p.member.local.Blobs.Check(id)
+			}
+		})
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -35,12 +34,8 @@ func (i *Image) Whole(files blob.Files) (*Whole, error) {
 	return w, nil
 }
 
-// Missing is the error of a Whole whose disk lacks a blob.
-type Missing struct{ blob.ID }
-
-func (m Missing) Error() string {
-	return fmt.Sprintf("the large value %s is damaged on this disk; try again once it has been fetched anew", m.Hash.Short())
-}
+// ErrMissing is the error of a Whole whose disk lacks a blob.
+var ErrMissing = errors.New("a large value is damaged on this disk; try again once it has been fetched anew")
 
 // Each visits the keys and values, and then the blobs. The slices are valid only during the call.
 func (w *Whole) Each(visit func(key, value []byte) bool) error {
@@ -55,7 +50,7 @@ func (w *Whole) Each(visit func(key, value []byte) bool) error {
 		case data != nil:
 			more = visit(w.Blobs[i].Append([]byte(blobPrefix)), data)
 		case err == nil && !w.Lenient:
-			err = Missing{w.Blobs[i]}
+			err = ErrMissing
 		}
 	}
 	return err
