@@ -59,7 +59,15 @@ func TestSlowValuesHoldUpNothingElse(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(filepath.Dir(source), module), []byte(code), 0o600))
 	}
 	k := up(t, t.TempDir(), source)
-	dir := k.dir("host1")
+	// Another Body runs on the host that has the slowest component.
+	shared, dir := await(t, k.dir("host1"), "a plan", settled).Placement["patient"], k.dir("host1")
+	if shared == "host1" {
+		dir = k.dir("host2")
+	}
+	guest := newDevice(t, "guest").found("storage")
+	succeed(t, "join", guest.invite(), "--name", shared, "--offer", "here", "--dir", k.dir(shared))
+	guest.deploy("input \"in\" { type = int }\noutput \"out\" {\nfrom = in\nneeds = [\"here\"]\n}")
+	guest.await("its output placed", func(s bodyline.Status) bool { return s.Placement["out"] == shared })
 	before := await(t, dir, "a plan", settled)
 
 	text := func(mib int) string { return fmt.Sprintf("%q\n", strings.Repeat("x", mib<<20)) }
@@ -68,11 +76,13 @@ func TestSlowValuesHoldUpNothingElse(t *testing.T) {
 	}
 	expect(t, 0, "saved", "0\n", "send", "in", "--dir", dir)
 	expect(t, 0, "0", "", "recv", "out", "--count", "1", "--dir", dir)
+	guest.send("in", "7")
+	expect(t, 0, "7", "", "recv", "out", "--count", "1", "--dir", guest.dir)
 	// Those five take 10 s in all.
 	status := await(t, dir, "an answer", func(bodyline.Status) bool { return true })
 	for _, trouble := range status.Troubles {
 		if trouble.Component == "patient" && trouble.Count == 5 {
-			t.Error("the sound path waited for the slow one")
+			t.Error("the sound path or the other Body waited for the slow one")
 		}
 	}
 

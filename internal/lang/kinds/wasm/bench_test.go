@@ -16,6 +16,7 @@ var example = flag.String("example", "../../../../examples/wasm/program.hcl", "t
 type discard struct{ component.Context }
 
 func (discard) Now() (never time.Time)                      { return never }
+func (discard) Evaluator() *component.Evaluator             { return new(component.Evaluator) }
 func (discard) Load(string) (v component.Value, found bool) { return v, false }
 func (discard) Store(string, component.Value)               {}
 func (discard) Emit(int, component.Value)                   {}

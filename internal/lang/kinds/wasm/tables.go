@@ -26,13 +26,14 @@ const (
 var errNotAModule = errors.New("not a WebAssembly module that can run here")
 
 // bound returns the module with what wazero's own limits lack: a maximum on every table, and a look
-// at the clock in every function.
+// at the clock in calls.
 func bound(code []byte) ([]byte, error) {
 	sections, found := bytes.CutPrefix(code, []byte(preamble))
 	if !found {
 		return nil, fmt.Errorf("%w: it does not start like one", errNotAModule)
 	}
 	bounded, in := append(make([]byte, 0, len(code)), preamble...), wire.NewReader(sections)
+	imported := 0
 	for in.More() {
 		id, section := in.Uint(), in.Bytes()
 		if in.Err() != nil {
@@ -40,10 +41,13 @@ func bound(code []byte) ([]byte, error) {
 		}
 		var err error
 		switch id {
+		case importSection: // which has only functions
+			imports := wire.NewReader(section)
+			imported = imports.Count()
 		case tableSection:
 			section, err = boundTables(section)
 		case codeSection:
-			section, err = boundCalls(section)
+			section, err = boundCalls(section, imported)
 		}
 		if err != nil {
 			return nil, err
