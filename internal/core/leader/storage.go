@@ -25,6 +25,9 @@ type storage struct {
 	appliedBytes, headroom, stored int64
 	limit                          limit
 	admissionDue                   time.Duration
+	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since.
+	squeezed bool
+	level    int64
 	// paused gives the reason for each component, by name, that waits for room.
 	paused   map[string]string
 	overflow overflow
@@ -52,6 +55,7 @@ func (b limit) explain(format string) string {
 
 // storageLimit is the least of the owner's limit and of what each host that keeps the log allows,
 // or has room for. A disk that something else has filled is a fault, which a majority can do without.
+// One that is nearly so keeps the Body from growing, but not from passing values through.
 func (l *Leader) storageLimit() limit {
 	view := l.saved.View
 	least := limit{bytes: cmp.Or(view.Settings.LimitBytes, ledger.DefaultLimitBytes)}
@@ -59,11 +63,16 @@ func (l *Leader) storageLimit() limit {
 		if member := view.Member(link.host.Member); member == nil || member.Seat == 0 {
 			continue
 		}
-		switch c := &link.hello.Condition; {
-		case c.Full && view.Holders.Votes(link.hello.Seat) && !view.Holders.Majority(l.hasRoom):
+		c := &link.hello.Condition
+		room := c.DiskRoom
+		if room > 0 && room < l.level+passingBytes && l.majorityHasOver(room) {
+			room = l.level + passingBytes
+		}
+		switch {
+		case c.Full && view.Holders.Votes(link.hello.Seat) && !l.majorityHasOver(0):
 			return limit{min(least.bytes, passingBytes), link}
-		case c.DiskRoom > 0 && c.DiskRoom < least.bytes && (c.DiskShare == 0 || c.DiskRoom < c.DiskShare):
-			least = limit{c.DiskRoom, link}
+		case room > 0 && room < least.bytes && (c.DiskShare == 0 || room < c.DiskShare):
+			least = limit{room, link}
 		case c.DiskShare > 0 && c.DiskShare < least.bytes:
 			least = limit{bytes: c.DiskShare}
 		}
@@ -77,21 +86,37 @@ func (l *Leader) room() int64 {
 	return min(max(l.limit.bytes+l.limit.bytes/8-l.stored-l.appliedBytes, credit.Initial), 1<<30)
 }
 
-func (l *Leader) hasRoom(seat uint64) bool {
-	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.hello.Seat == seat && !link.hello.Condition.Full })
+// majorityHasOver reports whether a majority of holders has room for more than so many bytes.
+func (l *Leader) majorityHasOver(bytes int64) bool {
+	return l.saved.View.Holders.Majority(func(seat uint64) bool {
+		return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+			c := &link.hello.Condition
+			return link.hello.Seat == seat && !c.Full && (c.DiskRoom == 0 || c.DiskRoom > bytes)
+		})
+	})
+}
+
+func (l *Leader) noteLevel(stored int64) {
+	if !l.squeezed || stored < l.level {
+		l.level = stored
+	}
+	l.squeezed = slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+		room := link.hello.Condition.DiskRoom
+		return link.hello.Seat != 0 && room > 0 && room <= stored
+	})
 }
 
 func (l *Leader) pollStorage() {
-	found := l.storageLimit()
-	if found == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
+	if l.storageLimit() == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}
-	l.limit = found
-	limit := found.bytes
 	l.saved.Expire(ledger.ErrorStream, 0)
 	l.saved.Tidy()
 	// The error stream has a bound of its own, and must never hold up the program.
 	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
+	l.noteLevel(stored)
+	l.limit = l.storageLimit()
+	limit := l.limit.bytes
 	l.blocked, l.appliedBytes, l.admissionDue = nil, 0, timing.Never
 	l.stored, l.headroom = stored, min(max(limit-stored, limit/64, 1), 64<<20)
 	if stored >= limit {

@@ -127,7 +127,7 @@ func (r *Replica) sendPages(out *outgoing) {
 		if out.attempt == a && !p.idle() {
 			p.skipped, a.skipped = a.skipped, 0
 			r.Owner.SendTo(out.seat, p.append(r.beginPage(a, len(p.pairs))), true)
-			a.window.Sent(r.Owner.Now(), max(len(p.pairs)/unit, 1))
+			a.window.Sent(r.Owner.Now(), min(max(len(p.pairs)/unit, 1), pageUnits)) // one long row must not fill the window
 		}
 		r.sendPages(out)
 	})

@@ -8,6 +8,7 @@ var pending = map[string]string{
 
 	"harsh-narrow": "15 of 400: a backlog on full links holds up a path, and each new plan throws away the large steps under way",
 
-	"overload-10": "4 of 12: after a loss, new values wait behind those that a sender has queued, or are refused, for over 5 s",
-	"overload-2":  "1 of 12: a sender's queue is still filling after 8 s",
+	"strained-hosts": "53 of 60: what senders queued at the start of the strain holds up new values",
+	"overload-10":    "4 of 12: after a loss, new values wait behind those that a sender has queued, or are refused, for over 5 s",
+	"overload-2":     "1 of 12: a sender's queue is still filling after 8 s",
 }

@@ -106,3 +106,9 @@ func (w *world) crampDisk(m *machine) heal {
 	steady := m.unreliable(func() {})
 	return all(w.leaveRoom(m, -pick(&w.timeline, 1, headroom-8<<10)), steady, w.reviewAll)
 }
+
+// nearlyFull leaves one holder a few bytes of room. That must stop the Body no more than a full disk does.
+func (w *world) nearlyFull() {
+	m := w.victim()
+	w.outlast(all(w.leaveRoom(m, 200), m.unreliable(func() {}), w.reviewAll))
+}

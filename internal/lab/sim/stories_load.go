@@ -12,6 +12,7 @@ var loadStories = []story{
 	{"overload-2", 0, 3, func(w *world) { w.overload(2) }},
 	{"overload-10", 3, 3, func(w *world) { w.overload(10) }},
 	{"flooded-neighbour", 3, 3, (*world).floodedNeighbour},
+	{"nearly-full", 3, 3, (*world).nearlyFull},
 	{"disks-fill-read", 3, 3, (*world).fillAndRead},
 	{"disks-fill-deploy", 3, 3, (*world).fillAndDeploy},
 }
@@ -149,11 +150,14 @@ func (w *world) floodedNeighbour() {
 	w.unload()
 }
 
-// strainedHosts has every host short of time. The Bodies must slow their senders, and take everything again afterwards.
+// strainedHosts has every host short of time. The Bodies must slow their senders, recover from a loss
+// all the same, and take everything again afterwards.
 func (w *world) strainedHosts() {
 	w.excuseAll(true)
 	end := w.surgeAll(40_000)
 	w.await("senders to be slowed", settleLimit, func() bool { return w.tally().shed > 20 })
+	w.excuseAll(false)
+	w.outlast(w.kill(w.victim()))
 	w.slowness = 0
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
