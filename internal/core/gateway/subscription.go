@@ -29,7 +29,7 @@ type subscription struct {
 func (g *Gateway) Follow(request msg.Follow, deliver func(ledger.Chunk), failed func(*msg.Error)) msg.Subscription {
 	g.lastID++
 	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
-	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0})
+	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0, Glances: request.Glance})
 	s.window = g.followWindow()
 	g.subscriptions[s.id] = s
 	s.stir()

@@ -86,6 +86,8 @@ type Follow struct {
 	// Type is the text of the type that the follower decodes. If a deploy changes it, the
 	// subscription fails with Closed. It is empty for the error stream.
 	Type string
+	// Glance has a large value delivered as its blob.Ref, and not fetched. Only the host itself can ask that.
+	Glance bool `json:"-"`
 }
 
 // Subscription is a running Follow. Only a bounded number of bytes are delivered ahead of Done.

@@ -35,6 +35,8 @@ type Reader struct {
 	Starved func(seq uint64)
 	// Watches is set for a reader that holds nothing back, of which there may be any number.
 	Watches bool
+	// Glances is set for one that takes a large value's Ref in its place.
+	Glances bool
 }
 
 // Queue keeps one stream's chunks in order while their blobs are fetched.
@@ -66,6 +68,9 @@ func (s *Set) NewQueue(r Reader) *Queue { return &Queue{set: s, Reader: r} }
 // Add takes the next chunk.
 func (q *Queue) Add(chunk ledger.Chunk) {
 	ref, named := blob.First(chunk.Values)
+	if q.Glances && ref.Run == 0 {
+		ref, named = blob.Ref{}, false
+	}
 	if !named && len(q.items) == 0 {
 		q.Deliver(chunk)
 		return

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -27,7 +28,7 @@ const (
 	maxText     = 400
 	// maxDecoded is the largest value that is turned into text. That happens on the Body's loop.
 	maxDecoded = 16 << 10
-	// tileBytesPerSecond is what one tile may ask of the leader.
+	// tileBytesPerSecond is what one tile may ask of the leader. Of a large value it takes only the size.
 	tileBytesPerSecond = 128 << 10
 )
 
@@ -109,7 +110,7 @@ func (d *displays) sample(traffic *protocol.Traffic) {
 func (d *displays) follow(m *body.Member, t *tile, newest uint64) {
 	t.unfollow()
 	next := max(t.seen, newest-min(newest, valuesShown)) + 1
-	request := body.Follow{Component: t.Name, Outbox: true, Next: next, Type: t.typ.String()}
+	request := body.Follow{Component: t.Name, Outbox: true, Next: next, Type: t.typ.String(), Glance: true}
 	t.following = m.Follow(request, func(chunk ledger.Chunk) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -136,11 +137,17 @@ func (t *tile) take(chunk ledger.Chunk) {
 	t.seen = chunk.Last()
 	chunk = chunk.From(t.seen - min(t.seen, valuesShown) + 1)
 	seq := chunk.First
-	for encoded := range wire.Each(chunk.Values) {
-		shown := show(t.typ, encoded)
+	add := func(shown showing) {
 		shown.Seq, shown.Time = seq, time.Unix(0, chunk.Time).UnixMilli()
 		t.Values = append(t.Values, shown)
 		seq++
+	}
+	if ref, large := blob.First(chunk.Values); large {
+		add(sized(ref.Bytes()))
+	} else {
+		for encoded := range wire.Each(chunk.Values) {
+			add(show(t.typ, encoded))
+		}
 	}
 	t.Values = slices.Delete(t.Values, 0, max(0, len(t.Values)-valuesShown))
 }
@@ -174,7 +181,7 @@ func (d *displays) close() {
 // show makes text here because a browser would round integers above 2^53.
 func show(typ *value.Type, encoded []byte) showing {
 	if len(encoded) > maxDecoded {
-		return showing{Text: fmt.Sprintf("(a value of %s)", humanize.IBytes(uint64(len(encoded))))}
+		return sized(len(encoded))
 	}
 	text, err := typ.ToJSON(nil, encoded)
 	if err != nil {
@@ -190,6 +197,10 @@ func show(typ *value.Type, encoded []byte) showing {
 		shown.Fields = append(shown.Fields, [2]string{f.Name, plain(parts[f.Name])})
 	}
 	return shown
+}
+
+func sized(bytes int) showing {
+	return showing{Text: fmt.Sprintf("(a value of %s)", humanize.IBytes(uint64(bytes)))}
 }
 
 // plain is JSON as a person would write it: text without quotes, and a dash for nothing.
