@@ -28,16 +28,16 @@ type Deliveries struct {
 func Decode[T any](dst []T, d Deliveries) ([]T, error) {
 	start := len(dst)
 	dst = slices.Grow(dst, int(d.Last+1-d.First))
-	for row := range wire.Each(d.rows) {
+	for rows := wire.NewReader(d.rows); rows.More(); {
 		dst = dst[:len(dst)+1]
-		if err := d.decode(reflect.ValueOf(&dst[len(dst)-1]).Elem(), row); err != nil {
+		if err := d.decode(reflect.ValueOf(&dst[len(dst)-1]).Elem(), rows.Bytes()); err != nil {
 			return dst[:len(dst)-1], fmt.Errorf("value %d: %w", d.First+uint64(len(dst)-1-start), err)
 		}
 	}
 	return dst, nil
 }
 
-func (d *Deliveries) decode(v reflect.Value, row []byte) error {
+func (d Deliveries) decode(v reflect.Value, row []byte) error {
 	if d.typ != nil {
 		return d.typ.ToGo(v, row)
 	}

@@ -43,12 +43,12 @@ type link struct {
 
 	out     protocol.Buffer
 	writing bool
-	// restUntil is when the next wave may leave.
-	restUntil time.Duration
-	lastID    uint64
-	calls     map[uint64]func(protocol.Reply)
-	flights   flights
-	follows   map[uint64]*Receiver
+	// restUntil is when the writer's next wave may leave, and dispatchFrom when Dispatch's may.
+	restUntil, dispatchFrom time.Duration
+	lastID                  uint64
+	calls                   map[uint64]func(protocol.Reply)
+	flights                 flights
+	follows                 map[uint64]*Receiver
 }
 
 // connect opens a link and waits for the host's hello.

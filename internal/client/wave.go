@@ -31,7 +31,8 @@ func (c *Client) Dispatch() time.Duration {
 		c.mu.Unlock()
 		return 0
 	}
-	if rest := l.restUntil - c.now(); rest > 0 || l.cork == nil || l.writing {
+	// A wave of the writer's does not count here. The caller, having waited too, would be late for every one after.
+	if rest := l.dispatchFrom - c.now(); rest > 0 || l.cork == nil || l.writing {
 		if len(c.due) > 0 {
 			l.wake.raise()
 		}
@@ -40,7 +41,7 @@ func (c *Client) Dispatch() time.Duration {
 	}
 	l.gather()
 	until, wave := l.restUntil, &l.wave
-	l.writing = true
+	l.writing, l.dispatchFrom = true, until
 	c.mu.Unlock()
 	done, err := wave.Len() == 0, error(nil)
 	if !done && wave.Len() <= hastyBytes {
