@@ -64,6 +64,8 @@ type Client struct {
 	body    string
 	members []protocol.Contact
 	link    *link
+	// bulkAt is when a large value last crossed it.
+	bulkAt time.Time
 	// ear is that of the last link.
 	ear *ear
 	// refusal is set while no member can be found that could take work.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 const (
@@ -39,6 +40,7 @@ func (c *Client) keep() {
 		content := l.healthy() && (!c.options.PreferLeader || l.hello.Leader == l.hello.Host)
 		electing := l.usable() && !l.hello.Majority
 		waiting := l != nil && !l.silent && !l.hello.Majority
+		loyalty := c.loyalty()
 		c.mu.Unlock()
 		if content {
 			troubled, pause = time.Time{}, minPause
@@ -48,7 +50,7 @@ func (c *Client) keep() {
 		if troubled.IsZero() {
 			troubled = time.Now()
 		}
-		if wait := election - time.Since(troubled); electing && wait > 0 {
+		if wait := loyalty - time.Since(troubled); electing && wait > 0 {
 			c.rest(time.After(wait))
 			continue
 		}
@@ -69,6 +71,25 @@ func (c *Client) keep() {
 			c.rest(time.After(pause/2 + rand.N(pause)))
 			pause = min(2*pause, maxPause)
 		}
+	}
+}
+
+// loyalty is how long a host may lack a majority before the others are asked. A large value crosses a
+// client's connection whole, and again after each move, while the host keeps its progress through an election.
+// It needs c.mu.
+func (c *Client) loyalty() time.Duration {
+	if c.carriesBulk() {
+		return timing.ElectionPatience
+	}
+	return election
+}
+
+func (c *Client) carriesBulk() bool { return time.Since(c.bulkAt) < timing.BlobPatience }
+
+// carry notes the size of some values that cross the link. It needs c.mu.
+func (c *Client) carry(values []byte) {
+	if len(values) > protocol.LargeBytes {
+		c.bulkAt = time.Now()
 	}
 }
 
@@ -96,6 +117,7 @@ func (c *Client) rest(until <-chan time.Time) {
 func (c *Client) search(first bool) (*link, error) {
 	c.mu.Lock()
 	present, targets := c.link, c.targets()
+	homing := first || c.carriesBulk()
 	anyWillDo := present == nil || present.silent
 	var gone <-chan struct{}
 	if present != nil {
@@ -123,7 +145,7 @@ func (c *Client) search(first bool) (*link, error) {
 	switch {
 	case !anyWillDo:
 		grace, ideal = homeGrace, func(l *link) bool { return l.hello.Majority }
-	case first && !c.options.PreferLeader:
+	case homing && !c.options.PreferLeader:
 		grace, ideal = homeGrace, func(l *link) bool { return l.target.key == c.home.key }
 	}
 	return race(ctx, targets, grace, c.connect, ideal)

@@ -197,6 +197,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		if err != nil || r == nil {
 			return nil, err
 		}
+		l.client.carry(chunk.Values)
 		r.arrive(host, chunk)
 		return r, nil
 	case protocol.KindBeat:

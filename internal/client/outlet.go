@@ -16,6 +16,7 @@ func (s outlet) Launch(attempt uint64, batch body.Batch) {
 	} else {
 		s.named = batch.Type
 	}
+	s.client.carry(batch.Values)
 	l := s.client.link
 	l.out.Batch(l.flights.add(s.Sender, attempt), batch)
 }
