@@ -5,7 +5,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // Peer is another member, as this one sees it.
@@ -43,9 +42,6 @@ type Peer struct {
 	PreVote []byte
 	Losses  int
 	LostAt  time.Duration
-	// Relapsed says that LostBoot had been lost before, and was only just back.
-	LostBoot uint64
-	Relapsed bool
 }
 
 // Present reports whether a peer is in touch and taking part.
@@ -62,9 +58,7 @@ func (p *Peer) Begin(boot uint64, now time.Duration) {
 // Lose forgets everything that depended on messages to and from the peer arriving.
 func (p *Peer) Lose(now time.Duration) {
 	if p.Greeted {
-		p.Relapsed = p.Shakiness(now) > 0 && p.Boot == p.LostBoot && now-p.GreetedAt < timing.SteadyTime
 		p.Stumble(now)
-		p.LostBoot = p.Boot
 	}
 	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
 	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false

@@ -11,7 +11,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/replica"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // Set is a member's peers, in the order in which it first met them.
@@ -96,11 +95,6 @@ func (s *Set) Ready(seat uint64) bool {
 	}
 	p := s.InSeat(seat)
 	return p != nil && p.Greeting.Ready
-}
-
-// Flaps reports whether a peer has been lost twice running without a restart, and is only just back.
-func (s *Set) Flaps(p *Peer) bool {
-	return p.Relapsed && p.Boot == p.LostBoot && s.member.Now-p.LostAt < timing.UnsteadyFor && !s.member.Due(p.GreetedAt+timing.SteadyTime)
 }
 
 // LastGreeted is when the newest of the present peers came.

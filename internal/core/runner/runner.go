@@ -56,7 +56,7 @@ const (
 	// roundBytes of fed values are shared between the components that are ready in one round.
 	roundBytes = 256 << 10
 	// A round ends once it has stepBytes to write, which with callBytes keeps a step within one
-	// parcel, or once it has produced memoryBytes in all.
+	// message, or once it has produced memoryBytes in all.
 	stepBytes   = 2 << 20
 	memoryBytes = 32 << 20
 	// It also ends after roundTime, so that many slow components cannot keep their host from the rest

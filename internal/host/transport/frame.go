@@ -32,7 +32,7 @@ const (
 	frameClose                    // slot
 	framePiece                    // receiver's slot, sender's slot, bytes still to follow, size, then data
 	frameBulkPiece                // the same, in wire.Pages
-	frameParcelPiece              // the same, in wire.Pieces
+	frameBlobPiece                // the same, in wire.Pieces
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
 	frameOpinion                  // a liveness.Opinion, then the key of the host that it is of
 	frameControl                  // its number in the session, receiver's slot, sender's slot, size, then a message of wire.Control
@@ -122,7 +122,7 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		if f.number, f.to, f.from, f.size = number(), number(), number(), number(); f.size > maxControlBytes {
 			return fmt.Errorf("%w: a control message of %d bytes", wire.ErrMalformed, f.size)
 		}
-	case framePiece, frameBulkPiece, frameParcelPiece:
+	case framePiece, frameBulkPiece, frameBlobPiece:
 		f.to, f.from, f.follow, f.size = number(), number(), number(), number()
 		if f.size > pieceBytes || f.follow > MaxMessageBytes-f.size {
 			return fmt.Errorf("%w: a piece of %d bytes with %d to follow", wire.ErrMalformed, f.size, f.follow)

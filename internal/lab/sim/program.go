@@ -77,7 +77,7 @@ type bulkLoad struct {
 }
 
 // drawBulkLoad gives half of the runs a light load, and a quarter a heavy one. With the smallest
-// pieces, ordinary values travel as parcels.
+// pieces, ordinary values are blobs.
 func drawBulkLoad(seed uint64) bulkLoad {
 	heavy := [...]bulkLoad{{256, 8}, {1024, 8}, {256, 8}, {1024, 8}, {8, 0}, {16, 0}, {32, 0}, {64, 0}}
 	return [...]bulkLoad{{}, heavy[seed/4%uint64(len(heavy))], {256, 32}, {1024, 32}}[seed%4]
