@@ -34,11 +34,9 @@ func (c *call) Load(key string) (component.Value, bool) {
 	if id == noCell {
 		return component.Value{}, false
 	}
-	v, found, unfit := c.unit.load(id, &c.runner.arena)
-	if unfit != nil {
-		startAfresh(c, key, unfit)
-	}
-	return v, found
+	// Converting state runs the owner's expression, on no allowance of this call's.
+	c.long = c.long || c.unit.cell(id).holds == stale
+	return c.unit.load(id, &c.runner.arena)
 }
 
 func (c *call) Store(key string, v component.Value) {

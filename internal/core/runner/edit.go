@@ -2,7 +2,6 @@ package runner
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -119,10 +118,4 @@ func (u *unit) beginWith(first func(*call) error) bool {
 		u.unpark()
 	}
 	return true
-}
-
-// startAfresh drops state in an earlier layout that does not convert.
-func startAfresh(ctx component.Context, key string, cause error) {
-	ctx.Report(fmt.Sprintf("%v; the key %q starts afresh", cause, key))
-	ctx.Delete(key)
 }

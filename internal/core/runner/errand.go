@@ -226,19 +226,25 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	if n := e.state[key]; n > 0 {
 		return e.acts[n-1].value, e.acts[n-1].verb == stores
 	}
-	var unfit error
+	var unconverted []byte
 	e.look(func(u *unit) {
 		if id := u.lookup(key); id != noCell {
-			u.cell(id).used = true
-			v, found, unfit = u.load(id, nil)
+			u.cell(id).used, unconverted = true, u.stale[key]
+			v, found = u.load(id, nil)
 		} else if !u.whole {
 			e.missed, e.lacks = true, e.keys
 		}
 	})
-	if unfit != nil {
-		startAfresh(e, key, unfit)
+	if unconverted == nil {
+		return v, found
 	}
-	return v, found
+	e.evaluator.Spent += quickSteps + 1 // the next key is likely to be the same
+	v, err := e.unit.convert(unconverted)
+	if err != nil {
+		e.Report(fmt.Sprintf("%v; the key %q starts afresh", err, key))
+		e.Delete(key)
+	}
+	return v, err == nil
 }
 
 // Missed reports whether the call is certain to be made again, so that costly work on it would be wasted.

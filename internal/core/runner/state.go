@@ -106,25 +106,32 @@ func (s *state) hold(id int32, stored []byte) bool {
 
 func (s *state) packs(stored []byte) bool { return s.shape.Values > 0 && len(stored) <= packedBytes }
 
-// load fails for a cell in an earlier layout that does not convert. It stays so until it is next stored.
-func (u *unit) load(id int32, arena *value.Arena) (v component.Value, found bool, unfit error) {
-	switch u.cell(id).holds {
-	case absent:
-		return v, false, nil
+// load reads a cell that is not stale.
+func (u *unit) load(id int32, arena *value.Arena) (v component.Value, found bool) {
+	switch registers := u.registers(id); u.cell(id).holds {
 	case present:
-		registers := u.registers(id)
-		return registers.Get(&u.shape.Place, arena), true, nil
+		return registers.Get(&u.shape.Place, arena), true
 	case packed:
-		if v, err := u.instance.State.DecodeIn(arena, u.registers(id).Values[0].Bytes()); err == nil {
-			return v, true, nil
+		v, err := u.instance.State.DecodeIn(arena, registers.Values[0].Bytes())
+		if err != nil {
+			u.misread()
 		}
-	case stale:
-		if layout, data := handover.Unmark(u.stale[u.key(id)]); u.converter != nil && layout != u.layout {
-			v, unfit = u.converter.Decode(layout, data)
-			return v, unfit == nil, unfit
-		}
+		return v, true
 	}
-	// Going on as if the key were absent would give wrong answers.
+	return v, false
+}
+
+// convert reads a stale cell's stored form, which may take long. The cell stays so until it is next stored.
+func (u *unit) convert(stored []byte) (component.Value, error) {
+	layout, data := handover.Unmark(stored)
+	if u.converter == nil || layout == u.layout {
+		u.misread()
+	}
+	return u.converter.Decode(layout, data)
+}
+
+// misread fails a call. Going on as if the key were absent would give wrong answers.
+func (u *unit) misread() {
 	panic(fmt.Sprintf("the saved state of %s does not have its type", u.runner.graph.Components[u.index].Name))
 }
 

@@ -62,11 +62,17 @@ func likeOther(n node, other *value.Type) node {
 	return n
 }
 
+// Each branch of a choice between records moves every field, which takes code in proportion to their type, up to a point.
+const choiceBytes, maxChoiceLength = 8, 512
+
 func (c *checker) conditional(e *hclsyntax.ConditionalExpr, want *value.Type) node {
 	test := c.check(e.Condition, value.BoolType).run
 	of, runs := unify(c.branch(e.Condition, true, e.TrueResult, want), c.branch(e.Condition, false, e.FalseResult, want))
 	yes, no := runs[0], runs[1]
 	c.trace("if")
+	if of.Kind() == value.KindRecord {
+		c.Budget.Hold(e.Range(), choiceBytes*int64(min(of.Length(), maxChoiceLength)))
+	}
 	return node{of: of, run: func(c *Coder) vm.Place {
 		return c.Choose(test(c), of, func() vm.Place { return yes(c) }, func() vm.Place { return no(c) })
 	}}
