@@ -1,5 +1,7 @@
 # Large values
 
+**Parcels, described here, were replaced by [blobs](blobs.md).** What stands is the lane for pieces, the window that follows delay, and a step of its own for what is large.
+
 ## The problem
 
 A value was one record, one log entry and one message, up to 16 MiB of it. [Going wide](going-wide.md) had shown that this

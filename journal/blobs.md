@@ -1,0 +1,105 @@
+# Blobs
+
+**A value of over 320 KiB is stored beside the log under its SHA-256, and the log holds only a name.** Members pull its pieces from
+whoever has them. The leader reserves the name, and lets the record in once a majority of holders has synced the bytes.
+This replaced [parcels](large-values.md) in `11f9ca8`; they are whole in its parent.
+
+## The problem
+
+Parcels kept the bytes in the leader's log, and three things followed that no window could cure.
+
+- Progress belonged to one line, so a new leader began every value again, and a new plan threw away a large step.
+- Every byte left the leader once for each replica. 16 MiB to two followers at 20 Mbit/s takes 13 s, so with a leader lost every 6 s none arrived.
+- A replica that lacked a piece got the entry whole, ahead of plans. So did every effect result and program.
+
+| Story, seeds that failed | Parcels | Blobs, as first run |
+|---|---|---|
+| `large-values-20` | 10 of 10 | 0 of 10 |
+| `large-values-80` | 8 of 10 | 0 of 10 |
+| `large-values-steady` | 1 of 10 | 0 of 10 |
+| `large-values-return` | 3 of 40 | 0 of 10 |
+| `large-values-result` | 14 of 40 | 0 of 10 |
+| `large-values-deploy` | 7 of 40 | 0 of 10 |
+
+The earlier journal turned this design down because "restarts, catch-up, copies, backups and trimming would each need a second path".
+They needed one between them: a holder fetches whatever its ledger names and it lacks, however the ledger came to name it.
+It is not less code, though. The switch removed 1,400 lines of product and added 3,600, where 900 had been expected.
+
+## Decisions
+
+The other options here were ruled out by argument, unless a figure is given.
+
+**How a row names a blob.** A magic prefix would need an escape for values that begin with it, and so a scan of every step. A flag on the
+chunk would need a second form for state, doubts and results. A `Ref` is a field whose length is a byte longer than it need be. Everything that
+counts or skips values is unchanged, no runner writes one, and the gateway rewrites a client's. Stored state and programs never began with
+a zero, so there a zero marks it. Nothing of format 1 is converted, and so there is no migration for a power cut to interrupt.
+
+**The blob is the long text, not the value.** A `Ref` carries up to 16 KiB from around it. A frame that gains a timestamp on each host keeps its
+name, so it crosses once, and a step that is made again under a new plan names the same blob even if its stamp differs. The cut needs no
+type: it takes the first length that spans nearly all of the value, and a wrong guess only loses the sharing. Content-defined chunks would
+share more, for a count of uses on every chunk.
+
+**The runner never sees a name.** The worker fetches before it feeds, and hashes after the step is made. That costs a hash of each value that is
+only passed on, about what the search for quotes did, and leaves the runner without any notion of blobs. The leader lets such a step in at
+once, because the values that it consumes keep their blobs alive until that very record.
+
+**Files, not the state store.** The store wrote each value about five times and held several copies. A file is written once and freed at once.
+A checksum of each piece follows the bytes, which tells an unfinished file's progress after a restart and finds damage piece by piece.
+
+**A reservation in the log, not a promise to the leader.** A promise would save a commit, but a holder that restarts forgets it, and must then keep
+every file until it can prove that no entry will name one. A reservation is judged state: it pins, it takes quota, and a new leader
+finds it there. Holders answer by its number, so an answer is never about an earlier life of the same hash.
+
+**Any member serves, rarest first.** A chain in a fixed order uses each uplink once, but goes at its slowest link. Pulling in order from the maker
+sends everything three times. Each puller starts at its own part of the blob, and asks a peer first for what nobody else has.
+
+## What was wrong on the way
+
+Real hosts are five processes in network namespaces, each with a `tbf` link both ways (`scripts/full-links`). These are single runs on a shared machine, where the link sets the time.
+
+| Seen | Cause | Change, and what it gave |
+|---|---|---|
+| `large-values` missed 5 s in 2 seeds of 100, and `-uneven` in 4 | A window that had grown on a fast link asked for 6 s of a thin one, and asks cannot be called back | The server holds asks while its lane is full, and refuses those that wait 100 ms. 0 of 200 each, together with quicker elections. |
+| That hold did nothing | It read the lane's length, which lags within a round | It counts what it has handed over. |
+| A window grew to 64 pieces at 20 Mbit/s | A refusal came quickly, so it counted as a good answer | A refusal narrows it. |
+| The maker sent 1.7 times each value | A puller that had finished its part ran into the next one's, in step with it | The maker says what it has given out, and pullers start again in the middle of a gap: 1.4 times. |
+| 20 Mbit/s: pieces flowed at 90% of the link, but values got 26% | A sender's window of 8 MiB held one value, so the links idled between two | One large value no longer fills the window. |
+| 20 Mbit/s: the first value arrived after 94 s | With two values pending, the session stopped reading, and the same client's reader never attached | A large batch weighs little once it has had its turn. 80 Mbit/s went from 55% to 65%, together with fetching a second value ahead. |
+| 20 Mbit/s: the third value arrived after 109 s | The client left its host 150 ms into each election, and sent 32 MiB again over the full link | A client with large values stays until its host gives up. |
+| Values of 64 KiB: 6 MiB/s, against 25 with parcels | Two syncs and a commit for each, and the next step carried it in the log anyway | One threshold of 320 KiB for everything: 29 MiB/s. |
+| The simulator ran for minutes with pieces of 8 bytes | Each round looked at every ask of every blob | A source is looked at again only when something has changed. |
+| `large-values-state-stall` never ended | It clogged the state store with large values, which no longer go there | It keeps its values in the log. |
+
+We blamed the swarm for the two stalls at 20 Mbit/s. A trace of every piece showed it at full speed throughout; both were in the client's connection,
+which the simulator's senders did not have.
+
+## Results
+
+[The figures on slow links](../docs/scaling.md#large-values) count from the first send to the last arrival. At 20 Mbit/s each holder received 205 MiB for
+192 MiB of values, through 22 lost leaders, so nothing was sent twice. With parcels, between separate machines at 40 Mbit/s, only 2 of 12 values of
+1 to 4 MiB had arrived after a minute.
+
+On loopback, against `1453994`, on the same four cores of a busy machine. The CPU and the bytes are firmer than the times, and other changes lie between the two.
+
+| One run each | `1453994` | Blobs |
+|---|---|---|
+| `bench --shape large-values`: median, 99th percentile | 24.8, 672 ms | 4.8, 69 ms |
+| CPU and bytes written for each input | 548 µs, 122 kB | 256 µs, 13 kB |
+| Largest host | 473 MiB | 161 MiB |
+| `scale --scenario values`, 128 MiB in values of 1 MiB: rate, CPU | 34 MiB/s, 7.6 s | 71 MiB/s, 4.1 s |
+| Small values beside them: median, slowest | 15, 63 ms | 37, 84 ms |
+| In values of 16 MiB | 44 MiB/s, 7.5 s | 68 MiB/s, 3.7 s |
+| Largest host, with the leader killed among those | 773 MiB | 356 MiB |
+
+The commit before the switch gave 23 MiB/s and 39 ms for values of 1 MiB, so the small values' longer wait did not come with blobs.
+
+Two mutants guard the rules, both in `large-values-heirs`, which looks at the disks: letting a record in early is caught by 20 seeds of 20, and
+letting old holders go without their blobs by 2.
+
+## What is left
+
+- A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
+- A value that differs throughout each time that it is made starts again with each plan.
+- A client's own connection carries a value whole, and begins again if it breaks.
+- Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys.
+- The maker's link still carries about 1.4 times each value.
