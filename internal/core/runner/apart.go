@@ -66,6 +66,9 @@ func (r *Runner) dispatch() {
 			u.unpark()
 			continue
 		}
+		e.notes = spareNotes.Get().(*notes)
+		e.room = slices.Grow(e.room[:0], e.count)[:e.count]
+		e.results = e.room[:0]
 		if len(r.out) == 0 {
 			r.checkAt = r.Link.Now() + checkEvery
 		}
@@ -109,7 +112,6 @@ func (u *unit) planErrand() *errand {
 	in := u.waiting[0]
 	e.inlet, e.input, e.from, e.values = in, in.input, in.window.valueType, in.window.after(in.cursor)
 	e.count = int(min(in.available(), errandCalls))
-	e.results = make([]result, 0, min(e.count, 256))
 	e.values.chunks = slices.Clone(e.values.chunks[:min(len(e.values.chunks), e.count)])
 	return e
 }
@@ -181,7 +183,9 @@ func (u *unit) takeResults() bool {
 		return false
 	}
 	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || len(e.needs) > 0)
-	u.unpark()
+	if u.unpark(); !e.abandoned {
+		e.giveBack()
+	}
 	return true
 }
 

@@ -31,7 +31,12 @@ func (a *alone) Now() time.Duration                            { return 0 }
 
 func (a *alone) Apart(work, then func()) { a.errands = append(a.errands, work, then) }
 
+func (a *alone) Read(int, string, uint64) ([]byte, bool) { return nil, true }
+
 func (a *alone) Step(step *ledger.Step) int {
+	if step.Failed > 0 {
+		panic(string(step.Failures))
+	}
 	a.record = step.Append(a.record[:0])
 	return len(a.record)
 }

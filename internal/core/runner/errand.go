@@ -30,9 +30,7 @@ type errand struct {
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
 
-	// acts is all that its calls have done, and state and timers give the last for each name, counting from 1.
-	acts          []act
-	state, timers map[string]int
+	*notes
 	// The call in progress did those from firstAct on, and used keys. It has missed if one of those is not here.
 	firstAct int
 	keys     []string
@@ -51,6 +49,28 @@ type errand struct {
 	long bool
 	// abandoned is set once the loop has stopped waiting. The errand must then leave the unit alone.
 	abandoned bool
+}
+
+// notes is the memory of an errand, which a later one may have.
+type notes struct {
+	// acts is all that its calls have done, and state and timers give the last for each name, counting from 1.
+	acts          []act
+	state, timers map[string]int
+	room          []result
+}
+
+var spareNotes = sync.Pool{New: func() any { return &notes{state: map[string]int{}, timers: map[string]int{}} }}
+
+// giveBack follows the last use of an errand that has returned.
+func (n *notes) giveBack() {
+	if len(n.acts) <= 4*errandCalls {
+		clear(n.acts)
+		clear(n.room)
+		clear(n.state)
+		clear(n.timers)
+		n.acts = n.acts[:0]
+		spareNotes.Put(n)
+	}
 }
 
 // act is one use of a Context that changes something.
@@ -95,8 +115,6 @@ var errAbandoned = errors.New("the call was given up")
 // run is the only part of a Runner that is not on its loop.
 func (e *errand) run() {
 	clock := e.unit.runner.Link.Now
-	e.acts = make([]act, 0, min(2*e.count, 512))
-	e.state, e.timers = map[string]int{}, map[string]int{}
 	for n, began := 0, clock(); n < e.count && clock()-began < errandTime; n++ {
 		// An earlier call may have changed a timer that was due.
 		if e.alarms != nil && e.timers[e.alarms[n].name] > 0 || !e.attempt(n) {
@@ -210,7 +228,7 @@ func (e *errand) undo() {
 			names[a.name] = a.earlier
 		}
 	}
-	e.acts = e.acts[:e.firstAct]
+	e.acts = slices.Delete(e.acts, e.firstAct, len(e.acts))
 }
 
 func (e *errand) Emit(port int, v component.Value) { e.push(e.port(port), v) }

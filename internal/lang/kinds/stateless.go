@@ -83,21 +83,22 @@ func buildParse(b component.Builder) component.Processor {
 
 func buildFormat(b component.Builder) component.Processor {
 	of := b.From()
-	write := of.Format
+	write := of.AppendJSON
 	switch choice(b, "as", "json", "text", "csv") {
-	case "json":
-		write = func(v component.Value) string { return string(of.AppendJSON(nil, v)) }
+	case "text":
+		write = func(text []byte, v component.Value) []byte { return append(text, of.Format(v)...) }
 	case "csv":
-		write = csvWriter(b, of)
+		line := csvWriter(b, of)
+		write = func(text []byte, v component.Value) []byte { return append(text, line(v)...) }
 	}
 	b.Port("", component.StringType)
-	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
-		err := ctx.Evaluator().Spend(textSteps * int64(v.Size()))
-		if err == nil {
-			ctx.Emit(0, component.String(write(v)))
+	format := func(m *vm.Machine, args []component.Value) component.Value {
+		if err := m.Spend(textSteps * int64(args[0].Size())); err != nil {
+			vm.Fail(err)
 		}
-		return err
-	})
+		return m.Text(func(text []byte) []byte { return write(text, args[0]) })
+	}
+	return newRoutine(func(c *expr.Coder, v vm.Place) { c.Emit(0, c.Call(component.StringType, format, v)) })
 }
 
 func csvWriter(b component.Builder, of *component.Type) func(component.Value) string {

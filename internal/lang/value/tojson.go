@@ -15,8 +15,9 @@ import (
 
 // AppendJSON appends v, which must have type t, as one line of JSON.
 func (t *Type) AppendJSON(dst []byte, v Value) []byte {
-	var scratch [256]byte
-	text, err := t.ToJSON(dst, t.Append(scratch[:0], v))
+	row := t.Append(wire.Borrow(), v)
+	text, err := t.ToJSON(dst, row)
+	wire.GiveBack(row)
 	if err != nil {
 		return append(dst, "null"...)
 	}
