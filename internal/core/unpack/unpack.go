@@ -20,9 +20,9 @@ type Set struct {
 	// A queue may always have WindowBytes of blobs out, and more while all together have under FlightBytes.
 	WindowBytes, FlightBytes int
 
-	waiting []*Queue
-	out     int
-	watchers
+	waiting           []*Queue
+	out               int
+	readers, watchers turns
 }
 
 // Reader takes what a Queue passes on.
@@ -49,7 +49,7 @@ type Queue struct {
 	// excess is how much more has been delivered than was added, and is not yet done with.
 	excess int
 	closed bool
-	// turnAt is when a watcher last began a fetch.
+	// turnAt is when it last took a turn.
 	turnAt time.Duration
 }
 
@@ -160,10 +160,10 @@ func (q *Queue) begin() {
 	for s := q.set; q.begun < len(q.items); q.begun++ {
 		it := q.items[q.begun]
 		if it.named && !q.hasRoom(it.ref.Bytes()) {
-			s.asking = slices.DeleteFunc(s.asking, func(other *Queue) bool { return other == q })
+			q.stopAsking()
 			return
 		}
-		if it.named && q.Watches && !s.takeTurn(q) {
+		if it.named && !q.takeTurn(it.ref.Bytes()) {
 			return
 		}
 		switch q.fetching, s.out = q.fetching+it.ref.Bytes(), s.out+it.ref.Bytes(); {

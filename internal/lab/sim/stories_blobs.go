@@ -25,10 +25,12 @@ func (w *world) passToHeirs() {
 		}
 	}
 	guard()
-	bulk.topUp()
+	w.await("the large values to be saved", settleLimit, func() bool {
+		bulk.topUp()
+		return len(bulk.savedPads()) >= 6
+	})
 	w.draining = true
 	w.review()
-	w.await("the large values to be saved", settleLimit, func() bool { return len(bulk.savedPads()) >= 6 })
 	for _, m := range w.members() {
 		w.replace(m)
 		w.await(m.name+" to leave", 2*settleLimit, func() bool { return m.gone })
