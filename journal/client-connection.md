@@ -20,14 +20,9 @@ gateway. The JSON-lines routes run this same client inside the host, over a pipe
 ## Decisions within it
 
 - **The host beats; the client does not ping.** That is half the messages, and a ping would wait behind a 16 MiB upload
-  and make a healthy host look silent. The beat passes through the Body's loop, so a stuck loop is silent too.
-- **It beats only as often as the client needs.** Ten a second to everyone were most of an [idle host's CPU](idle.md). Now
-  a host is silent for at most 100 ms while it owes an answer, counted from a request's first byte, or after a value.
-  Otherwise each beat pledges twice the last interval, up to 2 s. A sender after a long quiet therefore notices a silent host
-  as soon as a busy one does, in 200 ms. A client that only receives needs 300 ms while values flow, and up to 2.2 s when none
-  do, or 4 s on a link that has shown long gaps. That bound, inside the promised 5 s, is why the pledge stops at 2 s.
-- **Only time spent waiting in a read counts as silence**, and its last 30 ms are a second read. If that one takes twice
-  as long as it should, the client was itself starved, and listens again.
+  and make a healthy host look silent. It beats only as often as the client needs, since ten a second to everyone were most of an
+  [idle host's CPU](idle.md). Pledges that doubled up to 2 s came first, and left an idle reader waiting that long. [Failure detection](failure-detection.md) has what replaced them.
+- **Only time spent waiting in a read counts as silence**, and a second read follows it, in case the client was itself starved.
 - **The old connection stays until a better one has said hello.** If no other member answers and the host speaks again,
   nothing has to be sent twice.
 - **Nothing new is sent while a batch is in doubt.** Saving a later value would make the doubtful one lost. This costs

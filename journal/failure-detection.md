@@ -1,12 +1,112 @@
 # Failure detection
 
+**What stands.** One detector, `internal/core/liveness`, serves hosts, clients and the simulator. Its durations are in `timing/liveness.go`.
+
+- Beats are sealed UDP datagrams beside the stream, and fall back to it. Greetings and votes go both ways at once, and overtake every queue.
+- Work is the probe: a write after a quiet spell asks for an answer, a busy link pledges 20 ms, and an idle one beats once a second.
+- A late host is probed, and the others are asked. It is lost when one host suspects it, another finds it silent, and none has heard it.
+- A client's mistake is cheap, so it needs no witness. An idle reader cannot probe, so a second member keeps a vigil for it.
+
 ## The problem
+
+A silent loss took 219 ms, or 2.06 s on bad Wi-Fi, and an idle reader up to 2.3 s. Nearly all of it was the wait to believe it.
+[The first detector](#the-first-detector) could not wait less. Its beats shared TCP, where one lost packet is 200 ms of silence, and each
+link judged alone. Its ten beats a second were also most of a quiet host's wake-ups.
+
+## Where the time goes
+
+Real processes, `bodylab bench --kinds pause`, on a machine with a load average of 17 to 50. Noise only adds to these, since a host that stalls asks for more time.
+
+| Milliseconds | Pause under load | Bad Wi-Fi | Idle, a follower | Idle, the leader with the clients on it |
+|---|---|---|---|---|
+| Until the host is due | 20 | 20 | 10, from the next value | 20, from the next value |
+| The client waits, and moves | at the same time | at the same time | | 45 |
+| The new host's first write is due | | | | 10 |
+| Margin | 45 | 45 | 45 | 45 |
+| The link's stalls | | 560 | | |
+| The host may have dozed | | | 80 | 80 |
+| Election, plan, resend, delivery | 12 to 31 | about 130 | 6 to 25 | about 10 to 45 |
+| Seen | 79, 88, 111, 129 | median 781, worst 939, of 10 | 141 to 160, of 4 | 94 to 246, of 4 |
+| Floor | one beat, the longest hiccup, and a kill's 5 | 600, and five trips | the same as a pause | the same |
+
+The last two pauses under load had 32 ms of slack for stalls. The floor on Wi-Fi is its longest stall: a detector that waits less is right only if links stall independently.
+The idle columns add `--rate 3 --size 8 --readers-apart`.
+
+| Other checks, one run each on that machine | Result |
+|---|---|
+| Ten minutes of bad Wi-Fi at 5,000 inputs a second | No needless replan |
+| Ten minutes at 700,000 a second on two cores, 60% refused | None |
+| Two minutes at round trips of 250 ms | None |
+| Worst of 4 pauses at round trips of 100 ms, and of 500 ms, before the fix for [distance](#wrong-guesses) | 1.26 s, 3.08 s |
+| Five hosts and the client behind one queue of 250 kB at 80 Mbit/s, overfilled by 2 MiB values, 2% of packets dropped | No live host given up. Patience was 0.2 to 0.7 s, against 2 s before. Outputs still took 1.6 to 12.7 s, so one of two runs broke promise 4. |
+| Five hosts at 3 inputs a second, with the gain of `host/loop` too | 1.5% of a core, 115 context switches a second |
+| 500 idle Bodies with clients, likewise, against `1453994` | 0.029 cores against 0.108. One live host was given up while they were formed, at a load average of 55. |
+FLEET
+
+## Each idea by itself
+
+    go test ./internal/core/liveness -run '^$' -bench Mesh -benchtime 20x
+
+That is five modelled hosts for ten minutes, then one falls silent. A cell is the median in milliseconds until *all* the others have given up, then
+datagrams a second in the whole mesh, which stand for wake-ups. At 3 inputs a second it includes some 165 ms of waiting for one. These rows are at `5cc9e09`.
+
+| Design | Wire, busy | Wire, 3 a second | Wire, idle | Bad Wi-Fi, busy | Runs with a mistake, of 120 |
+|---|---|---|---|---|---|
+| Whole | 65; 21 | 300; 22 | 578; 22 | 629; 178 | 0 |
+| Work is no probe | 1,120; 22 | 876; 22 | 578; 22 | 1,682; 42 | 0 |
+| Nobody is asked | 541; 21 | 1,094; 22 | 828; 22 | 2,006; 161 | 1 |
+| The first detector, by its own tables | 195; almost none | 275 after the loss; 200 | 275; 200 | 2,000 | 0 |
+
+- **Work is the probe** buys the slow idle beat: a ninth of the datagrams, at no cost to a host that is needed. A host with only timers and sources is noticed within 1.1 s.
+- **Ask the others** halves the wait of the host that notices, and brings along those whose links to it are idle. Only the leader's links are ever busy.
+- **Make a mistake cheap** is built for clients: the old connection stays until a better one has said hello. They leave out the margins for TCP, dozing
+  and being alone, which, with 20 ms off the hosts' own margin, took an idle sender from 350 ms to about 210. For hosts it is **not built**, so its gain is only bounded: a prepared successor could
+  remove the 12 to 31 ms after the verdict, and nothing of the 560 on Wi-Fi. A mistake already costs just that, and 7 to 18 ms at the return.
+
+| The whole, by setting: median; runs with a mistake, of 20 | Busy | 3 a second | Idle |
+|---|---|---|---|
+| Wire with hiccups of up to 60 ms | 73; 0 | 375; 0 | 614; 0 |
+| 3% of packets lost | 285; 0 | 276; 0 | 614; 0 |
+| 20% lost | 478; 0 | 556; 0 | 683; 0 |
+| No UDP | 265; 0 | 574; 0 | 780; 0 |
+| Bad Wi-Fi, each link stalling by itself as in the lab | 632; 0 | 852; 0 | 1,220; 0 |
+| The same, with one radio for all of a host's links | 1,238; 0 | 1,365; **1** | 1,461; **2** |
+| Round trips of 500 ms, 1% lost | 1,489; 0 | 1,183; 0 | 1,233; 0 |
+| Every host stalls for 50 ms on average, five times a second | 1,132; **1** | 1,129; **1** | 1,282; **2** |
+
+Those mistakes are the price of the speed. The ones that were traced came mostly in a link's first minute. No real radio was measured, nor 1,000 processes.
+
+## Why datagrams
+
+A second TCP connection would escape the queue but not a lost packet, and would double the handshakes. QUIC would do both, but moves the data path to user space.
+Neither was built. A datagram needs one key from TLS's exporter and a counter. Greetings and votes need order, so the stream carries them anyway, and a numbered
+copy races it. That takes no acknowledgements, and nothing that is sent later can overtake them. A beat names the last write to the stream, so a path
+that passes only small packets is still found out. This replaced the kernel's view of gaps, and the 2 s that a throttled host asked of everyone.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A stream that stands still can have the full 2 s | A simulator seed: the leader's links wedged one after another, for 5.1 s | Two of TCP's resends, and twice the patience |
+| Witnesses are independent | With one radio for a host, 3 of 10 busy runs had a mistake | A link whose long silences nobody could vouch through doubles its patience |
+| Three punctual seconds prove a link | 2 of 60 runs on Wi-Fi had a mistake in the first 5 s | A young link goes back on probation when late, and borrows the other direction's evidence |
+| Any lateness should be told to the witnesses | 1,000 datagrams a second on an idle mesh with 20% lost | Probe first, tell at a quarter of the patience, and end probation after 10 s: 60 |
+| An idle host knows its own stalls | It looks once a second. With stalls of 10 ms, 4 of 20 quiet runs had a mistake | It asks for 80 ms more while it dozes: none |
+| A late timer measures a pause | After a doze it shows only the end, so a host back from 1.2 s away asked for a second more | A stall that its sessions did not survive is forgotten |
+| Distance adds only to the wait for an answer | At 500 ms with 1% lost, every run had a mistake | Suspicion waits for the first probe's round trip, which costs 500 ms there |
+| The first real runs, at 280 ms, were slow from noise | The patience was exactly 200 ms too long | The lab held each host's UDP port as its reservation. The fallback had been well tried. |
+
+## The first detector
+
+This is the design of `1453994`, where its benchmark is. Summed lateness, pledges and the rule that each side answers for its own stalls come from it.
+
+### Its problem
 
 When a host falls silent, recovery cannot begin until its peers give up on it, so that wait is most of the recovery time.
 The target is a median of 400 ms. The other target is no needless replan in ten minutes of bad Wi-Fi, where one packet in a
 hundred takes 250 ms and some take far longer. No single timeout meets both.
 
-## The options
+### The options
 
 Each detector was run on simulated links for 1,000 runs of ten minutes, on seeds that were not used for tuning:
 
@@ -38,12 +138,12 @@ heartbeats are sent.
 - **Summed lateness** allows 275 ms (195 on a busy link, as explained below) plus four times the *sum* of lateness beyond 10 ms, fading over 15 s, and at most 2 s. A bad
   link gives itself away by small delays, about one a second, long before a large one. A single hiccup counts for little.
 
-Summed lateness is what `internal/host/transport/detector.go` does. It pays 92 ms for the hiccups on a busy wire.
+Summed lateness is what it did. It pays 92 ms for the hiccups on a busy wire.
 
 On real loopback sockets with the lab's `bad-wifi`, two meshes of five transports, one idle and one writing every 5 ms, ran for
 ten minutes without a loss. That was one run, of the transport alone.
 
-## What went wrong first
+### What went wrong first
 
 A new link has no evidence, so it starts at 2 s. At first that caution fell to nothing over five seconds, whatever
 happened in them. Idle links then had false losses, and more weight only thinned them:
@@ -64,14 +164,14 @@ needs longer to show what it is: it now takes ten seconds to earn the short time
 Independent delays are not used for the lab's `bad-wifi`. TCP keeps order, so on a busy link each write waits behind the
 unluckiest before it, and the percentiles no longer hold. The stall model keeps them at any rate of traffic.
 
-## What it does not do
+### What it does not do
 
 - A link that is flawless except for a rare stall of more than about 175 ms can be given up on at each one. It reconnects at once.
 - It learns from delays, and a link that bulk has filled drops packets instead. [Full links](full-links.md) has what was done about that.
 - Heartbeats are per pair of hosts. A full mesh of 50 in one process on two threads spent 26 µs of CPU on each, sending and
   receiving together, which is 0.64 of a core. That was one run on a shared AMD EPYC virtual machine.
 
-## What separate machines showed
+### What separate machines showed
 
 On small virtual machines that were 60 to 88% busy, only 18 of 115 losses were noticed at 275 ms. Starvation and catching
 up look like a bad link, and a host that has just returned is still under suspicion. The peers of one paused leader gave up
@@ -82,7 +182,7 @@ Lowering the weights would have brought back false losses on Wi-Fi. Instead a me
 each applies the least tolerance *to the silence that it is hearing at that moment*. A host on bad Wi-Fi is bad on all its
 links, so nobody gives up early; and a link that is carrying bytes is not touched, so one broken link cannot spread.
 
-## Whose silence is it?
+### Whose silence is it?
 
 That was not enough. A host paused for the second time in a minute took 419 to 784 ms to recover from, and in busy fleets
 most links sat at 2 s. The sum was charging the link for four things that are not the link's.

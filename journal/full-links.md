@@ -33,7 +33,7 @@ large values, which [made busy hosts collapse](overload.md#1-the-throttle-slowed
 
 At first a fiftieth counted as full. Random loss of 1.5% then set it off, and copies moved 116 MB where they had moved 426.
 
-Some loss remains, since that is the signal, so the detector learned two things:
+Some loss remains, since that is the signal, so the detector learned two things. [Datagrams](failure-detection.md#why-datagrams) have since replaced both.
 
 - **Bytes behind a gap** show that the peer was alive after the lost packet. While the kernel holds any, it gets the full 2 s. A
   pause or a clean cut leaves no gap.
@@ -92,7 +92,6 @@ copy for at least 10 s, so that they all do. Nothing depends on where the old by
 
 ## What is left
 
-- While a link is full, and for 12 s after, the real loss of either of its hosts, or of a peer as they see it, takes 2 s to notice.
 - A queue of one or two packets is used poorly, as the rows for 100 kB and the large policer show. Random loss of over 3% also counts as a full link.
 - The throttle stops at 512 KiB/s for each connection. At 10 Mbit/s BBR still lost 19% of the small packets.
-- macOS offers neither pacing nor sight of a gap, and Linux before 4.19 does not count lost bytes. No real radio was measured.
+- macOS offers no pacing, and Linux before 4.19 does not count lost bytes. No real radio was measured.

@@ -2,6 +2,8 @@
 
 ## CPU
 
+Hosts now beat once a second: see [failure detection](failure-detection.md) for today's figures. This is what came before.
+
 Five hosts with 500 idle Bodies, each with a connected client, took 0.26 cores. The target is about 0.05. A profile with 200
 Bodies (shared machine) had 33% in writing to clients, 29% in the Bodies' loops, which only those heartbeats woke, and 22%
 in the scheduler. So a host now [beats to an idle client](client-connection.md) once in 2 s, on a common grid so that it wakes

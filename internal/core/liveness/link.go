@@ -221,9 +221,13 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 }
 
 func (l *Link) hear(now, late time.Duration) {
-	// If Poll is overdue, then so was this read.
+	// After a long pause, this host cannot tell how much more of it came before Poll was due.
+	paused := max(l.ear.excused, now-max(l.expected, l.ear.heard))
+	if paused > absence/5 {
+		late = 0
+	}
 	l.heardAgain()
-	l.ear.hear(now, late-max(l.Self.stall, now-max(l.expected, l.ear.heard)))
+	l.ear.hear(now, late-max(l.Self.stall, paused))
 }
 
 func (l *Link) streamOnly() bool {

@@ -171,6 +171,22 @@ func TestAHostAsksPatienceForStallsButNotForAbsences(t *testing.T) {
 	}
 }
 
+func TestAHostThatDozedIntoAnAbsenceLearnsNothingFromIt(t *testing.T) {
+	m := settled(0)
+	m.run(200 * ms)
+	m.runsAt[1] = m.now + 1200*ms
+	m.run(1210 * ms)
+	self := m.selves[1]
+	if self.Met(m.now); self.Slack() != timing.DozeMargin || m.selves[1].Slack() < time.Second {
+		t.Errorf("it asks for %v, and would for %v had its peers stayed", self.Slack(), m.selves[1].Slack())
+	}
+	for peer, e := range m.ends[1] {
+		if peer != 1 && e.Patience() > timing.Margin+timing.DozeMargin {
+			t.Errorf("its patience with host %d is %v", peer, e.Patience())
+		}
+	}
+}
+
 func TestALinkKeepsEveryPledge(t *testing.T) {
 	var l liveness.Link
 	var last liveness.Beat

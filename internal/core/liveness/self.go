@@ -26,6 +26,8 @@ type Self struct {
 
 	// stall is the longest recent one, as it had faded by at.
 	stall, at time.Duration
+	// before is what stall was until doubtedAt, when the host overslept a doze.
+	before, doubtedAt time.Duration
 	// watched is how long its timers have lately been frequent.
 	watched time.Duration
 	busyAt  time.Duration
@@ -33,12 +35,24 @@ type Self struct {
 
 // Woke notes how late a timer fired.
 func (s *Self) Woke(now, late time.Duration) {
-	if s.watched += now - s.at; now-s.at-late > 2*timing.BriskBeat {
+	dozed := now-s.at-late > 2*timing.BriskBeat
+	if s.watched += now - s.at; dozed {
 		s.watched = 0
 	}
 	s.stall, s.at = fade(s.stall, min(now-s.at, timing.StrainedBeat), stallMemory), now
+	if dozed && late-timerSlop > s.stall {
+		s.before, s.doubtedAt = s.stall, now
+	}
 	if late < absence {
 		s.stall = max(s.stall, late-timerSlop)
+	}
+}
+
+// Met notes a new session. A timer that is late after a doze shows only the end of a pause, so if the
+// peers had given up meanwhile, that was an absence.
+func (s *Self) Met(now time.Duration) {
+	if s.doubtedAt != 0 && now-s.doubtedAt < timing.IdleBeat {
+		s.stall, s.doubtedAt = s.before, 0
 	}
 }
 

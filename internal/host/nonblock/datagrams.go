@@ -1,6 +1,7 @@
 package nonblock
 
 import (
+	"errors"
 	"net"
 	"syscall"
 
@@ -38,7 +39,7 @@ func (d *Datagrams) Serve(buffer []byte, take func(p []byte, from *Address)) {
 	var err error
 	receive := func(fd uintptr) bool {
 		n, err = receiveFrom(fd, buffer, &from)
-		return err != syscall.EAGAIN
+		return !errors.Is(err, syscall.EAGAIN)
 	}
 	for d.socket.Read(receive) == nil {
 		if err == nil {

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -18,10 +19,10 @@ var errUnwanted = errors.New("no Body is shared any more")
 
 // watcher is the job that calls watch, and what only that uses.
 type watcher struct {
-	job         *loop.Job
-	self        liveness.Self
-	sessions    []*session
-	wake, swept time.Duration
+	job                  *loop.Job
+	self                 liveness.Self
+	sessions             []*session
+	wake, watched, swept time.Duration
 }
 
 // watch measures this host's own stalls, and tends all sessions. It dozes while none is busy.
@@ -34,6 +35,10 @@ func (t *Transport) watch() {
 	w.sessions = t.sessions(w.sessions[:0])
 	w.self.Peers, w.self.Calendar = len(w.sessions), time.Duration(calendar.UnixNano())-at
 	w.self.Woke(at, at-w.wake)
+	if slices.ContainsFunc(w.sessions, func(s *session) bool { return s.began > w.watched }) {
+		w.self.Met(at)
+	}
+	w.watched = at
 	t.slack.Store(int64(w.self.ClientSlack()))
 	if at-w.swept >= timing.IdleBeat/2 {
 		w.swept = at
