@@ -109,7 +109,7 @@ func (l *Link) reaches(opinion Opinion) time.Duration {
 
 // end returns when the peer counts as lost unless it is heard first, and why.
 func (l *Link) end() (at time.Duration, loss Loss) {
-	at, loss = min(l.reaches(Suspect)+l.loneMargin(), l.ear.heard+l.ear.excused+timing.MaxSilence+l.roundTrip), Alone
+	at, loss = min(l.reaches(Suspect)+l.loneMargin(), l.ear.heard+l.ear.excused+timing.Silence(l.roundTrip)), Alone
 	if l.theirs >= Silent {
 		confirmed := l.reaches(Silent + Suspect - l.theirs)
 		if l.vouchedAt != 0 {
@@ -120,7 +120,7 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 		}
 	}
 	// TCP gets time to repeat a packet twice, each time waiting twice as long, and more on a link that is late.
-	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.ear.Patience(), timing.MaxSilence+l.roundTrip)
+	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.ear.Patience(), timing.Silence(l.roundTrip))
 	if l.stuckAt != 0 && l.stuckAt+resends < at {
 		return l.stuckAt + resends, Stuck
 	}

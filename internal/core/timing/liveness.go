@@ -23,11 +23,15 @@ const (
 	DozeMargin = 80 * time.Millisecond
 	// CrowdMargin is asked by a host with so many peers that a mistake about it would cost many plans.
 	CrowdMargin = 200 * time.Millisecond
-	// MaxSilence, and a round trip, is the most that anything can earn.
+	// MaxSilence is the most that a near host can earn.
 	MaxSilence = 2 * time.Second
 	// Probation is how long a new link must be seen to be punctual.
 	Probation = 3 * time.Second
 )
+
+// Silence is the most that a host at some distance can earn. The rest of a recovery takes several round
+// trips, so it falls with distance, but never below what a beat needs to be lost and repeated.
+func Silence(trip time.Duration) time.Duration { return max(MaxSilence-trip, StrainedBeat+3*trip) }
 
 // Clients.
 const (
