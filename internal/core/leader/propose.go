@@ -15,6 +15,7 @@ const entryBytes = 512 << 10
 
 // proposer gathers records into log entries, and follows each until it is saved.
 type proposer struct {
+	closed     []*closedEntry
 	entry      []byte
 	flowedAt   time.Duration
 	entryBegan time.Duration
@@ -42,7 +43,7 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	m := l.member
 	l.endLingering()
 	if len(l.entry) >= entryBytes {
-		l.propose()
+		l.close()
 	}
 	if len(l.entry) == 0 {
 		l.tip.Time = l.clock.AtTip(l.tip)
@@ -96,7 +97,7 @@ func (l *Leader) confirm(then func()) {
 // ProposeIfRipe keeps the entry open while runners are working on values that it holds. Their
 // steps then share its commit, and nothing that anyone waits to see is in it yet.
 func (l *Leader) ProposeIfRipe() {
-	if len(l.entry) == 0 {
+	if l.proposePacked(); len(l.entry) == 0 {
 		return
 	}
 	overdue := l.member.Now >= l.ripeAt()
@@ -107,7 +108,7 @@ func (l *Leader) ProposeIfRipe() {
 	}
 	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
 	if l.flowing && !working || l.awaited || l.tip.Handed || overdue {
-		l.propose()
+		l.close()
 	}
 }
 
@@ -118,21 +119,21 @@ func (l *Leader) ripeAt() time.Duration {
 	return l.entryBegan + timing.RideTime
 }
 
-// propose hands the entry that has been gathered to Raft.
+// propose hands Raft all that has been gathered, now.
 func (l *Leader) propose() {
-	entry := l.takeEntry()
-	if entry == nil || l.broken {
-		return
+	if entry := l.cutEntry(); entry != nil {
+		l.closed = append(l.closed, &closedEntry{entry: entry})
 	}
-	packed := ledger.PackEntry(wire.Borrow(), entry)
-	if !l.member.Replica.Propose(packed) {
-		l.fail("Raft dropped a proposal")
-	}
-	wire.GiveBack(entry)
-	wire.GiveBack(packed)
+	l.proposeClosed()
 }
 
+// takeEntry leaves it to the caller to propose the entry that has been gathered.
 func (l *Leader) takeEntry() []byte {
+	l.proposeClosed()
+	return l.cutEntry()
+}
+
+func (l *Leader) cutEntry() []byte {
 	entry := l.entry
 	if entry != nil {
 		l.entry, l.awaited, l.flowing, l.tip.Handed = nil, false, false, false

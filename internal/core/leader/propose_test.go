@@ -25,3 +25,23 @@ func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
 		t.Error("the next entry waits too")
 	}
 }
+
+func TestEntriesKeepTheirOrderWhileOneIsCompressedApart(t *testing.T) {
+	l := solo(t)
+	l.member.Replica.Campaign()
+	l.member.Replica.Advance()
+	closeOne := func(size int) {
+		l.entry = make([]byte, size)
+		l.close()
+	}
+	if closeOne(1); len(l.closed) != 0 {
+		t.Fatal("a small entry waits")
+	}
+	closeOne(packedHere + 1)
+	if closeOne(1); len(l.closed) != 2 {
+		t.Fatalf("%d entries wait, and not the large one with its successor", len(l.closed))
+	}
+	if l.takeEntry(); len(l.closed) != 0 {
+		t.Error("a change of holders would overtake them")
+	}
+}

@@ -1,0 +1,61 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// An entry of over packedHere, or over a window, is compressed off the loop. In a flood that was a
+// quarter of the leader's time.
+const packedHere = 64 << 10
+
+// closedEntry waits to be proposed, until it is compressed and those before it have been.
+type closedEntry struct {
+	entry []byte
+	// packed is nil while that is under way.
+	packed []byte
+}
+
+// close ends the entry that has been gathered, and proposes it soon.
+func (l *Leader) close() {
+	c := &closedEntry{entry: l.cutEntry()}
+	if c.entry == nil {
+		return
+	}
+	l.closed = append(l.closed, c)
+	if len(c.entry) <= min(packedHere, l.member.Tuning.WindowBytes) {
+		c.packed = ledger.PackEntry(wire.Borrow(), c.entry)
+		wire.GiveBack(c.entry)
+		l.proposePacked()
+		return
+	}
+	// Only a round of this Leader proposes it, since the term may be over by then.
+	var packed []byte
+	l.member.Env.Go(func() { packed = ledger.PackEntry(wire.Borrow(), c.entry) }, func() {
+		c.packed = packed
+		wire.GiveBack(c.entry)
+	})
+}
+
+// proposePacked hands Raft the closed entries that are ready.
+func (l *Leader) proposePacked() {
+	for len(l.closed) > 0 && l.closed[0].packed != nil {
+		packed := l.closed[0].packed
+		if l.closed = slices.Delete(l.closed, 0, 1); !l.broken && !l.member.Replica.Propose(packed) {
+			l.fail("Raft dropped a proposal")
+		}
+		wire.GiveBack(packed)
+	}
+}
+
+// proposeClosed hands Raft all the closed entries at once, without waiting for work that is under way.
+func (l *Leader) proposeClosed() {
+	for _, c := range l.closed {
+		if c.packed == nil {
+			c.packed = ledger.PackEntry(wire.Borrow(), c.entry)
+		}
+	}
+	l.proposePacked()
+}
