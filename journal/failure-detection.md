@@ -41,7 +41,7 @@ The idle columns add `--rate 3 --size 8 --readers-apart`.
 | Five hosts and the client behind one queue of 250 kB at 80 Mbit/s, overfilled by 2 MiB values, 2% of packets dropped | No live host given up. Patience was 0.2 to 0.7 s, against 2 s before. Outputs still took 1.6 to 12.7 s, so one of two runs broke promise 4. |
 | Five hosts at 3 inputs a second, with the gain of `host/loop` too | 1.5% of a core, 115 context switches a second |
 | 500 idle Bodies with clients, likewise, against `1453994` | 0.029 cores against 0.108. One live host was given up while they were formed, at a load average of 55. |
-FLEET
+| 30 processes and 60 Bodies on four cores, at 60,000 inputs a second and 12% refused | **Needless plans in both runs.** In the one whose logs were kept, one process said nothing for over 2 s, the most that it can earn. Why is not known. At 184 inputs a second there were none. |
 
 ## Each idea by itself
 
