@@ -1,8 +1,8 @@
 // Package unpack turns the Refs in what a member is fed back into values, so that no runner or
 // reader ever meets one.
 //
-// The leader sends Refs as it does small values, and its credit counts only their own bytes. How far
-// ahead of its reader a queue fetches is decided here.
+// The leader sends Refs as it does small values, and gets their credit back as soon as their fetch
+// begins. How far ahead of its reader a queue fetches is decided here.
 package unpack
 
 import (
@@ -46,7 +46,7 @@ type Queue struct {
 	items []*item
 	// The first begun items have had their fetches started, for fetching bytes.
 	begun, fetching int
-	// excess is how much more has been delivered than was added, and is not yet done with.
+	// excess is how much has been delivered from blobs, and is not yet done with.
 	excess int
 	closed bool
 	// turnAt is when it last took a turn.
@@ -166,6 +166,9 @@ func (q *Queue) begin() {
 		if it.named && !q.takeTurn(it.ref.Bytes()) {
 			return
 		}
+		if it.named {
+			q.Credit(len(it.chunk.Values))
+		}
 		switch q.fetching, s.out = q.fetching+it.ref.Bytes(), s.out+it.ref.Bytes(); {
 		case !it.named || it.values != nil:
 		case it.ref.Size > 0:
@@ -190,11 +193,7 @@ func (q *Queue) pass(it *item) {
 		q.Deliver(it.chunk)
 		return
 	}
-	grown := len(it.values) - len(it.chunk.Values)
-	q.fetching, q.excess, q.set.out = q.fetching-it.ref.Bytes(), q.excess+max(grown, 0), q.set.out-it.ref.Bytes()+max(grown, 0)
-	if grown < 0 {
-		q.Credit(-grown)
-	}
+	q.fetching, q.excess, q.set.out = q.fetching-it.ref.Bytes(), q.excess+len(it.values), q.set.out-it.ref.Bytes()+len(it.values)
 	if it.chunk.Values = it.values; len(it.values) > 0 {
 		q.Deliver(it.chunk)
 	}
