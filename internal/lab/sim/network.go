@@ -269,7 +269,7 @@ func (w *world) move(to *end, l *lane) {
 
 func (e *end) admits(message []byte) bool {
 	// The lanes share a socket, so a large message that cannot pass holds up the others too.
-	large := len(message) > smallPacket || e.bulk.largeFirst() || e.pieces.largeFirst()
+	large := len(message) > smallPacket || e.control.largeFirst() || e.bulk.largeFirst() || e.pieces.largeFirst()
 	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
 }
 
