@@ -178,7 +178,7 @@ func (h *Host) assemble(listener net.Listener) {
 		count = min(max(runtime.GOMAXPROCS(0), 2), 8)
 	}
 	for range count {
-		h.workers = append(h.workers, newWorker(h.loop, &h.busy))
+		h.workers = append(h.workers, newWorker(h))
 	}
 	h.surroundings.Store(h.survey())
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
+// With fewer peers than restingPeers, messages come in bunches anyway, and a rest would only delay them.
+const restingPeers = 32
+
 // worker is a job of the host's loop. In each round it gives its Bodies the turns that its scheduler
 // says, and then writes once to each peer.
 type worker struct {
@@ -23,7 +26,7 @@ type worker struct {
 	scheduler *schedule.Scheduler
 	quitting  bool
 
-	loop *loop.Loop
+	host *Host
 	job  *loop.Job
 
 	// The rest is used only by the job. armed is when its timer will fire.
@@ -32,9 +35,9 @@ type worker struct {
 	events []schedule.Event
 }
 
-func newWorker(l *loop.Loop, busy *atomic.Int64) *worker {
-	w := &worker{loop: l, armed: schedule.Never, scheduler: schedule.New(busy)}
-	w.job = l.NewJob(w.round, w.sends.Flush)
+func newWorker(h *Host) *worker {
+	w := &worker{host: h, armed: schedule.Never, scheduler: schedule.New(&h.busy)}
+	w.job = h.loop.NewJob(w.round, w.sends.Flush)
 	return w
 }
 
@@ -98,8 +101,8 @@ func (w *worker) round() {
 	}
 	due := w.scheduler.Due()
 	w.mu.Unlock()
-	if restUntil > at {
-		w.loop.Rest(restUntil - at)
+	if restUntil > at && w.host.transport.Sessions() >= restingPeers {
+		w.host.loop.Rest(restUntil - at)
 	}
 	if due <= at {
 		w.job.Wake()

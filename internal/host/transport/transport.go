@@ -58,11 +58,11 @@ type Transport struct {
 	process uint64
 	clients *clientListener
 	// Handshakes in each direction are bounded apart, so that neither can starve the other.
-	inbound, outbound turnstile
-	watcher           watcher
-	dozing            atomic.Bool
-	slack             atomic.Int64
-	board             switchboard
+	inbound, outbound   turnstile
+	watcher             watcher
+	dozing              atomic.Bool
+	slack, sessionCount atomic.Int64
+	board               switchboard
 
 	ctx    context.Context
 	cancel context.CancelFunc

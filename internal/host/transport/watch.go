@@ -39,6 +39,7 @@ func (t *Transport) watch() {
 		w.self.Met(at)
 	}
 	w.watched = at
+	t.sessionCount.Store(int64(len(w.sessions)))
 	t.slack.Store(int64(w.self.ClientSlack()))
 	if at-w.swept >= timing.IdleBeat/2 {
 		w.swept = at
@@ -59,6 +60,9 @@ func (t *Transport) watch() {
 
 // Slack is what this host asks of its clients for its own stalls.
 func (t *Transport) Slack() time.Duration { return time.Duration(t.slack.Load()) }
+
+// Sessions is how many there were a moment ago.
+func (t *Transport) Sessions() int { return int(t.sessionCount.Load()) }
 
 // stir ends the watcher's doze.
 func (t *Transport) stir() {
