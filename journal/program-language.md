@@ -27,7 +27,7 @@ expressions, with positions and a formatter. Its evaluator is dynamically typed,
 - A value is 24 bytes and carries no type. Records are fields by position, in the order of their names, so two records
   with the same fields match without conversion. Each value knows its size, which lets an expression that builds a huge
   value out of shared parts be refused without walking it.
-- An expression is a tree of closures. Failures travel by panic to one `recover`, so operators return only a value.
+- An expression was a tree of closures, and is now [code for a register machine](evaluator.md). Failures travel by panic to one `recover`, so operators return only a value.
 - A fold's state type is the fixed point of `start` and `next`. Taking it from `start` alone would make `sum = 0` an integer
   and the commonest fold a type error.
 - The log stores the checked shape beside the text, and a host builds each component against the shape's types. A host

@@ -1,5 +1,7 @@
 # The cost of one value
 
+**[The evaluator](evaluator.md) has replaced the closures, cells and side desks of this page. The arena stands, and now has short lists too.**
+
 Two targets hung on the work that is done for each value: 20 µs of CPU per input with 60 Bodies, and a peak of 500,000
 inputs a second. Profiles showed where it went:
 

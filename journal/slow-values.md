@@ -1,0 +1,49 @@
+# Slow values
+
+**A component's call runs on the host's loop only if it is built in and takes under about half a millisecond of counted work.** WebAssembly,
+custom kinds, conversions of state and every longer call run on another goroutine, as an *errand*. A call that has not ended after 10 s fails
+its value. Values wait encoded, so a backlog takes the memory that its credit says.
+
+## The problem
+
+A pattern over a text of 4 MiB, or a module that spun for its 2 s, kept the loop from Raft for longer than the watchdog allowed. The step
+was never saved, so the value went to the next host, and round them all, for good. A module that recursed ignored its timeout, since wazero
+looks at the clock only in loops, and it kept the collector, and so the whole process, waiting. Separately, 14 MiB of small records became 600 when they were decoded on arrival.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Lower limits, all on the loop | Breaks programs that work, and a custom kind has no limit to lower |
+| The whole runner on a goroutine of its own | Raft is safe, but one slow value still holds up the Body's other paths, and every wave wakes another thread |
+| Apart by the size of a value | A frame that only passes through costs a copy. Sent apart at each component, it would be logged at each. |
+| **Apart by counted work** | Kept |
+
+These were argued, not built.
+
+## How it works
+
+- A call on the loop has 125,000 steps, and may decode 31,000 items. Past that it is undone and made again apart, with a billion. A pattern
+  costs three steps for each state at each byte, before it starts. That refuses `[A-Za-z0-9._+-]{1,64}@` over 4 MiB at once, and allows it over 1 MiB.
+- An errand reads its component's state, which stands still, and only notes what each call does. The loop then carries that out as a
+  call of its own. So giving one up is a flag, and the stray goroutine can change nothing.
+- The 10 s are twenty checks, not a time, so a host that slept does not blame a value. Go cannot stop a goroutine, so a component
+  with 16 such calls still running waits for one to end.
+- A host runs four errands for each core at once, and one Body half of those. Go gives each 10 ms in turn, which bounds the wait of a heartbeat.
+- Turns are shared by the same count, and the clock is read once in 125,000 steps. That replaced quotas learnt by timing.
+
+## Costs
+
+| | |
+|---|---|
+| A trivial custom kind | About 0.3 µs more for each value ([the figures](evaluator.md#results)) |
+| A value before a component that runs apart | Is written to the log, even if both ends are on one host |
+| An empty loop at the start of every WebAssembly function | 4.3 to 4.9 µs a call became 5.3 to 6.1 |
+| One only in functions that may recurse, call indirectly, or reach over 4 KiB of code (kept) | Within the noise |
+
+A counter in a new global would be cheaper still, but a guest could name that global and reset it.
+
+## What remains on the loop
+
+Encoding one value or state of a million items, and a window that closes over keys that must first be read from the replica. So the
+watchdog stays, for a disk that stalls under such a read. A guest can also still delay its own timeout with a long straight run of `memory.fill`.
