@@ -61,7 +61,7 @@ func (l *Loop) enqueue(j *Job) {
 	case j.queued:
 	case l.closed:
 		j.running = true
-		go j.runApart()
+		l.setApart(j)
 	case j.pass == l.pass:
 		j.queued, l.next = true, append(l.next, j)
 	default:
@@ -72,11 +72,16 @@ func (l *Loop) enqueue(j *Job) {
 
 func (l *Loop) push(j *Job, stage int) {
 	if l.closed && j.flushing { // there may be no driver left
-		go j.runApart()
+		l.setApart(j)
 		return
 	}
 	l.queues[stage].jobs = append(l.queues[stage].jobs, j)
 	l.rouse()
+}
+
+func (l *Loop) setApart(j *Job) {
+	l.share.spare--
+	go j.runApart()
 }
 
 // runApart runs the job for as long as it is woken again meanwhile.
@@ -92,7 +97,9 @@ func (j *Job) runApart() {
 		}
 		j.loop.mu.Lock()
 		j.charge(took)
-		again = j.again
+		if again = j.again; !again {
+			j.loop.share.spare++
+		}
 		j.running, j.flushing, j.again = again, false, false
 		j.loop.mu.Unlock()
 	}

@@ -7,6 +7,7 @@
 package loop
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,7 +81,7 @@ type Loop struct {
 func New() *Loop { return start(newPoller) }
 
 func start(with func(*Loop) poller) *Loop {
-	l := &Loop{pass: 1, share: share{limit: heavy}}
+	l := &Loop{pass: 1, share: share{limit: heavy, spare: runtime.GOMAXPROCS(0) - 1}}
 	l.poller = with(l)
 	go l.drive(0)
 	return l
@@ -127,8 +128,8 @@ func (l *Loop) drive(shift uint64) {
 			return
 		case j == nil:
 			l.await()
-		case j.cost > l.share.limit && !j.flushing || l.closed:
-			go j.runApart()
+		case l.share.declines(j.cost) && !j.flushing || l.closed:
+			l.setApart(j)
 		default:
 			l.runHere(j, shift)
 		}

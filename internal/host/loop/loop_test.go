@@ -200,3 +200,13 @@ func TestABusyDriverHandsSmallerJobsOn(t *testing.T) {
 		}
 	}
 }
+
+func TestShortJobsStayWithTheDriverUnlessACoreIsSpare(t *testing.T) {
+	s := share{limit: light}
+	if s.declines(heavy/2) || !s.declines(2*heavy) {
+		t.Error("with no spare core, only heavy jobs should run apart")
+	}
+	if s.spare = 1; !s.declines(heavy/2) || s.declines(light/2) {
+		t.Error("with one, all but light jobs should")
+	}
+}

@@ -16,6 +16,14 @@ type share struct {
 	// limit is the usual cost above which a job runs apart.
 	limit        time.Duration
 	since, spent time.Duration
+	// spare is the number of cores that have neither the driver nor a job that runs apart.
+	spare int
+}
+
+// declines reports whether a job should run apart. Without a spare core a short one would only
+// queue behind long ones, and it may be a heartbeat.
+func (s *share) declines(cost time.Duration) bool {
+	return cost > heavy || cost > s.limit && s.spare > 0
 }
 
 // note counts a step that the driver took itself.
