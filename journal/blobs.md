@@ -67,6 +67,8 @@ Real hosts are five processes in network namespaces, each with a `tbf` link both
 | 20 Mbit/s: the first value arrived after 94 s | With two values pending, the session stopped reading, and the same client's reader never attached | A large batch weighs little once it has had its turn. 80 Mbit/s went from 55% to 65%, together with fetching a second value ahead. |
 | 20 Mbit/s: the third value arrived after 109 s | The client left its host 150 ms into each election, and sent 32 MiB again over the full link | A client with large values stays until its host gives up. |
 | Values of 64 KiB: 6 MiB/s, against 25 with parcels | Two syncs and a commit for each, and the next step carried it in the log anyway | One threshold of 320 KiB for everything: 29 MiB/s. |
+| 48 outputs of 16 MiB, placed at once, took their host to 2.1 GiB | Every feed could always fetch one value | All readers take turns: 0.6 GiB, against 1.0 with parcels. |
+| A flood of tiny blobs drained at 30 a second, and missed 5 s | A name's credit came back only when its value was consumed | It comes back when the fetch begins. |
 | The simulator ran for minutes with pieces of 8 bytes | Each round looked at every ask of every blob | A source is looked at again only when something has changed. |
 | `large-values-state-stall` never ended | It clogged the state store with large values, which no longer go there | It keeps its values in the log. |
 

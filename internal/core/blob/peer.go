@@ -32,9 +32,9 @@ type peer struct {
 	// wants holds the blobs that it seeks, and untold those of them that have changed here.
 	wants  map[ID]bool
 	untold []ID
-	// requests wait for the link, if stuck, or for the disk, from which reading bytes are on their way.
+	// requests wait for the link, if stuck, or for the disk, which is busy with reads.
 	requests []request
-	reading  int
+	reads    []*request
 	stuck    bool
 }
 
@@ -102,7 +102,7 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 		case itemHave:
 			s.takeHave(p, id, in.Bytes(), in.Bytes())
 		case itemAsk:
-			p.requests = append(p.requests, request{id, in.Uint(), span{in.Small(), in.Small()}, s.Owner.Now()})
+			p.requests = append(p.requests, request{id: id, number: in.Uint(), span: span{in.Small(), in.Small()}, at: s.Owner.Now()})
 		case itemPieces:
 			s.takePieces(p, id, in.Uint(), in.Bytes())
 		}

@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,12 +19,16 @@ type request struct {
 	number uint64
 	span
 	at time.Duration
+	// late is set once it has been refused while it was being read.
+	late bool
 }
 
 // offered returns the pieces of an entry that can be served. It may be nil.
 func (s *Store) offered(e *entry) (all pieces) {
 	switch {
 	case e == nil:
+	case s.lateReads > 0:
+		all.addAll(e.cached)
 	case e.sealed:
 		all = allPieces(s.whole(e.ID).end)
 	default:
@@ -59,10 +65,13 @@ func (s *Store) takeWant(p *peer, id ID) {
 // serve answers a peer's asks while its link takes the answers. What has been handed over cannot be
 // called back, so if the link has slowed, asks that have waited too long get an empty answer.
 func (s *Store) serve(p *peer) {
-	if len(p.requests) == 0 {
+	if s.giveUpReads(p); len(p.requests) == 0 {
 		return
 	}
-	now, unsent := s.Owner.Now(), s.Owner.Unsent(p.key)+p.reading
+	now, unsent := s.Owner.Now(), s.Owner.Unsent(p.key)
+	for _, r := range p.reads {
+		unsent += (r.end - r.first) * s.PieceBytes
+	}
 	for ; len(p.requests) > 0; p.requests = p.requests[1:] {
 		r := p.requests[0]
 		e, waited := s.entries[r.id], now-r.at
@@ -73,7 +82,7 @@ func (s *Store) serve(p *peer) {
 		case waited > timing.PieceQueue && p.stuck:
 			p.refuse(r)
 		case unsent >= askPieces*s.PieceBytes:
-			p.stuck = p.reading == 0
+			p.stuck = len(p.reads) == 0
 			s.Owner.WakeAt(now + max(timing.PieceRetry, waited/4))
 			return
 		default:
@@ -82,6 +91,31 @@ func (s *Store) serve(p *peer) {
 		}
 	}
 	p.stuck = false
+}
+
+// giveUpReads refuses the asks that the disk is slow to answer. Until it does, only what is in memory
+// is offered, so a stalled disk does not keep the blobs that this member makes from the others.
+func (s *Store) giveUpReads(p *peer) {
+	for ; len(p.reads) > 0; p.reads = p.reads[1:] {
+		if due := p.reads[0].at + timing.PiecePatience; s.Owner.Now() < due {
+			s.Owner.WakeAt(due)
+			return
+		}
+		p.refuse(*p.reads[0])
+		p.retell(p.reads[0].id)
+		p.reads[0].late, s.lateReads = true, s.lateReads+1
+	}
+}
+
+func (s *Store) endLateRead() {
+	if s.lateReads--; s.lateReads > 0 {
+		return
+	}
+	for _, p := range s.peers {
+		for _, id := range slices.SortedFunc(maps.Keys(p.wants), func(a, b ID) int { return bytes.Compare(a.Hash[:], b.Hash[:]) }) {
+			p.retell(id)
+		}
+	}
 }
 
 func (p *peer) refuse(r request) {
@@ -104,11 +138,14 @@ func (s *Store) answer(p *peer, e *entry, r request) {
 	}
 	var sound pieces
 	var err error
-	message, p.reading = append(message, make([]byte, size)...), p.reading+size
+	message, r.at, p.reads = append(message, make([]byte, size)...), s.Owner.Now(), append(p.reads, &r)
 	s.Owner.Go(func() { sound, err = s.read(r.id, r.span, message[len(message)-size:]) }, func() {
-		switch p.reading -= size; {
+		p.reads = slices.DeleteFunc(p.reads, func(other *request) bool { return other == &r })
+		switch {
 		case err != nil:
 			s.Owner.DiskFailed(err)
+		case r.late:
+			s.endLateRead()
 		case sound.covers(r.span):
 			s.Owner.SendBlobs(p.key, message, wire.Pieces)
 		default:

@@ -58,6 +58,8 @@ type Store struct {
 	messages uint64
 	// turn, out of turns, is where in each blob this member begins, so that members have pieces for each other.
 	turn, turns int
+	// lateReads counts those that the disk has been given up on.
+	lateReads int
 	// sweeping is set once files may be removed, and unswept while some may be ready to be.
 	sweeping, unswept bool
 }

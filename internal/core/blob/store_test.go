@@ -33,6 +33,8 @@ type member struct {
 	lanes          [wire.Lanes][]letter
 	sent, received int
 	damaged        int
+	// stalled keeps its jobs from running.
+	stalled bool
 }
 
 type letter struct {
@@ -93,7 +95,7 @@ func (m *member) start() {
 func (s *swarm) tick() {
 	s.now += 10 * time.Millisecond
 	for _, m := range s.members {
-		for ; len(m.jobs) > 0; m.jobs = m.jobs[1:] {
+		for ; len(m.jobs) > 0 && !m.stalled; m.jobs = m.jobs[1:] {
 			m.jobs[0]()
 		}
 		m.Poll()
@@ -211,6 +213,25 @@ func TestAFileStaysWhileItIsKeptPinnedOrWanted(t *testing.T) {
 	if !bytes.Equal(f.Data, b.Data) || len(reader.disk) > 0 {
 		t.Errorf("the reader got %d bytes, and has %d files", len(f.Data), len(reader.disk))
 	}
+}
+
+func TestAStalledDiskDoesNotHoldUpWhatItsMemberMakes(t *testing.T) {
+	s, stored := newSwarm(t, 2, 64*testPiece)
+	s.untilSealed(stored)
+	reader, holder := s.members[0], s.members[1]
+	reader.start()
+	holder.start()
+	holder.stalled = true
+	old := reader.Fetch(stored.ID)
+	for range 10 {
+		s.tick()
+	}
+	made := Blob{Identify(stored.Data[1:]), stored.Data[1:]}
+	holder.Hold([]Blob{made})
+	fresh := reader.Fetch(made.ID)
+	s.until("the new blob", func() bool { return fresh.Data != nil })
+	holder.stalled = false
+	s.until("the stored one", func() bool { return old.Data != nil })
 }
 
 func TestMemoryIsBoundedHoweverManyBlobsAreNeeded(t *testing.T) {
