@@ -24,11 +24,11 @@ import (
 type fleetRun struct {
 	fleet.Config
 	fleet.Machine
-	flags         *pflag.FlagSet
-	machines      []string
-	start         int64
-	digest, place string
-	keep          bool
+	flags               *pflag.FlagSet
+	scenarios, machines []string
+	start               int64
+	digest, place       string
+	keep                bool
 }
 
 func fleetCommand() *cobra.Command {
@@ -43,14 +43,15 @@ func fleetCommand() *cobra.Command {
 	flags.Lookup("seed").DefValue = "random"
 	flags.IntVar(&f.Bodies, "bodies", 300, "Bodies, of 3 to 8 members and 200 components")
 	flags.IntVar(&f.Processes, "processes", 50, "host processes, on all machines together")
-	flags.StringVar((*string)(&f.Scenario), "scenario", string(fleet.Storm), fmt.Sprint(fleet.Scenarios))
+	flags.StringSliceVar(&f.scenarios, "scenario", []string{string(fleet.Storm)}, fmt.Sprint("one of ", fleet.Scenarios, "; churn may also follow any other, after a comma"))
 	flags.IntVar(&f.Full, "full", 0, "Bodies at the full --rate (default: one in 600)")
 	flags.Float64Var(&f.Rate, "rate", 5000, "inputs a second at full rate")
 	flags.Float64Var(&f.Least, "least", 1, "the other Bodies take from this many inputs a second to ten times as many")
 	flags.DurationVar(&f.Tick, "tick", 10*time.Millisecond, "the least time between one Body's sends; the wait counts as latency")
 	flags.IntVar(&f.Hit, "hit", 0, "Bodies in the storm's path (default: a third, up to 2000)")
+	flags.Float64Var(&f.Surge, "surge", 3, "what an overload multiplies the rates by")
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
-	flags.DurationVar(&f.Duration, "duration", 0, "of the scenario (default: 3m of churn, 100s of restarts, 15s of storm, otherwise 20s)")
+	flags.DurationVar(&f.Duration, "duration", 0, "of each scenario (default: 5m of churn, 100s of restarts, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
 	flags.IntVar(&f.Threads, "threads", 2, "GOMAXPROCS of each process; 1 if there are over four to a core")
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")
@@ -73,18 +74,18 @@ func (f *fleetRun) check() error {
 	if !f.flags.Changed("threads") && f.Processes > 4*runtime.NumCPU()*max(len(f.machines), 1) {
 		f.Threads = 1
 	}
-	if !f.flags.Changed("duration") {
-		f.Duration = f.Scenario.UsualDuration()
+	for _, name := range f.scenarios {
+		f.Scenarios = append(f.Scenarios, fleet.Scenario(name))
 	}
-	if !slices.Contains(fleet.Scenarios, f.Scenario) {
-		return fmt.Errorf("--scenario must be one of %v, not %q", fleet.Scenarios, f.Scenario)
+	if s := f.Scenarios; len(s) == 0 || !slices.Contains(fleet.Scenarios, s[0]) || len(s) > 1 && (s[0] == fleet.Churn || !slices.Equal(s[1:], []fleet.Scenario{fleet.Churn})) {
+		return fmt.Errorf("--scenario must be one of %v, or one and then churn, not %q", fleet.Scenarios, f.scenarios)
 	}
-	if min(f.Calm, f.Duration, f.Closing) < time.Second {
+	if min(f.Calm, f.Closing) < time.Second || f.flags.Changed("duration") && f.Duration < time.Second {
 		return errors.New("--calm, --duration and --closing must each be at least 1s")
 	}
 	err := errors.Join(within("bodies", f.Bodies, 1, 100_000), within("processes", f.Processes, 5, 1000), within("threads", f.Threads, 1, 256),
 		within("full", f.Full, 0, f.Bodies), within("hit", f.Hit, 0, f.Bodies), within("rate", f.Rate, 1, maxRate),
-		within("least", f.Least, 0.001, maxRate))
+		within("surge", f.Surge, 1, 1000), within("least", f.Least, 0.001, maxRate))
 	if err != nil {
 		return err
 	}

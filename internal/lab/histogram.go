@@ -11,18 +11,25 @@ import (
 // Histogram counts numbers for any goroutine, and machines can exchange and merge it. Its buckets
 // are at most 1/64 of their value wide, and numbers up to 128 are exact.
 type Histogram struct {
-	counts [36 << precision]atomic.Int64
+	counts [buckets]atomic.Int64
 	max    atomic.Int64
 }
 
-const precision = 6
+const (
+	precision = 6
+	buckets   = 36 << precision
+)
 
 // Add counts one sample.
 func (h *Histogram) Add(value int64) {
 	value = max(value, 0)
-	shift := max(0, bits.Len64(uint64(value))-precision-1)
-	h.counts[min(shift<<precision+int(value>>shift), len(h.counts)-1)].Add(1)
+	h.counts[bucket(value)].Add(1)
 	Raise(&h.max, value)
+}
+
+func bucket(value int64) int {
+	shift := max(0, bits.Len64(uint64(value))-precision-1)
+	return min(shift<<precision+int(value>>shift), buckets-1)
 }
 
 // Merge counts the samples of another.
@@ -39,6 +46,14 @@ func (h *Histogram) Max() int64 { return h.max.Load() }
 // Total is the number of samples.
 func (h *Histogram) Total() (total int64) {
 	for i := range h.counts {
+		total += h.counts[i].Load()
+	}
+	return total
+}
+
+// UpTo counts the samples in the buckets that hold nothing larger than value.
+func (h *Histogram) UpTo(value int64) (total int64) {
+	for i := range h.counts[:bucket(value+1)] {
 		total += h.counts[i].Load()
 	}
 	return total

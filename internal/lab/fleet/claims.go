@@ -15,15 +15,20 @@ import (
 // askLimit is how long a host that is running has to answer.
 const askLimit = 3 * time.Second
 
-// ask puts the claims of a site's member, as it is at the given time, before the checker.
-func (h *household) ask(ctx context.Context, s *site, at time.Duration) (*bodyline.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
+// visit returns a client of a site's member, as it is at the given time.
+func (h *household) visit(s *site, at time.Duration) (*bodyline.Client, error) {
 	c, err := h.run.keys.credential(s, s.generation(at))
 	if err != nil {
 		return nil, err
 	}
-	client, err := bodyline.Connect(bodyline.Options{Addr: h.run.addr(s), Key: c.key.String(), Token: h.token, Body: h.id})
+	return bodyline.Connect(bodyline.Options{Addr: h.run.addr(s), Key: c.key.String(), Token: h.token, Body: h.id})
+}
+
+// ask puts the claims of a site's member, as it is at the given time, before the checker.
+func (h *household) ask(ctx context.Context, s *site, at time.Duration) (*bodyline.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	client, err := h.visit(s, at)
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +88,10 @@ func (h *household) conclude(ctx context.Context) {
 		return
 	}
 	h.readChain(ctx)
-	plans := int64(status.Epoch - h.formed.Epoch)
 	if len(h.outages) > 0 {
-		digest.sample(plansInAll, plans)
-	} else if !h.floods {
-		digest.count(untouchedPlans, plans)
+		digest.sample(plansInAll, int64(status.Epoch-h.epoch))
+	}
+	if h.untouched(h.run.acts[0]) {
 		digest.sampleTime(untouchedSlowest, time.Duration(h.slowest.Load()))
 	}
 }

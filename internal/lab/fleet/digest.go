@@ -31,6 +31,9 @@ const (
 	overtaken      figure = ": overtaken"
 
 	lostMajority     figure = "lost majority"
+	rebootWaitTime   figure = "reboot wait"
+	vouches          figure = "vouches"
+	machineBusy      figure = "machine busy"
 	replaceTime      figure = "replace"
 	formTime         figure = "form"
 	faultLateness    figure = "fault lateness"
@@ -48,6 +51,9 @@ const (
 	// refusedFor is followed by a reason.
 	refusedFor figure = "refused: "
 )
+
+// in names the figure as it was in one scenario.
+func (f figure) in(s Scenario) figure { return figure(s) + " " + f }
 
 // Digest is all that is kept of a run, or of some machines' shares of one.
 type Digest struct {
@@ -230,7 +236,7 @@ type bin struct {
 }
 
 func newTrack(phases []phaseCost) *track {
-	const mostBins = 45 // in a phase, which keeps a long run's digest small
+	const mostBins = 20 // in a phase, which keeps a long run's digest small
 	var t track
 	for _, p := range phases {
 		for from := p.From; from < p.To; from += max(time.Second, (p.To-p.From)/mostBins) {
@@ -241,19 +247,25 @@ func newTrack(phases []phaseCost) *track {
 }
 
 func (d *Digest) track(class string) *track {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.Tracks[class] == nil {
 		d.Tracks[class] = newTrack(d.Phases)
 	}
 	return d.Tracks[class]
 }
 
-// trackOf classes a Body by its rate, and by how near the trouble comes to it.
-func (r *run) trackOf(h *home) *track {
-	troubled := func(h *home) bool { return len(h.outages) > 0 || h.floods }
+func (h *home) untouched(a act) bool {
+	return !h.floods && !slices.ContainsFunc(h.outages, func(o outage) bool { return a.covers(o.from) })
+}
+
+// classOf classes a Body by its rate, and by how near the trouble of the first act comes to it.
+func (r *run) classOf(h *home) string {
+	troubled := func(h *home) bool { return !h.untouched(r.acts[0]) }
 	class := "untouched"
 	switch {
 	case h.floods:
-		return r.digest.track("flooding")
+		return "flooding"
 	case troubled(h):
 		class = "hit"
 	case slices.ContainsFunc(h.members, func(s *site) bool { return slices.ContainsFunc(s.homes, troubled) }):
@@ -262,7 +274,7 @@ func (r *run) trackOf(h *home) *track {
 	if h.number < r.Full {
 		class += ", full rate"
 	}
-	return r.digest.track(class)
+	return class
 }
 
 func (t track) at(due time.Duration) *bin {

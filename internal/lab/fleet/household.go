@@ -23,18 +23,19 @@ type household struct {
 	run     *run
 	program *workload.Program
 	checker *history.Checker
-	track   *track
+	// slots holds the bin for the inputs that are due in each slot of the run.
+	slots []atomic.Pointer[bin]
 
 	id, token string
 	client    *bodyline.Client
-	// formed is the status from before the load.
-	formed *bodyline.Status
+	// epoch is the one from before the faults.
+	epoch uint64
 
 	// sending keeps the checker and the senders numbering values alike.
 	sending sync.Mutex
 	traffic *lab.Traffic
 	burst   lab.Burst
-	// slowest is the longest that a delivery has taken since the calm.
+	// slowest is the longest that a delivery has taken from the calm to the end of the first act.
 	slowest atomic.Int64
 	// unsaved is set if a value has failed to be saved since the last sweep.
 	unsaved atomic.Bool
@@ -44,6 +45,10 @@ type household struct {
 	// repairs counts the replacements under way, and repaired is when the last was done.
 	repairs  int
 	repaired time.Duration
+	// holders is the newest status seen, and stages is what has been foreseen from it.
+	holders *bodyline.Status
+	stages  []stage
+	wait    rebootWait
 }
 
 func newHousehold(r *run, plan *home) (*household, error) {
@@ -51,9 +56,13 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &household{
-		home: plan, run: r, program: program, checker: history.New(program), track: r.trackOf(plan),
-	}, nil
+	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[bin], r.end()/slot+1)}
+	h.stages = []stage{{0, r.classOf(plan)}}
+	if last := r.acts[len(r.acts)-1]; last.scenario == Churn {
+		h.stages = append(h.stages, stage{last.from, majorityUp})
+	}
+	h.label(0)
+	return h, nil
 }
 
 // persist tries until it succeeds or ctx ends, and then returns the last error that was not ctx's.
@@ -86,8 +95,10 @@ func (h *household) form(ctx context.Context) error {
 		return fmt.Errorf("connecting: %w", err)
 	}
 	// The others' word is costly, and is had at the end.
-	var err error
-	h.formed, err = h.settle(ctx, 0, h.members[:1])
+	status, err := h.settle(ctx, 0, h.members[:1])
+	if err == nil {
+		h.holders, h.epoch = status, status.Epoch
+	}
 	return err
 }
 
@@ -155,10 +166,13 @@ func (h *household) admit(ctx context.Context, s *site, generation int) error {
 // replace admits a site's new host, and removes its old one.
 func (h *household) replace(ctx context.Context, o outage) error {
 	generation := o.site.generation(o.to)
+	old := h.name(o.site, generation-1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go h.vouchWithout(ctx, old)
 	if err := h.admit(ctx, o.site, generation); err != nil {
 		return err
 	}
-	old := h.name(o.site, generation-1)
 	return persist(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()

@@ -18,18 +18,21 @@ import (
 
 // Config is what all machines of a run must agree on.
 type Config struct {
-	Seed      uint64   `json:"seed"`
-	Scenario  Scenario `json:"scenario"`
-	Bodies    int      `json:"bodies"`
-	Processes int      `json:"processes"`
-	Machines  int      `json:"machines"`
+	Seed uint64 `json:"seed"`
+	// Scenarios follow each other on one fleet.
+	Scenarios []Scenario `json:"scenarios"`
+	Bodies    int        `json:"bodies"`
+	Processes int        `json:"processes"`
+	Machines  int        `json:"machines"`
 	// Full Bodies take Rate inputs a second, and the others from Least to ten times that.
 	Full  int     `json:"full_rate_bodies"`
 	Rate  float64 `json:"full_rate"`
 	Least float64 `json:"least_rate"`
 	// Hit Bodies are in the storm's path.
 	Hit int `json:"-"`
-	// Calm is measured before the scenario, which lasts for Duration.
+	// Surge multiplies every rate in an Overload.
+	Surge float64 `json:"-"`
+	// Calm is measured before the scenarios. Each lasts for Duration, or if that is zero for its usual time.
 	Calm     time.Duration `json:"-"`
 	Duration time.Duration `json:"-"`
 	// Tick is the least time between one Body's sends. The wait counts as latency.
@@ -48,6 +51,9 @@ type layout struct {
 	sites          []*site
 	homes          []*home
 	phases         []phase
+	acts           []act
+	// surge is when the rates are multiplied.
+	surge phase
 }
 
 // site is the place of one host process.
@@ -58,8 +64,6 @@ type site struct {
 	offers        []string
 	homes         []*home
 	outages       []outage
-	// across holds the sites that a split cuts this one off from.
-	across []*site
 }
 
 // home is the plan for one Body.
@@ -83,7 +87,7 @@ func newLayout(config Config) *layout {
 			h.rate = l.Least * math.Pow(10, math.Pow(random.Float64(), 2))
 			h.shape = []workload.Shape{workload.Reference, workload.Mixed}[random.IntN(2)]
 		}
-		h.members = drawMembers(random, l.neighbourhoods[number%len(l.neighbourhoods)])
+		h.members = drawMembers(random, l.neighbourhoods[number%len(l.neighbourhoods)], random.IntN(sparseEvery) == 0)
 		for _, s := range h.members {
 			s.homes = append(s.homes, h)
 		}
@@ -122,13 +126,18 @@ func (l *layout) placeSites(random *rand.Rand) {
 	}
 }
 
-// drawMembers draws 3 to 8 sites, 5 on average, until they can run a program and survive a loss.
-func drawMembers(random *rand.Rand, sites []*site) []*site {
+// sparseEvery is how rarely a Body has only one or two members that offer storage.
+const sparseEvery = 10
+
+// drawMembers draws 3 to 8 sites, 5 on average, until they can run a program. Three or more offer
+// storage, unless the Body is to be sparse and the neighbourhood allows that.
+func drawMembers(random *rand.Rand, sites []*site, sparse bool) []*site {
 	sizes := []int{3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 6, 7, 7, 8}
 	size := min(sizes[random.IntN(len(sizes))], len(sites))
 	for attempt := 1; ; attempt++ {
 		members := shuffled(random, sites)[:size]
-		if offering(members, "storage") >= 3 && offering(members, "display") > 0 && offering(members, "sensor") > 0 {
+		storing := offering(members, "storage")
+		if storing > 0 && (storing < 3) == (sparse && attempt < 500) && offering(members, "display") > 0 && offering(members, "sensor") > 0 {
 			return slices.Clone(members)
 		}
 		if attempt%1000 == 0 {
@@ -143,6 +152,9 @@ func (h *home) name(s *site, generation int) string {
 }
 
 func (s *site) stores() bool { return slices.Contains(s.offers, "storage") }
+
+// mayHold reports whether the member on a site is one that the Body can be expected to make a holder.
+func (h *home) mayHold(s *site) bool { return s.stores() || offering(h.members, "storage") < 3 }
 
 func offering(sites []*site, offer string) int {
 	return count(sites, func(s *site) bool { return slices.Contains(s.offers, offer) })

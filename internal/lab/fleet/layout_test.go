@@ -12,8 +12,8 @@ import (
 
 func fullSize(scenario Scenario) *layout {
 	return newLayout(Config{
-		Seed: 7, Scenario: scenario, Bodies: 12_000, Processes: 1000, Machines: 40, Full: 20, Rate: 5000, Least: 1,
-		Hit: 2000, Calm: 10 * time.Second, Duration: scenario.UsualDuration(),
+		Seed: 7, Scenarios: []Scenario{scenario}, Bodies: 12_000, Processes: 1000, Machines: 40, Full: 20, Rate: 5000, Least: 1,
+		Hit: 2000, Calm: 10 * time.Second,
 	})
 }
 
@@ -63,7 +63,7 @@ func TestStormIsAsStated(t *testing.T) {
 }
 
 func TestMachinesAreEquallyBusy(t *testing.T) {
-	l := newLayout(Config{Seed: 1, Scenario: Calm, Bodies: 12_000, Processes: 1000, Machines: 250, Full: 12_000, Rate: 5000})
+	l := newLayout(Config{Seed: 1, Scenarios: []Scenario{Calm}, Bodies: 12_000, Processes: 1000, Machines: 250, Full: 12_000, Rate: 5000})
 	busy, places := make([]float64, l.Machines), map[[2]int]bool{}
 	for _, s := range l.sites {
 		busy[s.machine] += s.cost()
@@ -77,19 +77,45 @@ func TestMachinesAreEquallyBusy(t *testing.T) {
 	}
 }
 
-func TestEveryProcessHasItsTurn(t *testing.T) {
-	for scenario, least := range map[Scenario]int{Restart: 1000, Churn: 980} {
-		if n := count(fullSize(scenario).sites, func(s *site) bool { return len(s.outages) == 1 }); n < least {
-			t.Errorf("%s takes only %d processes once", scenario, n)
+func TestEveryProcessRestartsOnce(t *testing.T) {
+	if n := count(fullSize(Restart).sites, func(s *site) bool { return len(s.outages) == 1 }); n != 1000 {
+		t.Errorf("only %d processes restart once", n)
+	}
+}
+
+func TestChurnIsAsStated(t *testing.T) {
+	l, harms := fullSize(Churn), map[harm]int{}
+	for _, s := range l.sites {
+		taken := 0
+		for _, o := range s.outages {
+			harms[o.how]++
+			if o.how != severed && o.from < l.acts[0].from+churnPeriod {
+				taken++
+			}
+			if o.how == paused && o.to-o.from != sleepTime && o.to != l.phases[calmPhase+1].to {
+				t.Fatalf("process %d sleeps for %v", s.number, o.to-o.from)
+			}
 		}
+		if taken != 1 {
+			t.Fatalf("process %d is taken %d times in the first period", s.number, taken)
+		}
+	}
+	t.Log(harms)
+	for _, how := range []harm{paused, killed, rebooted, replaced, severed} {
+		if harms[how] < 100 {
+			t.Errorf("harm %d comes only %d times", how, harms[how])
+		}
+	}
+	if n := count(l.homes, func(h *home) bool { return offering(h.members, "storage") < 3 }); n < 1000 || n > 1400 {
+		t.Errorf("%d Bodies have only one or two members with storage", n)
 	}
 }
 
 func TestSmallNeighbourhoodsStillMakeBodies(t *testing.T) {
 	for seed := range uint64(30) {
-		l := newLayout(Config{Seed: seed, Scenario: Storm, Bodies: 3, Processes: 5 + int(seed%5), Machines: 1 + int(seed%4), Hit: 1})
+		l := newLayout(Config{Seed: seed, Scenarios: []Scenario{Storm}, Bodies: 3, Processes: 5 + int(seed%5), Machines: 1 + int(seed%4), Hit: 1})
 		for _, h := range l.homes {
-			if offering(h.members, "storage") < 3 {
+			if count(h.members, h.mayHold) < 3 || !h.members[0].stores() {
 				t.Fatalf("seed %d gives a Body that survives no loss", seed)
 			}
 		}

@@ -43,14 +43,14 @@ type refusal struct {
 func (t *tally) Now() time.Duration { return t.run.now() }
 
 func (t *tally) Sent(due, _ time.Duration, deliveries int) {
-	b := t.track.at(due)
+	b := t.binAt(due)
 	b.Inputs.Add(1)
 	b.Expected.Add(int64(deliveries))
 }
 
 func (t *tally) Delivered(due, now time.Duration) {
-	t.track.at(due).Latency.Add((now - due).Microseconds())
-	if due >= t.run.phases[calmPhase].to {
+	t.binAt(due).Latency.Add((now - due).Microseconds())
+	if t.run.phases[calmPhase].from <= due && due < t.run.acts[0].to {
 		lab.Raise(&t.slowest, int64(now-due))
 	}
 }
@@ -61,6 +61,9 @@ var particulars = regexp.MustCompile(`[^\s(]*\d\S*|[:;(] .* out of reach.*`)
 func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 	if outcome != history.Saved {
 		t.unsaved.Store(true)
+	} else if t.wait.under.Load() {
+		t.refusal.Store(nil)
+		t.endWait()
 	}
 	if outcome != history.Refused {
 		return
@@ -69,6 +72,7 @@ func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 	if last == nil || last.reason != reason {
 		last = &refusal{reason, refusedFor + figure(particulars.ReplaceAllString(reason, "…"))}
 		t.refusal.Store(last)
+		t.noteRefusal(reason)
 	}
 	t.run.digest.count(last.counted, count)
 }
@@ -81,6 +85,8 @@ func (h *household) load(ctx context.Context) {
 		rate := h.rate
 		if h.floods && at >= h.run.phases[calmPhase].to {
 			rate = floodRate
+		} else if h.run.surge.covers(at) {
+			rate *= h.run.Surge
 		}
 		return at + time.Duration(random.ExpFloat64()/rate*float64(time.Second))
 	}

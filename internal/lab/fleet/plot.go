@@ -17,7 +17,7 @@ const (
 	axesWidth, axesHeight   = 620, 170
 )
 
-var colours = []string{"#c33", "#e90", "#16b", "#2a7", "#84b", "#777", "#000"}
+var colours = []string{"#c33", "#e90", "#16b", "#2a7", "#84b", "#777", "#000", "#0bc", "#a60"}
 
 // panel draws on axes that both run from 0 to 1.
 type panel struct {
@@ -44,7 +44,7 @@ func logScale(micros float64) float64 { return min(max((math.Log10(micros)-3)/5,
 var decades = []string{"1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s"}
 
 func (d *Digest) plotLatency(p *panel) {
-	p.label(0, 1.1, "start", fmt.Sprintf("p99 of the inputs that were delivered: %d Bodies, %s", d.Config.Bodies, d.Config.Scenario))
+	p.label(0, 1.1, "start", fmt.Sprintf("p99 of the inputs that were delivered: %d Bodies", d.Config.Bodies))
 	for i, text := range decades {
 		p.level(float64(i)/5, text)
 	}
@@ -74,7 +74,7 @@ func (d *Digest) plotRecovery(p *panel) {
 		p.path("#ddd", [][2]float64{{float64(i) / 5, 0}, {float64(i) / 5, 1}})
 		p.label(float64(i)/5, -0.1, "middle", text)
 	}
-	for _, row := range shown[:4] {
+	for _, row := range d.timed() {
 		s := d.spread(row.figure)
 		var points [][2]float64
 		for step := 1; step <= 200 && s.Total() > 0; step++ {

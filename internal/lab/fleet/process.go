@@ -111,7 +111,7 @@ func (p *process) open(ctx context.Context) (err error) {
 	if err := p.furnish(0); err != nil {
 		return err
 	}
-	if err := p.impose(func(c *host.Conditions) { c.MarkerDir = filepath.Join(p.run.Dir, "markers") }); err != nil {
+	if err := p.impose(func(c *host.Conditions) { c.MarkerDir = p.memory() }); err != nil {
 		return err
 	}
 	if p.emptyHeap, err = p.start(ctx); err != nil {
@@ -120,6 +120,9 @@ func (p *process) open(ctx context.Context) (err error) {
 	p.emptyResident = p.usage().Resident
 	return nil
 }
+
+// memory stands for what the site's machine forgets when it reboots.
+func (p *process) memory() string { return p.dir + ".memory" }
 
 // furnish gives the site a new folder, with nothing but a key.
 func (p *process) furnish(generation int) error {
@@ -233,12 +236,14 @@ func (p *process) impair(at time.Duration) error {
 			frozen = append(frozen, p.bodies[o.home.name(p.site, 0)])
 		}
 		if o.how == severed && o.covers(at) {
-			for _, s := range p.across {
-				c, err := p.run.keys.credential(s, 0)
-				if err != nil {
-					return err
+			for _, s := range o.across {
+				for generation := range s.generation(o.to) + 1 {
+					c, err := p.run.keys.credential(s, generation)
+					if err != nil {
+						return err
+					}
+					cut = append(cut, c.key.String())
 				}
-				cut = append(cut, c.key.String())
 			}
 		}
 	}
@@ -247,7 +252,7 @@ func (p *process) impair(at time.Duration) error {
 
 func (p *process) lose(ctx context.Context, how harm) {
 	switch how {
-	case killed, wiped, replaced:
+	case killed, rebooted, wiped, replaced:
 		p.end(ctx, syscall.SIGKILL)
 	case retired:
 		p.end(ctx, syscall.SIGTERM)
@@ -263,6 +268,8 @@ func (p *process) restore(ctx context.Context, o outage) (err error) {
 	case paused:
 		p.signal(syscall.SIGCONT)
 		return nil
+	case rebooted:
+		err = os.RemoveAll(p.memory())
 	case wiped:
 		err = os.RemoveAll(filepath.Join(p.dir, "data"))
 	case replaced:

@@ -19,7 +19,9 @@ type Report struct {
 	history.Summary
 	WorstRecovery float64 `json:"worst_recovery_s"`
 	LostMajority  int64   `json:"lost_majority"`
-	// UntouchedPlans counts the plans made by Bodies that lost nothing.
+	// Vouches counts the times that an owner ended a wait for a holder that had been replaced.
+	Vouches int64 `json:"vouches"`
+	// UntouchedPlans counts the plans made by Bodies that lost nothing in the first scenario.
 	UntouchedPlans int64 `json:"untouched_plans"`
 	// Figures holds each distribution that has samples, under its name and unit.
 	Figures  map[string]Distribution `json:"figures"`
@@ -54,29 +56,50 @@ type Phase struct {
 
 // Latency is that of one class of Body. A delivery that never came counts as infinitely late.
 type Latency struct {
+	Inputs  int64      `json:"inputs"`
 	P50     lab.Millis `json:"p50_ms"`
 	P99     lab.Millis `json:"p99_ms"`
 	Max     lab.Millis `json:"max_ms"`
 	Missing int64      `json:"missing"`
+	// Unserved is the percentage of deliveries that did not come within a second.
+	Unserved float64 `json:"unserved_percent"`
 }
 
 func (b *bin) latency() Latency {
 	expected := b.Expected.Load()
 	return Latency{
-		P50: b.Latency.Millis(0.5, expected), P99: b.Latency.Millis(0.99, expected),
+		Inputs: b.Inputs.Load(),
+		P50:    b.Latency.Millis(0.5, expected), P99: b.Latency.Millis(0.99, expected),
 		Max: lab.Millis(b.Latency.Max()) / 1e3, Missing: max(0, expected-b.Latency.Total()),
+		Unserved: 100 * float64(max(0, expected-b.Latency.UpTo(time.Second.Microseconds()))) / float64(max(expected, 1)),
 	}
 }
 
-// shown lists the distributions in a report.
-var shown = []struct {
+// row is a distribution in a report.
+type row struct {
 	figure      figure
 	title, unit string
-}{
-	{recoveryTime, "recovery", "s"},
-	{overlapTime, "recovery from overlapping losses", "s"},
-	{returnTime, "flow after a return", "s"},
-	{resumeTime, "resuming with a majority", "s"},
+}
+
+// timed lists the times until outputs flow, for each scenario.
+func (d *Digest) timed() (rows []row) {
+	for _, s := range d.Config.Scenarios {
+		for _, r := range []row{
+			{recoveryTime, "recovery", "s"},
+			{overlapTime, "recovery from overlapping losses", "s"},
+			{returnTime, "flow after a return", "s"},
+			{resumeTime, "resuming with a majority", "s"},
+		} {
+			rows = append(rows, row{r.figure.in(s), string(s) + ": " + r.title, r.unit})
+		}
+	}
+	return rows
+}
+
+// overall lists the distributions of the whole run.
+var overall = []row{
+	{rebootWaitTime, "wait for an absent holder after a reboot", "s"},
+	{machineBusy, "a machine's use in the calm", "percent"},
 	{replaceTime, "replacing a member", "s"},
 	{plansToRecover, "plans to recover", ""},
 	{plansInAll, "plans in all", ""},
@@ -91,7 +114,7 @@ var shown = []struct {
 	{faultLateness, "lateness of a fault", "s"},
 }
 
-var units = map[string]float64{"": 1, "s": 1e6, "KiB": 1 << 10, "MiB": 1 << 20}
+var units = map[string]float64{"": 1, "percent": 1, "s": 1e6, "KiB": 1 << 10, "MiB": 1 << 20}
 
 func figureKey(f figure, unit string) string {
 	return strings.ToLower(strings.Join(strings.Fields(string(f)+" "+unit), "_"))
@@ -101,12 +124,15 @@ func figureKey(f figure, unit string) string {
 func (d *Digest) Report() *Report {
 	r := &Report{
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
-		WorstRecovery: float64(d.spread(recoveryTime).Max()) / units["s"],
-		LostMajority:  d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
+		Vouches:      d.Counts[vouches],
+		LostMajority: d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
 		Figures: map[string]Distribution{}, Refusals: map[string]int64{},
 		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
-	for _, row := range shown {
+	for _, s := range d.Config.Scenarios {
+		r.WorstRecovery = max(r.WorstRecovery, float64(d.spread(recoveryTime.in(s)).Max())/units["s"])
+	}
+	for _, row := range append(d.timed(), overall...) {
 		s := d.spread(row.figure)
 		if total := s.Total(); total > 0 {
 			at := func(q float64) float64 { return s.Quantile(q, total) / units[row.unit] }
@@ -149,12 +175,12 @@ func (r *Report) String() string {
 	t.Row("fleet", "%d Bodies, %d at %.0f inputs/s and the rest at %.2g to %.3g; %d processes; %d of %d machines, %d cores; seed %d",
 		r.Bodies, r.Full, r.Rate, r.Least, 10*r.Least, r.Processes, len(r.digest.Positions), r.Machines, r.Cores, r.Seed)
 	t.Row("members", "%d: %d%% storage, %d%% display, %d%% sensor", r.Members, share(r.Storage), share(r.Display), share(r.Sensor))
-	t.Row(string(r.Scenario), "%d Bodies lose %d members, with %d processes and %d disks; %d are left without a majority",
-		r.Makeup.Hit, r.Losses, r.ProcessLosses, r.DisksLost, r.LostMajority)
+	t.Row("faults", "%d Bodies lose %d members, with %d processes and %d disks; a majority is lost %d times; owners vouch %d times",
+		r.Makeup.Hit, r.Losses, r.ProcessLosses, r.DisksLost, r.LostMajority, r.Vouches)
 	for _, p := range r.Phases {
 		p.write(&t)
 	}
-	for _, row := range shown {
+	for _, row := range append(r.digest.timed(), overall...) {
 		if f, ok := r.Figures[figureKey(row.figure, row.unit)]; ok {
 			t.Row(row.title, "p50 %.4g, p90 %.4g, p99 %.4g, max %.4g %s of %d%s", f.P50, f.P90, f.P99, f.Max, row.unit, f.Count, r.unmeasured(row.figure))
 		}
@@ -187,6 +213,6 @@ func (p *Phase) write(t *lab.Table) {
 		p.Rate, p.HostCores, p.LabCores, perInput, p.MachineCores, p.Written)
 	for _, class := range slices.Sorted(maps.Keys(p.Latency)) {
 		l := p.Latency[class]
-		t.Row("  "+class, "p50 %v, p99 %v, max %v; %d missing", l.P50, l.P99, l.Max, l.Missing)
+		t.Row("  "+class, "p50 %v, p99 %v, max %v; %d missing; %.3f%% unserved, of %d inputs", l.P50, l.P99, l.Max, l.Missing, l.Unserved, l.Inputs)
 	}
 }

@@ -208,7 +208,9 @@ func (r *run) meter(ctx context.Context) error {
 		}
 		now := r.usage()
 		r.digest.Phases[at].Cost = now.minus(before)
-		before = now
+		if before = now; at == calmPhase {
+			r.digest.sample(machineBusy, int64(100*r.digest.Phases[at].Cost.Machine/(p.to-p.from))/int64(r.digest.Cores))
+		}
 	}
 	return r.profile(len(r.phases))
 }

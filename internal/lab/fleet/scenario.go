@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ type Scenario string
 const (
 	// Calm has no faults.
 	Calm Scenario = "calm"
-	// Churn has every host sleep, crash or be replaced every three minutes.
+	// Churn has every host sleep, crash, reboot or be replaced every three minutes, and halves each neighbourhood now and then.
 	Churn Scenario = "churn"
 	// Storm drops 30% of the hosts of some Bodies at once, and brings them all back at once.
 	Storm Scenario = "storm"
@@ -21,18 +22,20 @@ const (
 	Split Scenario = "split"
 	// Flood has one Body send all that it can.
 	Flood Scenario = "flood"
+	// Overload multiplies every Body's load, has a Storm in the middle of that, and puts the load back.
+	Overload Scenario = "overload"
 	// Restart stops and starts each process of every neighbourhood in turn, as an upgrade does.
 	Restart Scenario = "restart"
 )
 
 // Scenarios lists every scenario.
-var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Restart}
+var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Overload, Restart}
 
-// UsualDuration is how long a scenario lasts unless told otherwise.
-func (s Scenario) UsualDuration() time.Duration {
+// usualDuration is how long a scenario lasts unless told otherwise.
+func (s Scenario) usualDuration() time.Duration {
 	switch s {
 	case Churn:
-		return churnPeriod
+		return 5 * time.Minute
 	case Restart:
 		return 100 * time.Second
 	}
@@ -45,7 +48,20 @@ type phase struct {
 	from, to time.Duration
 }
 
-// The phases that every run has. The scenario's own follows them.
+func (p phase) covers(at time.Duration) bool { return p.from <= at && at < p.to }
+
+// act is the phases of one scenario, to the start of the next.
+type act struct {
+	scenario Scenario
+	phase
+}
+
+// actAt gives the first act for the times before it, and the last for those after.
+func (l *layout) actAt(at time.Duration) act {
+	return l.acts[count(l.acts[1:], func(a act) bool { return a.from <= at })]
+}
+
+// The phases that every run has. The scenarios' own follow them.
 const (
 	censusPhase = iota
 	idlePhase
@@ -58,6 +74,7 @@ type harm int
 
 const (
 	killed   harm = iota // SIGKILL
+	rebooted             // SIGKILL, and what it kept in its machine's memory is gone
 	wiped                // SIGKILL, and it returns with an empty disk
 	replaced             // SIGKILL, and a host with a new key takes its place
 	retired              // SIGTERM
@@ -72,6 +89,8 @@ type outage struct {
 	home     *home
 	how      harm
 	from, to time.Duration
+	// across holds the sites that a split cuts this one off from.
+	across []*site
 }
 
 func (o outage) covers(at time.Duration) bool { return o.from <= at && at < o.to }
@@ -95,21 +114,37 @@ func (l *layout) schedule(random *rand.Rand) {
 	l.addPhase("idle", 2*time.Second)
 	l.addPhase("warm-up", l.Calm/2)
 	l.addPhase("calm", l.Calm)
-	if l.Scenario == Calm {
+	for _, scenario := range l.Scenarios {
+		from := l.end()
+		l.stage(random, scenario, cmp.Or(l.Duration, scenario.usualDuration()))
+		l.acts = append(l.acts, act{scenario, phase{from: from, to: l.end()}})
+	}
+}
+
+func (l *layout) stage(random *rand.Rand, scenario Scenario, length time.Duration) {
+	if scenario == Calm {
 		return
 	}
-	during := l.addPhase(string(l.Scenario), l.Duration)
-	switch l.Scenario {
+	during := l.addPhase(string(scenario), length)
+	switch scenario {
 	case Storm:
 		l.storm(random, during, during.to)
 		l.addPhase("return", l.Calm*3/2)
 	case Split:
-		l.storm(random, during, during.from+l.Duration*3/5)
-		l.split(random, during)
+		l.storm(random, during, during.from+length*3/5)
+		for at := 0; at < len(l.neighbourhoods); at += 4 {
+			l.halve(random, l.neighbourhoods[at], during)
+		}
 		l.addPhase("return", l.Calm*3/2)
+	case Overload:
+		storm := l.addPhase("storm", length)
+		l.storm(random, storm, storm.to)
+		l.surge = phase{from: during.from, to: l.addPhase("return", length).to}
+		l.addPhase("relief", l.Calm/2)
+		l.addPhase("after", l.Calm)
 	case Churn:
 		l.churn(random, during)
-		l.addPhase("after", l.Calm/2)
+		l.addPhase("after", l.Calm)
 	case Restart:
 		l.restart(random, during)
 		l.addPhase("after", l.Calm/2)
@@ -150,7 +185,7 @@ func (l *layout) storm(random *rand.Rand, during phase, zombies time.Duration) {
 		}
 		for _, s := range shuffled(random, h.members) {
 			if len(h.outages) < losses && !slices.ContainsFunc(h.outages, func(o outage) bool { return o.site == s }) {
-				l.add(outage{s, h, stopped, during.from, []time.Duration{zombies, during.to, during.to}[random.IntN(3)]})
+				l.add(outage{site: s, home: h, how: stopped, from: during.from, to: []time.Duration{zombies, during.to, during.to}[random.IntN(3)]})
 			}
 		}
 	}
@@ -180,50 +215,24 @@ func (h *home) losesDisk() bool {
 	return slices.ContainsFunc(h.outages, func(o outage) bool { return o.how == wiped })
 }
 
-// split halves every fourth neighbourhood.
-func (l *layout) split(random *rand.Rand, during phase) {
-	for at := 0; at < len(l.neighbourhoods); at += 4 {
-		sites := shuffled(random, l.neighbourhoods[at])
-		near, far := sites[:len(sites)/2], sites[len(sites)/2:]
-		for _, s := range near {
-			s.across = far
-			s.outages = append(s.outages, outage{site: s, how: severed, from: during.from, to: during.to})
-			for _, h := range s.homes {
-				if slices.ContainsFunc(h.members, func(m *site) bool { return slices.Contains(far, m) }) {
-					h.outages = append(h.outages, outage{s, h, severed, during.from, during.to})
-				}
+// halve cuts a neighbourhood in two. One half does the cutting, and has the outages.
+func (l *layout) halve(random *rand.Rand, sites []*site, during phase) {
+	sites = shuffled(random, sites)
+	near, far := sites[:len(sites)/2], sites[len(sites)/2:]
+	for _, s := range near {
+		o := outage{site: s, how: severed, from: during.from, to: during.to, across: far}
+		s.outages = append(s.outages, o)
+		for _, h := range s.homes {
+			if slices.ContainsFunc(h.members, func(m *site) bool { return slices.Contains(far, m) }) {
+				h.outages = append(h.outages, o)
 			}
-		}
-	}
-}
-
-const (
-	churnPeriod = 3 * time.Minute
-	// A replacement arrives after replaceAfter. One fault in replaceEvery is one, which leaves
-	// each Body time to copy its state before it can lose another disk.
-	replaceAfter = 2 * time.Second
-	replaceEvery = 6
-)
-
-// churn takes the hosts of each neighbourhood in turn, for 2 to 15 s each, so that absences overlap.
-func (l *layout) churn(random *rand.Rand, during phase) {
-	for _, sites := range l.neighbourhoods {
-		sites = shuffled(random, sites)
-		gap := churnPeriod / time.Duration(len(sites))
-		from := during.from + time.Duration(random.Int64N(int64(gap)))
-		for turn := 0; from+replaceAfter < during.to; turn, from = turn+1, from+gap {
-			how, away := []harm{paused, killed}[random.IntN(2)], 2*time.Second+time.Duration(random.Int64N(int64(13*time.Second)))
-			if turn%replaceEvery == 1 {
-				how, away = replaced, replaceAfter
-			}
-			l.add(outage{site: sites[turn%len(sites)], how: how, from: from, to: min(from+away, during.to)})
 		}
 	}
 }
 
 func (l *layout) restart(random *rand.Rand, during phase) {
 	for _, sites := range l.neighbourhoods {
-		gap := l.Duration / time.Duration(len(sites)+1)
+		gap := (during.to - during.from) / time.Duration(len(sites)+1)
 		from := during.from + time.Duration(random.Int64N(int64(gap)))
 		for _, s := range shuffled(random, sites) {
 			l.add(outage{site: s, how: retired, from: from, to: from + min(gap/4, time.Second)})

@@ -26,6 +26,7 @@ type prospect int
 const (
 	keeps   prospect = iota // it has a majority, and must recover in time
 	loses                   // it has none, and must save nothing
+	lacks                   // it has none, unless its holders changed at the last moment
 	unsure                  // that depends on how earlier losses were made good
 	regains                 // hosts have only come back
 )
@@ -35,6 +36,10 @@ func (h *household) watch(ctx context.Context) {
 	h.takeBearings(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { h.lookOut(ctx) })
+	if h.untouched(h.run.acts[0]) {
+		tasks.Go(func() { h.countPlans(ctx) })
+	}
 	times := append(changes(h.outages), h.run.end()+h.run.Closing/2)
 	lacked := false
 	for i, at := range times[:len(times)-1] {
@@ -55,8 +60,10 @@ func (h *household) watch(ctx context.Context) {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
 			h.checker.Cut(h.run.now())
+		case lacks:
+			h.run.digest.count(lostMajority, map[bool]int64{false: 1}[lacked])
 		case keeps:
-			if minority := h.without(at, live); i == 0 && len(minority) > 0 && h.run.Scenario == Split {
+			if minority := h.without(at, live); i == 0 && len(minority) > 0 && h.run.actAt(at).scenario == Split {
 				h.checker.Cut(h.run.now(), minority...)
 			}
 			h.time(ctx, recoveryTime, at, next, live)
@@ -65,7 +72,7 @@ func (h *household) watch(ctx context.Context) {
 		case regains:
 			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, next, live)
 		}
-		lacked = lacked || outlook == loses
+		lacked = outlook == loses || outlook == lacks
 	}
 }
 
@@ -74,59 +81,44 @@ func (h *household) takeBearings(ctx context.Context) {
 	warm := h.run.phases[warmPhase]
 	_ = h.run.await(ctx, warm.from+(warm.to-warm.from)*time.Duration(h.number)/time.Duration(h.run.Bodies))
 	if status, err := h.ask(ctx, h.members[0], 0); err == nil {
-		h.formed.Epoch, h.formed.Holders = status.Epoch, status.Holders
+		h.learn(status)
+		h.epoch = status.Epoch
 	}
+}
+
+// countPlans is for a Body that the first act leaves alone, and asks as that ends.
+func (h *household) countPlans(ctx context.Context) {
+	_ = h.run.await(ctx, h.run.acts[0].to-time.Second*time.Duration(h.number)/time.Duration(h.run.Bodies))
+	_ = persist(ctx, func() error { // one that never answers is reported at the end
+		status, err := h.client.Status(ctx)
+		if err == nil {
+			h.run.digest.count(untouchedPlans, int64(status.Epoch)-int64(h.epoch))
+		}
+		return err
+	})
 }
 
 // foresee also names the members that must be able to work.
 func (h *household) foresee(at time.Duration, first bool) (prospect, []string) {
-	away := func(from, to time.Duration) (sites []*site) {
-		for _, o := range h.outages {
-			if o.from <= to && o.to > from && o.how != severed && !slices.Contains(sites, o.site) {
-				sites = append(sites, o.site)
-			}
-		}
-		return sites
+	live := h.majority(at, h.away(at, at))
+	switch {
+	case live == nil && first: // only until its first loss are a Body's holders sure to stay as they were seen
+		return loses, nil
+	case live == nil:
+		return lacks, nil
+	case !slices.ContainsFunc(h.outages, func(o outage) bool { return o.from == at }):
+		return regains, h.names(live, at)
 	}
-	names := func(but []*site, side func(*site) bool) (names []string) {
-		for _, s := range h.members {
-			if !slices.Contains(but, s) && side(s) {
-				names = append(names, h.name(s, s.generation(at)))
-			}
-		}
-		return names
+	from, to := at-history.RecoveryLimit, at+history.RecoveryLimit
+	about := h.away(from, to)
+	// A split is judged only if it is the first thing to befall the Body.
+	split := slices.ContainsFunc(h.outages, func(o outage) bool {
+		return o.how == severed && o.from <= to && o.to > from && (!first || o.from != at)
+	})
+	if lasting := h.majority(at, about); lasting != nil && !split && (first || count(about, h.mayHold) <= 1 && h.repairedBy(from)) {
+		return keeps, h.names(lasting, at)
 	}
-	everyone := func(*site) bool { return true }
-	near := func(s *site) bool { return s.across != nil }
-	sides := []func(*site) bool{everyone}
-	if slices.ContainsFunc(h.outages, func(o outage) bool { return o.how == severed && o.covers(at) }) {
-		sides = []func(*site) bool{near, func(s *site) bool { return !near(s) }}
-	}
-	now, about := away(at, at), away(at-history.RecoveryLimit, at+history.RecoveryLimit)
-	if !slices.ContainsFunc(h.outages, func(o outage) bool { return o.from == at }) {
-		if len(sides) > 1 || len(now) > 0 && offering(now, "storage") > 1 {
-			return regains, nil // but there is no telling whether it is enough
-		}
-		return regains, names(now, everyone)
-	}
-	if !first {
-		if offering(about, "storage") <= 1 && h.repairedBy(at-history.RecoveryLimit) {
-			return keeps, names(about, everyone)
-		}
-		return unsure, names(now, everyone)
-	}
-	// Only until its first loss are a Body's holders known without asking.
-	majority := func(live []string) bool {
-		return 2*count(h.formed.Holders, func(name string) bool { return slices.Contains(live, name) }) > len(h.formed.Holders)
-	}
-	for _, side := range sides {
-		if live := names(about, side); majority(live) {
-			return keeps, live
-		} else if live = names(now, side); majority(live) {
-			return unsure, live
-		}
-	}
-	return loses, nil
+	return unsure, h.names(live, at)
 }
 
 // without names the members that are not in live.
@@ -142,10 +134,8 @@ func (h *household) without(at time.Duration, live []string) (others []string) {
 // time measures from a change until every output that live can run has delivered something new.
 // It gives up at the next change.
 func (h *household) time(ctx context.Context, kind figure, since, next time.Duration, live []string) {
-	digest, began := h.run.digest, h.run.now()
-	if len(live) == 0 {
-		return
-	}
+	digest, began, limited := h.run.digest, h.run.now(), kind == recoveryTime
+	kind = kind.in(h.run.actAt(since).scenario)
 	recovery := h.checker.Measure(began, live)
 	flowing := func() bool { _, done := recovery.Took(); return done }
 	if flowing() {
@@ -162,8 +152,11 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 	if took += began - since; !done {
 		took = h.run.now() - since
 	}
-	late := kind == recoveryTime && took > history.RecoveryLimit
-	if late {
+	late := took > history.RecoveryLimit
+	if h.waitedSince(since) && !limited {
+		return // that is timed apart
+	}
+	if late && limited {
 		h.checker.Report(history.SlowRecovery, "%v after the loss at %v, its outputs had yet to flow", took.Round(time.Millisecond), since)
 	}
 	if done || late {
@@ -194,7 +187,7 @@ func (h *household) canvass(ctx context.Context, since, next time.Duration, coun
 		}
 	}
 	if countPlans && epoch > 0 {
-		h.run.digest.sample(plansToRecover, int64(epoch-h.formed.Epoch))
+		h.run.digest.sample(plansToRecover, int64(epoch-h.epoch))
 	}
 }
 

@@ -1,0 +1,201 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab"
+)
+
+// Churn leaves no Body untouched, so there an input is classed by how its Body stood when it was due.
+const (
+	majorityUp    = "with a majority up"
+	noMajority    = "without a majority"
+	noDevice      = "without a sensor or a display"
+	awaitingImage = "waiting after a reboot"
+)
+
+const (
+	// slot is how finely inputs are classed.
+	slot = 100 * time.Millisecond
+	// A Body is asked for its holders lookAhead before each change. The inputs of the last inFlight
+	// before a loss of the majority or of a device are classed with what follows, since they wait it out.
+	lookAhead, inFlight = 1500 * time.Millisecond, 300 * time.Millisecond
+)
+
+// stage gives the class of a Body's inputs from some time on.
+type stage struct {
+	from  time.Duration
+	class string
+}
+
+func (h *household) binAt(due time.Duration) *bin {
+	return h.slots[min(int(due/slot), len(h.slots)-1)].Load()
+}
+
+// label gives bins to the slots after a time, in which nothing has been sent yet.
+func (h *household) label(after time.Duration) {
+	for i, s := range h.stages {
+		to := len(h.slots)
+		if i+1 < len(h.stages) {
+			to = min(to, int(h.stages[i+1].from/slot))
+		}
+		if s.class == majorityUp && h.wait.under.Load() {
+			s.class = awaitingImage
+		}
+		t := h.run.digest.track(s.class)
+		for at := int(max(s.from, after) / slot); at < to; at++ {
+			h.slots[at].Store(t.at(time.Duration(at) * slot))
+		}
+	}
+}
+
+// lookOut learns the holders shortly before each change, and classes the inputs that will follow it.
+func (h *household) lookOut(ctx context.Context) {
+	for _, at := range changes(h.outages) {
+		if h.run.await(ctx, at-lookAhead) != nil {
+			return
+		}
+		asking, cancel := context.WithTimeout(ctx, at-inFlight-2*slot-h.run.now())
+		status, err := h.client.Status(asking)
+		cancel()
+		if err == nil {
+			h.learn(status)
+		}
+		if h.run.actAt(at).scenario == Churn {
+			h.classify(at)
+		}
+	}
+}
+
+func (h *household) learn(status *bodyline.Status) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if status.Epoch >= h.holders.Epoch {
+		h.holders = &bodyline.Status{Epoch: status.Epoch, Holders: status.Holders, Outgoing: status.Outgoing}
+	}
+}
+
+func (h *household) classify(at time.Duration) {
+	next := stage{at, majorityUp}
+	if live := h.majority(at, h.away(at, at)); live == nil {
+		next = stage{at - inFlight, noMajority}
+	} else if offering(live, "sensor") == 0 || offering(live, "display") == 0 {
+		next = stage{at - inFlight, noDevice}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if last := h.stages[len(h.stages)-1]; last.class != next.class {
+		next.from = max(next.from, last.from)
+		h.stages = append(h.stages, next)
+		h.label(h.run.now() + slot)
+	}
+}
+
+// away lists the members that are not running at some time from one moment to another.
+func (h *home) away(from, to time.Duration) (sites []*site) {
+	for _, o := range h.outages {
+		if o.from <= to && o.to > from && o.how != severed && !slices.Contains(sites, o.site) {
+			sites = append(sites, o.site)
+		}
+	}
+	return sites
+}
+
+// majority returns the members that reach a majority of the holders last seen, if some others are away.
+func (h *household) majority(at time.Duration, away []*site) []*site {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var near, far []*site
+	for _, s := range h.members {
+		switch {
+		case slices.Contains(away, s):
+		case slices.ContainsFunc(h.outages, func(o outage) bool { return o.site == s && o.how == severed && o.covers(at) }):
+			near = append(near, s)
+		default:
+			far = append(far, s)
+		}
+	}
+	for _, side := range [][]*site{near, far} {
+		names := h.names(side, at)
+		most := func(set []string) bool {
+			return len(set) == 0 || 2*count(set, func(name string) bool { return slices.Contains(names, name) }) > len(set)
+		}
+		if most(h.holders.Holders) && most(h.holders.Outgoing) {
+			return side
+		}
+	}
+	return nil
+}
+
+func (h *home) names(sites []*site, at time.Duration) (names []string) {
+	for _, s := range sites {
+		names = append(names, h.name(s, s.generation(at)))
+	}
+	return names
+}
+
+// rebootWait follows a Body's waits for an absent holder, from the refusal that first gives that reason to the next save.
+type rebootWait struct {
+	under        atomic.Bool
+	began, ended time.Duration
+	// whom is the part of the reason that names the absent holders.
+	whom string
+}
+
+// noteRefusal is told each new reason.
+func (h *household) noteRefusal(reason string) {
+	_, whom, waits := strings.Cut(reason, "rebooted, so the Body waits for ")
+	if !waits {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.wait.whom = whom; !h.wait.under.Swap(true) {
+		h.wait.began = h.run.now()
+		h.label(h.wait.began + slot)
+	}
+}
+
+func (h *household) endWait() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.wait.under.Swap(false) {
+		h.wait.ended, h.wait.whom = h.run.now(), ""
+		h.run.digest.sampleTime(rebootWaitTime, h.wait.ended-h.wait.began)
+		h.label(h.wait.ended + slot)
+	}
+}
+
+func (h *household) waitedSince(at time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.wait.under.Load() || h.wait.ended > at
+}
+
+// vouchWithout does as the manual tells an owner whose Body waits for a host that is gone for good.
+func (h *household) vouchWithout(ctx context.Context, gone string) {
+	for lab.Sleep(ctx, time.Second) == nil {
+		h.mutex.Lock()
+		awaited := strings.Contains(h.wait.whom, gone+" ")
+		h.mutex.Unlock()
+		if awaited && slices.ContainsFunc(h.members, func(s *site) bool { return h.vouch(ctx, s) == nil }) {
+			h.run.digest.count(vouches, 1)
+		}
+	}
+}
+
+func (h *household) vouch(ctx context.Context, s *site) error {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	client, err := h.visit(s, h.run.now())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.Vouch(ctx)
+}
