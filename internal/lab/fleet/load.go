@@ -18,10 +18,14 @@ import (
 // floodRate is more than a Body on a shared host can take.
 const floodRate = 1_000_000
 
+// patience is how long a value waits for its outcome. One that was on its way when the majority went
+// would be left unknown by the client's usual timeout, which is shorter than a host's sleep.
+const patience = 5 * time.Minute
+
 // connect opens every output and input, together, so that they share commits.
 func (h *household) connect(ctx context.Context) error {
 	var group errgroup.Group
-	h.traffic = lab.NewTraffic(h.program, h.checker, hosts.Waves{Senders: h.client, Readers: h.client}, &tally{household: h})
+	h.traffic = lab.NewTraffic(h.program, h.checker, hosts.Waves{Senders: h.client, Readers: h.client, Timeout: patience}, &tally{household: h})
 	for _, at := range slices.Concat(h.program.Outputs, h.program.Inputs) {
 		group.Go(func() error { return persist(ctx, func() error { return h.traffic.Open(ctx, at) }) })
 	}
@@ -62,7 +66,6 @@ func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 	if outcome != history.Saved {
 		t.unsaved.Store(true)
 	} else if t.wait.under.Load() {
-		t.refusal.Store(nil)
 		t.endWait()
 	}
 	if outcome != history.Refused {
@@ -72,7 +75,6 @@ func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 	if last == nil || last.reason != reason {
 		last = &refusal{reason, refusedFor + figure(particulars.ReplaceAllString(reason, "…"))}
 		t.refusal.Store(last)
-		t.noteRefusal(reason)
 	}
 	t.run.digest.count(last.counted, count)
 }

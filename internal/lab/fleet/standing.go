@@ -139,7 +139,7 @@ func (h *home) names(sites []*site, at time.Duration) (names []string) {
 	return names
 }
 
-// rebootWait follows a Body's waits for an absent holder, from the refusal that first gives that reason to the next save.
+// rebootWait follows a Body's waits for an absent holder, from the status that first gives that reason to the next save.
 type rebootWait struct {
 	under        atomic.Bool
 	began, ended time.Duration
@@ -147,9 +147,15 @@ type rebootWait struct {
 	whom string
 }
 
-// noteRefusal is told each new reason.
-func (h *household) noteRefusal(reason string) {
-	_, whom, waits := strings.Cut(reason, "rebooted, so the Body waits for ")
+// askWhy is for a Body that has a majority up and does not serve.
+func (h *household) askWhy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
+	defer cancel()
+	status, err := h.client.Status(ctx)
+	if err != nil {
+		return
+	}
+	_, whom, waits := strings.Cut(status.Reason, "rebooted, so the Body waits for ")
 	if !waits {
 		return
 	}

@@ -142,11 +142,16 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 		digest.count(kind+nothingCanFlow, 1)
 		return
 	}
+	asked := since
 	for h.unsaved.Store(true); ctx.Err() == nil && h.run.now() < next && !flowing(); {
 		if h.unsaved.Load() {
 			h.sweep()
 		}
 		lab.Await(ctx, min(sweepEvery, next-h.run.now()), flowing)
+		if now := h.run.now(); !flowing() && now-asked > time.Second && now < next-sweepEvery {
+			asked = now
+			h.askWhy(ctx)
+		}
 	}
 	took, done := recovery.Took()
 	if took += began - since; !done {

@@ -12,16 +12,20 @@ import (
 )
 
 // Waves is the public client as lab.Waves. The two clients may be the same.
-type Waves struct{ Senders, Readers *bodyline.Client }
+type Waves struct {
+	Senders, Readers *bodyline.Client
+	// Timeout is the senders', or zero for the usual one.
+	Timeout time.Duration
+}
 
 // Waves makes a Load send and receive Go values, many at once.
-func (s Session) Waves() lab.Waves { return Waves{s.Client, s.Client} }
+func (s Session) Waves() lab.Waves { return Waves{Senders: s.Client, Readers: s.Client} }
 
-func (a apart) Waves() lab.Waves { return Waves{a.Client, a.readers.Client} }
+func (a apart) Waves() lab.Waves { return Waves{Senders: a.Client, Readers: a.readers.Client} }
 
 // Sender implements lab.Waves.
 func (w Waves) Sender(ctx context.Context, input string, told func(int64, int64, history.Outcome, string)) (func([]workload.Value), error) {
-	sender, err := w.Senders.Sender(ctx, input, bodyline.SenderOptions{RefuseWhenFull: true, OnOutcomes: func(o bodyline.Outcomes) {
+	sender, err := w.Senders.Sender(ctx, input, bodyline.SenderOptions{RefuseWhenFull: true, Timeout: w.Timeout, OnOutcomes: func(o bodyline.Outcomes) {
 		told(int64(o.First), int64(o.Last), history.Outcome(o.Outcome), o.Reason)
 	}})
 	return func(values []workload.Value) { bodyline.Queue(sender, values) }, err
