@@ -63,7 +63,8 @@ A leader applies only what it has synced itself, so its disk sets everyone's del
 | **The followers commit 20 ms, and half a sync, before it** | 0 fail | 0 fail |
 
 The last measures the gain of moving and nothing else, needs no messages, and stays quiet when hosts share one busy disk. It takes eight
-such writes more than quick ones, over 2 s. The member then stays last in line until its own syncs are quick again. A timer would have
+such writes more than quick ones, over 10 s, or one stall. Over 2 s was too short: in a storm on 900 Bodies, 750 untouched ones made 35 plans, in bursts
+on single hosts while their neighbours copied state. The member then stays last in line until its own syncs are quick again. A timer would have
 sent the lead back to it, to be found slow once more.
 
 A state store that stalls stops applying but not the log, so the leader looked healthy and saved nothing. After 2 s of that it now

@@ -20,6 +20,7 @@ func (m *Member) pollElection() {
 		}
 	}
 	if m.leader != nil && m.leader.ShouldResign() {
+		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky())
 		m.leader.Resign()
 		m.advance()
 		m.local.WakeAt(m.local.Now)

@@ -1,13 +1,18 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
 
 const (
 	// A write that keeps the Body waiting for noticeable counts against the disk.
 	noticeable = 20 * time.Millisecond
 	// A disk is slow once such writes outnumber the others by slowWrites, over at least slowSpell.
+	// That outlasts the burst in which other Bodies on the disk copy their state, and a move costs a plan.
 	slowWrites = 8
-	slowSpell  = 2 * time.Second
+	slowSpell  = 10 * time.Second
 )
 
 // pace judges the disk by what it costs the Body. A leader applies only what it has synced itself,
@@ -63,6 +68,10 @@ func (r *Replica) rate(w write) {
 		p.strikes = min(p.strikes+1, slowWrites)
 	} else {
 		p.strikes = max(p.strikes-1, 0)
+	}
+	// A stall costs the lead at once, which must not come back before the spell could be counted.
+	if late && now-w.began >= timing.StallTime {
+		p.strikes, p.slow = slowWrites, true
 	}
 	p.slow = p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= slowSpell)
 }
