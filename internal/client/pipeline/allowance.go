@@ -8,8 +8,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// A sender holds burstGrants of its credit in undecided values, which rides out the loss of a host.
-// Once it is the faster for good, it holds behindGrants, so that values do not grow old with it.
+// A sender holds behindGrants of its credit in undecided values, so that they do not grow old with it.
+// One that cannot wait holds burstGrants, which rides out the loss of a host, until it proves the faster for good.
 const burstGrants, behindGrants = 16, 2
 
 // allowance is the credit that a sender's host has granted, and how much of it is used. All are a credit.Weight.
@@ -24,7 +24,7 @@ type allowance struct {
 	shortAt time.Duration
 }
 
-func (a *allowance) size() int { return cmp.Or(a.granted, credit.Initial) }
+func (a *allowance) size() int { return cmp.Or(a.granted, credit.FirstGrant) }
 
 // spent reports whether the next batch must wait for a receipt.
 func (a *allowance) spent() bool { return a.flying >= a.size() }
@@ -33,12 +33,14 @@ func (a *allowance) spent() bool { return a.flying >= a.size() }
 func (a *allowance) fills(cost int) bool { return 2*cost >= a.size() }
 
 // full reports whether the next value must wait, or be refused.
-func (a *allowance) full() bool {
-	if a.behind {
+func (a *allowance) full(waits bool) bool {
+	if waits || a.behind {
 		return a.undecided >= behindGrants*a.size()
 	}
-	return a.undecided >= burstGrants*a.size()
+	return a.undecided >= a.burst()
 }
+
+func (a *allowance) burst() int { return burstGrants * max(a.size(), credit.Initial) }
 
 // grant takes the credit of a receipt.
 func (a *allowance) grant(weight int, now func() time.Duration) {
@@ -53,7 +55,7 @@ func (a *allowance) grant(weight int, now func() time.Duration) {
 	case a.shortSince == 0:
 		a.shortSince, a.shortOf = a.shortAt, a.undecided
 	case a.shortAt-a.shortSince > timing.QueueTime:
-		a.shortSince, a.shortOf, a.behind = a.shortAt, a.undecided, a.behind || a.undecided >= min(a.shortOf, (burstGrants-2)*a.size())
+		a.shortSince, a.shortOf, a.behind = a.shortAt, a.undecided, a.behind || a.undecided >= min(a.shortOf, a.burst()*7/8)
 	}
 }
 

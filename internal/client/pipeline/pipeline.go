@@ -91,7 +91,7 @@ func (p *Pipeline) Last() uint64 { return p.last }
 // One large value does not fill the window alone, or the links would idle between each and the next.
 func (p *Pipeline) Full() bool {
 	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.LargeBytes
-	return p.weight >= p.options.Window && !alone || p.credit.full()
+	return p.weight >= p.options.Window && !alone || p.credit.full(!p.options.RefuseWhenFull)
 }
 
 // Add takes the next value, or the flaw that kept it from being encoded. refusal is set while no

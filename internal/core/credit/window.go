@@ -12,6 +12,8 @@ const (
 	// Initial is what may be unanswered before anything is known, and floor is the least of any Window.
 	Initial = 64 << 10
 	floor   = 16 << 10
+	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
+	FirstGrant = 16 << 10
 	// LeastGrant keeps a batch worth its record, however many senders there are.
 	LeastGrant = 1 << 10
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
@@ -65,7 +67,7 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 // enough for the next values to be at hand, and while answers are quick, for a burst as well.
 func (w *Window) Grant(took time.Duration, ahead, most int) int {
 	horizon := w.horizon() * 3 / 2
-	burst := int(Initial * max(horizon-took, 0) / horizon)
+	burst := int(FirstGrant / 2 * max(horizon-took, 0) / horizon)
 	return max(min(within(horizon, took, ahead)+burst, most), LeastGrant)
 }
 
