@@ -11,7 +11,7 @@ import (
 const (
 	// Initial is what may be unanswered before anything is known, and floor is the least of any Window.
 	Initial = 64 << 10
-	floor   = 16 << 10
+	floor   = 8 << 10
 	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
 	FirstGrant = 16 << 10
 	// LeastGrant keeps a batch worth its record, however many senders there are.
@@ -63,12 +63,11 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 	}
 }
 
-// Grant returns the weight that one sender may have unanswered, given an answer to it. That is
-// enough for the next values to be at hand, and while answers are quick, for a burst as well.
-func (w *Window) Grant(took time.Duration, ahead, most int) int {
-	horizon := w.horizon() * 3 / 2
-	burst := int(FirstGrant / 2 * max(horizon-took, 0) / horizon)
-	return max(min(within(horizon, took, ahead)+burst, most), LeastGrant)
+// Grant returns the weight that one of so many senders may have unanswered, given an answer to it.
+// That is enough for its next values to be at hand. An equal part comes on top, or one that had
+// little in a queue that all share would never get more.
+func (w *Window) Grant(took time.Duration, ahead, senders, most int) int {
+	return min(within(w.horizon()*3/2, took, ahead)+max(floor/2/senders, LeastGrant), most)
 }
 
 // within is the weight that passes in a horizon, at the pace of this weight in the time that it took.
