@@ -111,6 +111,11 @@ func (m *Member) Self() ledger.Host { return m.local.Self }
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {
 	m.local.Condition, m.conditionSet, m.uplink.stale = condition, true, true
+	if r := m.local.Replica; r != nil && condition.Full {
+		r.SetRoom(1)
+	} else if r != nil {
+		r.SetRoom(condition.DiskRoom)
+	}
 }
 
 // Mending reports whether the Body is waiting on this member for a leader, a plan or a holder.

@@ -11,6 +11,8 @@ const (
 	// checkpointDelay bounds how long applied entries stay only in the log, unless they are a trickle.
 	checkpointDelay = time.Minute
 	trickleDelay    = time.Hour
+	// On a disk that is short of room they are crampedDelay apart, since only they free what has been read.
+	crampedDelay = time.Second
 	// checkpointEntries bounds the replay after a restart when entries are small.
 	checkpointEntries = 20_000
 	// lightStretch times as much log may pass between checkpoints that have little to write.
@@ -35,6 +37,7 @@ type checkpointer struct {
 	staggered bool
 	// storedBytes is the size of the state and backlog at the last checkpoint.
 	storedBytes int64
+	cramped     bool
 	// waiters run after the next checkpoint that begins.
 	waiters []func()
 
@@ -130,6 +133,11 @@ func (r *Replica) stagger(limit int64) int64 {
 	return limit * (least + int64(r.Boot>>1%(whole-least+1))) / whole
 }
 
+// SetRoom says how much its disk lets a Body store, or 0 if that is unknown.
+func (r *Replica) SetRoom(bytes int64) {
+	r.cramped = bytes > 0 && bytes < 2*r.storedBytes+maxCheckpointsBehind*int64(r.CheckpointBytes)
+}
+
 func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.ledger == nil || r.checkpointing || r.installing {
 		return never
@@ -139,8 +147,11 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if behind == 0 && len(r.waiters) == 0 && !slices.ContainsFunc(r.outgoing, (*outgoing).broken) {
 		return never
 	}
-	if r.checkpointDue == 0 || now >= r.checkpointDue && r.trickling(now) {
+	if r.checkpointDue == 0 || now >= r.checkpointDue && r.trickling(now) && !r.cramped {
 		r.checkpointDue = now + time.Duration(r.stagger(int64(checkpointDelay)))
+	}
+	if r.cramped {
+		r.checkpointDue = min(r.checkpointDue, now+crampedDelay)
 	}
 	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now)) {
 		return r.checkpointDue

@@ -40,6 +40,7 @@ var settings = map[string]func(*world){
 	"overload-2":        (*world).crowdSlowHosts,
 	"overload-10":       (*world).crowdSlowHosts,
 	"strained-hosts":    (*world).crowdSlowHosts,
+	"many-senders":      func(w *world) { w.tuning, w.light = body.Tuning{}, true },
 	"flooded-neighbour": (*world).slowDown,
 	"disks-fill-read":   (*world).scaleDisks,
 	"disks-fill-deploy": (*world).scaleDisks,

@@ -12,6 +12,7 @@ var loadStories = []story{
 	{"overload-2", 0, 3, func(w *world) { w.overload(2) }},
 	{"overload-10", 3, 3, func(w *world) { w.overload(10) }},
 	{"flooded-neighbour", 3, 3, (*world).floodedNeighbour},
+	{"many-senders", 3, 3, (*world).manySenders},
 	{"nearly-full", 3, 3, (*world).nearlyFull},
 	{"disks-fill-read", 3, 3, (*world).fillAndRead},
 	{"disks-fill-deploy", 3, 3, (*world).fillAndDeploy},
@@ -148,6 +149,22 @@ func (w *world) floodedNeighbour() {
 	end()
 	on()
 	w.unload()
+}
+
+// manySenders offers far more small values than the links carry. A plan must not wait long behind them.
+func (w *world) manySenders() {
+	for range 30 {
+		w.startSender(w.senders[0].input, nil)
+	}
+	w.wait(time.Second)
+	w.excuseAll(true)
+	w.linkRate = 256 << 10
+	end := w.surge(40_000)
+	w.wait(8 * time.Second)
+	epoch, on := w.newest.Plan.Epoch, w.kill(w.follower())
+	w.await("a plan", history.RecoveryLimit, func() bool { return w.newest.Plan.Epoch > epoch })
+	w.linkRate = 0
+	all(end, on, w.unload)()
 }
 
 // strainedHosts has every host short of time. The Bodies must slow their senders, recover from a loss
