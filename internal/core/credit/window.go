@@ -46,7 +46,7 @@ func (w *Window) Size() int { return cmp.Or(w.size, Initial) }
 
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
-	return min(timing.QueueTime+w.base, timing.MostQueueTime) + w.Precedence
+	return min(timing.QueueTime+w.base+w.base/4, timing.MostQueueTime) + w.Precedence
 }
 
 // Timely reports whether an answer came within the horizon.

@@ -6,7 +6,7 @@ import "time"
 const (
 	// QueueTime is about how long a queue of sends or steps may be, on top of the path's own delay.
 	// So it is also how long a plan waits behind them. The two together are at most MostQueueTime.
-	QueueTime     = 150 * time.Millisecond
+	QueueTime     = 200 * time.Millisecond
 	MostQueueTime = 800 * time.Millisecond
 	// BacklogTime is how much work may wait for a component before its inputs slow down. A leader
 	// looks every BacklogInterval while values flow.
