@@ -1,5 +1,7 @@
 # Overload
 
+Refusing by strain, as described here, has been replaced by [credit](credit.md).
+
 ## The problem
 
 In the [full-size fleet run](fleet.md), the saturated machines collapsed before any fault. Values took 40 s, processes grew to 6 GiB,

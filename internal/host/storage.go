@@ -152,7 +152,7 @@ func (s *storage) noRoom() string {
 }
 
 // diskCushion is left above the store's reserve for what logs gather between checkpoints.
-const diskCushion = 16 << 20
+const diskCushion = 40 << 20
 
 // diskRoom is what each Body may store, or 0 if that is unknown or nothing.
 func (s *storage) diskRoom() int64 {

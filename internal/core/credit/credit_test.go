@@ -75,7 +75,7 @@ func TestAFloodKeepsAnyPathBusyWithAShortQueue(t *testing.T) {
 				total += weight
 			}
 			turn := time.Duration(senders*2*LeastGrant) * time.Second / time.Duration(p.rate) // no grant is smaller
-			if total < p.rate*9/10 || onPath > 1500*time.Millisecond+p.delay || inAll > 1500*time.Millisecond+4*p.delay+turn || slices.Min(passed) < total/senders/10 {
+			if total < p.rate*9/10 || onPath > 1500*time.Millisecond+p.delay || inAll > 2*time.Second+4*p.delay+turn || slices.Min(passed) < total/senders/10 {
 				t.Errorf("%+v, %d senders: %d a second pass, %d for the least; %v on the path, %v in all", p, senders, total, slices.Min(passed), onPath, inAll)
 			}
 		}

@@ -153,7 +153,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.cramped {
 		r.checkpointDue = min(r.checkpointDue, now+crampedDelay)
 	}
-	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now)) {
+	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now) && !r.cramped) {
 		return r.checkpointDue
 	}
 	checkpoint, waiters := r.ledger.BeginCheckpoint(), r.waiters

@@ -88,7 +88,9 @@ func gcPercent(live, scanned uint64, rate float64) int {
 		return 100
 	}
 	period := max(leastGCPeriod.Seconds(), float64(scanned)/scanRate)
-	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(min(rate*period, mostGarbage)))
+	// A heap that is small stays so, even in a burst: that may be a board working off a backlog.
+	most := min(max(cheapGarbage, 8*scanned), mostGarbage)
+	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(min(rate*period, float64(most))))
 	percent := 100 * garbage / live
 	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))
 }

@@ -8,7 +8,8 @@ var pending = map[string]string{
 
 	"harsh-narrow": "3 of 400: a backlog of small values on full links holds up a path",
 
-	"strained-hosts": "53 of 60: what senders queued at the start of the strain holds up new values",
-	"overload-10":    "4 of 12: after a loss, new values wait behind those that a sender has queued, or are refused, for over 5 s",
-	"overload-2":     "1 of 12: a sender's queue is still filling after 8 s",
+	"strained-hosts": "7 of 60: a turn of a saturated host takes up to a second, and a new value needs several",
+	"overload-10":    "1 of 60: as strained-hosts",
+	"overload-2":     "4 of 60: under 90% of the deliveries at capacity, or as strained-hosts",
+	"many-senders":   "9 of 60: a holder that the majority did without has fallen behind on its full link",
 }
