@@ -77,6 +77,7 @@ func BenchmarkInput(b *testing.B) {
 				runtime.GC()
 				b.ReportAllocs()
 				b.ResetTimer()
+				defer countCPU(b)()
 				for i := 0; i*load.wave < b.N; i++ {
 					bodies[i%len(bodies)].run(b, waves[i%len(waves)])
 				}

@@ -42,6 +42,7 @@ func BenchmarkKind(b *testing.B) {
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
+			defer countCPU(b)()
 			for i := 0; i*200 < b.N; i++ {
 				run(i)
 			}
