@@ -8,42 +8,42 @@ takes ordinary calls, which run the same code one component at a time.
 ## The problem
 
 All eight components of a reference path need 50 to 86 ns as plain Go, and 105 to 225 ns as a register program written for that
-workload alone. The runner took 950 ns warm and 3.2 µs with 60 Bodies. [The last round](values.md) had removed the allocations. What was
+workload alone. The runner took 880 ns warm and 2.8 µs with 60 Bodies. [The last round](values.md) had removed the allocations. What was
 left was the same for every component: a call through an interface, a boxed record, an undo list and a place in a window.
 
 ## Results
 
-Nanoseconds for each input, of the runner alone. Each is the least of three to six alternating runs on a shared 32-vCPU AMD EPYC VM
+Nanoseconds of CPU for each input, of the runner alone on one core. Each is the least of three alternating runs on a shared 32-vCPU AMD EPYC VM
 under heavy load. Single runs differed by up to a factor of two, so only large ratios mean anything.
 
     go test ./internal/core/runner -run - -bench 'Input|Kind'
 
 | Change, each on top of the last | Reference, warm | With 60 Bodies | Mixed, warm |
 |---|---|---|---|
-| `1453994`: closures | 952 | 3,227 | 3,586 |
-| `2bd4275`: values wait encoded, and [turns are counted](slow-values.md) | 995 | 3,096 | 3,789 |
-| The machine and the table, with `joinChains` taken out | 1,304 | 5,066 | 5,368 |
-| Chains (`e51020a`, with the later changes) | 294 | 1,682 | 1,493 |
+| `1453994`: closures | 881 | 2,803 | 3,294 |
+| `2bd4275`: values wait encoded, and [turns are counted](slow-values.md) | 980 | 3,472 | 3,583 |
+| The machine and the table, with `joinChains` taken out | 1,167 | 4,650 | 5,182 |
+| Chains (`e51020a`, with the later changes) | 278 | 1,567 | 1,379 |
 
-**The machine alone is a loss** of a third or more: with a boxed value in and out of every component, registers only add moves. All the
+**The machine alone is a loss** of a fifth or more: with a boxed value in and out of every component, registers only add moves. All the
 gain is from never putting the record together. A map that changes one field of six is three instructions.
 
 | Shape | `1453994` | Now | Kind | `1453994` | Now | Allocations |
 |---|---|---|---|---|---|---|
-| deep | 10,027 | 1,355 | tumbling window | 1,994 | 1,279 | 12 to 1 |
-| wide | 725 | 562 | timed window | 2,154 | 2,215 | 13 to 1 |
-| fan-out | 11,240 | 4,246 | sliding window of 50 | 10,530 | 11,401 | 28 to 2 |
-| fan-in | 654 | 302 | debounce | 833 | 979 | 1 |
-| large-state | 3,081 | 1,566 | delay | 2,938 | 1,841 | 20 to 1 |
-| | | | script | 468 | 443 | 1 to 0 |
-| | | | fold over a list | 2,094 | 1,185 | 5 to 0 |
-| | | | template and pattern | 418 | 327 | 3 to 1 |
-| | | | floats | 214 | 131 | 0 |
-| | | | `format` | 664 | 543 | 6 to 0 |
-| | | | a custom kind, on and off the loop together | 329 | 656 | 1 |
+| deep | 8,449 | 816 | tumbling window | 1,899 | 2,031 | 12 to 1 |
+| wide | 687 | 273 | timed window | 2,307 | 2,525 | 13 to 1 |
+| fan-out | 9,597 | 3,076 | sliding window of 50 | 26,800 | 9,767 | 81 to 2 |
+| fan-in | 432 | 253 | debounce | 1,216 | 929 | 1 |
+| large-state | 1,739 | 1,600 | delay | 3,137 | 1,830 | 20 to 1 |
+| | | | script | 686 | 422 | 1 to 0 |
+| | | | fold over a list | 2,150 | 1,015 | 5 to 0 |
+| | | | template and pattern | 765 | 345 | 3 to 1 |
+| | | | floats | 403 | 131 | 0 |
+| | | | `format` | 1,035 | 535 | 6 to 0 |
+| | | | a custom kind, on and off the loop together | 471 | 760 | 1 |
 
-Timed and sliding windows and `debounce` are level within the noise: they are still Go code, and their time goes on a key for each
-item and on the heap of timers. A trivial custom kind costs about 0.3 µs more, for [running apart](slow-values.md).
+Tumbling and timed windows are level within the noise, and in longer runs so is the sliding one: they are still Go code, and their time goes on
+a key for each item. A trivial custom kind is slower, by about 0.3 µs, for [running apart](slow-values.md).
 
 On five host processes pinned to four cores, in µs of the hosts' CPU for each input, one run each. This includes other changes since `1453994`.
 
@@ -96,10 +96,11 @@ The hosts' CPU at 500,000 inputs a second, on four cores of the loaded machine: 
 The leader's loop took 1.3 µs of that, and 2 million a second allows it 0.5. A quarter of it is compressing entries that hold each value
 three times, and it then decompresses its own.
 
-With 60 Bodies a wave has a few values for each path, and the profile is flat: a cache miss for each component's account, cursor, window
-and chunk, on the tip and every replica. Applying is 24% and the runner 18%, of which only half is the chains. Larger waves are the cure.
+With 60 Bodies at 5,000 a second on eight cores, the hosts took 15.7 and 14.2 µs and the client 3, against 16.1 and 19.9, and 6 to 7, at `1453994`.
+The target is 6 in all. A wave there has a few values for each path, and the profile is flat: a cache miss for each component's account, cursor, window
+and chunk, on the tip and every replica. At 2,000 a second, applying is 24% and the runner 18%, of which only half is the chains. Larger waves are the cure.
 
 ## Wrong turns
 
-- State with lists was first kept decoded, like the rest. A window then made twice the allocations that it had, and was a third slower.
-- The benchmark of `large-state` showed a loss, at 57 µs against 49. Its stand-in for the replica panicked, so both were timing the error stream.
+- State with lists was first kept decoded, like the rest. A window then made up to twice the allocations that it had.
+- The benchmark of `large-state` showed a loss. Its stand-in for the replica panicked, so both were timing the error stream.

@@ -38,7 +38,7 @@ These were argued, not built.
 |---|---|
 | A trivial custom kind | About 0.3 µs more for each value ([the figures](evaluator.md#results)) |
 | A value before a component that runs apart | Is written to the log, even if both ends are on one host |
-| An empty loop at the start of every WebAssembly function | 4.3 to 4.9 µs a call became 5.3 to 6.1 |
+| An empty loop at the start of every WebAssembly function | About a fifth of a short call, in rough runs on a loaded machine |
 | One only in functions that may recurse, call indirectly, or reach over 4 KiB of code (kept) | Within the noise |
 
 A counter in a new global would be cheaper still, but a guest could name that global and reset it.
