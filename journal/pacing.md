@@ -1,5 +1,7 @@
 # Where to gather work into rounds
 
+**Superseded in part:** the gap now follows load, and hosts seldom rest. See [the cost of a round](rounds.md).
+
 ## The problem
 
 The baseline ran a round as soon as there was anything to do. At 5,000 inputs a second it took

@@ -1,5 +1,7 @@
 # What is left, and what was tried against it
 
+The path that this page profiles has since been [rebuilt](rounds.md).
+
 [docs/performance.md](../docs/performance.md) has today's figures. These targets are missed:
 
 | Target | Profile | Designs tried |
