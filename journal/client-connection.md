@@ -47,4 +47,4 @@ Single runs on a shared 32-core VM with a load average above 40, so rough.
 
 In that run, at 5,000 inputs a second, the client's process used 127 µs of CPU per input, its load generator and checker
 included. The largest part of the client's own share was the system calls of writing at once. These figures are from
-before the client gathered its writes into waves (`internal/client/pace.go`).
+before the client gathered its writes into waves (`internal/client/wave.go`).

@@ -22,7 +22,7 @@ a hundred.
 The last two are used for a single Body, and the second when one host serves many busy Bodies,
 since only the host can make their rounds and syncs coincide.
 
-- **Waves** (`client/pace.go`). A value sent alone never waits. A client that streams rests between
+- **Waves** (`client/wave.go`). A value sent alone never waits. A client that streams rests between
   writes: a quarter of the time that a save takes, and at least what the host asks for, which is 1 ms
   on a large machine and 6 ms on two cores.
 - **One commit a wave** (`leader.proposeIfRipe`). The entry stays open while a runner is working on
