@@ -85,12 +85,12 @@ func (r *Replica) beginCopy(seat uint64) {
 	out := &outgoing{seat: seat, index: r.checkpoint.Index, attempt: next}
 	r.outgoing = append(r.outgoing, out)
 	// A fresh checkpoint is sure to list the receiver among the holders, as Raft demands.
-	r.afterCheckpoint(func() {
+	r.afterCheckpoint(r.copyAwaits(seat, func() {
 		if !out.closed {
 			out.image, out.index = r.image(), r.checkpoint.Index
 			r.offer(out)
 		}
-	})
+	}))
 }
 
 func (r *Replica) offer(out *outgoing) {
@@ -115,7 +115,7 @@ func (r *Replica) sendPages(out *outgoing) {
 	var rest []span
 	var err error
 	out.reading = true
-	r.Owner.Go(func() { p, rest, err = out.image.next(a.rest, size, r.PageBytes) }, func() {
+	r.Owner.Go(func() { p, rest, err = out.image.next(a.rest, size, r.PageBytes) }, r.copyAwaits(out.seat, func() {
 		if out.reading = false; out.closed {
 			out.image.Close()
 			return
@@ -130,7 +130,7 @@ func (r *Replica) sendPages(out *outgoing) {
 			a.window.Sent(r.Owner.Now(), min(max(len(p.pairs)/unit, 1), pageUnits)) // one long row must not fill the window
 		}
 		r.sendPages(out)
-	})
+	}))
 }
 
 func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {

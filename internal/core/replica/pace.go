@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -24,17 +25,42 @@ type pace struct {
 	slow    bool
 	// congestedAt is when applying began to wait for the state store, or 0.
 	congestedAt time.Duration
+	copyWaits   []*copyWait
+}
+
+// copyWait is something that the copy to a seat has asked of the state store.
+type copyWait struct {
+	seat  uint64
+	since time.Duration
+	era   int
 }
 
 // Slow reports whether this disk held the Body up while it led, and has not been quick since.
 func (r *Replica) Slow() bool { return r.pace.slow }
 
-// Clogged reports for how long applying has been waiting for the state store.
-func (r *Replica) Clogged(now time.Duration) time.Duration {
-	if r.pace.congestedAt == 0 {
-		return 0
+// Clogged reports for how long applying, or a holder's copy, has been waiting for the state store.
+// A standby's copy holds up nobody, and is not worth an election.
+func (r *Replica) Clogged(now time.Duration) (waited time.Duration) {
+	if r.pace.congestedAt != 0 {
+		waited = now - r.pace.congestedAt
 	}
-	return now - r.pace.congestedAt
+	for _, w := range r.pace.copyWaits {
+		if w.era == r.era && r.ledger != nil && r.ledger.View.Holders.Votes(w.seat) {
+			waited = max(waited, now-w.since)
+		}
+	}
+	return waited
+}
+
+// copyAwaits times a part of the copy to a seat, until then is called. That may be after the lead has gone,
+// which keeps it from coming back.
+func (r *Replica) copyAwaits(seat uint64, then func()) func() {
+	w := &copyWait{seat, r.Owner.Now(), r.era}
+	r.pace.copyWaits = append(r.pace.copyWaits, w)
+	return func() {
+		r.pace.copyWaits = slices.DeleteFunc(r.pace.copyWaits, func(other *copyWait) bool { return other == w })
+		then()
+	}
 }
 
 func (r *Replica) noteCongestion() {

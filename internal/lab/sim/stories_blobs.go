@@ -83,3 +83,12 @@ func (w *world) seals(seat uint64, name string) bool {
 	member := w.newest.MemberBySeat(seat)
 	return member != nil && w.machine(member.Name).drive.blobs[name].sealed
 }
+
+// stallDuringCopy stalls the leader's state store while it copies that to a holder. The leader can then
+// neither keep a large value nor give that holder the means to, so another must lead.
+func (w *world) stallDuringCopy() {
+	m, leader := w.follower(), w.leader()
+	w.emptyDisk(m)()
+	w.watchFor(time.Second, func() bool { return w.newest.MemberByKey(m.key).SeatBoot == m.process.member.Self().Boot })
+	w.outlast(w.stallState(leader))
+}
