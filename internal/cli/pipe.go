@@ -35,8 +35,8 @@ type piped struct {
 	// batch ends with value batchEnd. The newest value is kept apart, so that it can go alone.
 	batch, newest       []byte
 	batchEnd, newestSeq uint64
-	// taken ends a batch that has been read, but perhaps not used.
-	taken uint64
+	// written ends a batch that is in the pipe, and taken one that has been read, but perhaps not used.
+	written, taken uint64
 }
 
 func newPiped(ctx context.Context, format deliveries, pipe *os.File, ack func(seq uint64)) *piped {
@@ -61,25 +61,41 @@ func (p *piped) Print(d client.Delivery) error {
 	return nil
 }
 
+// flushBatch does not wait for its batch to be read, so that the next is printed meanwhile.
 func (p *piped) flushBatch() error {
-	if len(p.batch) == 0 {
+	if err := p.awaitBatch(); err != nil || len(p.batch) == 0 {
+		return err
+	}
+	err := p.write(p.batch)
+	p.batch, p.written = p.batch[:0], p.batchEnd
+	return err
+}
+
+func (p *piped) awaitBatch() error {
+	if p.written == 0 {
 		return nil
 	}
-	if err := p.handOver(p.batch); err != nil {
+	if err := p.awaitRead(); err != nil {
 		return err
 	}
 	if p.taken != 0 {
 		p.ack(p.taken)
 	}
-	p.batch, p.taken = p.batch[:0], p.batchEnd
+	p.written, p.taken = 0, p.written
 	return nil
 }
 
 func (p *piped) Flush() error {
-	if err := p.flushBatch(); err != nil || len(p.newest) == 0 {
+	if err := p.flushBatch(); err != nil {
 		return err
 	}
-	if err := p.handOver(p.newest); err != nil {
+	if err := p.awaitBatch(); err != nil || len(p.newest) == 0 {
+		return err
+	}
+	if err := p.write(p.newest); err != nil {
+		return err
+	}
+	if err := p.awaitRead(); err != nil {
 		return err
 	}
 	p.ack(p.newestSeq)
@@ -87,13 +103,16 @@ func (p *piped) Flush() error {
 	return nil
 }
 
-// handOver writes text, and waits until all of it has been read.
-func (p *piped) handOver(text []byte) error {
-	if _, err := p.pipe.Write(text); errors.Is(err, syscall.EPIPE) {
+func (p *piped) write(text []byte) error {
+	_, err := p.pipe.Write(text)
+	if errors.Is(err, syscall.EPIPE) {
 		return errPipeClosed
-	} else if err != nil {
-		return err
 	}
+	return err
+}
+
+// awaitRead waits until the pipe is empty.
+func (p *piped) awaitRead() error {
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstLook), lastLook) {
 		switch unread, closed, err := lookInto(p.pipe, pause); {
 		case err != nil || unread == 0:
