@@ -46,7 +46,7 @@ would win every later race, so each wave would wait twice. `Dispatch` now keeps 
 ## What is left
 
 On two cores a wave is two wake-ups and about nine system calls: a timer, a write, a read, a read that finds nothing, and the polls between.
-With 12 Bodies, `perf` gives the kernel 22%. The largest functions are making a value (4.7%), the checker's fold (4.0%), finding a receipt's
+A small fleet on a loaded machine cost the lab 2.4 µs an input. With 12 Bodies, `perf` gives the kernel 22%. The largest functions are making a value (4.7%), the checker's fold (4.0%), finding a receipt's
 batch (3.5%) and the checker's lane (3.4%). Each is a cache miss: a wave brings about five values to each of 25 paths. So the cost follows
 batches, and falls to 0.9 µs once they are long. Removing it needs one frame and one receipt for all of a wave's senders, down to the log.
 
@@ -89,3 +89,7 @@ A client's own connection still carries frames in order, so over a slow link, bu
 
 Lines now pass in groups, with outcomes as runs. Before, each took an allocation and a channel, and each HTTP request made a channel of 2 MB.
 The hosts were still writing out the last `send` during `recv` of 16 KiB (40 to 96 MiB, against 1), and wrote 150 to 200 MiB during the join, against 8.
+
+`recv` into a pipe is bound by handing over 16 KiB at a time and waiting for it to be read ([why](pipes.md)). It now prints the next batch meanwhile.
+That was timed only on a loaded machine: 461, 606, 451 and 553 ms before, and 367, 433, 520 and 447 after, for 120,000 values.
+So was MQTT, in and out: the hosts used 1.5 s of CPU for 5,000 small messages against 3.8 s, and 2.0 s for 100 of 256 KiB against 3.1 s.
