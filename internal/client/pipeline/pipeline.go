@@ -140,7 +140,7 @@ func (p *Pipeline) Transmit(link Link) {
 			p.giveUp(b, "the Body no longer knows this sender")
 		case b.typ != p.typ:
 			p.giveUp(b, "a deploy changed the type of "+p.options.Input)
-		case p.options.RefuseWhenFull && !b.doubt && p.credit.hoards():
+		case p.options.RefuseWhenFull && !b.doubt && p.credit.hoards(b.cost):
 			p.giveUp(b, windowFull)
 		case p.credit.spent():
 			return

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -45,5 +47,24 @@ func TestRunsSayOfEachValueWhatItsReceiptDoes(t *testing.T) {
 		if n != 26 {
 			t.Fatalf("by %+v, the runs end before %d", v, n)
 		}
+	}
+}
+
+// launches is a Link that notes the attempts.
+type launches []uint64
+
+func (l *launches) Launch(attempt uint64, _ msg.Batch) { *l = append(*l, attempt) }
+func (l *launches) Reopen()                            {}
+
+func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
+	options := Options{Timeout: time.Hour, Window: 1 << 20, BatchBytes: 100, RefuseWhenFull: true, Now: func() time.Duration { return time.Second }}
+	p, link := New(options, ledger.Sender{ID: 7}, value.IntType, 0), new(launches)
+	for n := range 3 {
+		p.Add(make([]byte, 10*credit.LeastGrant), nil, nil)
+		if p.Transmit(link); len(*link) != n+1 {
+			t.Fatalf("value %d was never sent: %+v", n+1, p.Take(nil))
+		}
+		p.Answer((*link)[n], &msg.Receipt{Err: msg.Overload("busy", 0), Credit: credit.LeastGrant})
+		p.Take(nil)
 	}
 }

@@ -29,6 +29,8 @@ func (w *world) quietFork() {
 	behind, rejoin := w.planOut()
 	w.wait(2 * time.Second)
 	w.takeBackups()
+	// Without the follower every input may be refused, and a history that saves nothing more has not forked.
+	w.command(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) {})
 	w.wait(3 * time.Second)
 	mend := w.secondHistory(behind, rejoin)
 	w.wait(6 * time.Second)
