@@ -68,6 +68,7 @@ func (l *Leader) enter(w waitingSend) bool {
 // pollEntrance lets in what has room now, in order of arrival.
 func (l *Leader) pollEntrance() {
 	l.pollPaths()
+	l.pollLaggards()
 	if len(l.waiting) == 0 {
 		return
 	}
@@ -96,7 +97,8 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 	// What is unsaved is not measured yet, so it must not be enough to take the Body far past its limit.
 	most := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
 	room := min(most, int(l.room()/2))
-	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
+	light := credit.Light(credit.Weight(send.Count, len(send.Values)))
+	if light {
 		room = 2 * most
 	}
 	switch slow := l.slowed(input, send.Count); {
@@ -104,6 +106,8 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():
 		return "the holders' disks are not keeping up"
+	case l.lagging != "" && (!light || send.Count > trickle):
+		return l.lagging
 	case l.waitingOf[send.Sender] > 0:
 		return "earlier values of this sender are waiting"
 	}

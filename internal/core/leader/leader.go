@@ -50,6 +50,7 @@ type Leader struct {
 	feeds
 	entrance
 	paths
+	laggards
 	storage
 	troubleList
 	replanner

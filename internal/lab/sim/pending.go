@@ -11,5 +11,4 @@ var pending = map[string]string{
 	"strained-hosts": "7 of 60: a turn of a saturated host takes up to a second, and a new value needs several",
 	"overload-10":    "1 of 60: as strained-hosts",
 	"overload-2":     "4 of 60: under 90% of the deliveries at capacity, or as strained-hosts",
-	"many-senders":   "9 of 60: a holder that the majority did without has fallen behind on its full link",
 }
