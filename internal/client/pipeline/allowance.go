@@ -61,4 +61,6 @@ func (a *allowance) grant(weight int, now func() time.Duration) {
 
 // hoards reports whether a sender that would rather be refused than wait should give up its oldest batch, which
 // has this cost. Only what waits behind it counts: without a receipt, the credit would never grow again.
-func (a *allowance) hoards(cost int) bool { return a.behind && a.undecided-cost > 2*behindGrants*a.size() }
+func (a *allowance) hoards(cost int) bool {
+	return a.behind && a.undecided-cost > 2*behindGrants*a.size()
+}
