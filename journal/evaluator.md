@@ -83,7 +83,8 @@ tiny caches and failures, are checked against ordinary calls.
 | Varints are read eight bytes at once, replicas pass over rows in one loop, a cell and its words share a cache line (`5c830e5`) | Not timed apart |
 
 The first was the largest item in the hosts' profile, and no part of the plan. Ten checkpoints a second each stored the values that were
-on their way to readers, and the next one deleted them.
+on their way to readers, and the next one deleted them. It costs memory: a holder that takes in and drains a backlog peaked at 99 to 110 MiB
+without it, and at 120 to 135 when 8 MiB could wait for a checkpoint. With 4 MiB it is 106 to 121, and the gain stays. With 3 it was no less.
 
 ## What is left
 

@@ -110,9 +110,9 @@ func (r *Replica) outgrown() bool {
 }
 
 // flooded reports whether a checkpoint would follow the last too soon. Each stores the hot keys, and
-// the values that are on their way to readers, which the next deletes.
+// the values that are on their way to readers, which the next deletes. A backlog does not wait.
 func (r *Replica) flooded(now time.Duration) bool {
-	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < 2*r.CheckpointBytes
+	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < r.CheckpointBytes
 }
 
 // trickling reports whether a checkpoint would free next to nothing. Even then it writes tens of
