@@ -147,7 +147,9 @@ func (e *Election) Poll() {
 // next is when to campaign, by what is known now.
 func (e *Election) next(holders ledger.Holders) time.Duration {
 	if e.contested {
-		return e.since + timing.Campaign(e.backoff, e.peers.LongestTrip(holders), e.luck)
+		// A vote is saved before it counts, so a campaign that is cut short of that can only be followed by another.
+		backoff := max(e.backoff, 2*e.member.Replica.WriteTime(e.member.Now))
+		return e.since + timing.Campaign(min(backoff, timing.MaxBackoff), e.peers.LongestTrip(holders), e.luck)
 	}
 	return e.since + e.turn(holders)
 }

@@ -54,10 +54,11 @@ type Replica struct {
 	// copied is set if this boot found the files not to be the originals.
 	copied bool
 	// synced is this boot's count of the last write that completed, or 0 before the first.
-	synced uint64
-	log    log
-	writes []write
-	pace   pace
+	synced    uint64
+	log       log
+	writes    []write
+	writeTime time.Duration
+	pace      pace
 	// witnessDue is when unsaved witnesses are written on their own, or 0.
 	witnessDue time.Duration
 

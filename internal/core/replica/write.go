@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // write is a batch on its way to the disk, with everything that must wait for it.
@@ -48,11 +49,17 @@ func (r *Replica) written(err error) {
 	defer r.guard()
 	r.synced = max(r.synced, w.count)
 	r.rate(w)
+	r.writeTime = max(r.Owner.Now()-w.began, r.writeTime-r.writeTime/4)
 	if w.then != nil {
 		w.then()
 	}
 	r.log.append(w.entries)
 	r.respond(w.responses)
+}
+
+// WriteTime is how long a write has lately taken, with the waits for a busy host before and after it.
+func (r *Replica) WriteTime(now time.Duration) time.Duration {
+	return min(max(r.writeTime, r.Stalled(now)), timing.MaxBackoff)
 }
 
 // Stalled reports for how long the oldest write has been waiting for the disk. One that only
