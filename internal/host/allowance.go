@@ -20,7 +20,7 @@ import (
 // PremisesOf returns what the host in dir keeps for a Body, whether or not the host is running.
 // The zero Body stands for the host's only one, or for the first that it will have.
 func PremisesOf(dir string, id ident.Body) (Premises, error) {
-	identity, err := readIdentity(dir)
+	identity, err := currentIdentity(dir)
 	if err != nil {
 		return Premises{}, err
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // identityFormat is the version of everything in the identity folder.
-const identityFormat = 1
+const identityFormat = 2
 
 // identity is the part of a host's folder that cannot be fetched again.
 type identity struct {
@@ -70,6 +70,9 @@ func Inspect(dir string) (*Identity, error) {
 // openIdentity reads the identity in a locked folder, or gives the folder its key.
 func openIdentity(dir string) (*identity, error) {
 	id, err := readIdentity(dir)
+	if err == nil {
+		err = id.raiseFormat()
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return id, err
 	}
@@ -93,8 +96,8 @@ func readIdentity(dir string) (*identity, error) {
 	if err := readJSON(path, &id.settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if id.settings.Format != identityFormat {
-		return nil, fmt.Errorf("%s has format %d, and this version of Bodyline reads format %d", path, id.settings.Format, identityFormat)
+	if id.settings.Format < 1 || id.settings.Format > identityFormat {
+		return nil, fmt.Errorf("%s has format %d, and this version of Bodyline reads up to %d", path, id.settings.Format, identityFormat)
 	}
 	if err := CheckAddresses(id.settings.Listen, id.settings.Advertise); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -108,6 +111,30 @@ func readIdentity(dir string) (*identity, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return id, nil
+}
+
+// raiseFormat comes before any other write. An older version would ignore what each Body is
+// allowed, and save the views without the fields that it does not know, so it must not start.
+func (id *identity) raiseFormat() error {
+	raised := id.settings
+	raised.Format = identityFormat
+	return id.remember(raised)
+}
+
+// currentIdentity reads the identity of a host that may be running, and upgrades that of one that is not.
+func currentIdentity(dir string) (*identity, error) {
+	id, err := readIdentity(dir)
+	if err != nil || id.settings.Format == identityFormat {
+		return id, err
+	}
+	lock, err := lockFolder(dir)
+	if errors.Is(err, ErrLocked) {
+		return nil, fmt.Errorf("the host in %s runs an older version of Bodyline: stop it first", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	return openIdentity(dir)
 }
 
 func (id *identity) remember(s settings) error {
