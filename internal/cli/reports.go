@@ -127,7 +127,7 @@ func showStatus(p *page, s *protocol.Status) {
 		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
 	}
 	for _, m := range s.Members {
-		if !m.Up && !s.Majority && len(m.Addrs) > 0 {
+		if m.Problem != "" || !m.Up && !s.Majority && len(m.Addrs) > 0 {
 			p.line("Tried %s at %s", m.Name, cmp.Or(m.Problem, list(m.Addrs)+": no answer yet"))
 		}
 	}

@@ -3,10 +3,12 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -154,6 +156,9 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 	if p.session != nil {
 		return
 	}
+	if errors.Is(err, ErrOtherVersion) && !strings.HasSuffix(p.problem, err.Error()) {
+		t.config.Logger.Warn("a member cannot be used", "peer", p.key.Short(), "address", addr, "cause", err)
+	}
 	p.problem = fmt.Sprintf("%s: %v", addr, err)
 	if reached {
 		p.refusedAt = addr
@@ -162,6 +167,9 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 		p.refusedAt = ""
 	}
 }
+
+// ErrOtherVersion means that the host at an address does not speak Protocol.
+var ErrOtherVersion = errors.New("it runs another version of Bodyline")
 
 // dial tries for a session. It also reports whether the host with this key was there.
 func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
@@ -194,6 +202,9 @@ func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol s
 	}
 	if err != nil {
 		conn.Close()
+		if strings.HasSuffix(err.Error(), "no application protocol") { // crypto/tls has no value for a peer's alert
+			err = ErrOtherVersion
+		}
 		return nil, nil, err
 	}
 	return socket, secure, nil
