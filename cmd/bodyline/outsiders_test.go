@@ -85,12 +85,21 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 	call(200, "POST", "http://"+plain+hook, "\n 2 \n")
 	call(400, "GET", "http://"+plain+hook+"&text=three", "")
 	call(400, "GET", "http://"+plain+hook, "")
+	call(400, "POST", "http://"+plain+hook, "21,5")
+	call(400, "POST", "http://"+plain+hook, "7\n8\n")
+	call(400, "GET", "http://"+plain+hook+"&value=7&value=8", "")
+	call(400, "GET", "http://"+plain+hook+"&value=7&text=8", "")
 	call(400, "HEAD", "http://"+plain+hook+"&value=9", "")
 	call(401, "GET", "http://"+plain+"/v1/hook/numbers?value=9", "")
 	call(403, "GET", fmt.Sprintf("http://%s/v1/hook/numbers?value=9&token=%s", plain, token("owner")), "")
 	call(404, "GET", "http://"+plain+"/v1/status", "")
 	call(200, "GET", secure+hook+"&value=3", "")
 	receiveSums(t, dir, 1, 3)
+	// A sender gives up on 4xx, so a sound value that the Body cannot take now must not get one.
+	succeed(t, "deploy", write(t, "pile.hcl", read(t, sums)+frames), "--dir", dir)
+	succeed(t, "set", "limit", "1MiB", "--dir", dir)
+	await(t, dir, "a full Body", func(bodyline.Status) bool { return attempt(t, frame(1), "send", "frames", "--dir", dir).status != 0 })
+	call(503, "GET", "http://"+plain+strings.Replace(hook, "numbers", "frames", 1)+"&text=ring", "")
 
 	allowed := call(204, "OPTIONS", secure+"/v1/send/numbers", "")
 	if allowed.Get("Access-Control-Allow-Origin") != "*" || allowed.Get("Access-Control-Allow-Credentials") != "" {

@@ -258,6 +258,11 @@ func (r *Request) decodeUpTo(limit int64, into any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(r.Writer, r.Request.Body, limit))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
+	if err == nil { // or 21,5 would pass for 21
+		if _, err = decoder.Token(); !errors.Is(err, io.EOF) {
+			err = cmp.Or(err, errors.New("there is more than one value"))
+		}
+	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return protocol.Errorf(body.Rejected, "this request may be at most %d KiB", limit>>10)
 	}

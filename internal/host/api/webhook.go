@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -56,6 +56,10 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 func hookValue(r *Request, query url.Values) (*bytes.Buffer, error) {
 	var value json.RawMessage
 	switch {
+	case len(query["text"])+len(query["value"]) > 1:
+		return nil, protocol.Errorf(body.Rejected, "give one value, not several")
+	case !utf8.ValidString(query.Get("text")):
+		return nil, protocol.Errorf(body.Rejected, "text= is not UTF-8")
 	case query.Has("text"):
 		value = wire.MustJSON(query.Get("text"))
 	case query.Has("value"):
@@ -79,10 +83,10 @@ func (l *lastOutcome) Print(o client.Outcome) error { l.Outcome = o; return nil 
 func (*lastOutcome) Flush() error                   { return nil }
 
 // sendOne answers 200 only if the value was saved, since a device reads nothing but the status.
-func sendOne(r *Request, line io.Reader) (any, error) {
+func sendOne(r *Request, line *bytes.Buffer) (any, error) {
 	return streamLines(r, func(s *lineStream) error {
 		var last lastOutcome
-		err := s.client.SendLines(s.ctx, r.PathValue("input"), client.SenderOptions{}, line, &last)
+		err := s.client.SendLines(s.ctx, r.PathValue("input"), client.SenderOptions{}, bytes.NewReader(line.Bytes()), &last)
 		switch {
 		case last.Outcome.Outcome == client.Saved:
 			return json.NewEncoder(s).Encode(last.Outcome)
@@ -90,7 +94,24 @@ func sendOne(r *Request, line io.Reader) (any, error) {
 			return err
 		case last.Outcome.Outcome == client.Unknown:
 			return &protocol.Error{Code: body.Unavailable, Reason: last.Reason, Unsure: true}
+		case !misfits(r, line.Bytes()): // senders try again only after a 5xx
+			return protocol.Errorf(body.Unavailable, "%s: %s", last.Outcome.Outcome, last.Reason)
 		}
 		return protocol.Errorf(body.Rejected, "%s: %s", last.Outcome.Outcome, last.Reason)
 	})
+}
+
+// misfits reports whether a value is known not to be of its input's type.
+func misfits(r *Request, text []byte) bool {
+	program := r.Body.Program()
+	if program == nil {
+		return false
+	}
+	for at, c := range program.Components {
+		if inbox := program.Instances[at].Inbox; c.Name == r.PathValue("input") && inbox != nil {
+			_, err := inbox.FromJSON(nil, text)
+			return err != nil
+		}
+	}
+	return false
 }
