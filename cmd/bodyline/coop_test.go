@@ -130,8 +130,12 @@ func TestCoop(t *testing.T) {
 	if tokens := succeed(t, "token", "list", "--dir", dirs[1], "--body", "home-0000"); strings.Contains(tokens, "thief") || !strings.Contains(tokens, "operator") {
 		t.Errorf("the tokens left are %s", tokens)
 	}
+	succeed(t, "token", "issue", "finder", "--dir", dirs[1], "--body", "home-0000")
 	must(t, hosts[1].cmd.Process.Signal(syscall.SIGKILL))
 	run(0, "home-0000", "replace", "h1", "fresh", "--dir", spare)
+	if tokens := succeed(t, "token", "list", "--dir", spare, "--body", "home-0000"); strings.Contains(tokens, "finder") {
+		t.Errorf("a replaced host's token is left in %s", tokens)
+	}
 	for _, b := range decode[coop.Body](t, run(0, "", "list")) {
 		for _, m := range b.Members {
 			if m.Name == "h0" || m.Name == "h1" {

@@ -38,9 +38,10 @@ func (c *coopApp) rollOut() *cobra.Command {
 }
 
 func (c *coopApp) replace() *cobra.Command {
-	return &cobra.Command{
+	var removal protocol.Removal
+	cmd := &cobra.Command{
 		Use: "replace MEMBER NEW-NAME", Short: "Put the running host in --dir in another's place, in all its Bodies", Args: takes(2, 2),
-		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did, except exec.\nThe old host's tokens pass to the operator.",
+		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did, except exec.\nWhat the old host issued ends, as with `bodyline remove`.",
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
 			identity, err := client.Inspect(c.hostFolder())
 			if err != nil {
@@ -48,9 +49,11 @@ func (c *coopApp) replace() *cobra.Command {
 			}
 			heir := client.WithKey(&identity.Certificate, "", protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
 			defer heir.Close()
-			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: protocol.Removal{KeepTokens: true}, Heir: heir, HeirKey: identity.Key, HeirName: args[1]})
+			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal, Heir: heir, HeirKey: identity.Key, HeirName: args[1]})
 		}),
 	}
+	keepTokensFlag(cmd, &removal.KeepTokens)
+	return cmd
 }
 
 func (c *coopApp) revoke() *cobra.Command {
