@@ -167,9 +167,6 @@ func (h *household) admit(ctx context.Context, s *site, generation int) error {
 func (h *household) replace(ctx context.Context, o outage) error {
 	generation := o.site.generation(o.to)
 	old := h.name(o.site, generation-1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go h.vouchWithout(ctx, old)
 	if err := h.admit(ctx, o.site, generation); err != nil {
 		return err
 	}

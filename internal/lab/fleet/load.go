@@ -65,7 +65,7 @@ var particulars = regexp.MustCompile(`[^\s(]*\d\S*|[:;(] .* out of reach.*`)
 func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 	if outcome != history.Saved {
 		t.unsaved.Store(true)
-	} else if t.wait.under.Load() {
+	} else if t.wait.savedAt.Store(int64(t.run.now())); t.wait.under.Load() {
 		t.endWait()
 	}
 	if outcome != history.Refused {

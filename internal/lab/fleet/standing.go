@@ -3,12 +3,9 @@ package fleet
 import (
 	"context"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 // Churn leaves no Body untouched, so there an input is classed by how its Body stood when it was due.
@@ -137,71 +134,4 @@ func (h *home) names(sites []*site, at time.Duration) (names []string) {
 		names = append(names, h.name(s, s.generation(at)))
 	}
 	return names
-}
-
-// rebootWait follows a Body's waits for an absent holder, from the status that first gives that reason to the next save.
-type rebootWait struct {
-	under        atomic.Bool
-	began, ended time.Duration
-	// whom is the part of the reason that names the absent holders.
-	whom string
-}
-
-// askWhy is for a Body that has a majority up and does not serve.
-func (h *household) askWhy(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, sweepEvery)
-	defer cancel()
-	status, err := h.client.Status(ctx)
-	if err != nil {
-		return
-	}
-	_, whom, waits := strings.Cut(status.Reason, "rebooted, so the Body waits for ")
-	if !waits {
-		return
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.wait.whom = whom; !h.wait.under.Swap(true) {
-		h.wait.began = h.run.now()
-		h.label(h.wait.began + slot)
-	}
-}
-
-func (h *household) endWait() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.wait.under.Swap(false) {
-		h.wait.ended, h.wait.whom = h.run.now(), ""
-		h.run.digest.sampleTime(rebootWaitTime, h.wait.ended-h.wait.began)
-		h.label(h.wait.ended + slot)
-	}
-}
-
-func (h *household) waitedSince(at time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.wait.under.Load() || h.wait.ended > at
-}
-
-// vouchWithout does as the manual tells an owner whose Body waits for a host that is gone for good.
-func (h *household) vouchWithout(ctx context.Context, gone string) {
-	for lab.Sleep(ctx, time.Second) == nil {
-		h.mutex.Lock()
-		awaited := strings.Contains(h.wait.whom, gone+" ")
-		h.mutex.Unlock()
-		if awaited && slices.ContainsFunc(h.members, func(s *site) bool { return h.vouch(ctx, s) == nil }) {
-			h.run.digest.count(vouches, 1)
-		}
-	}
-}
-
-func (h *household) vouch(ctx context.Context, s *site) error {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	client, err := h.visit(s, h.run.now())
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	return client.Vouch(ctx)
 }

@@ -56,6 +56,9 @@ func (h *household) watch(ctx context.Context) {
 		if outlook != regains && next > at+askFrom+askWithin {
 			tasks.Go(func() { h.canvass(ctx, at, next, i == 0 && outlook == keeps) })
 		}
+		if live != nil && slices.ContainsFunc(h.outages, func(o outage) bool { return o.how == rebooted && o.to <= at }) {
+			tasks.Go(func() { h.mindReboot(ctx, at, next) })
+		}
 		switch outlook {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
@@ -142,16 +145,11 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 		digest.count(kind+nothingCanFlow, 1)
 		return
 	}
-	asked := since
 	for h.unsaved.Store(true); ctx.Err() == nil && h.run.now() < next && !flowing(); {
 		if h.unsaved.Load() {
 			h.sweep()
 		}
 		lab.Await(ctx, min(sweepEvery, next-h.run.now()), flowing)
-		if now := h.run.now(); !flowing() && now-asked > time.Second && now < next-sweepEvery {
-			asked = now
-			h.askWhy(ctx)
-		}
 	}
 	took, done := recovery.Took()
 	if took += began - since; !done {
