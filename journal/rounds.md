@@ -10,6 +10,27 @@ The released commit took 130 µs for an input at 5,000 a second on two cores, an
 a socket's goroutine to a worker, to the log's goroutine and back, and each pass woke a thread, and often Go's monitor. [Single changes](remaining-costs.md)
 had gained little, since the other hand-overs remained. A prototype with one goroutine took 55 µs of its hosts' time with waves 1 ms apart.
 
+## Where it stands
+
+Three alternating runs of 4 or 5 s on an idle 32-vCPU VM: `1453994` against `61ef0cf`, which also has the new client and evaluator. CPU includes the client.
+
+| Load | Figure | Released | Now | Target |
+|---|---|---|---|---|
+| 5,000/s, two cores | p99, ms | 9.2, 9.6, 10.5 | 4.9, 4.6, 5.7 | 3, **missed** |
+| | CPU, µs | 122, 139, 140 | 115, 120, 123 | 90, **missed** |
+| | Bytes written | 1,740, 1,741, 1,711 | 974, 1,160, 977 | 500, **missed** |
+| | Largest host, MiB | 40, 41, 46 | 43, 43, 42 | 50 |
+| Home conditions, four cores | p99, ms | 17.2, 17.7, 18.4 | 16.4, 16.9, 17.9 | 16, **missed** |
+| 3/s | The hosts' share of a core | 3.3, 2.8, 3.5% | 1.2, 1.1, 1.0% | 1.5% |
+| | Context switches a second | about 1,100 (shared machine) | 114, 107, 107 | 150 |
+| | Bytes written | 21,026, 20,753, 14,746 | 9,899, 1,741, 9,728 | 2,000, **not shown** |
+| 60 Bodies, 16 cores | p99, ms | 82, 81, 83 | 42, 69, 42 | 40, **missed** |
+| | CPU, µs | 24, 22, 24 | 24, 27, 25 | 6, **missed** |
+| 2 million/s offered, files in memory | Refused | | 23, 37, 25% | none, **missed** |
+
+The last three rows of *Now* shared the VM with a second such run, and in the middle one the VM was short of processors. Alone, 60 Bodies took 21 µs, once.
+At 3/s a frame is one sector for each holder. The two large figures are about 128 KiB more over 15 inputs, the size of the second segment's zeros.
+
 ## What each change gains by itself
 
 All figures are from `bodylab bench --losses 0` on idle 32-vCPU AMD EPYC VMs, with ext4 on virtio. **Each cell is one run of 3 to 5 s**, and equal
@@ -59,10 +80,12 @@ where the second follower hides the first one's stalls. If a commit takes twice 
 
 **Large entries are compressed off the leader's loop** (`aeb87d4`). Offered a million inputs a second, a Body refused 23%, and none with
 compression of large entries left out. That would cost the disk and the network where they are busiest, so the work moved instead.
+Offered two million, it now refuses 23%, against 45% with compression on the loop.
 
 ## What failed
 
 - **Always waiting outside Go's poller** while the loop is busy: 157 µs against 143, and a p99 of 8.3 ms against 5.9.
+- **Huge pages** for a heap over 64 MiB, a trial edit. With 60 Bodies the hosts took 20.5, 22.5 and 19.7 µs, against 20.1, 22.9 and 21.0 beside them.
 - **A fixed limit of 1 ms** for running a job in place. With 60 Bodies most jobs were under it, the driver was full, and we blamed the disk and the rests.
   Files in memory still gave a p50 of 73 ms; a limit of 0.2 ms and no rests gave 24.
 - **Handing short jobs on whenever the driver was busy.** On a saturated host that put heartbeats at the back of Go's run queue. It now takes a spare core.
