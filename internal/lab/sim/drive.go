@@ -30,6 +30,8 @@ type drive struct {
 	files
 	world   *world
 	typical time.Duration
+	// steady, if set, is what every sync takes, give or take a quarter and with no long tail.
+	steady time.Duration
 	// queue holds the batches that are not yet durable.
 	queue   []write
 	syncing bool
@@ -136,6 +138,9 @@ func (d *drive) image() files {
 }
 
 func (d *drive) delay() time.Duration {
+	if d.steady > 0 {
+		return d.world.between(d.steady*3/4, d.steady*5/4)
+	}
 	if d.slow > 0 {
 		return d.world.between(10*ms, 80*ms)
 	}

@@ -20,6 +20,8 @@ var choiceStories = []story{
 	{"hand-back", 5, 3, (*world).handBack},
 	{"full-disk-shows", 3, 3, (*world).fullDiskShows},
 	{"work-returns", 4, 3, (*world).workReturns},
+	{"brief-slow-disk", 0, 3, (*world).briefSlowDisk},
+	{"slow-votes", 0, 3, (*world).slowVotes},
 	{"lead-leaves-slow-disk", 0, 3, (*world).leadLeavesSlowDisk},
 	{"all-disks-slow", 0, 3, (*world).allDisksSlow},
 	{bulkStory + "-state-stall", 5, 5, (*world).stateStall},
@@ -148,6 +150,35 @@ func (w *world) leadLeavesSlowDisk() {
 		}
 	}
 	slow.drive.typical = typical
+}
+
+// briefSlowDisk requires that the lead outlasts a burst on its disk, such as other Bodies' copies make.
+func (w *world) briefSlowDisk() {
+	slow, term := w.leader(), w.newest.Plan.Term
+	for _, m := range w.machines {
+		m.drive.typical = min(m.drive.typical, 2*ms)
+	}
+	slow.drive.steady = 80 * ms
+	w.wait(6 * time.Second)
+	slow.drive.steady = 0
+	if w.wait(5 * time.Second); w.newest.Plan.Term != term {
+		w.fail("the lead moved for a burst of 6 s")
+	}
+}
+
+// slowVotes requires that campaigns outlast the saving of a vote, where that takes long on every disk.
+func (w *world) slowVotes() {
+	for _, m := range w.machines {
+		m.drive.steady = 200 * ms
+		defer func() { m.drive.steady = 0 }()
+	}
+	w.wait(3 * time.Second)
+	lost, term := w.leader(), w.newest.Plan.Term
+	defer w.kill(lost)()
+	w.await("a new leader's plan", 10*time.Second, func() bool { return w.newest.Plan.Term != term })
+	if terms := w.newest.Plan.Term - term; terms > 2 {
+		w.fail("the election took %d terms", terms)
+	}
 }
 
 // allDisksSlow requires that the lead stays where no other would do better.
