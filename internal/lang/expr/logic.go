@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"slices"
+
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/zclconf/go-cty/cty"
@@ -67,7 +69,8 @@ const choiceBytes, maxChoiceLength = 8, 512
 
 func (c *checker) conditional(e *hclsyntax.ConditionalExpr, want *value.Type) node {
 	test := c.check(e.Condition, value.BoolType).run
-	of, runs := unify(c.branch(e.Condition, true, e.TrueResult, want), c.branch(e.Condition, false, e.FalseResult, want))
+	first, second := c.branch(e.Condition, true, e.TrueResult, want), c.branch(e.Condition, false, e.FalseResult, want)
+	of, runs := unify(padded(first, second.of), padded(second, first.of))
 	yes, no := runs[0], runs[1]
 	c.trace("if")
 	if of.Kind() == value.KindRecord {
@@ -76,6 +79,24 @@ func (c *checker) conditional(e *hclsyntax.ConditionalExpr, want *value.Type) no
 	return node{of: of, run: func(c *Coder) vm.Place {
 		return c.Choose(test(c), of, func() vm.Place { return yes(c) }, func() vm.Place { return no(c) })
 	}}
+}
+
+// padded gives a record the fields that only another has, as null. If each lacks some of the other's
+// it stays as it is, since that is more likely a slip in a name.
+func padded(n node, other *value.Type) node {
+	if n.of.Kind() != value.KindRecord || other.Kind() != value.KindRecord || len(n.of.Fields()) >= len(other.Fields()) {
+		return n
+	}
+	fields := slices.Clone(n.of.Fields())
+	for _, field := range other.Fields() {
+		if _, has := n.of.FieldIndex(field.Name); !has {
+			fields = append(fields, value.Field{Name: field.Name, Type: value.OptionalOf(field.Type)})
+		}
+	}
+	if len(fields) > len(other.Fields()) {
+		return n
+	}
+	return convert(n, value.RecordOf(fields...))
 }
 
 // branch checks e for the case that condition has the given outcome.

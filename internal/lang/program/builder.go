@@ -134,15 +134,31 @@ func (b *builder) Link(attribute string) component.Links {
 			reject(l.at, "%s is listed twice", l)
 		}
 		seen[l.String()] = true
+		of := all.Type
 		if !b.d.feedback {
-			_, of := b.port(l)
-			if all.Type = cmp.Or(all.Type, of); !of.Equal(all.Type) {
-				reject(l.at, "%s emits %s, but %s emits %s; the sources in a list must have one type", l, of, links[0], all.Type)
-			}
+			_, of = b.port(l)
+			all.Type = widest(cmp.Or(all.Type, of), of, l, links[0])
 		}
-		b.d.links, b.instance.From = append(b.d.links, l), append(b.instance.From, all.Type)
+		b.d.links, b.instance.From = append(b.d.links, l), append(b.instance.From, of)
+	}
+	for input := all.First; input < len(b.d.links); input++ {
+		if of := b.instance.From[input]; !of.Equal(all.Type) {
+			b.stated.take(input, of, all.Type)
+		}
 	}
 	return all
+}
+
+// widest returns the type that holds both a link's values and those of the links before it.
+func widest(before, of *value.Type, l, first link) *value.Type {
+	if of.Equal(before) {
+		return before
+	}
+	both, ok := expr.Unify(before, of)
+	if !ok {
+		reject(l.at, "%s emits %s, but %s emits %s; the sources in a list must have one type", l, of, first, before)
+	}
+	return both
 }
 
 // restate returns the type that the block declares in place of t, and the conversion to it.

@@ -7,16 +7,30 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
-// stated converts what a component emits to the wider type that its block states.
+// stated converts what a component emits to the wider type that its block states, and what it
+// takes to the type that its sources share.
 type stated struct {
 	port            int
 	emitted, handed expr.Conversion
-	inner           component.Processor
+	// taken has an entry, which may be nil, for each input whose source has a narrower type.
+	taken map[int]expr.Conversion
+	inner component.Processor
+}
+
+func (s *stated) take(input int, from, to *component.Type) {
+	conversion, err := expr.Convert(from, to)
+	if err != nil {
+		panic(err) // to was unified from it
+	}
+	if s.taken == nil {
+		s.taken = map[int]expr.Conversion{}
+	}
+	s.taken[input] = conversion
 }
 
 // around returns processor itself unless there is something to convert.
 func (s stated) around(processor component.Processor) component.Processor {
-	if s.emitted == nil && s.handed == nil {
+	if s.emitted == nil && s.handed == nil && s.taken == nil {
 		return processor
 	}
 	s.inner = processor
@@ -31,7 +45,7 @@ type statedDates struct{ *stated }
 func (statedDates) KeepsDates() {}
 
 func (s *stated) Process(ctx component.Context, input int, v component.Value) error {
-	return s.inner.Process(statedContext{ctx, s}, input, v)
+	return s.inner.Process(statedContext{ctx, s}, input, s.taken[input].Apply(v))
 }
 
 func (s *stated) Begin(ctx component.Context) error {

@@ -142,11 +142,12 @@ func (s *script) expect(step *hclsyntax.Block, c *trialCase) (run, rest func(*ma
 	on, of := s.find(step, s.streams)
 	*c.watched = append(*c.watched, on)
 	compared := of
-	if s.program.Components[on.Component].Edge == shape.Effect {
+	acts := s.program.Components[on.Component].Edge == shape.Effect
+	if acts {
 		compared = mentioned(of, s.compile(values, nil).Type().Elem())
 	}
 	name := step.Labels[0]
-	return expectValues(name, on, of, compared, s.constant(values, value.ListOf(compared))), expectValues(name, on, of, of, value.List())
+	return expectValues(name, on, acts, of, compared, s.constant(values, value.ListOf(compared))), expectValues(name, on, acts, of, of, value.List())
 }
 
 // mentioned keeps only those fields of an effect's actions that a case spells out.
@@ -165,7 +166,7 @@ func mentioned(actions, written *value.Type) *value.Type {
 	return value.RecordOf(fields...)
 }
 
-func expectValues(name string, on stream, of, compared *value.Type, want value.Value) func(*machine) error {
+func expectValues(name string, on stream, acts bool, of, compared *value.Type, want value.Value) func(*machine) error {
 	return func(m *machine) error {
 		project, err := expr.Project(value.ListOf(of), value.ListOf(compared))
 		got := project.Apply(value.List(m.seen[on]...))
@@ -173,6 +174,9 @@ func expectValues(name string, on stream, of, compared *value.Type, want value.V
 			return err
 		}
 		list := value.ListOf(compared)
+		if acts && sameActions(list.AppendJSON(nil, got), list.AppendJSON(nil, want)) {
+			return nil
+		}
 		return fmt.Errorf("by %s, %s gave\n  %.2000s\nbut the case expects\n  %.2000s", m.now.UTC().Format(time.RFC3339Nano), name, list.Format(got), list.Format(want))
 	}
 }
