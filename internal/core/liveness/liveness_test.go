@@ -14,11 +14,11 @@ const busy = 5 * ms
 func TestALossIsNoticedInTimeAndNoLiveHostIsGivenUp(t *testing.T) {
 	// Each has the most for a busy mesh, and for an idle one.
 	limits := map[string][2]time.Duration{
-		"wire":                  {75 * ms, 1100 * ms},
+		"wire":                  {70 * ms, 1100 * ms},
 		"wire with hiccups":     {150 * ms, 1200 * ms},
-		"no UDP":                {275 * ms, 1300 * ms},
+		"no UDP":                {270 * ms, 1300 * ms},
 		"bad Wi-Fi":             {1400 * ms, 1700 * ms},
-		"round trips of 100 ms": {450 * ms, 1400 * ms},
+		"round trips of 100 ms": {350 * ms, 1200 * ms},
 	}
 	for _, s := range settings {
 		t.Run(s.name, func(t *testing.T) {

@@ -35,7 +35,7 @@ var settings = map[string]func(*world){
 	"successor-behind":  func(w *world) { w.heavy = true },
 	"far-hosts-100":     (*world).widenWindows,
 	"far-hosts-300":     (*world).widenWindows,
-	"far-plans":         (*world).widenWindows,
+	"far-plans":         func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":         (*world).widenWindows,
 	"overload-2":        (*world).crowdSlowHosts,
 	"overload-10":       (*world).crowdSlowHosts,
