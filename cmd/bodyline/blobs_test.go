@@ -1,7 +1,6 @@
 package main
 
 import (
-	"archive/zip"
 	"fmt"
 	"io"
 	"net/http"
@@ -64,15 +63,20 @@ func awaitBlobs(t *testing.T, dir string, count int) {
 	await(t, dir, fmt.Sprint(count, " blobs"), func(s bodyline.Status) bool { return s.Fetching == 0 && len(blobFiles(dir)) == count })
 }
 
-// The released version wrote this folder, and was killed with 0.9 MB of a fifth value in its log.
-// Two frames are in its checkpoint and its backup, and two only in the log.
-func TestLargeValuesOfFormat1Open(t *testing.T) {
+// In each archive two frames are in the checkpoint and the backup, and two only in the log.
+// The host of format 1 was killed with 0.9 MB of a fifth in its log.
+func TestLargeValuesOfEveryFormatOpen(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/formats/large/1.zip")
-	must(t, err)
-	defer archive.Close()
-	root := t.TempDir()
-	must(t, os.CopyFS(root, archive))
+	archives, _ := filepath.Glob("testdata/formats/large/*.zip")
+	if len(archives) == 0 {
+		t.Fatal("there are no archives")
+	}
+	for _, path := range archives {
+		t.Run(filepath.Base(path), func(t *testing.T) { carryOnWithFrames(t, unpack(t, path)) })
+	}
+}
+
+func carryOnWithFrames(t *testing.T, root string) {
 	dir := filepath.Join(root, "host")
 	run := func() *process {
 		host := start(t, "run", "--dir", dir, "--listen", "127.0.0.1:0", "--json", "--tethered")

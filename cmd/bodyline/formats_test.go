@@ -13,7 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 )
 
-var newFormat = flag.String("new-format", "", "write what this version stores to testdata/formats/NAME.zip")
+var newFormat = flag.String("new-format", "", "write what this version stores to NAME.zip in testdata/formats and its folder large")
 
 const heldBack = `
 delay "later" {
@@ -32,12 +32,7 @@ func TestDataFromEveryReleaseOpens(t *testing.T) {
 	}
 	for _, path := range archives {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			must(t, err)
-			defer archive.Close()
-			root := t.TempDir()
-			must(t, os.CopyFS(root, archive))
-
+			root := unpack(t, path)
 			dir := filepath.Join(root, "host")
 			start(t, "run", "--dir", dir, "--listen", "127.0.0.1:0", "--json", "--tethered").line()
 			await(t, dir, "doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
@@ -53,6 +48,16 @@ func TestDataFromEveryReleaseOpens(t *testing.T) {
 			carryOn(t, heir)
 		})
 	}
+}
+
+func unpack(t *testing.T, path string) (root string) {
+	t.Helper()
+	archive, err := zip.OpenReader(path)
+	must(t, err)
+	defer archive.Close()
+	root = t.TempDir()
+	must(t, os.CopyFS(root, archive))
+	return root
 }
 
 // carryOn needs the old state, the sender's cursor, the reader's place, the waiting values and the timer.
@@ -76,25 +81,34 @@ func editOldState(t *testing.T, dir string) {
 	expect(t, 0, `fold "total"`, "", "program", "previous", "--dir", dir)
 }
 
-// Run it as: go test ./cmd/bodyline -run TestWriteAFormat -new-format 2
+// Run it as: go test ./cmd/bodyline -run TestWriteAFormat -new-format 3
 func TestWriteAFormat(t *testing.T) {
 	if *newFormat == "" {
 		t.Skip("only with -new-format")
 	}
+	writeArchive(t, "testdata/formats", read(t, sums)+heldBack, func(dir string, half int) {
+		expect(t, 0, "saved", numbers(1, 10*half), "send", "numbers", "--sender", "file", "--dir", dir)
+		if half == 1 {
+			receiveSums(t, dir, 1, 5)
+		}
+	})
+	writeArchive(t, "testdata/formats/large", frames, func(dir string, half int) { sendFrames(t, dir, 2*half) })
+}
+
+// writeArchive takes a backup, and so a checkpoint, between the halves. The second is only in the log.
+func writeArchive(t *testing.T, folder, program string, play func(dir string, half int)) {
 	root := t.TempDir()
 	dir := filepath.Join(root, "host")
 	succeed(t, "init", "--dir", dir, "--name", "one", "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
 	host := runHost(t, dir)
-	succeed(t, "deploy", write(t, "sums.hcl", read(t, sums)+heldBack), "--dir", dir)
-	expect(t, 0, "saved", numbers(1, 10), "send", "numbers", "--sender", "file", "--dir", dir)
-	receiveSums(t, dir, 1, 5)
+	succeed(t, "deploy", write(t, "program.hcl", program), "--dir", dir)
+	play(dir, 1)
 	succeed(t, "backup", filepath.Join(root, "backup"), "--dir", dir)
-	// The backup took a checkpoint, so these are only in the log.
-	expect(t, 0, "saved", numbers(1, 20), "send", "numbers", "--sender", "file", "--dir", dir)
+	play(dir, 2)
 	must(t, host.cmd.Process.Signal(syscall.SIGKILL))
 	host.wait()
 
-	file, err := os.OpenFile(filepath.Join("testdata/formats", *newFormat+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(filepath.Join(folder, *newFormat+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	must(t, err)
 	archive := zip.NewWriter(file)
 	must(t, errors.Join(archive.AddFS(os.DirFS(root)), archive.Close(), file.Close()))

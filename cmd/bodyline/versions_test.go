@@ -2,11 +2,43 @@ package main
 
 import (
 	"crypto/tls"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
+
+// Three hosts of the released version wrote these folders, and were killed together. They run the
+// sums with a timer, a command that needs a secret and is in doubt about 3, and a map with no host.
+func TestAHomeOfFormat1CarriesOn(t *testing.T) {
+	t.Parallel()
+	root := unpack(t, "testdata/formats/home/1.zip")
+	names, addrs := []string{"a", "b", "c"}, map[string]string{}
+	for _, name := range names {
+		addrs[name] = vacantAddr(t)
+		start(t, "run", "--dir", filepath.Join(root, name), "--listen", addrs[name], "--mdns=false", "--json", "--tethered").line()
+	}
+	dir := filepath.Join(root, "a")
+	for _, name := range names {
+		await(t, filepath.Join(root, name), "doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
+		succeed(t, "vouch", "--dir", filepath.Join(root, name))
+	}
+	for _, name := range names[1:] {
+		succeed(t, "locate", name, addrs[name], "--dir", dir)
+	}
+	await(t, dir, "a settled Body", settled)
+
+	expect(t, 0, "saved", numbers(1, 25), "send", "numbers", "--sender", "file", "--addr", addrs["a"], "--token", read(t, filepath.Join(root, "token")))
+	carryOn(t, dir)
+	values(t, dir, "acted", strings.Fields(numbers(1, 2)+numbers(4, 30))...)
+	if doubts := fetch[protocol.Losses](t, "losses", "--dir", dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
+		t.Errorf("the doubts are %+v", doubts)
+	}
+	succeed(t, "offer", "--add", "absent", "--dir", dir)
+	values(t, dir, "unparked", strings.Fields(numbers(1, 30))...)
+}
 
 func TestAMemberOfAnotherVersionIsNamed(t *testing.T) {
 	t.Parallel()
