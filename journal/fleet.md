@@ -1,8 +1,64 @@
 # Running a fleet
 
-The aim was 12,000 real Bodies, each checked value by value, on machines that cannot be told what to do once started.
+**Decision.** Every machine works the whole run out from a seed, and harms and checks only its own share. The full fleet is started
+only at a crowding that a slice has held: 15 machines, with the full fleet's 60 members and 24 peers for each process.
 Current figures are in [docs/fleet.md](../docs/fleet.md). Figures here marked *shared* come from a 32-core VM with a load
-average of 30 to 100 from other work, and are rough.
+average of 30 to 100 from other work, and are rough. All others are from one run each on 8-core VMs, whose tunnels use the same cores.
+
+## Sizing by slices
+
+Each slice is 15 machines with every Body at 5,000 inputs a second, `--tick 100ms --threads 4`, between `72728df` and `180ef98`.
+
+| Bodies | Cores for 12,000 | Machines busy in the calm | CPU an input: hosts, lab, rest | Calm p99 | Refused in the calm |
+|---|---|---|---|---|---|
+| 1,200, the first run on new VMs | 1,200 | 79%, at most 89% | 10.2, 1.9, 3.8 µs | 1 s to never | 3%, and 40% on the busiest machine |
+| 1,020 | 1,412 | 69%, at most 77% | 10.4, 2.1, 3.7 µs | 299 ms | none |
+| 900 | 1,600 | 61%, at most 73% | 10.4, 2.1, 3.9 µs | 164 ms | none |
+| 900, offered four times as much | | 84% | 6.9, 1.7, 2.5 µs for each saved | | half |
+
+800 cores allow 13.3 µs for an input with no idle time at all, and the calm takes 16.4. Flat out, batches grow and it takes 11 µs, but values
+then wait over a second. So 800 was ruled out for 33 core-hours, where the full run that failed had cost several hundred.
+
+The *rest* is the tunnel, its relay to the VM's host, and the loop device under the disk. The hosts' profile is flat: applying the log 22%, running
+components 15%, system calls 9%, and no function over 5%. Two cores would have to become one in many places at once.
+
+Nothing else binds. A machine with 60 Bodies sends 60 to 70 MB/s and writes 60 MB/s; under the overload it did 200 and 170. It needs under 3 GiB
+of memory and 2.5 GiB of disk. An input is about 300 bytes on the network, and 200 on the disks.
+
+## What the slices broke
+
+| Seen | Cause | Done | Effect |
+|---|---|---|---|
+| At twice capacity, 10 of 74 recoveries took 5.2 to 11.9 s | Elections ran to 3 to 6 terms. A campaign began with 60 ms, and a vote is saved before it counts. Leaders that had just lost a follower also took 1 s without a commit for a wedge, and resigned | Both waits grow by the time that a write has lately taken (`180ef98`) | The slowest of 74 took 4.2 s, with other changes of those minutes. Alone, the story `slow-votes` fails 23 of 37 seeds without it and 0 of 200 with it |
+| 35 plans by 750 untouched Bodies, in bursts on single hosts as their neighbours swapped holders | Taken to be the rule that moves the lead off a slow disk, which needed only 2 s. The log did not say why a leader resigned | It needs [10 s](placement.md#a-slow-disk), and the reason is logged (`5fc932f`) | `brief-slow-disk` fails every seed without it, and none of 200 with it |
+| 4,583 values left unknown | They were on their way when a majority went to sleep for 40 s, and a sender gives up after 30 | The fleet's senders wait 5 minutes | None since. A sender with the default still gets `unknown`, as promised |
+| One Body never came back | A holder slept, a second was replaced, and the third rebooted. It then waits for the replaced one, as promised, until its owner vouches. The lab's owner looked only when some output could flow | It looks after every reboot (`9962184`) | |
+
+## Time not serving
+
+Adding up recovery times would charge every loss with the 100 ms of clock allowance and the 100 ms tick, which is 0.5% for a Body that never
+misses a value. So each input is classed instead, by how its Body stood when it was due, and is *unserved* if it is refused or takes over a second.
+Inputs come evenly, so their share is the share of time. It hides a pause of under a second, and the recovery times show those.
+
+Whether a majority is up depends on swaps that the schedule cannot foresee, so the lab asks for the holders 1.5 s before each change. That decides
+the class, and never a violation. A wait after a reboot was first read from refusals. Outcomes come in order, so those stayed behind the one
+value in doubt until the wait was over; the lab now asks for the status.
+
+With 40 s sleeps and a replacement every 43 s, about ten Bodies in a run would lose a second disk before they could make good the first.
+The schedule replaces a host only if each of its Bodies has had 15 s with all holders up since its last lost disk.
+
+On 900 Bodies 1.7% went unserved, and on 1,020 it was 5.1%. A trace of every half second, by the nearest change before it:
+
+| After | Share of the unserved |
+|---|---|
+| A split heals | 47% |
+| A host restarts or is replaced | 22% |
+| A change that befell only other Bodies | 17% |
+| Any loss | 11% |
+| A sleeper wakes | 2% |
+
+So losses are cheap and returns are not. A host counts as up from its start, and takes 1 to 3 s to load 60 Bodies. When twelve hosts catch up at once,
+their machines saturate and values take 1 to 2.5 s. Senders then count as behind, and refuse for another 2 s after the delay is gone.
 
 ## One schedule, worked out everywhere
 
@@ -20,6 +76,20 @@ only the Bodies founded on them, so it also knows when a *remote* member goes, a
 At one input a second over 25 outputs, a Body's recovery cannot be told from its quiet, so each change is followed by a
 value to every input. Repeating that every 500 ms until the outputs flowed doubled the load on an overloaded machine.
 It is now repeated only after a refusal.
+
+## Earlier runs
+
+At `6b222af`, with senders of single values and refusal only by bytes. The rest of this page is from then.
+
+| Bodies | At full rate | Cores | Scenario | Result |
+|---|---|---|---|---|
+| 12,000 | 20 | 560 | storm | No violation. Recovery p99 2.0 s, worst 2.2 s; 2 plans by untouched Bodies |
+| 12,000 | 20 | 560 | 15 minutes of churn, with absences of 2 to 15 s | No violation. Recovery p99 0.78 s, worst 2.1 s |
+| 2,500 | all | 560 | storm | No violation. 23.2 µs an input; untouched p99 266 ms on the return |
+| 3,800 | all | 560 | storm | No violation. 18.7 µs; untouched p99 6.8 s on the return, and 19 s at worst; 6,015 unknown |
+| 12,000 | all | 1,760 | storm | 199 recoveries over 5 s; calm p99 40 s; 11 million unknown; a process of 6.1 GiB |
+
+At `ea71dd9`, restarting all 25 processes of 300 Bodies in turn lost nothing, and outputs flowed within 0.19 s of each `SIGTERM`.
 
 ## What broke first
 
@@ -66,7 +136,7 @@ Each process now has an estimated cost, from its offers and its Bodies. The dear
 clients fill what is left. By that estimate, 250 machines are within 2% of each other. The first version put all three members of one Body on
 the same machine, which an existing test caught; neighbours now go to different machines.
 
-## The full-size run
+## The first full-size run
 
 Smaller runs on one machine projected 1,230 to 1,900 cores for all 12,000 Bodies at full rate. It ran once, on 1,760, and used 1,356. The average
 was right and the run still failed, because a few dozen machines fell behind and never recovered ([overload](overload.md)).
