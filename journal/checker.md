@@ -56,3 +56,8 @@ breaks abandons its epoch by itself, so no stale step reaches the judge.
 
 The first run of every fault found one real defect: a leader whose links passed only small packets kept leading for 12 s,
 because its followers dropped it and reconnected out of step with each other.
+
+## A soak
+
+At commit `d454f89`, `soak --seed 9002` on a busy 32-core machine had 90 faults and no
+violation. Its largest host had 100, 85 and 83 MiB resident, and 35, 36 and 37 MiB on disk.

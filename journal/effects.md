@@ -67,3 +67,21 @@ redials evicts its successor. The client therefore never reconnects by itself, a
 been saved and the tenure is still in the view. A pause between that barrier and the dial can still evict the successor once;
 it then starts again.
 Sessions, repeats and losses are in [mqtt.md](mqtt.md).
+
+## Rates of one component
+
+These are from before the round was rebuilt. Three hosts on loopback, on a shared 32-core AMD EPYC VM with other work running, so these are rough.
+
+    go test ./internal/host/edge/onhosts -run '^$' -bench 'Effect$|Source' -benchtime 10000x
+    go test ./internal/host/edge/onhosts -run '^$' -bench Recovery -benchtime 20x
+
+| One component | A second | Values in the run |
+|---|---|---|
+| `sensor`, lines of a command | 300,000 | 500,000 |
+| `mqtt_in`, from one publisher that awaits each acknowledgement | 3,400 | 5,000 |
+| `log` | 41,000 | 10,000 |
+| `mqtt_out` | 3,300 | 5,000 |
+| `http`, repeatable | 2,700 | 10,000 |
+| `file` | 1,300 | 5,000 |
+| `http` | 1,200 | 10,000 |
+| `exec` | 520 | 5,000 |

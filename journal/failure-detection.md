@@ -230,3 +230,23 @@ were not measured again.
 
 **What it costs.** While a link seems late its host wakes more often: 50 times a second if there is traffic, and about 20 if
 not, against 10. At first it was always 50, for a minute after any busy spell, which showed in [idle CPU](idle.md).
+
+## Every wait, added up
+
+| Event | Peers notice |
+|---|---|
+| The process exits or is killed | At once, from the closed connection |
+| A host falls silent while work flows | After 65 ms, if another member finds it silent too |
+| An idle host falls silent | 135 ms after it is next sent anything, and within 1.1 s anyway |
+| The same on bad Wi-Fi, or on a link less than 3 s old | 560 ms later, or twice that if all its links stall together |
+| The same on a long path | One or two round trips later |
+| The same if it is short of CPU | Later by six times its longest recent stall |
+| The same without UDP, or if it has over 16 peers | 200 ms later for each; with so many peers, busy counts as idle |
+| Only one link breaks, or there is no third member to ask | After twice as long, and at least 250 ms later; without UDP, after 2 s |
+| Heartbeats pass, but the connection stands still | After 0.7 s, or up to 2 s on a link with delays |
+| One member restarts | At once, for that Body only |
+| A worker loop is stuck, as in a component that never returns | After about 2 s, or 4.5 s on a host that is short of CPU, for the Bodies on that loop |
+
+No silence is waited out for more than 2 s. A host does not count its own pauses against its peers.
+A lost peer is dialled again at once, then at pauses that grow to 1 s, and after about a
+minute to 4 s. A host that starts dials everyone at once, and keeps to 1 s for each peer until it has met it.

@@ -39,3 +39,21 @@ Resident memory of a host without storage in a Body of 200 components, medians, 
 Ten `status` requests add 610 in the same way, so a scrape costs what any request does. The two libraries cannot be told apart
 through the noise. The full client was free at rest only because Pebble links it already; the light one did not depend on that, but
 writes no help texts, so [the full one is used](trouble.md).
+
+## What a tab costs
+
+| Measured in Chromium, median | 200 components | 10,000 components |
+|---|---|---|
+| From opening the link to the graph (one run) | 0.40 s | 0.41 s |
+| `layout`, fetched when the plan changes | 6.9 ms, 14 kB | 8.5 ms, 716 kB |
+| `pulse`, shared | 8.2 ms, 4.6 kB | 4.3 ms, 65 kB |
+| `pulse`, when it has to be refreshed | 8.6 ms | 36 ms |
+| Time between refreshes, as set | 0.9 s | 4.8 s |
+
+These are five idle hosts on loopback, on a 32-core AMD EPYC machine that was heavily loaded, so times under 10 ms are mostly noise.
+
+```sh
+go run ./cmd/bodylab program --seed 1 --size 10000 > /tmp/large.hcl
+go test ./cmd/bodyline -run TimeThePage -v -page.program /tmp/large.hcl
+go test ./cmd/bodyline -run TestThePage -screenshots /tmp     # the tests, in Chromium, leaving pictures
+```

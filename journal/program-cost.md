@@ -50,3 +50,12 @@ can only count too many. The first limit, 32 million, refused an honest Go modul
 
 The weight is an estimate. The worst modules that were tried and still pass took about 200 MiB, and one function at the limit of its size could take twice that.
 What components take while they run, such as the sum of their `memory_mib`, is not part of this budget.
+
+## What a small module saves
+
+| Guest | Size | Compile | One call |
+|---|---|---|---|
+| `news.wat` | 257 bytes | 2 ms | 9 µs |
+| `go/main.go` | 1.9 MB | 670 ms | 14 µs |
+
+These are rough: one run of `go test ./internal/lang/kinds/wasm -bench .` on a busy 32-vCPU AMD EPYC VM.

@@ -197,3 +197,8 @@ Each is a way in which a careless user of etcd's Raft, or a disk that goes back 
 | A copy runs beside its original | `cloned-image`, `strict-clone`; clones in `chaos` |
 | A torn tail passes for an old disk, or damage for a torn tail | `power-cuts`; `store.TestInjuriesNeverGoUnnoticed` |
 | An honest reboot with one holder away looks like a restored image | `saved-then-dark`, `strict-roll-call`, `two-histories` |
+
+## A sweep in the harsher world
+
+At commit `af87b0a`, seeds 10,001 to 20,000 pass: 47 simulated hours, 4.1 million values saved and 152,000 plans.
+A seed took 0.12 s of CPU time on a busy machine, so 100,000 should take about 7 minutes on 32 cores.

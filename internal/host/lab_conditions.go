@@ -14,26 +14,28 @@ import (
 // ConditionsVariable is the environment variable that names a file of Conditions.
 const ConditionsVariable = "BODYLINE_CONDITIONS"
 
-// Conditions slows or breaks a host on purpose. docs/lab-conditions.md describes each field.
+// Conditions slows or breaks a host on purpose, so that fault runs need no root. A host reads the file
+// when it starts and at each SIGUSR1, and each reading replaces the last. Clients are never impaired.
 type Conditions struct {
+	// Link delays all that is sent to peers: "home", "bad-wifi" or a duration.
 	Link impair.Profile `json:"link,omitempty"`
-	// These list peers by member name or key, or have "*" for all.
-	Cut          []string `json:"cut,omitempty"`
-	Deaf         []string `json:"deaf,omitempty"`
-	SmallPackets []string `json:"small_packets,omitempty"`
-	NoDatagrams  []string `json:"no_datagrams,omitempty"`
+	// These list peers by member name or key, or have "*" for all. A cut is silent, and one-way.
+	Cut          []string `json:"cut,omitempty"`           // nothing reaches them
+	Deaf         []string `json:"deaf,omitempty"`          // nothing comes from them
+	SmallPackets []string `json:"small_packets,omitempty"` // a write of over 1,200 bytes wedges the connection
+	NoDatagrams  []string `json:"no_datagrams,omitempty"`  // UDP to them is dropped
 
-	ClockOffset Duration     `json:"clock_offset,omitempty"`
-	Stopped     []ident.Body `json:"stopped,omitempty"`
-	DiskStalled bool         `json:"disk_stalled,omitempty"`
-	DiskFull    bool         `json:"disk_full,omitempty"`
-	CPUProfile  string       `json:"cpu_profile,omitempty"`
+	ClockOffset Duration     `json:"clock_offset,omitempty"` // added to the calendar clock
+	Stopped     []ident.Body `json:"stopped,omitempty"`      // their members freeze without a word
+	DiskStalled bool         `json:"disk_stalled,omitempty"` // syncs do not return
+	DiskFull    bool         `json:"disk_full,omitempty"`    // writes fail
+	CPUProfile  string       `json:"cpu_profile,omitempty"`  // taken while this is set; PATH.heap follows
 
 	// These count only as they are when the host is opened.
-	SyncDelay    Duration `json:"sync_delay,omitempty"`
-	DiskVolatile bool     `json:"disk_volatile,omitempty"`
-	MarkerDir    string   `json:"marker_dir,omitempty"`
-	MachineDir   string   `json:"machine_dir,omitempty"`
+	SyncDelay    Duration `json:"sync_delay,omitempty"`    // added to every sync
+	DiskVolatile bool     `json:"disk_volatile,omitempty"` // a kill loses what is not synced
+	MarkerDir    string   `json:"marker_dir,omitempty"`    // emptying it plays a reboot
+	MachineDir   string   `json:"machine_dir,omitempty"`   // stands for /sys; changing it plays other hardware
 }
 
 // Duration is a time.Duration whose text form is such as "4ms".

@@ -1,9 +1,3 @@
-// Package store keeps the logs and the state of all the Bodies of one host in one folder.
-//
-// Appends from every Body share one sync, and so do state writes. The first error ends
-// a Store: it writes nothing more, every call fails, and the host closes and reopens it.
-// Opening checks that the files are whole, are the originals, and have not gone back
-// in time. docs/storage.md describes the files.
 package store
 
 import (

@@ -1,9 +1,3 @@
-// Package chaos runs a Body of real processes under load, through a seeded series of faults, and
-// has package history judge everything that can be seen of it from outside.
-//
-// A run is a series of episodes. Each starts from a whole Body, injects a fault or several, holds
-// them, heals everything and waits for the Body to be whole again. So the holders are known when
-// a fault is chosen, and no more than a minority of their disks is ever harmed at once.
 package chaos
 
 import (

@@ -1,9 +1,3 @@
-// Package history checks what was seen from outside a Body against its promises: what clients
-// sent and got back, what taps saw, and what each host claimed. It shares no logic with the
-// runtime, and it is the only judge of both simulated and real runs.
-//
-// It checks as events arrive. Memory follows the values in flight, not the length of the run.
-// Times are offsets on any one clock, real or simulated.
 package history
 
 import (

@@ -21,7 +21,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
-// Conditions are the faults that a host inflicts on itself; see docs/lab-conditions.md.
+// Conditions are the faults that a host inflicts on itself; see host.Conditions.
 // The lab keeps its own copy of the format, because it drives binaries of any version.
 type Conditions struct {
 	Link         string   `json:"link,omitempty"`

@@ -1,9 +1,3 @@
-// Package sim runs a whole Body, on the real protocol core, in a world of simulated clocks,
-// networks and disks. One seed decides everything, so a run can be replayed exactly.
-//
-// A story sets up the Body and brings faults on it while clients keep it busy. Package history
-// judges what the clients see, and the run ends by healing everything and requiring that every
-// saved value arrives.
 package sim
 
 import (
