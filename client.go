@@ -131,6 +131,7 @@ type (
 
 // The roles. Each allows everything that the one before does.
 const (
+	Hook  = protocol.Hook  // only webhooks to the input that the token is named after
 	Watch = protocol.Watch // reports and taps
 	Use   = protocol.Use   // senders and receivers
 	Owner = protocol.Owner // everything that a member may do

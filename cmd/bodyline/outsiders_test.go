@@ -63,8 +63,8 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 	succeed(t, "init", "--dir", dir, "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
 	start(t, "run", "--dir", dir, "--webhooks", plain, "--json", "--tethered").line()
 	succeed(t, "deploy", sums, "--dir", dir)
-	token := func(role string) string {
-		return fetch[struct{ Token string }](t, "token", "issue", role, "--role", role, "--dir", dir).Token
+	token := func(name, role string) string {
+		return fetch[struct{ Token string }](t, "token", "issue", name, "--role", role, "--dir", dir).Token
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	call := func(want int, method, url, content string) http.Header {
@@ -80,7 +80,11 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 		return response.Header
 	}
 	secure := "https://" + await(t, dir, "a settled Body", settled).Members[0].Addrs[0]
-	hook := "/v1/hook/numbers?token=" + token("use")
+	narrow := token("numbers", "hook")
+	hook := "/v1/hook/numbers?token=" + narrow
+	for _, args := range [][]string{{"status"}, {"recv", "screen"}, {"send", "numbers"}, {"tap", "numbers", "checked"}} {
+		expect(t, 1, "role is hook", "9", append(args, "--addr", strings.TrimPrefix(secure, "https://"), "--token", narrow)...)
+	}
 	call(200, "GET", "http://"+plain+hook+"&value=1", "")
 	call(200, "POST", "http://"+plain+hook, "\n 2 \n")
 	call(400, "GET", "http://"+plain+hook+"&text=three", "")
@@ -91,7 +95,9 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 	call(400, "GET", "http://"+plain+hook+"&value=7&text=8", "")
 	call(400, "HEAD", "http://"+plain+hook+"&value=9", "")
 	call(401, "GET", "http://"+plain+"/v1/hook/numbers?value=9", "")
-	call(403, "GET", fmt.Sprintf("http://%s/v1/hook/numbers?value=9&token=%s", plain, token("owner")), "")
+	for _, role := range []string{"owner", "use", "watch", "hook"} {
+		call(403, "GET", fmt.Sprintf("http://%s/v1/hook/numbers?value=9&token=%s", plain, token("other-"+role, role)), "")
+	}
 	call(404, "GET", "http://"+plain+"/v1/status", "")
 	call(200, "GET", secure+hook+"&value=3", "")
 	receiveSums(t, dir, 1, 3)
@@ -99,7 +105,7 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 	succeed(t, "deploy", write(t, "pile.hcl", read(t, sums)+frames), "--dir", dir)
 	succeed(t, "set", "limit", "1MiB", "--dir", dir)
 	await(t, dir, "a full Body", func(bodyline.Status) bool { return attempt(t, frame(1), "send", "frames", "--dir", dir).status != 0 })
-	call(503, "GET", "http://"+plain+strings.Replace(hook, "numbers", "frames", 1)+"&text=ring", "")
+	call(503, "GET", "http://"+plain+"/v1/hook/frames?text=ring&token="+token("frames", "hook"), "")
 
 	allowed := call(204, "OPTIONS", secure+"/v1/send/numbers", "")
 	if allowed.Get("Access-Control-Allow-Origin") != "*" || allowed.Get("Access-Control-Allow-Credentials") != "" {

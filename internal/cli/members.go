@@ -127,8 +127,8 @@ func (a *app) tokens() *cobra.Command {
 	issue := &cobra.Command{
 		Use: "issue NAME", Aliases: []string{"create", "add"}, Short: "Make a token; it is shown only now", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			if !slices.Contains([]protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}, protocol.Role(role)) {
-				return usagef("--role is watch, use or owner, not %q", role)
+			if !slices.Contains([]protocol.Role{protocol.Hook, protocol.Watch, protocol.Use, protocol.Owner}, protocol.Role(role)) {
+				return usagef("--role is hook, watch, use or owner, not %q", role)
 			}
 			token, err := c.IssueToken(ctx, args[0], protocol.Role(role))
 			if err != nil {
@@ -140,8 +140,8 @@ func (a *app) tokens() *cobra.Command {
 			return a.say(token, "%s", token.Token)
 		}),
 	}
-	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv) or owner (everything)")
-	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("watch", "use", "owner"))
+	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv), owner (everything) or hook (only webhooks to the input NAME)")
+	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("hook", "watch", "use", "owner"))
 	revoke := &cobra.Command{
 		Use: "revoke NAME", Short: "End a token, its open streams, and all that it issued", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {

@@ -16,6 +16,9 @@ const (
 	Owner Role = "owner" // everything that a member may do
 )
 
+// Hook allows only webhooks to the input that the token is named after.
+const Hook Role = "hook"
+
 // DeployRequest carries a program and the files that it names.
 type DeployRequest struct {
 	Filename string            `json:"filename,omitempty"`

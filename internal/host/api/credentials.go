@@ -58,8 +58,8 @@ func issueToken(r *Request) (any, error) {
 	if err := r.Decode(&token); err != nil {
 		return nil, err
 	}
-	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) {
-		return nil, protocol.Errorf(body.Rejected, "a role is watch, use or owner, not %q", token.Role)
+	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) && token.Role != protocol.Hook {
+		return nil, protocol.Errorf(body.Rejected, "a role is hook, watch, use or owner, not %q", token.Role)
 	}
 	return r.Grant.issue(r.Context(), token)
 }

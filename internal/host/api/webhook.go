@@ -7,11 +7,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -32,15 +34,17 @@ func (s *Server) ServeWebhooks(addr string) error {
 	return nil
 }
 
-// hook takes its token from the query if need be. Addresses end up in logs, so an owner's is refused.
+// hook takes its token from the query if need be. Addresses end up in logs and cross networks
+// unencrypted, so it takes only a token that is good for nothing else.
 func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	if token := r.URL.Query().Get("token"); token != "" {
 		r.Header.Set("Authorization", "Bearer "+token)
 	}
-	s.guard(protocol.Use, func(r *Request) (any, error) {
-		switch {
-		case r.Grant.Role != protocol.Use:
-			return nil, protocol.Errorf(protocol.Forbidden, "a webhook takes only a token with the role use; revoke this one if it travelled unencrypted")
+	s.guard(protocol.Hook, func(r *Request) (any, error) {
+		switch input := r.PathValue("input"); {
+		case !r.Grant.hooks(input):
+			return nil, protocol.Errorf(protocol.Forbidden,
+				"this webhook takes only the token from `bodyline token issue %s --role hook`; revoke this one if it travelled unencrypted", input)
 		case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
 			return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
 		}
@@ -48,8 +52,13 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return nil, err
 		}
+		r.Grant.Role = protocol.Use // for this one value
 		return sendOne(r, value)
 	}, "token", "value", "text")(w, r)
+}
+
+func (g Grant) hooks(input string) bool {
+	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t ledger.Token) bool { return t.Secret == g.token && t.Name == input })
 }
 
 // hookValue returns a request's value as one line of JSON.
