@@ -89,6 +89,7 @@ func New(config Config, env Env) (*Member, error) {
 		}
 	}
 	m.local.SetView(view)
+	m.check.Witnesses.Prune(view)
 	if member := view.MemberByKey(config.Key); member != nil {
 		m.local.Self.Member = member.ID
 	}

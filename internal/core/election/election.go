@@ -58,9 +58,11 @@ func (e *Election) Led() bool {
 // Priority is how much this member would like to lead.
 func (e *Election) Priority() msg.Priority {
 	saved, member := e.member.Saved(), e.member.View().Member(e.member.Self.Member)
-	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving && !e.member.Clogged() &&
+	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving &&
 		slices.Contains(saved.View.Holders.Voters, e.member.Replica.Seat())
 	switch {
+	case e.member.Clogged():
+		return msg.Unable
 	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
 	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full:

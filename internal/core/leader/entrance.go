@@ -52,6 +52,7 @@ func (l *Leader) enter(w waitingSend) bool {
 		switch shortage := l.shortage(w.send, input); {
 		case shortage == "":
 			l.admit(input, w.send.Count)
+			l.spared -= w.send.Count
 		case !l.member.Due(w.since + timing.CreditPatience):
 			return false
 		default:
@@ -97,8 +98,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 	// What is unsaved is not measured yet, so it must not be enough to take the Body far past its limit.
 	most := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
 	room := min(most, int(l.room()/2))
-	light := credit.Light(credit.Weight(send.Count, len(send.Values)))
-	if light {
+	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
 		room = 2 * most
 	}
 	switch slow := l.slowed(input, send.Count); {
@@ -106,7 +106,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():
 		return "the holders' disks are not keeping up"
-	case l.lagging != "" && (!light || send.Count > trickle):
+	case l.lagging != "" && (send.Count > l.spared || len(send.Values) > credit.LeastGrant):
 		return l.lagging
 	case l.waitingOf[send.Sender] > 0:
 		return "earlier values of this sender are waiting"

@@ -13,24 +13,31 @@ type laggards struct {
 	pacedAt time.Duration
 	// lagging says which holder is behind, or is empty.
 	lagging string
+	// spared is how many more values may pass it until the next review.
+	spared int
 }
 
 // holderPace times a holder's way to where the saved log ended at since.
 type holderPace struct {
 	target, match  uint64
 	since, movedAt time.Duration
-	keptUp         bool
+	// keptUp is set once it has reached a target in time, and slow from when it is moving too late for one until it does again.
+	keptUp, slow bool
 }
 
-// behind takes how much of the log the holder has, and reports whether it is slow, and not just stuck.
-func (p *holderPace) behind(match, saved uint64, now, horizon time.Duration) bool {
-	if match > p.match {
+// A slow holder counts as stuck after stuckHorizons without progress, since one large entry may take longer than one.
+const stuckHorizons = 3
+
+// review takes how much of the log the holder has.
+func (p *holderPace) review(match, saved uint64, now, horizon time.Duration) {
+	moved, late := match > p.match, now-p.since > horizon
+	if moved {
 		p.match, p.movedAt = match, now
 	}
 	if match >= p.target {
-		p.target, p.since, p.keptUp = saved, now, p.keptUp || now-p.since <= horizon
+		p.target, p.since, p.keptUp, p.slow = saved, now, p.keptUp || !late, p.slow && late
 	}
-	return p.keptUp && now-p.since > horizon && now-p.movedAt < horizon
+	p.slow = (p.slow || p.keptUp && late && moved) && match < saved && now-p.movedAt < stuckHorizons*horizon
 }
 
 func (l *Leader) pollLaggards() {
@@ -38,14 +45,14 @@ func (l *Leader) pollLaggards() {
 	if m.Now-l.pacedAt >= timing.BacklogInterval {
 		l.reviewLaggards()
 	}
-	if l.lagging != "" && len(l.waiting) > 0 {
+	if l.lagging != "" {
 		m.WakeAt(l.pacedAt + timing.BacklogInterval)
 	}
 }
 
 func (l *Leader) reviewLaggards() {
 	m, view := l.member, l.saved.View
-	if l.pacedAt, l.lagging = m.Now, ""; l.paces == nil {
+	if l.pacedAt, l.lagging, l.spared = m.Now, "", trickle; l.paces == nil {
 		l.paces = map[uint64]*holderPace{}
 	}
 	m.Replica.Progress(func(seat, match uint64, flowing bool) {
@@ -55,8 +62,10 @@ func (l *Leader) reviewLaggards() {
 			delete(l.paces, seat)
 		case pace == nil:
 			l.paces[seat] = &holderPace{target: l.saved.Index, since: m.Now}
-		case pace.behind(match, l.saved.Index, m.Now, timing.BacklogTime+l.peers.PlausibleTrip(p)):
-			l.lagging = member.Name + " is not keeping up with the log"
+		default:
+			if pace.review(match, l.saved.Index, m.Now, timing.BacklogTime+l.peers.PlausibleTrip(p)); pace.slow {
+				l.lagging = member.Name + " is not keeping up with the log"
+			}
 		}
 	})
 }

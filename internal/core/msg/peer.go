@@ -89,7 +89,9 @@ type Priority int
 
 // The priorities, from the lowest.
 const (
-	Unwilling Priority = iota
+	// A holder whose state store has stalled gives way even to one that is leaving.
+	Unable Priority = iota - 1
+	Unwilling
 	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
 	// the one whose links are failing now must still have someone to hand over to.
 	// So is one whose disk is slow or nearly full.

@@ -235,13 +235,18 @@ func (p *process) Unsent(to ident.Key, lane wire.Lane) int {
 	return 0
 }
 
-// Go implements body.Env. Work that has used a stalled drive does not finish until that mends.
+// Go implements body.Env. Only work that uses the drive takes as long as that does, and on a stalled one
+// it does not finish until that mends.
 func (p *process) Go(work, then func()) {
-	p.after(p.drive.delay(), func() {
+	delay := p.drive.delay()
+	queued := min(delay, p.about(2*ms))
+	p.after(queued, func() {
 		p.aside(func() {
 			uses := p.drive.uses
-			work()
-			finish := func() { p.after(p.about(ms/2), func() { p.Post(then) }) }
+			if work(); p.drive.uses == uses {
+				delay = queued
+			}
+			finish := func() { p.after(delay-queued+p.about(ms/2), func() { p.Post(then) }) }
 			if (p.drive.stalled || p.drive.stateStalled) && p.drive.uses != uses {
 				p.drive.blocked = append(p.drive.blocked, finish)
 			} else {

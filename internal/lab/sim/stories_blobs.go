@@ -89,6 +89,9 @@ func (w *world) seals(seat uint64, name string) bool {
 func (w *world) stallDuringCopy() {
 	m, leader := w.follower(), w.leader()
 	w.emptyDisk(m)()
+	if w.oneIn(2) { // the only one that can lead is then on its way out
+		w.replace(without(w.members(), m, leader)[0])
+	}
 	w.watchFor(time.Second, func() bool { return w.newest.MemberByKey(m.key).SeatBoot == m.process.member.Self().Boot })
 	w.outlast(w.stallState(leader))
 }
