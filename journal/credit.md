@@ -62,8 +62,7 @@ the backlog's time and the age at which the gate refuses made no difference ther
 ## What is left
 
 - A saturated simulated host takes up to a second for a turn, so `strained-hosts`, `overload-2` and `overload-10` still fail a few seeds.
-- Credit follows the majority. A holder outside it can fall behind on a full link, and then delays a plan: `many-senders` fails 9 of
-  60 seeds, and every seed without credit. Waiting for all holders would let the slowest board set a Body's rate.
+- Credit follows the majority, so a holder outside it could fall behind without bound. [The leader now waits for it](simulator.md#sweeps-of-the-rebuilt-core).
 - Raft's 8 MiB in flight to each follower does not follow the share of memory. A feed's window does, but not the time.
 - At 10,000 a second, which the fleet can do on average, 5% of the values were refused for want of time.
 - The share bounds buffers, not the heap. One Body at 800,000 values a second had hosts of 290 to 460 MiB.

@@ -162,6 +162,51 @@ Wrong guesses:
 **Assertions** (`core/invariant`) check only what no record, peer or client can make false. A check on a record's content would stop every replica in turn,
 at each replay, so the judge still rejects those. None has fired in a sweep.
 
+## Sweeps of the rebuilt core
+
+Blobs, credit, relays, the detector and the client's own pipeline came in together. Of 100,000 seeds, 12 failed before them (`5cad01d`) and 31 after
+(`180ef98`); a shorter sweep in between had 50 in 25,731. No seed lost a value. Each fault has a story or a test, since seeds drift.
+
+| What happened | Fix | Kept as, and its failures without the fix |
+|---|---|---|
+| A replayed greeting of a dead boot was evidence against a disk. | A contact begins only with a greeting that answers its challenge. That takes no extra trip, as nothing was usable before the second greeting anyway. | `old-greetings`, 64 of 100 |
+| One boot can give up a seat and take another, and greetings overtake other messages. So the old seat's acknowledgement counted for the new, empty one. It needed no replay, and could have counted toward a commit. | Each message between replicas names its sender's seat. | `old-seat`, 69 of 100 |
+| A disk with a few bytes of room stopped the Body, though one with none did not. | A minority's room stops growth past 1 MiB more, and not values that pass through. | `nearly-full`, 19 of 100 |
+| After one refusal, a sender that cannot wait gave up every value of over 4 KiB, and so never got the receipt that would widen its credit. | Only what waits behind a batch counts against it. | `pipeline.TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal` |
+| A leader's state store stalled during a holder's copy. Neither could keep a blob, and the leader stayed. | A copy that waits 2 s for the store costs the lead, even to a retiring holder. | `stall-during-copy`, 17 of 200 |
+| On full links one holder fell ever further behind, and the plan after a loss waited for it. | See below. | `many-senders`, 10 of 60 |
+| A restart brought back the marks of a seat that was gone, and its idle disk restarted its host. | Marks are pruned at the start too. | None; 1 seed in 100,000 |
+
+**The slowest holder sets a flood's pace**, if it was keeping up and is still moving. Otherwise a Body that says it survives a loss would first
+wait for an unbounded backlog. The price is that a slow board among the holders bounds bulk; `--hold=false` lifts that. Eight small values still pass in each review.
+
+| Rule | `many-senders` fails |
+|---|---|
+| The majority sets the pace | 10 of 60 |
+| Sends wait while a holder is late for its target; light ones never wait | 0 of 120, and then 4 in a sweep |
+| Light ones get only a trickle | 7 of 496 |
+| It stays slow until it meets a target in time, and its leader does not resign meanwhile | 2 of 1,000 |
+
+Five failures were the simulator's own:
+
+| Mistake | Why it is one |
+|---|---|
+| It destroyed a sole holder's disk during the change to three. | The plan still showed that holder as needed, and the Body had been no safer before the change. |
+| A paused host missed the end of a full disk. | A real host reads its room itself. |
+| A message that could not pass held up only some lanes. | They share a socket. |
+| `quiet-fork` expected two histories where the first had saved nothing since the image. | It now saves a record. |
+| Hashing and compressing took as long as a slow disk's write. | They use no disk. |
+
+What is left is slowness and no wrong answer. Most such seeds shrink a piece until every value is a blob, or a window to 256 bytes, and then
+work off an outage's backlog over links of 5 ms: outputs flow, but the first new value comes after 5 s. We did not widen those sizes or excuse the backlog.
+
+Wrong guesses about `strained-hosts`, of 100 seeds each:
+
+- That long turns are the cause. A clock that runs during a turn changed 14 failures to 12, and rounds of 4 KiB in place of 256 made it 42.
+- That the second plan after a holder's return is. Holding the first until the holder had started changed nothing, there or in `far-hosts`.
+
+At a distance, the longest silence had grown with the round trip, just as the rest of a recovery does. Letting it fall took `far-hosts` from 34 of 1,200 to 8.
+
 ## Raft's traps
 
 Each is a way in which a careless user of etcd's Raft, or a disk that goes back in time, forks or wedges a group.

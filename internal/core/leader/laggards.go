@@ -11,8 +11,9 @@ import (
 type laggards struct {
 	paces   map[uint64]*holderPace
 	pacedAt time.Duration
-	// lagging says which holder is behind, or is empty.
-	lagging string
+	// lagging says which holder is behind, or is empty, and laggedAt is when one last was.
+	lagging  string
+	laggedAt time.Duration
 	// spared is how many more values may pass it until the next review.
 	spared int
 }
@@ -64,7 +65,7 @@ func (l *Leader) reviewLaggards() {
 			l.paces[seat] = &holderPace{target: l.saved.Index, since: m.Now}
 		default:
 			if pace.review(match, l.saved.Index, m.Now, timing.BacklogTime+l.peers.PlausibleTrip(p)); pace.slow {
-				l.lagging = member.Name + " is not keeping up with the log"
+				l.lagging, l.laggedAt = member.Name+" is not keeping up with the log", m.Now
 			}
 		}
 	})

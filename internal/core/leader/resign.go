@@ -57,7 +57,7 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 // that a loss has made necessary, since the next leader could only carry it on.
 func (l *Leader) wedged() bool {
 	m := l.member
-	if l.tip != nil && len(l.waiters) == 0 || l.lagging != "" || !m.Due(l.progressAt+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
+	if l.tip != nil && len(l.waiters) == 0 || !m.Due(max(l.progressAt, l.laggedAt)+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
 		return false
 	}
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
