@@ -1,5 +1,8 @@
 # The baseline
 
+**Gains are measured against the tag `baseline`.**
+This is the record of that version; [performance](../docs/performance.md) has today's figures.
+
 The tag `baseline` is commit `bc550b5bc3e1faa7fc5ad3bd1ed32596fe0a8335`: the first version that ran the reference
 workload from end to end, before any tuning. It already runs components ahead of the commit, its log store is Pebble,
 and it does no pacing: a host starts a round as soon as there is work.

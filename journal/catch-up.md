@@ -1,5 +1,8 @@
 # Catching up on a saturated host
 
+**A new holder votes once its seat is on disk, before it has the state. Programs load when they are needed, and a Body that is catching up yields to those that are undisturbed.**
+The workers measured here have since become [one loop](rounds.md), and [credit](credit.md) bounds their queues.
+
 The large fleet runs lost data in churn, and stalled untouched Bodies for seconds when hosts returned. Both were reproduced on
 5 or 10 cores of a shared machine, kept 80 to 100% busy. Every figure here is from one such run, with other work on the
 remaining cores, and is rough: the same design gave a p99 of 0.9 s in one run and 2.2 s in a similar one.

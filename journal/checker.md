@@ -1,5 +1,8 @@
 # Checking outputs as they flow
 
+**The checker replays values in the order delivered, as they arrive, and shares no logic with the runtime.**
+One checker judges simulated and real runs.
+
 ## The problem
 
 A run at 500,000 inputs a second, or of 30 minutes, cannot keep its history and check it afterwards. Yet an output's

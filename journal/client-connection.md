@@ -1,5 +1,8 @@
 # One connection for a client's streams, and a host that keeps nothing for it
 
+**A client has one upgraded connection, and keeps all the state that it needs to carry on elsewhere.**
+Its beats were replaced by [the one detector](failure-detection.md), and its sending by [waves](client-path.md) in [send order](send-order.md).
+
 ## Problem
 
 Recovery time is measured at the client, and the lost host may be the client's own. The reference workload has about

@@ -1,5 +1,8 @@
 # Acting on the world
 
+**An effect claims as much as it does while four claims are saved, acts within a lease that the claim records, and confirms. What is left is in doubt.**
+MQTT's sessions have since been [rebuilt](mqtt.md).
+
 A lamp cannot tell a repeat from a new command, so a host that dies between acting and confirming leaves a question that
 no protocol answers. Effects therefore claim, act and confirm, and report what is left as in doubt. This page records the
 choices made inside that scheme. Timings are from three hosts on loopback on a busy shared VM, and are rough.

@@ -1,5 +1,8 @@
 # Full links
 
+**A connection that overfills its link and loses packets is paced by the kernel, and a broken copy resumes by comparing digests.**
+The detector's rules here were replaced by [datagrams](failure-detection.md#why-datagrams).
+
 ## The problem
 
 Between machines held to 80 Mbit/s, copies of 250 MiB to emptied holders made live peers look silent, for the full 2 s. That cost

@@ -1,5 +1,8 @@
 # What a quiet host costs
 
+**A quiet host beats rarely and on a common grid, links no unused methods, and gives memory back after a burst.**
+The beats here were replaced by [the one detector's](failure-detection.md), and the parcels by [blobs](blobs.md).
+
 ## CPU
 
 Hosts now beat once a second: see [failure detection](failure-detection.md) for today's figures. This is what came before.

@@ -1,5 +1,8 @@
 # The stall on a return to large state
 
+**The state store has a real cache, and checkpoints grow with what is stored, so that a backlog drains.**
+Holding an input back while its path is behind, which is not built here, came with [credit](credit.md).
+
 With 1 GiB of state, the slowest delivery around a host's return was up to 2.6 s. The guess was that its catching up held the
 others back. But the stall was as long when the host that returned stored nothing, and plans came within milliseconds.
 

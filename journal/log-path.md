@@ -1,5 +1,8 @@
 # What the log costs for each input
 
+**The leader compresses each entry once, replicas append state changes without indexing them, and acknowledgements wait for another record's commit.**
+Batches for followers that no commit waits for, turned down here, came with [the rebuilt round](rounds.md).
+
 ## The problem
 
 With many Bodies at full rate an input took 39 µs, against a target of 20, and one that came alone took nearly 7 ms.

@@ -1,5 +1,8 @@
 # The log store: Pebble or a segment log
 
+**The log is our own segment files, shared by all the Bodies of a host. Pebble keeps only state.**
+A commit has since become [one direct write](rounds.md), where the system allows.
+
 ## The problem
 
 Every saved value waits for a log sync on a majority of hosts, so the log store is in the p99, the CPU per input and the

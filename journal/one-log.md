@@ -1,5 +1,8 @@
 # One log per Body, for plans and values alike
 
+**One Raft log holds a Body's plans and its values, so a plan's position seals the epoch before it.**
+Only the bytes of large values have since moved [beside it](blobs.md).
+
 ## The problem
 
 A plan change has to *seal* the epoch before it: once components have moved, nothing that their

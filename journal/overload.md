@@ -1,6 +1,7 @@
 # Overload
 
-Refusing by strain, as described here, has been replaced by [credit](credit.md).
+**Replaced by [credit](credit.md): nothing is refused by strain any more.**
+What stands is that the throttle spares the log.
 
 ## The problem
 

@@ -1,6 +1,7 @@
 # Where to gather work into rounds
 
-**Superseded in part:** the gap now follows load, and hosts seldom rest. See [the cost of a round](rounds.md).
+**Work is gathered where values enter, as waves, and an entry waits for the steps that are on their way.**
+The fixed gap and the hosts' rests were replaced by [the rebuilt round](rounds.md), in which the gap follows load.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The page: polling, one-use links, and rows
 
+**The page polls one shared scene, signs in by a one-use link, and draws a row for each connected set of components.**
+
 ## Getting data to a tab
 
 A forgotten tab must cost nothing, so the page polls and no stream was tried. The API's own reports were the obvious thing to poll.

@@ -1,5 +1,8 @@
 # The program language
 
+**Programs are HCL, of which only the parser is used. Types are checked and work is bounded by our own compiler.**
+Its closures were replaced by [a register machine](evaluator.md).
+
 ## The problem
 
 People edit a household's program by hand, and a mistake that is accepted is worse than one that is refused: the heating

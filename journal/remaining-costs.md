@@ -1,8 +1,9 @@
 # What is left, and what was tried against it
 
-The path that this page profiles has since been [rebuilt](rounds.md).
+**Replaced: the path that this page profiles was rebuilt, in [the round](rounds.md), [the evaluator](evaluator.md) and [the client](client-path.md).**
+What stands is raw system calls for what never blocks, and a collector that the host paces.
 
-[docs/performance.md](../docs/performance.md) has today's figures. These targets are missed:
+[docs/performance.md](../docs/performance.md) has today's figures. These targets were missed then:
 
 | Target | Profile | Designs tried |
 |---|---|---|

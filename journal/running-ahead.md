@@ -1,5 +1,8 @@
 # A commit per component, a commit per host, or running ahead
 
+**Components run ahead of the commit, and only what leaves the Body waits for it.**
+A lost step ends the epoch, so nothing needs undoing.
+
 ## The problem
 
 A value passes eight components on at least two hosts. Each place where it waits for a commit costs

@@ -1,5 +1,8 @@
 # Whose values are a sender's?
 
+**A sender's id is its secret, and a named sender's earlier values are `saved` only once a checksum has matched.**
+The least recently used names are evicted, and then refused.
+
 ## The problem
 
 The log keeps one cursor for each sender, and takes any value at or below it for a repeat. That is what makes a retry safe. It

@@ -1,5 +1,8 @@
 # Correcting the time without disturbing timers
 
+**The Body keeps time on steady clocks, and a step of that time is part of a plan.**
+A timer or stamp is saved with its epoch and corrected as it is read, so nothing is rewritten.
+
 ## The problem
 
 The Body keeps time on steady clocks, but must sometimes take a step: it guessed after a power cut, or most calendars were

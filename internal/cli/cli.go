@@ -1,4 +1,7 @@
 // Package cli is the bodyline command.
+//
+// It exits 0 for success, 1 for failure and 2 for wrong usage or a bad program, and escapes whatever a
+// terminal would obey. The caller of Main passes its result to os.Exit.
 package cli
 
 import (

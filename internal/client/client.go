@@ -3,6 +3,9 @@
 // Commands are HTTP requests. All senders and receivers share one link, which a keeper goroutine
 // replaces when its host dies, falls silent or loses the majority. They keep what they need to
 // carry on over the next link, so the host keeps nothing for them.
+//
+// A Client is safe for concurrent use. Callbacks must not block, and the caller closes each sender and
+// receiver before the Client, or their last outcomes and acknowledgements are lost.
 package client
 
 import (

@@ -1,5 +1,8 @@
 // Package protocol is what clients and hosts say to each other: the JSON of the HTTP API, the
 // codes that people copy between devices, and the frames of the stream connection.
+//
+// An error says whether its request may yet take effect. Whoever makes one must mark it unsure unless it is
+// certain that there was none.
 package protocol
 
 import (

@@ -1,4 +1,7 @@
 // Package bodytime keeps the Body's time on one member.
+//
+// No jump of a calendar moves it, and it is known only to within a round trip. So the caller sets a timer by
+// the latest that the time can be, and fires one from an earlier epoch by the earliest.
 package bodytime
 
 import (

@@ -1,5 +1,8 @@
 // Package custody makes a member's blobs follow its replica: it has what is reserved or in use
 // fetched, lets the rest be removed, and tells the leader how far that has come.
+//
+// No blob goes while a reservation that an earlier run may have answered for is still to be applied. The
+// caller polls it after the replica has advanced.
 package custody
 
 import (

@@ -1,5 +1,8 @@
 // Package disk states what the protocol core asks of durable storage.
 // Package store provides it on real files, and the simulator on a disk that forgets.
+//
+// A Batch is atomic, batches become durable in order, and after one error all later ones fail. The caller
+// relies on a write only once it is done, and does not change what it has handed over.
 package disk
 
 import "errors"

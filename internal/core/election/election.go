@@ -1,4 +1,7 @@
 // Package election decides when a holder campaigns. Raft decides who wins, so nothing here bears on safety.
+//
+// The caller passes Raft's messages through it, so that a pre-vote can be held back, and polls it while a
+// started replica has no leader.
 package election
 
 import (

@@ -1,5 +1,7 @@
 // Package flight decides how much bulk a sender may have unanswered: enough to keep a path busy,
 // and too little to build a queue on it for heartbeats, plans and small values to wait in.
+//
+// The caller records each message, takes the answers in order, and sends nothing while the Window is full.
 package flight
 
 import (

@@ -1,6 +1,8 @@
 // Package gateway carries the requests of a member's clients to whichever member leads.
 //
 // Every request is answered exactly once, on the loop, and never during the call that made it.
+//
+// The caller says when a line opens and when it is lost; what was unanswered then goes again, in order.
 package gateway
 
 import (

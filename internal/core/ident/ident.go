@@ -1,4 +1,6 @@
 // Package ident holds the names by which Bodies, hosts and records are known.
+//
+// Each is a SHA-256 hash, and the zero value means none. Short is for messages, and never for comparing.
 package ident
 
 import (

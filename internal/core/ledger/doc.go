@@ -6,4 +6,8 @@
 // run ahead over what it has proposed but not yet saved.
 //
 // The fence is in step.go.
+//
+// A verdict depends on no clock, chance or order of a map, and a stored record must always be judged as it
+// first was: new behaviour takes a new field or record. The caller applies entries in order, and checks Err
+// before it trusts what it has read.
 package ledger

@@ -1,4 +1,7 @@
 // Package planner decides where components run. It is a pure function.
+//
+// A component goes only where its needs are met, and each that is refused has a reason. The caller passes at
+// most 64 candidates, with only the offers that are real at present.
 package planner
 
 import "github.com/hearthnet/bodyline/internal/core/shape"

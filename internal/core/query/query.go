@@ -1,4 +1,6 @@
 // Package query reports on a Body's saved state, and changes nothing.
+//
+// The caller checks the ledger's Err after a question, since a failed read can look like an empty answer.
 package query
 
 import (

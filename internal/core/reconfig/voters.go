@@ -1,4 +1,7 @@
 // Package reconfig chooses the next set of holders, as a pure function of how fit each replica is.
+//
+// A set has one, three or five seats, and two members that are alike never trade places. The caller judges
+// fitness, and makes one change at a time.
 package reconfig
 
 import (

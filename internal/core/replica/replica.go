@@ -3,6 +3,9 @@
 //
 // Raft is never ticked toward an election. Package body decides when to campaign and when to
 // resign from what it knows of the other members, so an idle replica does nothing at all.
+//
+// The caller uses it from one goroutine, starts it only once it is Sound and its boot is synced, calls Advance
+// after giving it work, and polls it by the time that Poll returned.
 package replica
 
 import (

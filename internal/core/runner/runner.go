@@ -2,6 +2,9 @@
 //
 // A Runner does not wait for its steps to be saved. It needs no undo either: if a step is lost,
 // so is the epoch, and the next Runner starts from what the log holds.
+//
+// The caller feeds it values whose memory never changes, says which steps are saved, and throws it away when
+// the epoch ends.
 package runner
 
 import (

@@ -1,6 +1,8 @@
 // Package worker joins a member's runner to its line.
 //
 // A runner lasts no longer than its epoch or its line. The next one starts again from the log.
+//
+// The caller ends the line if a round fails.
 package worker
 
 import (

@@ -1,5 +1,8 @@
 // Package allow says what a host's operator lets one Body use there. It only judges; the host
 // stores and enforces. The reasons are in journal/shared-host.md.
+//
+// Nothing that a Body's log or tokens say can widen an Allowance. The caller asks at each use, and for the
+// network with the address that it will dial.
 package allow
 
 import "slices"

@@ -2,6 +2,8 @@
 //
 // The file is a line that gives the format's version; then each key and its value, after their
 // lengths as varints; then a zero; then the SHA-256 of everything before.
+//
+// Open checks the whole file before any of it is used. A Source never gives an empty key.
 package backup
 
 import (

@@ -1,4 +1,7 @@
 // Package durable changes ordinary files in ways that survive a power cut.
+//
+// A replaced file has all its old contents or all its new ones. Whoever adds or removes a name in another way
+// must sync its folder.
 package durable
 
 import (

@@ -2,6 +2,9 @@
 //
 // Everything here but Goroutines is a state machine on the Member's loop that learns
 // of the world only through Config, so the simulator runs the same code as a host.
+//
+// An action begins only under a saved claim, and within its lease. The caller calls Changed whenever the
+// Member's view or program may have changed.
 package edge
 
 import (

@@ -1,4 +1,7 @@
 // Package hardware tells one machine from another by what no disk image can carry with it.
+//
+// A sign that cannot be read proves nothing. The caller stores what Compare returns, so that such a sign stays
+// remembered.
 package hardware
 
 import (

@@ -1,5 +1,8 @@
 // Package node puts a host together with what it serves. The command and the embedded host both
 // run one.
+//
+// Close hands the host's work over before it stops serving. Only a process that runs nothing else may call
+// OwnProcess, which sets up the whole runtime.
 package node
 
 import (

@@ -1,4 +1,6 @@
 // Package systemd runs a host as a user's service, and tells it when the machine sleeps.
+//
+// A suspend is held back until the Sleeper has left, or logind stops waiting, so Leave must be quick.
 package systemd
 
 import (

@@ -1,4 +1,6 @@
 // Package coretest stands in for the world in tests of one part of the core.
+//
+// Only tests import it.
 package coretest
 
 import (

@@ -5,7 +5,8 @@
 // It checks as events arrive. Memory follows the values in flight, not the length of the run.
 // Times are offsets on any one clock, real or simulated.
 //
-// The caller reports each send before any delivery of it, and every outcome. The rules are:
+// The caller declares each host's offers before it joins, and calls Finish only once the Body is healed
+// and nothing is outstanding. The rules are:
 //
 //	missing, repeated, wrong-result  a saved value reaches each output once, in order, as calculated
 //	phantom                          nothing arrives that was refused, lost or never sent

@@ -1,4 +1,6 @@
 // Package testkit has what the tests of many packages need.
+//
+// Only tests import it.
 package testkit
 
 import (

@@ -3,6 +3,9 @@
 // HCL's own evaluator is dynamically typed, so only its parser is used. Every mistake that types
 // can show is found by Compile. What is left for Eval is arithmetic that does not fit, a missing
 // item, text that does not parse, and too much work.
+//
+// An Expr is safe for concurrent use, and an Evaluator is not. The caller gives arguments of the types that it
+// compiled for.
 package expr
 
 import (

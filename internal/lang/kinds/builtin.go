@@ -1,5 +1,7 @@
 // Package kinds holds the built-in component kinds that touch no device. Those that are all
 // expressions are code for package vm, and the others are written against package component, as anyone's kinds are.
+//
+// None keeps anything between calls but through its Context, so any call can be made again on another host.
 package kinds
 
 import (

@@ -3,6 +3,9 @@
 //
 // A Value does not carry its type. Every connection has one, known before anything runs, so a
 // record is only its fields in order and the binary form has no names or tags.
+//
+// A Value is immutable. The caller changes no slice that it gave to a constructor or got from an accessor, and
+// reads a Value only as its own type.
 package value
 
 import (

@@ -3,6 +3,9 @@
 // Numbers, bools and times are in words, and everything else in Values. A record is usually in no
 // register at all: it is a list of the places of its fields, known when the code is assembled. So
 // passing one on, or changing one of its fields, moves nothing.
+//
+// A Machine runs one program at a time, and the program changes nothing outside it. Whoever runs one answers
+// its requests, and acts on its trail afterwards.
 package vm
 
 import "github.com/hearthnet/bodyline/internal/lang/value"
