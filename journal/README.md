@@ -1,0 +1,72 @@
+# Journal
+
+One entry for each design decision. It opens with what stands, and goes on to the options and their numbers. Figures are from the time of the entry;
+today's are in [performance](../docs/performance.md).
+
+| Consensus and membership | Decision |
+|---|---|
+| [One log](one-log.md) | Plans and values share one Raft log. |
+| [Raft](raft.md) | etcd's, never ticked. |
+| [Running ahead](running-ahead.md) | Only what leaves the Body waits for a commit. |
+| [Holders](holders.md) | Any member with a disk can hold. |
+| [Disk rules](disk-rules.md) | A disk is stale, current or rebooted, and no timer decides which. |
+| [Admissions](admissions.md) | A newcomer proves its join by signatures. |
+| [Time](time.md) | A step of the time is part of a plan. |
+| [The core's packages](core-layout.md) | One job each, around shared facts. |
+
+| Losses and networks | Decision |
+|---|---|
+| [Failure detection](failure-detection.md) | Work is the probe, and the others are asked. |
+| [Recovery](recovery.md) | Holders agree on a successor, and its steps overlap. |
+| [Placement](placement.md) | Work is packed onto few hosts. |
+| [Catching up](catch-up.md) | A new holder votes before it has the state. |
+| [Finding members](finding-members.md) | Introductions, then mDNS. |
+| [Relays](relay.md) | A tunnel through any one member. |
+| [Full links](full-links.md) | A connection that loses packets is paced. |
+
+| Load and storage | Decision |
+|---|---|
+| [Credit](credit.md) | One flow control. It replaced [refusing by strain](overload.md). |
+| [Blobs](blobs.md) | Large values are beside the log. They replaced [parcels](large-values.md). |
+| [Slow values](slow-values.md) | Long calls run apart from the loop. |
+| [Going wide](going-wide.md) | Every limit is run. |
+| [Large state](large-state.md) | A real cache, and checkpoints that grow. |
+| [The log store](log-store.md) | Segment files, not Pebble. |
+| [Failed reads](failed-reads.md) | Every read is failed in turn by a test. |
+
+| Speed | Decision |
+|---|---|
+| [Rounds](rounds.md) | One goroutine reads, runs and writes. It replaced [the earlier path](remaining-costs.md), and part of [pacing](pacing.md). |
+| [The evaluator](evaluator.md) | Chains of components on a register machine. It replaced [closures](values.md). |
+| [The log's path](log-path.md) | Compressed entries, and acknowledgements that linger. |
+| [The client's path](client-path.md) | The wave is the unit. |
+| [A quiet host](idle.md) | Rare beats, and memory given back. |
+| [The baseline](baseline.md) | The first version's figures. |
+
+| Clients and operators | Decision |
+|---|---|
+| [A client's connection](client-connection.md) | One, with all state in the client. |
+| [Senders](senders.md) | Secret ids, and checksums for names. |
+| [Send order](send-order.md) | A batch names the value that it follows. |
+| [Pipes](pipes.md) | What `recv` counts as read. |
+| [Troubles](trouble.md) | One list for every report. |
+| [The page](page.md) | Polling, and one-use links. |
+| [A shared host](shared-host.md) | The operator decides what each Body may use. |
+| [Many Bodies](coop.md) | One key, and no saved progress. |
+
+| Programs and devices | Decision |
+|---|---|
+| [The language](program-language.md) | HCL's parser, and our own types. |
+| [A program's cost](program-cost.md) | It is counted before it is paid. |
+| [Edits](edits.md) | A deploy starts from present values. |
+| [Text and numbers](text-and-numbers.md) | Text is never normalised. |
+| [The sun](sun.md) | A period's order is decided once. |
+| [Effects](effects.md) | Claim, act and confirm. |
+| [MQTT](mqtt.md) | One session, and an account of every message. |
+| [Whole readings](whole-readings.md) | A line counts only with both its ends. |
+
+| Checking | Decision |
+|---|---|
+| [The checker](checker.md) | Replay in the order delivered. |
+| [The simulator](simulator.md) | The product's own code, in a harsh world. |
+| [The fleet](fleet.md) | One schedule, worked out on every machine. |

@@ -1,0 +1,32 @@
+# The core's packages
+
+**The core is packages with one job each, and `body` only wires them.** The parts share a `local.Member`, which holds facts and decides nothing.
+No part holds the `body.Member`, and the linter (`depguard`, in `.golangci.yml`) says who may import whom.
+
+## The problem
+
+`body` was two types with 200 methods, in 5,792 lines without its tests. Every part could reach every other, so none could be read, tested or changed alone.
+
+## The split
+
+Commit `065eb26` made `bodytime`, `election`, `gateway`, `leader`, `line`, `local`, `msg`, `peers`, `query`, `reconfig`, `restart`, `timing` and `worker`, and left 1,317 lines in `body`.
+The simulator's digests of seeds 1 to 2,000 were unchanged, which is the evidence that it moved code and changed no behaviour.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| One data-only `local.Member` | An interface for each part | The parts need much the same facts, so the interfaces would repeat each other. The price is that only convention keeps a part from writing to it. |
+| *line* | *stream* | That already names a ledger's streams. |
+| *seat*, `Books` | The field's words, such as replica id | They are in stored records, and in every package that was being changed. |
+
+## Named durations
+
+Counted as the constants of type `time.Duration` that `go/types` finds in the core's packages, at any scope and without tests. At `1453994` the core is
+`admission`, `body`, `disk`, `flight`, `ident`, `ledger`, `planner`, `replica`, `runner`, `shape` and `wire`; at `1fb123c` it is all of `internal/core`.
+
+| | In all | Where |
+|---|---|---|
+| `1453994` | 58 | `body` 47, `replica` 7, `runner` 4 |
+| `1fb123c` | 102 | `timing` 79, `replica` 11, `liveness` 9, `runner` 3 |
+
+So the durations were gathered, not reduced, and 23 are still outside `timing`. Part of the rise is a move: the detector's were in the transport and the client,
+and an effect's lease in `edge`, which the first count leaves out. Relays, credit and blobs brought new ones. `timing/recovery_test.go` adds up those of a recovery.
