@@ -51,6 +51,8 @@ today's are in [performance](../docs/performance.md).
 | [Pipes](pipes.md) | What `recv` counts as read. |
 | [Troubles](trouble.md) | One list for every report. |
 | [The page](page.md) | Polling, and one-use links. |
+| [Webhooks](webhooks.md) | A token for one input. |
+| [Upgrading a folder](upgrade.md) | Nothing is converted. |
 | [A shared host](shared-host.md) | The operator decides what each Body may use. |
 | [Many Bodies](coop.md) | One key, and no saved progress. |
 

@@ -1,6 +1,6 @@
 # Upgrading a folder
 
-An upgrade converts nothing. It raises the format in `identity/host.json` before any other write, and from then on the older version refuses the folder.
+**An upgrade converts nothing.** It raises the format in `identity/host.json` before any other write, and from then on the older version refuses the folder.
 Old records are read as they were, so there is no moment at which a power cut leaves a folder half converted.
 
 ## How it was tried

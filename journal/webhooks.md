@@ -1,6 +1,6 @@
 # Webhooks
 
-A webhook takes only a token with the role `hook`, which is good for the one input that it is named after and for nothing else.
+**A webhook takes only a token with the role `hook`, which is good for the one input that it is named after and for nothing else.**
 
 Switches and doorbells put the token in the address, often without TLS, so assume that it leaks. At first a webhook took a `use` token, with a warning.
 Whoever read the doorbell's could then send to the lock's input, and read and acknowledge every output.
