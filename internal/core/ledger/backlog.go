@@ -90,7 +90,7 @@ func (l *Ledger) addChunk(stream int, chunk Chunk) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.stocks[stream].Heard = nil
-	} else if stream != ErrorStream && (l.Graph.Nodes[l.Graph.Streams[stream].Owner].Inbox == stream || l.Graph.IsOutbox(stream)) {
+	} else if s := &l.Graph.Streams[stream]; s.inbox || s.outbox {
 		l.stocks[stream].hear(chunk)
 	}
 	l.stocks[stream].recent.add(chunk)

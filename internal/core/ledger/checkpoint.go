@@ -100,7 +100,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 		l.Expire(stream, l.Time)
 	}
 	parcels, unused := l.stowParcels(), l.beginDropping()
-	l.flushing, l.fresh = l.fresh, overlay{}
+	l.turnOver()
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))

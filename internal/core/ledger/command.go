@@ -218,10 +218,8 @@ type Sender struct {
 	// Source marks the sender of a source's tenure.
 	Source bool `json:"source,omitempty"`
 
-	// What inputOf has found in a graph.
-	foundIn   *Graph
-	component int
-	tag       uint32
+	// found is what inputOf last returned.
+	found input
 }
 
 // Range is the sequence numbers from First to Last.

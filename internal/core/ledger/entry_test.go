@@ -75,7 +75,7 @@ func TestEditsAgreeWithAMap(t *testing.T) {
 	for i := range 2000 {
 		key, value := strconv.Itoa(random.IntN(40)), strings.Repeat(strconv.Itoa(i), random.IntN(3))
 		if random.IntN(3) > 0 {
-			o.put(f, []byte(key), []byte(value))
+			o.open(f).put([]byte(key), []byte(value))
 			model[key] = value
 			continue
 		}

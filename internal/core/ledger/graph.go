@@ -46,6 +46,8 @@ type Stream struct {
 	Owner   int
 	Type    string
 	Readers []int // positions in Edges
+	// The owner's Node says so too, but is one more trip to memory for each chunk.
+	inbox, outbox bool
 }
 
 // Edge connects a stream to one component that reads it.
@@ -154,6 +156,9 @@ func (g *Graph) addStreams(c int, types map[string]string) error {
 	node.Outbox = add(&component.Outbox)
 	node.Outs = len(g.Streams) - node.Out
 	node.Inbox = add(&component.Inbox)
+	for s := node.Out; s < len(g.Streams); s++ {
+		g.Streams[s].inbox, g.Streams[s].outbox = s == node.Inbox, s == node.Outbox
+	}
 
 	takes := component.Edge == shape.Input || component.Edge == shape.Source
 	gives := component.Edge == shape.Output || component.Edge == shape.Effect
@@ -215,7 +220,7 @@ func (g *Graph) Outbox(component string) int {
 
 // IsOutbox reports whether a stream is read from outside the graph.
 func (g *Graph) IsOutbox(stream int) bool {
-	return stream == ErrorStream || g.Nodes[g.Streams[stream].Owner].Outbox == stream
+	return stream == ErrorStream || g.Streams[stream].outbox
 }
 
 // Upstream calls visit for component c and those whose values can reach it. It goes no further

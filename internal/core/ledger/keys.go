@@ -41,6 +41,10 @@ type keys struct {
 	area byte
 	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
 	fresh, flushing overlay
+	freshBytes      int
+	// last is the part of fresh that was last changed. A step changes one folder many times in a row.
+	last       *edits
+	lastFolder folder
 	// err is the first failed read. The Ledger is unusable after it.
 	err error
 }
@@ -52,7 +56,15 @@ func (k *keys) path(f folder, key []byte) []byte {
 
 func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
 
-func (k *keys) put(f folder, key, value []byte) { k.fresh.put(f, key, value) }
+func (k *keys) put(f folder, key, value []byte) {
+	if k.last == nil || f != k.lastFolder {
+		k.last, k.lastFolder = k.fresh.open(f), f
+	}
+	k.freshBytes += k.last.put(key, value)
+}
+
+// turnOver gives the fresh changes to a checkpoint.
+func (k *keys) turnOver() { k.flushing, k.fresh, k.freshBytes, k.last = k.fresh, overlay{}, 0, nil }
 
 // get returns a copy of a value, or nil.
 func (k *keys) get(f folder, key []byte) []byte {

@@ -159,9 +159,7 @@ func (l *Ledger) StoredBytes() (total int64) {
 
 // Held is about how many bytes of changed keys and waiting values are in memory.
 func (l *Ledger) Held() (total int) {
-	for _, edits := range l.fresh {
-		total += len(edits.list)
-	}
+	total = l.freshBytes
 	for _, stream := range l.holding.list {
 		total += l.stocks[stream].recent.bytes
 	}

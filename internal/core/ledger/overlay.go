@@ -22,17 +22,25 @@ type edits struct {
 	indexed int
 }
 
-func (o overlay) put(f folder, key, value []byte) {
+// open returns a folder's edits, to add to.
+func (o overlay) open(f folder) *edits {
 	e := o[f]
 	if e == nil {
 		e = new(edits)
 		o[f] = e
 	}
+	return e
+}
+
+// put returns how many bytes it has added.
+func (e *edits) put(key, value []byte) int {
+	before := len(e.list)
 	// Left to append, a long list would be copied five times over.
 	if need := len(e.list) + len(key) + len(value) + 2*binary.MaxVarintLen32; need > cap(e.list) {
 		e.list = append(make([]byte, 0, max(need, 2*len(e.list))), e.list...)
 	}
 	e.list = wire.AppendBytes(wire.AppendBytes(e.list, key), value)
+	return len(e.list) - before
 }
 
 // get returns a key's last value, which must not be modified. e may be nil.

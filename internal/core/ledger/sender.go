@@ -84,8 +84,8 @@ func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if send.Last() <= sender.Cursor {
 		return nil
 	}
-	c, tag := b.inputOf(sender)
-	if c == None || !b.accepts(c, sender) || tag != send.TypeTag {
+	in := b.inputOf(sender)
+	if in.component == None || !sender.Source && !in.open || in.tag != send.TypeTag {
 		return reject(Superseded, "a deploy removed %s or changed its type", sender.Input)
 	}
 	if gap := send.Gap(sender.Cursor); gap != nil {
@@ -99,7 +99,7 @@ func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
 	}
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
-	b.append(b.Graph.Nodes[c].Inbox, values)
+	b.append(in.inbox, values)
 	sender.digest(send.TypeTag, values)
 	sender.Cursor = send.Last()
 	b.use(sender)
@@ -124,19 +124,31 @@ func (s *Sender) digest(typeTag uint32, values []byte) {
 	}
 }
 
-func (b *Books) accepts(c int, sender *Sender) bool {
-	return sender.Source || b.Graph.Components[c].Edge == shape.Input
+// input is all that a send needs to know of a graph.
+type input struct {
+	graph *Graph
+	// component is None if the graph has none of the sender's name.
+	component, inbox int
+	// tag is the inbox's TypeTag, and open says that clients may send to it.
+	tag  uint32
+	open bool
 }
 
-// inputOf returns the component that a sender names, or None, and its inbox's TypeTag.
-func (b *Books) inputOf(sender *Sender) (c int, tag uint32) {
-	if sender.foundIn != b.Graph {
-		sender.foundIn, sender.component = b.Graph, None
-		if c, ok := b.Graph.Index(sender.Input); ok {
-			sender.component, sender.tag = c, TypeTag(b.Graph.Components[c].Inbox)
+func (b *Books) inputOf(sender *Sender) *input {
+	in, g := &sender.found, b.Graph
+	if in.graph != g {
+		*in = input{graph: g, component: None}
+		if c, ok := g.Index(sender.Input); ok {
+			*in = input{g, c, g.Nodes[c].Inbox, TypeTag(g.Components[c].Inbox), g.Components[c].Edge == shape.Input}
 		}
 	}
-	return sender.component, sender.tag
+	return in
+}
+
+// InputOf returns the component that one of these Books' senders names, if there is one.
+func (b *Books) InputOf(sender *Sender) (c int, ok bool) {
+	c = b.inputOf(sender).component
+	return c, c != None
 }
 
 func (b *Books) use(sender *Sender) {

@@ -176,8 +176,8 @@ func (b *Books) withinParts(s *Step) bool {
 			return false
 		}
 		previous = e.Stream
-		owner := g.Streams[e.Stream].Owner
-		if !inPart(owner) || e.Stream == g.Nodes[owner].Inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
+		stream := &g.Streams[e.Stream]
+		if !inPart(stream.Owner) || stream.inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
 			return false
 		}
 	}
