@@ -112,12 +112,13 @@ type shelf interface {
 
 // The kinds of record.
 const (
-	kindSend = iota + 1
-	kindStep
+	kindSend     = iota + 1
+	kindLongStep // only in logs of format 1
 	kindCommand
 	kindPiece
 	kindUnwrap
 	kindSendAfter
+	kindStep
 )
 
 // Rejection is the verdict on a record that changed nothing.
@@ -151,8 +152,8 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 	switch kind := r.Uint(); kind {
 	case kindSend, kindSendAfter:
 		return Result{}, b.applySend(kind, &r)
-	case kindStep:
-		if b.step.read(&r); r.Err() != nil {
+	case kindStep, kindLongStep:
+		if b.step.read(kind, &r); r.Err() != nil {
 			return Result{}, errMalformed
 		}
 		return Result{}, b.applyStep(term, &b.step)

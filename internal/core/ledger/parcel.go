@@ -119,7 +119,7 @@ func (b *Books) lookUp(term uint64, q quote) []byte {
 func (b *Books) applyUnwrap(term uint64, member MemberID) *Rejection {
 	parcel := b.parcel(member)
 	record := parcel.Data
-	if len(record) == 0 || len(record) < parcel.Size || !isSend(uint64(record[0])) && record[0] != kindStep {
+	if len(record) == 0 || len(record) < parcel.Size || !isSend(uint64(record[0])) && record[0] != kindLongStep {
 		return errMalformed
 	}
 	_, rejection := b.apply(term, record)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Step is one atomic record of a host's work on any number of its components.
@@ -51,63 +50,6 @@ func (s *Step) Reset() {
 	clear(s.Emissions)
 	clear(s.Writes)
 	*s = Step{Parts: s.Parts[:0], Takes: s.Takes[:0], Emissions: s.Emissions[:0], Writes: s.Writes[:0]}
-}
-
-// Append encodes the step as a record.
-func (s *Step) Append(dst []byte) []byte {
-	dst = wire.AppendUints(dst, kindStep, s.Epoch, uint64(s.Host.Member), s.Host.Boot, uint64(len(s.Parts)))
-	for _, p := range s.Parts {
-		dst = wire.AppendUints(dst, uint64(p.Component), p.Version)
-		dst = wire.AppendInt(wire.AppendInt(dst, p.Bytes), p.Timers)
-	}
-	dst = wire.AppendUints(dst, uint64(len(s.Takes)))
-	for _, t := range s.Takes {
-		dst = wire.AppendUints(dst, uint64(t.Edge), uint64(t.Count))
-	}
-	dst = wire.AppendUints(dst, uint64(len(s.Emissions)))
-	for _, e := range s.Emissions {
-		dst = wire.AppendBytes(wire.AppendUints(dst, uint64(e.Stream), uint64(e.Count), uint64(e.Written)), e.Values)
-	}
-	dst = wire.AppendUints(dst, uint64(len(s.Writes)))
-	for _, w := range s.Writes {
-		dst = wire.AppendBool(wire.AppendUints(dst, uint64(w.Component)), w.Timer)
-		dst = wire.AppendBytes(wire.AppendBytes(dst, w.Key), w.Value)
-	}
-	return wire.AppendBytes(wire.AppendUints(dst, uint64(s.Failed)), s.Failures)
-}
-
-// Read decodes what Append wrote, and reports whether it could.
-func (s *Step) Read(record []byte) bool {
-	r := wire.NewReader(record)
-	kind := r.Uint()
-	s.read(&r)
-	return kind == kindStep && r.Err() == nil
-}
-
-func (s *Step) read(r *wire.Reader) {
-	s.Reset()
-	s.Epoch, s.Host = r.Uint(), Host{Member: MemberID(r.Uint()), Boot: r.Uint()}
-	for range r.Count() {
-		s.Parts = append(s.Parts, Part{Component: r.Small(), Version: r.Uint(), Bytes: r.Int(), Timers: r.Int()})
-	}
-	for range r.Count() {
-		s.Takes = append(s.Takes, Take{Edge: r.Small(), Count: r.Small()})
-	}
-	for range r.Count() {
-		s.Emissions = append(s.Emissions, Emission{Stream: r.Small(), Count: r.Small(), Written: r.Small(), Values: r.Bytes()})
-	}
-	for range r.Count() {
-		s.Writes = append(s.Writes, Write{Component: r.Small(), Timer: r.Bool(), Key: r.Bytes(), Value: r.Bytes()})
-	}
-	s.Failed, s.Failures = r.Small(), r.Bytes()
-}
-
-// StepHost returns who claims to have made a step record.
-func StepHost(record []byte) (host Host, ok bool) {
-	r := wire.NewReader(record)
-	kind, _ := r.Uint(), r.Uint()
-	host = Host{Member: MemberID(r.Uint()), Boot: r.Uint()}
-	return host, kind == kindStep && r.Err() == nil
 }
 
 // applyStep is the fence. A plan record seals the epoch before it just by being in the log:

@@ -110,8 +110,10 @@ func (r *Reader) Int() int64 {
 func (r *Reader) Bool() bool { return r.Uint() != 0 }
 
 // Small reads a varint that fits an int on every platform.
-func (r *Reader) Small() int {
-	n := r.Uint()
+func (r *Reader) Small() int { return r.Narrow(r.Uint()) }
+
+// Narrow is Small for a number that was worked out from what has been read.
+func (r *Reader) Narrow(n uint64) int {
 	if n >= 1<<31 {
 		return int(r.fail())
 	}
