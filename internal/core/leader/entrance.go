@@ -90,7 +90,7 @@ func (l *Leader) inputOf(send ledger.Send) (c int, adds bool) {
 	if sender == nil || send.Last() <= sender.Cursor {
 		return 0, false
 	}
-	return l.tip.Graph.Index(sender.Input)
+	return l.tip.InputOf(sender)
 }
 
 // shortage says what a send must wait for, or is empty.
