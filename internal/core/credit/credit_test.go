@@ -82,6 +82,13 @@ func TestAFloodKeepsAnyPathBusyWithAShortQueue(t *testing.T) {
 	}
 }
 
+func TestAFastPathQueuesLittleOfAFlood(t *testing.T) {
+	p := path{30 << 20, 2 * time.Millisecond}
+	if passed, onPath, _ := p.flood(1); passed[0] < p.rate*9/10 || onPath > timing.QueueTime/2 {
+		t.Errorf("%d a second pass, after up to %v on the path", passed[0], onPath)
+	}
+}
+
 func TestBulkDoesNotShutOutSmallValues(t *testing.T) {
 	var gate Gate[int]
 	enter := func(sender uint64, weight int) bool {

@@ -12,6 +12,8 @@ const (
 	// Initial is what may be unanswered before anything is known, and floor is the least of any Window.
 	Initial = 64 << 10
 	floor   = 8 << 10
+	// ample is a window whose batches are so large that a wider one saves no work.
+	ample = 1 << 20
 	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
 	FirstGrant = 16 << 10
 	// LeastGrant keeps a batch worth its record, however many senders there are.
@@ -55,12 +57,20 @@ func (w *Window) Timely(took time.Duration) bool { return took <= w.horizon() }
 // Answered takes the time that an answer took, and the weight that was unanswered when it set out.
 func (w *Window) Answered(took time.Duration, ahead, most int) {
 	w.base = min(cmp.Or(w.base, timing.MostQueueTime), max(took, 1))
-	// A timely answer shows only how much is possible at least, and a late one how much at most.
-	if fits := floor + within(w.horizon(), took, ahead); w.Timely(took) {
-		w.size = min(max(w.Size(), fits), most)
-	} else {
-		w.size = min(w.Size(), fits, most)
+	// Small values wait behind all that is in the window, so past ample it grows only to keep the path full.
+	size, filling := w.Size(), min(timing.BulkQueueTime+3*w.base+w.Precedence, w.horizon())
+	long := adjust(size, floor+within(w.horizon(), took, ahead), w.Timely(took))
+	short := adjust(size, floor+within(filling, took, ahead), took <= filling)
+	w.size = min(long, max(short, ample), most)
+}
+
+// adjust moves a size toward what fits. A timely answer shows only how much is possible at least,
+// and a late one how much at most.
+func adjust(size, fits int, timely bool) int {
+	if timely {
+		return max(size, fits)
 	}
+	return min(size, fits)
 }
 
 // Grant returns the weight that one of so many senders may have unanswered, given an answer to it.

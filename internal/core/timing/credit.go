@@ -8,6 +8,8 @@ const (
 	// So it is also how long a plan waits behind them. The two together are at most MostQueueTime.
 	QueueTime     = 200 * time.Millisecond
 	MostQueueTime = 800 * time.Millisecond
+	// BulkQueueTime takes the place of QueueTime for a queue of over a megabyte.
+	BulkQueueTime = 30 * time.Millisecond
 	// BacklogTime is how much work may wait for a component before its inputs slow down. A leader
 	// looks every BacklogInterval while values flow.
 	BacklogTime     = 500 * time.Millisecond
