@@ -13,11 +13,13 @@ import (
 
 const (
 	// A pipe does not say when it has been read, so it is looked at after pauses that grow between these.
-	firstLook = 20 * time.Microsecond
+	firstLook = 5 * time.Microsecond
 	lastLook  = 50 * time.Millisecond
-	// The first singleValues go into a pipe one at a time, and later ones up to batchBytes at a time.
-	singleValues = 1000
-	batchBytes   = 16 << 10
+	// The first singleValues go into a pipe one at a time. Later ones go in batches of 1/batchShare of
+	// what has gone before, so that a reader that stops gets only a small part again.
+	singleValues          = 1000
+	batchShare            = 64
+	leastBatch, mostBatch = 16 << 10, 256 << 10
 )
 
 var errPipeClosed = errors.New("the pipe was closed; the next recv will get the values that were not read from it")
@@ -32,6 +34,8 @@ type piped struct {
 	ack  func(seq uint64)
 
 	printed int
+	// sent counts the bytes that went into the pipe.
+	sent int64
 	// batch ends with value batchEnd. The newest value is kept apart, so that it can go alone.
 	batch, newest       []byte
 	batchEnd, newestSeq uint64
@@ -55,7 +59,7 @@ func (p *piped) Print(d client.Delivery) error {
 	switch p.printed++; {
 	case p.printed <= singleValues:
 		return p.Flush()
-	case len(p.batch) >= batchBytes:
+	case int64(len(p.batch)) >= min(max(p.sent/batchShare, leastBatch), mostBatch):
 		return p.flushBatch()
 	}
 	return nil
@@ -104,6 +108,7 @@ func (p *piped) Flush() error {
 }
 
 func (p *piped) write(text []byte) error {
+	p.sent += int64(len(text))
 	_, err := p.pipe.Write(text)
 	if errors.Is(err, syscall.EPIPE) {
 		return errPipeClosed

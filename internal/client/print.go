@@ -26,7 +26,8 @@ func (r *Receiver) Drain(ctx context.Context, count uint64, ack bool, out Printe
 		if err := out.Print(delivery); err != nil {
 			return err
 		}
-		if n != count && r.Buffered() {
+		// An acknowledgement must not wait for the end of a backlog, but a flush alone may.
+		if n != count && (r.Buffered() || !ack && ctx.Err() == nil && r.backlogged()) {
 			continue
 		}
 		if err := out.Flush(); err != nil {

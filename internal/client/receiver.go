@@ -189,6 +189,13 @@ func (r *Receiver) Buffered() bool {
 	return r.taken < len(r.ready)
 }
 
+// backlogged reports whether another chunk has arrived.
+func (r *Receiver) backlogged() bool {
+	r.client.mu.Lock()
+	defer r.client.mu.Unlock()
+	return len(r.queue) > 0
+}
+
 func (r *Receiver) take() (Delivery, bool) {
 	r.taking.Lock()
 	defer r.taking.Unlock()
@@ -211,7 +218,7 @@ func (r *Receiver) refill() bool {
 
 // unpack passes the values of a chunk to give.
 func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
-	texts := make([]byte, 0, 2*len(chunk.Values)+48*chunk.Count)
+	texts := make([]byte, 0, len(chunk.Values)+min(len(chunk.Values), 256*chunk.Count)+48*chunk.Count) // long values are mostly text
 	seq, toJSON := chunk.First, unpackFailure
 	if r.typ != nil {
 		toJSON = r.typ.ToJSON
