@@ -1,5 +1,8 @@
 # Going wide
 
+**Every stated limit is run on real processes beside a pulse of small values, and a loop that keeps growing in an overfull Body is paused.**
+The fixed windows here were replaced by [credit](credit.md), the handling of large values by [blobs](blobs.md), and that of slow components by [errands](slow-values.md).
+
 ## The problem
 
 The product had been tuned on one workload: 200 components and values of 64 bytes. Nothing had been run at the stated

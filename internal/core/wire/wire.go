@@ -1,4 +1,7 @@
 // Package wire reads and writes the compact binary fields of hot records and messages.
+//
+// After one malformed field a Reader gives only zeros, so the caller checks Err once, before using any. What
+// it reads shares the input's memory, and a buffer is given back only when nothing refers to it.
 package wire
 
 import (
