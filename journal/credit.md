@@ -3,6 +3,7 @@
 **Decision.** Whoever sends may have unanswered what was lately answered in about 200 ms, on top of the path's quickest answer
 (`core/credit`). That one rule sizes a line's sends, a runner's steps and each client's grant. An input also slows down while a
 connection that it feeds holds more than half a second of work. Memory and disk room are shares that the host hands to each Body.
+Past 1 MiB, a window grows [only to keep its path full](going-wide.md#slower-than-before).
 
 Every figure is from one run on a shared VM with 20 to 30 of its 32 cores busy, and is rough. *The fleet* is
 

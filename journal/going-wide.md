@@ -124,3 +124,63 @@ At first only timers were held. On real processes, a loop that doubled its integ
 because its delay still took in its backlog, and a number is far larger in a delay. A paused component now takes no values either.
 
 What remains: while that excuse holds, values that grow on each round without multiplying are bounded only by the limit on a value.
+
+## Slower than before
+
+After the data path was rebuilt, some jobs were slower than at `1453994`. **Two causes are lessened, and the list at the end still stands.**
+The VM's load average was 25 to 185 throughout, so runs alternated on pinned cores, and bytes, memory and CPU are firmer than times.
+
+**A fast path queued 200 ms of bulk.** This was reported for values of 1 MiB, but was far worse for those that stay in the log. At 30 MiB/s,
+[credit](credit.md) allowed 6 MiB, and small values waited behind it at each crossing. Past 1 MiB, a line's window now aims at 30 ms and three of
+the path's quickest answers (`16c2189`). Slow paths never get that wide, and are unchanged. In the model of `credit_test.go` the same rate passes
+with 50 ms on the path, for 209. Below is `bodylab scale --scenario values --factor 0.25` on four cores: one run, two, and the two that alternated with those.
+
+| Values of | | `1453994` | Before | After |
+|---|---|---|---|---|
+| 1 KiB | MiB/s | 24 | 25, 29 | 35, 39 |
+| | Median of the pulse, ms | 10 | 120, 136 | 98, 136 |
+| | MiB written | 272 | 597, 596 | 462, 509 |
+| | Largest host, MiB | 129 | 238, 255 | 170, 180 |
+| 64 KiB | MiB/s | 28 | 29, 37 | 42, 49 |
+| | Median of the pulse, ms | 6 | 129, 148 | 70, 61 |
+| | MiB written | 510 | 705, 730 | 591, 624 |
+| | Largest host, MiB | 137 | 280, 292 | 173, 191 |
+| 1 MiB | MiB/s | 43 | 50, 66 | 81, 88 |
+| | Median of the pulse, ms | 11 | 30, 20 | 20, 16 |
+
+Three later runs gave the pulse 60 to 91 ms beside values of 1 KiB. Offered 1.5 million small values a second, a Body saved 2.9 and 2.8 million
+of 6, against 2.6 and 3.3 before, and its largest host peaked at 226 and 202 MiB, against 320 and 355. The peak was not measured on an idle machine.
+
+| Also tried | Result |
+|---|---|
+| Nearly as short a queue for steps | The pulse took 82 to 99 ms against 60 to 91, and less bulk passed. Dropped. |
+| A sender's grant at most twice the window | 198 and 145 ms against 165 and 165, in one run. Dropped. |
+| 256 KiB and 4 ms, for 1 MiB and 10 ms | Halved the wait again, but lost a tenth of the rate or more, and such a window would bind small values at their peak. Dropped. |
+
+**`recv` of long values made garbage, and waited too long for a pipe** (`997aa70`). We blamed the pipe first, but `perf` showed the collector: the client's
+heap is tiny, and a chunk's text was given twice its length. These are medians of 1,000 values of 16 KiB.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Room for the text follows the count of values: ms, in two series of seven | 140, 247 | 129, 185 |
+| The same: the client's CPU, ms | 179, 174 | 174, 146 |
+| Pauses without the kernel's 50 µs of slack, batches that grow, and no flush between chunks: ms, in three runs of `bodylab wide` | 205 | 166 |
+| The same, for 150,000 small values | 473 | 354 |
+
+The last two rows are within the noise: with another reader those changes gained nothing for long values. Printing a single value while the last is read
+gained nothing, and `GOGC=400` about a tenth, which is too little for five times the memory of a value of 16 MiB. Both were dropped.
+
+**Joining was mostly the checkpoint before it.** The job follows a flood at once, whose checkpoint is now put off, and so lands in the join. After a
+rest of 0.3 s, joining 64 MiB took 146 ms and wrote 6 MiB, against 174 ms and 5 MiB at `1453994`, in one run each. With the narrower window and no rest,
+joining 32 MiB wrote 16 MiB, where it had written 112.
+
+**Memory is within its 50 MiB.** With one Body at 5,000 inputs a second for 20 s, hosts peaked at 37 to 48 MiB.
+
+| Still slower | Now | `1453994` | What is known |
+|---|---|---|---|
+| Small values beside a flood of 1 to 64 KiB | 60 to 136 ms | 6 to 10 ms | The flood passes half as fast again. Where the rest of the wait is was not traced. |
+| Bytes written in that flood | 1.2 to 1.9 times as many | | Pebble's flushes and compactions are 13% of the CPU, so a backlog probably reaches checkpoints. |
+| Small values beside values of 1 MiB | 15 to 24 ms | 11 ms | Nearly twice the bulk passes, on the same cores. |
+| `recv` into a pipe, 16 KiB and small | 166 and 354 ms | 124 and 271 ms | It waits until each is read, which keeps [`head` from losing values](pipes.md). |
+| Deploying 2,003 components | 1,285 ms | 964 ms | Parsing takes 0.71 s of the hosts' CPU against 0.40. `Deployed.Edit` parses again what was just compiled (0.14 s). |
+| A trivial custom kind | 760 ns | 471 ns | Half is the errand, and a fifth is carrying out its results on the loop. No function stands out. |

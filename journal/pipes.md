@@ -1,7 +1,7 @@
 # What counts as read from a pipe
 
 **`recv` hands the first 1,000 values to a pipe one at a time, and acknowledges each once the pipe is empty.** Later a backlog goes in
-batches of 16 KiB. A batch is acknowledged only when the reader has come back for more, and the last value of a backlog goes alone.
+batches of a 64th of what has gone before, from 16 to 256 KiB. A batch is acknowledged only when the reader has come back for more, and the last value of a backlog goes alone.
 
 ## The problem
 
