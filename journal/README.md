@@ -40,6 +40,7 @@ today's are in [performance](../docs/performance.md).
 | [The evaluator](evaluator.md) | Chains of components on a register machine. It replaced [closures](values.md). |
 | [The log's path](log-path.md) | Compressed entries, and acknowledgements that linger. |
 | [The client's path](client-path.md) | The wave is the unit. |
+| [Waves](waves.md) | A step's counters are distances. What a wave still costs, and the design that would cut it. |
 | [A quiet host](idle.md) | Rare beats, and memory given back. |
 | [The baseline](baseline.md) | The first version's figures. |
 

@@ -106,7 +106,7 @@ The rounds are now the largest part, and no function in them is large. The same 
 about eight paths, and each is a send, a feed, a part of a step, a receipt and a delivery, judged four times, on cold caches. The prototype has one record for a wave.
 With 60 Bodies it is the same at 120 inputs a wave: applying is 20% of the hosts' time, components 16%, taking messages 13% and system calls 19%.
 The log shows it too: 583 bytes for an input once segments are recycled, with all three holders prompt. The next step is one record for all of a client's sends
-in a wave, and one receipt. That changes the log's records and the client's protocol, and was not built.
+in a wave, and one receipt. That changes the log's records and the client's protocol, and was not built ([what was](waves.md)).
 
 An entry's bytes are copied once into the entry, compressed once, copied by Raft, copied into a message and a write buffer for each follower,
 encrypted, and decrypted into one allocation there. Each holder sums them once, copies them once into its sectors, and unpacks them once.
