@@ -10,15 +10,15 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
-// catchUp bounds the wait for this member to learn what the leader has just confirmed.
+// catchUp bounds the wait for this member to start, or to learn what the leader has just confirmed.
 const catchUp = 5 * time.Second
 
-// alive waits a moment for a Body that is starting.
+// alive waits for a Body that is starting.
 func alive(ctx context.Context, b *host.Body) (*host.Life, error) {
 	if life := b.Current(); life != nil {
 		return life, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
 	life, err := b.Await(ctx)
 	if err != nil {

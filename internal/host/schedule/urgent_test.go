@@ -10,7 +10,7 @@ func TestAnUrgentEventIsServedFirstButNeverAheadOfABarrier(t *testing.T) {
 	const at = time.Hour
 	s, starved, other := New(new(atomic.Int64)), new(Task), new(Task)
 	s.budget = budget{worked: &account{}, workedAt: at}
-	starved.Met(at)
+	starved.SetNeed(false, true)
 	starved.used, starved.era, starved.restUntil = time.Second, at/halfLife, at+time.Second
 	s.Add(other, Event{})
 	for _, name := range "abUcdVW" {
