@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -137,15 +138,19 @@ func (l *Load) generate(schedules []*schedule) {
 // Window ends the current window and returns the next, which measures the inputs scheduled from
 // now on. With trace, it also records their latency over time.
 func (l *Load) Window(trace bool) *Window {
-	// It starts a little ahead, so that no input is counted in one window and delivered in another.
+	// Its start is read only once others can see the window, and lies a little ahead, so that no input
+	// is counted in one window and delivered in another, however long this goroutine is held up.
 	const lead = 2 * time.Millisecond
 	before := l.window.Load()
-	w := &Window{start: Now() + lead, before: before}
+	w := &Window{before: before}
+	w.opening.Store(true)
 	if trace {
 		w.trace = make([]atomic.Int64, traceBins)
 	}
-	before.end = w.start
 	l.window.Store(w)
+	w.start = Now() + lead
+	before.end = w.start
+	w.opening.Store(false)
 	time.Sleep(lead)
 	return w
 }
@@ -160,6 +165,9 @@ func (l *Load) Measure(ctx context.Context, length time.Duration) (*Window, erro
 
 func (l *Load) windowAt(due time.Duration) *Window {
 	w := l.window.Load()
+	for w.opening.Load() {
+		runtime.Gosched()
+	}
 	for w.start > due {
 		w = w.before
 	}

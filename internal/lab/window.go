@@ -45,6 +45,9 @@ const (
 
 // Window measures the inputs that were scheduled during one stretch of time, whenever they arrive.
 type Window struct {
+	// opening is set until start is.
+	opening atomic.Bool
+
 	start, end time.Duration
 	before     *Window
 
