@@ -65,7 +65,7 @@ On five host processes pinned to four cores, in µs of the hosts' CPU for each i
   joins that code; `Process` runs it alone. Inputs, outputs and merges are no code at all.
 - **A chain runs only while none of its members has a backlog**, which is checked once a turn and keeps every connection in order.
 - **A busy round takes several chains at once** (`be50871`). It replaces the side desks of [the last round](values.md#spreading-a-round), and
-  needs none of their undoing. At 500,000 inputs a second with one helper, the leader's loop spent 0.74 s in the runner where it had spent 1.12.
+  needs none of their undoing. At 500,000 inputs a second with one more goroutine, the leader's loop spent 0.74 s in the runner where it had spent 1.12.
 
 Not built: a column at a time was 88 to 143 ns in the prototype against 105 to 225, but a wave often has four values for a path,
 and folds and failures go by row. Spilling a value in the middle of a chain would keep the others fused while one member waits, but

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -31,7 +34,7 @@ func standings(ctx context.Context, b *host.Body) map[string]standing {
 		if c.Kind == "gate" && c.State != nil {
 			s.Text = new("by: " + plain(c.State)) // A bare true could pass for a value that went through.
 		} else if raw := cmp.Or(string(c.Value), string(c.State)); raw != "" {
-			s.Text = new(plain(json.RawMessage(raw)))
+			s.Text = new(spelled(json.RawMessage(raw)))
 		}
 		if len(c.Timers) > 0 {
 			s.Due = c.Timers[0].Due.UnixMilli()
@@ -41,4 +44,17 @@ func standings(ctx context.Context, b *host.Body) map[string]standing {
 		}
 	}
 	return all
+}
+
+// spelled is plain, with a line for each field of a record.
+func spelled(raw json.RawMessage) string {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(raw, &fields) != nil || len(fields) == 0 {
+		return plain(raw)
+	}
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		lines = append(lines, name+": "+plain(fields[name]))
+	}
+	return clip(strings.Join(lines, "\n"))
 }
