@@ -175,6 +175,7 @@ Blobs, credit, relays, the detector and the client's own pipeline came in togeth
 | After one refusal, a sender that cannot wait gave up every value of over 4 KiB, and so never got the receipt that would widen its credit. | Only what waits behind a batch counts against it. | `pipeline.TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal` |
 | A leader's state store stalled during a holder's copy. Neither could keep a blob, and the leader stayed. | A copy that waits 2 s for the store costs the lead, even to a retiring holder. | `stall-during-copy`, 17 of 200 |
 | On full links one holder fell ever further behind, and the plan after a loss waited for it. | See below. | `many-senders`, 10 of 60 |
+| All power went as a swap was saved. The newcomer had the only log that the others' floors allowed, but no replica knew of the commit that gave it a vote, so nobody could win, for good. | A replica without a leader commits the entry whose record is the head of a saved joint view. | `dark-in-swap`, 13 of 1,000 |
 | A restart brought back the marks of a seat that was gone, and its idle disk restarted its host. | Marks are pruned at the start too. | None; 1 seed in 100,000 |
 
 **The slowest holder sets a flood's pace**, if it was keeping up and is still moving. Otherwise a Body that says it survives a loss would first
@@ -197,7 +198,7 @@ Five failures were the simulator's own:
 | `quiet-fork` expected two histories where the first had saved nothing since the image. | It now saves a record. |
 | Hashing and compressing took as long as a slow disk's write. | They use no disk. |
 
-What is left is slowness and no wrong answer. Most such seeds shrink a piece until every value is a blob, or a window to 256 bytes, and then
+At `0cf745f`, 5 failed in a sweep that was stopped past seed 34,000. One was the fault of `dark-in-swap`, and the rest were slow. Most slow seeds shrink a piece until every value is a blob, or a window to 256 bytes, and then
 work off an outage's backlog over links of 5 ms: outputs flow, but the first new value comes after 5 s. We did not widen those sizes or excuse the backlog.
 
 Wrong guesses about `strained-hosts`, of 100 seeds each:

@@ -108,6 +108,7 @@ func (e *Election) crosses(p *peers.Peer) bool {
 // Poll campaigns if that is due. It is for a started replica that is not Led.
 func (e *Election) Poll() {
 	r := e.member.Replica
+	r.LearnJoint(e.member.View())
 	// An outgoing holder stands even if it has heard that it is out: its log may be the only one
 	// that can win among those who have not.
 	saved := e.member.Saved()

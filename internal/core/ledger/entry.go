@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -59,6 +60,20 @@ func unpack(data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	}
 	return entry, nil
+}
+
+// EntryHas reports whether an entry that is not packed has the continuity record with this hash.
+func EntryHas(entry []byte, hash ident.Hash) bool {
+	if len(entry) == 0 || entry[0] != 0 {
+		return false
+	}
+	_, _, records := readEntry(entry)
+	for record := range records {
+		if in := wire.NewReader(record); in.Uint() == kindCommand && ident.Sum(in.Bytes()) == hash {
+			return true
+		}
+	}
+	return false
 }
 
 func readEntry(entry []byte) (time int64, keepFrom uint64, records iter.Seq[[]byte]) {

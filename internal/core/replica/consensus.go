@@ -27,8 +27,9 @@ const (
 type consensus struct {
 	node *raft.RawNode
 	// leading is the term in which this replica leads, or 0.
-	leading uint64
-	floor   Position
+	leading  uint64
+	floor    Position
+	searched search
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
 	// commits holds, for each follower, an append that says only how far the log is committed.

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -22,12 +25,50 @@ func (r *Replica) tellCommitted(candidate *pb.Message) {
 }
 
 func (r *Replica) receiveCommitted(from uint64, in *wire.Reader) {
-	index, term := in.Uint(), in.Uint()
-	// Only with no write under way is the log on disk the one that Raft has.
-	if r.Advance(); in.Err() != nil || r.node == nil || r.leading != 0 || len(r.writes) > 0 || index <= r.meta.commit {
+	if index, term := in.Uint(), in.Uint(); in.Err() == nil && r.atRest() {
+		r.commitThrough(from, index, term)
+	}
+}
+
+// atRest reports whether a follower has no write under way. Only then is the log on disk the one that Raft has.
+func (r *Replica) atRest() bool {
+	r.Advance()
+	return r.node != nil && r.leading == 0 && len(r.writes) == 0
+}
+
+// LearnJoint commits the entry that began a saved view's joint state, if the log has it. After a power cut no
+// replica may know of that commit, while a newcomer has the only log that the others' floors let them vote for.
+// That record holds a plan, and so its term: no other entry can have the same bytes.
+func (r *Replica) LearnJoint(view *ledger.View) {
+	defer r.guard()
+	other := slices.IndexFunc(view.Holders.Outgoing, func(seat uint64) bool { return seat != r.meta.seat })
+	if other < 0 || r.ledger == nil || view.Height <= r.ledger.View.Height || r.searched == (search{view, r.Last()}) || !r.atRest() {
 		return
 	}
-	if own, err := r.log.Term(index); err == nil && own == term {
+	r.searched = search{view, r.Last()}
+	for index := max(r.meta.commit, r.ledger.Index) + 1; index <= r.log.last(); {
+		entries, err := r.log.Entries(index, r.log.last()+1, uint64(r.AppendBytes))
+		if err != nil || len(entries) == 0 {
+			return
+		}
+		for _, e := range entries {
+			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryHas(reseatEntry(e.Data), view.Head) {
+				r.commitThrough(view.Holders.Outgoing[other], e.GetIndex(), e.GetTerm())
+				return
+			}
+		}
+		index += uint64(len(entries))
+	}
+}
+
+// search is what LearnJoint last looked for, and in which log.
+type search struct {
+	view *ledger.View
+	last Position
+}
+
+func (r *Replica) commitThrough(from, index, term uint64) {
+	if own, err := r.log.Term(index); err == nil && own == term && index > r.meta.commit {
 		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from, To: new(r.meta.seat), Term: new(r.meta.term), Commit: &index})
 	}
 }

@@ -11,6 +11,7 @@ import (
 )
 
 var rebootStories = []story{
+	{"dark-in-swap", 3, 3, (*world).darkInSwap},
 	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
@@ -122,4 +123,22 @@ func (w *world) witnessLost() {
 	back := w.split(knowing)
 	rejoin()
 	w.outlast(back)
+}
+
+// darkInSwap cuts all power just as a swap is saved, but for a member that has lost its disk. The newcomer may
+// then have the longest log, which the others must wait for, while only that member knows that it votes.
+func (w *world) darkInSwap() {
+	old := w.follower()
+	heir := w.replace(old)
+	w.emptyDisk(old)()
+	heir.drive.typical = ms / 5
+	for _, m := range w.holders() {
+		m.drive.typical = 8 * ms
+	}
+	for deadline := w.now + 3*time.Second; !w.joint() && w.now < deadline; {
+		w.senders[0].produce()
+		w.watchFor(2*ms, w.joint)
+	}
+	w.powerCut(w.members()...)()
+	w.recover()
 }
