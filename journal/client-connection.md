@@ -38,6 +38,20 @@ gateway. The JSON-lines routes run this same client inside the host, over a pipe
   later batch could be admitted first and make the earlier one lost. [Send order](send-order.md) has the cure.
 - **HTTP `recv` acknowledges nothing by default.** A write to a socket is no evidence that anyone read it.
 
+## Leaving a host that still answers
+
+A client whose host had lost the majority dialled all others in one race, and gave it up after 500 ms so that a silent
+member could not delay the next. A hello takes up to four round trips, so at 200 to 300 ms each no race was ever won:
+values waited until the cut healed, 11.6 to 14.8 s. Every earlier test of this had near members.
+
+Now each member is asked by a scout of its own (`internal/client/scout.go`), whose answer counts whenever it comes within the
+dial's 3 s. A longer race was not built: it would let one silent member delay the second look that follows an election.
+A distant member that is still electing is listened to rather than dialled again; a near one is dialled again, which is
+sooner than its next beat.
+
+Five hosts in network namespaces, 200 to 300 ms apart, cuts of 8 s, one run on a shared machine: the longest wait was 4.0 and
+4.2 s with the client's host cut off, and 1.6 and 1.7 s with one link to the leader cut (6.1 and 6.3 s before).
+
 ## Measured
 
 Single runs on a shared 32-core VM with a load average above 40, so rough.

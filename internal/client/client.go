@@ -61,6 +61,8 @@ type Client struct {
 	running sync.WaitGroup
 	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
 	trouble, chores, roused signal
+	// scouted holds the targets that a scout is asking.
+	scouted sync.Map
 
 	// mu guards the rest, and the state of every link, sender and receiver.
 	mu      sync.Mutex

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +64,7 @@ func (c *Client) keep() {
 		searched = time.Now()
 		found, err := c.search(first)
 		c.mu.Lock()
-		moved := c.consider(found, err, time.Since(troubled))
+		moved := c.consider(found, err, time.Since(troubled)) || c.link != l && c.link != nil
 		c.mu.Unlock()
 		if !moved {
 			c.rest(time.After(pause/2 + rand.N(pause)))
@@ -112,8 +111,10 @@ func (c *Client) rest(until <-chan time.Time) {
 	}
 }
 
-// search dials the members that might do better than the present one. It stops early if the
-// present link ends meanwhile, because then any host will do.
+// errScouted ends a search that was left to scouts, which adopt what they find.
+var errScouted = errors.New("scouted")
+
+// search dials the members that might do better than the present one.
 func (c *Client) search(first bool) (*link, error) {
 	c.mu.Lock()
 	present, targets := c.link, c.targets()
@@ -129,26 +130,24 @@ func (c *Client) search(first bool) (*link, error) {
 	}
 	c.mu.Unlock()
 
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
 	if !anyWillDo {
-		go func() {
-			select {
-			case <-gone:
-			case <-time.After(maxPause): // A silent member must not keep us from asking the others again.
-			case <-ctx.Done():
-			}
-			cancel()
-		}()
+		c.scout(targets, gone)
+		return nil, errScouted
 	}
 	grace, ideal := leaderGrace, func(l *link) bool { return l.hello.Majority && l.hello.Leader == l.hello.Host }
-	switch {
-	case !anyWillDo:
-		grace, ideal = homeGrace, func(l *link) bool { return l.hello.Majority }
-	case homing && !c.options.PreferLeader:
+	if homing && !c.options.PreferLeader {
 		grace, ideal = homeGrace, func(l *link) bool { return l.target.key == c.home.key }
 	}
-	return race(ctx, targets, grace, c.connect, ideal)
+	return race(c.ctx, targets, grace, c.connect, ideal)
+}
+
+// gainsBy reports whether found is better than the link. It needs c.mu.
+func (c *Client) gainsBy(found *link) bool {
+	if c.link == nil || c.link.silent {
+		return true
+	}
+	leads := found.hello.Leader == found.hello.Host && found.hello.Host != c.link.hello.Host
+	return found.hello.Majority && (!c.link.healthy() || c.options.PreferLeader && leads)
 }
 
 // consider adopts what a search found if it is better, and otherwise decides whether work should
@@ -157,8 +156,7 @@ func (c *Client) consider(found *link, err error, troubled time.Duration) (moved
 	present := c.link
 	unreachable := present == nil || present.silent
 	if err == nil {
-		leads := found.hello.Leader == found.hello.Host
-		if unreachable || found.hello.Majority && (!present.healthy() || c.options.PreferLeader && leads) {
+		if c.gainsBy(found) {
 			c.adopt(found)
 			return true
 		}

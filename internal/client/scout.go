@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// dialTrips is how many round trips pass before a hello, at most: TCP, TLS and the upgrade.
+const dialTrips = 4
+
+// scout asks members whether they can do better than a host that still answers. It returns when all
+// have answered, the link has ended, or maxPause has passed.
+//
+// Each member is asked on its own, and its answer counts whenever it comes. So a silent one does
+// not delay the next question to the others, and a distant one is not cut short by it.
+func (c *Client) scout(targets []target, gone <-chan struct{}) {
+	var unanswered sync.WaitGroup
+	for _, t := range targets {
+		if _, busy := c.scouted.LoadOrStore(t, nil); busy {
+			continue
+		}
+		unanswered.Add(1)
+		c.running.Go(func() {
+			defer c.scouted.Delete(t)
+			ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+			defer cancel()
+			found, err := c.connect(ctx, t)
+			settled := err != nil || c.offer(found)
+			unanswered.Done()
+			if !settled && (!found.awaitMajority(ctx) || !c.offer(found)) {
+				found.Close()
+			}
+		})
+	}
+	answered := make(chan struct{})
+	c.running.Go(func() { unanswered.Wait(); close(answered) })
+	select {
+	case <-answered:
+	case <-gone:
+	case <-time.After(maxPause):
+	}
+}
+
+// offer adopts found if it is better than the link.
+func (c *Client) offer(found *link) (adopted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if adopted = found.hello.Majority && c.gainsBy(found); adopted {
+		c.adopt(found)
+		c.trouble.raise()
+	}
+	return adopted
+}
+
+// awaitMajority reports whether a member that had no majority gains one. It says so at its next
+// beat, so a near one is better dialled again.
+func (l *link) awaitMajority(ctx context.Context) bool {
+	if l.hello.Majority || dialTrips*l.ear.roundTrip < timing.StrainedBeat {
+		return false
+	}
+	stop := context.AfterFunc(ctx, func() { l.Close() })
+	for !l.hello.Majority {
+		frame, err := protocol.ReadFrame(l.frames)
+		if err == nil && frame.Kind == protocol.KindHello {
+			l.hello = protocol.Hello{}
+			err = json.Unmarshal(frame.Payload, &l.hello)
+		}
+		if err != nil {
+			stop()
+			return false
+		}
+	}
+	if !stop() {
+		return false
+	}
+	// After an election the client's own host hears of the winner a moment later, and staying is cheaper.
+	select {
+	case <-time.After(l.ear.roundTrip):
+		return true
+	case <-l.client.ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+const farHandshake = 1200 * time.Millisecond
+
+// far offers one connection to a distant member, which has a majority from the given hello on.
+func (s *stage) far(name string, majorityFrom int) {
+	near, far := net.Pipe()
+	s.Cleanup(func() { far.Close() })
+	s.offers <- near
+	go func() {
+		time.Sleep(farHandshake)
+		for i := 0; ; i++ {
+			var out protocol.Buffer
+			out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: i >= majorityFrom, Members: members})
+			if out.Flush(far) != nil {
+				return
+			}
+			time.Sleep(timing.ClientBeat)
+		}
+	}()
+}
+
+func TestAClientLeavesACutOffHostForADistantMember(t *testing.T) {
+	for name, majorityFrom := range map[string]int{"with a majority": 0, "that is still electing": 10} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.host("cut off", false)
+				s.client.start.Do(func() { s.client.running.Go(s.client.keep) })
+				time.Sleep(election / 2)
+				s.far("far", majorityFrom)
+				time.Sleep(3 * farHandshake)
+				if at := s.client.Host(); at != "far" {
+					t.Errorf("the client is at %q", at)
+				}
+				s.client.Close()
+				time.Sleep(time.Second) // for the hosts to notice
+			})
+		})
+	}
+}
