@@ -43,7 +43,10 @@ These were argued, not built.
 
 A counter in a new global would be cheaper still, but a guest could name that global and reset it.
 
+The JSON of a failed value over 1 MiB is written off the loop, as its step is packed. On the loop, one of 15 MiB tripped the watchdog under the
+race detector, and each new plan made the failure again, so a slow enough Body never got past it.
+
 ## What remains on the loop
 
-Encoding one value or state of a million items, and a window that closes over keys that must first be read from the replica. So the
+Encoding one value or state of a million items, the JSON of a failed value up to 1 MiB, and a window that closes over keys that must first be read from the replica. So the
 watchdog stays, for a disk that stalls under such a read. A guest can also still delay its own timeout with a long straight run of `memory.fill`.

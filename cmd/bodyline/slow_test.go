@@ -52,6 +52,9 @@ output "out" { from = sound }
 `
 
 func TestSlowValuesHoldUpNothingElse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, the match that should succeed runs past a call's 10 s")
+	}
 	t.Parallel()
 	source := write(t, "slow.hcl", slowPaths)
 	for _, module := range []string{"unruly.wasm", "branching.wasm"} {

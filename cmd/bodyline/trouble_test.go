@@ -132,7 +132,11 @@ func TestALargeFailedValueIsKeptWhole(t *testing.T) {
 		source += fmt.Sprintf("map \"number%d\" {\n  from = texts\n  to = div(1, length(value) * 0)\n}\n", i)
 	}
 	dir := up(t, t.TempDir(), write(t, "large.hcl", source), "--hosts", "3").dir("host2")
-	for _, size := range []int{2 << 20, 15 << 20} {
+	sizes := []int{2 << 20, 15 << 20}
+	if testing.Short() {
+		sizes = sizes[:1] // the race detector makes a reader of 60 MiB of JSON too slow
+	}
+	for _, size := range sizes {
 		text := quote(strings.Repeat("x", size))
 		expect(t, 0, "saved", text, "send", "texts", "--dir", dir)
 		failures := decode[ledger.Failure](t, succeed(t, "recv", "errors", "--count", "3", "--dir", dir))

@@ -15,6 +15,9 @@ const (
 	plainTextBytes = 8 << 20
 )
 
+// draftMark starts a draft, and neither JSON nor a blob.Ref.
+const draftMark = 1
+
 // Failure is one value of the error stream.
 type Failure struct {
 	Component string          `json:"component"`
@@ -56,6 +59,27 @@ func (f *Failure) Size() int {
 
 // Append adds the failure to packed values of the error stream.
 func (f Failure) Append(dst []byte) []byte { return wire.AppendBytes(dst, wire.MustJSON(f)) }
+
+// AppendDraft is Append for a step that will go through Step.Pack, off the loop. It leaves a packed
+// value's JSON, which is slow to write, until then.
+func (f Failure) AppendDraft(dst []byte) []byte {
+	if f.Packed == nil {
+		return f.Append(dst)
+	}
+	head := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte{draftMark}, f.Component), f.Cause), f.Packed.Type)
+	dst = wire.AppendUints(dst, uint64(len(head)+len(f.Packed.Data)))
+	return append(append(dst, head...), f.Packed.Data...)
+}
+
+// finish returns a failure's JSON, from that or from a draft.
+func finish(text []byte) []byte {
+	if len(text) == 0 || text[0] != draftMark {
+		return text
+	}
+	r := wire.NewReader(text[1:])
+	component, cause, typ := string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
+	return wire.MustJSON(Failure{Component: component, Cause: cause, Packed: &Packed{Type: typ, Data: r.Rest()}})
+}
 
 // appendFailures adds to the error stream, and counts each failure against its component.
 func (b *Books) appendFailures(failures []byte) {

@@ -46,6 +46,7 @@ func (s *Step) blobs() (ids []blob.ID) {
 // packFailures leaves each failure's component and cause in the log.
 func packFailures(p *blob.Packer, failures []byte) (packed []byte) {
 	for text := range wire.Each(failures) {
+		text = finish(text)
 		if _, _, head := blame(text); p.Large(len(text) - head) {
 			ref := p.Whole(text[head:])
 			ref.Head = text[:head]

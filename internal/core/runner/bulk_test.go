@@ -60,6 +60,16 @@ output "small" { from = in }`
 	}
 }
 
+func TestALargeFailedValueIsNotEncodedOnTheLoop(t *testing.T) {
+	w := startBulk(t, "input \"in\" { type = string }\nmap \"bad\" {\nfrom = in\nto = div(1, length(value) * 0)\n}")
+	const size = 2 << 20
+	w.send(wire.AppendBytes(nil, make([]byte, size)))
+	w.withholdBulk()
+	if shipped := w.sites[0].shippedBytes; shipped < size || shipped > size+1000 {
+		t.Errorf("a value of %d bytes was shipped as %d", size, shipped)
+	}
+}
+
 func TestUnsavedBulkIsBounded(t *testing.T) {
 	source := `input "in" { type = int }`
 	for i := range 20 {

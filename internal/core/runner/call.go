@@ -114,7 +114,11 @@ func (c *call) fail(cause string, t *component.Type, v *item) {
 		failure.Attach(t, v.encoded(t))
 	}
 	before := len(u.failures)
-	u.failures = failure.Append(u.failures)
+	if failure.Packed != nil && len(failure.Packed.Data) > r.LargeBytes && u.instance.Err == nil { // so it is shipped
+		u.failures = failure.AppendDraft(u.failures)
+	} else {
+		u.failures = failure.Append(u.failures)
+	}
 	u.failed++
 	r.produced, r.work = r.produced+len(u.failures)-before, r.work+failureSteps+len(u.failures)-before
 	if len(u.failures)-before > r.LargeBytes {

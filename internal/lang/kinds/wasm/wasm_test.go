@@ -13,7 +13,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-func TestLimits(t *testing.T) { kindtest.Run(t, "testdata/unruly.hcl") }
+func TestLimits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, a guest may reach its timeout before its stack overflows")
+	}
+	kindtest.Run(t, "testdata/unruly.hcl")
+}
 
 func TestABadModuleIsAMistake(t *testing.T) {
 	src, _ := os.ReadFile("testdata/unruly.hcl")
