@@ -65,7 +65,12 @@ func TestALargeFailedValueIsNotEncodedOnTheLoop(t *testing.T) {
 	const size = 2 << 20
 	w.send(wire.AppendBytes(nil, make([]byte, size)))
 	w.withholdBulk()
-	if shipped := w.sites[0].shippedBytes; shipped < size || shipped > size+1000 {
+	s := w.sites[0]
+	pass(&s.aside, len(s.aside)) // the input's own shipment, which the failure follows
+	if w.withholdBulk(); s.madeShipments != 2 {
+		t.Fatalf("%d steps were shipped", s.madeShipments)
+	}
+	if shipped := s.shippedBytes; shipped < size || shipped > size+1000 {
 		t.Errorf("a value of %d bytes was shipped as %d", size, shipped)
 	}
 }
