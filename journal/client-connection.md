@@ -49,8 +49,16 @@ dial's 3 s. A longer race was not built: it would let one silent member delay th
 A distant member that is still electing is listened to rather than dialled again; a near one is dialled again, which is
 sooner than its next beat.
 
-Five hosts in network namespaces, 200 to 300 ms apart, cuts of 8 s, one run on a shared machine: the longest wait was 4.0 and
-4.2 s with the client's host cut off, and 1.6 and 1.7 s with one link to the leader cut (6.1 and 6.3 s before).
+That alone seemed to cure a cut of the one link between the client's host and the leader too, but only because earlier cuts
+had moved the clients away. Such a host is back through a relay a second after it notices, just before a scout's answer, and
+the client stayed on a path twice as long. Now it leaves a host that lost a leader which went on leading.
+
+The longest wait for a small value, with five hosts in network namespaces 200 to 300 ms apart and cuts of 8 s, on a shared machine:
+
+| | Before | Scouts | And leaving a host that strayed |
+|---|---|---|---|
+| The client's host is cut off | 11.4, 11.6 s | 4.0 to 4.2 s | |
+| Its link to the leader is cut | 6.1, 6.3 s | 4.2, 6.8 s | 3.8 to 4.6 s |
 
 ## Measured
 

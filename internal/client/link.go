@@ -33,6 +33,8 @@ type link struct {
 	wake       signal
 
 	hello protocol.Hello
+	// lost is the last leader that the host lost touch with.
+	lost string
 	// pledge is the longest that the host will be silent while it owes no answer, and slack is for its stalls.
 	pledge, slack time.Duration
 	vigil         vigil
@@ -209,6 +211,9 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		var hello protocol.Hello
 		if err := json.Unmarshal(frame.Payload, &hello); err != nil {
 			return nil, err
+		}
+		if hello.Leader == "" && l.hello.Leader != "" {
+			l.lost = l.hello.Leader
 		}
 		l.hello = hello
 		l.client.learn(hello.Members)

@@ -50,11 +50,17 @@ func (c *Client) scout(targets []target, gone <-chan struct{}) {
 func (c *Client) offer(found *link) (adopted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if adopted = found.hello.Majority && c.gainsBy(found); adopted {
+	if adopted = found.hello.Majority && (c.gainsBy(found) || c.link.strayed(found.hello.Leader)); adopted {
 		c.adopt(found)
 		c.trouble.raise()
 	}
 	return adopted
+}
+
+// strayed reports whether the host lost a leader that went on leading. The fault was then in its own
+// link, and it is probably back through a relay, which doubles every round trip.
+func (l *link) strayed(leader string) bool {
+	return l.lost == leader && l.hello.Leader == leader && l.hello.Host != leader && leader != ""
 }
 
 // awaitMajority reports whether a member that had no majority gains one. It says so at its next

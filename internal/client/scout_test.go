@@ -20,7 +20,7 @@ func (s *stage) far(name string, majorityFrom int) {
 		time.Sleep(farHandshake)
 		for i := 0; ; i++ {
 			var out protocol.Buffer
-			out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: i >= majorityFrom, Members: members})
+			out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Leader: "leader", Majority: i >= majorityFrom, Members: members})
 			if out.Flush(far) != nil {
 				return
 			}
@@ -44,6 +44,33 @@ func TestAClientLeavesACutOffHostForADistantMember(t *testing.T) {
 				s.client.Close()
 				time.Sleep(time.Second) // for the hosts to notice
 			})
+		})
+	}
+}
+
+func TestAClientLeavesAHostThatAloneLostTheLeader(t *testing.T) {
+	for before, want := range map[string]string{"leader": "far", "deposed": "own"} {
+		play(t, func(s *stage) {
+			h := s.host("own", true)
+			close(h.hush)
+			s.client.start.Do(func() { s.client.running.Go(s.client.keep) })
+			follow := func(leader string, span time.Duration) {
+				for range span / timing.ClientBeat {
+					time.Sleep(timing.ClientBeat)
+					h.say(func(out *protocol.Buffer) {
+						out.JSON(protocol.KindHello, 0, protocol.Hello{Host: "own", Leader: leader, Majority: leader != "", Members: members})
+					})
+				}
+			}
+			follow(before, time.Second)
+			s.far("far", 0)
+			follow("", farHandshake/2)
+			follow("leader", farHandshake)
+			if at := s.client.Host(); at != want {
+				t.Errorf("having followed %s, the client is at %q, want %s", before, at, want)
+			}
+			s.client.Close()
+			time.Sleep(time.Second) // for the hosts to notice
 		})
 	}
 }
