@@ -175,7 +175,8 @@ Blobs, credit, relays, the detector and the client's own pipeline came in togeth
 | After one refusal, a sender that cannot wait gave up every value of over 4 KiB, and so never got the receipt that would widen its credit. | Only what waits behind a batch counts against it. | `pipeline.TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal` |
 | A leader's state store stalled during a holder's copy. Neither could keep a blob, and the leader stayed. | A copy that waits 2 s for the store costs the lead, even to a retiring holder. | `stall-during-copy`, 17 of 200 |
 | On full links one holder fell ever further behind, and the plan after a loss waited for it. | See below. | `many-senders`, 10 of 60 |
-| All power went as a swap was saved. The newcomer had the only log that the others' floors allowed, but no replica knew of the commit that gave it a vote, so nobody could win, for good. | A replica without a leader commits the entry whose record is the head of a saved joint view. | `dark-in-swap`, 13 of 1,000 |
+| All power went as a swap was saved. The newcomer had the only log that the others' floors allowed, but no replica knew of the commit that gave it a vote, so nobody could win, for good. | A replica without a leader commits the entry that holds the plan of a saved joint view. | `dark-in-swap`, 13 of 1,000 |
+| That entry was first sought by the view's head. A record saved just after it hid it, and a stale change of format 1, which names no term, could pass for it. | It is sought by the plan. | `dark-in-busy-swap`, 21 of 1,000 |
 | A restart brought back the marks of a seat that was gone, and its idle disk restarted its host. | Marks are pruned at the start too. | None; 1 seed in 100,000 |
 
 **The slowest holder sets a flood's pace**, if it was keeping up and is still moving. Otherwise a Body that says it survives a loss would first

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"iter"
 	"slices"
@@ -8,7 +10,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -62,14 +63,16 @@ func unpack(data []byte) ([]byte, error) {
 	return entry, nil
 }
 
-// EntryHas reports whether an entry that is not packed has the continuity record with this hash.
-func EntryHas(entry []byte, hash ident.Hash) bool {
+// EntryOpens reports whether an entry that is not packed has the record that holds this plan.
+func EntryOpens(entry []byte, plan *Plan) bool {
 	if len(entry) == 0 || entry[0] != 0 {
 		return false
 	}
 	_, _, records := readEntry(entry)
 	for record := range records {
-		if in := wire.NewReader(record); in.Uint() == kindCommand && ident.Sum(in.Bytes()) == hash {
+		var c Command
+		if in := wire.NewReader(record); in.Uint() == kindCommand && json.Unmarshal(in.Bytes(), &c) == nil &&
+			bytes.Equal(wire.MustJSON(c.Plan), wire.MustJSON(plan)) {
 			return true
 		}
 	}

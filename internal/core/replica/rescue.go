@@ -38,7 +38,8 @@ func (r *Replica) atRest() bool {
 
 // LearnJoint commits the entry that began a saved view's joint state, if the log has it. After a power cut no
 // replica may know of that commit, while a newcomer has the only log that the others' floors let them vote for.
-// That record holds a plan, and so its term: no other entry can have the same bytes.
+// The view's plan names that entry, since a term proposes each epoch once. Its head does not: later records move it,
+// and a change of format 1 has no plan, so two terms can propose the same bytes.
 func (r *Replica) LearnJoint(view *ledger.View) {
 	defer r.guard()
 	other := slices.IndexFunc(view.Holders.Outgoing, func(seat uint64) bool { return seat != r.meta.seat })
@@ -52,7 +53,7 @@ func (r *Replica) LearnJoint(view *ledger.View) {
 			return
 		}
 		for _, e := range entries {
-			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryHas(reseatEntry(e.Data), view.Head) {
+			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryOpens(reseatEntry(e.Data), &view.Plan) {
 				r.commitThrough(view.Holders.Outgoing[other], e.GetIndex(), e.GetTerm())
 				return
 			}

@@ -11,7 +11,8 @@ import (
 )
 
 var rebootStories = []story{
-	{"dark-in-swap", 3, 3, (*world).darkInSwap},
+	{"dark-in-swap", 3, 3, func(w *world) { w.darkInSwap(false) }},
+	{"dark-in-busy-swap", 3, 3, func(w *world) { w.darkInSwap(true) }},
 	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
@@ -127,7 +128,8 @@ func (w *world) witnessLost() {
 
 // darkInSwap cuts all power just as a swap is saved, but for a member that has lost its disk. The newcomer may
 // then have the longest log, which the others must wait for, while only that member knows that it votes.
-func (w *world) darkInSwap() {
+// If busy, other continuity records are saved together with the swap.
+func (w *world) darkInSwap(busy bool) {
 	old := w.follower()
 	heir := w.replace(old)
 	w.emptyDisk(old)()
@@ -137,6 +139,9 @@ func (w *world) darkInSwap() {
 	}
 	for deadline := w.now + 3*time.Second; !w.joint() && w.now < deadline; {
 		w.senders[0].produce()
+		if busy {
+			w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
+		}
 		w.watchFor(2*ms, w.joint)
 	}
 	w.powerCut(w.members()...)()
