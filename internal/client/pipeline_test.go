@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,9 +20,9 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 			s.Fatal(err)
 		}
 		for short := range 16 { // two values miss the limit by a few bytes, either way
-			for range each {
-				sender.Send(strings.Repeat("a", protocol.MaxBatchBytes/2-short))
-			}
+			// They leave together, so whether they can share a batch does not depend on the scheduler.
+			Queue(sender, slices.Repeat([]string{strings.Repeat("a", protocol.MaxBatchBytes/2-short)}, each))
+			s.client.Dispatch()
 			for left := each; left > 0; {
 				frame := h.expect(protocol.KindSend)
 				b, _, err := protocol.ReadBatch(frame.Payload)
