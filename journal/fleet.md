@@ -34,6 +34,35 @@ of memory and 2.5 GiB of disk. An input is about 300 bytes on the network, and 2
 | 4,583 values left unknown | They were on their way when a majority went to sleep for 40 s, and a sender gives up after 30 | The fleet's senders wait 5 minutes | None since. A sender with the default still gets `unknown`, as promised |
 | One Body never came back | A holder slept, a second was replaced, and the third rebooted. It then waits for the replaced one, as promised, until its owner vouches. The lab's owner looked only when some output could flow | It looks after every reboot (`9962184`) | |
 
+## The second full-size run
+
+`009bc9c` ran on 200 machines, which is the crowding of the 900-Body slice. It did not collapse: memory stayed level, and every saved value arrived.
+But it refused 3.3% in the calm where the slice had refused nothing, and 117 recoveries in the churn took over 5 s.
+
+The slice had predicted the hosts' cost, 10.4 µs against 10.8, and not the machines. In it no VM that was looked at lost over 7% of its time to others (*steal*).
+With 200 of them a few lost far more. By fifths of the machines, in order of steal in the calm:
+
+| Steal | 0.3% | 1.0% | 2.1% | 4.1% | 12% |
+|---|---|---|---|---|---|
+| Refused in the calm, of the clients on those machines | 1.4% | 2.2% | 1.6% | 3.2% | 8.4% |
+
+- Five machines lost 15 to 38% throughout the churn. The 13 neighbourhoods with a storing host on one of them had 93 of the 117 slow recoveries, and the other 27 had 24.
+- Before the churn, 732 plans were made because a host "cannot save", and 719 of them for the hosts of the worst machine. Its disk stalled for 2 s again and again, and each
+  time the offer of storage went and came back. That also makes the long tail of "plans to recover", which counts from before the calm.
+- The slowest recovery, 22 s, had a leader that lost its majority before its first plan, and then seven more terms.
+
+**What the product lacks** is a way to take work off a slow host: the planner does not know how busy one is, so the Bodies on it refuse while their other members idle.
+Nor does it damp an offer that flaps. Neither was built. The cause was traced from logs and was not reproduced on a slice, which the next attempt should do first, with one machine at 60% of its speed.
+
+Wrong guesses: that 15 machines show the spread of 200; and that touching a new VM's memory first would be quick. It went at under 200 MB/s, which also
+explains why first runs are slower.
+
+**With 7,400 Bodies** on 185 of the same machines, half busy, five recoveries still took over 5 s. All five were in two neighbourhoods with a storing host on
+the worst machine, which now lost half its time. In the two that were traced, that host had come back 2 s before the leader was lost. A new leader was elected in 2 s, and its first plan took 8 and 11 s more.
+It presumably waited for that holder to catch up. So the largest fleet that has passed this churn is the slice of 1,020, for 150 s, at `bef790f`.
+
+The overload slice ran beside it, on 15 of these VMs. They saved 6.7 million inputs a second, where those of the earlier slices had saved 9.1 million.
+
 ## Time not serving
 
 Adding up recovery times would charge every loss with the 100 ms of clock allowance and the 100 ms tick, which is 0.5% for a Body that never
