@@ -1,0 +1,113 @@
+# The figures, run by run
+
+**Decision.** One script, `scripts/figures`, takes the [published figures](../docs/performance.md#method), and each commit is timed by its own lab. Today's lab cannot
+speak to the released hosts, and the client is part of the cost. *Released* is `1453994`. Each section had a VM of its own.
+
+## Losses, at `598803f`
+
+Recovery in ms, in order; the leader is lost first and then every other time. A kill's second number leaves out the wait for an input. An effect's losses are
+of its own host, in steps of 10 ms. Fourteen Bodies ran at once, ten of them on one disk. The released commit had ten, and two of NATS beside them in two runs.
+
+| Row | Each loss |
+|---|---|
+| kill | 75.5/22.1 46.7/7.5 42.4/28.4 41.8/11.9 44.8/19.4 70.3/12.7 37.8/28.7 66.8/7.7 40.1/27.8 36.6/10.2 102/26.8 29.1/17.4 37.4/20.8 37.7/14.1 44.0/25.0 45.8/7.8 51.6/27.4 116/18.0 36.4/36.1 26.6/10.1 66.2/22.3 28.9/10.1 47.1/18.9 36.4/13.1 |
+| kill, released | 79.1 107 45.3 39.5 57.8 76.5 48.9 65.1 49.1 74.0 51.2 86.4 29.3 46.7 78.8 47.8 52.1 37.0 49.6 69.3 36.2 32.2 65.9 51.8 |
+| kill, NATS | 6801 4804 7308 7330 6321 4749 5426 5842 4990 9122 4254 4144 4722 7063 7156 4736 6287 4818 5943 5730 |
+| pause | 158 77.5 81.9 71.8 85.3 77.5 103 71.6 86.0 73.1 82.1 72.5 81.2 74.8 88.8 72.6 102 76.8 86.7 68.7 118 77.0 89.6 77.4 |
+| pause, released | 235 206 224 208 231 212 222 229 228 208 232 208 228 207 242 209 228 215 226 226 222 202 238 203 |
+| pause, NATS | 7323 6999 9057 4108 6477 4989 4424 5836 5790 5034 5563 6049 6893 6306 4401 5195 4416 4931 6022 5183 |
+| wifi-pause | 790 777 698 670 714 680 883 1046 830 660 751 673 713 662 719 602 683 691 700 680 699 678 701 673 |
+| wifi-pause, released | 2115 1932 2497 2076 2214 1975 2136 2072 2180 2068 2167 2048 2091 2016 2135 2070 2073 2149 2052 2028 1923 2019 2465 2045 |
+| effect, killed | 230 20 230 220 230 20 230 230 230 230 230 230 230 20 20 20 20 230 230 20 230 230 230 230 |
+| effect, killed, released | 1030 1030 1030 20 20 1010 1010 1030 1030 20 1010 1030 1010 20 20 1010 1020 1030 1030 1030 1030 1030 1030 1030 |
+| effect, paused | 290 990 490 1340 80 520 1380 400 100 350 840 290 290 910 470 1160 80 510 1130 580 80 480 1150 390 |
+| effect, paused, released | 1210 210 1830 450 1210 1210 1210 200 230 1520 1340 250 230 1570 1340 1270 1210 1210 210 1850 1210 1210 1220 1210 |
+| idle-reader, slowest delivery | 93.9 146 415 142 97.6 144 227 140 79.1 140 291 147 79.1 142 227 141 225 140 444 143 232 166 439 141 |
+| far-kill | 730 570 1052 710 833 642 818 611 730 1263 733 536 |
+| far-pause | 691 882 1351 713 682 635 1365 611 1287 646 771 620 |
+| term, slowest delivery | 21.2 15.0 30.5 8.8 16.8 20.1 14.1 12.7 29.8 9.8 22.3 12.3 14.7 13.5 15.0 12.0 16.0 9.7 15.5 7.4 18.3 12.3 21.0 10.1 |
+| term, slowest delivery, released | 23.3 15.6 20.5 9.9 27.4 12.5 23.0 14.1 27.3 12.6 26.9 13.8 28.6 12.7 35.5 13.7 19.7 11.6 27.2 11.5 18.5 11.9 24.2 9.7 |
+
+A killed leader costs 19 to 36 ms and a killed follower 8 to 18, so the two syncs of an election decide that miss. A run's first pause of an effect's host took
+80 to 290 ms, and one of its later ones 840 ms or more in all six runs. Why was not traced.
+
+## Cost and peak, at `5a9ec55`
+
+| Figure | Bodyline | Released | Floor | NATS |
+|---|---|---|---|---|
+| Two cores: p50, ms | 2.3, 2.0, 2.3 | 5.8, 5.6, 6.0 | 1.1, 1.0, 1.0 | 10.1, 11.6, 12.7 |
+| p99 | 7.3, 5.6, 6.7 | 10.6, 10.6, 11.1 | 1.9, 1.7, 1.9 | 16.4, 20.2, 22.5 |
+| Hosts + client, µs | 107+17, 87+14, 102+17 | 104+39, 98+38, 114+42 | 60+17, 51+14, 54+15 | 282+50, 285+51, 283+54 |
+| Bytes to disk | 1,149, 1,084, 1,041 | 1,702, 1,740, 1,738 | 277, 278, 278 | 3,780, 3,383, 3,177 |
+| 60 Bodies: p99, ms | 41.0, 42.5, 42.5 | 88.1, 82.9, 82.9 | 24.4, 23.6, 23.6 | 1,458, 324, 598 |
+| Hosts + client, µs | 16.8+3.4, 16.7+3.3, 19.4+3.7 | 17.9+7.8, 17.2+7.9, 17.8+7.9 | 2.3+0.6, 2.0+0.5, 3.2+0.7 | 28.9+6.5, 29.9+7.1, 23.2+6.5 |
+| Peak, thousands | 713, 1,050, 713 | 413, 450, 450 | 2,000, under 2,000, 2,000 | 750, 825, 750 |
+| Sent / saved when twice that is asked | 1,440/1,081, 2,121/945, 1,425/974 | 605/422, 680/542, 814/552 | | 1,299/291, 1,541/565, 1,332/387 |
+
+With 60 Bodies the whole gain is the client's: the hosts cost what they did, for half the latency. The peak ran beside those 60 Bodies. The floor's search
+began at 2 million. In the two low searches Bodyline saved all but 1% of 900,000 a second, and still failed the rule.
+
+One earlier run, before credit's window was narrowed for floods, peaked at 1,125,000. Offered 13 times its peak of 50,000 on `fan-out`, it then saved 34,000, which misses
+the target; the released commit saved 23,000 with a peak of 37,500. Neither made a needless plan.
+
+## Home, a quiet house and other shapes, at `4e9f498`
+
+This VM's cores waited for the machine's for 140 to 450 s in each run of about a minute. The runs are kept as they came. One run on a calm VM, at an earlier
+commit, gave a p99 of 17.4 ms at home, and 1.9% of a core and 212 switches at 3 a second; the released commit gave 18.2, 4.9% and 1,080.
+
+| Figure | Bodyline | Released | Floor | NATS |
+|---|---|---|---|---|
+| Home: p99, ms | 34.8, 17.9, 33.3 | 21.2, 50.7, 66.6 | 25.7, 15.9, 20.7 | 77.8, 150, 103 |
+| Deep | 32.8, 17.7, 30.2 | 22.8, 59.9, 63.5 | | |
+| 3 a second: % of a core | 2.6, 2.4, 2.8 | 5.9, 8.0, 7.6 | 0.8, 0.8, 0.8 | 4.9, 7.1, 5.4 |
+| Switches a second | 192, 189, 209 | 1,072, 1,065, 1,075 | 63, 61, 63 | 1,046, 1,166, 1,082 |
+| Bytes an input | 1,536, 2,170, 1,926 | 14,238, 18,334, 14,238 | 1,385, 1,144, 1,144 | 39,595, 43,496, 39,985 |
+
+| Shape: µs / p99 | Bodyline | Released |
+|---|---|---|
+| `reference` | 135.7/36.4 153.8/18.4 130.1/27.1 | 207.3/80.9 199.1/75.8 229.0/34.3 |
+| `deep` | 133.3/30.5 140.0/16.0 128.8/24.3 | 227.7/115 223.2/63.0 237.7/33.8 |
+| `wide` | 167.3/37.9 159.5/17.2 161.1/27.9 | 240.1/55.3 240.0/87.0 241.0/24.3 |
+| `fan-in` | 181.0/36.4 134.8/16.9 174.9/24.3 | 230.6/74.8 229.7/65.5 254.4/32.8 |
+| `fan-out` | 4632/30.7 2990/10.8 4567/21.0 | 8182/62.0 9119/46.1 8294/29.7 |
+| `merges` | 179.9/35.3 149.5/18.9 206.6/27.6 | 251.4/74.8 235.6/82.9 264.6/35.3 |
+| `mixed` | 172.4/37.9 166.1/15.6 180.0/37.4 | 264.4/102 259.6/71.7 340.4/53.2 |
+| `custom` | 204.6/48.1 204.9/18.2 179.7/33.3 | 262.2/115 278.0/81.9 280.2/37.4 |
+| `large-values` | 1639/104 1373/24.6 1804/81.9 | 1956/119 2288/303 2004/66.6 |
+| `large-state` | 567.6/37.9 456.8/16.6 536.2/33.3 | 704.9/119 689.7/75.8 717.3/68.6 |
+
+The released commit's first run of the scenarios gave nothing within the 50 s that it was allowed.
+
+| Phase: seconds / MiB / slowest small value | Bodyline | Released |
+|---|---|---|
+| `state`: store 256 MiB | 10.86/184/440 8.16/219/172 8.53/201/503 | 19.77/184/105 18.38/201/118 |
+| `state`: update 20,000 keys | 2.43/304/488 2.20/308/358 2.32/283/397 | 2.60/477/179 2.70/403/106 |
+| `state`: a holder joins | 9.10/175/48 7.00/174/46 9.49/173/55 | 4.72/299/26 6.96/209/35 |
+| `state`: backup | 2.00/151/34 1.86/147/37 1.68/153/22 | 1.56/223/18 1.49/158/17 |
+| `far-state`: store 250,000 keys | 2.03/153/264 1.57/184/193 1.96/155/207 | 8.36/168/124 6.78/171/72 |
+| `backlog`: queue 256 MiB | 8.89/197/278 6.59/187/162 7.41/229/237 | 17.06/141/74 14.79/138/73 |
+| `backlog`: drain it | 6.41/223/213 5.28/202/163 6.14/225/205 | 3.70/444/101 4.38/428/122 |
+| `timers`: set 25,000 | 0.30/52/161 0.24/54/156 0.26/65/142 | 0.26/56/138 0.08/46/51 |
+| `values`: 32 MiB in values of 1 KiB | 1.93/145/423 1.53/155/243 2.10/144/576 | 3.61/116/100 1.83/140/33 |
+| `values`: in values of 16 MiB | 1.55/211/356 0.93/251/123 0.86/237/163 | 1.41/341/135 1.36/391/165 |
+| `values`: the leader is killed among those | 3.10/317/195 2.42/285/127 2.39/276/195 | 7.84/551/173 8.25/558/258 |
+
+## Not measured
+
+The rows `idle` and `wifi-calm` were run once, but nine sets of 500 Bodies on two cores each outlasted the time allowed, and the results of both were lost.
+[Failure detection](failure-detection.md) has earlier counts of needless replans. `big-kill` and `big-pause` were not run.
+
+## The first version
+
+Commit `bc550b5bc3e1faa7fc5ad3bd1ed32596fe0a8335` was not run again. These are from other VMs: [under its own lab](baseline.md), and under a later client and checker.
+
+| Figure | Its own lab | The later one |
+|---|---|---|
+| Recovery, killed, ms | 56 (80) | 43 (158) |
+| Recovery, silent, ms | 308 (344) | 874 (2,045) |
+| Two cores: p99, ms, and CPU, µs | 22.4, 353 | 20.7, 345 |
+| Home: p99, ms | 23.9 | 21.5 |
+| 60 Bodies: p99, ms, and CPU, µs | | 975, 75 |
+| Peak, thousands | 188 | 475 |
+| Bytes to disk an input, two cores | 4,050 | |
+| 500 idle Bodies, cores | | 0.53 |
