@@ -92,10 +92,33 @@ The released commit's first run of the scenarios gave nothing within the 50 s th
 | `values`: in values of 16 MiB | 1.55/211/356 0.93/251/123 0.86/237/163 | 1.41/341/135 1.36/391/165 |
 | `values`: the leader is killed among those | 3.10/317/195 2.42/285/127 2.39/276/195 | 7.84/551/173 8.25/558/258 |
 
+## Interfaces, overload and bad Wi-Fi, at `c5e556f`
+
+These ran at once. Six runs of 100 s on bad Wi-Fi had no needless replan, and a p99 of 446, 344, 340, 418, 389 and 332 ms. Two searches on `fan-out` found
+peaks of 40,000 and 47,500. Offered 320,000, they saved 39,100 and 42,100; offered 640,000, 37,500 and 32,800. No host passed 216 MiB.
+
+| Job, ms | Bodyline | Released |
+|---|---|---|
+| `send`, 60,000 small | 151 144 167 | 219 261 217 |
+| `recv`, the same | 276 208 181 | 182 221 206 |
+| `send`, 400 of 16 KiB | 271 180 176 | 377 434 364 |
+| `recv`, the same | 124 135 154 | 97 79 103 |
+| `send`, 3 of 4 MiB | 466 281 237 | 557 370 418 |
+| `recv`, the same | 290 258 150 | 263 318 161 |
+| HTTP send and watch, 60,000 small | 187 184 201 | 255 211 210 |
+| HTTP, 400 of 16 KiB | 193 158 173 | 316 333 324 |
+| Go client, there and back, 60,000 small | 114 119 135 | 176 166 171 |
+| Go client, 3 of 4 MiB | 344 242 306 | 601 643 503 |
+| `init` and `run` | 200 157 157 | 173 149 127 |
+| `deploy`, 3 components | 64 59 63 | 53 56 48 |
+| `deploy`, 403 components | 357 338 405 | 266 270 269 |
+| A host joins 12.5 MiB | 174 159 191 | 138 145 150 |
+| All killed, until a value is read | 183 149 133 | 169 145 186 |
+
 ## Not measured
 
-The rows `idle` and `wifi-calm` were run once, but nine sets of 500 Bodies on two cores each outlasted the time allowed, and the results of both were lost.
-[Failure detection](failure-detection.md) has earlier counts of needless replans. `big-kill` and `big-pause` were not run.
+The row `idle` was run once, as nine sets of 500 Bodies on two cores each. That outlasted the time allowed, and its results were lost. `big-kill`, `big-pause` and
+`overload-kill` were not run, and the VM had no MQTT broker.
 
 ## The first version
 
