@@ -41,7 +41,7 @@ linters:
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/core/local, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }
-            - { pkg: github.com/hearthnet/bodyline/internal/core/line, desc: this is below the parts of a member }
+            - { pkg: github.com/hearthnet/bodyline/internal/core/leaderstream, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/msg, desc: this is below the parts of a member }
   exclusions:
     presets:

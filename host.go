@@ -73,26 +73,26 @@ func (h *Host) Connect(body string) (*Client, error) {
 // Addr is where the host can be dialled from its own machine.
 func (h *Host) Addr() string { return h.node.Local() }
 
-// Premises is what a host keeps for one Body: its secrets, its folders and its Allowance.
-type Premises = host.Premises
+// Resources is what a host keeps for one Body: its secrets, its folders and its Allowance.
+type Resources = host.Resources
 
 // Allowance is what one Body may use on one host.
 type Allowance = allow.Allowance
 
 // Provide runs f on what the host keeps for a Body, which may be empty if the host has only one.
 // The Body then follows any change.
-func (h *Host) Provide(body string, f func(Premises) error) error {
-	return api.OnPremises(h.node.Host, body, f)
+func (h *Host) Provide(body string, f func(Resources) error) error {
+	return api.OnResources(h.node.Host, body, f)
 }
 
 // SetSecret stores a secret for the sources and effects of the host's only Body.
 func (h *Host) SetSecret(name, value string) error {
-	return h.Provide("", func(p Premises) error { return p.SetSecret(name, value) })
+	return h.Provide("", func(p Resources) error { return p.SetSecret(name, value) })
 }
 
 // SetFolders says which folders the host's only Body may use.
 func (h *Host) SetFolders(paths ...string) error {
-	return h.Provide("", func(p Premises) error { return p.SetFolders(paths) })
+	return h.Provide("", func(p Resources) error { return p.SetFolders(paths) })
 }
 
 // Leave hands leadership and work to other members, as before the device sleeps. It returns once

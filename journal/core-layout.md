@@ -30,3 +30,17 @@ Counted as the constants of type `time.Duration` that `go/types` finds in the co
 
 So the durations were gathered, not reduced, and 23 are still outside `timing`. Part of the rise is a move: the detector's were in the transport and the client,
 and an effect's lease in `edge`, which the first count leaves out. Relays, credit and blobs brought new ones. `timing/recovery_test.go` adds up those of a recovery.
+
+## Words
+
+The code uses the field's words. Older entries here use the ones that they replaced:
+
+| Earlier | Now | Earlier | Now |
+|---|---|---|---|
+| seat, reseat | replica id, reconfigure | line, uplink, downlink | leader stream, its client and its server |
+| Books, tip | `Metadata`, speculative state | copy, page, fill | snapshot, chunk, install |
+| floor | vote guard | knock, porter | membership proof, prover |
+| ear, pulse | detector, heartbeat | Life, premises | member run, resources |
+
+`Books` did not become "state", because that already means a component's state all through `ledger`. *Tenure* and *roll call* stay, since programs
+and settings name them. Stored names, such as JSON keys, did not change. The rename changed no digest in 150 seeds.

@@ -64,7 +64,7 @@ func TestEditsKeepWhatTheyCanAndAskForTheRest(t *testing.T) {
 		t.Helper()
 		expect(t, status, saying, "", "deploy", write(t, "p.hcl", strings.NewReplacer(replacements...).Replace(livedIn)), "--dir", dir)
 	}
-	knock := func() { expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir) }
+	prove := func() { expect(t, 0, "saved", `"open"`, "send", "door", "--dir", dir) }
 	deploy(0, "Deployed")
 	expect(t, 0, "saved", strings.Repeat("\"open\"\n", 4), "send", "door", "--dir", dir)
 	await(t, dir, "four counts", func(bodyline.Status) bool {
@@ -75,14 +75,14 @@ func TestEditsKeepWhatTheyCanAndAskForTheRest(t *testing.T) {
 	deploy(1, "older than 1h", "{ from = count }", "{\nfrom = count\nkeep = \"1h\"\n}")
 	deploy(1, "DISCARDS its state, 4: its state was int and is now string", "start = 0", `start = ""`, "state + 1", "value")
 	deploy(0, "its state widens from int to float", "state + 1", "state + 0.5")
-	knock()
+	prove()
 	deploy(0, "count to visits: migrate converts its state", `"count" {`, "\"visits\" {\nrenamed_from = \"count\"\nmigrate = { n = state * 2 }\nemit = state.n",
 		"start = 0", "start = { n = 0.0 }", "state + 1", "{ n = state.n + 1 }", "from = count", "from = visits")
 
 	must(t, host.cmd.Process.Signal(syscall.SIGKILL))
 	host.wait()
 	runHost(t, dir)
-	knock()
+	prove()
 	values(t, dir, "counts", "1", "2", "3", "4", "4.5", "10")
 }
 

@@ -36,7 +36,7 @@ func TestAHomeOutlivesItsOnlyStorageHost(t *testing.T) {
 	receiveSums(t, laptop.dir, 1, 60)
 }
 
-func TestStandInsHandTheirSeatsToBetterMembers(t *testing.T) {
+func TestStandInsMakeWayForBetterMembers(t *testing.T) {
 	t.Parallel()
 	board := newDevice(t, "board").found("sensor")
 	dialOnly(t, "phone").join(board, "display")

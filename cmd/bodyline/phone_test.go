@@ -14,12 +14,12 @@ func dialOnly(t *testing.T, name string) *device {
 	return d
 }
 
-// The phone has the older seat, so it would be first to stand. The tablet could not reach it.
+// The phone has the older replica, so it would be first to stand. The tablet could not reach it.
 func TestAMemberThatOnlyDialsOutHoldsAndDisplaysButLeavesTheLead(t *testing.T) {
 	t.Parallel()
 	server := newDevice(t, "server").found("storage")
 	phone := dialOnly(t, "phone").join(server, "storage,display")
-	phone.await("the phone's seat", func(s bodyline.Status) bool { return len(s.Standbys) == 1 })
+	phone.await("the phone's replica", func(s bodyline.Status) bool { return len(s.Standbys) == 1 })
 	pi := newDevice(t, "pi").join(server, "storage")
 	tablet := dialOnly(t, "tablet").join(phone, "sensor")
 	phone.do("deploy", sums)

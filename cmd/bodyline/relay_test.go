@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline"
 )
 
-func TestHoldersThatOnlyDialOutElectThroughAMemberWithoutASeat(t *testing.T) {
+func TestHoldersThatOnlyDialOutElectThroughAMemberWithoutAReplica(t *testing.T) {
 	t.Parallel()
 	hub := newDevice(t, "hub").found("sensor,display")
 	holders := map[string]*device{}

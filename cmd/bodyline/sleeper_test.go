@@ -59,7 +59,7 @@ func TestAMemberThatSleptWhileAllOthersWereReplacedIsFound(t *testing.T) {
 		next, code := newDevice(t, name), current.invite()
 		next.enrol(code, "storage")
 		next.enrol(code, "storage")
-		next.run().await("a seat", func(s bodyline.Status) bool { return slices.Contains(s.Standbys, name) })
+		next.run().await("a replica", func(s bodyline.Status) bool { return slices.Contains(s.Standbys, name) })
 		next.do("remove", current.name)
 		current.kill()
 		current = next

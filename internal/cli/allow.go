@@ -17,9 +17,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
-// onPremises runs f on what this host keeps for the chosen Body, whether or not the host is
+// onResources runs f on what this host keeps for the chosen Body, whether or not the host is
 // running. offers are those of its member. A running host then looks again.
-func (a *app) onPremises(ctx context.Context, f func(p host.Premises, offers []string) error) error {
+func (a *app) onResources(ctx context.Context, f func(p host.Resources, offers []string) error) error {
 	if a.addr != "" {
 		return usagef("this works only on the host's own machine, with --dir")
 	}
@@ -39,7 +39,7 @@ func (a *app) onPremises(ctx context.Context, f func(p host.Premises, offers []s
 			offers = view.MemberByKey(identity.Key).Offers
 		}
 	}
-	p, err := host.PremisesOf(dir, id)
+	p, err := host.ResourcesOf(dir, id)
 	if err == nil {
 		err = f(p, offers)
 	}
@@ -82,7 +82,7 @@ func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 				return usagef("usage: %s", cmd.UseLine())
 			}
 			var allowed allow.Allowance
-			err := a.onPremises(cmd.Context(), func(p host.Premises, offers []string) (err error) {
+			err := a.onResources(cmd.Context(), func(p host.Resources, offers []string) (err error) {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
 						if widen {
@@ -179,7 +179,7 @@ func showAllowance(p *page, allowed allow.Allowance) {
 // gain its consent: others in the Body's record may have come from a token.
 func (a *app) offerHere(ctx context.Context, c *client.Client, offer protocol.Offer, named, before []string) error {
 	edit := func(change func([]string) []string) error {
-		return a.onPremises(ctx, func(p host.Premises, _ []string) error {
+		return a.onResources(ctx, func(p host.Resources, _ []string) error {
 			return p.Allow(func(allowed *allow.Allowance) error {
 				allowed.Capabilities = change(allowed.Capabilities)
 				return nil
@@ -203,7 +203,7 @@ func (a *app) offerHere(ctx context.Context, c *client.Client, offer protocol.Of
 
 // consented leaves out the offers that only a Body's own records make.
 func consented(dir string, id ident.Body, offers []string) ([]string, error) {
-	p, err := host.PremisesOf(dir, id)
+	p, err := host.ResourcesOf(dir, id)
 	if err != nil {
 		return nil, err
 	}

@@ -75,10 +75,10 @@ func parseSwitch(args []string) (*bool, error) {
 	return &on, nil
 }
 
-// inFolder makes a command of a function of the Body's premises on this host.
-func (a *app) inFolder(f func(p host.Premises, args []string) error) action {
+// inFolder makes a command of a function of the Body's resources on this host.
+func (a *app) inFolder(f func(p host.Resources, args []string) error) action {
 	return func(cmd *cobra.Command, args []string) error {
-		return a.onPremises(cmd.Context(), func(p host.Premises, _ []string) error { return f(p, args) })
+		return a.onResources(cmd.Context(), func(p host.Resources, _ []string) error { return f(p, args) })
 	}
 }
 
@@ -97,7 +97,7 @@ func (a *app) secret() *cobra.Command {
 	return family("secret", "Keep a Body's passwords and keys on this host, out of programs and history",
 		&cobra.Command{
 			Use: "set NAME", Short: "Store a secret, read from standard input", Args: takes(1, 1),
-			RunE: a.inFolder(func(p host.Premises, args []string) error {
+			RunE: a.inFolder(func(p host.Resources, args []string) error {
 				secret, err := readSecret(args[0])
 				if err == nil {
 					err = p.SetSecret(args[0], secret)
@@ -110,7 +110,7 @@ func (a *app) secret() *cobra.Command {
 		},
 		&cobra.Command{
 			Use: "remove NAME", Short: "Delete a secret", Args: takes(1, 1),
-			RunE: a.inFolder(func(p host.Premises, args []string) error {
+			RunE: a.inFolder(func(p host.Resources, args []string) error {
 				if err := p.RemoveSecret(args[0]); err != nil {
 					return err
 				}
@@ -119,7 +119,7 @@ func (a *app) secret() *cobra.Command {
 		},
 		&cobra.Command{
 			Use: "list", Short: "List the secrets' names", Args: takes(0, 0),
-			RunE: a.inFolder(func(p host.Premises, _ []string) error {
+			RunE: a.inFolder(func(p host.Resources, _ []string) error {
 				names, err := p.Secrets()
 				return a.printNames("secrets", names, err)
 			}),
@@ -148,7 +148,7 @@ func readSecret(name string) (string, error) {
 
 func (a *app) folder() *cobra.Command {
 	edit := func(change func(offered []string, path string) ([]string, error)) action {
-		return a.inFolder(func(p host.Premises, args []string) error {
+		return a.inFolder(func(p host.Resources, args []string) error {
 			offered, err := p.Folders()
 			if err != nil || len(args) == 0 {
 				return a.printNames("folders", offered, err)

@@ -71,8 +71,8 @@ type Client struct {
 	link    *link
 	// bulkAt is when a large value last crossed it.
 	bulkAt time.Time
-	// ear is that of the last link.
-	ear *ear
+	// detector is that of the last link.
+	detector *detector
 	// refusal is set while no member can be found that could take work.
 	refusal *protocol.Error
 	// changed is closed and replaced when the link's usability or the refusal changes.

@@ -19,12 +19,12 @@ import (
 
 // link is one stream connection to one host. Client.mu guards the fields below wake.
 type link struct {
-	client *Client
-	target target
-	conn   net.Conn
-	ear    *ear
-	frames *bufio.Reader
-	gone   chan struct{}
+	client   *Client
+	target   target
+	conn     net.Conn
+	detector *detector
+	frames   *bufio.Reader
+	gone     chan struct{}
 	// cork is nil if conn cannot be written without waiting.
 	cork *nonblock.Cork
 	// wave belongs to whoever set writing. unfinished passes that to the writer.
@@ -65,11 +65,11 @@ func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	} else if l.conn, err = c.dial(ctx, t); err != nil {
 		return nil, err
 	}
-	l.ear, l.cork = newEar(l.conn), nonblock.CorkOf(l.conn)
-	l.frames = bufio.NewReaderSize(l.ear, 32<<10)
+	l.detector, l.cork = newDetector(l.conn), nonblock.CorkOf(l.conn)
+	l.frames = bufio.NewReaderSize(l.detector, 32<<10)
 	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
 	err = l.greet()
-	l.ear.roundTrip = l.ear.now()
+	l.detector.roundTrip = l.detector.now()
 	if !stop() {
 		err = fmt.Errorf("%s: %w", t.addr, ctx.Err())
 	}
@@ -123,14 +123,14 @@ func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
 	l.wake.raise()
 }
 
-// brief tells the ear what to expect.
+// brief tells the detector what to expect.
 func (l *link) brief() {
-	l.ear.expect(l.pledge, l.slack, len(l.calls)+l.flights.count > 0)
+	l.detector.expect(l.pledge, l.slack, len(l.calls)+l.flights.count > 0)
 	l.tendVigil()
 }
 
 func (l *link) read() {
-	l.ear.accuse = l.setSilent
+	l.detector.accuse = l.setSilent
 	var frames []protocol.Frame
 	var touched []stream
 	for {
@@ -288,8 +288,8 @@ func (c *Client) adopt(l *link) {
 	c.drop(c.link, errors.New("moved to another member"))
 	c.link, c.body = l, l.hello.Body.String()
 	c.learn(l.hello.Members)
-	l.ear.inherit(c.ear)
-	c.ear = l.ear
+	l.detector.inherit(c.detector)
+	c.detector = l.detector
 	l.brief()
 	c.running.Go(l.read)
 	c.running.Go(l.write)

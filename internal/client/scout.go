@@ -66,7 +66,7 @@ func (l *link) strayed(leader string) bool {
 // awaitMajority reports whether a member that had no majority gains one. It says so at its next
 // beat, so a near one is better dialled again.
 func (l *link) awaitMajority(ctx context.Context) bool {
-	if l.hello.Majority || dialTrips*l.ear.roundTrip < timing.StrainedBeat {
+	if l.hello.Majority || dialTrips*l.detector.roundTrip < timing.StrainedBeat {
 		return false
 	}
 	stop := context.AfterFunc(ctx, func() { l.Close() })
@@ -86,7 +86,7 @@ func (l *link) awaitMajority(ctx context.Context) bool {
 	}
 	// After an election the client's own host hears of the winner a moment later, and staying is cheaper.
 	select {
-	case <-time.After(l.ear.roundTrip):
+	case <-time.After(l.detector.roundTrip):
 		return true
 	case <-l.client.ctx.Done():
 		return false

@@ -80,7 +80,7 @@ func (l *link) settleVigil() {
 	c.running.Go(func() {
 		for i, pause := 0, vigilDelay; ctx.Err() == nil; i++ {
 			if c.keepVigil(ctx, others[i%len(others)], path) == nil {
-				l.ear.doubt()
+				l.detector.doubt()
 				pause = vigilDelay
 			}
 			select {

@@ -17,12 +17,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/durable"
 )
 
-// PremisesOf returns what the host in dir keeps for a Body, whether or not the host is running.
+// ResourcesOf returns what the host in dir keeps for a Body, whether or not the host is running.
 // The zero Body stands for the host's only one, or for the first that it will have.
-func PremisesOf(dir string, id ident.Body) (Premises, error) {
+func ResourcesOf(dir string, id ident.Body) (Resources, error) {
 	identity, err := currentIdentity(dir)
 	if err != nil {
-		return Premises{}, err
+		return Resources{}, err
 	}
 	memberships, err := identity.memberships()
 	if err == nil {
@@ -30,32 +30,32 @@ func PremisesOf(dir string, id ident.Body) (Premises, error) {
 	}
 	switch {
 	case err != nil:
-		return Premises{}, err
+		return Resources{}, err
 	case !id.IsZero():
 		if !slices.ContainsFunc(memberships, func(m membership) bool { return m.View.Body == id }) {
-			return Premises{}, errNotJoined(id)
+			return Resources{}, errNotJoined(id)
 		}
 	case len(memberships) > 1:
-		return Premises{}, fmt.Errorf("this host belongs to %d Bodies, and each has its own secrets and folders; say which", len(memberships))
+		return Resources{}, fmt.Errorf("this host belongs to %d Bodies, and each has its own secrets and folders; say which", len(memberships))
 	case len(memberships) == 1:
 		id = memberships[0].View.Body
 	}
-	return identity.premises(id), nil
+	return identity.resources(id), nil
 }
 
-func (id *identity) premises(of ident.Body) Premises {
-	p := Premises{host: filepath.Dir(id.dir), dir: id.dir, body: of}
+func (id *identity) resources(of ident.Body) Resources {
+	p := Resources{host: filepath.Dir(id.dir), dir: id.dir, body: of}
 	if !of.IsZero() {
-		p.dir = filepath.Join(id.dir, premisesFolder, of.String())
+		p.dir = filepath.Join(id.dir, resourcesFolder, of.String())
 	}
 	return p
 }
 
-// furnish gives premises to the memberships of a format 1 folder, and hands a host's only Body
+// furnish gives resources to the memberships of a format 1 folder, and hands a host's only Body
 // the secrets and folders that were set for no Body. Several Bodies get none of those.
 func (id *identity) furnish(memberships []membership) error {
 	for _, m := range memberships {
-		if p := id.premises(m.View.Body); !exists(p.allowancePath()) {
+		if p := id.resources(m.View.Body); !exists(p.allowancePath()) {
 			err := p.Allow(func(a *allow.Allowance) error {
 				a.Open, a.Capabilities = len(memberships) == 1, offersOf(m.View, id.key)
 				return nil
@@ -68,7 +68,7 @@ func (id *identity) furnish(memberships []membership) error {
 	if len(memberships) != 1 {
 		return nil
 	}
-	p := id.premises(memberships[0].View.Body)
+	p := id.resources(memberships[0].View.Body)
 	for _, name := range []string{secretsFolder, foldersFile} {
 		if from, to := filepath.Join(id.dir, name), filepath.Join(p.dir, name); exists(from) && !exists(to) {
 			if err := move(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -112,7 +112,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	}
 	if len(others) == 1 {
 		first := others[0]
-		err := first.Premises().Allow(func(a *allow.Allowance) error {
+		err := first.Resources().Allow(func(a *allow.Allowance) error {
 			a.Close(offersOf(first.View(), h.Key()))
 			return nil
 		})
@@ -121,7 +121,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 		}
 		first.Review()
 	}
-	p := h.identity.premises(m.View.Body)
+	p := h.identity.resources(m.View.Body)
 	// A host that joins the same Body again keeps what its operator has decided.
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
@@ -143,7 +143,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 // Bequeath hands all that a Body may use on this host to the one that takes its place, which is
 // open again if the old one was.
 func (h *Host) Bequeath(old, heir ident.Body, open bool) error {
-	from, to := h.identity.premises(old), h.identity.premises(heir)
+	from, to := h.identity.resources(old), h.identity.resources(heir)
 	was, err := from.Allowance()
 	if err != nil {
 		return err
@@ -160,10 +160,10 @@ func (h *Host) Bequeath(old, heir ident.Body, open bool) error {
 	})
 }
 
-func (p Premises) allowancePath() string { return filepath.Join(p.dir, allowanceFile) }
+func (p Resources) allowancePath() string { return filepath.Join(p.dir, allowanceFile) }
 
 // Allowance reads what the Body may use.
-func (p Premises) Allowance() (a allow.Allowance, err error) {
+func (p Resources) Allowance() (a allow.Allowance, err error) {
 	if err = readJSON(p.allowancePath(), &a); err != nil {
 		a = allow.Allowance{}
 	}
@@ -174,7 +174,7 @@ func (p Premises) Allowance() (a allow.Allowance, err error) {
 }
 
 // Allow edits the allowance. The operator's commands and the running host take turns.
-func (p Premises) Allow(edit func(*allow.Allowance) error) error {
+func (p Resources) Allow(edit func(*allow.Allowance) error) error {
 	if p.body.IsZero() {
 		return errors.New("this host belongs to no Body yet")
 	}
@@ -199,23 +199,23 @@ func (p Premises) Allow(edit func(*allow.Allowance) error) error {
 	return writeJSON(p.allowancePath(), a)
 }
 
-// Premises returns what the host keeps for the Body.
-func (b *Body) Premises() Premises { return b.host.identity.premises(b.id) }
+// Resources returns what the host keeps for the Body.
+func (b *Body) Resources() Resources { return b.host.identity.resources(b.id) }
 
 // Allowance is what the Body may use on this host, as of the last Review. Nobody modifies it.
 func (b *Body) Allowance() *allow.Allowance { return b.allowance.Load() }
 
-// Review follows a change to the Body's premises: what is no longer allowed stops, and what was
+// Review follows a change to the Body's resources: what is no longer allowed stops, and what was
 // refused is tried again.
 func (b *Body) Review() {
 	b.reviewing.Lock()
 	defer b.reviewing.Unlock()
-	a, err := b.Premises().Allowance()
+	a, err := b.Resources().Allowance()
 	if err != nil {
 		b.logger.Error("the Body may use nothing here until its allowance can be read", "error", err)
 	}
 	b.allowance.Store(&a)
-	if l := b.life.Load(); l != nil {
+	if l := b.memberRun.Load(); l != nil {
 		l.Do(func(*body.Member) {
 			l.declare()
 			l.edges.Reprobe()
@@ -225,7 +225,7 @@ func (b *Body) Review() {
 
 // forbidden gives a reason for each offer that the Body has recorded for this member and the
 // operator has not made. Exec is listed in advance, so that no plan counts on it even briefly.
-func (l *Life) forbidden() map[string]string {
+func (l *MemberRun) forbidden() map[string]string {
 	reasons := map[string]string{}
 	for _, offer := range append([]string{allow.Exec}, offersOf(l.member.View(), l.body.host.Key())...) {
 		if !l.body.Allowance().Offers(offer) {

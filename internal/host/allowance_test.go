@@ -19,13 +19,13 @@ func TestAFormat1HostsSecretsGoOnlyToItsOnlyBody(t *testing.T) {
 			must(t, err)
 		}
 		must(t, h.Abort())
-		must(t, os.RemoveAll(filepath.Join(h.identity.dir, premisesFolder)))
-		must(t, h.identity.premises(ident.Body{}).SetSecret("key", "sesame"))
+		must(t, os.RemoveAll(filepath.Join(h.identity.dir, resourcesFolder)))
+		must(t, h.identity.resources(ident.Body{}).SetSecret("key", "sesame"))
 
 		for _, b := range open(t, h.options).Bodies() {
-			secret, _ := b.Premises().Secret("key")
+			secret, _ := b.Resources().Secret("key")
 			alone := count == 1
-			if (secret == "sesame") != alone || (b.Premises().Command([]string{"true"}) == nil) != alone || !b.Allowance().Offers(ledger.Storage) {
+			if (secret == "sesame") != alone || (b.Resources().Command([]string{"true"}) == nil) != alone || !b.Allowance().Offers(ledger.Storage) {
 				t.Errorf("one of %d Bodies has the secret %q and %+v", count, secret, b.Allowance())
 			}
 		}

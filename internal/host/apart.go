@@ -20,7 +20,7 @@ func newBodyPlaces() chan struct{} { return make(chan struct{}, cap(hostPlaces()
 
 func (e *env) Apart(work, then func()) {
 	go func() {
-		defer (*Life)(e).contain()
+		defer (*MemberRun)(e).contain()
 		select {
 		case e.places <- struct{}{}:
 		case <-e.done:

@@ -39,9 +39,9 @@ type Body struct {
 	retired chan struct{}
 	hurry   chan struct{}
 
-	// life is the newest Life, which may be starting or over.
-	life  atomic.Pointer[Life]
-	state atomic.Pointer[bodyState]
+	// life is the newest MemberRun, which may be starting or over.
+	memberRun atomic.Pointer[MemberRun]
+	state     atomic.Pointer[bodyState]
 	// Lab conditions can freeze a Body, and soon afterwards mute it.
 	frozen, muted atomic.Bool
 }
@@ -51,7 +51,7 @@ type bodyState struct {
 	view    *ledger.View
 	program *body.Program
 	// running is nil between Lives.
-	running  *Life
+	running  *MemberRun
 	replaced chan struct{}
 }
 
@@ -77,15 +77,15 @@ func (b *Body) View() *ledger.View { return b.state.Load().view }
 // Program returns the newest program that the host has built, or nil.
 func (b *Body) Program() *body.Program { return b.state.Load().program }
 
-// Current returns the running Member's Life, or nil.
-func (b *Body) Current() *Life { return b.state.Load().running }
+// Current returns the running Member's MemberRun, or nil.
+func (b *Body) Current() *MemberRun { return b.state.Load().running }
 
 // Changed returns a channel that is closed at the next change of View, Program or Current.
 // Take it before reading them.
 func (b *Body) Changed() <-chan struct{} { return b.state.Load().replaced }
 
 // Await waits until a Member is running.
-func (b *Body) Await(ctx context.Context) (*Life, error) {
+func (b *Body) Await(ctx context.Context) (*MemberRun, error) {
 	for {
 		state := b.state.Load()
 		if state.running != nil {
@@ -101,7 +101,7 @@ func (b *Body) Await(ctx context.Context) (*Life, error) {
 	}
 }
 
-// Call is Life.Call on the current Life. It returns ErrStopped if there is none.
+// Call is MemberRun.Call on the current MemberRun. It returns ErrStopped if there is none.
 func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 	l := b.Current()
 	if l == nil {
@@ -110,7 +110,7 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 	return l.Call(ctx, f)
 }
 
-func (b *Body) publish(view *ledger.View, program *body.Program, running *Life) {
+func (b *Body) publish(view *ledger.View, program *body.Program, running *MemberRun) {
 	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	if worthSaving(old.view, view) {
 		b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission})
@@ -138,17 +138,17 @@ func (b *Body) supervise() {
 	}
 }
 
-// errRemount ends a Life whose storage has come or gone.
+// errRemount ends a MemberRun whose storage has come or gone.
 var errRemount = errors.New("the member's storage changed")
 
-// live runs one Life, on m unless that is nil, and returns why it ended.
+// live runs one MemberRun, on m unless that is nil, and returns why it ended.
 func (b *Body) live(m *mount) error {
 	var unmounted <-chan struct{}
 	if m != nil {
 		unmounted = m.gone
 	}
-	l := newLife(b, m)
-	b.life.Store(l)
+	l := newMemberRun(b, m)
+	b.memberRun.Store(l)
 	b.worker.schedule(l)
 	select {
 	case <-l.done:

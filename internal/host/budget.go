@@ -45,7 +45,7 @@ func (b *budget) open() {
 func (h *Host) Budget() int64 { return h.budget.bytes }
 
 // count finds how many Bodies are busy. It sees a rise at once, and a fall after a surveyEvery.
-func (b *budget) count(lives []*Life) {
+func (b *budget) count(lives []*MemberRun) {
 	busy, over := 0, now()-b.countedAt >= surveyEvery*9/10
 	for _, l := range lives {
 		traffic := l.body.traffic.Load()

@@ -33,8 +33,8 @@ func (b *Body) Hurry() {
 	}
 }
 
-// build loads a program for the member that is self. It returns nil if the Life ends first.
-func (l *Life) build(self ledger.Host, p *shape.Program) []component.Instance {
+// build loads a program for the member that is self. It returns nil if the MemberRun ends first.
+func (l *MemberRun) build(self ledger.Host, p *shape.Program) []component.Instance {
 	h := l.body.host
 	leisurely := l.awaitLeisure(self)
 	h.builder.places <- struct{}{}
@@ -50,7 +50,7 @@ func (l *Life) build(self ledger.Host, p *shape.Program) []component.Instance {
 }
 
 // awaitLeisure reports whether the host had leisure for a program before anyone needed it.
-func (l *Life) awaitLeisure(self ledger.Host) bool {
+func (l *MemberRun) awaitLeisure(self ledger.Host) bool {
 	for {
 		state := l.body.state.Load()
 		if state.view.Plan.Employs(self) {

@@ -58,10 +58,10 @@ func (h *Host) watchSurroundings() {
 }
 
 // lives returns the Lives that are starting or running, and perhaps some that are over.
-func (h *Host) lives() []*Life {
-	var lives []*Life
+func (h *Host) lives() []*MemberRun {
+	var lives []*MemberRun
 	for _, b := range h.unsortedBodies() {
-		if l := b.life.Load(); l != nil {
+		if l := b.memberRun.Load(); l != nil {
 			lives = append(lives, l)
 		}
 	}
@@ -69,7 +69,7 @@ func (h *Host) lives() []*Life {
 }
 
 // declare tells the Member what its host can do at present.
-func (l *Life) declare() {
+func (l *MemberRun) declare() {
 	h := l.body.host
 	found := h.surroundings.Load()
 	portion, unable := l.body.portion(), map[string]string{}
@@ -106,7 +106,7 @@ func (h *Host) Leave(ctx context.Context) {
 	leaves.Wait()
 }
 
-func (l *Life) leave(ctx context.Context) {
+func (l *MemberRun) leave(ctx context.Context) {
 	drained := make(chan struct{})
 	l.Do(func(*body.Member) { l.edges.Drain(sync.OnceFunc(func() { close(drained) })) })
 	began := time.Now()

@@ -11,13 +11,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// env is a Life as its Member and edges see it: a body.Env and an edge.Env.
-type env Life
+// env is a MemberRun as its Member and edges see it: a body.Env and an edge.Env.
+type env MemberRun
 
 func (e *env) Now() time.Duration { return now() }
 func (e *env) Wall() time.Time    { return e.body.host.wall() }
 func (e *env) Random() uint64     { return rand.Uint64() }
-func (e *env) Post(f func())      { (*Life)(e).post(f) }
+func (e *env) Post(f func())      { (*MemberRun)(e).post(f) }
 
 func (e *env) Log(message string, attrs ...any) { e.body.logger.Info(message, attrs...) }
 
@@ -40,7 +40,7 @@ func (e *env) Unsent(to ident.Key, lane wire.Lane) int {
 
 func (e *env) Go(work, then func()) {
 	e.background.Go(func() {
-		defer (*Life)(e).contain()
+		defer (*MemberRun)(e).contain()
 		work()
 		e.Post(then)
 	})
@@ -49,7 +49,7 @@ func (e *env) Go(work, then func()) {
 func (e *env) Changed() {
 	if e.member != nil {
 		e.changed = true
-		e.body.publish(e.member.View(), e.member.Program(), (*Life)(e))
+		e.body.publish(e.member.View(), e.member.Program(), (*MemberRun)(e))
 	}
 }
 
@@ -60,15 +60,15 @@ func (e *env) Restart(err error) {
 		e.body.logger.Warn("the member stopped and will restart", "error", err)
 		e.mount.report(err)
 	}
-	(*Life)(e).end(err)
+	(*MemberRun)(e).end(err)
 }
 
-// receiver is a Life as the transport sees it: a transport.Handler.
-type receiver Life
+// receiver is a MemberRun as the transport sees it: a transport.Handler.
+type receiver MemberRun
 
 func (r *receiver) Up(c *transport.Channel) {
 	r.task.Met(now())
-	r.worker.post((*Life)(r), schedule.Event{Barrier: true, Call: func() {
+	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer())
 	}})
@@ -76,14 +76,14 @@ func (r *receiver) Up(c *transport.Channel) {
 
 func (r *receiver) Down(c *transport.Channel) {
 	r.task.Lost(now())
-	r.worker.post((*Life)(r), schedule.Event{Barrier: true, Call: func() {
+	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer())
 	}})
 }
 
 func (r *receiver) Receive(c *transport.Channel, message []byte, control bool) {
-	r.worker.post((*Life)(r), schedule.Event{From: c, Message: message, Urgent: control})
+	r.worker.post((*MemberRun)(r), schedule.Event{From: c, Message: message, Urgent: control})
 }
 
 // now counts time spent suspended, unlike Go's own clock.

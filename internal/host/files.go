@@ -21,12 +21,12 @@ const (
 	identityFolder = "identity"
 
 	// These are inside identityFolder.
-	keyFile        = "key.pem"
-	settingsFile   = "host.json"
-	bodiesFolder   = "bodies"
-	premisesFolder = "premises"
+	keyFile         = "key.pem"
+	settingsFile    = "host.json"
+	bodiesFolder    = "bodies"
+	resourcesFolder = "premises"
 
-	// These are inside each Body's folder in premisesFolder.
+	// These are inside each Body's folder in resourcesFolder.
 	allowanceFile = "allowed.json"
 	foldersFile   = "folders.json"
 	secretsFolder = "secrets"

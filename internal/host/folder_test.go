@@ -53,7 +53,7 @@ func TestTheIdentityIsPrivate(t *testing.T) {
 	h := open(t, testOptions(t, "host"))
 	b, err := h.Init("host", storageOnly)
 	must(t, err)
-	must(t, b.Premises().SetSecret("password", "x"))
+	must(t, b.Resources().SetSecret("password", "x"))
 	must(t, filepath.Walk(filepath.Join(h.Dir(), identityFolder), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
@@ -121,21 +121,21 @@ func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {
 	}
 }
 
-func premises(dir string) Premises {
-	return Premises{host: dir, dir: filepath.Join(dir, identityFolder)}
+func resources(dir string) Resources {
+	return Resources{host: dir, dir: filepath.Join(dir, identityFolder)}
 }
 
 func TestSecrets(t *testing.T) {
 	dir := t.TempDir()
-	must(t, premises(dir).SetSecret("пароль", " a\nb "))
-	names, err := premises(dir).Secrets()
+	must(t, resources(dir).SetSecret("пароль", " a\nb "))
+	names, err := resources(dir).Secrets()
 	must(t, err)
-	if value, err := premises(dir).Secret("пароль"); value != " a\nb " || !slices.Equal(names, []string{"пароль"}) {
+	if value, err := resources(dir).Secret("пароль"); value != " a\nb " || !slices.Equal(names, []string{"пароль"}) {
 		t.Fatalf("got %q, %v among %v", value, err, names)
 	}
-	must(t, premises(dir).RemoveSecret("пароль"))
+	must(t, resources(dir).RemoveSecret("пароль"))
 	for name, want := range map[string]string{"пароль": "no secret named", "../key.pem": "cannot name", "": "cannot name"} {
-		if _, err := premises(dir).Secret(name); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := resources(dir).Secret(name); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("secret %q gave %v", name, err)
 		}
 	}
@@ -148,10 +148,10 @@ func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 	dir := filepath.Join(offered, "host")
 	must(t, makeFolder(dir))
 	must(t, makeFolder(offered+"2"))
-	if _, err := premises(dir).Path("log"); err == nil {
+	if _, err := resources(dir).Path("log"); err == nil {
 		t.Fatal("a path was allowed with no folder offered")
 	}
-	must(t, premises(dir).SetFolders([]string{offered}))
+	must(t, resources(dir).SetFolders([]string{offered}))
 	must(t, os.Symlink(root, filepath.Join(offered, "out")))
 	must(t, os.Symlink(filepath.Join(root, "absent"), filepath.Join(offered, "dangling")))
 	for name, want := range map[string]string{
@@ -166,7 +166,7 @@ func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 		"host/identity/folders.json":  "",
 		"host/identity/secrets/plant": "",
 	} {
-		if got, err := premises(dir).Path(name); got != want || (err == nil) != (want != "") {
+		if got, err := resources(dir).Path(name); got != want || (err == nil) != (want != "") {
 			t.Errorf("%s gave %q, %v; want %q", name, got, err, want)
 		}
 	}

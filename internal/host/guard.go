@@ -20,7 +20,7 @@ const dialTimeout = 3 * time.Second
 
 // permits reports whether a use is listed. An open allowance adds it, so that the Body keeps what
 // it uses when the host comes to be shared.
-func (p Premises) permits(listed func(*allow.Allowance) bool, add func(*allow.Allowance)) (bool, error) {
+func (p Resources) permits(listed func(*allow.Allowance) bool, add func(*allow.Allowance)) (bool, error) {
 	a, err := p.Allowance()
 	if is := listed(&a); is || !a.Open {
 		return is, err
@@ -37,7 +37,7 @@ func (p Premises) permits(listed func(*allow.Allowance) bool, add func(*allow.Al
 	return true, nil
 }
 
-func (p Premises) denial(err error, what, command string) error {
+func (p Resources) denial(err error, what, command string) error {
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (p Premises) denial(err error, what, command string) error {
 }
 
 // Offers fails unless the Body may use a capability here.
-func (p Premises) Offers(capability string) error {
+func (p Resources) Offers(capability string) error {
 	if a, err := p.Allowance(); !a.Offers(capability) {
 		return p.denial(err, "use "+capability, "offer --add "+capability)
 	}
@@ -56,7 +56,7 @@ func (p Premises) Offers(capability string) error {
 }
 
 // Command fails unless the Body may run a command that starts with argv.
-func (p Premises) Command(argv []string) error {
+func (p Resources) Command(argv []string) error {
 	if err := p.Offers(allow.Exec); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (p Premises) Command(argv []string) error {
 
 // Dial opens a TCP connection, through no proxy. It judges each address that the name turns out to have, before
 // anything is sent there.
-func (p Premises) Dial(ctx context.Context, address string) (net.Conn, error) {
+func (p Resources) Dial(ctx context.Context, address string) (net.Conn, error) {
 	name, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err

@@ -87,19 +87,19 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 func submit(t *testing.T, b *Body, command ledger.Command) {
 	t.Helper()
 	eventually(t, "the command is saved", func() bool {
-		life := b.Current()
-		if life == nil {
+		memberRun := b.Current()
+		if memberRun == nil {
 			return false
 		}
 		outcome := make(chan *body.Error, 1)
-		life.Do(func(m *body.Member) { m.Submit(command, func(_ ledger.Result, err *body.Error) { outcome <- err }) })
+		memberRun.Do(func(m *body.Member) { m.Submit(command, func(_ ledger.Result, err *body.Error) { outcome <- err }) })
 		select {
 		case err := <-outcome:
 			if err != nil && err.Code != body.Unavailable {
 				t.Fatal(err)
 			}
 			return err == nil
-		case <-life.Done():
+		case <-memberRun.Done():
 		case <-time.After(patience):
 		}
 		return false

@@ -1,8 +1,8 @@
 // Package host is one Bodyline process: a folder, a port, a store, a loop and a few workers, on
 // which it runs a body.Member for each Body that it has joined.
 //
-// A Body is the lasting handle on one membership. Its supervisor starts a Life, which is one
-// Member with its edges, and starts another whenever that ends. A Life belongs to one worker,
+// A Body is the lasting handle on one membership. Its supervisor starts a MemberRun, which is one
+// Member with its edges, and starts another whenever that ends. A MemberRun belongs to one worker,
 // and everything that touches its Member is posted there.
 package host
 
@@ -164,7 +164,7 @@ func (h *Host) assemble(listener net.Listener) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()
-	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Porter: (*porter)(h)}
+	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h)}
 	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)

@@ -84,13 +84,13 @@ func TestAStoppedBodyLeavesItsNeighboursAlone(t *testing.T) {
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	stopped, neighbour := form(t, hosts), form(t, hosts)
-	life := neighbour[0].Current()
+	memberRun := neighbour[0].Current()
 	must(t, hosts[0].SetConditions(Conditions{Stopped: []ident.Body{stopped[0].ID()}}))
 	await(t, stopped[1], "the others carry on", hears(2))
 	await(t, neighbour[1], "the neighbour has all its members", hears(3))
 	must(t, hosts[0].SetConditions(Conditions{}))
 	submit(t, stopped[0], barrier)
-	if neighbour[0].Current() != life {
+	if neighbour[0].Current() != memberRun {
 		t.Fatal("the neighbour restarted")
 	}
 }
@@ -182,7 +182,7 @@ func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
 	t.Parallel()
 	hosts, folder := runHosts(t, 3), t.TempDir()
 	for _, h := range hosts {
-		must(t, h.identity.premises(ident.Body{}).SetFolders([]string{folder}))
+		must(t, h.identity.resources(ident.Body{}).SetFolders([]string{folder}))
 	}
 	bodies := form(t, hosts)
 	for _, h := range hosts {

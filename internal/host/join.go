@@ -114,7 +114,7 @@ func (h *Host) Forget(id ident.Body) error {
 	if err := h.forget(b); err != nil {
 		return err
 	}
-	return os.RemoveAll(b.Premises().dir)
+	return os.RemoveAll(b.Resources().dir)
 }
 
 func (h *Host) forget(b *Body) error {
@@ -159,8 +159,8 @@ func (h *Host) keepsLog(view *ledger.View) bool {
 	return h.hasCopy(view) || !h.identity.settings.Declines && view.MemberByKey(h.Key()) != nil
 }
 
-// hasCopy reports whether this host's member offers storage or has a seat.
+// hasCopy reports whether this host's member offers storage or has a replica.
 func (h *Host) hasCopy(view *ledger.View) bool {
 	self := view.MemberByKey(h.Key())
-	return self != nil && (self.Seat != 0 || slices.Contains(self.Offers, ledger.Storage))
+	return self != nil && (self.ReplicaID != 0 || slices.Contains(self.Offers, ledger.Storage))
 }

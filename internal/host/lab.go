@@ -177,9 +177,9 @@ func (l *lab) freeze(b *Body, frozen bool) {
 	}
 	mute := func() {
 		b.muted.Store(b.frozen.Load())
-		if life := b.life.Load(); life != nil {
-			life.relist()
-			life.worker.schedule(life)
+		if memberRun := b.memberRun.Load(); memberRun != nil {
+			memberRun.relist()
+			memberRun.worker.schedule(memberRun)
 		}
 	}
 	if !frozen {

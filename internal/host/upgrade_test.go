@@ -13,7 +13,7 @@ import (
 func TestAnUpgradedFolderShutsOlderVersionsOut(t *testing.T) {
 	for name, upgrade := range map[string]func(Options) error{
 		"a start":   func(o Options) error { return open(t, o).Close() },
-		"a command": func(o Options) error { _, err := PremisesOf(o.Dir, ident.Body{}); return err },
+		"a command": func(o Options) error { _, err := ResourcesOf(o.Dir, ident.Body{}); return err },
 	} {
 		options := testOptions(t, "host")
 		must(t, open(t, options).Close())
@@ -27,7 +27,7 @@ func TestAnUpgradedFolderShutsOlderVersionsOut(t *testing.T) {
 
 		older, err := lockFolder(options.Dir)
 		must(t, err)
-		if _, err := PremisesOf(options.Dir, ident.Body{}); err == nil || !strings.Contains(err.Error(), "stop it first") || format() != 1 {
+		if _, err := ResourcesOf(options.Dir, ident.Body{}); err == nil || !strings.Contains(err.Error(), "stop it first") || format() != 1 {
 			t.Errorf("beside a running older host, a command gave %v and left format %d", err, format())
 		}
 		must(t, older.Close())

@@ -9,7 +9,7 @@ import (
 )
 
 // Gone returns what is closed when the member's connection to a peer ends, or nil if it has none.
-func (l *Life) Gone(ctx context.Context, peer ident.Key) (gone <-chan struct{}) {
+func (l *MemberRun) Gone(ctx context.Context, peer ident.Key) (gone <-chan struct{}) {
 	if l.Call(ctx, func(*body.Member) {
 		if c := l.channels[peer]; c != nil {
 			gone = c.Gone()
@@ -21,12 +21,12 @@ func (l *Life) Gone(ctx context.Context, peer ident.Key) (gone <-chan struct{}) 
 }
 
 // Responsive reports whether the member's loop turns, however slowly.
-func (l *Life) Responsive() bool {
+func (l *MemberRun) Responsive() bool {
 	return !l.ending() && !l.worker.stuck.Load() && !l.body.frozen.Load()
 }
 
 // Turns counts those that the member has begun. Nothing about it changes between two.
-func (l *Life) Turns() uint64 { return l.turns.Load() }
+func (l *MemberRun) Turns() uint64 { return l.turns.Load() }
 
 // Slack is how late this host may be through stalls of its own.
 func (h *Host) Slack() time.Duration { return h.transport.Slack() }

@@ -58,7 +58,7 @@ func (h *Host) watchWorkers() {
 
 func (h *Host) relist(w *worker, stuck bool) {
 	for _, b := range h.unsortedBodies() {
-		l := b.life.Load()
+		l := b.memberRun.Load()
 		if b.worker != w || l == nil {
 			continue
 		}

@@ -54,7 +54,7 @@ func (h *Host) WaveGap() time.Duration {
 	return h.waves.Gap(now(), h.loop.Worked())
 }
 
-func (w *worker) post(l *Life, e schedule.Event) {
+func (w *worker) post(l *MemberRun, e schedule.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.scheduler.Add(&l.task, e) {
@@ -62,7 +62,7 @@ func (w *worker) post(l *Life, e schedule.Event) {
 	}
 }
 
-func (w *worker) schedule(l *Life) {
+func (w *worker) schedule(l *MemberRun) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if l.ending() && w.scheduler.Urge(&l.task) || w.scheduler.Wake(&l.task) {
@@ -134,14 +134,14 @@ func (w *worker) turn(at *time.Duration) bool {
 }
 
 // take returns whose turn it is, and moves its events to w.events if it is able to handle them.
-func (w *worker) take(at time.Duration) (l *Life, able bool) {
+func (w *worker) take(at time.Duration) (l *MemberRun, able bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	task := w.scheduler.Next(at)
 	if task == nil {
 		return nil, false
 	}
-	if l = task.Owner.(*Life); l.ending() || l.body.frozen.Load() {
+	if l = task.Owner.(*MemberRun); l.ending() || l.body.frozen.Load() {
 		return l, false
 	}
 	w.events = w.scheduler.Take(task, w.events)
@@ -149,7 +149,7 @@ func (w *worker) take(at time.Duration) (l *Life, able bool) {
 	return l, true
 }
 
-func (w *worker) retire(l *Life) bool {
+func (w *worker) retire(l *MemberRun) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.scheduler.Retire(&l.task)

@@ -6,7 +6,7 @@
 // Invariants:
 //   - Bytes leave a Store for a caller, or are sealed, only once they have matched their hash.
 //   - A file is removed only if the Catalog no longer keeps it, or if it is wrong.
-//   - Nothing travels unasked, and no progress belongs to a leader, a line or an epoch.
+//   - Nothing travels unasked, and no progress belongs to a leader, a leader stream or an epoch.
 //
 // The caller counts a blob as saved only once a majority of holders has it sealed, each under a
 // reservation that it has applied.

@@ -110,7 +110,7 @@ func (m *Member) Self() ledger.Host { return m.local.Self }
 
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {
-	m.local.Condition, m.conditionSet, m.uplink.stale = condition, true, true
+	m.local.Condition, m.conditionSet, m.streamClient.stale = condition, true, true
 	if r := m.local.Replica; r != nil && condition.Full {
 		r.SetRoom(1)
 	} else if r != nil {
@@ -124,12 +124,12 @@ func (m *Member) Mending() bool {
 	if l := m.leader; l != nil {
 		return l.Mending()
 	}
-	return m.local.Active() && !m.uplink.welcomed
+	return m.local.Active() && !m.streamClient.welcomed
 }
 
 // CatchingUp reports whether the member is still fetching what the leader had when they met.
 // Its host can then let Bodies go first whose values wait for it.
 func (m *Member) CatchingUp() bool {
 	r, leader := m.local.Replica, m.peers.Leading()
-	return r != nil && m.leader == nil && leader != nil && r.Started() && (r.Filling() || r.Last().Index < leader.Greeting.Applied.Index)
+	return r != nil && m.leader == nil && leader != nil && r.Started() && (r.Installing() || r.Last().Index < leader.Greeting.Applied.Index)
 }

@@ -55,7 +55,7 @@ func (m *Member) Backup(done func(Image, *Error)) {
 		switch {
 		case err != nil:
 			done(nil, err)
-		case m.local.Saved() == nil || m.View().Member(m.local.Self.Member) != nil && m.View().Member(m.local.Self.Member).Seat == 0:
+		case m.local.Saved() == nil || m.View().Member(m.local.Self.Member) != nil && m.View().Member(m.local.Self.Member).ReplicaID == 0:
 			done(nil, &Error{Code: Rejected, Reason: "this host has no copy of the Body; ask a holder"})
 		default:
 			m.backups = append(m.backups, &backup{index: index, done: done})
@@ -64,7 +64,7 @@ func (m *Member) Backup(done func(Image, *Error)) {
 }
 
 func (m *Member) pollBackups() {
-	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.Seat())) {
+	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.ReplicaID())) {
 		m.failBackups("this host's copy of the Body is being replaced")
 	}
 	for _, b := range slices.Clone(m.backups) {

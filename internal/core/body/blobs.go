@@ -30,8 +30,8 @@ func (m *Member) pollBlobs() {
 			m.local.Blobs.Lose(p.Key)
 		}
 	}
-	if m.custody.Poll(); m.uplink.line != nil {
-		m.uplink.holdings = m.custody.Tell(m.uplink.line, m.uplink.holdings)
+	if m.custody.Poll(); m.streamClient.leaderStream != nil {
+		m.streamClient.holdings = m.custody.Tell(m.streamClient.leaderStream, m.streamClient.holdings)
 	}
 	m.local.Blobs.Poll()
 	m.local.Unpack.Poll()

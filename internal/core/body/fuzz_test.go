@@ -14,7 +14,7 @@ import (
 // A member survives any bytes from its leader, and a stranger's get no answer and change nothing.
 func FuzzReceive(f *testing.F) {
 	self, leader, stranger := ident.Key{1}, ident.Key{2}, ident.Key{3}
-	view := &ledger.View{Height: 2, Members: []ledger.Member{{ID: 1, Key: leader, Seat: 1}, {ID: 2, Key: self}}, Holders: ledger.Holders{Voters: []uint64{1}}}
+	view := &ledger.View{Height: 2, Members: []ledger.Member{{ID: 1, Key: leader, ReplicaID: 1}, {ID: 2, Key: self}}, Holders: ledger.Holders{Voters: []uint64{1}}}
 	const leaderBoot, term = 9, 4
 	message := func(kind uint64, rest []byte) []byte {
 		return append(wire.AppendUints(nil, kind, leaderBoot, 0), rest...)
@@ -42,11 +42,11 @@ func FuzzReceive(f *testing.F) {
 		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
 		m.Follow(Follow{}, func(ledger.Chunk) {}, func(*msg.Error) {})
 		m.Poll()
-		if m.uplink.line == nil {
-			t.Fatal("the member opened no line")
+		if m.streamClient.leaderStream == nil {
+			t.Fatal("the member opened no leader stream")
 		}
 		m.Receive(stranger, data)
-		if m.Poll(); m.View() != view || env.SentTo[stranger] > 0 || m.uplink.line == nil {
+		if m.Poll(); m.View() != view || env.SentTo[stranger] > 0 || m.streamClient.leaderStream == nil {
 			t.Fatal("a stranger was heard")
 		}
 		m.Receive(leader, data)

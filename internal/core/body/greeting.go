@@ -26,7 +26,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if first {
 		p.Begin(boot, m.local.Now)
 	}
-	before, seat := p.Greeting, p.Seat
+	before, replicaID := p.Greeting, p.ReplicaID
 	p.Greeting, p.WallOffset, p.TimeOffset = g, timing.Offset(g.Wall, m.local.Now), timing.Offset(g.Time, m.local.Now)
 	if g.Leading != before.Leading {
 		p.LedAt = m.local.Now
@@ -42,9 +42,9 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if g.View < m.View().Height && !p.Diverges {
 		m.sendView(p)
 	}
-	// A seat can also lapse between greetings, once another member has seen its next boot.
-	if p.Seat != 0 && g.Started && m.local.Replica != nil && (!before.Started || seat != p.Seat || g.Term > m.local.Replica.Term() || answer) {
-		m.local.Replica.Reconnected(p.Seat)
+	// A replica can also lapse between greetings, once another member has seen its next boot.
+	if p.ReplicaID != 0 && g.Started && m.local.Replica != nil && (!before.Started || replicaID != p.ReplicaID || g.Term > m.local.Replica.Term() || answer) {
+		m.local.Replica.Reconnected(p.ReplicaID)
 	}
 	if m.leader != nil {
 		m.leader.Noticed(p)
@@ -55,8 +55,8 @@ func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk()}
 	m.clock.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
-		now.Seat, now.Started, now.Term = r.Seat(), r.Started(), r.Term()
-		now.Ready, now.Filling, now.Priority = now.Started && !m.local.Stalled(), r.Filling() || m.custody.Filling(), m.election.Priority()
+		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
+		now.Ready, now.Installing, now.Priority = now.Started && !m.local.Stalled(), r.Installing() || m.custody.Installing(), m.election.Priority()
 		now.Awaits, now.End = m.check.Awaits(), m.election.End()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
@@ -93,7 +93,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	p.ToldKept = m.check.Keeps(p)
 	g.Kept = p.ToldKept
 	m.clock.Greet(&g)
-	if now.Seat != 0 {
+	if now.ReplicaID != 0 {
 		g.Chain, g.Last = m.local.Replica.Chain(), m.local.Replica.Last()
 	}
 	if saved := m.local.Saved(); saved != nil {

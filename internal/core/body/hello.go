@@ -28,11 +28,11 @@ func (m *Member) hello() msg.Hello {
 		add(&c.Withdrawn, ledger.Storage, m.config.NoStorage)
 	case m.local.Replica == nil && slices.Contains(m.View().Member(m.local.Self.Member).Offers, ledger.Storage):
 		add(&c.Withdrawn, ledger.Storage, "its disk is not open")
-	case m.uplink.stalled:
+	case m.streamClient.stalled:
 		add(&c.Withdrawn, ledger.Storage, "its disk has stalled")
 	}
 	if m.local.Replica != nil && m.local.Replica.Standing() == replica.Sound {
-		h.Seat = m.local.Replica.Seat()
+		h.ReplicaID = m.local.Replica.ReplicaID()
 	}
 	if program := m.Program(); program != nil {
 		for i, instance := range program.Instances {

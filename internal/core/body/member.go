@@ -43,8 +43,8 @@ type Member struct {
 	// leader is nil unless this member leads.
 	leader *leader.Leader
 
-	uplink  uplink
-	backups []*backup
+	streamClient streamClient
+	backups      []*backup
 	// loading is the program that is being built.
 	loading      ident.Hash
 	stopLoading  func()
@@ -65,7 +65,7 @@ func New(config Config, env Env) (*Member, error) {
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers)
 	m.check = restart.New(self, m.peers, m.election, owner{m})
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
-	m.uplink.lines = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
+	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
 	m.custody = custody.New(self)
 	if err := m.openBlobs(); err != nil {
@@ -77,7 +77,7 @@ func New(config Config, env Env) (*Member, error) {
 		var err error
 		m.local.Replica, err = replica.Open(replica.Config{
 			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses,
-			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, PageBytes: config.Tuning.PageBytes,
+			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, ChunkBytes: config.Tuning.ChunkBytes,
 			AppendBytes: appendPieces * config.Tuning.PieceBytes,
 		})
 		if err != nil {
@@ -110,7 +110,7 @@ func (m *Member) Poll() (next time.Duration) {
 	m.check.Poll()
 	m.advance()
 	m.pollElection()
-	m.pollUplink()
+	m.pollStreamClient()
 	m.pollBlobs()
 	m.exchange()
 	if m.leader != nil {
@@ -136,7 +136,7 @@ func (m *Member) exchange() {
 			m.local.Env.Log("ending the epoch", "reason", err.Error())
 			m.hangUp()
 		}
-		m.uplink.flushIfLocal()
+		m.streamClient.flushIfLocal()
 		m.peers.Drain(m.healthy, m.receive)
 		if m.leader == nil || !m.healthy() {
 			return
@@ -154,11 +154,11 @@ func (m *Member) exchange() {
 // flush sends what the round has gathered.
 func (m *Member) flush() {
 	m.announce()
-	m.uplink.flush()
+	m.streamClient.flush()
 	if m.leader != nil {
 		m.leader.Flush()
 	}
-	if m.peers.Looped() || m.gateway.HasWork() || m.uplink.stale && m.uplink.line != nil {
+	if m.peers.Looped() || m.gateway.HasWork() || m.streamClient.stale && m.streamClient.leaderStream != nil {
 		m.local.WakeAt(m.local.Now)
 	}
 	m.worker.Wake()
@@ -196,7 +196,7 @@ func (m *Member) healthy() bool {
 	case errors.Is(err, replica.ErrForked):
 		m.fork()
 	case errors.Is(err, replica.ErrContradicted):
-		m.retireSeat(err.Error())
+		m.retireReplica(err.Error())
 	default:
 		m.restart(err)
 	}

@@ -27,23 +27,23 @@ func (o owner) Post(f func()) {
 	})
 }
 
-func (o owner) Reaches(seat uint64) bool {
-	p := o.peers.InSeat(seat)
+func (o owner) Reaches(replicaID uint64) bool {
+	p := o.peers.WithReplica(replicaID)
 	return p != nil && p.Greeting.Started
 }
 
 func (o owner) Message(size int) []byte {
-	return wire.AppendUints(o.peers.Message(msg.KindReplica, size+5), o.local.Replica.Seat())
+	return wire.AppendUints(o.peers.Message(msg.KindReplica, size+5), o.local.Replica.ReplicaID())
 }
 
-func (o owner) SendTo(seat uint64, message []byte, bulk bool) {
+func (o owner) SendTo(replicaID uint64, message []byte, bulk bool) {
 	lane, in := wire.Ordinary, wire.NewReader(peers.Content(message))
 	if _ = in.Uint(); bulk {
 		lane = wire.Pages
 	} else if replica.IsBallot(in.Rest()) {
 		lane = wire.Control
 	}
-	if p := o.peers.InSeat(seat); p != nil {
+	if p := o.peers.WithReplica(replicaID); p != nil {
 		o.peers.Send(p, message, lane)
 	}
 }
@@ -59,10 +59,10 @@ func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Reje
 
 func (o owner) Fork() { o.fork() }
 
-func (o owner) RetireSeat(reason string) { o.retireSeat(reason) }
+func (o owner) RetireReplica(reason string) { o.retireReplica(reason) }
 
-func (o owner) TookSeat() {
-	o.uplink.stale = true
+func (o owner) TookReplicaID() {
+	o.streamClient.stale = true
 	o.followRole()
 }
 

@@ -38,7 +38,7 @@ func (m *Member) build(hash ident.Hash, encoded []byte) {
 			return
 		}
 		m.local.SetProgram(&program)
-		m.uplink.stale = true
+		m.streamClient.stale = true
 		m.local.Env.Changed()
 	})
 }

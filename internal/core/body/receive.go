@@ -36,13 +36,13 @@ func (m sessions) Down(key ident.Key) {
 
 // lose forgets everything that depended on messages to and from a peer arriving.
 func (m *Member) lose(p *peers.Peer) {
-	seat := p.Seat
+	replicaID := p.ReplicaID
 	p.Lose(m.local.Now)
 	m.local.Blobs.Lose(p.Key)
-	if seat != 0 && m.local.Replica != nil {
-		m.local.Replica.Reconnected(seat)
+	if replicaID != 0 && m.local.Replica != nil {
+		m.local.Replica.Reconnected(replicaID)
 	}
-	if to := m.uplink.line; to != nil && to.Peer == p {
+	if to := m.streamClient.leaderStream; to != nil && to.Peer == p {
 		m.hangUp()
 	}
 	if m.leader != nil {
@@ -81,13 +81,13 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case !p.Greeted || boot != p.Boot || p.Diverges || !m.local.Active():
 		return
 	}
-	if p.Seat != 0 {
-		m.check.Witnesses.Note(p.Seat, replica.Mark{Boot: boot, Count: count})
+	if p.ReplicaID != 0 {
+		m.check.Witnesses.Note(p.ReplicaID, replica.Mark{Boot: boot, Count: count})
 	}
 	switch kind {
 	case msg.KindReplica:
-		// The greeting from a new seat can overtake what the old one acknowledged, which must not count for it.
-		if in.Uint() == p.Seat {
+		// The greeting from a new replica id can overtake what the old one acknowledged, which must not count for it.
+		if in.Uint() == p.ReplicaID {
 			m.election.Receive(p, in.Rest())
 		}
 	case msg.KindToLeader:

@@ -55,10 +55,10 @@ func (m *Member) followRole() {
 	}
 }
 
-// retireSeat gives up a replica that has gone back in time. The next boot asks for a new seat.
-func (m *Member) retireSeat(reason string) {
+// retireReplica gives up a replica that has gone back in time. The next boot asks for a new replica id.
+func (m *Member) retireReplica(reason string) {
 	if !m.local.Halting && !m.local.Forked {
-		m.local.Env.Log("retiring this disk's seat", "seat", m.local.Replica.Seat(), "reason", reason)
+		m.local.Env.Log("retiring this disk's replica", "replica_id", m.local.Replica.ReplicaID(), "reason", reason)
 		m.local.Halting = true
 		m.local.Replica.Condemn(replica.Behind, func() { m.restart(nil) })
 		m.followRole()
@@ -72,7 +72,7 @@ func (m *Member) fork() {
 	}
 	m.local.Env.Log("stopping: this Body has two histories")
 	m.local.Forked = true
-	if m.local.Replica != nil && m.local.Replica.Seat() != 0 {
+	if m.local.Replica != nil && m.local.Replica.ReplicaID() != 0 {
 		m.local.Replica.Condemn(replica.Forked, nil)
 		m.followRole()
 	}

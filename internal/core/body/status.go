@@ -24,7 +24,7 @@ type Status struct {
 	Leader ledger.MemberID
 	// Up lists this member and those that it hears from.
 	Up []ledger.MemberID
-	// Unfit lists those of Up whose seat could not stand in for another just now: the replica is
+	// Unfit lists those of Up whose replica could not stand in for another just now: the replica is
 	// untrusted, stalled, or still without the state.
 	Unfit []ledger.MemberID
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
@@ -62,20 +62,20 @@ func (m *Member) Status() Status {
 			if disk := m.diskOf(p); disk != "" {
 				s.Disks[member.ID] = disk
 			}
-			if member.Seat != 0 && !m.fit(p, member.Seat) {
+			if member.ReplicaID != 0 && !m.fit(p, member.ReplicaID) {
 				s.Unfit = append(s.Unfit, member.ID)
 			}
 		}
-		if to := m.uplink.line; to != nil && to.Peer.Key == member.Key && m.uplink.welcomed {
+		if to := m.streamClient.leaderStream; to != nil && to.Peer.Key == member.Key && m.streamClient.welcomed {
 			s.Leader = member.ID
 		}
 	}
-	if s.Reason = m.uplink.health; s.Leader == 0 {
+	if s.Reason = m.streamClient.health; s.Leader == 0 {
 		s.Reason = m.whyNoLeader()
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
-	// What is left of a seat that was handed back is of no concern, whatever has happened to it.
-	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !view.Retired(r.Seat())) {
+	// What is left of a replica that was handed back is of no concern, whatever has happened to it.
+	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !view.Retired(r.ReplicaID())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
@@ -83,16 +83,16 @@ func (m *Member) Status() Status {
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	s.Vouchable = s.Vouchable || s.Leader == 0 && m.waiting() != ""
 	// Without a majority there is nobody to hand anything to.
-	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.Seated(view.Holders) || len(s.Up) == 1
+	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(view.Holders) || len(s.Up) == 1
 	return s
 }
 
-// fit reports whether a peer, or this member if that is nil, holds the Body's data in a seat.
-func (m *Member) fit(p *peers.Peer, seat uint64) bool {
+// fit reports whether a peer, or this member if that is nil, holds the Body's data in a replica.
+func (m *Member) fit(p *peers.Peer, replicaID uint64) bool {
 	if p == nil {
-		return m.announced.Seat == seat && m.announced.Ready && !m.announced.Filling
+		return m.announced.ReplicaID == replicaID && m.announced.Ready && !m.announced.Installing
 	}
-	return p.Seat == seat && p.Greeting.Ready && !p.Greeting.Filling
+	return p.ReplicaID == replicaID && p.Greeting.Ready && !p.Greeting.Installing
 }
 
 // disk is what this member announces of its disk.
@@ -130,7 +130,7 @@ func (m *Member) diskTrouble() string {
 	return ""
 }
 
-// whyNoLeader explains why this member has no line.
+// whyNoLeader explains why this member has no leader stream.
 func (m *Member) whyNoLeader() string {
 	view := m.View()
 	switch {
@@ -144,7 +144,7 @@ func (m *Member) whyNoLeader() string {
 		return "catching up: a new leader is waiting for a majority to save its first entry"
 	}
 	missing := m.missingHolders()
-	if !m.peers.Seated(view.Needed()) {
+	if !m.peers.SoundMajority(view.Needed()) {
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
 	}
 	return strings.Join(append([]string{"no leader is in reach yet"}, missing...), "; ")
@@ -152,7 +152,7 @@ func (m *Member) whyNoLeader() string {
 
 // waiting says whom the Body waits for, if that is all that keeps it from a majority.
 func (m *Member) waiting() string {
-	if !m.local.Active() || !m.peers.Seated(m.View().Needed()) {
+	if !m.local.Active() || !m.peers.SoundMajority(m.View().Needed()) {
 		return ""
 	}
 	return m.check.Waiting()
@@ -162,7 +162,7 @@ func (m *Member) waiting() string {
 func (m *Member) missingHolders() (missing []string) {
 	view := m.View()
 	for _, holder := range view.Roster().All() {
-		seat, member := holder.Seat, view.MemberBySeat(holder.Seat)
+		replicaID, member := holder.ReplicaID, view.MemberByReplica(holder.ReplicaID)
 		if member == nil {
 			missing = append(missing, holder.Name+" has lost its data")
 			continue
@@ -171,14 +171,14 @@ func (m *Member) missingHolders() (missing []string) {
 		switch p := m.peers.ByKey(member.Key); {
 		case (member.ID == m.local.Self.Member || p != nil) && (m.diskOf(p) == msg.DiskFull || m.diskOf(p) == msg.DiskBroken):
 			trouble = "has a disk that is " + string(m.diskOf(p))
-		case member.ID == m.local.Self.Member && (m.local.Replica == nil || m.local.Replica.Seat() != seat):
+		case member.ID == m.local.Self.Member && (m.local.Replica == nil || m.local.Replica.ReplicaID() != replicaID):
 			trouble = "has lost its data"
 		case member.ID == m.local.Self.Member && m.diskTrouble() != "":
 			trouble = "cannot vote: " + m.diskTrouble()
 		case member.ID == m.local.Self.Member:
 		case p == nil || !p.Present():
 			trouble = "is out of reach"
-		case p.Seat != seat:
+		case p.ReplicaID != replicaID:
 			trouble = "has no data that can be trusted"
 		case p.Greeting.Started && !p.Greeting.Ready:
 			trouble = "has a stalled disk"

@@ -11,8 +11,8 @@ import (
 // troubles is what the leader last said or, without one, what this member's own state says. It
 // leaves out what may yet pass by itself.
 func (m *Member) troubles() ledger.Troubles {
-	list := slices.Clone(m.uplink.troubles)
-	if saved := m.local.Saved(); !m.uplink.welcomed && saved != nil && m.local.Active() {
+	list := slices.Clone(m.streamClient.troubles)
+	if saved := m.local.Saved(); !m.streamClient.welcomed && saved != nil && m.local.Active() {
 		list = saved.Troubles()
 	}
 	return slices.DeleteFunc(list, func(t ledger.Trouble) bool {

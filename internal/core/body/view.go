@@ -28,7 +28,7 @@ func (m *Member) adopt(view *ledger.View) {
 	m.check.Witnesses.Prune(view)
 	m.local.Removed = m.local.Removed || view.Member(m.local.Self.Member) == nil
 	m.worker.FollowPlan(view)
-	// A peer that has not heard of a newcomer shuts it out, and so may have no line to hear by.
+	// A peer that has not heard of a newcomer shuts it out, and so may have no leader stream to hear by.
 	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
 	for _, p := range m.peers.All {
 		left := view.MemberByKey(p.Key) == nil

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -59,8 +59,8 @@ func newClock() *Clock {
 	return New(m, set)
 }
 
-// toldBy has another member, which leads a term, tell the time on a new line.
+// toldBy has another member, which leads a term, tell the time on a new leader stream.
 func toldBy(c *Clock, term uint64, steady int64) {
-	c.LineOpened()
-	c.Take(line.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 2)
+	c.StreamOpened()
+	c.Take(leaderstream.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 2)
 }

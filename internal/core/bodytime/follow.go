@@ -3,24 +3,24 @@ package bodytime
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // asking is how a member follows the leader's steady time. The leader read it at some moment of a
-// round trip, which gives the clock its two bounds. The message that opens a line is the first question.
+// round trip, which gives the clock its two bounds. The message that opens a leader stream is the first question.
 type asking struct {
 	openedAt, askedAt time.Duration
-	// answered is set from the line's first answer on, and out while a further question is out.
+	// answered is set from the leader stream's first answer on, and out while a further question is out.
 	answered, out bool
 }
 
-// LineOpened starts afresh with a new leader.
-func (c *Clock) LineOpened() { c.asking = asking{openedAt: c.member.Now, askedAt: c.member.Now} }
+// StreamOpened starts afresh with a new leader.
+func (c *Clock) StreamOpened() { c.asking = asking{openedAt: c.member.Now, askedAt: c.member.Now} }
 
 // Ask asks the leader for the time, unless a question is out.
-func (c *Clock) Ask(to *line.Line) {
+func (c *Clock) Ask(to *leaderstream.Stream) {
 	if a := &c.asking; a.answered && !a.out {
 		a.askedAt, a.out = c.member.Env.Now(), true
 		to.Put(msg.UpTime, 0, nil)
@@ -28,8 +28,8 @@ func (c *Clock) Ask(to *line.Line) {
 }
 
 // Take takes the answer to a question. To raise the latest bound would hurry the running timers,
-// so that happens only before a line's work starts, or if the answer proves it wrong.
-func (c *Clock) Take(from *line.Line, steady int64, setbacks, term uint64) {
+// so that happens only before a leader stream's work starts, or if the answer proves it wrong.
+func (c *Clock) Take(from *leaderstream.Stream, steady int64, setbacks, term uint64) {
 	// A deposed leader may not know it yet. It takes its successor's time, and nobody takes its own.
 	if from.Local() || from.Term < c.teller {
 		return

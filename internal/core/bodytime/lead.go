@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -16,22 +16,22 @@ var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // Lead carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
-func (c *Clock) Lead(tip *ledger.Tip, term uint64) {
-	m, kept := c.member, tip.View.Clock
-	offset, setbacks, found := c.keptOffset(tip.View)
+func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
+	m, kept := c.member, speculative.View.Clock
+	offset, setbacks, found := c.keptOffset(speculative.View)
 	if c.term = kept.Term; !found {
-		if founding := tip.View.Plan.Epoch == 0; !founding {
+		if founding := speculative.View.Plan.Epoch == 0; !founding {
 			m.Env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
 		}
-		target, found := c.calendar(tip, true)
+		target, found := c.calendar(speculative, true)
 		if !found {
 			target -= kept.Ahead
 		}
 		offset, c.term, c.unset = timing.Offset(target-kept.Skew, m.Now), term, !found
 	}
 	// A step back would reorder steps. While the time is being eased, each round makes up most of the rest.
-	for c.earliest = offset; c.AtTip(tip) < tip.Time; {
-		c.earliest += time.Duration(tip.Time - c.AtTip(tip))
+	for c.earliest = offset; c.BodyTime(speculative) < speculative.Time; {
+		c.earliest += time.Duration(speculative.Time - c.BodyTime(speculative))
 	}
 	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
 }
@@ -73,7 +73,7 @@ func (c *Clock) keptOffset(view *ledger.View) (best time.Duration, setbacks uint
 
 // calendar returns the time by the calendars in reach, if most of them agree. With nothing better
 // to go by, it takes the earliest that the log allows, which fires no timer early if any is true.
-func (c *Clock) calendar(tip *ledger.Tip, guess bool) (reading int64, found bool) {
+func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading int64, found bool) {
 	m := c.member
 	walls := append(make([]int64, 0, 8), int64(c.wallOffset+m.Now))
 	for _, p := range c.peers.All {
@@ -88,19 +88,19 @@ func (c *Clock) calendar(tip *ledger.Tip, guess bool) (reading int64, found bool
 	}
 	alone := len(m.View().Members) == 1 && m.Now-c.jumpedAt >= timing.LoneJumpDelay
 	for _, wall := range walls {
-		if alone || guess && wall >= tip.Time-int64(timing.ClockTolerance) {
+		if alone || guess && wall >= speculative.Time-int64(timing.ClockTolerance) {
 			return wall, true
 		}
 	}
-	return tip.Time, false
+	return speculative.Time, false
 }
 
 // Retiming returns what the next plan must say of the time.
-func (c *Clock) Retiming(tip *ledger.Tip) (r ledger.Retiming) {
-	kept := tip.View.Clock
+func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
+	kept := speculative.View.Clock
 	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
-	target, found := c.calendar(tip, unset)
+	target, found := c.calendar(speculative, unset)
 	steady := c.Steady(c.member.Now)
 	switch off := time.Duration(target - steady - kept.Skew); {
 	case !found:
@@ -124,10 +124,12 @@ func agreed(walls []int64) (wall int64, ok bool) {
 	return 0, false
 }
 
-// AtTip is the Body's time at the tip of the log, in this round.
-func (c *Clock) AtTip(tip *ledger.Tip) int64 { return tip.View.Clock.At(c.Steady(c.member.Now)) }
+// BodyTime is the Body's time at the speculative end of the log, in this round.
+func (c *Clock) BodyTime(speculative *ledger.Speculative) int64 {
+	return speculative.View.Clock.At(c.Steady(c.member.Now))
+}
 
 // Tell answers a member's question about the time.
-func (c *Clock) Tell(to *line.Line) {
+func (c *Clock) Tell(to *leaderstream.Stream) {
 	to.Put(msg.DownTimeAnswer, c.term, wire.AppendUints(wire.AppendInt(nil, c.Steady(c.member.Env.Now())), c.setbacks))
 }

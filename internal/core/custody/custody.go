@@ -10,8 +10,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 )
@@ -22,7 +22,7 @@ const repairs = 8
 // Custody is one member's duty to keep blobs. It is the blob.Catalog of its Store.
 type Custody struct {
 	member *local.Member
-	// saved is nil unless the member has state in a seat that counts.
+	// saved is nil unless the member has state in a replica that counts.
 	saved *ledger.Ledger
 	// lacking holds the blobs in use that may not be on the disk, the oldest first.
 	lacking []ledger.Use
@@ -53,7 +53,7 @@ func (c *Custody) Damaged(id blob.ID) {
 func (c *Custody) Poll() {
 	m := c.member
 	saved := m.Saved()
-	if saved == nil || m.View().Retired(m.Replica.Seat()) || !m.Active() {
+	if saved == nil || m.View().Retired(m.Replica.ReplicaID()) || !m.Active() {
 		c.saved, c.lacking = nil, nil
 		return
 	}
@@ -71,8 +71,8 @@ func (c *Custody) Poll() {
 
 func (c *Custody) fetch() {
 	m, holders := c.member, c.saved.View.Holders
-	seats := slices.Concat(holders.Voters, holders.Learners)
-	m.Blobs.Stagger(max(slices.Index(seats, m.Replica.Seat()), 0), len(seats))
+	replicas := slices.Concat(holders.Voters, holders.Learners)
+	m.Blobs.Stagger(max(slices.Index(replicas, m.Replica.ReplicaID()), 0), len(replicas))
 	for _, r := range c.saved.Reserved {
 		var maker ident.Key
 		if member := c.saved.View.Member(r.Maker); member != nil {
@@ -109,14 +109,14 @@ func (c *Custody) Lacking() (bytes int64) {
 	return bytes
 }
 
-// Filling reports whether the disk lacks blobs that were in use before it had its state, or were damaged.
-func (c *Custody) Filling() bool { return len(c.lacking) > 0 && c.lacking[0].Since == 1 }
+// Installing reports whether the disk lacks blobs that were in use before it had its state, or were damaged.
+func (c *Custody) Installing() bool { return len(c.lacking) > 0 && c.lacking[0].Since == 1 }
 
 // Tell sends the leader the member's holdings, if they are not those that it was last told, and returns them.
-func (c *Custody) Tell(to *line.Line, told msg.Holdings) msg.Holdings {
+func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings {
 	var h msg.Holdings
 	if c.current() {
-		h.Seat = c.member.Replica.Seat()
+		h.ReplicaID = c.member.Replica.ReplicaID()
 		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
 		if len(c.saved.View.Holders.Outgoing) > 0 {
 			h.Height = c.saved.View.Height
@@ -132,7 +132,7 @@ func (c *Custody) Tell(to *line.Line, told msg.Holdings) msg.Holdings {
 	}
 	// A reservation that has ended need not be taken back.
 	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
-	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.Seat == told.Seat || told.Seat == 0) {
+	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
 		return told
 	}
 	to.PutJSON(msg.UpHoldings, 0, h)

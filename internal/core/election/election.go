@@ -55,14 +55,14 @@ func (e *Election) Shaky() bool { return e.peers.Me.Shakiness(e.member.Now) > 0 
 // Led reports whether this replica has a leader that it could follow, or is one.
 func (e *Election) Led() bool {
 	p := e.peers.Leading()
-	return e.member.Replica.Leading() != 0 || p != nil && p.Seat != 0 && p.Greeting.Leading >= e.member.Replica.Term()
+	return e.member.Replica.Leading() != 0 || p != nil && p.ReplicaID != 0 && p.Greeting.Leading >= e.member.Replica.Term()
 }
 
 // Priority is how much this member would like to lead.
 func (e *Election) Priority() msg.Priority {
 	saved, member := e.member.Saved(), e.member.View().Member(e.member.Self.Member)
 	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving &&
-		slices.Contains(saved.View.Holders.Voters, e.member.Replica.Seat())
+		slices.Contains(saved.View.Holders.Voters, e.member.Replica.ReplicaID())
 	switch {
 	case e.member.Clogged():
 		return msg.Unable
@@ -87,13 +87,13 @@ func (e *Election) End() replica.Position {
 // Receive passes a message to the replica, unless it is a pre-vote that must wait.
 func (e *Election) Receive(p *peers.Peer, message []byte) {
 	switch {
-	case e.member.Replica == nil || p.Seat == 0:
+	case e.member.Replica == nil || p.ReplicaID == 0:
 	case replica.IsPreVote(message) && e.Led():
 		// The candidate may only have noticed the leader's loss first. If so, it need not ask again.
 		p.PreVote = message
 	case replica.IsPreVote(message) && e.crosses(p):
 	default:
-		e.member.Replica.Receive(p.Seat, message)
+		e.member.Replica.Receive(p.ReplicaID, message)
 	}
 }
 
@@ -102,7 +102,7 @@ func (e *Election) Receive(p *peers.Peer, message []byte) {
 func (e *Election) crosses(p *peers.Peer) bool {
 	m, end := e.member, p.Greeting.End
 	return e.running && e.asked && m.Env.Now() < e.since+p.RoundTrip(m.Now) && end.Index != 0 && !m.Replica.End().Before(end) &&
-		cmp.Or(cmp.Compare(p.Greeting.Priority, e.Priority()), cmp.Compare(m.Replica.Seat(), p.Seat)) < 0
+		cmp.Or(cmp.Compare(p.Greeting.Priority, e.Priority()), cmp.Compare(m.Replica.ReplicaID(), p.ReplicaID)) < 0
 }
 
 // Poll campaigns if that is due. It is for a started replica that is not Led.
@@ -112,7 +112,7 @@ func (e *Election) Poll() {
 	// An outgoing holder stands even if it has heard that it is out: its log may be the only one
 	// that can win among those who have not.
 	saved := e.member.Saved()
-	if saved == nil || !saved.View.Holders.Votes(r.Seat()) || e.member.View().Retired(r.Seat()) && len(saved.View.Holders.Outgoing) == 0 ||
+	if saved == nil || !saved.View.Holders.Votes(r.ReplicaID()) || e.member.View().Retired(r.ReplicaID()) && len(saved.View.Holders.Outgoing) == 0 ||
 		e.member.Stalled() || !saved.View.Holders.Majority(e.peers.Ready) {
 		e.Reset()
 	} else if !e.running {
@@ -121,7 +121,7 @@ func (e *Election) Poll() {
 	for _, p := range e.peers.All {
 		if held := p.PreVote; held != nil {
 			p.PreVote = nil
-			r.Receive(p.Seat, held)
+			r.Receive(p.ReplicaID, held)
 		}
 	}
 	if !e.running {
@@ -144,8 +144,8 @@ func (e *Election) Poll() {
 	// A holder that has announced a log no longer than this one has as good as granted the pre-vote,
 	// unless it has been in a newer term than its last entry, whose winner may be about to speak.
 	for _, p := range e.peers.All {
-		if end := p.Greeting.End; e.first && p.Seat != 0 && end.Term == r.Term() && p.Greeting.Term == r.Term() && !r.End().Before(end) {
-			r.PresumePreVote(p.Seat)
+		if end := p.Greeting.End; e.first && p.ReplicaID != 0 && end.Term == r.Term() && p.Greeting.Term == r.Term() && !r.End().Before(end) {
+			r.PresumePreVote(p.ReplicaID)
 		}
 	}
 }
@@ -163,8 +163,8 @@ func (e *Election) next(holders ledger.Holders) time.Duration {
 // Won spares the holders that are known to be behind a probe that they would reject.
 func (e *Election) Won() {
 	for _, p := range e.peers.All {
-		if p.Seat != 0 && p.Greeting.End.Index != 0 {
-			e.member.Replica.PresumeBehind(p.Seat, p.Greeting.End)
+		if p.ReplicaID != 0 && p.Greeting.End.Index != 0 {
+			e.member.Replica.PresumeBehind(p.ReplicaID, p.Greeting.End)
 		}
 	}
 }
@@ -184,10 +184,10 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 	keener, ahead := 0, 0
 	for _, p := range e.peers.All {
 		switch end := p.Greeting.End; {
-		case p.Seat == 0 || !holders.Votes(p.Seat) || !p.Greeting.Ready || end.Index != 0 && !e.mayWin(holders, end):
+		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !p.Greeting.Ready || end.Index != 0 && !e.mayWin(holders, end):
 		case p.Greeting.Priority > priority:
 			keener++
-		case hopeless || p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.Seat, r.Seat())) < 0:
+		case hopeless || p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.ReplicaID, r.ReplicaID())) < 0:
 			ahead++
 		}
 	}
@@ -196,11 +196,11 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 
 // mayWin reports whether a majority might vote for a log that ends here.
 func (e *Election) mayWin(holders ledger.Holders, end replica.Position) bool {
-	return holders.Majority(func(seat uint64) bool {
-		if seat == e.member.Replica.Seat() {
+	return holders.Majority(func(replicaID uint64) bool {
+		if replicaID == e.member.Replica.ReplicaID() {
 			return !end.Before(e.member.Replica.End())
 		}
-		return e.peers.Ready(seat) && !end.Before(e.peers.InSeat(seat).Greeting.End)
+		return e.peers.Ready(replicaID) && !end.Before(e.peers.WithReplica(replicaID).Greeting.End)
 	})
 }
 

@@ -12,14 +12,14 @@ import (
 )
 
 func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
-	const seat = 99
+	const replicaID = 99
 	m, set := coretest.Holder(t)
 	e := New(m, set)
-	holders := ledger.Holders{Voters: []uint64{m.Replica.Seat(), seat}}
+	holders := ledger.Holders{Voters: []uint64{m.Replica.ReplicaID(), replicaID}}
 	// turn returns this member's wait beside another holder, given how long ago each was wedged.
 	turn := func(own, other time.Duration) time.Duration {
 		set.Me.Stumble(m.Now - other)
-		set.All = []*peers.Peer{{Seat: seat, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority()}}}}
+		set.All = []*peers.Peer{{ReplicaID: replicaID, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority()}}}}
 		set.Me.Stumble(m.Now - own)
 		return e.turn(holders)
 	}

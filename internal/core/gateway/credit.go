@@ -19,7 +19,7 @@ func (g *Gateway) canHold(op *operation) bool {
 	return g.held < room || credit.Light(op.ticket.Weight) && g.held < 2*room
 }
 
-// launchQueued puts on the line what it has credit for. Only sends need any.
+// launchQueued puts on the leader stream what it has credit for. Only sends need any.
 func (g *Gateway) launchQueued() {
 	g.launchWaiting()
 	var held orders
@@ -50,7 +50,7 @@ func (g *Gateway) launchWaiting() {
 }
 
 // excuse takes no credit for a send that waits for blobs, or behind one. Its wait says nothing of
-// the line, and must not hold up other senders.
+// the leader stream, and must not hold up other senders.
 func (g *Gateway) excuse(op *operation) {
 	if op.isSend() && op.bulk > 0 {
 		g.lastBulk[op.order] = op

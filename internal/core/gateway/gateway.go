@@ -2,7 +2,7 @@
 //
 // Every request is answered exactly once, on the loop, and never during the call that made it.
 //
-// The caller says when a line opens and when it is lost; what was unanswered then goes again, in order.
+// The caller says when a leader stream opens and when it is lost; what was unanswered then goes again, in order.
 package gateway
 
 import (
@@ -15,8 +15,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -33,21 +33,21 @@ type Owner interface {
 	WhyNoLeader() string
 }
 
-// Gateway repeats unanswered operations, in order, on each new line.
+// Gateway repeats unanswered operations, in order, on each new leader stream.
 type Gateway struct {
 	member *local.Member
 	peers  *peers.Set
 	owner  Owner
-	// line is nil while there is no leader.
-	line *line.Line
+	// leaderStream is nil while there is no leader.
+	leaderStream *leaderstream.Stream
 
 	lastID uint64
 	queued []*operation
 	sent   map[uint64]*operation
-	// gate holds the sends that wait for credit on the line, and held is the weight of all that are unanswered.
+	// gate holds the sends that wait for credit on the leader stream, and held is the weight of all that are unanswered.
 	gate credit.Gate[*operation]
 	held int
-	// lastBulk has each sender's last send of blobs on this line, until that is answered.
+	// lastBulk has each sender's last send of blobs on this leader stream, until that is answered.
 	lastBulk map[uint64]*operation
 
 	subscriptions map[uint64]*subscription
@@ -58,13 +58,13 @@ type Gateway struct {
 	adrift time.Duration
 }
 
-// New returns a Gateway that has no line yet.
+// New returns a Gateway that has no leader stream yet.
 func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
 	return &Gateway{member: self, peers: set, owner: owner, sent: map[uint64]*operation{}, lastBulk: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
 }
 
-// LineOpened gives the gateway a line to the leader.
-func (g *Gateway) LineOpened(to *line.Line) { g.line = to }
+// StreamOpened gives the gateway a stream to the leader.
+func (g *Gateway) StreamOpened(to *leaderstream.Stream) { g.leaderStream = to }
 
 type operation struct {
 	id, kind uint64
@@ -167,15 +167,15 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 	}
 }
 
-// HasWork reports whether Poll would put something on the line.
+// HasWork reports whether Poll would put something on the leader stream.
 func (g *Gateway) HasWork() bool {
 	var held orders
-	return g.line != nil && (slices.ContainsFunc(g.queued, held.mayGo) || g.gate.Ready() || len(g.stirred) > 0)
+	return g.leaderStream != nil && (slices.ContainsFunc(g.queued, held.mayGo) || g.gate.Ready() || len(g.stirred) > 0)
 }
 
-// Poll puts queued operations on the line. Without one, it fails them once patience runs out.
+// Poll puts queued operations on the leader stream. Without one, it fails them once patience runs out.
 func (g *Gateway) Poll() {
-	if g.line == nil {
+	if g.leaderStream == nil {
 		if len(g.queued)+len(g.subscriptions) > 0 && g.member.Due(g.deadline()) {
 			g.GiveUp(g.owner.WhyNoLeader())
 		}
@@ -183,16 +183,16 @@ func (g *Gateway) Poll() {
 	}
 	g.launchQueued()
 	for _, s := range g.stirred {
-		s.tell(g.line)
+		s.tell(g.leaderStream)
 	}
 	clear(g.stirred)
 	g.stirred = g.stirred[:0]
 }
 
 func (g *Gateway) launch(op *operation) {
-	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each line")
+	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each leader stream")
 	g.sent[op.id] = op
-	g.line.Put(op.kind, op.id, op.payload)
+	g.leaderStream.Put(op.kind, op.id, op.payload)
 	g.excuse(op)
 }
 
@@ -202,7 +202,7 @@ func (g *Gateway) deadline() time.Duration {
 	switch {
 	case g.member.Removed || g.member.Forked:
 		return 0
-	case g.peers.Seated(g.member.View().Holders):
+	case g.peers.SoundMajority(g.member.View().Holders):
 		return max(g.adrift, g.peers.LastGreeted()) + timing.ElectionPatience
 	}
 	return max(g.adrift+timing.MinorityPatience, g.member.Started+timing.StartPatience)
@@ -233,9 +233,9 @@ func (g *Gateway) finish(op *operation, r msg.Reply) {
 	done(r)
 }
 
-// LineLost puts everything unanswered back in the queue.
-func (g *Gateway) LineLost(welcomed bool) {
-	g.line = nil
+// StreamLost puts everything unanswered back in the queue.
+func (g *Gateway) StreamLost(welcomed bool) {
+	g.leaderStream = nil
 	if welcomed {
 		g.adrift = g.member.Env.Now()
 	}
@@ -256,7 +256,7 @@ func (g *Gateway) LineLost(welcomed bool) {
 	}
 }
 
-// GiveUp fails everything that waits for a line.
+// GiveUp fails everything that waits for a leader stream.
 func (g *Gateway) GiveUp(reason string) {
 	queued, ids := g.queued, slices.Sorted(maps.Keys(g.subscriptions))
 	g.queued, g.stirred = nil, nil

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/line"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -16,20 +16,20 @@ import (
 func connected() *Gateway {
 	m, set, _ := coretest.Member()
 	g := New(m, set, nil)
-	g.LineOpened(line.New(m, set, set.Me, msg.KindToLeader, 0, 0))
+	g.StreamOpened(leaderstream.New(m, set, set.Me, msg.KindToLeader, 0, 0))
 	return g
 }
 
-// sentUp plays a round, and returns the number of each item that went up the line.
+// sentUp plays a round, and returns the number of each item that went up the leader stream.
 func sentUp(t *testing.T, g *Gateway) (items []uint64) {
 	g.Poll()
-	g.line.Flush()
+	g.leaderStream.Flush()
 	for _, message := range coretest.Looped(g.peers) {
 		if len(message) > 1<<20 {
 			t.Errorf("a message has %d bytes", len(message))
 		}
 		in := wire.NewReader(message)
-		for range 6 { // the heads of the message and of the line
+		for range 6 { // the heads of the message and of the leader stream
 			in.Uint()
 		}
 		for ; in.More(); in.Bytes() {
@@ -46,7 +46,7 @@ func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 	expect := func(when string, want ...uint64) {
 		t.Helper()
 		if got := sentUp(t, g); !slices.Equal(got, want) || g.HasWork() {
-			t.Fatalf("%s, the line got %v, not %v", when, got, want)
+			t.Fatalf("%s, the leader stream got %v, not %v", when, got, want)
 		}
 	}
 	send := func(sender, first uint64, size int) {
@@ -58,10 +58,10 @@ func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 	expect("while it is hashed", 3)
 	env.Finish()
 	expect("once it is named", 1, 2)
-	up := g.line
-	g.LineLost(true)
-	g.LineOpened(up)
-	expect("on a new line", 1, 2, 3)
+	up := g.leaderStream
+	g.StreamLost(true)
+	g.StreamOpened(up)
+	expect("on a new leader stream", 1, 2, 3)
 }
 
 func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
@@ -94,7 +94,7 @@ func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
 		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}, func(r msg.Receipt) { errs = append(errs, r.Err) })
 	}
 	if items := sentUp(t, g); len(items) != 2 || g.HasWork() {
-		t.Fatalf("%v are on the line, and the gateway wants to go on: %v", items, g.HasWork())
+		t.Fatalf("%v are on the leader stream, and the gateway wants to go on: %v", items, g.HasWork())
 	}
 	g.member.Now += timing.CreditPatience
 	if g.Poll(); len(errs) != 6 || errs[0].Code != msg.Overloaded || errs[0].Unsure || errs[0].RetryAfter == 0 {

@@ -1,13 +1,13 @@
 package gateway
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 )
 
-// subscription carries one Follow across lines.
+// subscription carries one Follow across leader streams.
 type subscription struct {
 	gateway *Gateway
 	id      uint64
@@ -56,7 +56,7 @@ func (s *subscription) Done(size int) { s.queue.Done(size) }
 func (s *subscription) starve(seq uint64) {
 	if s.open && s.starvedAt != seq {
 		s.starvedAt = seq
-		s.gateway.line.PutUints(msg.UpStarved, s.id, seq)
+		s.gateway.leaderStream.PutUints(msg.UpStarved, s.id, seq)
 	}
 }
 
@@ -92,7 +92,7 @@ func (s *subscription) stir() {
 }
 
 // tell brings the leader up to date.
-func (s *subscription) tell(to *line.Line) {
+func (s *subscription) tell(to *leaderstream.Stream) {
 	switch {
 	case s.closed && s.open:
 		to.Put(msg.UpUnfollow, s.id, nil)

@@ -10,27 +10,27 @@ import (
 )
 
 // away lists the holders that cannot vote or write just now.
-func (l *Leader) away(holders ledger.Holders) (seats []uint64) {
-	for _, seat := range slices.Concat(holders.Voters, holders.Outgoing) {
-		if !l.peers.Ready(seat) && !slices.Contains(seats, seat) {
-			seats = append(seats, seat)
+func (l *Leader) away(holders ledger.Holders) (replicas []uint64) {
+	for _, replicaID := range slices.Concat(holders.Voters, holders.Outgoing) {
+		if !l.peers.Ready(replicaID) && !slices.Contains(replicas, replicaID) {
+			replicas = append(replicas, replicaID)
 		}
 	}
-	return seats
+	return replicas
 }
 
 // reviewAway asks for a plan if the last one is wrong about whether a peer is away. Most such changes
 // bring a plan anyway, but not those of a disk alone.
 func (l *Leader) reviewAway(p *peers.Peer) {
-	if l.tip == nil || l.planDue != timing.Never {
+	if l.speculative == nil || l.planDue != timing.Never {
 		return
 	}
-	view := l.tip.View
+	view := l.speculative.View
 	member := view.MemberByKey(p.Key)
-	if member == nil || !view.Holders.Votes(member.Seat) {
+	if member == nil || !view.Holders.Votes(member.ReplicaID) {
 		return
 	}
-	switch ready, away := l.peers.Ready(member.Seat), slices.Contains(view.Plan.Away, member.Seat); {
+	switch ready, away := l.peers.Ready(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
 		l.Replan(member.Name+" is up", returnDelay(p))
 	case !ready && !away:

@@ -15,7 +15,7 @@ import (
 
 // pending is a record that waits for its blobs, or behind one that does.
 type pending struct {
-	// order is shared by the records of one line that must keep theirs. See msg.Order.
+	// order is shared by the records of one leader stream that must keep theirs. See msg.Order.
 	order uint64
 	// last is the number of a send's last value.
 	last  uint64
@@ -37,7 +37,7 @@ type reserver struct {
 }
 
 // await calls a record's enter once it may go in the log.
-func (link *downlink) await(p pending) {
+func (link *streamServer) await(p pending) {
 	if len(p.blobs) == 0 && !link.awaits(p.order) {
 		p.enter()
 		return
@@ -46,12 +46,12 @@ func (link *downlink) await(p pending) {
 	link.member.WakeAt(link.member.Now)
 }
 
-func (link *downlink) awaits(order uint64) bool {
+func (link *streamServer) awaits(order uint64) bool {
 	return order != 0 && slices.ContainsFunc(link.pending, func(p pending) bool { return p.order == order })
 }
 
 // awaitSend takes a send that has been admitted, which is before its blobs travel so that a refusal costs no bulk.
-func (link *downlink) awaitSend(send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) awaitSend(send ledger.Send, record []byte, operation uint64) {
 	blobs := blob.AppendIDs(nil, send.Values)
 	if len(blobs) == 0 && !link.awaits(send.Sender) {
 		link.appendSend(send, record, operation)
@@ -59,16 +59,16 @@ func (link *downlink) awaitSend(send ledger.Send, record []byte, operation uint6
 	}
 	link.await(pending{
 		order: send.Sender, last: send.Last(), blobs: blobs, enter: func() { link.appendSend(send, record, operation) },
-		// Its values may come by another line meanwhile.
+		// Its values may come by another leader stream meanwhile.
 		moot: func() bool {
-			sender := link.leader.tip.Senders[send.Sender]
+			sender := link.leader.speculative.Senders[send.Sender]
 			return sender == nil || send.Last() <= sender.Cursor
 		},
 	})
 }
 
 // lastPending is the last of a sender's values that wait, or 0.
-func (link *downlink) lastPending(sender uint64) (last uint64) {
+func (link *streamServer) lastPending(sender uint64) (last uint64) {
 	for _, p := range link.pending {
 		if p.order == sender {
 			last = max(last, p.last)
@@ -80,8 +80,8 @@ func (link *downlink) lastPending(sender uint64) (last uint64) {
 // pollBlobs lets in the records whose blobs are saved, and reserves for the others.
 func (l *Leader) pollBlobs() {
 	var entered []blob.ID
-	for n := 0; n < len(l.downlinks); n++ { // a record may end its line
-		link := l.downlinks[n]
+	for n := 0; n < len(l.servers); n++ { // a record may end its leader stream
+		link := l.servers[n]
 		var held []uint64
 		for i := 0; i < len(link.pending) && !link.closed; i++ {
 			p := link.pending[i]
@@ -96,19 +96,19 @@ func (l *Leader) pollBlobs() {
 			}
 		}
 	}
-	if len(l.tip.Reserved) > 0 {
+	if len(l.speculative.Reserved) > 0 {
 		l.unreserve(entered)
 	}
 }
 
 // secure reports whether a majority of holders has some blobs, and reserves any that are not yet.
-func (l *Leader) secure(from *downlink, blobs []blob.ID) bool {
+func (l *Leader) secure(from *streamServer, blobs []blob.ID) bool {
 	saved, missing := true, []blob.ID(nil)
 	for _, id := range blobs {
-		if number := l.tip.Reservation(id); number == 0 {
+		if number := l.speculative.Reservation(id); number == 0 {
 			saved, missing = false, append(missing, id)
 		} else {
-			saved = saved && l.majority(l.tip.View.Holders, func(h msg.Holdings) bool { return h.Has(number) })
+			saved = saved && l.majority(l.speculative.View.Holders, func(h msg.Holdings) bool { return h.Has(number) })
 		}
 	}
 	if len(missing) > 0 {
@@ -117,18 +117,18 @@ func (l *Leader) secure(from *downlink, blobs []blob.ID) bool {
 	return saved
 }
 
-// majority counts answers by seat, so that one from a disk which has been replaced counts for nothing.
+// majority counts answers by replica, so that one from a disk which has been replaced counts for nothing.
 func (l *Leader) majority(holders ledger.Holders, agrees func(msg.Holdings) bool) bool {
-	return holders.Majority(func(seat uint64) bool {
-		return slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.holdings.Seat == seat && agrees(link.holdings) })
+	return holders.Majority(func(replicaID uint64) bool {
+		return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.holdings.ReplicaID == replicaID && agrees(link.holdings) })
 	})
 }
 
 // unreserve ends the reservations that have served. One that nobody claims is kept for a while,
-// since its record is often offered again by another line or another runner.
+// since its record is often offered again by another leader stream or another runner.
 func (l *Leader) unreserve(entered []blob.ID) {
 	claimed := map[blob.ID]bool{}
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		for _, p := range link.pending {
 			for _, id := range p.blobs {
 				claimed[id] = true
@@ -136,7 +136,7 @@ func (l *Leader) unreserve(entered []blob.ID) {
 		}
 	}
 	unclaimed, ended := map[uint64]time.Duration{}, []uint64(nil)
-	for _, r := range l.tip.Reserved {
+	for _, r := range l.speculative.Reserved {
 		since, known := l.unclaimed[r.Number]
 		if !known {
 			since = l.member.Now
@@ -170,24 +170,24 @@ func (l *Leader) blobsHandedOver(voters []uint64) bool {
 	return done
 }
 
-// lacksBlobs reports whether a seat is without some that were in use by the last review of the holders.
-func (l *Leader) lacksBlobs(seat uint64) bool {
-	return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
-		return link.holdings.Seat == seat && link.holdings.LacksSince != 0 && link.holdings.LacksSince <= l.mark
+// lacksBlobs reports whether a replica is without some that were in use by the last review of the holders.
+func (l *Leader) lacksBlobs(replicaID uint64) bool {
+	return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
+		return link.holdings.ReplicaID == replicaID && link.holdings.LacksSince != 0 && link.holdings.LacksSince <= l.mark
 	})
 }
 
-func (link *downlink) takeHoldings(h msg.Holdings) {
+func (link *streamServer) takeHoldings(h msg.Holdings) {
 	if link.holdings = h; link.leader.jointFrom.index != 0 {
-		link.leader.seatsDue = 0
+		link.leader.reconfigDue = 0
 	}
 }
 
 // takeShipment takes a step that the runner's other steps may pass.
-func (link *downlink) takeShipment(epoch uint64, record []byte) {
+func (link *streamServer) takeShipment(epoch uint64, record []byte) {
 	l := link.leader
 	link.fed = false
-	link.await(pending{order: stepOrder, blobs: l.tip.Unsaved(record), moot: func() bool { return epoch != l.running }, enter: func() {
+	link.await(pending{order: stepOrder, blobs: l.speculative.Unsaved(record), moot: func() bool { return epoch != l.running }, enter: func() {
 		if epoch != l.running {
 			return
 		}

@@ -9,14 +9,14 @@ import (
 )
 
 // candidate describes a member to the planner.
-func (link *downlink) candidate(member *ledger.Member) planner.Candidate {
+func (link *streamServer) candidate(member *ledger.Member) planner.Candidate {
 	c := link.abilities(member)
-	c.Leader, c.Replica, c.Rank = link.Local(), link.seated(), link.rank(member)
+	c.Leader, c.Replica, c.Rank = link.Local(), link.hasReplica(), link.rank(member)
 	return c
 }
 
 // abilities is the part of a candidate whose every change needs a new plan.
-func (link *downlink) abilities(member *ledger.Member) planner.Candidate {
+func (link *streamServer) abilities(member *ledger.Member) planner.Candidate {
 	condition := link.hello.Condition
 	withdrawn := map[string]string{}
 	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
@@ -32,10 +32,12 @@ func (link *downlink) abilities(member *ledger.Member) planner.Candidate {
 	}
 }
 
-// seated reports whether the member has a replica that is kept up to date. One that has handed its seat back is not.
-func (link *downlink) seated() bool { return !link.leader.tip.View.Retired(link.hello.Seat) }
+// hasReplica reports whether the member has a replica that is kept up to date. One that has handed its replica back is not.
+func (link *streamServer) hasReplica() bool {
+	return !link.leader.speculative.View.Retired(link.hello.ReplicaID)
+}
 
-func (link *downlink) rank(member *ledger.Member) planner.Rank {
+func (link *streamServer) rank(member *ledger.Member) planner.Rank {
 	switch now := link.member.Now; {
 	case link.Peer.Flapping(now):
 		return planner.Flapping
@@ -48,7 +50,7 @@ func (link *downlink) rank(member *ledger.Member) planner.Rank {
 }
 
 // justLost reports whether the member's trouble is so recent that its work should move anyway.
-func (link *downlink) justLost() bool {
+func (link *streamServer) justLost() bool {
 	return link.hello.Shaky || link.Peer.Losses > 0 && link.member.Now-link.Peer.LostAt < timing.MaxReturnDelay
 }
 
@@ -56,8 +58,8 @@ func (link *downlink) justLost() bool {
 // up gets a plan anyway, so this only watches for one whose rank rises afterwards. Work on a member
 // that had merely just restarted stays: that one is about to be as steady as any.
 func (l *Leader) pollRanks() {
-	view := l.tip.View
-	for _, link := range l.downlinks {
+	view := l.speculative.View
+	for _, link := range l.servers {
 		if link.plannedRank < planner.Roaming || !link.planned || l.planDue != timing.Never {
 			continue
 		}
@@ -76,12 +78,12 @@ func (l *Leader) pollRanks() {
 
 // wouldRelieve reports whether a new plan would take a component off a last resort.
 func (l *Leader) wouldRelieve() bool {
-	view := l.tip.View
+	view := l.speculative.View
 	next, links := l.makePlan(view.Needed())
 	for c := range next.Placement {
 		from, _ := view.Plan.HostOf(c)
 		to, _ := next.HostOf(c)
-		if from != to && slices.ContainsFunc(links, func(link *downlink) bool { return link.host == from && link.plannedRank >= planner.Roaming }) {
+		if from != to && slices.ContainsFunc(links, func(link *streamServer) bool { return link.host == from && link.plannedRank >= planner.Roaming }) {
 			return true
 		}
 	}

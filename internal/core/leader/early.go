@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Members open their lines as soon as they hear who has won, so that their hellos and sends travel while
+// Members open their leader streams as soon as they hear who has won, so that their hellos and sends travel while
 // the term's first entry is being saved. Each gateway bounds what it has unanswered.
 type earlyMessage struct {
 	from *peers.Peer

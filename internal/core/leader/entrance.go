@@ -10,10 +10,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// unsavedWindows of sends may be unsaved at once, which only many lines together can reach.
+// unsavedWindows of sends may be unsaved at once, which only many leader streams together can reach.
 const unsavedWindows = 2
 
-// entrance holds the sends that wait for room. Each has come within its line's credit, and an
+// entrance holds the sends that wait for room. Each has come within its leader stream's credit, and an
 // answer that comes late is what narrows that and its sender's.
 type entrance struct {
 	waiting []waitingSend
@@ -22,7 +22,7 @@ type entrance struct {
 }
 
 type waitingSend struct {
-	link      *downlink
+	link      *streamServer
 	operation uint64
 	send      ledger.Send
 	record    []byte
@@ -30,7 +30,7 @@ type waitingSend struct {
 	since     time.Duration
 }
 
-func (link *downlink) takeSend(operation uint64, record []byte, again bool) bool {
+func (link *streamServer) takeSend(operation uint64, record []byte, again bool) bool {
 	send, ok := ledger.ReadSend(record)
 	if l, w := link.leader, (waitingSend{link, operation, send, record, again, link.member.Now}); ok && !l.enter(w) {
 		l.keep(w)
@@ -86,11 +86,11 @@ func (l *Leader) pollEntrance() {
 
 // inputOf returns the component that a send adds values to. If there is none, the log has the answer.
 func (l *Leader) inputOf(send ledger.Send) (c int, adds bool) {
-	sender := l.tip.Senders[send.Sender]
+	sender := l.speculative.Senders[send.Sender]
 	if sender == nil || send.Last() <= sender.Cursor {
 		return 0, false
 	}
-	return l.tip.InputOf(sender)
+	return l.speculative.InputOf(sender)
 }
 
 // shortage says what a send must wait for, or is empty.
@@ -115,7 +115,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 }
 
 // refuse returns why a send cannot be taken, or nil.
-func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error {
+func (l *Leader) refuse(from *streamServer, send ledger.Send, again bool) *msg.Error {
 	input, adds := l.inputOf(send)
 	if !adds {
 		return nil
@@ -124,7 +124,7 @@ func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error
 		return refusal
 	}
 	// The log would reject it too, but only after a large value had travelled.
-	if gap := send.Gap(max(l.tip.Senders[send.Sender].Cursor, from.lastPending(send.Sender))); gap != nil {
+	if gap := send.Gap(max(l.speculative.Senders[send.Sender].Cursor, from.lastPending(send.Sender))); gap != nil {
 		return errorOf(gap)
 	}
 	return nil
@@ -132,7 +132,7 @@ func (l *Leader) refuse(from *downlink, send ledger.Send, again bool) *msg.Error
 
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
 func (l *Leader) obstacle(send ledger.Send, input int, again bool) *msg.Error {
-	sender := l.tip.Senders[send.Sender]
+	sender := l.speculative.Senders[send.Sender]
 	busy := func(reason string) *msg.Error {
 		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.AdmissionInterval}
 	}
@@ -141,11 +141,11 @@ func (l *Leader) obstacle(send ledger.Send, input int, again bool) *msg.Error {
 		return busy(l.health)
 	case l.blocked[sender.Input] != "":
 		return busy(l.blocked[sender.Input])
-	case sender.Source || again || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash:
+	case sender.Source || again || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash:
 		return nil
 	}
-	if _, placed := l.tip.View.Plan.HostOf(input); !placed && l.planDue == timing.Never {
-		return busy(fmt.Sprintf("%s is not placed: %s", sender.Input, l.tip.View.Plan.Reason(input)))
+	if _, placed := l.speculative.View.Plan.HostOf(input); !placed && l.planDue == timing.Never {
+		return busy(fmt.Sprintf("%s is not placed: %s", sender.Input, l.speculative.View.Plan.Reason(input)))
 	}
 	return nil
 }

@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	// A line carries lineWindows windows of values at once, however many feeds it has. Past that,
+	// A leader stream carries lineWindows windows of values at once, however many feeds it has. Past that,
 	// a feed may still send 1/lightShare of a window, so that small values do not wait for bulk.
 	lineWindows = 4
 	lightShare  = 256
 )
 
-// feed sends one stream down one line, as far as its credit goes.
+// feed sends one stream's values to one member, as far as its credit goes.
 type feed struct {
-	link   *downlink
+	link   *streamServer
 	id     uint64
 	stream int
 	next   uint64
@@ -33,7 +33,7 @@ type feed struct {
 	begun, queued, parked, closed bool
 }
 
-// Followers read the saved ledger, and runners the tip.
+// Followers read the saved ledger, and runners the speculative state.
 const (
 	ofFollowers = iota
 	ofRunners
@@ -83,7 +83,7 @@ func (l *Leader) closeFeed(f *feed) {
 	}
 }
 
-func (l *Leader) closeFeeds(link *downlink) {
+func (l *Leader) closeFeeds(link *streamServer) {
 	for _, table := range [...]map[uint64]*feed{link.follows, link.runnerFeeds} {
 		for _, f := range table {
 			l.closeFeed(f)
@@ -113,7 +113,7 @@ func (l *Leader) enqueue(f *feed) {
 func (l *Leader) pollFeeds() {
 	l.reindex()
 	l.pollStarved()
-	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.tip.Touched()} {
+	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.speculative.Touched()} {
 		for _, stream := range touched {
 			for _, f := range l.byStream[readers][stream] {
 				l.enqueue(f)
@@ -127,17 +127,17 @@ func (l *Leader) pollFeeds() {
 	}
 	clear(l.queue)
 	l.queue = l.queue[:0]
-	l.tip.Tidy()
+	l.speculative.Tidy()
 	if l.unwatchDue != timing.Never && l.member.Due(max(l.unwatchDue, l.openedAt+timing.UnwatchDelay)) {
 		l.unwatchIdle()
 	}
 }
 
-// pump sends a feed its next values, until it runs out of them or of credit, or its line is full.
+// pump sends a feed its next values, until it runs out of them or of credit, or its leader stream is full.
 func (l *Leader) pump(f *feed) {
 	read, head := l.saved.Read, l.saved.Flows
 	if f.ahead {
-		read, head = l.tip.Read, l.tip.Flows
+		read, head = l.speculative.Read, l.speculative.Flows
 	}
 	light := l.member.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
@@ -174,12 +174,12 @@ func (f *feed) send(chunk ledger.Chunk) {
 
 func (f *feed) park() { f.parked, f.link.parked = true, append(f.link.parked, f) }
 
-func (link *downlink) full() bool {
+func (link *streamServer) full() bool {
 	return link.travelling >= lineWindows*link.member.Tuning.WindowBytes
 }
 
 // arrived lets the parked feeds try again, in the order in which they stopped.
-func (link *downlink) arrived(bytes int) {
+func (link *streamServer) arrived(bytes int) {
 	if link.travelling -= bytes; link.full() {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
-func TestManyFeedsTakeTurnsOnTheLineAndSmallValuesPass(t *testing.T) {
+func TestManyFeedsTakeTurnsAndSmallValuesPass(t *testing.T) {
 	const bulky, size = 12, 5 << 20
 	saved := coretest.LedgerWithValues(t, size, 10)
 	l, link := looped(saved)

@@ -10,7 +10,7 @@ import (
 )
 
 // follow serves a Follow, or says why it cannot.
-func (l *Leader) follow(link *downlink, id uint64, request msg.FollowRequest) {
+func (l *Leader) follow(link *streamServer, id uint64, request msg.FollowRequest) {
 	l.reindex()
 	l.closeFeed(link.follows[id])
 	link.follows[id] = &feed{link: link, id: id, next: request.Follow.Next, credit: request.Credit, follow: request.Follow}
@@ -56,7 +56,7 @@ func (l *Leader) tryFollow(f *feed) (refusal string) {
 		l.skipUnkept(f)
 	}
 	f.begun = true
-	if stream := l.tip.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != ledger.None {
+	if stream := l.speculative.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != ledger.None {
 		l.watch(stream, true)
 	}
 	return ""
@@ -69,7 +69,7 @@ func (l *Leader) reindex() {
 	}
 	l.recheck, l.indexed = false, l.saved.Graph.Hash
 	clear(l.byStream[ofFollowers])
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		for _, id := range slices.Sorted(maps.Keys(link.follows)) {
 			if f := link.follows[id]; !f.closed {
 				l.resolve(f)
@@ -87,15 +87,15 @@ func (l *Leader) skipUnkept(f *feed) {
 
 // watch makes a port's host write all its values, or stop doing so.
 func (l *Leader) watch(stream int, on bool) {
-	if l.tip.Flows[stream].Watched == on {
+	if l.speculative.Flows[stream].Watched == on {
 		return
 	}
-	graph := l.tip.Graph
+	graph := l.speculative.Graph
 	c := graph.Streams[stream].Owner
 	port := graph.Components[c].Ports[stream-graph.Nodes[c].Out].Name
 	l.decide(ledger.Command{Watch: &ledger.Watch{Component: graph.Components[c].Name, Port: port, On: on}}, func(ledger.Result) {
-		host, _ := l.tip.View.Plan.HostOf(c)
-		for _, link := range l.downlinks {
+		host, _ := l.speculative.View.Plan.HostOf(c)
+		for _, link := range l.servers {
 			if link.host == host && l.running != 0 && link.epoch == l.running {
 				var flag uint64
 				if on {
@@ -108,12 +108,12 @@ func (l *Leader) watch(stream int, on bool) {
 }
 
 func (l *Leader) unwatchIdle() {
-	if l.tip.Graph.Hash != l.indexed {
+	if l.speculative.Graph.Hash != l.indexed {
 		l.unwatchDue = l.member.Now + timing.UnwatchDelay
 		return
 	}
 	l.unwatchDue = timing.Never
-	for stream, flow := range l.tip.Flows {
+	for stream, flow := range l.speculative.Flows {
 		if flow.Watched && len(l.byStream[ofFollowers][stream]) == 0 {
 			l.watch(stream, false)
 		}

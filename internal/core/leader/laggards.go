@@ -56,13 +56,13 @@ func (l *Leader) reviewLaggards() {
 	if l.pacedAt, l.lagging, l.spared = m.Now, "", trickle; l.paces == nil {
 		l.paces = map[uint64]*holderPace{}
 	}
-	m.Replica.Progress(func(seat, match uint64, flowing bool) {
-		p, member := l.peers.InSeat(seat), view.MemberBySeat(seat)
-		switch pace := l.paces[seat]; {
-		case p == nil || member == nil || !p.Greeting.Ready || !flowing || !view.Holders.Votes(seat):
-			delete(l.paces, seat)
+	m.Replica.Progress(func(replicaID, match uint64, flowing bool) {
+		p, member := l.peers.WithReplica(replicaID), view.MemberByReplica(replicaID)
+		switch pace := l.paces[replicaID]; {
+		case p == nil || member == nil || !p.Greeting.Ready || !flowing || !view.Holders.Votes(replicaID):
+			delete(l.paces, replicaID)
 		case pace == nil:
-			l.paces[seat] = &holderPace{target: l.saved.Index, since: m.Now}
+			l.paces[replicaID] = &holderPace{target: l.saved.Index, since: m.Now}
 		default:
 			if pace.review(match, l.saved.Index, m.Now, timing.BacklogTime+l.peers.PlausibleTrip(p)); pace.slow {
 				l.lagging, l.laggedAt = member.Name+" is not keeping up with the log", m.Now

@@ -1,7 +1,7 @@
-// Package leader is what a member does while it leads: it serves every member's line, its own included,
+// Package leader is what a member does while it leads: it serves every member's leader stream, its own included,
 // puts records in the log, feeds values out of it, and decides plans and holders.
 //
-// It judges each record against the tip of its log, and passes the values on at once. Log order is
+// It judges each record against the speculative state of its log, and passes the values on at once. Log order is
 // causal order, so a step cannot be saved without its inputs. Nothing else is said about a record,
 // not even that it was rejected, until the log is saved up to it.
 package leader
@@ -30,16 +30,16 @@ type Leader struct {
 
 	term  uint64
 	saved *ledger.Ledger
-	// tip is nil until the leader has applied everything from earlier terms.
-	tip                 *ledger.Tip
+	// speculative is nil until the leader has applied everything from earlier terms.
+	speculative         *ledger.Speculative
 	electedAt, openedAt time.Duration
 	// openedIndex is where the saved log ended at openedAt.
 	openedIndex uint64
 	broken      bool
 
-	downlinks []*downlink
-	early     []earlyMessage
-	// told is the view that all lines have been sent, and health what they know of the leader.
+	servers []*streamServer
+	early   []earlyMessage
+	// told is the view that all leader streams have been sent, and health what they know of the leader.
 	told     *ledger.View
 	health   string
 	clockDue time.Duration
@@ -54,7 +54,7 @@ type Leader struct {
 	storage
 	troubleList
 	replanner
-	reseater
+	reconfigurer
 }
 
 // New starts a term that Raft has just won.
@@ -65,11 +65,11 @@ func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Ele
 // Term is the Raft term that is led.
 func (l *Leader) Term() uint64 { return l.term }
 
-// IsOpen reports whether the leader takes lines.
-func (l *Leader) IsOpen() bool { return l.tip != nil }
+// IsOpen reports whether the leader takes leader streams.
+func (l *Leader) IsOpen() bool { return l.speculative != nil }
 
 // Mending reports whether the Body is waiting for a plan or a holder.
-func (l *Leader) Mending() bool { return l.tip == nil || l.reseating || l.running == 0 }
+func (l *Leader) Mending() bool { return l.speculative == nil || l.reconfiguring || l.running == 0 }
 
 // WallJumped has the Body's time checked against the calendars at once.
 func (l *Leader) WallJumped() { l.clockDue = l.member.Now }
@@ -77,16 +77,16 @@ func (l *Leader) WallJumped() { l.clockDue = l.member.Now }
 // MayOpen reports whether the leader knows its log, and has the Body's time or has waited for it.
 // Once an entry of its own term is applied, so is everything before.
 func (l *Leader) MayOpen() bool {
-	return l.tip == nil && l.saved.Term == l.term && l.clock.Prepared(l.saved.View, l.electedAt)
+	return l.speculative == nil && l.saved.Term == l.term && l.clock.Prepared(l.saved.View, l.electedAt)
 }
 
-// Open makes the tip, after which the leader takes lines, and asks for the term's first plan.
+// Open makes the speculative state, after which the leader takes leader streams, and asks for the term's first plan.
 // Everything from earlier terms must have been applied.
 func (l *Leader) Open() {
 	m := l.member
-	l.tip, l.openedAt, l.told, l.placed = ledger.NewTip(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
-	l.openedIndex, l.peers.Me.LastLine = l.saved.Index, 0
-	l.clock.Lead(l.tip, l.term)
+	l.speculative, l.openedAt, l.told, l.placed = ledger.NewSpeculative(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
+	l.openedIndex, l.peers.Me.LastStream = l.saved.Index, 0
+	l.clock.Lead(l.speculative, l.term)
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected
 	}
@@ -97,14 +97,14 @@ func (l *Leader) Open() {
 
 // Poll does the leader's own work and passes on new values.
 func (l *Leader) Poll() {
-	if l.tip == nil || l.broken {
+	if l.speculative == nil || l.broken {
 		return
 	}
 	m := l.member
 	if m.Due(l.clockDue) {
 		l.clockDue = m.Now + timing.ClockInterval
 		l.reviewClock()
-		for _, link := range l.downlinks {
+		for _, link := range l.servers {
 			link.Put(msg.DownTime, 0, nil)
 		}
 	}
@@ -115,10 +115,10 @@ func (l *Leader) Poll() {
 	l.pollRanks()
 	l.pollTroubles()
 	l.pollPlan()
-	l.pollSeats()
+	l.pollReconfig()
 	l.pollBlobs()
 	l.pollFeeds()
-	if link := l.downlink(l.peers.Me); link != nil {
+	if link := l.streamServer(l.peers.Me); link != nil {
 		link.flush()
 	}
 }
@@ -130,7 +130,7 @@ func (l *Leader) pollHealth() {
 	}
 	if health != l.health {
 		l.health = health
-		for _, link := range l.downlinks {
+		for _, link := range l.servers {
 			link.Put(msg.DownHealth, 0, []byte(health))
 		}
 	}
@@ -138,11 +138,11 @@ func (l *Leader) pollHealth() {
 
 // Flush sends what the round has gathered for each member.
 func (l *Leader) Flush() {
-	if l.tip == nil {
+	if l.speculative == nil {
 		return
 	}
 	l.pollFeeds()
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		link.flush()
 	}
 	if l.broken || l.awaited {
@@ -152,7 +152,7 @@ func (l *Leader) Flush() {
 	}
 }
 
-// fail ends the term, because the tip no longer says what the log holds.
+// fail ends the term, because the speculative state no longer says what the log holds.
 func (l *Leader) fail(reason string) {
 	if !l.broken {
 		l.member.Env.Log("giving up the lead", "reason", reason)
@@ -164,7 +164,7 @@ func (l *Leader) fail(reason string) {
 func (l *Leader) tellView() {
 	l.told = l.saved.View
 	text := wire.MustJSON(l.told)
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		if link.Local() {
 			l.member.WakeAt(l.member.Now)
 		} else if l.told.MemberByKey(link.Peer.Key) != nil {
@@ -172,7 +172,7 @@ func (l *Leader) tellView() {
 		}
 	}
 	l.adopt(l.told)
-	l.recheck, l.seatsDue, l.admissionDue = true, 0, 0
+	l.recheck, l.reconfigDue, l.admissionDue = true, 0, 0
 }
 
 // Noticed follows a change in what a peer announces.
@@ -180,8 +180,8 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	if !p.Present() {
 		l.Drop(p, "stopped")
 	}
-	l.seatsDue = 0
-	if l.tip != nil {
+	l.reconfigDue = 0
+	if l.speculative != nil {
 		l.reviewClock()
 	}
 	l.reviewAway(p)
@@ -194,7 +194,7 @@ func (l *Leader) expire(stream int) {
 
 // reviewClock asks for a plan if the calendars find the time wrong.
 func (l *Leader) reviewClock() {
-	if r := l.clock.Retiming(l.tip); r.By != 0 || r.Ease != 0 {
+	if r := l.clock.Retiming(l.speculative); r.By != 0 || r.Ease != 0 {
 		l.Replan("the time was corrected", 0)
 	}
 }

@@ -15,12 +15,12 @@ type lingerer struct {
 }
 
 type lingering struct {
-	link      *downlink
+	link      *streamServer
 	operation uint64
 	command   ledger.Command
 }
 
-func (l *Leader) linger(link *downlink, operation uint64, command ledger.Command) {
+func (l *Leader) linger(link *streamServer, operation uint64, command ledger.Command) {
 	if len(l.lingering) == 0 {
 		l.lingerDue = l.member.Now + timing.LingerTime
 	}

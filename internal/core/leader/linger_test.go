@@ -12,18 +12,18 @@ import (
 
 func TestAnUnhurriedAcknowledgementWaitsForAnotherRecordOrItsTime(t *testing.T) {
 	for name, end := range map[string]func(*Leader){
-		"record": func(l *Leader) { _, _ = l.append(l.tip.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{}) },
+		"record": func(l *Leader) { _, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{}) },
 		"time":   func(l *Leader) { l.member.Now += timing.LingerTime; l.pollLingering() },
 	} {
 		l, link := looped(coretest.LedgerWithValues(t))
 		l.member.Now = time.Minute
-		l.tip.Flows[ledger.ErrorStream] = ledger.Flow{Head: 5, Reader: 9}
+		l.speculative.Flows[ledger.ErrorStream] = ledger.Flow{Head: 5, Reader: 9}
 		link.takeSubmit(1, ledger.Command{Ack: &ledger.Ack{Component: shape.Errors, Reader: 9, Seq: 3}, Unhurried: true})
 		if l.pollLingering(); len(l.entry) > 0 {
 			t.Fatalf("%s: it began an entry", name)
 		}
-		if end(l); l.tip.Flows[ledger.ErrorStream].Acked != 3 || l.awaited {
-			t.Errorf("%s: acknowledged up to %d, and in a hurry: %v", name, l.tip.Flows[ledger.ErrorStream].Acked, l.awaited)
+		if end(l); l.speculative.Flows[ledger.ErrorStream].Acked != 3 || l.awaited {
+			t.Errorf("%s: acknowledged up to %d, and in a hurry: %v", name, l.speculative.Flows[ledger.ErrorStream].Acked, l.awaited)
 		}
 	}
 }

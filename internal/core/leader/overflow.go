@@ -114,7 +114,7 @@ func (l *Leader) hold(reasons map[int]string) {
 	}
 	slices.Sort(held)
 	l.paused = paused
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
 			link.held = held
 			link.PutUints(msg.DownHold, link.epoch, held...)

@@ -50,11 +50,11 @@ func (p *paths) admit(input, count int) {
 
 // pollPaths sets a timer only while sends wait. Otherwise it rides with the rounds that values bring.
 func (l *Leader) pollPaths() {
-	m, tip := l.member, l.tip
+	m, speculative := l.member, l.speculative
 	if l.reviewed != l.running {
 		l.paths = paths{backlogs: l.backlogs[:0], reviewed: l.running, pathsAt: m.Now}
-		for edge, cursor := range tip.Cursors {
-			l.backlogs = append(l.backlogs, credit.NewBacklog(tip.Flows[tip.Graph.Edges[edge].Stream].Head, cursor))
+		for edge, cursor := range speculative.Cursors {
+			l.backlogs = append(l.backlogs, credit.NewBacklog(speculative.Flows[speculative.Graph.Edges[edge].Stream].Head, cursor))
 		}
 	}
 	if elapsed := m.Now - l.pathsAt; l.running != 0 && elapsed >= timing.BacklogInterval {
@@ -66,20 +66,20 @@ func (l *Leader) pollPaths() {
 }
 
 func (l *Leader) reviewPaths(elapsed time.Duration) {
-	graph := l.tip.Graph
+	graph := l.speculative.Graph
 	l.pathsAt, l.slow = l.member.Now, nil
 	var farthest time.Duration // values on their way to a runner and back are no queue
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		farthest = max(farthest, link.Peer.RoundTrip(l.member.Now))
 	}
 	for i, edge := range graph.Edges {
-		room, limited := l.backlogs[i].Review(l.tip.Flows[edge.Stream].Head, l.tip.Cursors[i], elapsed, timing.BacklogTime+farthest)
+		room, limited := l.backlogs[i].Review(l.speculative.Flows[edge.Stream].Head, l.speculative.Cursors[i], elapsed, timing.BacklogTime+farthest)
 		if !limited {
 			continue
 		}
 		reader := &graph.Components[edge.Reader]
-		if host, placed := l.tip.View.Plan.HostOf(edge.Reader); placed && l.paused[reader.Name] == "" && !takesItsTime(reader) {
-			l.slowDown(graph, graph.Streams[edge.Stream].Owner, slowPath{room, trickle, l.tip.View.NameOf(host.Member) + " has more work than time"})
+		if host, placed := l.speculative.View.Plan.HostOf(edge.Reader); placed && l.paused[reader.Name] == "" && !takesItsTime(reader) {
+			l.slowDown(graph, graph.Streams[edge.Stream].Owner, slowPath{room, trickle, l.speculative.View.NameOf(host.Member) + " has more work than time"})
 		}
 	}
 }

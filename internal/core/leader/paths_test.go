@@ -19,19 +19,19 @@ func TestOnlyInputsThatFeedAHostWithoutTimeAreSlowed(t *testing.T) {
 		reader.Name, reader.From, reader.Ports = name+"_reader", []shape.Link{{Component: 2 * i}}, ports
 		program.Components = append(program.Components, shape.Component{Name: name, Kind: "input", Edge: shape.Input, Inbox: "int", Ports: ports}, reader)
 	}
-	if _, rejection := l.tip.Apply(l.tip.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
+	if _, rejection := l.speculative.Apply(l.speculative.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
 		t.Fatal(rejection)
 	}
-	plan := &l.tip.View.Plan
+	plan := &l.speculative.View.Plan
 	plan.Hosts, plan.Placement = []ledger.Host{{Member: 1}}, []byte{1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
 	plan.Placement[2*unplaced+1], l.running = 0, 1
 	for range 5 {
 		l.member.Now += timing.BacklogInterval
 		l.pollPaths()
 		for i := range readers {
-			l.tip.Flows[l.tip.Graph.Nodes[2*i].Out].Head += 1000
+			l.speculative.Flows[l.speculative.Graph.Nodes[2*i].Out].Head += 1000
 		}
-		l.tip.Cursors[l.tip.Graph.Nodes[2*keepingUp+1].In] += 1000
+		l.speculative.Cursors[l.speculative.Graph.Nodes[2*keepingUp+1].In] += 1000
 	}
 	for i := range readers {
 		if reason := l.slowed(2*i, 100); (reason != "") != (i == behind) {

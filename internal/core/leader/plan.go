@@ -9,20 +9,20 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/planner"
 )
 
-// makePlan places the tip's program on the members that have lines, for an epoch with these holders.
-func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*downlink) {
-	m, view, graph := l.member, l.tip.View, l.tip.Graph
+// makePlan places the speculative state's program on the members that have leader streams, for an epoch with these holders.
+func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer) {
+	m, view, graph := l.member, l.speculative.View, l.speculative.Graph
 	plan := &ledger.Plan{
 		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders), Away: l.away(holders),
 	}
-	if r := l.clock.Retiming(l.tip); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
+	if r := l.clock.Retiming(l.speculative); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r
 	}
-	links := slices.DeleteFunc(slices.Clone(l.downlinks), func(link *downlink) bool {
+	links := slices.DeleteFunc(slices.Clone(l.servers), func(link *streamServer) bool {
 		member := view.Member(link.host.Member)
 		return !link.greeted || member == nil || member.Retiring
 	})
-	slices.SortFunc(links, func(a, b *downlink) int { return cmp.Compare(a.host.Member, b.host.Member) })
+	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
 	input := planner.Input{Components: graph.Components, Late: l.late(), Previous: l.previous(links)}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
@@ -50,12 +50,12 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*downlink) {
 
 // late lists the members that are in touch, but that a plan has given up waiting for.
 func (l *Leader) late() (late []planner.Candidate) {
-	for _, member := range l.tip.View.Members {
+	for _, member := range l.speculative.View.Members {
 		p := l.peers.ByKey(member.Key)
 		if p == nil || !p.Present() || member.Retiring {
 			continue
 		}
-		if link := l.downlink(p); link == nil || !link.greeted {
+		if link := l.streamServer(p); link == nil || !link.greeted {
 			late = append(late, planner.Candidate{Name: member.Name, Offers: member.Offers})
 		}
 	}
@@ -64,7 +64,7 @@ func (l *Leader) late() (late []planner.Candidate) {
 
 // lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.
 func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
-	view := l.tip.View
+	view := l.speculative.View
 	for _, old := range view.Plan.Hosts {
 		member := view.Member(old.Member)
 		stays := slices.ContainsFunc(plan.Hosts, func(host ledger.Host) bool { return host.Member == old.Member })
@@ -81,8 +81,8 @@ func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
 }
 
 // previous says which of the links ran each component last, following names across a deploy.
-func (l *Leader) previous(links []*downlink) []int {
-	last, graph := &l.tip.View.Plan, l.tip.Graph
+func (l *Leader) previous(links []*streamServer) []int {
+	last, graph := &l.speculative.View.Plan, l.speculative.Graph
 	previous := slices.Repeat([]int{planner.Refused}, len(graph.Components))
 	if l.placed.Hash != last.Program {
 		return previous
@@ -90,7 +90,7 @@ func (l *Leader) previous(links []*downlink) []int {
 	for c := range previous {
 		if old, known := l.placed.Index(graph.Components[c].Name); known {
 			host, _ := last.HostOf(old)
-			previous[c] = slices.IndexFunc(links, func(link *downlink) bool {
+			previous[c] = slices.IndexFunc(links, func(link *streamServer) bool {
 				return link.host.Member == host.Member && (link.planned || !link.justLost())
 			})
 		}

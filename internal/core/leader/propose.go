@@ -30,7 +30,7 @@ type proposer struct {
 
 // waiter says who is told when a record is saved.
 type waiter struct {
-	link *downlink
+	link *streamServer
 	size int
 	// A send has an operation, a sender and a range, and a step has an epoch.
 	operation, sender, first, last uint64
@@ -38,7 +38,7 @@ type waiter struct {
 	then                           func(ledger.Result)
 }
 
-// append adds a record to the log if the tip accepts it. The record must not change afterwards.
+// append adds a record to the log if the speculative state accepts it. The record must not change afterwards.
 func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
 	m := l.member
 	l.endLingering()
@@ -46,10 +46,10 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.close()
 	}
 	if len(l.entry) == 0 {
-		l.tip.Time = l.clock.AtTip(l.tip)
+		l.speculative.Time = l.clock.BodyTime(l.speculative)
 	}
-	began := l.tip.Time // a plan may correct it
-	result, rejection := l.tip.Apply(record)
+	began := l.speculative.Time // a plan may correct it
+	result, rejection := l.speculative.Apply(record)
 	if rejection != nil {
 		return result, rejection
 	}
@@ -72,17 +72,17 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 // command appends a command, and calls then, if it is not nil, once that is saved.
 func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
-	before, rides := l.tip.View, command.Ack != nil && (command.Unhurried || l.member.Now-l.flowedAt < timing.RideTime)
+	before, rides := l.speculative.View, command.Ack != nil && (command.Unhurried || l.member.Now-l.flowedAt < timing.RideTime)
 	command.Unhurried = false
-	result, rejection := l.append(l.tip.Encode(command), waiter{then: then})
+	result, rejection := l.append(l.speculative.Encode(command), waiter{then: then})
 	l.awaited = l.awaited || rejection == nil && !rides
-	if l.tip.View != before {
+	if l.speculative.View != before {
 		l.reconsider(before)
 	}
 	return result, rejection
 }
 
-// decide appends a command of the leader's own, which the tip has no reason to reject.
+// decide appends a command of the leader's own, which the speculative state has no reason to reject.
 func (l *Leader) decide(command ledger.Command, then func(ledger.Result)) {
 	if _, rejection := l.command(command, then); rejection != nil {
 		l.fail(rejection.Reason)
@@ -102,12 +102,12 @@ func (l *Leader) ProposeIfRipe() {
 	}
 	overdue := l.member.Now >= l.ripeAt()
 	if overdue && l.flowing {
-		for _, link := range l.downlinks {
+		for _, link := range l.servers {
 			link.fed = false // it may owe no step, as for a paused component
 		}
 	}
-	working := slices.ContainsFunc(l.downlinks, func(link *downlink) bool { return link.fed })
-	if l.flowing && !working || l.awaited || l.tip.Handed || overdue {
+	working := slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.fed })
+	if l.flowing && !working || l.awaited || l.speculative.Handed || overdue {
 		l.close()
 	}
 }
@@ -136,7 +136,7 @@ func (l *Leader) takeEntry() []byte {
 func (l *Leader) cutEntry() []byte {
 	entry := l.entry
 	if entry != nil {
-		l.entry, l.awaited, l.flowing, l.tip.Handed = nil, false, false, false
+		l.entry, l.awaited, l.flowing, l.speculative.Handed = nil, false, false, false
 	}
 	return entry
 }
@@ -153,7 +153,7 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
-		invariant.Check(l.tip.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")
+		invariant.Check(l.speculative.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")
 	}
 	if l.saved.View != l.told {
 		l.tellView()

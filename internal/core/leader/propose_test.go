@@ -10,10 +10,10 @@ import (
 // A runner makes no step of values for a paused component, and none of the usual kind for bulk.
 func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
 	l := solo(t)
-	silent := &downlink{fed: true}
-	l.downlinks = append(l.downlinks, silent)
+	silent := &streamServer{fed: true}
+	l.servers = append(l.servers, silent)
 	waits := func() bool {
-		_, _ = l.append(l.tip.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{link: silent})
+		_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{link: silent})
 		l.ProposeIfRipe()
 		return len(l.entry) > 0
 	}

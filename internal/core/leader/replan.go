@@ -19,7 +19,7 @@ type replanner struct {
 	planDue time.Duration
 	causes  []string
 	lostAt  time.Duration
-	// placed is the program of the tip's plan, if the leader has seen it.
+	// placed is the program of the speculative state's plan, if the leader has seen it.
 	placed *ledger.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
 	running uint64
@@ -48,15 +48,15 @@ func (l *Leader) replanForLoss(cause string) {
 }
 
 // welcome takes a member's hello.
-func (l *Leader) welcome(link *downlink, h msg.Hello) {
-	member := l.tip.View.Member(link.host.Member)
+func (l *Leader) welcome(link *streamServer, h msg.Hello) {
+	member := l.speculative.View.Member(link.host.Member)
 	if member == nil {
 		return
 	}
 	before, greeted := link.abilities(member), link.greeted
-	link.hello, link.greeted, l.seatsDue = h, true, 0
+	link.hello, link.greeted, l.reconfigDue = h, true, 0
 	switch {
-	case !greeted && l.tip.View.Plan.Term != l.term && slices.Contains(l.tip.View.Plan.Hosts, link.host):
+	case !greeted && l.speculative.View.Plan.Term != l.term && slices.Contains(l.speculative.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.
 	case !greeted:
 		l.Replan(link.name()+" is up", returnDelay(link.Peer))
@@ -74,16 +74,16 @@ func (l *Leader) welcome(link *downlink, h msg.Hello) {
 	}
 }
 
-// reconsider follows a continuity record at the tip.
+// reconsider follows a continuity record at the speculative state.
 func (l *Leader) reconsider(before *ledger.View) {
-	view := l.tip.View
+	view := l.speculative.View
 	if view.Program != before.Program {
 		l.deployed = true
 		l.Replan("the program changed", 0)
 	}
 	if view.Program != before.Program || view.Plan.Epoch != before.Plan.Epoch {
 		l.running = 0
-		for _, link := range l.downlinks {
+		for _, link := range l.servers {
 			link.fed = false
 			for _, f := range link.runnerFeeds {
 				l.closeFeed(f)
@@ -108,34 +108,34 @@ func countsOn(view *ledger.View, id ledger.MemberID) bool {
 	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
 }
 
-// awaitsLines reports whether a member that is in touch is probably about to open its line.
-func (l *Leader) awaitsLines() bool {
+// awaitsStreams reports whether a member that is in touch is probably about to open its leader stream.
+func (l *Leader) awaitsStreams() bool {
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
-		return p.Present() && l.downlink(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.LineWait(l.peers.PlausibleTrip(p)))
+		return p.Present() && l.streamServer(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.StreamWait(l.peers.PlausibleTrip(p)))
 	})
 }
 
-// mayPlan reports whether the last plan is saved, and the members in touch have had time to open lines.
+// mayPlan reports whether the last plan is saved, and the members in touch have had time to open leader streams.
 func (l *Leader) mayPlan() bool {
-	return l.tip.View.Plan.Epoch == l.saved.View.Plan.Epoch && l.downlink(l.peers.Me) != nil && !l.awaitsLines()
+	return l.speculative.View.Plan.Epoch == l.saved.View.Plan.Epoch && l.streamServer(l.peers.Me) != nil && !l.awaitsStreams()
 }
 
 func (l *Leader) pollPlan() {
 	if l.planDue != timing.Never && l.member.Due(l.planDue) && l.mayPlan() {
-		l.openEpoch(nil, l.tip.View.Needed(), func() {})
+		l.openEpoch(nil, l.speculative.View.Needed(), func() {})
 	}
 }
 
 // openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
-func (l *Leader) openEpoch(change *ledger.Reseat, holders ledger.Holders, then func()) {
+func (l *Leader) openEpoch(change *ledger.Reconfiguration, holders ledger.Holders, then func()) {
 	plan, links := l.makePlan(holders)
-	l.planDue, l.causes, l.placed = timing.Never, nil, l.tip.Graph
-	for _, link := range l.downlinks {
+	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
+	for _, link := range l.servers {
 		if link.planned = slices.Contains(links, link); link.planned {
-			link.plannedRank = link.rank(l.tip.View.Member(link.host.Member))
+			link.plannedRank = link.rank(l.speculative.View.Member(link.host.Member))
 		}
 	}
-	l.decide(ledger.Command{Plan: plan, Reseat: change}, func(ledger.Result) {
+	l.decide(ledger.Command{Plan: plan, Reconfiguration: change}, func(ledger.Result) {
 		l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 		l.start(plan, links)
 		then()

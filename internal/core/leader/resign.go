@@ -21,7 +21,7 @@ func (l *Leader) ShouldResign() bool {
 	if l.broken || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) {
 		return true
 	}
-	if l.tip == nil && !m.Clogged() {
+	if l.speculative == nil && !m.Clogged() {
 		return false
 	}
 	priority := l.election.Priority()
@@ -44,10 +44,10 @@ func (l *Leader) ShouldResign() bool {
 // earlier term could not: it would lose to this member, which would win and resign again and again.
 func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 	m := l.member
-	m.Replica.Progress(func(seat, match uint64, flowing bool) {
-		p := l.peers.InSeat(seat)
+	m.Replica.Progress(func(replicaID, match uint64, flowing bool) {
+		p := l.peers.WithReplica(replicaID)
 		found = found || p != nil && p.Greeting.Ready && flowing && suitable(p) &&
-			match >= l.openedIndex && match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, seat)
+			match >= l.openedIndex && match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, replicaID)
 	})
 	return found
 }
@@ -57,13 +57,13 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 // that a loss has made necessary, since the next leader could only carry it on.
 func (l *Leader) wedged() bool {
 	m := l.member
-	if l.tip != nil && len(l.waiters) == 0 || !m.Due(max(l.progressAt, l.laggedAt)+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
+	if l.speculative != nil && len(l.waiters) == 0 || !m.Due(max(l.progressAt, l.laggedAt)+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
 		return false
 	}
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
 		member := l.saved.View.MemberByKey(p.Key)
-		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up || !m.Replica.SendingCopy())
-		return broke && member != nil && l.saved.View.Holders.Votes(member.Seat)
+		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up || !m.Replica.SendingSnapshot())
+		return broke && member != nil && l.saved.View.Holders.Votes(member.ReplicaID)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 const fetchBytes = 1 << 20
 
 // take handles one item from a member, and reports whether it made sense.
-func (link *downlink) take(kind, number uint64, payload []byte) bool {
+func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 	l, in := link.leader, wire.NewReader(payload)
 	switch kind {
 	case msg.UpHello:
@@ -42,7 +42,7 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 	case msg.UpUnfollow:
 		l.closeFeed(link.follows[number])
 	case msg.UpTime:
-		l.clock.Tell(link.Line)
+		l.clock.Tell(link.Stream)
 	case msg.UpArrived:
 		link.arrived(int(number))
 	case msg.UpStep:
@@ -62,12 +62,12 @@ func (link *downlink) take(kind, number uint64, payload []byte) bool {
 	return in.Err() == nil
 }
 
-func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
+func (link *streamServer) takeFromRunner(kind uint64, in *wire.Reader) bool {
 	l := link.leader
 	switch kind {
 	case msg.UpOpen:
 		id, stream, next, credit := in.Uint(), in.Small(), in.Uint(), in.Small()
-		if l.running == 0 || stream >= len(l.tip.Flows) || link.runnerFeeds[id] != nil {
+		if l.running == 0 || stream >= len(l.speculative.Flows) || link.runnerFeeds[id] != nil {
 			return false
 		}
 		l.openFeed(&feed{link: link, id: id, stream: stream, next: next, credit: credit, ahead: true})
@@ -97,7 +97,7 @@ func (link *downlink) takeFromRunner(kind uint64, in *wire.Reader) bool {
 	return in.Err() == nil
 }
 
-func (link *downlink) reply(operation uint64, r msg.Reply) {
+func (link *streamServer) reply(operation uint64, r msg.Reply) {
 	if !link.closed {
 		r.Index = link.leader.saved.Index
 		link.PutJSON(msg.DownReply, operation, r)
@@ -109,7 +109,7 @@ func errorOf(rejection *ledger.Rejection) *msg.Error {
 	return &msg.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
-func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
+func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
 	switch {
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
@@ -120,7 +120,7 @@ func (link *downlink) takeSubmit(operation uint64, command ledger.Command) {
 	}
 }
 
-func (link *downlink) submit(operation uint64, command ledger.Command) {
+func (link *streamServer) submit(operation uint64, command ledger.Command) {
 	l := link.leader
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.recheck = l.recheck || command.OpenReader != nil
@@ -135,7 +135,7 @@ func (link *downlink) submit(operation uint64, command ledger.Command) {
 }
 
 // admits reports whether a send can be taken now, and otherwise answers it with why not.
-func (link *downlink) admits(operation uint64, send ledger.Send, again bool) bool {
+func (link *streamServer) admits(operation uint64, send ledger.Send, again bool) bool {
 	refusal := link.leader.refuse(link, send, again)
 	if refusal != nil {
 		link.reply(operation, msg.Reply{Err: refusal})
@@ -144,7 +144,7 @@ func (link *downlink) admits(operation uint64, send ledger.Send, again bool) boo
 }
 
 // appendSend puts the record of a send in the log, to be answered by sendSaved.
-func (link *downlink) appendSend(send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) appendSend(send ledger.Send, record []byte, operation uint64) {
 	l := link.leader
 	w := waiter{link: link, operation: operation, sender: send.Sender, first: send.First, last: send.Last()}
 	if _, rejection := l.append(record, w); rejection != nil {
@@ -159,7 +159,7 @@ func (link *downlink) appendSend(send ledger.Send, record []byte, operation uint
 }
 
 // sendSaved answers a send whose record a majority has synced.
-func (link *downlink) sendSaved(w waiter) {
+func (link *streamServer) sendSaved(w waiter) {
 	saved := link.leader.saved
 	sender, epoch := saved.Senders[w.sender], saved.View.Plan.Epoch
 	if lost := sender.LostAmong(w.first, w.last); len(lost) > 0 || w.first <= sender.Forgotten {
@@ -169,8 +169,8 @@ func (link *downlink) sendSaved(w waiter) {
 	}
 }
 
-// appendStep puts the record of a runner's step in the log, and reports whether the line can go on.
-func (link *downlink) appendStep(record []byte, w waiter) bool {
+// appendStep puts the record of a runner's step in the log, and reports whether the leader stream can go on.
+func (link *streamServer) appendStep(record []byte, w waiter) bool {
 	l := link.leader
 	if host, ok := ledger.StepHost(record); !ok || host != link.host {
 		return false
@@ -184,7 +184,7 @@ func (link *downlink) appendStep(record []byte, w waiter) bool {
 }
 
 // stepSaved counts a saved step, for flush to tell its runner of.
-func (link *downlink) stepSaved(w waiter) {
+func (link *streamServer) stepSaved(w waiter) {
 	if w.epoch == link.epoch {
 		link.savedSteps++
 		link.untold += w.size

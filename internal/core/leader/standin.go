@@ -10,17 +10,17 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// wants reports whether a member, which may be nil, should have a seat.
+// wants reports whether a member, which may be nil, should have a replica.
 func (l *Leader) wants(member *ledger.Member) bool {
 	return member != nil && (member.Stores() || slices.Contains(l.standIns, member.ID))
 }
 
-// chooseStandIns decides which members without storage should have seats, and when to think again.
+// chooseStandIns decides which members without storage should have replicas, and when to think again.
 func (l *Leader) chooseStandIns() {
-	view, now := l.tip.View, l.member.Now
+	view, now := l.speculative.View, l.member.Now
 	passed := func(moment time.Duration) bool {
 		if now < moment {
-			l.seatsDue = min(l.seatsDue, moment)
+			l.reconfigDue = min(l.reconfigDue, moment)
 		}
 		return now >= moment
 	}
@@ -29,19 +29,19 @@ func (l *Leader) chooseStandIns() {
 	for i := range view.Members {
 		member := &view.Members[i]
 		// A holder whose disk was wiped keeps its place while it is refilled.
-		link, votes := l.lineOf(member), slices.ContainsFunc(holders, func(h ledger.Holder) bool { return h.Member == member.ID })
+		link, votes := l.serverOf(member), slices.ContainsFunc(holders, func(h ledger.Holder) bool { return h.Member == member.ID })
 		patience := timing.SwapAfter
 		if votes {
 			patience = timing.ShrinkAfter
 		}
-		since, away := l.absent[member.Seat]
-		kept := member.Seat != 0 && (!away || !passed(since+patience))
+		since, away := l.absent[member.ReplicaID]
+		kept := member.ReplicaID != 0 && (!away || !passed(since+patience))
 		here := link != nil && link.hasDisk() && !link.hello.Condition.Leaving
 		if !member.MayHold() || l.full(member) || !kept && !here {
 			continue
 		}
 		candidate := reconfig.Member{
-			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, Seated: member.Seat != 0, Votes: votes, Away: !here,
+			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = passed(link.Peer.SettledAt()), link.Peer.Flapping(now)
@@ -49,7 +49,7 @@ func (l *Leader) chooseStandIns() {
 		able = append(able, candidate)
 	}
 	l.eligible = view.Eligible()
-	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.Seat) })
+	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.ReplicaID) })
 	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
 	if !hasty {
 		l.shrinkAt = 0
@@ -59,9 +59,9 @@ func (l *Leader) chooseStandIns() {
 	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), l.eligible)
 }
 
-// lineOf returns a member's line once its hello has come, or nil.
-func (l *Leader) lineOf(member *ledger.Member) *downlink {
-	for _, link := range l.downlinks {
+// serverOf returns a member's leader stream once its hello has come, or nil.
+func (l *Leader) serverOf(member *ledger.Member) *streamServer {
+	for _, link := range l.servers {
 		if link.host.Member == member.ID && link.greeted {
 			return link
 		}
@@ -70,16 +70,16 @@ func (l *Leader) lineOf(member *ledger.Member) *downlink {
 }
 
 func (l *Leader) leaving(member *ledger.Member) bool {
-	link := l.lineOf(member)
+	link := l.serverOf(member)
 	return link != nil && link.hello.Condition.Leaving
 }
 
 func (l *Leader) full(member *ledger.Member) bool {
-	link := l.lineOf(member)
+	link := l.serverOf(member)
 	return link != nil && link.hello.Condition.Full
 }
 
-// hasDisk reports whether the member could take a new seat.
-func (link *downlink) hasDisk() bool {
+// hasDisk reports whether the member could take a new replica id.
+func (link *streamServer) hasDisk() bool {
 	return link.hello.Stores && link.hello.Condition.Withdrawn[ledger.Storage] == ""
 }

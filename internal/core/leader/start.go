@@ -10,17 +10,17 @@ import (
 )
 
 // mayStartAhead reports whether the saved ledger already says where each component will stand under the
-// tip's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
+// speculative state's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
 func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
-	return plan.Retiming == nil && plan.Program == l.saved.View.Plan.Program && l.tip.View.Height == l.saved.View.Height+1 &&
-		slices.EqualFunc(l.tip.Accounts, l.saved.Accounts, func(tip, saved ledger.Account) bool { return tip.Version == saved.Version })
+	return plan.Retiming == nil && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
+		slices.EqualFunc(l.speculative.Accounts, l.saved.Accounts, func(speculative, saved ledger.Account) bool { return speculative.Version == saved.Version })
 }
 
 // start lets the hosts act on a plan, unless they already do, or another is on its way.
-func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
+func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
 	invariant.Check(plan.Term == l.term && (l.saved.View.Plan.Epoch == plan.Epoch || l.mayStartAhead(plan)), "hosts start from saved state, under a plan of this term")
 	l.member.WakeAt(l.member.Now)
-	if l.running == plan.Epoch || l.tip.View.Plan.Epoch != plan.Epoch || !l.tip.Live(l.term) || l.tip.Graph.Hash != l.saved.Graph.Hash {
+	if l.running == plan.Epoch || l.speculative.View.Plan.Epoch != plan.Epoch || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash {
 		return
 	}
 	l.running = plan.Epoch
@@ -32,22 +32,22 @@ func (l *Leader) start(plan *ledger.Plan, links []*downlink) {
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}
-		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.seated()))
+		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica()))
 		link.putFirstValues(plan)
 	}
 }
 
 // putStart sends a start in pieces, because its timers may not fit in a message.
-func (link *downlink) putStart(start []byte) {
-	for size := link.member.Tuning.PageBytes; len(start) > size; start = start[size:] {
+func (link *streamServer) putStart(start []byte) {
+	for size := link.member.Tuning.ChunkBytes; len(start) > size; start = start[size:] {
 		link.Put(msg.DownStartPiece, link.epoch, start[:size])
 	}
 	link.Put(msg.DownStart, link.epoch, start)
 }
 
 // putFirstValues sends a few of the values that a starting runner is about to ask for, which saves it a round trip.
-func (link *downlink) putFirstValues(plan *ledger.Plan) {
-	l, graph := link.leader, link.leader.tip.Graph
+func (link *streamServer) putFirstValues(plan *ledger.Plan) {
+	l, graph := link.leader, link.leader.speculative.Graph
 	if link.Local() {
 		return
 	}
@@ -55,14 +55,14 @@ func (link *downlink) putFirstValues(plan *ledger.Plan) {
 	next := make([]uint64, len(graph.Streams))
 	for e, edge := range graph.Edges {
 		if owner := graph.Streams[edge.Stream].Owner; here(edge.Reader) && (!here(owner) || graph.Nodes[owner].Inbox == edge.Stream) {
-			next[edge.Stream] = max(next[edge.Stream], l.tip.Cursors[e]+1)
+			next[edge.Stream] = max(next[edge.Stream], l.speculative.Cursors[e]+1)
 		}
 	}
 	room := l.member.Tuning.WindowBytes / lineWindows
 	for stream, seq := range next {
 		share := min(room, l.member.Tuning.WindowBytes/firstShare)
-		for seq != 0 && seq <= l.tip.Flows[stream].Head && share > 0 && !l.saved.OnDisk(stream, seq) {
-			l.chunks = l.tip.Read(stream, seq, share, l.chunks[:0])
+		for seq != 0 && seq <= l.speculative.Flows[stream].Head && share > 0 && !l.saved.OnDisk(stream, seq) {
+			l.chunks = l.speculative.Read(stream, seq, share, l.chunks[:0])
 			seq = 0
 			for _, chunk := range l.chunks {
 				if share -= len(chunk.Values); share < 0 {

@@ -36,7 +36,7 @@ type storage struct {
 // limit is the most that a Body may store. If that is for want of room, on is whose disk lacks it.
 type limit struct {
 	bytes int64
-	on    *downlink
+	on    *streamServer
 }
 
 // reached begins the reason for a refusal, and passed that for a pause.
@@ -59,8 +59,8 @@ func (b limit) explain(format string) string {
 func (l *Leader) storageLimit() limit {
 	view := l.saved.View
 	least := limit{bytes: cmp.Or(view.Settings.LimitBytes, ledger.DefaultLimitBytes)}
-	for _, link := range l.downlinks {
-		if member := view.Member(link.host.Member); member == nil || member.Seat == 0 {
+	for _, link := range l.servers {
+		if member := view.Member(link.host.Member); member == nil || member.ReplicaID == 0 {
 			continue
 		}
 		c := &link.hello.Condition
@@ -69,7 +69,7 @@ func (l *Leader) storageLimit() limit {
 			room = l.level + passingBytes
 		}
 		switch {
-		case c.Full && view.Holders.Votes(link.hello.Seat) && !l.majorityHasOver(0):
+		case c.Full && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityHasOver(0):
 			return limit{min(least.bytes, passingBytes), link}
 		case room > 0 && room < least.bytes && (c.DiskShare == 0 || room < c.DiskShare):
 			least = limit{room, link}
@@ -88,10 +88,10 @@ func (l *Leader) room() int64 {
 
 // majorityHasOver reports whether a majority of holders has room for more than so many bytes.
 func (l *Leader) majorityHasOver(bytes int64) bool {
-	return l.saved.View.Holders.Majority(func(seat uint64) bool {
-		return slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+	return l.saved.View.Holders.Majority(func(replicaID uint64) bool {
+		return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
 			c := &link.hello.Condition
-			return link.hello.Seat == seat && !c.Full && (c.DiskRoom == 0 || c.DiskRoom > bytes)
+			return link.hello.ReplicaID == replicaID && !c.Full && (c.DiskRoom == 0 || c.DiskRoom > bytes)
 		})
 	})
 }
@@ -100,9 +100,9 @@ func (l *Leader) noteLevel(stored int64) {
 	if !l.squeezed || stored < l.level {
 		l.level = stored
 	}
-	l.squeezed = slices.ContainsFunc(l.downlinks, func(link *downlink) bool {
+	l.squeezed = slices.ContainsFunc(l.servers, func(link *streamServer) bool {
 		room := link.hello.Condition.DiskRoom
-		return link.hello.Seat != 0 && room > 0 && room <= stored
+		return link.hello.ReplicaID != 0 && room > 0 && room <= stored
 	})
 }
 

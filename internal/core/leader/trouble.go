@@ -27,7 +27,7 @@ type troubleList struct {
 
 func (l *Leader) pollTroubles() {
 	if cause := l.overload(); cause != "" {
-		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.AtTip(l.tip)), cause, l.member.Now
+		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
 	}
 	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
 		l.tellTroubles()
@@ -43,7 +43,7 @@ func (l *Leader) tellTroubles() {
 		return
 	}
 	l.troubles = list
-	for _, link := range l.downlinks {
+	for _, link := range l.servers {
 		link.PutJSON(msg.DownTroubles, 0, list)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 	l, own := looped(coretest.LedgerWithValues(t))
-	l.downlinks = []*downlink{own}
+	l.servers = []*streamServer{own}
 	look := func() ledger.Troubles {
 		l.member.Now += time.Second
 		l.pollTroubles()
@@ -20,7 +20,7 @@ func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 	if l.slow = map[int]*slowPath{0: {reason: "a has more work than time"}}; len(look()) > 0 {
 		t.Errorf("a path that nobody waits for is listed: %+v", l.troubles)
 	}
-	for sender := range l.tip.Senders {
+	for sender := range l.speculative.Senders {
 		l.keep(waitingSend{link: own, send: ledger.Send{Sender: sender, First: 1, Count: 100}})
 	}
 	if first, later := look(), look(); len(later) != 1 || later[0].Kind != ledger.Overloaded || later[0] != first[0] {

@@ -46,7 +46,7 @@ type stock struct {
 }
 
 // floor returns the last value of a stream that need not be kept.
-func (b *Books) floor(stream int) uint64 {
+func (b *Metadata) floor(stream int) uint64 {
 	floor, head := b.consumed(stream), b.Flows[stream].Head
 	keep := uint64(keptErrors)
 	if stream != ErrorStream {

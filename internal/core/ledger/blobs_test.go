@@ -61,7 +61,7 @@ func TestABlobIsKeptUntilACheckpointHasNoUseForIt(t *testing.T) {
 		t.Errorf("only %d bytes count as stored", r.StoredBytes())
 	}
 	step := r.passLarge(p, text("a"), text("b"))
-	if unsaved := r.tip.Unsaved(step.Append(nil)); len(unsaved) > 0 {
+	if unsaved := r.speculative.Unsaved(step.Append(nil)); len(unsaved) > 0 {
 		t.Errorf("a step that passes values on waits for %v", unsaved)
 	}
 	r.accept(r.step(step))

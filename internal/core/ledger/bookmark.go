@@ -10,7 +10,7 @@ type Bookmark struct {
 	Text      *string `json:"text,omitempty"`
 }
 
-func (b *Books) bookmark(mark *Bookmark) (Result, *Rejection) {
+func (b *Metadata) bookmark(mark *Bookmark) (Result, *Rejection) {
 	c, known := b.Graph.Index(mark.Component)
 	if tenure, held := b.View.Tenures[mark.Component]; !known || !held || tenure.ID != mark.Tenure {
 		return Result{}, reject(Superseded, "tenure %d of %s is over", mark.Tenure, mark.Component)

@@ -25,11 +25,11 @@ func (c *Command) Continues() bool {
 
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
-	return c.Found != nil || c.Plan != nil || c.Reseat != nil || c.Remove != nil
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil
 }
 
 // extendChain applies a continuity record to a copy of the View, and adopts the copy if it holds.
-func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Result, *Rejection) {
+func (b *Metadata) extendChain(term uint64, c *Command, record, program []byte) (Result, *Rejection) {
 	if c.Prev != b.View.Head {
 		return Result{}, reject(Invalid, "the record does not follow the chain's head")
 	}
@@ -45,14 +45,14 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 	switch {
 	case c.Found != nil:
 		rejection = next.found(c.Found)
-	case c.Reseat != nil && c.Plan != nil:
-		if rejection = next.reseat(c.Reseat); rejection == nil {
+	case c.Reconfiguration != nil && c.Plan != nil:
+		if rejection = next.reconfigure(c.Reconfiguration); rejection == nil {
 			rejection = b.adoptPlan(&next, term, c.Plan)
 		}
 	case c.Plan != nil:
 		rejection = b.adoptPlan(&next, term, c.Plan)
-	case c.Reseat != nil:
-		if rejection = next.reseat(c.Reseat); rejection == nil && !next.rosterHolds() {
+	case c.Reconfiguration != nil:
+		if rejection = next.reconfigure(c.Reconfiguration); rejection == nil && !next.rosterHolds() {
 			rejection = reject(Invalid, "the holders change only with a new plan")
 		}
 	case c.Remove != nil:
@@ -102,7 +102,7 @@ func (b *Books) extendChain(term uint64, c *Command, record, program []byte) (Re
 	return result, nil
 }
 
-func (b *Books) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
+func (b *Metadata) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
 	if plan.Epoch != next.Plan.Epoch+1 || plan.Term != term || plan.Program != next.Program {
 		return reject(Invalid, "the plan does not follow epoch %d", next.Plan.Epoch)
 	}

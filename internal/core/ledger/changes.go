@@ -12,7 +12,7 @@ import (
 )
 
 // changes lists what a deploy does. state describes the saved state of a component that loses it.
-func (b *Books) changes(k *carry, state func(c int, of string) string) []Change {
+func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Change {
 	states, streams, edges := heirs(k.states, len(b.Accounts)), heirs(k.streams, len(b.Flows)), heirs(k.edges, len(b.Cursors))
 	var changes []Change
 	for old, c := range heirs(k.components, len(b.Accounts)) {
@@ -56,7 +56,7 @@ func (c *Change) note(count uint64, what string) {
 	}
 }
 
-func (b *Books) noteQueued(change *Change, c int, edges []int) {
+func (b *Metadata) noteQueued(change *Change, c int, edges []int) {
 	for edge := range b.Graph.Nodes[c].edges {
 		if stream := b.Graph.Edges[edge].Stream; edges[edge] == None {
 			change.note(b.Flows[stream].Head-b.Cursors[edge], "values queued from "+b.Graph.Components[b.Graph.Streams[stream].Owner].Name)
@@ -64,7 +64,7 @@ func (b *Books) noteQueued(change *Change, c int, edges []int) {
 	}
 }
 
-func (b *Books) noteOutbox(change *Change, k *carry, c int, streams []int) {
+func (b *Metadata) noteOutbox(change *Change, k *carry, c int, streams []int) {
 	before, outbox := &b.Graph.Components[c], b.Graph.Nodes[c].Outbox
 	if outbox == None {
 		return
@@ -106,7 +106,7 @@ func (l *Ledger) Preview(program *shape.Program) ([]Change, error) {
 		return nil, ErrOvertaken
 	}
 	k, budget := l.carryTo(g, edit), int64(previewBytes)
-	changes := l.Books.changes(k, func(c int, of string) string {
+	changes := l.Metadata.changes(k, func(c int, of string) string {
 		if budget -= l.Accounts[c].Bytes; budget < 0 {
 			return fmt.Sprintf("%d KiB of saved state", l.Accounts[c].Bytes>>10+1)
 		}

@@ -25,20 +25,20 @@ const (
 	maxPointDeletes = 64
 )
 
-// storedBooks is the record that makes a checkpoint whole.
-type storedBooks struct {
-	Format int     `json:"format"`
-	Index  uint64  `json:"index"`
-	Term   uint64  `json:"term"`
-	Books  *Books  `json:"books"`
-	Stocks []stock `json:"stocks"`
+// storedMetadata is the record that makes a checkpoint whole.
+type storedMetadata struct {
+	Format   int       `json:"format"`
+	Index    uint64    `json:"index"`
+	Term     uint64    `json:"term"`
+	Metadata *Metadata `json:"books"`
+	Stocks   []stock   `json:"stocks"`
 }
 
 // Open loads the checkpoint in one area of state.
 func Open(state disk.Reader, area byte) (*Ledger, error) {
 	l := newLedger(state, area)
-	stored := storedBooks{Books: &l.Books}
-	text := l.get(folder{kind: booksKeys}, nil)
+	stored := storedMetadata{Metadata: &l.Metadata}
+	text := l.get(folder{kind: metadataKeys}, nil)
 	if l.err != nil {
 		return nil, l.err
 	}
@@ -60,7 +60,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 		return nil, fmt.Errorf("%w: the checkpoint does not match its program", disk.ErrDamaged)
 	}
 	// The copies are without the room that decoding left to grow in.
-	l.Books, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
+	l.Metadata, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
 	l.Index, l.Term = stored.Index, stored.Term
 	l.loadUses()
 	return l, l.err
@@ -69,7 +69,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 func newLedger(state disk.Reader, area byte) *Ledger {
 	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
-	l.Books = Books{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
+	l.Metadata = Metadata{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
 	return l
 }
 
@@ -77,13 +77,13 @@ func newLedger(state disk.Reader, area byte) *Ledger {
 type Checkpoint struct {
 	Index, Term uint64
 
-	keys    keys
-	books   []byte
-	streams []streamChange
-	parcels []disk.Change
-	dropped []folder
-	unused  []blob.ID
-	implied int
+	keys     keys
+	metadata []byte
+	streams  []streamChange
+	parcels  []disk.Change
+	dropped  []folder
+	unused   []blob.ID
+	implied  int
 }
 
 type streamChange struct {
@@ -117,7 +117,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 			c.streams = append(c.streams, change)
 		}
 	}
-	c.books = wire.MustJSON(storedBooks{Format: FormatVersion, Index: l.Index, Term: l.Term, Books: &l.Books, Stocks: stocks})
+	c.metadata = wire.MustJSON(storedMetadata{Format: FormatVersion, Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks})
 	return c
 }
 
@@ -135,7 +135,7 @@ func (c *Checkpoint) Write(state disk.State) error {
 	for _, f := range c.dropped {
 		changes = append(changes, disk.Change{Key: k.path(f, nil), End: k.end(f)})
 	}
-	changes = append(changes, disk.Change{Key: k.path(folder{kind: booksKeys}, nil), Value: c.books})
+	changes = append(changes, disk.Change{Key: k.path(folder{kind: metadataKeys}, nil), Value: c.metadata})
 	return state.Write(changes)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // Command is any record other than a send or a step. Exactly one of its pointers is set,
-// except that a Reseat which changes who votes comes with the Plan of the epoch that it opens.
+// except that a Reconfiguration which changes who votes comes with the Plan of the epoch that it opens.
 // Each is safe to submit twice, because an attempt can go unanswered.
 type Command struct {
 	// Prev is the hash of the continuity record before this one. The leader fills it in.
@@ -22,10 +22,10 @@ type Command struct {
 	Unhurried bool `json:"unhurried,omitempty"`
 
 	// Continuity records that only the leader makes.
-	Found  *Found    `json:"found,omitempty"`
-	Plan   *Plan     `json:"plan,omitempty"`
-	Reseat *Reseat   `json:"reseat,omitempty"`
-	Remove *MemberID `json:"remove,omitempty"`
+	Found           *Found           `json:"found,omitempty"`
+	Plan            *Plan            `json:"plan,omitempty"`
+	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
+	Remove          *MemberID        `json:"remove,omitempty"`
 
 	// Continuity records that members ask for.
 	Invite   *Invite           `json:"invite,omitempty"`
@@ -71,11 +71,11 @@ type Found struct {
 	Held         bool       `json:"held,omitempty"`
 }
 
-// Reseat changes the holders, and may give one member a new seat among the learners.
-type Reseat struct {
-	Holders Holders `json:"holders"`
-	For     Host    `json:"for,omitzero"`
-	Seat    uint64  `json:"seat,omitempty"`
+// Reconfiguration changes the holders, and may give one member a new replica id among the learners.
+type Reconfiguration struct {
+	Holders   Holders `json:"holders"`
+	For       Host    `json:"for,omitzero"`
+	ReplicaID uint64  `json:"seat,omitempty"`
 	// Confirms marks the record after a joint state, which changes nothing but clears View.Parting.
 	Confirms bool `json:"confirms,omitempty"`
 }
@@ -95,7 +95,7 @@ type Update struct {
 	Declines *bool     `json:"declines,omitempty"`
 }
 
-// Retire starts a member's removal. The member leaves the View once its seat is handed over.
+// Retire starts a member's removal. The member leaves the View once its replica is handed over.
 type Retire struct {
 	Name string `json:"name"`
 	// KeepThree refuses the removal if it would leave too few members for three holders.

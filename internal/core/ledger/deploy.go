@@ -22,7 +22,7 @@ type carry struct {
 	edges              []int
 }
 
-func (b *Books) carryTo(g *Graph, edit *shape.Edit) *carry {
+func (b *Metadata) carryTo(g *Graph, edit *shape.Edit) *carry {
 	unmatched := func(n int) []int { return slices.Repeat([]int{None}, n) }
 	k := &carry{
 		graph: g, edit: edit, components: handover.Match(b.Graph.Components, g.Components), states: unmatched(len(g.Nodes)),
@@ -97,11 +97,11 @@ func heirs(positions []int, count int) []int {
 var ErrOvertaken = reject(Invalid, "another deploy came first; try again")
 
 // editOf returns a program's Edit. One that comes without converts no state.
-func (b *Books) editOf(program *shape.Program) *shape.Edit {
+func (b *Metadata) editOf(program *shape.Program) *shape.Edit {
 	return cmp.Or(program.Edit, &shape.Edit{From: b.View.Program})
 }
 
-func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *Rejection) {
+func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *Rejection) {
 	g, err := DecodeGraph(program)
 	if err != nil || g.Hash != deploy.Hash {
 		return nil, reject(Invalid, "the program cannot be deployed: %v", cmp.Or[error](err, errMalformed))
@@ -136,8 +136,8 @@ func (b *Books) deploy(next *View, deploy *Deploy, program []byte) ([]Change, *R
 	return changes, nil
 }
 
-// reshape moves the Books onto the new Graph.
-func (b *Books) reshape(k *carry, program []byte) {
+// reshape moves the Metadata onto the new Graph.
+func (b *Metadata) reshape(k *carry, program []byte) {
 	b.shelf.leave(k)
 	dropped := b.droppedFolders(k)
 	accounts := make([]Account, len(k.states))
@@ -183,7 +183,7 @@ func (b *Books) reshape(k *carry, program []byte) {
 }
 
 // rename moves what is listed under a component's name to its new one.
-func (b *Books) rename(k *carry) {
+func (b *Metadata) rename(k *carry) {
 	names := map[string]string{}
 	for c, old := range k.components {
 		if old != None {
@@ -204,7 +204,7 @@ func (b *Books) rename(k *carry) {
 	}
 }
 
-func (b *Books) droppedFolders(k *carry) []folder {
+func (b *Metadata) droppedFolders(k *carry) []folder {
 	var dropped []folder
 	for c, heir := range heirs(k.states, len(b.Accounts)) {
 		if heir == None && (b.Graph.Components[c].State != "" || b.Accounts[c].Timers > 0) {

@@ -1,8 +1,8 @@
 // Package ledger gives a Body's log its meaning.
 //
-// A log entry holds records: sends, steps and commands. Books judge each record and advance by
-// it, as a pure function of the records before. Every replica keeps a Ledger, which is Books
-// plus the values and state that the records carry. The leader also keeps a Tip: the same Books,
+// A log entry holds records: sends, steps and commands. Metadata judges each record and advances by
+// it, as a pure function of the records before. Every replica keeps a Ledger, which is Metadata
+// plus the values and state that the records carry. The leader also keeps a Speculative: the same Metadata,
 // run ahead over what it has proposed but not yet saved.
 //
 // The fence is in step.go.

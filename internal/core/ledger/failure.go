@@ -82,7 +82,7 @@ func finish(text []byte) []byte {
 }
 
 // appendFailures adds to the error stream, and counts each failure against its component.
-func (b *Books) appendFailures(failures []byte) {
+func (b *Metadata) appendFailures(failures []byte) {
 	b.append(ErrorStream, failures)
 	for text := range wire.Each(failures) {
 		if ref, ok := blob.Read(text); ok {

@@ -64,7 +64,7 @@ func EncodeProgram(p *shape.Program) []byte {
 }
 
 // graphs holds a weak pointer to each Graph in use, by hash. One member meets its program at the
-// tip, in its saved state and from its leader, and a Graph is a quarter of its memory.
+// speculative state, in its saved state and from its leader, and a Graph is a quarter of its memory.
 var graphs sync.Map
 
 // DecodeGraph reads what EncodeProgram wrote, or the outline in a Ref to that.

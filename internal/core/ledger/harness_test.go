@@ -28,14 +28,14 @@ func program() *shape.Program {
 	}}
 }
 
-// rig is a one-member Body whose leader proposes only what its tip accepts, as a real one does.
+// rig is a one-member Body whose leader proposes only what its speculative state accepts, as a real one does.
 type rig struct {
 	testing.TB
 	*Ledger
-	disk testkit.Memory
-	tip  *Tip
-	term uint64
-	host Host
+	disk        testkit.Memory
+	speculative *Speculative
+	term        uint64
+	host        Host
 }
 
 func newRig(t testing.TB) *rig {
@@ -44,7 +44,7 @@ func newRig(t testing.TB) *rig {
 	if r.Ledger, err = New(r.disk, 0, Found{Founder: Member{Name: "a", Offers: []string{Storage}}}, 1); err != nil {
 		t.Fatal(err)
 	}
-	r.tip = NewTip(r.Ledger, r.term)
+	r.speculative = NewSpeculative(r.Ledger, r.term)
 	r.must(Command{Deploy: &Deploy{Program: program()}})
 	r.replan()
 	return r
@@ -52,21 +52,21 @@ func newRig(t testing.TB) *rig {
 
 func (r *rig) record(record []byte) (result Result, rejection *Rejection) {
 	r.Helper()
-	if result, rejection = r.tip.Apply(record); rejection != nil {
+	if result, rejection = r.speculative.Apply(record); rejection != nil {
 		return result, rejection
 	}
-	r.Apply(r.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, r.tip.Time, 0), record), func(_ Result, late *Rejection) {
+	r.Apply(r.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, r.speculative.Time, 0), record), func(_ Result, late *Rejection) {
 		if late != nil {
 			r.Fatalf("the tip accepted what the log rejects: %v", late)
 		}
 	})
-	if a, b := wire.MustJSON(&r.tip.Books), wire.MustJSON(&r.Books); !bytes.Equal(a, b) {
+	if a, b := wire.MustJSON(&r.speculative.Metadata), wire.MustJSON(&r.Metadata); !bytes.Equal(a, b) {
 		r.Fatalf("the tip and the log differ:\n%s\n%s", a, b)
 	}
 	return result, nil
 }
 
-func (r *rig) command(c Command) (Result, *Rejection) { return r.record(r.tip.Encode(c)) }
+func (r *rig) command(c Command) (Result, *Rejection) { return r.record(r.speculative.Encode(c)) }
 
 func (r *rig) must(c Command) Result {
 	r.Helper()
@@ -151,7 +151,7 @@ func (r *rig) restart() {
 	if err != nil {
 		r.Fatal(err)
 	}
-	r.tip = NewTip(r.Ledger, r.term)
+	r.speculative = NewSpeculative(r.Ledger, r.term)
 }
 
 func want[T comparable](t testing.TB, got []T, wanted ...T) {

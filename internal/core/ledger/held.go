@@ -22,7 +22,7 @@ func (g *Graph) touchesWorld() bool {
 	return false
 }
 
-func (b *Books) release(next *View) {
+func (b *Metadata) release(next *View) {
 	if !next.Held {
 		return
 	}

@@ -7,9 +7,9 @@ import (
 
 // Holder is one vote, and the member on whose disk it is or was.
 type Holder struct {
-	Seat   uint64   `json:"seat"`
-	Member MemberID `json:"member,omitempty"`
-	Name   string   `json:"name"`
+	ReplicaID uint64   `json:"seat"`
+	Member    MemberID `json:"member,omitempty"`
+	Name      string   `json:"name"`
 }
 
 // Roster names the holders of an epoch. During a change, a majority of both sets must agree.
@@ -27,16 +27,16 @@ func (r Roster) All() []Holder {
 // Roster returns the holders of the current epoch.
 func (v *View) Roster() Roster { return v.Name(v.Needed()) }
 
-// Name lists holders in the order in which their members joined. A seat whose disk was wiped
+// Name lists holders in the order in which their members joined. A replica whose disk was wiped
 // votes until it is swapped out, and keeps the name that the last plan gave it.
 func (v *View) Name(holders Holders) Roster {
 	planned := v.Plan.Roster.All()
-	name := func(seats []uint64) (named []Holder) {
-		for _, seat := range seats {
-			holder := Holder{Seat: seat, Name: "a lost disk"}
-			if i := slices.IndexFunc(planned, func(h Holder) bool { return h.Seat == seat }); i >= 0 {
+	name := func(replicas []uint64) (named []Holder) {
+		for _, replicaID := range replicas {
+			holder := Holder{ReplicaID: replicaID, Name: "a lost disk"}
+			if i := slices.IndexFunc(planned, func(h Holder) bool { return h.ReplicaID == replicaID }); i >= 0 {
 				holder = planned[i]
-			} else if member := v.MemberBySeat(seat); member != nil {
+			} else if member := v.MemberByReplica(replicaID); member != nil {
 				holder.Member, holder.Name = member.ID, member.Name
 			}
 			named = append(named, holder)
@@ -85,7 +85,7 @@ func (v *View) checkSpared(member *Member, keepThree bool) *Rejection {
 		others--
 	}
 	switch {
-	case others == 0 && v.Holders.Votes(member.Seat), others == 0 && member.MayHold():
+	case others == 0 && v.Holders.Votes(member.ReplicaID), others == 0 && member.MayHold():
 		return reject(Invalid, "no other member can hold the Body's data in place of %s", member.Name)
 	case others == 2 && member.MayHold() && keepThree && len(v.Holders.Voters) >= 3:
 		return reject(Invalid, "without %s the Body would survive no loss; "+

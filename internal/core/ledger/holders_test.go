@@ -8,19 +8,19 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// seat admits a member without storage, and makes it a standby.
-func (r *rig) seat(name string) uint64 {
+// addStandby admits a member without storage, and makes it a standby.
+func (r *rig) addStandby(name string) uint64 {
 	key := ident.Sum([]byte(name))
 	r.must(Command{Invite: &Invite{Secret: key, Expires: math.MaxInt64}})
 	r.must(Command{Join: &Join{Secret: key, Member: Member{Name: name, Key: key}}})
-	return r.reseatFor(name)
+	return r.reconfigurationFor(name)
 }
 
-func (r *rig) reseatFor(name string) uint64 {
-	seat, holders := r.View.Height+1, r.View.Holders
-	holders.Learners = append(holders.Learners[:len(holders.Learners):len(holders.Learners)], seat)
-	r.must(Command{Reseat: &Reseat{Holders: holders, For: Host{Member: r.View.MemberByName(name).ID}, Seat: seat}})
-	return seat
+func (r *rig) reconfigurationFor(name string) uint64 {
+	replicaID, holders := r.View.Height+1, r.View.Holders
+	holders.Learners = append(holders.Learners[:len(holders.Learners):len(holders.Learners)], replicaID)
+	r.must(Command{Reconfiguration: &Reconfiguration{Holders: holders, For: Host{Member: r.View.MemberByName(name).ID}, ReplicaID: replicaID}})
+	return replicaID
 }
 
 func (r *rig) planFor(holders Holders) *Plan {
@@ -33,31 +33,31 @@ func (r *rig) planFor(holders Holders) *Plan {
 func TestAnEpochHasOneSetOfHolders(t *testing.T) {
 	r := newRig(t)
 	r.must(Command{Plan: r.planFor(r.View.Holders)})
-	three := Holders{Voters: []uint64{FirstSeat, r.seat("b"), r.seat("c")}}
-	joint := Holders{Voters: three.Voters, Outgoing: []uint64{FirstSeat}}
+	three := Holders{Voters: []uint64{FirstReplicaID, r.addStandby("b"), r.addStandby("c")}}
+	joint := Holders{Voters: three.Voters, Outgoing: []uint64{FirstReplicaID}}
 	for what, c := range map[string]Command{
-		"a change without a plan":        {Reseat: &Reseat{Holders: joint}},
+		"a change without a plan":        {Reconfiguration: &Reconfiguration{Holders: joint}},
 		"a plan without its change":      {Plan: r.planFor(joint)},
-		"a change with another's roster": {Reseat: &Reseat{Holders: joint}, Plan: r.planFor(three)},
+		"a change with another's roster": {Reconfiguration: &Reconfiguration{Holders: joint}, Plan: r.planFor(three)},
 	} {
 		if _, rejection := r.command(c); rejection == nil {
 			t.Fatalf("%s was accepted", what)
 		}
 	}
-	r.must(Command{Reseat: &Reseat{Holders: joint}, Plan: r.planFor(joint)})
-	r.must(Command{Reseat: &Reseat{Holders: three}})
+	r.must(Command{Reconfiguration: &Reconfiguration{Holders: joint}, Plan: r.planFor(joint)})
+	r.must(Command{Reconfiguration: &Reconfiguration{Holders: three}})
 	want(t, Names(r.View.Roster().Outgoing), "a")
-	r.must(Command{Reseat: &Reseat{Confirms: true}, Plan: r.planFor(three)})
+	r.must(Command{Reconfiguration: &Reconfiguration{Confirms: true}, Plan: r.planFor(three)})
 	want(t, Names(r.View.Roster().Outgoing))
 
-	r.reseatFor("b") // as after a wipe
+	r.reconfigurationFor("b") // as after a wipe
 	want(t, Names(r.View.Roster().Holders), "a", "b", "c")
 }
 
 func TestAMemberIsKeptWhileItsDiskIsNeeded(t *testing.T) {
 	r := newRig(t)
-	joint := Holders{Voters: []uint64{FirstSeat, r.seat("b"), r.seat("c")}, Outgoing: []uint64{FirstSeat}}
-	r.must(Command{Reseat: &Reseat{Holders: joint}})
+	joint := Holders{Voters: []uint64{FirstReplicaID, r.addStandby("b"), r.addStandby("c")}, Outgoing: []uint64{FirstReplicaID}}
+	r.must(Command{Reconfiguration: &Reconfiguration{Holders: joint}})
 	if _, rejection := r.command(Command{Retire: &Retire{Name: "c", KeepThree: true}}); rejection == nil {
 		t.Error("one of three members was removed unasked")
 	}

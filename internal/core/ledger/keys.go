@@ -12,7 +12,7 @@ import (
 
 // The kinds of stored key.
 const (
-	booksKeys    = 'b'
+	metadataKeys = 'b'
 	programKeys  = 'p'
 	historyKeys  = 'h' // by height
 	termKeys     = 'e' // by ended term

@@ -11,10 +11,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Ledger is one replica's saved state: the Books as of one log position, with the component
+// Ledger is one replica's saved state: the Metadata as of one log position, with the component
 // state and the waiting values that go with them.
 type Ledger struct {
-	Books
+	Metadata
 	// Index and Term are the position of the last entry applied.
 	Index, Term uint64
 	// KeepFrom is the leader's last word on how much log a lagging holder still needs.

@@ -12,7 +12,7 @@ import (
 func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, *Step){
 		"an ended epoch":     func(r *rig, _ *Step) { r.replan() },
-		"another term":       func(r *rig, _ *Step) { r.tip = NewTip(r.Ledger, r.term+1) },
+		"another term":       func(r *rig, _ *Step) { r.speculative = NewSpeculative(r.Ledger, r.term+1) },
 		"a replaced program": func(r *rig, _ *Step) { p := program(); p.Name = "new"; r.must(Command{Deploy: &Deploy{Program: p}}) },
 		"another boot":       func(_ *rig, s *Step) { s.Host.Boot++ },
 		"another member":     func(_ *rig, s *Step) { s.Host.Member++ },
@@ -32,11 +32,11 @@ func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
 			_ = r.send(r.open("", 1), 1, "a", "b")
 			step := r.through("a")
 			spoil(r, step)
-			before := wire.MustJSON(&r.tip.Books)
+			before := wire.MustJSON(&r.speculative.Metadata)
 			if r.step(step) == nil {
 				t.Fatal("the step was accepted")
 			}
-			if !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
+			if !bytes.Equal(before, wire.MustJSON(&r.speculative.Metadata)) {
 				t.Fatal("the rejected step changed the books")
 			}
 		})
@@ -47,7 +47,7 @@ func TestARejectedRecordInTheLogVoidsTheEpoch(t *testing.T) {
 	r := newRig(t)
 	_ = r.send(r.open("", 1), 1, "a")
 	r.Apply(r.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, 1, 0), sendRecord(999, 1, "ghost")), func(Result, *Rejection) {})
-	r.tip = NewTip(r.Ledger, r.term)
+	r.speculative = NewSpeculative(r.Ledger, r.term)
 	if r.step(r.through("a")) == nil {
 		t.Fatal("a step counted after the leader had run ahead on a ghost")
 	}
@@ -83,7 +83,7 @@ func TestASendersIDCannotBeGuessedFromAnother(t *testing.T) {
 	theirs, mine := r.open("", 1), r.open("", 2)
 	for distance := uint64(1); distance < 1000; distance++ {
 		for _, guess := range []uint64{distance, clientBit | distance, mine - distance, mine + distance} {
-			if _, rejection := r.tip.Apply(sendRecord(guess, 1, "forged")); rejection == nil && OpenedByClient(guess) || guess == theirs {
+			if _, rejection := r.speculative.Apply(sendRecord(guess, 1, "forged")); rejection == nil && OpenedByClient(guess) || guess == theirs {
 				t.Fatalf("%d was guessed from %d", guess, mine)
 			}
 		}
@@ -97,12 +97,12 @@ func TestAnEvictedSenderDoesNotStartOver(t *testing.T) {
 	r := newRig(t)
 	oldest := r.open("", 1)
 	for nonce := range uint64(maxAnonymousSenders) {
-		if _, rejection := r.tip.Apply(r.tip.Encode(Command{OpenSender: &OpenSender{Input: "in", Nonce: nonce + 2}})); rejection != nil {
+		if _, rejection := r.speculative.Apply(r.speculative.Encode(Command{OpenSender: &OpenSender{Input: "in", Nonce: nonce + 2}})); rejection != nil {
 			t.Fatal(rejection)
 		}
 	}
-	if _, rejection := r.tip.Apply(sendRecord(oldest, 1, "a")); rejection == nil || len(r.tip.Senders) > maxAnonymousSenders+1 {
-		t.Fatalf("%v with %d senders", rejection, len(r.tip.Senders))
+	if _, rejection := r.speculative.Apply(sendRecord(oldest, 1, "a")); rejection == nil || len(r.speculative.Senders) > maxAnonymousSenders+1 {
+		t.Fatalf("%v with %d senders", rejection, len(r.speculative.Senders))
 	}
 }
 
@@ -239,7 +239,7 @@ func TestHoldersChangeOnlyAsRaftAllows(t *testing.T) {
 	}
 }
 
-// Whatever the bytes, the tip and the log agree, a rejection changes nothing, and the result can be stored.
+// Whatever the bytes, the speculative state and the log agree, a rejection changes nothing, and the result can be stored.
 func FuzzRecord(f *testing.F) {
 	seed := newRig(f)
 	sender := seed.open("", 1)
@@ -251,8 +251,8 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		r := newRig(t)
 		_ = r.send(r.open("", 1), 1, "a", "b")
-		before := wire.MustJSON(&r.tip.Books)
-		if _, rejection := r.record(record); rejection != nil && !bytes.Equal(before, wire.MustJSON(&r.tip.Books)) {
+		before := wire.MustJSON(&r.speculative.Metadata)
+		if _, rejection := r.record(record); rejection != nil && !bytes.Equal(before, wire.MustJSON(&r.speculative.Metadata)) {
 			t.Fatalf("%v, yet the books changed", rejection)
 		}
 		r.restart()

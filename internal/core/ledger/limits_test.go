@@ -32,21 +32,21 @@ func TestDeployingTheOldProgramAgainDoesNotReviveItsEpoch(t *testing.T) {
 	}
 }
 
-func TestTheTipKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
+func TestTheSpeculativeStateKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
 	r := newRig(t)
 	sender := r.open("", 1)
 	if rejection := r.send(sender, 1, "old"); rejection != nil {
 		t.Fatal(rejection)
 	}
 	for _, p := range []*shape.Program{{}, program()} {
-		if _, rejection := r.tip.Apply(r.tip.Encode(Command{Deploy: &Deploy{Program: p, Discard: []string{"in"}}})); rejection != nil {
+		if _, rejection := r.speculative.Apply(r.speculative.Encode(Command{Deploy: &Deploy{Program: p, Discard: []string{"in"}}})); rejection != nil {
 			t.Fatal(rejection)
 		}
 	}
-	if _, rejection := r.tip.Apply(sendRecord(sender, 2, "new")); rejection != nil {
+	if _, rejection := r.speculative.Apply(sendRecord(sender, 2, "new")); rejection != nil {
 		t.Fatal(rejection)
 	}
-	if r.tip.Tidy(); len(r.tip.unsaved[r.Graph.Nodes[in].Inbox].list) != 1 {
+	if r.speculative.Tidy(); len(r.speculative.unsaved[r.Graph.Nodes[in].Inbox].list) != 1 {
 		t.Error("an unsaved value was dropped for having the number of a saved one")
 	}
 }
@@ -85,7 +85,7 @@ func TestANewSenderNameEvictsOneThatIsThenRefused(t *testing.T) {
 		id := r.newID()
 		r.Senders[id] = &Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}
 	}
-	r.tip = NewTip(r.Ledger, r.term)
+	r.speculative = NewSpeculative(r.Ledger, r.term)
 	open := func(name string) *Rejection {
 		_, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: 1}})
 		return rejection
@@ -98,7 +98,7 @@ func TestANewSenderNameEvictsOneThatIsThenRefused(t *testing.T) {
 		t.Fatalf("the evicted name got the verdict %v, and the next %v", oldest, next)
 	}
 	r.SpentNames = make(spentNames, maxSpentNames*nameHashBytes)
-	r.tip = NewTip(r.Ledger, r.term)
+	r.speculative = NewSpeculative(r.Ledger, r.term)
 	if rejection := open("too many"); rejection == nil || rejection.Kind != Invalid {
 		t.Fatalf("one name too many got the verdict %v", rejection)
 	}

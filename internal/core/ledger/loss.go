@@ -37,7 +37,7 @@ func (l *Loss) trouble() Trouble {
 }
 
 // addLoss lets the oldest report go if there are too many.
-func (b *Books) addLoss(loss Loss) {
+func (b *Metadata) addLoss(loss Loss) {
 	b.Losses = append(b.Losses, loss)
 	if len(b.Losses) <= maxLosses {
 		return
@@ -55,7 +55,7 @@ func (b *Books) addLoss(loss Loss) {
 }
 
 // LossOf returns the report on a source's ended tenure, or nil.
-func (b *Books) LossOf(tenure uint64) *Loss {
+func (b *Metadata) LossOf(tenure uint64) *Loss {
 	if i := slices.IndexFunc(b.Losses, func(l Loss) bool { return l.Tenure == tenure }); i >= 0 {
 		return &b.Losses[i]
 	}
@@ -63,7 +63,7 @@ func (b *Books) LossOf(tenure uint64) *Loss {
 }
 
 // countLoss makes a report exact. One that was dismissed as possible is news once it is certain.
-func (b *Books) countLoss(report *LossReport, hold bool) *Rejection {
+func (b *Metadata) countLoss(report *LossReport, hold bool) *Rejection {
 	loss := b.LossOf(report.Tenure)
 	if loss == nil {
 		return reject(Invalid, "tenure %d has not ended, or ended long ago", report.Tenure)

@@ -30,13 +30,13 @@ func (v *View) found(found *Found) *Rejection {
 	if rejection := v.admit(found.Founder); rejection != nil {
 		return rejection
 	}
-	v.Members[0].Seat = FirstSeat
-	v.Holders = Holders{Voters: []uint64{FirstSeat}}
+	v.Members[0].ReplicaID = FirstReplicaID
+	v.Holders = Holders{Voters: []uint64{FirstReplicaID}}
 	return nil
 }
 
-// FirstSeat is the founder's seat. Each later one is the height of the record that gave it.
-const FirstSeat = 1
+// FirstReplicaID is the founder's replica. Each later one is the height of the record that gave it.
+const FirstReplicaID = 1
 
 func (v *View) admit(m Member) *Rejection {
 	if rejection := checkNames(append([]string{m.Name}, m.Offers...)); rejection != nil {
@@ -149,7 +149,7 @@ func (v *View) Storers() (count int) {
 
 func (v *View) remove(id MemberID) *Rejection {
 	member := v.Member(id)
-	if member == nil || !member.Retiring || v.Holders.Votes(member.Seat) {
+	if member == nil || !member.Retiring || v.Holders.Votes(member.ReplicaID) {
 		return reject(Invalid, "the member is not ready to be removed")
 	}
 	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-maxFormer):]), member.Key)
@@ -174,40 +174,42 @@ func (v *View) grant(token *Token) *Rejection {
 	return nil
 }
 
-func (v *View) reseat(reseat *Reseat) *Rejection {
-	if reseat.Confirms {
-		reseat = &Reseat{Holders: v.Holders}
-	} else if !v.Holders.leadsTo(reseat.Holders, reseat.Seat) {
+func (v *View) reconfigure(reconfigure *Reconfiguration) *Rejection {
+	if reconfigure.Confirms {
+		reconfigure = &Reconfiguration{Holders: v.Holders}
+	} else if !v.Holders.leadsTo(reconfigure.Holders, reconfigure.ReplicaID) {
 		return reject(Invalid, "the holders cannot change that way in one step")
 	}
-	if reseat.Seat != 0 {
-		member := v.Member(reseat.For.Member)
-		if member == nil || reseat.Seat != v.Height {
-			return reject(Invalid, "the seat is not new, or not for a member")
+	if reconfigure.ReplicaID != 0 {
+		member := v.Member(reconfigure.For.Member)
+		if member == nil || reconfigure.ReplicaID != v.Height {
+			return reject(Invalid, "the replica is not new, or not for a member")
 		}
-		member.Seat, member.SeatBoot = reseat.Seat, reseat.For.Boot
+		member.ReplicaID, member.ReplicaBoot = reconfigure.ReplicaID, reconfigure.For.Boot
 	}
-	v.Holders, v.Parting = reseat.Holders, v.Holders.Outgoing
+	v.Holders, v.Parting = reconfigure.Holders, v.Holders.Outgoing
 	for i := range v.Members {
-		if member := &v.Members[i]; !v.Needed().Has(member.Seat) {
-			member.Seat, member.SeatBoot = 0, 0
+		if member := &v.Members[i]; !v.Needed().Has(member.ReplicaID) {
+			member.ReplicaID, member.ReplicaBoot = 0, 0
 		}
 	}
 	return nil
 }
 
-// Has reports whether a seat has any role.
-func (h Holders) Has(seat uint64) bool { return h.Votes(seat) || slices.Contains(h.Learners, seat) }
+// Has reports whether a replica has any role.
+func (h Holders) Has(replicaID uint64) bool {
+	return h.Votes(replicaID) || slices.Contains(h.Learners, replicaID)
+}
 
 // leadsTo admits only the changes that Raft makes safely: one learner more or fewer, entering a
-// joint state among known seats, or leaving it. Raft panics on others, again at every replay.
+// joint state among known replicas, or leaving it. Raft panics on others, again at every replay.
 func (h Holders) leadsTo(next Holders, added uint64) bool {
-	seats := slices.Concat(next.Voters, next.Learners)
-	slices.Sort(seats)
-	if len(next.Voters) == 0 || len(slices.Compact(slices.Clone(seats))) != len(seats) || seats[0] == 0 {
+	replicas := slices.Concat(next.Voters, next.Learners)
+	slices.Sort(replicas)
+	if len(next.Voters) == 0 || len(slices.Compact(slices.Clone(replicas))) != len(replicas) || replicas[0] == 0 {
 		return false
 	}
-	if slices.ContainsFunc(seats, func(seat uint64) bool { return !h.Has(seat) && seat != added }) {
+	if slices.ContainsFunc(replicas, func(replicaID uint64) bool { return !h.Has(replicaID) && replicaID != added }) {
 		return false
 	}
 	sameVoters := slices.Equal(h.Voters, next.Voters)

@@ -12,7 +12,7 @@ const MaxClaim = 4096
 // maxDoubts stops an effect from claiming more while this many values await a verdict.
 const maxDoubts = 10_000
 
-func (b *Books) openReader(open *OpenReader) (Result, *Rejection) {
+func (b *Metadata) openReader(open *OpenReader) (Result, *Rejection) {
 	stream := b.Graph.Outbox(open.Output)
 	if stream == None || b.isEffect(stream) || open.Reader == 0 {
 		return Result{}, reject(Invalid, "the program has no output named %q", open.Output)
@@ -28,12 +28,12 @@ func (b *Books) openReader(open *OpenReader) (Result, *Rejection) {
 	return Result{Cursor: flow.Acked}, nil
 }
 
-func (b *Books) isEffect(outbox int) bool {
+func (b *Metadata) isEffect(outbox int) bool {
 	return outbox != ErrorStream && b.Graph.Components[b.Graph.Streams[outbox].Owner].Edge == shape.Effect
 }
 
 // heldBy returns a component's outbox if reader is the one that holds it.
-func (b *Books) heldBy(component string, reader uint64) (int, *Rejection) {
+func (b *Metadata) heldBy(component string, reader uint64) (int, *Rejection) {
 	stream := b.Graph.Outbox(component)
 	if stream == None || reader == 0 || b.Flows[stream].Reader != reader {
 		return None, reject(Superseded, "another reader has taken over %s", component)
@@ -41,7 +41,7 @@ func (b *Books) heldBy(component string, reader uint64) (int, *Rejection) {
 	return stream, nil
 }
 
-func (b *Books) claim(claim *Claim) (Result, *Rejection) {
+func (b *Metadata) claim(claim *Claim) (Result, *Rejection) {
 	stream, rejection := b.heldBy(claim.Component, claim.Tenure)
 	if rejection != nil {
 		return Result{}, rejection
@@ -60,7 +60,7 @@ func (b *Books) claim(claim *Claim) (Result, *Rejection) {
 	return Result{Cursor: flow.Acked}, nil
 }
 
-func (b *Books) ack(ack *Ack) (Result, *Rejection) {
+func (b *Metadata) ack(ack *Ack) (Result, *Rejection) {
 	stream, rejection := b.heldBy(ack.Component, ack.Reader)
 	if rejection != nil {
 		return Result{}, rejection
@@ -80,7 +80,7 @@ func (b *Books) ack(ack *Ack) (Result, *Rejection) {
 }
 
 // takeOutcomes records what an effect's actions led to.
-func (b *Books) takeOutcomes(outbox int, ack *Ack) {
+func (b *Metadata) takeOutcomes(outbox int, ack *Ack) {
 	inbox := b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
 	results, failures := ack.outcomes()
 	if inbox != None {
@@ -94,7 +94,7 @@ func (b *Books) takeOutcomes(outbox int, ack *Ack) {
 	}
 }
 
-func (b *Books) doubt(outbox int, component string, seq uint64) {
+func (b *Metadata) doubt(outbox int, component string, seq uint64) {
 	tenure := b.View.Tenures[component]
 	b.Doubts = append(b.Doubts, Doubt{
 		Component: component, Seq: seq, Host: b.View.NameOf(tenure.Host.Member), Tenure: tenure.ID, Epoch: b.View.Plan.Epoch,
@@ -102,7 +102,7 @@ func (b *Books) doubt(outbox int, component string, seq uint64) {
 	b.shelf.keepDoubt(outbox, seq)
 }
 
-func (b *Books) settle(settle *Settle) *Rejection {
+func (b *Metadata) settle(settle *Settle) *Rejection {
 	stream := b.Graph.Outbox(settle.Component)
 	if stream == None || !b.isEffect(stream) {
 		return reject(Invalid, "the program has no effect named %q", settle.Component)
@@ -135,7 +135,7 @@ func (b *Books) settle(settle *Settle) *Rejection {
 	return nil
 }
 
-func (b *Books) watch(watch *Watch) *Rejection {
+func (b *Metadata) watch(watch *Watch) *Rejection {
 	stream := b.Graph.Port(watch.Component, watch.Port)
 	if stream == None {
 		return reject(Invalid, "%s has no such stream", watch.Component)

@@ -67,7 +67,7 @@ func (p *Parcel) add(piece piece) bool {
 }
 
 // parcel returns the one that a member has under way, which is empty if there is none.
-func (b *Books) parcel(member MemberID) Parcel {
+func (b *Metadata) parcel(member MemberID) Parcel {
 	for _, parcel := range b.Parcels {
 		if parcel.Member == member {
 			return parcel
@@ -76,11 +76,11 @@ func (b *Books) parcel(member MemberID) Parcel {
 	return Parcel{Member: member}
 }
 
-func (b *Books) discardParcel(member MemberID) {
+func (b *Metadata) discardParcel(member MemberID) {
 	b.Parcels = slices.DeleteFunc(b.Parcels, func(p Parcel) bool { return p.Member == member })
 }
 
-func (b *Books) applyPiece(term uint64, r *wire.Reader) *Rejection {
+func (b *Metadata) applyPiece(term uint64, r *wire.Reader) *Rejection {
 	piece, ok := readPiece(r)
 	if !ok {
 		return errMalformed
@@ -108,7 +108,7 @@ func (b *Books) applyPiece(term uint64, r *wire.Reader) *Rejection {
 
 // lookUp returns a quoted value, or nil. Only one that a component has yet to consume is sure to
 // be kept by every replica, and only within an epoch does its number mean what the runner saw.
-func (b *Books) lookUp(term uint64, q quote) []byte {
+func (b *Metadata) lookUp(term uint64, q quote) []byte {
 	if q.epoch != b.View.Plan.Epoch || !b.Live(term) || q.stream >= len(b.Flows) || b.Graph.IsOutbox(q.stream) ||
 		q.seq <= b.consumed(q.stream) || q.seq > b.Flows[q.stream].Head {
 		return nil
@@ -116,7 +116,7 @@ func (b *Books) lookUp(term uint64, q quote) []byte {
 	return b.shelf.value(q.stream, q.seq)
 }
 
-func (b *Books) applyUnwrap(term uint64, member MemberID) *Rejection {
+func (b *Metadata) applyUnwrap(term uint64, member MemberID) *Rejection {
 	parcel := b.parcel(member)
 	record := parcel.Data
 	if len(record) == 0 || len(record) < parcel.Size || !isSend(uint64(record[0])) && record[0] != kindLongStep {
@@ -137,7 +137,7 @@ func (l *Ledger) value(stream int, seq uint64) []byte {
 	return value
 }
 
-func (t *Tip) value(stream int, seq uint64) []byte {
+func (t *Speculative) value(stream int, seq uint64) []byte {
 	return firstValue(t.Read(stream, seq, 1, nil), seq)
 }
 

@@ -22,7 +22,7 @@ type Reservation struct {
 }
 
 // Reservation returns the Number of a blob's, or 0.
-func (b *Books) Reservation(id blob.ID) uint64 {
+func (b *Metadata) Reservation(id blob.ID) uint64 {
 	if b.reserved == nil && len(b.Reserved) > 0 {
 		b.reserved = map[blob.ID]uint64{}
 		for _, r := range b.Reserved {
@@ -32,7 +32,7 @@ func (b *Books) Reservation(id blob.ID) uint64 {
 	return b.reserved[id]
 }
 
-func (b *Books) reserve(reserve *Reserve) *Rejection {
+func (b *Metadata) reserve(reserve *Reserve) *Rejection {
 	if slices.ContainsFunc(reserve.Blobs, func(id blob.ID) bool { return id.Size <= 0 || id.Size > blob.MaxBytes }) {
 		return errMalformed
 	}
@@ -47,7 +47,7 @@ func (b *Books) reserve(reserve *Reserve) *Rejection {
 	return nil
 }
 
-func (b *Books) unreserve(numbers []uint64) {
+func (b *Metadata) unreserve(numbers []uint64) {
 	b.Reserved = slices.DeleteFunc(b.Reserved, func(r Reservation) bool {
 		ends := slices.Contains(numbers, r.Number)
 		if ends {
@@ -59,7 +59,7 @@ func (b *Books) unreserve(numbers []uint64) {
 }
 
 // LastReserved is the Number of the newest reservation, or 0.
-func (b *Books) LastReserved() uint64 {
+func (b *Metadata) LastReserved() uint64 {
 	if len(b.Reserved) == 0 {
 		return 0
 	}
@@ -68,7 +68,7 @@ func (b *Books) LastReserved() uint64 {
 
 // Unsaved returns the blobs that a step names, apart from those of the values that it consumes. These
 // were saved when they were first named, and every replica keeps them at least until this very step.
-func (t *Tip) Unsaved(record []byte) (ids []blob.ID) {
+func (t *Speculative) Unsaved(record []byte) (ids []blob.ID) {
 	var s Step
 	if !s.Read(record) {
 		return nil

@@ -72,7 +72,7 @@ func (s Send) Gap(cursor uint64) *Rejection {
 }
 
 // applySend appends the values past the sender's cursor, so a retry through any host adds nothing.
-func (b *Books) applySend(kind uint64, r *wire.Reader) *Rejection {
+func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	send := readSend(kind, r)
 	if r.Err() != nil || send.Count == 0 || send.First <= send.After || send.First > math.MaxInt64 {
 		return errMalformed
@@ -134,7 +134,7 @@ type input struct {
 	open bool
 }
 
-func (b *Books) inputOf(sender *Sender) *input {
+func (b *Metadata) inputOf(sender *Sender) *input {
 	in, g := &sender.found, b.Graph
 	if in.graph != g {
 		*in = input{graph: g, component: None}
@@ -145,13 +145,13 @@ func (b *Books) inputOf(sender *Sender) *input {
 	return in
 }
 
-// InputOf returns the component that one of these Books' senders names, if there is one.
-func (b *Books) InputOf(sender *Sender) (c int, ok bool) {
+// InputOf returns the component that one of the senders names, if there is one.
+func (b *Metadata) InputOf(sender *Sender) (c int, ok bool) {
 	c = b.inputOf(sender).component
 	return c, c != None
 }
 
-func (b *Books) use(sender *Sender) {
+func (b *Metadata) use(sender *Sender) {
 	b.Uses++
 	sender.Used = b.Uses
 }
@@ -186,7 +186,7 @@ func (s *Sender) clone() *Sender {
 	return &c
 }
 
-func (b *Books) openSender(open *OpenSender) (Result, *Rejection) {
+func (b *Metadata) openSender(open *OpenSender) (Result, *Rejection) {
 	c, ok := b.Graph.Index(open.Input)
 	if !ok || b.Graph.Components[c].Edge != shape.Input {
 		return Result{}, reject(Invalid, "the program has no input named %q", open.Input)
@@ -229,7 +229,7 @@ func OpenedByClient(id uint64) bool { return id&clientBit != 0 }
 
 // secretID returns an unused id that only the opener is told. Whoever knows an id can move its
 // cursor, and the true sender's values would then be taken for repeats and reported saved.
-func (b *Books) secretID(nonce uint64) uint64 {
+func (b *Metadata) secretID(nonce uint64) uint64 {
 	for {
 		hash := ident.Sum(wire.AppendUints(nil, b.newID(), nonce))
 		if id := binary.LittleEndian.Uint64(hash[:])%clientBit | clientBit; b.Senders[id] == nil {
@@ -240,7 +240,7 @@ func (b *Books) secretID(nonce uint64) uint64 {
 
 // findSender returns the sender that open refers to, if it exists. Of those alike in having a
 // name or none, it also returns the count, and the first to be evicted.
-func (b *Books) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
+func (b *Metadata) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
 	for _, s := range b.Senders {
 		if s.Source || (s.Name == "") != (open.Name == "") {
 			continue
@@ -257,7 +257,7 @@ func (b *Books) findSender(open *OpenSender) (match, oldest *Sender, alike int) 
 }
 
 // closeSender forgets an anonymous sender. A named one stays, because its name may come back.
-func (b *Books) closeSender(id uint64) {
+func (b *Metadata) closeSender(id uint64) {
 	if s := b.Senders[id]; s != nil && s.Name == "" && !s.Source {
 		delete(b.Senders, id)
 	}

@@ -34,7 +34,7 @@ func (s spentNames) has(input, name string) bool {
 }
 
 // admitName makes room for a new named sender, when there are count and oldest is the first to go.
-func (b *Books) admitName(open *OpenSender, count int, oldest *Sender) *Rejection {
+func (b *Metadata) admitName(open *OpenSender, count int, oldest *Sender) *Rejection {
 	if b.SpentNames.has(open.Input, open.Name) {
 		return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
 			"new values need a new name", open.Name, maxNamedSenders)
@@ -53,13 +53,13 @@ func (b *Books) admitName(open *OpenSender, count int, oldest *Sender) *Rejectio
 }
 
 // feeds reports whether a sender's input is still in the program.
-func (b *Books) feeds(s *Sender) bool {
+func (b *Metadata) feeds(s *Sender) bool {
 	_, found := b.Graph.Index(s.Input)
 	return found
 }
 
 // goesBefore orders senders for eviction: named ones whose input is gone, then the least recently used.
-func (b *Books) goesBefore(s, other *Sender) bool {
+func (b *Metadata) goesBefore(s, other *Sender) bool {
 	if s.Name != "" && s.Input != other.Input && b.feeds(s) != b.feeds(other) {
 		return b.feeds(other)
 	}

@@ -8,12 +8,12 @@ type Obstacle struct {
 	Cause string `json:"cause"`
 }
 
-func (b *Books) stallOf(component string) int {
+func (b *Metadata) stallOf(component string) int {
 	return slices.IndexFunc(b.Stalls, func(stall Trouble) bool { return stall.Component == component })
 }
 
 // noteObstacle keeps the time of the first failure on a value, whichever hosts try it afterwards.
-func (b *Books) noteObstacle(outbox int, component string, obstacle *Obstacle) {
+func (b *Metadata) noteObstacle(outbox int, component string, obstacle *Obstacle) {
 	if obstacle == nil || obstacle.Seq <= b.Flows[outbox].Acked {
 		return
 	}
@@ -32,7 +32,7 @@ func (b *Books) noteObstacle(outbox int, component string, obstacle *Obstacle) {
 }
 
 // clearStalls forgets those whose value is no longer waiting.
-func (b *Books) clearStalls() {
+func (b *Metadata) clearStalls() {
 	before := len(b.Stalls)
 	b.Stalls = slices.DeleteFunc(b.Stalls, func(stall Trouble) bool {
 		outbox := b.Graph.Outbox(stall.Component)
@@ -43,7 +43,7 @@ func (b *Books) clearStalls() {
 
 // giveUp passes over the value that an effect is stuck on, if the verdict says to. An attempt that
 // is under way may still succeed, so a successor must wait out its lease.
-func (b *Books) giveUp(outbox int, settle *Settle) *Rejection {
+func (b *Metadata) giveUp(outbox int, settle *Settle) *Rejection {
 	i := b.stallOf(settle.Component)
 	if i < 0 || settle.Verdict != Drop && settle.Verdict != Done {
 		return nil

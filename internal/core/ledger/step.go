@@ -58,7 +58,7 @@ func (s *Step) Reset() {
 //
 // The term matters because hosts run ahead of the commit. A step may have consumed values that
 // only its leader's log held, and another leader's log could hold others under the same numbers.
-func (b *Books) applyStep(term uint64, s *Step) *Rejection {
+func (b *Metadata) applyStep(term uint64, s *Step) *Rejection {
 	if s.Epoch != b.View.Plan.Epoch || !b.Live(term) {
 		return reject(Superseded, "epoch %d is over", s.Epoch)
 	}
@@ -78,7 +78,7 @@ func (b *Books) applyStep(term uint64, s *Step) *Rejection {
 	return nil
 }
 
-func (b *Books) judgeParts(s *Step) *Rejection {
+func (b *Metadata) judgeParts(s *Step) *Rejection {
 	previous := None
 	for _, part := range s.Parts {
 		if part.Component <= previous || part.Component >= len(b.Accounts) {
@@ -96,7 +96,7 @@ func (b *Books) judgeParts(s *Step) *Rejection {
 }
 
 // withinParts reports whether the step is well formed and touches only the components of its parts.
-func (b *Books) withinParts(s *Step) bool {
+func (b *Metadata) withinParts(s *Step) bool {
 	g := b.Graph
 	var rest []Part
 	inPart := func(c int) bool {
@@ -136,7 +136,7 @@ func (b *Books) withinParts(s *Step) bool {
 const maxEncodedBytes = 2 * shape.MaxValueBytes
 
 // move shifts cursors and heads by the step, forward or back.
-func (b *Books) move(s *Step, sign int) {
+func (b *Metadata) move(s *Step, sign int) {
 	for _, t := range s.Takes {
 		b.Cursors[t.Edge] += uint64(sign * t.Count)
 	}
@@ -146,7 +146,7 @@ func (b *Books) move(s *Step, sign int) {
 }
 
 // addsUp checks the cursors and heads that the step would leave.
-func (b *Books) addsUp(s *Step) bool {
+func (b *Metadata) addsUp(s *Step) bool {
 	for _, t := range s.Takes {
 		if b.Cursors[t.Edge] > b.Flows[b.Graph.Edges[t.Edge].Stream].Head {
 			return false
@@ -160,7 +160,7 @@ func (b *Books) addsUp(s *Step) bool {
 	return true
 }
 
-func (b *Books) advance(s *Step) {
+func (b *Metadata) advance(s *Step) {
 	for _, part := range s.Parts {
 		account := &b.Accounts[part.Component]
 		account.Version++
@@ -185,7 +185,7 @@ func (b *Books) advance(s *Step) {
 	}
 }
 
-func (b *Books) stateFolder(c int, timers bool) folder {
+func (b *Metadata) stateFolder(c int, timers bool) folder {
 	if timers {
 		return folder{timerKeys, b.Accounts[c].ID}
 	}

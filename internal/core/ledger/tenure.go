@@ -7,7 +7,7 @@ import (
 )
 
 // followPlan gives next the tenures that its plan implies, ending those that do not carry on.
-func (b *Books) followPlan(next *View) {
+func (b *Metadata) followPlan(next *View) {
 	next.Tenures = maps.Clone(next.Tenures)
 	for c := range b.Graph.Components {
 		component := &b.Graph.Components[c]
@@ -28,7 +28,7 @@ func (b *Books) followPlan(next *View) {
 	}
 }
 
-func (b *Books) beginTenure(next *View, c int, host Host) {
+func (b *Metadata) beginTenure(next *View, c int, host Host) {
 	component := &b.Graph.Components[c]
 	tenure := Tenure{ID: b.newID(), Host: host}
 	if component.Edge == shape.Source {
@@ -45,7 +45,7 @@ func (b *Books) beginTenure(next *View, c int, host Host) {
 }
 
 // endTenure settles what a source or effect leaves behind. next.Tenures must be its own copy.
-func (b *Books) endTenure(next *View, c int) {
+func (b *Metadata) endTenure(next *View, c int) {
 	component := &b.Graph.Components[c]
 	tenure := next.Tenures[component.Name]
 	delete(next.Tenures, component.Name)

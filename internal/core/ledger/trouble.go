@@ -28,7 +28,7 @@ const (
 const (
 	// maxTroubles of a kind are listed by component. One more entry sums up the rest.
 	maxTroubles = 32
-	// causeBytes keeps the Books small. The error stream has more of each cause.
+	// causeBytes keeps the Metadata small. The error stream has more of each cause.
 	causeBytes = 512
 )
 
@@ -100,7 +100,7 @@ func (l *Ledger) Troubles() (list Troubles) {
 }
 
 // TroubleVersion changes whenever Troubles may have. It is not saved.
-func (b *Books) TroubleVersion() uint64 {
+func (b *Metadata) TroubleVersion() uint64 {
 	errors := b.Flows[ErrorStream]
 	return b.troubleEdits + b.View.Height + errors.Head + errors.Acked
 }
@@ -112,7 +112,7 @@ type Dismiss struct {
 }
 
 // dismiss returns what it cleared, so that nothing which came after the owner's last look goes unseen.
-func (b *Books) dismiss(dismiss *Dismiss) (cleared Troubles) {
+func (b *Metadata) dismiss(dismiss *Dismiss) (cleared Troubles) {
 	meant := func(component string) bool { return cmp.Or(dismiss.Component, component) == component }
 	for i := range b.Losses {
 		if loss := &b.Losses[i]; meant(loss.Component) && !loss.Dismissed {

@@ -40,7 +40,7 @@ func TestAStuckValueIsListedUntilItIsGivenUp(t *testing.T) {
 	claim(0, &Obstacle{Seq: 1, Cause: "refused"})
 	since := r.Stalls[0].Since
 	r.restart()
-	r.tip.Time += 5
+	r.speculative.Time += 5
 	r.host.Boot++
 	r.replan()
 	claim(1, &Obstacle{Seq: 1, Cause: "too large"})
@@ -114,7 +114,7 @@ func TestPossibleLossesDoNotPushOutACertainOne(t *testing.T) {
 	want(t, []uint64{r.View.Height}, height)
 	for range maxLosses + 1 {
 		r.addLoss(Loss{})
-		r.tip.addLoss(Loss{})
+		r.speculative.addLoss(Loss{})
 	}
 	want(t, r.troubles(), "lost sensor 4 taken on a")
 	want(t, []int{len(r.Losses)}, maxLosses+1)

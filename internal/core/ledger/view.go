@@ -53,15 +53,15 @@ type Member struct {
 	Offers []string  `json:"offers,omitempty"`
 	// Addrs is empty for a member that can only dial out.
 	Addrs []string `json:"addrs,omitempty"`
-	// Seat is the Raft id of the member's replica, or 0. Only SeatBoot may create that replica,
+	// ReplicaID is the Raft id of the member's replica, or 0. Only ReplicaBoot may create that replica,
 	// so a disk that lost it cannot start it again from nothing.
-	Seat     uint64 `json:"seat,omitempty"`
-	SeatBoot uint64 `json:"seat_boot,omitempty"`
+	ReplicaID   uint64 `json:"seat,omitempty"`
+	ReplicaBoot uint64 `json:"seat_boot,omitempty"`
 	// Declines marks a member whose host does not want to keep the log.
 	Declines bool `json:"declines,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
-	// Retiring marks a member that is removed as soon as its seat has been handed over.
+	// Retiring marks a member that is removed as soon as its replica has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
 	// Hasty lets a retiring holder go even if no member is there to take its place.
 	Hasty bool `json:"hasty,omitempty"`
@@ -70,7 +70,7 @@ type Member struct {
 // Storage is the capability of the members that are first choice to keep the log.
 const Storage = "storage"
 
-// Holders lists seats by role. While Outgoing is set, both it and Voters must agree.
+// Holders lists replicas by role. While Outgoing is set, both it and Voters must agree.
 type Holders struct {
 	Voters   []uint64 `json:"voters"`
 	Outgoing []uint64 `json:"outgoing,omitempty"`
@@ -121,7 +121,7 @@ type Plan struct {
 	Hosts []Host `json:"hosts"`
 	// Roster names the holders, which stay the same throughout an epoch.
 	Roster Roster `json:"roster,omitzero"`
-	// Away has the seats of the holders that could not vote or write. A rebooted holder does not wait for them.
+	// Away has the replicas of the holders that could not vote or write. A rebooted holder does not wait for them.
 	Away []uint64 `json:"away,omitempty"`
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`
@@ -204,9 +204,9 @@ func (v *View) MemberByName(name string) *Member {
 	return v.find(func(m *Member) bool { return m.Name == name })
 }
 
-// MemberBySeat returns the member in this seat, or nil if the seat is retired.
-func (v *View) MemberBySeat(seat uint64) *Member {
-	return v.find(func(m *Member) bool { return seat != 0 && m.Seat == seat })
+// MemberByReplica returns the member with this replica id, or nil if the replica is retired.
+func (v *View) MemberByReplica(replicaID uint64) *Member {
+	return v.find(func(m *Member) bool { return replicaID != 0 && m.ReplicaID == replicaID })
 }
 
 func (v *View) find(match func(*Member) bool) *Member {
@@ -218,8 +218,10 @@ func (v *View) find(match func(*Member) bool) *Member {
 	return nil
 }
 
-// Retired reports whether a seat was given out and has since been given up.
-func (v *View) Retired(seat uint64) bool { return seat <= v.Height && !v.Holders.Has(seat) }
+// Retired reports whether a replica was given out and has since been given up.
+func (v *View) Retired(replicaID uint64) bool {
+	return replicaID <= v.Height && !v.Holders.Has(replicaID)
+}
 
 // Needed returns the holders whose majority is sure to be enough to elect a leader.
 func (v *View) Needed() Holders {
@@ -230,21 +232,21 @@ func (v *View) Needed() Holders {
 	return needed
 }
 
-// Votes reports whether a seat counts toward a majority.
-func (h Holders) Votes(seat uint64) bool {
-	return slices.Contains(h.Voters, seat) || slices.Contains(h.Outgoing, seat)
+// Votes reports whether a replica counts toward a majority.
+func (h Holders) Votes(replicaID uint64) bool {
+	return slices.Contains(h.Voters, replicaID) || slices.Contains(h.Outgoing, replicaID)
 }
 
-// Majority reports whether the seats for which present is true can decide.
-func (h Holders) Majority(present func(seat uint64) bool) bool {
-	enough := func(seats []uint64) bool {
+// Majority reports whether the replicas for which present is true can decide.
+func (h Holders) Majority(present func(replicaID uint64) bool) bool {
+	enough := func(replicas []uint64) bool {
 		count := 0
-		for _, seat := range seats {
-			if present(seat) {
+		for _, replicaID := range replicas {
+			if present(replicaID) {
 				count++
 			}
 		}
-		return 2*count > len(seats)
+		return 2*count > len(replicas)
 	}
 	return enough(h.Voters) && (len(h.Outgoing) == 0 || enough(h.Outgoing))
 }

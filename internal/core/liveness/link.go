@@ -13,7 +13,7 @@ type Beat struct {
 	Sent, Echo time.Duration
 	// Streamed is the Sent of its last write to the stream.
 	Streamed time.Duration
-	// Pledge and Slack are as in Ear.
+	// Pledge and Slack are as in Detector.
 	Pledge, Slack time.Duration
 	// Debt is what it has learnt of the link, unless it is still Learning.
 	Debt     time.Duration
@@ -30,7 +30,7 @@ type Link struct {
 	// Self is for the owner to keep up to date.
 	Self Self
 
-	ear Ear
+	detector Detector
 	inquiry
 	voice
 	// newest is the peer's last beat, which came at newestAt.
@@ -74,28 +74,28 @@ const (
 func (l *Link) Open(now time.Duration, sameLink bool) {
 	was := *l
 	*l = Link{Self: was.Self, known: true, voice: voice{spokeAt: now, pledged: timing.IdleBeat, answerAt: now, urgent: true}}
-	l.ear.unproven = timing.Probation
+	l.detector.unproven = timing.Probation
 	if sameLink && was.known {
-		l.ear, l.roundTrip, l.blackouts = was.ear, was.roundTrip, was.blackouts
-		if was.gaveUp && now-was.ear.heard < absence { // it was there all along
-			l.ear.charge(now - was.ear.heard)
+		l.detector, l.roundTrip, l.blackouts = was.detector, was.roundTrip, was.blackouts
+		if was.gaveUp && now-was.detector.heard < absence { // it was there all along
+			l.detector.charge(now - was.detector.heard)
 		}
 	}
 	// The peer may open its end a round trip later, and has pledged nothing yet.
-	l.ear.Pledge, l.ear.Slack, l.ear.Answer = timing.IdleBeat, 0, timing.IdleBeat
-	l.ear.Listen(now)
+	l.detector.Pledge, l.detector.Slack, l.detector.Answer = timing.IdleBeat, 0, timing.IdleBeat
+	l.detector.Listen(now)
 }
 
 // Heard is when the peer last was.
-func (l *Link) Heard() time.Duration { return l.ear.heard }
+func (l *Link) Heard() time.Duration { return l.detector.heard }
 
 // Patience is how late the peer may well be. If the stalls are its own radio's, all its links share
 // them, and the witnesses add nothing.
 func (l *Link) Patience() time.Duration {
-	if l.blackouts > 1 && l.ear.onRadio() {
-		return 2 * l.ear.Patience()
+	if l.blackouts > 1 && l.detector.onRadio() {
+		return 2 * l.detector.Patience()
 	}
-	return l.ear.Patience()
+	return l.detector.Patience()
 }
 
 // Reaches reports whether datagrams get to the peer.
@@ -111,8 +111,8 @@ func (l *Link) Write(now time.Duration, work bool) Beat {
 	if work {
 		l.worked, l.workedAt = l.recentWork(now)|1, now
 		// The last word of an exchange gets no answer, and making one up would wake both hosts again.
-		if now-l.ear.heard > timing.BriskBeat {
-			l.ear.Ask(now)
+		if now-l.detector.heard > timing.BriskBeat {
+			l.detector.Ask(now)
 		}
 	}
 	if l.wroteAt = now; !l.urgent {
@@ -131,7 +131,7 @@ func (l *Link) speak(now time.Duration) Beat {
 	l.spokeAt, l.pledged = now, l.period(now)
 	beat := Beat{
 		Sent: now, Streamed: l.wroteAt, Pledge: l.pledged, Slack: l.Self.Slack(),
-		Debt: l.ear.debt, Learning: l.ear.unproven > 0, Asks: l.ear.awaiting, Hears: l.hears,
+		Debt: l.detector.debt, Learning: l.detector.unproven > 0, Asks: l.detector.awaiting, Hears: l.hears,
 	}
 	if l.newestAt != 0 {
 		beat.Echo = l.newest.Sent + now - l.newestAt
@@ -163,7 +163,7 @@ func (l *Link) beatDue() time.Duration {
 
 // Progress notes that bytes of the stream have come, in the midst of a write.
 func (l *Link) Progress(at time.Duration) {
-	if l.stuckAt = 0; at > l.ear.heard {
+	if l.stuckAt = 0; at > l.detector.heard {
 		l.hear(at, 0)
 	}
 }
@@ -171,7 +171,7 @@ func (l *Link) Progress(at time.Duration) {
 // Arrive takes a beat.
 func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
 	// A lost packet says little if the first probe made up for it.
-	late := l.ear.Overdue(now) - l.ear.Slack - l.ear.least()/4 - l.roundTrip
+	late := l.detector.Overdue(now) - l.detector.Slack - l.detector.least()/4 - l.roundTrip
 	if datagram {
 		l.datagramAt, l.hears = now, true
 	} else {
@@ -187,7 +187,7 @@ func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
 	}
 	if beat.Sent >= l.newest.Sent {
 		if l.newestAt != 0 { // by how much its way took longer than that of the one before
-			late = max(late, min(now-l.newestAt-(beat.Sent-l.newest.Sent), now-l.ear.heard))
+			late = max(late, min(now-l.newestAt-(beat.Sent-l.newest.Sent), now-l.detector.heard))
 		}
 		l.adopt(now, beat, datagram)
 	}
@@ -204,32 +204,32 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 		l.roundTrip += min(trip-l.roundTrip, l.roundTrip+harmless) / 4
 	}
 	if l.roundTrip != 0 {
-		l.ear.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
+		l.detector.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
 	}
 	// A young link takes the word of the other direction. So a host that has restarted has nothing to learn.
-	if l.ear.watched < memory {
-		l.ear.debt = max(l.ear.debt, min(beat.Debt, mostDebt))
+	if l.detector.watched < memory {
+		l.detector.debt = max(l.detector.debt, min(beat.Debt, mostDebt))
 	}
-	if l.ear.unproven > 0 && !beat.Learning && l.newestAt == 0 {
-		l.ear.unproven, l.ear.watched = 0, memory
+	if l.detector.unproven > 0 && !beat.Learning && l.newestAt == 0 {
+		l.detector.unproven, l.detector.watched = 0, memory
 	}
 	l.newest, l.newestAt = beat, now
-	l.ear.Pledge, l.ear.Slack = min(beat.Pledge, timing.IdleBeat), beat.Slack
+	l.detector.Pledge, l.detector.Slack = min(beat.Pledge, timing.IdleBeat), beat.Slack
 	if l.streamOnly() {
-		l.ear.Slack += timing.ResendMargin
+		l.detector.Slack += timing.ResendMargin
 	}
 }
 
 func (l *Link) hear(now, late time.Duration) {
 	// After a long pause, this host cannot tell how much more of it came before Poll was due.
-	paused := max(l.ear.excused, now-max(l.expected, l.ear.heard))
+	paused := max(l.detector.excused, now-max(l.expected, l.detector.heard))
 	if paused > absence/5 {
 		late = 0
 	}
 	l.heardAgain()
-	l.ear.hear(now, late-max(l.Self.stall, paused))
+	l.detector.hear(now, late-max(l.Self.stall, paused))
 }
 
 func (l *Link) streamOnly() bool {
-	return l.datagramAt == 0 || l.ear.heard-l.datagramAt > 3*timing.IdleBeat
+	return l.datagramAt == 0 || l.detector.heard-l.datagramAt > 3*timing.IdleBeat
 }

@@ -216,7 +216,7 @@ func TestALinkKeepsEveryPledge(t *testing.T) {
 }
 
 func TestAnEarLearnsFromLongGapsButNotFromAPause(t *testing.T) {
-	e, now := liveness.Ear{Pledge: timing.ClientBeat}, time.Duration(0)
+	e, now := liveness.Detector{Pledge: timing.ClientBeat}, time.Duration(0)
 	after := func(gap time.Duration, times int) time.Duration {
 		for range times {
 			now += gap

@@ -99,17 +99,17 @@ func (l *Link) reaches(opinion Opinion) time.Duration {
 	late := l.Patience()
 	switch opinion {
 	case Late:
-		return l.ear.after(l.ear.Patience() / 4)
+		return l.detector.after(l.detector.Patience() / 4)
 	case Silent:
-		late = l.ear.Patience() / 2
+		late = l.detector.Patience() / 2
 	}
 	probed := cmp.Or(l.firstProbeAt, l.probeDue())
-	return max(l.ear.after(late), probed+l.roundTrip+late-l.ear.least()/4)
+	return max(l.detector.after(late), probed+l.roundTrip+late-l.detector.least()/4)
 }
 
 // end returns when the peer counts as lost unless it is heard first, and why.
 func (l *Link) end() (at time.Duration, loss Loss) {
-	at, loss = min(l.reaches(Suspect)+l.loneMargin(), l.ear.heard+l.ear.excused+timing.Silence(l.roundTrip)), Alone
+	at, loss = min(l.reaches(Suspect)+l.loneMargin(), l.detector.heard+l.detector.excused+timing.Silence(l.roundTrip)), Alone
 	if l.theirs >= Silent {
 		confirmed := l.reaches(Silent + Suspect - l.theirs)
 		if l.vouchedAt != 0 {
@@ -120,7 +120,7 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 		}
 	}
 	// TCP gets time to repeat a packet twice, each time waiting twice as long, and more on a link that is late.
-	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.ear.Patience(), timing.Silence(l.roundTrip))
+	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.detector.Patience(), timing.Silence(l.roundTrip))
 	if l.stuckAt != 0 && l.stuckAt+resends < at {
 		return l.stuckAt + resends, Stuck
 	}
@@ -147,7 +147,7 @@ func (l *Link) Next(now time.Duration) time.Duration {
 // reader that has not had its turn.
 func (l *Link) Poll(now time.Duration, unread func() bool) (duty Duty) {
 	if paused := now - l.expected; paused > harmless && l.expected != 0 {
-		l.ear.Excuse(now, paused)
+		l.detector.Excuse(now, paused)
 		l.excuseStream(now, paused)
 	}
 	l.expected = now
@@ -159,8 +159,8 @@ func (l *Link) Poll(now time.Duration, unread func() bool) (duty Duty) {
 		opinion = o
 	}
 	end, loss := l.end()
-	if (opinion > l.told || now >= end) && l.ear.excused < timing.MaxSilence && unread() {
-		l.ear.excused += time.Millisecond
+	if (opinion > l.told || now >= end) && l.detector.excused < timing.MaxSilence && unread() {
+		l.detector.excused += time.Millisecond
 		l.excuseStream(now, time.Millisecond)
 		opinion, end = l.told, timing.Never
 	}
@@ -186,14 +186,14 @@ func (l *Link) excuseStream(now, paused time.Duration) {
 
 func (l *Link) probeDue() time.Duration {
 	if l.probeAt == 0 {
-		return l.ear.after(l.ear.least() / 4)
+		return l.detector.after(l.detector.least() / 4)
 	}
 	return l.probeAt
 }
 
 // probe asks the peer, and now and then the witnesses. In the end it suspects the way of datagrams too.
 func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
-	l.ear.Ask(now)
+	l.detector.Ask(now)
 	l.firstProbeAt = cmp.Or(l.firstProbeAt, now)
 	if opinion > l.told || opinion != None && l.probes%4 == 0 {
 		duty.Tell, l.told = opinion, opinion
@@ -201,5 +201,5 @@ func (l *Link) probe(now time.Duration, opinion Opinion, duty *Duty) {
 	if l.probes++; opinion >= Silent {
 		l.hears, duty.Stream = false, true
 	}
-	duty.Beat, l.probeAt = true, now+max(tick, min(tick<<min(l.probes/2, 8), l.ear.Patience()/8), l.roundTrip/4)
+	duty.Beat, l.probeAt = true, now+max(tick, min(tick<<min(l.probes/2, 8), l.detector.Patience()/8), l.roundTrip/4)
 }

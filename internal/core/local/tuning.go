@@ -13,8 +13,8 @@ type Tuning struct {
 	CheckpointBytes int
 	// KeptLogBytes is the least log that is kept for an absent holder.
 	KeptLogBytes int
-	// PageBytes is the size of one piece of a copy of the state.
-	PageBytes int
+	// ChunkBytes is the size of one piece of a copy of the state.
+	ChunkBytes int
 	// CacheBytes bounds the component state that a runner holds in memory.
 	CacheBytes int
 	// WindowBytes bounds how far one stream is sent ahead of its reader.
@@ -32,7 +32,7 @@ func (t Tuning) WithDefaults() Tuning {
 	return Tuning{
 		CheckpointBytes: cmp.Or(t.CheckpointBytes, 4<<20),
 		KeptLogBytes:    cmp.Or(t.KeptLogBytes, 16<<20),
-		PageBytes:       cmp.Or(t.PageBytes, 1<<20),
+		ChunkBytes:      cmp.Or(t.ChunkBytes, 1<<20),
 		CacheBytes:      cmp.Or(t.CacheBytes, 16<<20),
 		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),

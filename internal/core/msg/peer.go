@@ -1,6 +1,6 @@
 // Package msg defines what members say to each other, and what clients ask of them.
 //
-// A message between two members (peer.go) may carry the items of a line to or from the leader (line.go).
+// A message between two members (peer.go) may carry the items of a stream to or from the leader (leaderstream.go).
 package msg
 
 import (
@@ -14,7 +14,7 @@ import (
 const (
 	KindGreeting = iota + 1
 	KindView
-	KindReplica // the sender's seat, which one boot may change
+	KindReplica // the sender's replica, which one boot may change
 	KindToLeader
 	KindFromLeader
 	KindVouch // the receiver's boot
@@ -26,21 +26,21 @@ const (
 
 // Presence is what a member announces whenever it changes.
 type Presence struct {
-	// Seat is set if the member's replica is sound. It takes Raft messages once Started, and
+	// ReplicaID is set if the member's replica is sound. It takes Raft messages once Started, and
 	// counts toward a majority while Ready.
-	Seat    uint64 `json:"seat,omitempty"`
-	Started bool   `json:"started,omitempty"`
-	Ready   bool   `json:"ready,omitempty"`
-	// Filling says that it has no state yet, or is getting a copy.
-	Filling  bool     `json:"filling,omitempty"`
-	Priority Priority `json:"will,omitempty"`
-	Term     uint64   `json:"term,omitempty"`
+	ReplicaID uint64 `json:"seat,omitempty"`
+	Started   bool   `json:"started,omitempty"`
+	Ready     bool   `json:"ready,omitempty"`
+	// Installing says that it has no state yet, or is getting a copy.
+	Installing bool     `json:"filling,omitempty"`
+	Priority   Priority `json:"will,omitempty"`
+	Term       uint64   `json:"term,omitempty"`
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
 	// End is where its log ends, while it has no leader.
 	End replica.Position `json:"end,omitzero"`
-	// Leading is the term that the member leads, and Open says that it takes lines.
+	// Leading is the term that the member leads, and Open says that it takes leader streams.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
 	Disk    Disk   `json:"disk,omitempty"`

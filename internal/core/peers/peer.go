@@ -16,8 +16,8 @@ type Peer struct {
 	Greeted   bool
 	GreetedAt time.Duration
 	Greeting  msg.Greeting
-	// Seat is the one whose Raft messages are accepted from this peer, or 0.
-	Seat       uint64
+	// ReplicaID is the one whose Raft messages are accepted from this peer, or 0.
+	ReplicaID  uint64
 	WallOffset time.Duration
 	Diverges   bool
 	// MustGreet and ToldView are per session. ToldLeading is set if the last greeting claimed the lead.
@@ -25,8 +25,8 @@ type Peer struct {
 
 	// Heard is the last challenge that came from the peer, and ended counts the contacts that are over.
 	Heard, ended uint64
-	// Within one boot, lines only count up, so replays are recognised.
-	lastBoot, LastLine uint64
+	// Within one boot, leader streams only count up, so replays are recognised.
+	lastBoot, LastStream uint64
 
 	// KeptAt is the count of syncs at which this member has the peer's boot on disk, and ToldKept
 	// is set once the peer has heard so.
@@ -50,7 +50,7 @@ func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
 	if boot != p.lastBoot {
-		p.lastBoot, p.LastLine = boot, 0
+		p.lastBoot, p.LastStream = boot, 0
 	}
 	p.Boot, p.Greeted, p.GreetedAt, p.ToldView = boot, true, now, false
 }
@@ -60,7 +60,7 @@ func (p *Peer) Lose(now time.Duration) {
 	if p.Greeted {
 		p.Stumble(now)
 	}
-	p.Boot, p.Greeted, p.Greeting, p.Seat, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
+	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
 	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false
 	p.Heard, p.ended = 0, p.ended+1
 }

@@ -47,7 +47,7 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 // LongestTrip is the round trip to the farthest holder that can vote.
 func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
 	for _, p := range s.All {
-		if p.Seat != 0 && p.Greeting.Ready && holders.Votes(p.Seat) {
+		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) {
 			trip = max(trip, p.RoundTrip(s.member.Now))
 		}
 	}

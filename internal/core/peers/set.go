@@ -16,7 +16,7 @@ import (
 // Set is a member's peers, in the order in which it first met them.
 type Set struct {
 	All []*Peer
-	// Me is the member's own end of its line while it leads.
+	// Me is the member's own end of its leader stream while it leads.
 	Me *Peer
 
 	member   *local.Member
@@ -61,20 +61,20 @@ func (s *Set) ByKey(key ident.Key) *Peer {
 	return nil
 }
 
-// InSeat returns the peer whose Raft messages count for a seat, or nil.
-func (s *Set) InSeat(seat uint64) *Peer {
+// WithReplica returns the peer whose Raft messages count for a replica, or nil.
+func (s *Set) WithReplica(replicaID uint64) *Peer {
 	for _, p := range s.All {
-		if p.Seat == seat && seat != 0 {
+		if p.ReplicaID == replicaID && replicaID != 0 {
 			return p
 		}
 	}
 	return nil
 }
 
-// Seated reports whether a majority of holders are in touch, with disks that nothing has ruled out.
-func (s *Set) Seated(holders ledger.Holders) bool {
-	return holders.Majority(func(seat uint64) bool {
-		return s.InSeat(seat) != nil || s.member.Replica != nil && s.member.Replica.Seat() == seat && s.member.Replica.Standing() == replica.Sound
+// SoundMajority reports whether a majority of holders are in touch, with disks that nothing has ruled out.
+func (s *Set) SoundMajority(holders ledger.Holders) bool {
+	return holders.Majority(func(replicaID uint64) bool {
+		return s.WithReplica(replicaID) != nil || s.member.Replica != nil && s.member.Replica.ReplicaID() == replicaID && s.member.Replica.Standing() == replica.Sound
 	})
 }
 
@@ -88,12 +88,12 @@ func (s *Set) Leading() (best *Peer) {
 	return best
 }
 
-// Ready reports whether the replica in a seat can vote and write at present.
-func (s *Set) Ready(seat uint64) bool {
-	if seat == s.member.Replica.Seat() {
+// Ready reports whether the replica with an id can vote and write at present.
+func (s *Set) Ready(replicaID uint64) bool {
+	if replicaID == s.member.Replica.ReplicaID() {
 		return !s.member.Stalled()
 	}
-	p := s.InSeat(seat)
+	p := s.WithReplica(replicaID)
 	return p != nil && p.Greeting.Ready
 }
 

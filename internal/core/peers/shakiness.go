@@ -13,7 +13,7 @@ const flapping = 3
 func (p *Peer) Stumble(now time.Duration) { p.Losses, p.LostAt = p.Shakiness(now)+1, now }
 
 // Shakiness is the one score for a member's trouble: its losses since it last had a calm spell.
-// Work, seats and the lead all go by it.
+// Work, holding and the lead all go by it.
 func (p *Peer) Shakiness(now time.Duration) int {
 	if now >= p.CalmAt() {
 		return 0

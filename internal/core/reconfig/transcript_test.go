@@ -12,7 +12,7 @@ import (
 )
 
 // TestTranscripts plays testdata/*. Each "choose" lists the members, one to a line, with the words
-// that are true of them, and is answered with the holders once every wanted seat has caught up.
+// that are true of them, and is answered with the holders once every wanted replica has caught up.
 // Rewrite the answers with -rewrite.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -28,7 +28,7 @@ func choose(input string) string {
 		words := strings.Fields(line)
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		m := Member{
-			ID: ledger.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), Seated: is("holder"), Votes: is("holder"),
+			ID: ledger.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
 			Away: is("silent"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
 		}
 		if lines = append(lines, words); !is("gone") && !is("full") {
@@ -42,26 +42,26 @@ func choose(input string) string {
 		}
 	}
 	standIns := StandIns(able, voters, len(lines))
-	var seats []Seat
+	var replicas []Replica
 	for id, words := range lines {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
-		seat := Seat{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage")}
+		replicaID := Replica{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage")}
 		switch wanted := (is("storage") || slices.Contains(standIns, ledger.MemberID(id))) && !is("full"); {
 		case !is("holder") && !wanted:
 			continue
 		case !is("holder"):
-			seat.Fitness = Standby
+			replicaID.Fitness = Standby
 		case is("gone"):
-			seat.Fitness = Gone
+			replicaID.Fitness = Gone
 		case is("silent"):
-			seat.Fitness = Silent
+			replicaID.Fitness = Silent
 		case !wanted:
-			seat.Fitness = Relieved
+			replicaID.Fitness = Relieved
 		}
-		seats = append(seats, seat)
+		replicas = append(replicas, replicaID)
 	}
 	var names []string
-	for _, id := range ChooseVoters(seats, voters, storers, len(lines), 0) {
+	for _, id := range ChooseVoters(replicas, voters, storers, len(lines), 0) {
 		names = append(names, lines[id][0])
 	}
 	return fmt.Sprintln("holders:", strings.Join(names, ", "))

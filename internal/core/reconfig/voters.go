@@ -1,6 +1,6 @@
 // Package reconfig chooses the next set of holders, as a pure function of how fit each replica is.
 //
-// A set has one, three or five seats, and two members that are alike never trade places. The caller judges
+// A set has one, three or five replicas, and two members that are alike never trade places. The caller judges
 // fitness, and makes one change at a time.
 package reconfig
 
@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// Fitness orders seats by how much they are wanted as holders. A seat with no data yet beats one
+// Fitness orders replicas by how much they are wanted as holders. A replica with no data yet beats one
 // that is gone for good: it can vote, so the Body outlives another loss during the copy. It must
 // be ready, and so on its disk, or a restart would lose it.
 type Fitness int
@@ -24,11 +24,11 @@ const (
 	Gone                    // a holder that has been quiet for minutes
 	Unwanted                // a holder that is ready, but whose member retires or declines
 	Behind                  // a learner that is ready, and still catching up
-	Useless                 // a holder that is neither wanted nor ready, as in a retired seat
+	Useless                 // a holder that is neither wanted nor ready, as with a retired replica id
 )
 
-// Seat is a replica that could hold.
-type Seat struct {
+// Replica is one that could hold.
+type Replica struct {
 	ID      uint64
 	Fitness Fitness
 	// DialOnly marks a member without an address. Two such cannot reach each other.
@@ -37,11 +37,11 @@ type Seat struct {
 	StandIn bool
 }
 
-// ChooseVoters picks five, three or one of the seats, in order of id. Of the members, eligible
+// ChooseVoters picks five, three or one of the replicas, in order of id. Of the members, eligible
 // could be asked to hold, and storers of those offer storage.
-func ChooseVoters(seats []Seat, current, storers, eligible int, leader uint64) []uint64 {
+func ChooseVoters(replicas []Replica, current, storers, eligible int, leader uint64) []uint64 {
 	count := func(standIns bool, kinds ...Fitness) (n int) {
-		for _, s := range seats {
+		for _, s := range replicas {
 			if slices.Contains(kinds, s.Fitness) && (standIns || !s.StandIn) {
 				n++
 			}
@@ -57,13 +57,13 @@ func ChooseVoters(seats []Seat, current, storers, eligible int, leader uint64) [
 	case current == 5 && storers-count(false, Gone) < 5, current == 1 && count(true, Serving, Standby) >= 3:
 		size = 3
 	}
-	for i, s := range seats {
+	for i, s := range replicas {
 		if s.Fitness == Napping && size < current {
-			seats[i].Fitness = Silent // a smaller set has no room for a holder that may not return
+			replicas[i].Fitness = Silent // a smaller set has no room for a holder that may not return
 		}
 	}
 	// A member that can be dialled goes before one that cannot, if both are fit to hold.
-	tier := func(s Seat) int {
+	tier := func(s Replica) int {
 		switch {
 		case s.ID == leader && s.Fitness == Serving:
 			return 0
@@ -72,12 +72,12 @@ func ChooseVoters(seats []Seat, current, storers, eligible int, leader uint64) [
 		}
 		return 2
 	}
-	slices.SortFunc(seats, func(a, b Seat) int {
+	slices.SortFunc(replicas, func(a, b Replica) int {
 		return cmp.Or(tier(a)-tier(b), cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(a.ID, b.ID))
 	})
 	voters := make([]uint64, size)
 	for i := range voters {
-		voters[i] = seats[i].ID
+		voters[i] = replicas[i].ID
 	}
 	slices.Sort(voters)
 	return voters

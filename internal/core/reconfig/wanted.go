@@ -7,20 +7,20 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// Member is one that could hold: it has a working disk with room, or has a seat and may soon be back.
+// Member is one that could hold: it has a working disk with room, or has a replica and may soon be back.
 type Member struct {
 	ID ledger.MemberID
-	// Stores marks a member that offers storage, and so keeps a seat whether or not it is needed.
+	// Stores marks a member that offers storage, and so keeps a replica whether or not it is needed.
 	Stores, DialOnly bool
-	// Seated members have a replica, and those that Vote are holders.
-	Seated, Votes bool
+	// Members with HasReplica have one, and those that Vote are holders.
+	HasReplica, Votes bool
 	// Away marks one that is out of touch, and Settled one that has been in touch for a good while.
 	Away, Settled bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
 }
 
-// StandIns picks the members without storage that should have seats, so that there are three
+// StandIns picks the members without storage that should have replicas, so that there are three
 // holders, or one if three are out of reach. voters and eligible count the holders, and the members
 // that could be asked whatever their state.
 //
@@ -38,7 +38,7 @@ func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID)
 			first(!a.Flaps, !b.Flaps),
 			first(a.Votes, b.Votes),
 			first(!a.Away, !b.Away),
-			first(a.Seated, b.Seated),
+			first(a.HasReplica, b.HasReplica),
 			cmp.Compare(a.ID, b.ID),
 		)
 	})

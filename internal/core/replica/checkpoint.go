@@ -143,7 +143,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return never
 	}
 	behind := r.ledger.Index - r.checkpoint.Index
-	// Only a checkpoint closes a broken copy, whose image keeps the store from freeing any Body's space.
+	// Only a checkpoint closes a broken snapshot, whose image keeps the store from freeing any Body's space.
 	if behind == 0 && len(r.waiters) == 0 && !slices.ContainsFunc(r.outgoing, (*outgoing).broken) {
 		return never
 	}
@@ -177,12 +177,12 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 }
 
 // trimLog drops what the checkpoint covers, but keeps what an absent holder has missed until
-// that outweighs the state: past that point a copy is the cheaper way for it to catch up.
+// that outweighs the state: past that point a snapshot is the cheaper way for it to catch up.
 func (r *Replica) trimLog() {
 	if r.installing {
 		return // the log is about to be replaced
 	}
-	r.expireCopies()
+	r.expireSnapshots()
 	r.storedBytes = r.ledger.StoredBytes()
 	keep := max(r.ledger.KeepFrom, r.log.within(max(r.storedBytes, int64(r.KeptLogBytes))))
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))

@@ -27,9 +27,9 @@ const (
 type consensus struct {
 	node *raft.RawNode
 	// leading is the term in which this replica leads, or 0.
-	leading  uint64
-	floor    Position
-	searched search
+	leading   uint64
+	voteGuard Position
+	searched  search
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
 	// commits holds, for each follower, an append that says only how far the log is committed.
@@ -49,7 +49,7 @@ func (r *Replica) Start() {
 		applied = r.ledger.Index
 	}
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.meta.seat, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
+		ID: r.meta.replicaID, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,
@@ -70,7 +70,7 @@ func (r *Replica) Leading() uint64 { return r.leading }
 // Campaign starts an election, with a pre-vote.
 func (r *Replica) Campaign() {
 	defer r.guard()
-	if !r.Last().Before(r.floor) {
+	if !r.Last().Before(r.voteGuard) {
 		r.fail(r.node.Campaign())
 		r.noteRole()
 	}
@@ -82,11 +82,11 @@ func (r *Replica) Last() Position {
 	return Position{r.log.last(), term}
 }
 
-// Floor is what SetFloor last set, until Clear.
-func (r *Replica) Floor() Position { return r.floor }
+// VoteGuard is what SetVoteGuard last set, until Clear.
+func (r *Replica) VoteGuard() Position { return r.voteGuard }
 
-// SetFloor makes the replica support no candidate, itself included, whose log ends before floor.
-func (r *Replica) SetFloor(floor Position) { r.floor = floor }
+// SetVoteGuard makes the replica support no candidate, itself included, whose log ends before voteGuard.
+func (r *Replica) SetVoteGuard(voteGuard Position) { r.voteGuard = voteGuard }
 
 // Resign stops leading. Raft has no call for it, but seeing a higher term has just that effect.
 func (r *Replica) Resign() {
@@ -104,13 +104,13 @@ func (r *Replica) Propose(entry []byte) (ok bool) {
 	return r.leading != 0 && r.node.Propose(entry) == nil
 }
 
-// Reconnected says that messages to a seat may have been lost.
-func (r *Replica) Reconnected(seat uint64) {
+// Reconnected says that messages to a replica may have been lost.
+func (r *Replica) Reconnected(replicaID uint64) {
 	defer r.guard()
-	r.abortCopy(seat)
+	r.abortSnapshot(replicaID)
 	if r.leading != 0 {
 		r.thrift.reset(r.transmit)
-		r.node.ReportUnreachable(seat)
+		r.node.ReportUnreachable(replicaID)
 		r.node.Tick()
 	}
 }
@@ -119,12 +119,12 @@ func (r *Replica) step(message *pb.Message) {
 	if r.node == nil {
 		return
 	}
-	if from := message.GetFrom(); message.GetType() == pb.MsgAppResp && !message.GetReject() && r.leading == message.GetTerm() && from != r.meta.seat {
+	if from := message.GetFrom(); message.GetType() == pb.MsgAppResp && !message.GetReject() && r.leading == message.GetTerm() && from != r.meta.replicaID {
 		if holders := r.ledger.View.Holders; len(holders.Outgoing) == 0 && holders.Votes(from) {
 			r.thrift.acknowledged(from, message.GetIndex(), len(holders.Voters)/2, r.Owner.Now())
 		}
 	}
-	_ = r.node.Step(message) // fails only for a response from a seat that is gone
+	_ = r.node.Step(message) // fails only for a response from a replica that is gone
 	// Asking costs allocations, and only a vote or a newer term can change who leads.
 	if r.leading == 0 && message.GetType() == pb.MsgVoteResp || r.leading != 0 && message.GetTerm() > r.leading {
 		r.noteRole()
@@ -179,7 +179,7 @@ func (r *Replica) applyWaiting() {
 func (r *Replica) apply(entry *pb.Entry) {
 	data, term, before := entry.Data, entry.GetTerm(), r.ledger.View
 	if entry.GetType() == pb.EntryConfChangeV2 {
-		data = reseatEntry(data)
+		data = reconfigurationEntry(data)
 	}
 	r.ledger.Apply(entry.GetIndex(), term, data, func(result ledger.Result, rejection *ledger.Rejection) {
 		r.Owner.Applied(term, result, rejection)
@@ -198,7 +198,7 @@ func (r *Replica) send(message *pb.Message) {
 	to := message.GetTo()
 	switch message.GetType() {
 	case pb.MsgSnap:
-		r.beginCopy(to)
+		r.beginSnapshot(to)
 		return
 	case pb.MsgPreVoteResp, pb.MsgVoteResp:
 		r.Owner.Voted(!message.GetReject())
@@ -216,10 +216,10 @@ func (r *Replica) send(message *pb.Message) {
 	r.transmit(message)
 }
 
-// Progress returns how much of the log each seat is known to hold. Only a leader knows.
-func (r *Replica) Progress(visit func(seat, match uint64, flowing bool)) {
-	r.node.WithProgress(func(seat uint64, _ raft.ProgressType, progress tracker.Progress) {
-		visit(seat, progress.Match, progress.State == tracker.StateReplicate)
+// Progress returns how much of the log each replica is known to hold. Only a leader knows.
+func (r *Replica) Progress(visit func(replicaID, match uint64, flowing bool)) {
+	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		visit(replicaID, progress.Match, progress.State == tracker.StateReplicate)
 	})
 }
 
@@ -234,8 +234,8 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 		return never
 	}
 	needed, behind, probing := r.ledger.Index, false, false
-	r.Progress(func(seat, match uint64, flowing bool) {
-		if seat != r.meta.seat && r.Owner.Reaches(seat) {
+	r.Progress(func(replicaID, match uint64, flowing bool) {
+		if replicaID != r.meta.replicaID && r.Owner.Reaches(replicaID) {
 			needed, behind, probing = min(needed, match), behind || match < r.log.last(), probing || !flowing
 		}
 	})
@@ -294,7 +294,7 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: &m.term, Vote: &m.vote, Commit: &m.commit}, confState(holders), nil
 }
 
-// Snapshot only tells Raft that one exists. The copy that is sent describes itself.
+// Snapshot only tells Raft that one exists. The snapshot that is sent describes itself.
 func (s storage) Snapshot() (*pb.Snapshot, error) { return snapshotOf(s.replica.ledger), nil }
 
 // quietLogger drops Raft's commentary and marks its panics as its own.

@@ -19,7 +19,7 @@ func TestAProposalDoesNotShareItsCallersMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
-	r.node, r.meta.seat = node, 1
+	r.node, r.meta.replicaID = node, 1
 	r.Campaign()
 	r.respond(node.Ready().Messages[0].Responses) // its own vote
 

@@ -52,47 +52,47 @@ func (c Chain) then(boot uint64) Chain {
 	return c
 }
 
-// Witness is a Mark that some member has seen of one seat.
+// Witness is a Mark that some member has seen of one replica.
 type Witness struct {
-	Seat uint64 `json:"seat"`
+	ReplicaID uint64 `json:"seat"`
 	Mark
 }
 
-// Witnesses is what a member remembers of all seats.
+// Witnesses is what a member remembers of all replicas.
 type Witnesses struct {
-	// Seen has the latest mark of each seat. After it may come marks of that seat's other boots,
+	// Seen has the latest mark of each replica. After it may come marks of that replica's other boots,
 	// learnt at second hand, until a chain is found that covers them all.
 	Seen []Witness
 	// changed is set while something here is not in any write.
 	changed bool
 }
 
-// Against returns a mark which shows that a seat's boot is behind, superseded or on a second
+// Against returns a mark which shows that a replica's boot is behind, superseded or on a second
 // branch. Marks of that boot itself are left out, since a chain in a message is soon out of date.
-func (w *Witnesses) Against(seat uint64, chain Chain) (Witness, bool) {
+func (w *Witnesses) Against(replicaID uint64, chain Chain) (Witness, bool) {
 	for _, seen := range w.Seen {
-		if seen.Seat == seat && seen.Boot != chain.Last().Boot && !chain.Covers(seen.Mark) {
+		if seen.ReplicaID == replicaID && seen.Boot != chain.Last().Boot && !chain.Covers(seen.Mark) {
 			return seen, true
 		}
 	}
 	return Witness{}, false
 }
 
-// Accept puts the mark of a boot that nothing is against in place of the seat's other boots'.
+// Accept puts the mark of a boot that nothing is against in place of the replica's other boots'.
 // It reports whether the boot is new here.
-func (w *Witnesses) Accept(seat uint64, mark Mark) (fresh bool) {
-	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.Seat == seat && seen.Boot != mark.Boot })
-	fresh = w.Learn(Witness{seat, mark})
-	w.Note(seat, mark)
+func (w *Witnesses) Accept(replicaID uint64, mark Mark) (fresh bool) {
+	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.ReplicaID == replicaID && seen.Boot != mark.Boot })
+	fresh = w.Learn(Witness{replicaID, mark})
+	w.Note(replicaID, mark)
 	return fresh
 }
 
 // Learn keeps the mark of a boot that is new here, beside any others, and reports whether it was.
-// Of a seat that is only ever heard of, it keeps the latest boots.
+// Of a replica that is only ever heard of, it keeps the latest boots.
 func (w *Witnesses) Learn(witness Witness) (fresh bool) {
 	boots, oldest := 0, -1
 	for i, seen := range w.Seen {
-		if seen.Seat != witness.Seat {
+		if seen.ReplicaID != witness.ReplicaID {
 			continue
 		}
 		if seen.Boot == witness.Boot {
@@ -113,17 +113,17 @@ func (w *Witnesses) Learn(witness Witness) (fresh bool) {
 }
 
 // Note raises the count of a boot that was accepted.
-func (w *Witnesses) Note(seat uint64, mark Mark) {
+func (w *Witnesses) Note(replicaID uint64, mark Mark) {
 	for i := range w.Seen {
-		if seen := &w.Seen[i]; seen.Seat == seat && seen.Boot == mark.Boot && seen.Count < mark.Count {
+		if seen := &w.Seen[i]; seen.ReplicaID == replicaID && seen.Boot == mark.Boot && seen.Count < mark.Count {
 			seen.Count, w.changed = mark.Count, true
 		}
 	}
 }
 
-// Prune forgets the seats that a view shows to be gone for good.
+// Prune forgets the replicas that a view shows to be gone for good.
 func (w *Witnesses) Prune(view *ledger.View) {
-	w.Seen = slices.DeleteFunc(w.Seen, func(witness Witness) bool { return view.Retired(witness.Seat) })
+	w.Seen = slices.DeleteFunc(w.Seen, func(witness Witness) bool { return view.Retired(witness.ReplicaID) })
 }
 
 // Standing says whether a replica may take part.
@@ -141,9 +141,9 @@ const (
 // In particular the commit index is saved with the entries that it arrived with: without it a
 // restarted replica could fall two configurations behind and win an election that it must not.
 type meta struct {
-	seat               uint64
+	replicaID          uint64
 	term, vote, commit uint64
-	// area is where the state is, if hasState. Otherwise it is what an earlier seat left.
+	// area is where the state is, if hasState. Otherwise it is what an earlier replica left.
 	area     byte
 	hasState bool
 	standing Standing
@@ -154,7 +154,7 @@ type meta struct {
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
-	dst = wire.AppendUints(dst, ledger.FormatVersion, m.seat, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
+	dst = wire.AppendUints(dst, ledger.FormatVersion, m.replicaID, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
 	dst = wire.AppendBool(dst, m.hasState)
 	dst = wire.AppendUints(dst, m.lineage.Copied, m.lineage.Behind, m.chain.Before, uint64(len(m.chain.Boots)))
 	for _, boot := range m.chain.Boots {
@@ -162,7 +162,7 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	}
 	dst = wire.AppendUints(dst, uint64(len(witnesses.Seen)))
 	for _, seen := range witnesses.Seen {
-		dst = wire.AppendUints(dst, seen.Seat, seen.Boot, seen.Count)
+		dst = wire.AppendUints(dst, seen.ReplicaID, seen.Boot, seen.Count)
 	}
 	return wire.AppendUints(dst, m.reboot)
 }
@@ -177,14 +177,14 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, ledger.FormatVersion)
 	}
 	m := meta{
-		seat: r.Uint(), term: r.Uint(), vote: r.Uint(), commit: r.Uint(), area: byte(r.Uint()), standing: Standing(r.Uint()),
+		replicaID: r.Uint(), term: r.Uint(), vote: r.Uint(), commit: r.Uint(), area: byte(r.Uint()), standing: Standing(r.Uint()),
 		hasState: r.Bool(), lineage: disk.Lineage{Copied: r.Uint(), Behind: r.Uint()}, chain: Chain{Before: r.Uint()},
 	}
 	for range r.Count() {
 		m.chain.Boots = append(m.chain.Boots, Mark{Boot: r.Uint(), Count: r.Uint()})
 	}
 	for range r.Count() {
-		witnesses.Seen = append(witnesses.Seen, Witness{Seat: r.Uint(), Mark: Mark{Boot: r.Uint(), Count: r.Uint()}})
+		witnesses.Seen = append(witnesses.Seen, Witness{ReplicaID: r.Uint(), Mark: Mark{Boot: r.Uint(), Count: r.Uint()}})
 	}
 	if format > 1 {
 		m.reboot = r.Uint()

@@ -21,26 +21,26 @@ func (r *Replica) End() Position {
 	return r.Last()
 }
 
-// PresumePreVote counts a seat for the pre-vote that is under way, if one is.
-func (r *Replica) PresumePreVote(seat uint64) {
+// PresumePreVote counts a replica for the pre-vote that is under way, if one is.
+func (r *Replica) PresumePreVote(replicaID uint64) {
 	defer r.guard()
 	if status := r.node.BasicStatus(); status.RaftState == raft.StatePreCandidate {
-		r.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &seat, To: new(r.meta.seat), Term: new(status.GetTerm() + 1)})
+		r.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &replicaID, To: new(r.meta.replicaID), Term: new(status.GetTerm() + 1)})
 	}
 }
 
-// PresumeBehind has a new leader probe a seat from the end of that seat's log.
-func (r *Replica) PresumeBehind(seat uint64, end Position) {
+// PresumeBehind has a new leader probe a replica from the end of that replica's log.
+func (r *Replica) PresumeBehind(replicaID uint64, end Position) {
 	defer r.guard()
 	var probed uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == seat && progress.State == tracker.StateProbe {
+		if id == replicaID && progress.State == tracker.StateProbe {
 			probed = progress.Next - 1
 		}
 	})
 	if r.leading != 0 && end.Index < probed {
 		r.step(&pb.Message{
-			Type: pb.MsgAppResp.Enum(), From: &seat, To: new(r.meta.seat), Term: new(r.leading),
+			Type: pb.MsgAppResp.Enum(), From: &replicaID, To: new(r.meta.replicaID), Term: new(r.leading),
 			Reject: new(true), Index: &probed, RejectHint: &end.Index, LogTerm: &end.Term,
 		})
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// ProposeReseat appends an entry whose one record changes the holders. Raft would silently blank
+// ProposeReconfiguration appends an entry whose one record changes the holders. Raft would silently blank
 // it if an earlier change were unapplied, so the caller waits for that.
-func (r *Replica) ProposeReseat(entry []byte, next ledger.Holders) (ok bool) {
+func (r *Replica) ProposeReconfiguration(entry []byte, next ledger.Holders) (ok bool) {
 	defer r.guard()
 	change := confChange(r.ledger.View.Holders, next)
 	if r.leading == 0 || change == nil {
@@ -21,8 +21,8 @@ func (r *Replica) ProposeReseat(entry []byte, next ledger.Holders) (ok bool) {
 	return r.node.ProposeConfChange(change) == nil
 }
 
-// reseatEntry unwraps what ProposeReseat appended.
-func reseatEntry(data []byte) []byte {
+// reconfigurationEntry unwraps what ProposeReconfiguration appended.
+func reconfigurationEntry(data []byte) []byte {
 	var change pb.ConfChangeV2
 	if proto.Unmarshal(data, &change) != nil {
 		return nil
@@ -39,10 +39,10 @@ func confChange(from, to ledger.Holders) *pb.ConfChangeV2 {
 		}
 		return change // leaving the joint state takes an empty change
 	}
-	add := func(kind pb.ConfChangeType, seats, except []uint64) {
-		for _, seat := range seats {
-			if !slices.Contains(except, seat) {
-				change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(seat)})
+	add := func(kind pb.ConfChangeType, replicas, except []uint64) {
+		for _, replicaID := range replicas {
+			if !slices.Contains(except, replicaID) {
+				change.Changes = append(change.Changes, &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(replicaID)})
 			}
 		}
 	}
@@ -60,11 +60,11 @@ func confChange(from, to ledger.Holders) *pb.ConfChangeV2 {
 
 func confState(holders ledger.Holders) *pb.ConfState {
 	state := &pb.ConfState{Voters: slices.Clone(holders.Voters), VotersOutgoing: slices.Clone(holders.Outgoing), AutoLeave: new(false)}
-	for _, seat := range holders.Learners {
-		if slices.Contains(holders.Outgoing, seat) {
-			state.LearnersNext = append(state.LearnersNext, seat)
+	for _, replicaID := range holders.Learners {
+		if slices.Contains(holders.Outgoing, replicaID) {
+			state.LearnersNext = append(state.LearnersNext, replicaID)
 		} else {
-			state.Learners = append(state.Learners, seat)
+			state.Learners = append(state.Learners, replicaID)
 		}
 	}
 	return state

@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// The state store has two areas, 0 and 1, so that a copy never overwrites the only state.
+// The state store has two areas, 0 and 1, so that a snapshot never overwrites the only state.
 func spareArea(area byte) byte { return area ^ 1 }
 
 func clearArea(area byte) disk.Change { return span{}.deletion(area) }
@@ -36,8 +36,8 @@ func (i *Image) scan(keys span, visit func(key, value []byte) bool) error {
 	})
 }
 
-// page packs about size bytes of keys and values, and returns the next key, or nil at the end of the span.
-func (i *Image) page(keys span, size int) (pairs, next []byte, err error) {
+// chunk packs about size bytes of keys and values, and returns the next key, or nil at the end of the span.
+func (i *Image) chunk(keys span, size int) (pairs, next []byte, err error) {
 	err = i.scan(keys, func(key, value []byte) bool {
 		if len(pairs) >= size {
 			next = bytes.Clone(key)
@@ -49,7 +49,7 @@ func (i *Image) page(keys span, size int) (pairs, next []byte, err error) {
 	return pairs, next, err
 }
 
-// appendPage adds the writes that put a page into an area.
+// appendPage adds the writes that put a chunk into an area.
 func appendPage(changes []disk.Change, area byte, pairs []byte) []disk.Change {
 	for in := wire.NewReader(pairs); in.More(); {
 		changes = append(changes, disk.Change{Key: append([]byte{area}, in.Bytes()...), Value: in.Bytes()})

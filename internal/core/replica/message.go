@@ -75,7 +75,7 @@ func readMessage(from uint64, in *wire.Reader) *pb.Message {
 	return m
 }
 
-// Receive takes a message from the replica in a seat.
+// Receive takes a message from the replica with an id.
 func (r *Replica) Receive(from uint64, data []byte) {
 	if r.node == nil || r.Err() != nil {
 		return
@@ -99,14 +99,14 @@ func (r *Replica) Receive(from uint64, data []byte) {
 	}
 }
 
-// accepts passes only what replicas send each other, and no candidate from below the floor.
+// accepts passes only what replicas send each other, and no candidate from below the vote guard.
 func (r *Replica) accepts(message *pb.Message) bool {
-	if message.GetTo() != r.meta.seat || message.GetTerm() == 0 {
+	if message.GetTo() != r.meta.replicaID || message.GetTerm() == 0 {
 		return false
 	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.floor)
+		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.voteGuard)
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
 		return true
 	}

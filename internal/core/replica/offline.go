@@ -27,7 +27,7 @@ func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, 
 	if err := first.BeginCheckpoint().Write(storage.State); err != nil {
 		return nil, err
 	}
-	m := meta{seat: ledger.FirstSeat, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
+	m := meta{replicaID: ledger.FirstReplicaID, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
 	done := make(chan error, 1)
 	storage.Log.Append(disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true}, func(err error) { done <- err })
 	if _, _, err := storage.Log.Load(); err != nil { // waits for the append
@@ -83,7 +83,7 @@ func Salvage(storage disk.Storage) (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.seat == 0 {
+	if m.replicaID == 0 {
 		return nil, errors.New("this host keeps no copy of the Body")
 	}
 	scratch := spareArea(m.area)
@@ -112,7 +112,7 @@ func copyArea(state disk.State, from, to byte) error {
 	defer source.Close()
 	changes := []disk.Change{clearArea(to)}
 	for resume := []byte{}; resume != nil; changes = nil {
-		pairs, next, err := source.page(span{from: resume}, offlineBatchBytes)
+		pairs, next, err := source.chunk(span{from: resume}, offlineBatchBytes)
 		if err == nil {
 			err = state.Write(appendPage(changes, to, pairs))
 		}
@@ -132,7 +132,7 @@ func replay(stored disk.Log, l *ledger.Ledger, last uint64) error {
 	}
 	for _, entry := range entries {
 		if pb.EntryType(entry.Type) == pb.EntryConfChangeV2 {
-			entry.Data = reseatEntry(entry.Data)
+			entry.Data = reconfigurationEntry(entry.Data)
 		}
 		l.Apply(entry.Index, entry.Term, entry.Data, func(ledger.Result, *ledger.Rejection) {})
 	}

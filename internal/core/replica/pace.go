@@ -24,15 +24,15 @@ type pace struct {
 	since   time.Duration
 	slow    bool
 	// congestedAt is when applying began to wait for the state store, or 0.
-	congestedAt time.Duration
-	copyWaits   []*copyWait
+	congestedAt   time.Duration
+	snapshotWaits []*snapshotWait
 }
 
-// copyWait is something that the copy to a seat has asked of the state store.
-type copyWait struct {
-	seat  uint64
-	since time.Duration
-	era   int
+// snapshotWait is something that the snapshot to a replica has asked of the state store.
+type snapshotWait struct {
+	replicaID uint64
+	since     time.Duration
+	era       int
 }
 
 // Slow reports whether this disk held the Body up while it led, and has not been quick since.
@@ -44,21 +44,21 @@ func (r *Replica) Clogged(now time.Duration) (waited time.Duration) {
 	if r.pace.congestedAt != 0 {
 		waited = now - r.pace.congestedAt
 	}
-	for _, w := range r.pace.copyWaits {
-		if w.era == r.era && r.ledger != nil && r.ledger.View.Holders.Votes(w.seat) {
+	for _, w := range r.pace.snapshotWaits {
+		if w.era == r.era && r.ledger != nil && r.ledger.View.Holders.Votes(w.replicaID) {
 			waited = max(waited, now-w.since)
 		}
 	}
 	return waited
 }
 
-// copyAwaits times a part of the copy to a seat, until then is called. That may be after the lead has gone,
+// snapshotAwaits times a part of the snapshot to a replica, until then is called. That may be after the lead has gone,
 // which keeps it from coming back.
-func (r *Replica) copyAwaits(seat uint64, then func()) func() {
-	w := &copyWait{seat, r.Owner.Now(), r.era}
-	r.pace.copyWaits = append(r.pace.copyWaits, w)
+func (r *Replica) snapshotAwaits(replicaID uint64, then func()) func() {
+	w := &snapshotWait{replicaID, r.Owner.Now(), r.era}
+	r.pace.snapshotWaits = append(r.pace.snapshotWaits, w)
 	return func() {
-		r.pace.copyWaits = slices.DeleteFunc(r.pace.copyWaits, func(other *copyWait) bool { return other == w })
+		r.pace.snapshotWaits = slices.DeleteFunc(r.pace.snapshotWaits, func(other *snapshotWait) bool { return other == w })
 		then()
 	}
 }

@@ -7,7 +7,7 @@ import (
 // repeatBytes is the size of an append that is not worth sparing a link.
 const repeatBytes = 1 << 10
 
-// repeatsProbe reports whether an append is the same probe as the last large one to its seat.
+// repeatsProbe reports whether an append is the same probe as the last large one to its replica.
 //
 // Raft probes again at every answer to a heartbeat. On a slow link the heartbeats pile up behind
 // the first probe, and each would bring another copy of its entries, ahead of the plan. A repeat
@@ -18,7 +18,7 @@ func (r *Replica) repeatsProbe(message *pb.Message) (repeats bool) {
 		r.appended = map[uint64]Position{}
 	}
 	if r.appended[to] == at && r.leading != 0 {
-		r.Progress(func(seat, _ uint64, flowing bool) { repeats = repeats || seat == to && !flowing })
+		r.Progress(func(replicaID, _ uint64, flowing bool) { repeats = repeats || replicaID == to && !flowing })
 	}
 	r.appended[to] = at
 	return repeats

@@ -24,11 +24,11 @@ type Owner interface {
 	Now() time.Duration
 	Go(work, then func())
 	Post(f func())
-	// Reaches reports whether the member in a seat takes Raft messages at present.
-	Reaches(seat uint64) bool
+	// Reaches reports whether the member that has this replica takes Raft messages at present.
+	Reaches(replicaID uint64) bool
 	// Message returns a buffer that starts a message to another replica, and SendTo sends it.
 	Message(size int) []byte
-	SendTo(seat uint64, message []byte, bulk bool)
+	SendTo(replicaID uint64, message []byte, bulk bool)
 	// Applied is called with the verdict on each committed record, in order.
 	Applied(term uint64, result ledger.Result, rejection *ledger.Rejection)
 	// Voted says that this replica answered a candidate, and whether it agreed.
@@ -42,7 +42,7 @@ type Config struct {
 	Boot      uint64
 	Witnesses *Witnesses
 
-	CheckpointBytes, KeptLogBytes, PageBytes int
+	CheckpointBytes, KeptLogBytes, ChunkBytes int
 	// AppendBytes of entries at most share a message.
 	AppendBytes int
 }
@@ -69,8 +69,8 @@ type Replica struct {
 	ledger *ledger.Ledger
 	checkpointer
 	consensus
-	copier
-	// appended has, by seat, the index and the leader's term of the last large append.
+	snapshots
+	// appended has, by replica, the index and the leader's term of the last large append.
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
@@ -89,7 +89,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.log.reset(Position{})
-	if r.meta.seat == 0 {
+	if r.meta.replicaID == 0 {
 		return r, nil
 	}
 	if r.meta.standing == Sound && r.meta.lineage.Behind != r.Storage.Lineage.Behind {
@@ -132,10 +132,10 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 	return nil
 }
 
-// Seat is the Raft id that this disk holds, or 0.
-func (r *Replica) Seat() uint64 { return r.meta.seat }
+// ReplicaID is the Raft id that this disk holds, or 0.
+func (r *Replica) ReplicaID() uint64 { return r.meta.replicaID }
 
-// Standing says whether the replica in Seat may take part.
+// Standing says whether the replica may take part.
 func (r *Replica) Standing() Standing {
 	if r.meta.standing == Sound && r.copied {
 		return Copied
@@ -146,12 +146,12 @@ func (r *Replica) Standing() Standing {
 // Rebooted reports whether the replica is Sound as far as it can tell, but may be an image of
 // itself. That lasts through restarts, until Clear.
 func (r *Replica) Rebooted() bool {
-	return r.meta.seat != 0 && r.Standing() == Sound && r.meta.reboot != r.Storage.Reboot
+	return r.meta.replicaID != 0 && r.Standing() == Sound && r.meta.reboot != r.Storage.Reboot
 }
 
 // Clear says that the disk lacks nothing that it had before its machine rebooted.
 func (r *Replica) Clear() {
-	r.meta.reboot, r.floor = r.Storage.Reboot, Position{}
+	r.meta.reboot, r.voteGuard = r.Storage.Reboot, Position{}
 	r.write(disk.Batch{}, nil)
 }
 
@@ -167,15 +167,17 @@ func (r *Replica) Chain() Chain {
 	return chain
 }
 
-// Covers reports whether all that a peer remembers of this seat fits this disk.
+// Covers reports whether all that a peer remembers of this replica fits this disk.
 func (r *Replica) Covers(seen []Witness) bool {
-	return !slices.ContainsFunc(seen, func(witness Witness) bool { return witness.Seat == r.meta.seat && !r.meta.chain.Covers(witness.Mark) })
+	return !slices.ContainsFunc(seen, func(witness Witness) bool {
+		return witness.ReplicaID == r.meta.replicaID && !r.meta.chain.Covers(witness.Mark)
+	})
 }
 
 // SaveWitnesses has what is remembered of peers written now, and returns the count that Synced
 // reaches once that is done.
 func (r *Replica) SaveWitnesses() uint64 {
-	if r.meta.seat == 0 {
+	if r.meta.replicaID == 0 {
 		return 0
 	}
 	if r.Witnesses.changed {
@@ -209,11 +211,11 @@ func (r *Replica) Vouch(then func()) {
 	r.write(disk.Batch{}, then)
 }
 
-// Take starts over, empty, in a new seat. The old state stays until a copy has replaced it.
-func (r *Replica) Take(seat uint64) {
+// Take starts over, empty, with a new replica id. The old state stays until a snapshot has replaced it.
+func (r *Replica) Take(replicaID uint64) {
 	r.halt()
 	count := r.meta.chain.Last().Count
-	r.meta = meta{seat: seat, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
+	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.synced, r.checkpoint, r.copied = 0, Position{}, false
 	r.log.reset(Position{})
 	r.write(disk.Batch{Reset: true}, nil)
@@ -221,7 +223,7 @@ func (r *Replica) Take(seat uint64) {
 
 // halt stops all work that is under way, and makes its callbacks do nothing.
 func (r *Replica) halt() {
-	r.closeCopies()
+	r.closeSnapshots()
 	for i := range r.writes {
 		r.writes[i] = write{began: r.writes[i].began}
 	}
@@ -277,7 +279,7 @@ func (r *Replica) guard() {
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
 	next = min(r.pollConsensus(now), r.pollCheckpoint(now))
 	switch {
-	case !r.Witnesses.changed || r.meta.seat == 0:
+	case !r.Witnesses.changed || r.meta.replicaID == 0:
 		r.witnessDue = 0
 	case r.witnessDue != 0 && now >= r.witnessDue:
 		r.write(disk.Batch{}, nil)

@@ -30,22 +30,22 @@ func TestAChainCoversOnlyItsOwnPast(t *testing.T) {
 }
 
 func TestAMarkAtSecondHandCountsUntilAChainCoversIt(t *testing.T) {
-	const seat = 7
+	const replicaID = 7
 	original := Chain{Boots: []Mark{{Boot: 1, Count: 30}}}
 	clone := Chain{Boots: []Mark{{Boot: 1, Count: 10}, {Boot: 2, Count: 11}}}
 	successor := Chain{Boots: []Mark{{Boot: 1, Count: 30}, {Boot: 2, Count: 31}, {Boot: 3, Count: 32}}}
 	var w Witnesses
-	w.Accept(seat, original.Last())
-	w.Learn(Witness{seat, clone.Last()})
+	w.Accept(replicaID, original.Last())
+	w.Learn(Witness{replicaID, clone.Last()})
 	for _, chain := range []Chain{original, clone} {
-		if _, refuted := w.Against(seat, chain); !refuted {
+		if _, refuted := w.Against(replicaID, chain); !refuted {
 			t.Errorf("nothing in %v is against %v", w.Seen, chain)
 		}
 	}
-	if against, refuted := w.Against(seat, successor); refuted {
+	if against, refuted := w.Against(replicaID, successor); refuted {
 		t.Errorf("%v is against %v", against, successor)
 	}
-	if w.Accept(seat, successor.Last()); !reflect.DeepEqual(w.Seen, []Witness{{seat, successor.Last()}}) {
+	if w.Accept(replicaID, successor.Last()); !reflect.DeepEqual(w.Seen, []Witness{{replicaID, successor.Last()}}) {
 		t.Errorf("still remembered: %v", w.Seen)
 	}
 }
@@ -77,8 +77,8 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzMeta(f *testing.F) {
-	m := meta{seat: 1, term: 2, hasState: true, chain: Chain{Boots: []Mark{{Boot: 3, Count: 4}}}}
-	f.Add(m.append(nil, &Witnesses{Seen: []Witness{{Seat: 5, Mark: Mark{Boot: 6, Count: 7}}}}))
+	m := meta{replicaID: 1, term: 2, hasState: true, chain: Chain{Boots: []Mark{{Boot: 3, Count: 4}}}}
+	f.Add(m.append(nil, &Witnesses{Seen: []Witness{{ReplicaID: 5, Mark: Mark{Boot: 6, Count: 7}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var seen, seenAgain Witnesses
 		m, err := readMeta(bytes.Clone(data), &seen)

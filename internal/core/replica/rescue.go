@@ -42,7 +42,7 @@ func (r *Replica) atRest() bool {
 // and a change of format 1 has no plan, so two terms can propose the same bytes.
 func (r *Replica) LearnJoint(view *ledger.View) {
 	defer r.guard()
-	other := slices.IndexFunc(view.Holders.Outgoing, func(seat uint64) bool { return seat != r.meta.seat })
+	other := slices.IndexFunc(view.Holders.Outgoing, func(replicaID uint64) bool { return replicaID != r.meta.replicaID })
 	if other < 0 || r.ledger == nil || view.Height <= r.ledger.View.Height || r.searched == (search{view, r.Last()}) || !r.atRest() {
 		return
 	}
@@ -53,7 +53,7 @@ func (r *Replica) LearnJoint(view *ledger.View) {
 			return
 		}
 		for _, e := range entries {
-			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryOpens(reseatEntry(e.Data), &view.Plan) {
+			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryOpens(reconfigurationEntry(e.Data), &view.Plan) {
 				r.commitThrough(view.Holders.Outgoing[other], e.GetIndex(), e.GetTerm())
 				return
 			}
@@ -70,6 +70,6 @@ type search struct {
 
 func (r *Replica) commitThrough(from, index, term uint64) {
 	if own, err := r.log.Term(index); err == nil && own == term && index > r.meta.commit {
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from, To: new(r.meta.seat), Term: new(r.meta.term), Commit: &index})
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from, To: new(r.meta.replicaID), Term: new(r.meta.term), Commit: &index})
 	}
 }

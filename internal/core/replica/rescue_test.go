@@ -26,9 +26,9 @@ func TestAJointViewCommitsOnlyTheEntryThatHoldsItsPlan(t *testing.T) {
 		"another boot's plan": {&ledger.Plan{Epoch: 5, Term: term, Hosts: []ledger.Host{{Member: 1, Boot: 8}}}, false, 0},
 		"format 1, which the next term may repeat": {nil, true, 0},
 	} {
-		r := &Replica{Config: Config{AppendBytes: 1 << 20}, ledger: &ledger.Ledger{}, meta: meta{seat: 4, term: term}}
+		r := &Replica{Config: Config{AppendBytes: 1 << 20}, ledger: &ledger.Ledger{}, meta: meta{replicaID: 4, term: term}}
 		r.ledger.View = &ledger.View{Holders: ledger.Holders{Voters: joint.Outgoing, Learners: []uint64{4}}}
-		command := ledger.Command{Reseat: &ledger.Reseat{Holders: joint}, Plan: c.logged}
+		command := ledger.Command{Reconfiguration: &ledger.Reconfiguration{Holders: joint}, Plan: c.logged}
 		data, err := proto.Marshal(&pb.ConfChangeV2{Context: wire.AppendBytes(ledger.BeginEntry(nil, 0, 0), r.ledger.Encode(command))})
 		if err != nil {
 			t.Fatal(err)

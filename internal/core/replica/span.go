@@ -29,7 +29,7 @@ func (s span) deletion(area byte) disk.Change {
 
 // measure returns the first part of a span that has about size bytes, with its digest and true size.
 func (i *Image) measure(keys span, size int) (first span, measured int, err error) {
-	pairs, next, err := i.page(keys, size)
+	pairs, next, err := i.chunk(keys, size)
 	first = span{from: keys.from, to: keys.to}
 	if next != nil {
 		first.to = next
@@ -65,8 +65,8 @@ func orNil(field []byte) []byte {
 	return field
 }
 
-// page is one write to the receiver of a copy.
-type page struct {
+// chunk is one write to the receiver of a snapshot.
+type chunk struct {
 	// stale, if set, is deleted first.
 	stale *span
 	pairs []byte
@@ -76,21 +76,21 @@ type page struct {
 }
 
 // idle reports whether the receiver would have nothing to do.
-func (p *page) idle() bool { return p.stale == nil && len(p.pairs) == 0 && !p.last }
+func (p *chunk) idle() bool { return p.stale == nil && len(p.pairs) == 0 && !p.last }
 
-// next deals with the start of the spans that remain of a copy, and returns what remains then. It
-// reads a page of about size bytes, unless the receiver has the first span, which it cut at spanBytes.
-func (i *Image) next(spans []span, size, spanBytes int) (p page, rest []span, err error) {
+// next deals with the start of the spans that remain of a snapshot, and returns what remains then. It
+// reads a chunk of about size bytes, unless the receiver has the first span, which it cut at spanBytes.
+func (i *Image) next(spans []span, size, spanBytes int) (p chunk, rest []span, err error) {
 	first := spans[0]
 	if first.digest != nil {
 		ours, measured, err := i.measure(first, spanBytes)
 		if err != nil || bytes.Equal(ours.to, first.to) && bytes.Equal(ours.digest, first.digest) {
-			return page{skipped: measured, last: len(spans) == 1}, spans[1:], err
+			return chunk{skipped: measured, last: len(spans) == 1}, spans[1:], err
 		}
 		p.stale = &first
 	}
 	var resume []byte
-	if p.pairs, resume, err = i.page(first, size); resume != nil {
+	if p.pairs, resume, err = i.chunk(first, size); resume != nil {
 		spans[0] = span{from: resume, to: first.to}
 		return p, spans, err
 	}
@@ -98,7 +98,7 @@ func (i *Image) next(spans []span, size, spanBytes int) (p page, rest []span, er
 	return p, spans[1:], err
 }
 
-func (p *page) append(dst []byte) []byte {
+func (p *chunk) append(dst []byte) []byte {
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendUints(dst, uint64(p.skipped)), p.last), p.stale != nil)
 	if p.stale != nil {
 		dst = wire.AppendBytes(wire.AppendBytes(dst, p.stale.from), p.stale.to)
@@ -106,8 +106,8 @@ func (p *page) append(dst []byte) []byte {
 	return append(dst, p.pairs...)
 }
 
-func readPage(in *wire.Reader) page {
-	p := page{skipped: int(in.Uint()), last: in.Bool()}
+func readChunk(in *wire.Reader) chunk {
+	p := chunk{skipped: int(in.Uint()), last: in.Bool()}
 	if in.Bool() {
 		p.stale = &span{from: in.Bytes(), to: orNil(in.Bytes())}
 	}

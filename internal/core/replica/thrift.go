@@ -70,8 +70,8 @@ func (t *thrift) withhold(m *pb.Message, now time.Duration, mostBytes int) bool 
 	return true
 }
 
-func (t *thrift) find(seat uint64) int {
-	return slices.IndexFunc(t.batches, func(b batch) bool { return b.message.GetTo() == seat })
+func (t *thrift) find(replicaID uint64) int {
+	return slices.IndexFunc(t.batches, func(b batch) bool { return b.message.GetTo() == replicaID })
 }
 
 func (b *batch) join(m *pb.Message, bytes, mostBytes int) bool {
@@ -85,17 +85,17 @@ func (b *batch) join(m *pb.Message, bytes, mostBytes int) bool {
 }
 
 // acknowledged notes that a voter has saved the log up to index. A majority needs so many followers.
-func (t *thrift) acknowledged(seat, index uint64, needed int, now time.Duration) {
-	if t.race.index != 0 && index >= t.race.index && t.patience == 0 && !slices.Contains(t.prompt, seat) {
-		if t.prompt = append(t.prompt, seat); len(t.prompt) >= needed {
+func (t *thrift) acknowledged(replicaID, index uint64, needed int, now time.Duration) {
+	if t.race.index != 0 && index >= t.race.index && t.patience == 0 && !slices.Contains(t.prompt, replicaID) {
+		if t.prompt = append(t.prompt, replicaID); len(t.prompt) >= needed {
 			t.patience = 2*(now-t.race.at) + timing.MinHedge
 		}
 	}
 }
 
-// release sends what has been withheld from a seat, which must precede any other message to it.
-func (t *thrift) release(seat uint64, transmit func(*pb.Message)) {
-	if i := t.find(seat); i >= 0 {
+// release sends what has been withheld from a replica, which must precede any other message to it.
+func (t *thrift) release(replicaID uint64, transmit func(*pb.Message)) {
+	if i := t.find(replicaID); i >= 0 {
 		transmit(t.batches[i].message)
 		t.batches = slices.Delete(t.batches, i, i+1)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// spread is a leader with followers in seats 2 and 3.
+// spread is a leader with followers with ids 2 and 3.
 type spread struct {
 	t *testing.T
 	thrift
@@ -20,7 +20,7 @@ type spread struct {
 
 func (s *spread) transmit(m *pb.Message) {
 	if m.GetIndex() != s.sent[m.GetTo()] {
-		s.t.Fatalf("seat %d has %d entries, and was sent those after %d", m.GetTo(), s.sent[m.GetTo()], m.GetIndex())
+		s.t.Fatalf("replica %d has %d entries, and was sent those after %d", m.GetTo(), s.sent[m.GetTo()], m.GetIndex())
 	}
 	s.sent[m.GetTo()] += uint64(len(m.Entries))
 	s.messages[m.GetTo()]++

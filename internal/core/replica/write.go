@@ -88,7 +88,7 @@ func (r *Replica) store(request *pb.Message) {
 		batch := disk.Batch{Entries: toDisk(request.Entries), Reset: request.Snapshot != nil}
 		var then func()
 		if batch.Reset {
-			then = r.installCopy()
+			then = r.installSnapshot()
 		}
 		w := r.write(batch, then)
 		w.entries, w.responses = request.Entries, request.Responses
@@ -103,7 +103,7 @@ func (r *Replica) store(request *pb.Message) {
 
 func (r *Replica) respond(responses []*pb.Message) {
 	for _, response := range responses {
-		if response.GetTo() == r.meta.seat {
+		if response.GetTo() == r.meta.replicaID {
 			r.step(response)
 		} else {
 			r.send(response)

@@ -12,10 +12,10 @@ import (
 type Owner interface {
 	// Fork stops the member, which has met another history of its Body.
 	Fork()
-	// RetireSeat gives up a replica that has gone back in time.
-	RetireSeat(reason string)
-	// TookSeat says that the replica has started again from nothing.
-	TookSeat()
+	// RetireReplica gives up a replica that has gone back in time.
+	RetireReplica(reason string)
+	// TookReplicaID says that the replica has started again from nothing.
+	TookReplicaID()
 }
 
 // Check is one member's part in judging disks, its own and its peers'.
@@ -44,18 +44,18 @@ func (c *Check) Examine(p *peers.Peer) (tell bool) {
 		c.owner.Fork()
 		return tell
 	}
-	if r := c.member.Replica; r != nil && r.Seat() != 0 && r.Standing() <= replica.Copied && !r.Covers(g.Witnesses) {
-		c.owner.RetireSeat("another member has seen this disk further on, or under another boot")
+	if r := c.member.Replica; r != nil && r.ReplicaID() != 0 && r.Standing() <= replica.Copied && !r.Covers(g.Witnesses) {
+		c.owner.RetireReplica("another member has seen this disk further on, or under another boot")
 	}
-	p.Seat = 0
-	if g.Seat == 0 || !c.maySit(p, g.Seat) {
+	p.ReplicaID = 0
+	if g.ReplicaID == 0 || !c.mayHold(p, g.ReplicaID) {
 		return false
 	}
-	if _, refuted := c.Witnesses.Against(g.Seat, g.Chain); refuted {
+	if _, refuted := c.Witnesses.Against(g.ReplicaID, g.Chain); refuted {
 		return true // our witness will show it that it is behind
 	}
-	p.Seat = g.Seat
-	if c.Witnesses.Accept(p.Seat, g.Chain.Last()) && g.Rebooted {
+	p.ReplicaID = g.ReplicaID
+	if c.Witnesses.Accept(p.ReplicaID, g.Chain.Last()) && g.Rebooted {
 		for _, other := range c.peers.All {
 			other.MustGreet = true // one may still hear the original of this boot
 		}
@@ -74,8 +74,8 @@ func (c *Check) Recollect(from *peers.Peer) {
 	}
 	view := c.member.View()
 	for _, witness := range from.Greeting.Witnesses {
-		p := c.peers.InSeat(witness.Seat)
-		known := witness.Seat == c.member.Replica.Seat() || view.Retired(witness.Seat) || p != nil && p.Greeting.Chain.Covers(witness.Mark)
+		p := c.peers.WithReplica(witness.ReplicaID)
+		known := witness.ReplicaID == c.member.Replica.ReplicaID() || view.Retired(witness.ReplicaID) || p != nil && p.Greeting.Chain.Covers(witness.Mark)
 		if !known && c.Witnesses.Learn(witness) && p != nil && c.Examine(p) {
 			p.MustGreet = true
 		}
@@ -83,9 +83,9 @@ func (c *Check) Recollect(from *peers.Peer) {
 }
 
 // Keeps reports whether this member has a rebooted peer's mark on disk. Until then it could restart,
-// forget a clone, and accept the original again. A disk without a seat has no vote to give that one.
+// forget a clone, and accept the original again. A disk without a replica has no vote to give that one.
 func (c *Check) Keeps(p *peers.Peer) bool {
-	return p.Seat != 0 && p.Greeting.Rebooted && c.member.Replica != nil && c.member.Replica.Synced() >= p.KeptAt
+	return p.ReplicaID != 0 && p.Greeting.Rebooted && c.member.Replica != nil && c.member.Replica.Synced() >= p.KeptAt
 }
 
 // contradicts reports whether a greeting comes from another history than this member's.
@@ -101,9 +101,9 @@ func (c *Check) contradicts(g *msg.Greeting) bool {
 	return kept && hash != g.Head || g.Applied.Term != 0 && saved.Contradicts(g.Applied)
 }
 
-// maySit reports whether a peer can be in a seat, allowing for this member's view being old.
-func (c *Check) maySit(p *peers.Peer, seat uint64) bool {
+// mayHold reports whether a peer can have a replica id, allowing for this member's view being old.
+func (c *Check) mayHold(p *peers.Peer, replicaID uint64) bool {
 	view := c.member.View()
-	member, holder := view.MemberByKey(p.Key), view.MemberBySeat(seat)
-	return member != nil && member.Seat <= seat && (holder == nil || holder == member)
+	member, holder := view.MemberByKey(p.Key), view.MemberByReplica(replicaID)
+	return member != nil && member.ReplicaID <= replicaID && (holder == nil || holder == member)
 }

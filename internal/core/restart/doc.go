@@ -2,7 +2,7 @@
 //
 // A starting replica is in one of three cases, and no timer decides which.
 //
-//   - Stale: the store or a peer's mark shows that it is empty, copied or behind. It takes a new seat.
+//   - Stale: the store or a peer's mark shows that it is empty, copied or behind. It takes a new replica id.
 //   - Current: the machine's memory shows that only the process restarted. It joins Raft at once.
 //   - Rebooted: it may be an image of itself. It joins once the holders that have not answered could
 //     be no majority, even with its original. A holder answers by saving the new boot's mark, after

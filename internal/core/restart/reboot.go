@@ -18,12 +18,12 @@ func (c *Check) Poll() {
 	if r == nil || !c.member.Active() {
 		return
 	}
-	// Only the boot that the log names may start a seat from nothing, and only once.
-	if member := view.Member(c.member.Self.Member); member.SeatBoot == c.member.Self.Boot && member.Seat > r.Seat() {
-		r.Take(member.Seat)
-		c.owner.TookSeat()
+	// Only the boot that the log names may start a replica from nothing, and only once.
+	if member := view.Member(c.member.Self.Member); member.ReplicaBoot == c.member.Self.Boot && member.ReplicaID > r.ReplicaID() {
+		r.Take(member.ReplicaID)
+		c.owner.TookReplicaID()
 	}
-	if r.Standing() != replica.Sound || r.Synced() == 0 || r.Seat() == 0 || r.Rebooted() && !c.guard(view) {
+	if r.Standing() != replica.Sound || r.Synced() == 0 || r.ReplicaID() == 0 || r.Rebooted() && !c.guard(view) {
 		return
 	}
 	if !r.Started() {
@@ -32,7 +32,7 @@ func (c *Check) Poll() {
 }
 
 // guard weighs the answers to a reboot, and reports whether the replica may take part. It then
-// supports no candidate below the floor, however long the holder with that log stays away.
+// supports no candidate below the vote guard, however long the holder with that log stays away.
 func (c *Check) guard(view *ledger.View) bool {
 	r := c.member.Replica
 	for _, p := range c.peers.All {
@@ -44,13 +44,13 @@ func (c *Check) guard(view *ledger.View) bool {
 			}
 		}
 	}
-	floor, known := c.answers.floor(view, r.Seat())
-	if known && (!r.Started() || floor.Before(r.Floor())) {
-		r.SetFloor(floor)
+	voteGuard, known := c.answers.voteGuard(view, r.ReplicaID())
+	if known && (!r.Started() || voteGuard.Before(r.VoteGuard())) {
+		r.SetVoteGuard(voteGuard)
 	} else if !r.Started() {
 		return false
 	}
-	if !r.Last().Before(r.Floor()) {
+	if !r.Last().Before(r.VoteGuard()) {
 		c.clear()
 	}
 	return true
@@ -70,14 +70,14 @@ func (c *Check) Awaits() string {
 	}
 	longest := r.Last()
 	for _, p := range c.peers.All {
-		if p.Seat != 0 && longest.Before(p.Greeting.Last) {
+		if p.ReplicaID != 0 && longest.Before(p.Greeting.Last) {
 			longest = p.Greeting.Last
 		}
 	}
-	if r.Started() && !longest.Before(r.Floor()) {
+	if r.Started() && !longest.Before(r.VoteGuard()) {
 		return ""
 	}
-	return strings.Join(awaited(view, r.Seat(), func(id ledger.MemberID) bool {
+	return strings.Join(awaited(view, r.ReplicaID(), func(id ledger.MemberID) bool {
 		p := c.peers.ByKey(view.Member(id).Key)
 		return c.answers.upTo(longest)(id) || p != nil && p.Present() && p.Greeting.Kept
 	}), " or ")

@@ -11,7 +11,7 @@ import (
 // answers has, for each member that has saved this boot's mark, where its log then ended.
 type answers map[ledger.MemberID]replica.Position
 
-// awaited returns the holders that could have saved something with an earlier boot of a seat, unknown to
+// awaited returns the holders that could have saved something with an earlier boot of a replica, unknown to
 // all that have answered. Each half of a joint state counts alone, since the other may have been left since.
 func awaited(view *ledger.View, own uint64, answered func(ledger.MemberID) bool) (names []string) {
 	if view.Settings.TrustReboots {
@@ -19,14 +19,14 @@ func awaited(view *ledger.View, own uint64, answered func(ledger.MemberID) bool)
 	}
 	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
 		holders := ledger.Holders{Voters: half}
-		atWork := func(seat uint64) bool { return !slices.Contains(view.Plan.Away, seat) }
+		atWork := func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) }
 		// The record means nothing if those that it leaves could not have saved it.
 		everyone := view.Settings.StrictRollCall || !holders.Majority(atWork)
 		var missing []string
-		if holders.Majority(func(seat uint64) bool {
-			member := view.MemberBySeat(seat)
-			silent := member != nil && (everyone || atWork(seat)) && (seat == own || !answered(member.ID))
-			if silent && seat != own {
+		if holders.Majority(func(replicaID uint64) bool {
+			member := view.MemberByReplica(replicaID)
+			silent := member != nil && (everyone || atWork(replicaID)) && (replicaID == own || !answered(member.ID))
+			if silent && replicaID != own {
 				missing = append(missing, member.Name)
 			}
 			return silent
@@ -46,13 +46,13 @@ func (a answers) upTo(last replica.Position) func(ledger.MemberID) bool {
 	}
 }
 
-// floor returns the shortest log that is sure to hold all that a seat has helped to save, if the answers
+// voteGuard returns the shortest log that is sure to hold all that a replica has helped to save, if the answers
 // show one. Marks cannot, since a leader sends an entry before the sync that its mark would count.
-func (a answers) floor(view *ledger.View, own uint64) (floor replica.Position, known bool) {
+func (a answers) voteGuard(view *ledger.View, own uint64) (voteGuard replica.Position, known bool) {
 	for _, end := range append(slices.Collect(maps.Values(a)), replica.Position{}) {
-		if (!known || end.Before(floor)) && len(awaited(view, own, a.upTo(end))) == 0 {
-			floor, known = end, true
+		if (!known || end.Before(voteGuard)) && len(awaited(view, own, a.upTo(end))) == 0 {
+			voteGuard, known = end, true
 		}
 	}
-	return floor, known
+	return voteGuard, known
 }

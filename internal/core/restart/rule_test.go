@@ -8,8 +8,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
-// Each member is a letter, which is also its id and its seat.
-func seats(letters string) (all []uint64) {
+// Each member is a letter, which is also its id and its replica.
+func replicas(letters string) (all []uint64) {
 	for _, letter := range letters {
 		all = append(all, uint64(letter))
 	}
@@ -17,9 +17,9 @@ func seats(letters string) (all []uint64) {
 }
 
 func viewOf(voters, outgoing, away string) *ledger.View {
-	view := &ledger.View{Holders: ledger.Holders{Voters: seats(voters), Outgoing: seats(outgoing)}, Plan: ledger.Plan{Away: seats(away)}}
+	view := &ledger.View{Holders: ledger.Holders{Voters: replicas(voters), Outgoing: replicas(outgoing)}, Plan: ledger.Plan{Away: replicas(away)}}
 	for _, letter := range "abcde" {
-		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(letter), Name: string(letter), Seat: uint64(letter)})
+		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(letter), Name: string(letter), ReplicaID: uint64(letter)})
 	}
 	return view
 }
@@ -36,7 +36,7 @@ func TestWhomARebootAwaits(t *testing.T) {
 		"either, if it was away itself": {voters: "abc", away: "a", answered: "c"},
 		"but one at least":              {voters: "abc", away: "a", want: "bc"},
 		"all, if too many are listed":   {voters: "abc", away: "bc", want: "bc"},
-		"not a seat that nobody has":    {voters: "abz", answered: "b"},
+		"not a replica that nobody has": {voters: "abz", answered: "b"},
 		"a third of four":               {voters: "abcde", answered: "bc", want: "de"},
 		"no fourth, even if strict":     {voters: "abcde", answered: "bcd", settings: ledger.Settings{StrictRollCall: true}},
 		"one that is away, if strict":   {voters: "abc", away: "c", answered: "b", want: "c", settings: ledger.Settings{StrictRollCall: true}},
@@ -53,11 +53,11 @@ func TestWhomARebootAwaits(t *testing.T) {
 	}
 }
 
-func TestTheFloorIsTheShortestLogThatClearsAReboot(t *testing.T) {
+func TestTheVoteGuardIsTheShortestLogThatClearsAReboot(t *testing.T) {
 	heard := answers{'b': {Index: 9, Term: 2}, 'c': {Index: 5, Term: 3}, 'd': {Index: 7, Term: 2}, 'e': {Index: 8, Term: 3}}
 	for away, want := range map[string]replica.Position{"": heard['c'], "a": heard['b'], "bd": heard['c']} {
-		if floor, known := heard.floor(viewOf("abcde", "", away), 'a'); !known || floor != want {
-			t.Errorf("with %q away, the floor is %v", away, floor)
+		if voteGuard, known := heard.voteGuard(viewOf("abcde", "", away), 'a'); !known || voteGuard != want {
+			t.Errorf("with %q away, the floor is %v", away, voteGuard)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	}
 	host := ledger.Host{Member: 1, Boot: 1}
 	plan := ledger.Plan{Epoch: 1, Hosts: []ledger.Host{host}, Placement: slices.Repeat([]byte{1}, len(graph.Nodes))}
-	saved := &ledger.Ledger{Books: ledger.Books{
+	saved := &ledger.Ledger{Metadata: ledger.Metadata{
 		View: &ledger.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]ledger.Account{{Bytes: 1}}, len(graph.Nodes)),
 		Flows: make([]ledger.Flow, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
 	}}

@@ -12,15 +12,15 @@ import (
 func (w *world) edit(source string) {
 	next, err := program.Compile("test.hcl", []byte(source), kinds.Builtin(), nil)
 	w.must(err)
-	next.Edit, err = program.Deployed{Components: w.tip.Graph.Components, Instances: w.config.Instances}.Edit(next, kinds.Builtin(), false)
+	next.Edit, err = program.Deployed{Components: w.speculative.Graph.Components, Instances: w.config.Instances}.Edit(next, kinds.Builtin(), false)
 	w.must(err)
-	next.Edit.From = w.tip.Graph.Hash
+	next.Edit.From = w.speculative.Graph.Hash
 	w.deploy(next, program.Load(next, kinds.Builtin()), 1)
 	w.settle()
 }
 
 func (w *world) printed(output string) string {
-	c, _ := w.tip.Graph.Index(output)
+	c, _ := w.speculative.Graph.Index(output)
 	var texts []string
 	for _, data := range w.outbox(output) {
 		text, err := w.config.Instances[c].Outbox.ToJSON(nil, data)

@@ -57,7 +57,7 @@ func (m memory) Write(changes []disk.Change) error {
 	return nil
 }
 
-// world is a leader with a real ledger and tip, a replica that lags, and runners on slow lines.
+// world is a leader with a real ledger and speculative state, a replica that lags, and runners on slow lines.
 type world struct {
 	testing.TB
 	random *rand.Rand
@@ -67,7 +67,7 @@ type world struct {
 
 	disk           memory
 	saved, replica *ledger.Ledger
-	tip            *ledger.Tip
+	speculative    *ledger.Speculative
 	// log holds the record at each index from 2 on, saved or not.
 	log        []proposal
 	checkpoint *ledger.Checkpoint
@@ -105,7 +105,7 @@ func (w *world) must(err error) {
 }
 
 func (w *world) propose(record []byte, saved func()) ledger.Result {
-	result, rejection := w.tip.Apply(record)
+	result, rejection := w.speculative.Apply(record)
 	if w.Helper(); rejection != nil {
 		w.Fatal(rejection)
 	}
@@ -113,7 +113,9 @@ func (w *world) propose(record []byte, saved func()) ledger.Result {
 	return result
 }
 
-func (w *world) command(c ledger.Command) ledger.Result { return w.propose(w.tip.Encode(c), nil) }
+func (w *world) command(c ledger.Command) ledger.Result {
+	return w.propose(w.speculative.Encode(c), nil)
+}
 
 func (w *world) last() uint64 { return uint64(len(w.log)) + 1 }
 
@@ -138,7 +140,7 @@ func (w *world) save(index uint64) {
 			saved()
 		}
 	}
-	w.tip.Tidy()
+	w.speculative.Tidy()
 }
 
 // advanceCheckpoint begins, writes or ends one, so that other things happen in between.
@@ -162,7 +164,7 @@ func (w *world) restart() {
 	w.saved, err = ledger.Open(w.disk, 0)
 	w.must(err)
 	w.apply(w.saved, w.last())
-	w.tip = ledger.NewTip(w.saved, term)
+	w.speculative = ledger.NewSpeculative(w.saved, term)
 }
 
 // deploy starts a program whose input is named "in".
@@ -179,12 +181,12 @@ func (w *world) replan(hosts int) { w.correct(hosts, 0) }
 // correct is replan with a step of the time.
 func (w *world) correct(hosts int, by time.Duration) {
 	w.now += int64(by)
-	view := w.tip.View
+	view := w.speculative.View
 	plan := &ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Program: view.Program, Retiming: &ledger.Retiming{By: int64(by)}}
 	for boot := range hosts {
 		plan.Hosts = append(plan.Hosts, ledger.Host{Member: 1, Boot: uint64(boot + 1)})
 	}
-	for range w.tip.Graph.Nodes {
+	for range w.speculative.Graph.Nodes {
 		plan.Placement = append(plan.Placement, byte(1+w.random.IntN(hosts)))
 	}
 	w.command(ledger.Command{Plan: plan})
@@ -203,9 +205,9 @@ func (w *world) correct(hosts int, by time.Duration) {
 
 // send appends values to the input, in their binary form.
 func (w *world) send(values ...[]byte) {
-	c, _ := w.tip.Graph.Index("in")
+	c, _ := w.speculative.Graph.Index("in")
 	send := ledger.Send{
-		Sender: w.sender, TypeTag: ledger.TypeTag(w.tip.Graph.Components[c].Inbox), First: w.sent() + 1, Count: len(values),
+		Sender: w.sender, TypeTag: ledger.TypeTag(w.speculative.Graph.Components[c].Inbox), First: w.sent() + 1, Count: len(values),
 	}
 	for _, value := range values {
 		send.Values = wire.AppendBytes(send.Values, value)
@@ -213,7 +215,7 @@ func (w *world) send(values ...[]byte) {
 	w.propose(send.Append(nil), nil)
 }
 
-func (w *world) sent() uint64 { return w.tip.Senders[w.sender].Cursor }
+func (w *world) sent() uint64 { return w.speculative.Senders[w.sender].Cursor }
 
 // settle runs everything until nothing is left to do, timers included.
 func (w *world) settle() { w.runUntil(math.MaxInt64) }
@@ -285,8 +287,8 @@ func (s *site) pump() {
 		s.up, s.aside = append(s.up, s.aside[0]), s.aside[1:]
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.supplies)) {
-		for f := s.supplies[id]; f.credit > 0 && f.next <= w.tip.Flows[f.stream].Head; {
-			chunks := w.tip.Read(f.stream, f.next, f.credit, nil)
+		for f := s.supplies[id]; f.credit > 0 && f.next <= w.speculative.Flows[f.stream].Head; {
+			chunks := w.speculative.Read(f.stream, f.next, f.credit, nil)
 			if len(chunks) == 0 {
 				w.Fatalf("value %d of stream %d is gone", f.next, f.stream)
 			}

@@ -102,7 +102,7 @@ func (m *model) upset() {
 	case 2:
 		m.replan(1 + m.random.IntN(3))
 	case 3:
-		m.sites[0].Watch(m.random.IntN(len(m.tip.Flows)), m.random.IntN(2) == 0)
+		m.sites[0].Watch(m.random.IntN(len(m.speculative.Flows)), m.random.IntN(2) == 0)
 	}
 }
 

@@ -82,10 +82,10 @@ const (
 	ShrinkAfter = 5 * time.Minute
 	// RedialTime is what any holder gets after an election, in case the new leader was the one away.
 	RedialTime = time.Second
-	// The holders are reviewed every SeatsInterval while a standby is catching up, and every
+	// The holders are reviewed every ReconfigInterval while a standby is catching up, and every
 	// KeepInterval while the log grows.
-	SeatsInterval = 100 * time.Millisecond
-	KeepInterval  = time.Second
+	ReconfigInterval = 100 * time.Millisecond
+	KeepInterval     = time.Second
 )
 
 // Commits.
@@ -133,7 +133,7 @@ const (
 	QuickTrip = 400 * time.Millisecond
 	// FarTrip is the longest whose answer is good enough to start work by, while a better one is sought.
 	FarTrip = 550 * time.Millisecond
-	// ClockPatience is how long a new line waits for one, before it makes do with the best so far.
+	// ClockPatience is how long a new leader stream waits for one, before it makes do with the best so far.
 	ClockPatience = 3 * time.Second
 	// ClockInterval is how often the Body's time is checked and passed on, against drift.
 	ClockInterval = 10 * time.Minute

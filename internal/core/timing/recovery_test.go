@@ -10,7 +10,7 @@ import (
 func recovery(noticing, trip, sync time.Duration, skipped int) time.Duration {
 	noticed := noticing + trip // the first to notice tells the others, and they say where their logs end
 	elected := noticed + Turn(0, skipped, trip) + trip + sync
-	open := elected + trip + sync // the first entry, and beside it the lines
+	open := elected + trip + sync // the first entry, and beside it the leader streams
 	return open + trip/2          // the start, with the first values
 }
 
@@ -22,13 +22,13 @@ func TestARecoveryAddsUpToLessThanIsPromised(t *testing.T) {
 		}
 		for name, took := range map[string]time.Duration{
 			"a holder that misses its turn": recovery(noticing, trip, sync, 1),
-			"a member that opens no line":   recovery(noticing, trip, sync, 0) + LineWait(trip),
+			"a member that opens no line":   recovery(noticing, trip, sync, 0) + StreamWait(trip),
 		} {
 			if took > 5*time.Second {
 				t.Errorf("at %v, %s makes a recovery take %v", trip, name, took)
 			}
 		}
-		if Campaign(FirstBackoff, trip, 0) < 2*trip+sync || OpenWait(trip) < 2*(trip+sync) || LineWait(trip) <= trip || FarTrip <= trip {
+		if Campaign(FirstBackoff, trip, 0) < 2*trip+sync || OpenWait(trip) < 2*(trip+sync) || StreamWait(trip) <= trip || FarTrip <= trip {
 			t.Errorf("at %v, some wait ends before what it waits for can come", trip)
 		}
 	}

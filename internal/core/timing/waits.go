@@ -18,11 +18,11 @@ func Campaign(backoff, trip time.Duration, luck float64) time.Duration {
 	return backoff + 2*trip + time.Duration(luck*float64(backoff+trip))
 }
 
-// OpenWait is how long a member keeps its line to a new leader that has yet to save its first entry.
+// OpenWait is how long a member keeps its leader stream to a new leader that has yet to save its first entry.
 func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
 
-// LineWait is how long a plan waits for a member that is in touch but has no line yet.
-func LineWait(trip time.Duration) time.Duration { return Slack + trip }
+// StreamWait is how long a plan waits for a member that is in touch but has no leader stream yet.
+func StreamWait(trip time.Duration) time.Duration { return Slack + trip }
 
 // Wedge is how long a leader whose links have broken goes without a commit before it resigns.
 // A session that has come back needs a trip to greet, and one to catch up.

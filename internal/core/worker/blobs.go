@@ -16,7 +16,7 @@ type bulk struct {
 	feeds map[uint64]*unpack.Queue
 	// reads ends the wait for each component's state, and for the start.
 	reads map[int]func()
-	// shipments have yet to land. The first launched of them are on the line.
+	// shipments have yet to land. The first launched of them are on the leader stream.
 	shipments []*shipment
 	launched  int
 	// broken is why the runner cannot go on.
@@ -60,7 +60,7 @@ func (w *Worker) openQueue(feed uint64) {
 				w.broken = err
 			}
 		},
-		Credit: func(bytes int) { w.line.PutUints(msg.UpRefill, w.plan.Epoch, feed, uint64(bytes)) },
+		Credit: func(bytes int) { w.leaderStream.PutUints(msg.UpRefill, w.plan.Epoch, feed, uint64(bytes)) },
 	})
 }
 
@@ -96,7 +96,7 @@ func (w *Worker) ship(record []byte) {
 		}
 		s.record, s.release = record, w.member.Blobs.Hold(packer.Blobs)
 		for ; w.launched < len(w.shipments) && w.shipments[w.launched].record != nil; w.launched++ {
-			w.line.Put(msg.UpShip, w.plan.Epoch, w.shipments[w.launched].record)
+			w.leaderStream.Put(msg.UpShip, w.plan.Epoch, w.shipments[w.launched].record)
 		}
 	})
 }

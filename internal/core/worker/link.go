@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -20,7 +20,7 @@ func (l runnerLink) Apart(work, then func()) { l.member.Env.Apart(work, then) }
 func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
 	next, credit = l.skipFirst(feed, stream, next, credit)
 	l.openQueue(feed)
-	l.line.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
+	l.leaderStream.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
 }
 
 func (l runnerLink) Credit(feed uint64, bytes int) { l.feeds[feed].Done(bytes) }
@@ -28,15 +28,15 @@ func (l runnerLink) Credit(feed uint64, bytes int) { l.feeds[feed].Done(bytes) }
 func (l runnerLink) Close(feed uint64) {
 	l.feeds[feed].Close()
 	delete(l.feeds, feed)
-	l.line.PutUints(msg.UpClose, l.plan.Epoch, feed)
+	l.leaderStream.PutUints(msg.UpClose, l.plan.Epoch, feed)
 }
 
 func (l runnerLink) Step(step *ledger.Step) int {
 	record := step.Append(l.record[:0])
-	if cap(record) <= 4*line.MessageBytes {
+	if cap(record) <= 4*leaderstream.MessageBytes {
 		l.record = record
 	}
-	l.line.Put(msg.UpStep, step.Epoch, record)
+	l.leaderStream.Put(msg.UpStep, step.Epoch, record)
 	l.steps.add(len(record), l.member.Now)
 	return len(record)
 }
@@ -56,7 +56,7 @@ func (l runnerLink) Fetch(c int, keys []string) {
 	for _, key := range keys {
 		payload = wire.AppendBytes(payload, key)
 	}
-	l.line.Put(msg.UpFetch, l.plan.Epoch, payload)
+	l.leaderStream.Put(msg.UpFetch, l.plan.Epoch, payload)
 }
 
 func (l runnerLink) Ship(record []byte) { l.ship(record) }

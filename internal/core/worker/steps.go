@@ -45,7 +45,7 @@ func (w *Worker) stepCredit() int {
 func (w *Worker) awaitSteps() {
 	if s := &w.steps; s.awaited <= s.saved && len(s.unsaved) > 0 && 2*s.bytes >= w.stepCredit() {
 		s.awaited = s.saved + uint64(len(s.unsaved))
-		w.line.PutUints(msg.UpAwaitSteps, w.plan.Epoch, s.awaited)
+		w.leaderStream.PutUints(msg.UpAwaitSteps, w.plan.Epoch, s.awaited)
 	}
 }
 

@@ -1,16 +1,16 @@
-// Package worker joins a member's runner to its line.
+// Package worker joins a member's runner to its leader stream.
 //
-// A runner lasts no longer than its epoch or its line. The next one starts again from the log.
+// A runner lasts no longer than its epoch or its leader stream. The next one starts again from the log.
 //
-// The caller ends the line if a round fails.
+// The caller ends the leader stream if a round fails.
 package worker
 
 import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/runner"
@@ -22,8 +22,8 @@ import (
 type Worker struct {
 	member *local.Member
 	clock  *bodytime.Clock
-	// line is the one that started the work.
-	line *line.Line
+	// leaderStream is the one that started the work.
+	leaderStream *leaderstream.Stream
 	// ahead is the last plan that came before it was saved.
 	ahead *ledger.Plan
 	work
@@ -44,7 +44,7 @@ func (w *Worker) begin(next work) {
 	w.work = next
 }
 
-// work is this member's part in one epoch. It lasts no longer than the line that started it.
+// work is this member's part in one epoch. It lasts no longer than the leader stream that started it.
 type work struct {
 	plan *ledger.Plan
 	// start waits for the program and the time, and watches and held, if not nil, with it.
@@ -71,7 +71,7 @@ func (w *Worker) FollowPlan(view *ledger.View) {
 }
 
 // Start takes the leader's word on where this member's components stand.
-func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
+func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 	view := w.member.View()
 	plan := &view.Plan
 	if w.ahead != nil && w.ahead.Epoch >= plan.Epoch {
@@ -79,7 +79,7 @@ func (w *Worker) Start(from *line.Line, epoch uint64, start []byte) {
 	}
 	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
 		w.begin(work{plan: plan, start: start})
-		w.line = from
+		w.leaderStream = from
 		w.completeStart()
 		w.member.WakeAt(w.member.Now)
 	}
@@ -131,7 +131,7 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	return true
 }
 
-// Round gives the runner its turn, starting it first if it can be. An error must end the line.
+// Round gives the runner its turn, starting it first if it can be. An error must end the leader stream.
 func (w *Worker) Round() (err error) {
 	if w.broken != nil {
 		return w.broken

@@ -156,7 +156,7 @@ func (s *session) deliver(id uint64, host string, chunk ledger.Chunk) {
 	s.follows[id].uncredited += len(chunk.Values)
 	s.emit(0, func(out *protocol.Buffer) {
 		out.Chunk(id, host, chunk)
-		s.pulse.delivered()
+		s.heartbeat.delivered()
 	})
 }
 

@@ -22,13 +22,13 @@ type standing struct {
 
 // beat waits for the Body's loop only if that is stuck, so that the client then leaves.
 func (s *session) beat() {
-	fire := func() { s.emit(0, func(*protocol.Buffer) { s.pulse.fired = true }) }
-	if !s.life.Responsive() {
-		s.life.Do(func(*body.Member) { fire() })
+	fire := func() { s.emit(0, func(*protocol.Buffer) { s.heartbeat.fired = true }) }
+	if !s.memberRun.Responsive() {
+		s.memberRun.Do(func(*body.Member) { fire() })
 		return
 	}
-	if fire(); s.life.Turns() != s.reviewedTurn.Load() {
-		s.life.Do(s.reviewIfDue)
+	if fire(); s.memberRun.Turns() != s.reviewedTurn.Load() {
+		s.memberRun.Do(s.reviewIfDue)
 	}
 }
 
@@ -39,7 +39,7 @@ func (s *session) reviewIfDue(m *body.Member) {
 	}
 	if following := len(s.follows) > 0; following != s.following {
 		s.following = following
-		s.emit(0, func(*protocol.Buffer) { s.pulse.following = following })
+		s.emit(0, func(*protocol.Buffer) { s.heartbeat.following = following })
 	}
 }
 
@@ -50,11 +50,11 @@ func (s *session) review(m *body.Member) {
 	if now != s.told {
 		s.emit(0, func(out *protocol.Buffer) {
 			out.JSON(protocol.KindHello, 0, s.hello(status))
-			s.pulse.majority = now.majority
+			s.heartbeat.majority = now.majority
 		})
 	}
 	s.told, s.reviewed = now, time.Now()
-	s.reviewedTurn.Store(s.life.Turns())
+	s.reviewedTurn.Store(s.memberRun.Turns())
 }
 
 func (s *session) hello(status body.Status) protocol.Hello {

@@ -50,7 +50,7 @@ func (s *Server) routeHost() {
 		return Recover(h, r.Enrolment, file)
 	}))
 	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l protocol.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
-	s.routePremises()
+	s.routeResources()
 }
 
 // Memberships lists the Bodies that a host has joined.

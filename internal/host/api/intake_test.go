@@ -22,7 +22,7 @@ import (
 func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func()) io.Writer {
 	s, _ := beating(t)
 	near, far := io.Pipe()
-	s.ctx, s.life, s.intake = t.Context(), &host.Life{}, in
+	s.ctx, s.memberRun, s.intake = t.Context(), &host.MemberRun{}, in
 	s.in = guardedReader{Reader: near, cut: func() { near.Close() }}
 	context.AfterFunc(t.Context(), s.in.cut)
 	go func() {

@@ -72,8 +72,8 @@ func pipe(r *Request) net.Conn {
 	near, far := net.Pipe()
 	go func() {
 		defer far.Close()
-		if life, err := alive(context.Background(), r.Body); err == nil {
-			serveSession(context.Background(), r, life, far, false)
+		if memberRun, err := alive(context.Background(), r.Body); err == nil {
+			serveSession(context.Background(), r, memberRun, far, false)
 		}
 	}()
 	return near

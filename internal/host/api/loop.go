@@ -14,17 +14,17 @@ import (
 const catchUp = 5 * time.Second
 
 // alive waits for a Body that is starting.
-func alive(ctx context.Context, b *host.Body) (*host.Life, error) {
-	if life := b.Current(); life != nil {
-		return life, nil
+func alive(ctx context.Context, b *host.Body) (*host.MemberRun, error) {
+	if memberRun := b.Current(); memberRun != nil {
+		return memberRun, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
-	life, err := b.Await(ctx)
+	memberRun, err := b.Await(ctx)
 	if err != nil {
 		return nil, protocol.Errorf(body.Unavailable, "the Body is not running on this host at present")
 	}
-	return life, nil
+	return memberRun, nil
 }
 
 // onLoop starts work on a Body's loop and waits for its callback.
@@ -34,12 +34,12 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 		err    *body.Error
 	}
 	var none T
-	life, err := alive(ctx, b)
+	memberRun, err := alive(ctx, b)
 	if err != nil {
 		return none, err
 	}
 	outcomes := make(chan outcome, 1)
-	life.Do(func(m *body.Member) {
+	memberRun.Do(func(m *body.Member) {
 		start(m, func(result T, err *body.Error) { outcomes <- outcome{result, err} })
 	})
 	select {
@@ -48,7 +48,7 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 			return o.result, o.err
 		}
 		return o.result, nil
-	case <-life.Done():
+	case <-memberRun.Done():
 	case <-ctx.Done():
 	}
 	return none, &protocol.Error{Code: body.Unavailable, Reason: "the host stopped before the Body answered", Unsure: true}

@@ -22,7 +22,7 @@ func count(s body.Status, holders []ledger.Holder) headcount {
 	t := headcount{spare: -(len(holders)/2 + 1)}
 	t.voting = t.spare
 	for _, h := range holders {
-		switch member, disk := s.View.MemberBySeat(h.Seat), s.Disks[h.Member]; {
+		switch member, disk := s.View.MemberByReplica(h.ReplicaID), s.Disks[h.Member]; {
 		case member == nil:
 			t.unfit = append(t.unfit, h.Name)
 		case !slices.Contains(s.Up, member.ID):
@@ -50,7 +50,7 @@ func margin(s body.Status) (survives int, advice string) {
 	// Holders that only dial out make no majority among themselves.
 	dialable := 0
 	for _, m := range view.Members {
-		if len(m.Addrs) > 0 && view.Holders.Votes(m.Seat) && slices.Contains(s.Up, m.ID) {
+		if len(m.Addrs) > 0 && view.Holders.Votes(m.ReplicaID) && slices.Contains(s.Up, m.ID) {
 			dialable++
 		}
 	}
@@ -124,12 +124,12 @@ func settled(s body.Status) bool {
 	}
 	var able, storers, standIns int
 	for _, m := range view.Members {
-		up, votes := slices.Contains(s.Up, m.ID), view.Holders.Votes(m.Seat)
+		up, votes := slices.Contains(s.Up, m.ID), view.Holders.Votes(m.ReplicaID)
 		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
 		sound := up && m.MayHold() && s.Disks[m.ID] == ""
-		if up != planned || m.Retiring || sound && m.Stores() && m.Seat == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.Seat != 0 && !votes && !m.Stores() {
+		if up != planned || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
 			return false
 		}
 		if sound {
@@ -143,7 +143,7 @@ func settled(s body.Status) bool {
 	}
 	// Holders come in ones, threes and fives, and members that offer storage go first.
 	voters := view.Holders.Voters
-	lost := slices.ContainsFunc(voters, func(seat uint64) bool { return view.MemberBySeat(seat) == nil })
+	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return view.MemberByReplica(replicaID) == nil })
 	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
 		(len(voters) == 1 || view.Eligible() >= 3)
 }

@@ -45,7 +45,7 @@ func (s *session) takeFrames() bool {
 	if s.writing || s.ctx.Err() != nil {
 		return false
 	}
-	s.pulse.speak(&s.out, s.owed > 0, s.grant.Body.Host().Slack())
+	s.heartbeat.speak(&s.out, s.owed > 0, s.grant.Body.Host().Slack())
 	s.taken, s.out, s.writing, s.stirred = s.out, protocol.Buffer{}, true, false
 	s.room.Broadcast()
 	return true

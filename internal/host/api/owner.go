@@ -45,7 +45,7 @@ func set(r *Request) (any, error) {
 }
 
 func writeBackup(r *Request) (any, error) {
-	if view := r.Body.View(); !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Key == r.Grant.here && m.Seat != 0 }) {
+	if view := r.Body.View(); !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Key == r.Grant.here && m.ReplicaID != 0 }) {
 		return nil, protocol.Errorf(body.Unavailable, "this host keeps no copy of the Body; ask a holder")
 	}
 	// The image must be closed, so it is waited for even if the caller goes.

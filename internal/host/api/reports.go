@@ -71,14 +71,14 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "found", "by " + admitted(c.Found.Founder)
 	case c.Plan != nil:
 		return "plan", fmt.Sprintf("epoch %d, led by %s: %s", c.Plan.Epoch, names.of(c.Plan.Leader), c.Plan.Cause)
-	case c.Reseat != nil && c.Reseat.Seat != 0:
-		return "holders", names.of(c.Reseat.For.Member) + " becomes a standby"
-	case c.Reseat != nil && len(c.Reseat.Holders.Outgoing) > 0:
-		return "holders", fmt.Sprintf("changing from %d to %d holders", len(c.Reseat.Holders.Outgoing), len(c.Reseat.Holders.Voters))
-	case c.Reseat != nil && c.Reseat.Confirms:
+	case c.Reconfiguration != nil && c.Reconfiguration.ReplicaID != 0:
+		return "holders", names.of(c.Reconfiguration.For.Member) + " becomes a standby"
+	case c.Reconfiguration != nil && len(c.Reconfiguration.Holders.Outgoing) > 0:
+		return "holders", fmt.Sprintf("changing from %d to %d holders", len(c.Reconfiguration.Holders.Outgoing), len(c.Reconfiguration.Holders.Voters))
+	case c.Reconfiguration != nil && c.Reconfiguration.Confirms:
 		return "holders", "the change is complete"
-	case c.Reseat != nil:
-		return "holders", fmt.Sprintf("%d holders and %d standbys", len(c.Reseat.Holders.Voters), len(c.Reseat.Holders.Learners))
+	case c.Reconfiguration != nil:
+		return "holders", fmt.Sprintf("%d holders and %d standbys", len(c.Reconfiguration.Holders.Voters), len(c.Reconfiguration.Holders.Learners))
 	case c.Remove != nil:
 		return "remove", names.of(*c.Remove)
 	case c.Invite != nil:

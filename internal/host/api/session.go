@@ -35,10 +35,10 @@ const (
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
 // on another host.
 type session struct {
-	grant Grant
-	life  *host.Life
-	ctx   context.Context
-	conn  net.Conn
+	grant     Grant
+	memberRun *host.MemberRun
+	ctx       context.Context
+	conn      net.Conn
 	// cork is nil if conn cannot be written without waiting. wake has flush called.
 	cork *nonblock.Cork
 	wake func()
@@ -60,11 +60,11 @@ type session struct {
 	// reviewedTurn is read by the pulse too.
 	reviewedTurn atomic.Uint64
 
-	mu    sync.Mutex
-	room  *sync.Cond
-	out   protocol.Buffer
-	owed  int
-	pulse pulse
+	mu        sync.Mutex
+	room      *sync.Cond
+	out       protocol.Buffer
+	owed      int
+	heartbeat heartbeat
 	// stirred is set by emit, and writing while somebody is writing what was taken from out.
 	stirred, writing bool
 	taken            protocol.Buffer
@@ -82,7 +82,7 @@ func upgrade(r *Request) (any, error) {
 	if r.Grant.Role == "" {
 		return nil, errRemoved
 	}
-	life, err := alive(r.Context(), r.Body)
+	memberRun, err := alive(r.Context(), r.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -95,16 +95,16 @@ func upgrade(r *Request) (any, error) {
 		return nil, nil // A client speaks only after the hello.
 	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
-		serveSession(r.Context(), r, life, conn, true)
+		serveSession(r.Context(), r, memberRun, conn, true)
 	}
 	return nil, nil
 }
 
 // serveSession returns when the connection, the credential or the member's life ends.
-func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Conn, roaming bool) {
+func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, conn net.Conn, roaming bool) {
 	ctx, cancel := r.Grant.While(ctx)
 	s := &session{
-		roaming: roaming, grant: r.Grant, life: life, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
+		roaming: roaming, grant: r.Grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
 		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
 		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
 	}
@@ -113,20 +113,20 @@ func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Con
 	s.wake = process.NewJob(s.flush, nil).Wake
 	beat := process.NewJob(s.beat, nil)
 	s.mu.Lock()
-	s.pulse = newPulse(beat.WakeAfter)
+	s.heartbeat = newHeartbeat(beat.WakeAfter)
 	s.mu.Unlock()
 	defer beat.StopTimer()
 	changed := r.Body.Changed()
-	life.Do(s.review)
+	memberRun.Do(s.review)
 	var running sync.WaitGroup
 	running.Go(func() { process.Serve(conn, s.read); cancel() })
 	for ctx.Err() == nil {
 		select {
 		case <-changed:
 			changed = r.Body.Changed()
-			life.Do(s.review)
+			memberRun.Do(s.review)
 		case <-ctx.Done():
-		case <-life.Done():
+		case <-memberRun.Done():
 			cancel()
 		}
 	}
@@ -135,7 +135,7 @@ func serveSession(ctx context.Context, r *Request, life *host.Life, conn net.Con
 	s.room.Broadcast()
 	s.mu.Unlock()
 	running.Wait()
-	life.Do(func(*body.Member) {
+	memberRun.Do(func(*body.Member) {
 		for _, f := range s.follows {
 			f.Close()
 		}
@@ -179,7 +179,7 @@ func (s *session) handOver() {
 		return
 	}
 	s.owe(len(work) * batchWeight)
-	s.life.Do(func(m *body.Member) {
+	s.memberRun.Do(func(m *body.Member) {
 		for i := range work {
 			if r := &work[i]; r.other != nil {
 				r.other(m)
@@ -218,7 +218,7 @@ func (s *session) readFrames(frames []protocol.Frame, in *bufio.Reader) (_ []pro
 }
 
 func (s *session) awaitTurn(size int) (done func(), err error) {
-	s.task.Aside(func() { done, err = s.intake.awaitFrame(s.ctx, size, s.life.Done()) })
+	s.task.Aside(func() { done, err = s.intake.awaitFrame(s.ctx, size, s.memberRun.Done()) })
 	return done, err
 }
 
@@ -226,7 +226,7 @@ func (s *session) owe(weight int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.owed == 0 {
-		s.pulse.asked()
+		s.heartbeat.asked()
 	}
 	if s.owed += weight; weight < 0 {
 		s.room.Broadcast()

@@ -46,10 +46,10 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 			Via: s.Via[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h ledger.Holder) bool { return h.Member == m.ID }) {
-			if member.Role = "holder"; !view.Needed().Votes(m.Seat) {
+			if member.Role = "holder"; !view.Needed().Votes(m.ReplicaID) {
 				member.Disk = cmp.Or(member.Disk, "being refilled")
 			}
-		} else if m.Seat != 0 {
+		} else if m.ReplicaID != 0 {
 			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
 		}
 		report.Members = append(report.Members, member)

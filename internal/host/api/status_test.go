@@ -13,7 +13,7 @@ func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
 	s := body.Status{View: view, Majority: true}
 	for i, name := range []string{"pi", "nas", "laptop"} {
 		id := ledger.MemberID(i + 1)
-		view.Members = append(view.Members, ledger.Member{ID: id, Name: name, Seat: uint64(id), Offers: []string{ledger.Storage}, Addrs: []string{name}})
+		view.Members = append(view.Members, ledger.Member{ID: id, Name: name, ReplicaID: uint64(id), Offers: []string{ledger.Storage}, Addrs: []string{name}})
 		s.Up = append(s.Up, id)
 	}
 	if survives, _ := margin(s); survives != 1 {
@@ -29,7 +29,7 @@ func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
 func household() body.Status {
 	view := &ledger.View{Holders: ledger.Holders{Voters: []uint64{1, 2, 3, 4, 5}}}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
-		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(i + 1), Name: name, Seat: uint64(i + 1), Addrs: []string{name}})
+		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(i + 1), Name: name, ReplicaID: uint64(i + 1), Addrs: []string{name}})
 	}
 	view.Plan.Roster = view.Roster()
 	return body.Status{View: view, Up: []ledger.MemberID{1}}
@@ -47,7 +47,7 @@ func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
 
 func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 	s := household()
-	s.View.Members[1].Seat, s.View.Holders.Learners = 9, []uint64{9}
+	s.View.Members[1].ReplicaID, s.View.Holders.Learners = 9, []uint64{9}
 	if report := describe(s, nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
 		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
 	}

@@ -8,7 +8,7 @@ import (
 // vigil answers when this host loses a member. An idle reader asks that about its own host, which
 // can then beat rarely.
 func vigil(r *Request) (any, error) {
-	life, err := alive(r.Context(), r.Body)
+	memberRun, err := alive(r.Context(), r.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -17,7 +17,7 @@ func vigil(r *Request) (any, error) {
 		if member.Name != name {
 			continue
 		}
-		gone := life.Gone(r.Context(), member.Key)
+		gone := memberRun.Gone(r.Context(), member.Key)
 		if gone == nil {
 			break
 		}
@@ -25,7 +25,7 @@ func vigil(r *Request) (any, error) {
 		defer cancel()
 		select {
 		case <-gone:
-			if !life.Responsive() {
+			if !memberRun.Responsive() {
 				return nil, protocol.Errorf(body.Unavailable, "the Body is not running on this host at present")
 			}
 			return struct{}{}, nil

@@ -60,9 +60,9 @@ type Reading struct {
 	Settled func(saved bool)
 }
 
-// Premises is what a host's owner has made available to sources and effects. It is used off the
+// Resources is what a host's owner has made available to sources and effects. It is used off the
 // loop.
-type Premises interface {
+type Resources interface {
 	Secret(name string) (string, error)
 	Path(name string) (string, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
@@ -73,10 +73,10 @@ type Premises interface {
 
 // Config is what Edges run on.
 type Config struct {
-	Member   Member
-	Env      Env
-	Devices  Devices
-	Premises Premises
+	Member    Member
+	Env       Env
+	Devices   Devices
+	Resources Resources
 	// Extra is body.Condition.Extra.
 	Extra []string
 	// Unable is called on the loop with each new value of body.Condition.Unable.

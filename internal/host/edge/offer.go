@@ -64,21 +64,21 @@ func (e *Edges) reviewOffers() {
 
 // guarded is a Prober that first asks whether the operator offers what a component needs.
 type guarded struct {
-	premises Premises
-	needs    []string
-	then     component.Prober
+	resources Resources
+	needs     []string
+	then      component.Prober
 }
 
 func (e *Edges) guard(needs []string, then component.Prober) component.Prober {
-	if e.Premises == nil || len(needs) == 0 {
+	if e.Resources == nil || len(needs) == 0 {
 		return then
 	}
-	return guarded{e.Premises, needs, then}
+	return guarded{e.Resources, needs, then}
 }
 
 func (g guarded) Probe(site component.Site) error {
 	for _, need := range g.needs {
-		if err := g.premises.Offers(need); err != nil {
+		if err := g.resources.Offers(need); err != nil {
 			return err
 		}
 	}
@@ -88,7 +88,7 @@ func (g guarded) Probe(site component.Site) error {
 	return g.then.Probe(site)
 }
 
-// Reprobe probes everything again, after a change to the Premises. What runs goes on meanwhile.
+// Reprobe probes everything again, after a change to the Resources. What runs goes on meanwhile.
 func (e *Edges) Reprobe() {
 	for _, name := range slices.Sorted(maps.Keys(e.offers)) {
 		if o := *e.offers[name]; o.prober != nil && !e.stopped {
@@ -109,8 +109,8 @@ func proberOf(instance *component.Instance) component.Prober {
 // able reports whether nothing speaks against running a component here.
 func (e *Edges) able(name string) bool {
 	o := e.offers[name]
-	if o == nil { // No plan can make a host run what it has not checked against its Premises.
-		return e.Premises == nil
+	if o == nil { // No plan can make a host run what it has not checked against its Resources.
+		return e.Resources == nil
 	}
 	return o.reason == "" && !o.unproven
 }

@@ -96,12 +96,12 @@ func (l *lane) pause(e *Edges, wait time.Duration, d driver) {
 
 // site is where one component runs.
 type site struct {
-	Premises
+	Resources
 	body, host, component string
 }
 
 func (e *Edges) site(name string) component.Site {
-	s := site{Premises: e.Premises, body: e.view.Body.String(), component: name}
+	s := site{Resources: e.Resources, body: e.view.Body.String(), component: name}
 	if self := e.view.Member(e.Member.Self().Member); self != nil {
 		s.host = self.Name
 	}

@@ -78,13 +78,13 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config) error {
 	}
 	shaken()
 	state := secure.ConnectionState()
-	if state.NegotiatedProtocol == knockProtocol {
+	if state.NegotiatedProtocol == proofProtocol {
 		caller, proved := KeyOf(&state)
-		if !proved || t.config.Porter == nil {
+		if !proved || t.config.Prover == nil {
 			return errUnwanted
 		}
 		defer t.visit(ctx, caller, socket)()
-		if err := answer(ctx, t.config.Porter, secure, caller); err != nil {
+		if err := answer(ctx, t.config.Prover, secure, caller); err != nil {
 			t.config.Logger.Debug("knock declined", "from", conn.RemoteAddr(), "error", err)
 		}
 		return nil

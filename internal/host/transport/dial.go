@@ -162,7 +162,7 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 	p.problem = fmt.Sprintf("%s: %v", addr, err)
 	if reached {
 		p.refusedAt = addr
-		t.knockSoon(p)
+		t.proveSoon(p)
 	} else if p.refusedAt == addr {
 		p.refusedAt = ""
 	}

@@ -68,7 +68,7 @@ func (e *Endpoint) want(p *peer, addrs []string, round *Round) {
 	case p.session != nil:
 		p.session.list(e, !e.hidden)
 		round.add(p.session)
-		e.transport.knockSoon(p)
+		e.transport.proveSoon(p)
 		if wanted && !slices.Equal(known, addrs) { // its port may be new
 			e.transport.introduce(p, []*Endpoint{e}, false)
 		}

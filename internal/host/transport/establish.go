@@ -146,7 +146,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
 	p.wake()
 	p.hangUp()
-	t.knockSoon(p)
+	t.proveSoon(p)
 	t.tasks.Go(func() {
 		defer closeBypass()
 		t.run(p, s)

@@ -116,7 +116,7 @@ func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls
 		SessionTicketsDisabled:      true,
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequestClientCert,
-		NextProtos:                  []string{Protocol, knockProtocol, "http/1.1"},
+		NextProtos:                  []string{Protocol, proofProtocol, "http/1.1"},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if key, ok := KeyOf(&state); state.NegotiatedProtocol == Protocol && (!ok || !wanted(key)) {
 				return fmt.Errorf("key %s shares no Body with this host", key.Short())

@@ -37,8 +37,8 @@ type Config struct {
 	Loop *loop.Loop
 	// Wrap, if set, is put around each wire once its peer is known.
 	Wrap func(peer ident.Key, wire Wire) Wire
-	// Porter, if set, lets this host knock and be knocked at.
-	Porter Porter
+	// Prover, if set, lets this host show and take proofs of membership.
+	Prover Prover
 }
 
 // Handler hears what happens to one Endpoint's channels. Its methods are called from any
@@ -92,7 +92,7 @@ type peer struct {
 	hangUp context.CancelFunc
 	// refusedAt is the address at which the peer is running but grants no session, if any.
 	refusedAt string
-	knocking  bool
+	proving   bool
 	// unwantedAt is when wanted became empty.
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.

@@ -51,7 +51,7 @@ type showing struct {
 type displays struct {
 	body *host.Body
 	// life is the Member that the subscriptions belong to.
-	life *host.Life
+	memberRun *host.MemberRun
 	// mu guards the tiles, which the Body's loop fills.
 	mu    sync.Mutex
 	tiles []*tile
@@ -86,13 +86,13 @@ func newDisplays(b *host.Body, program *body.Program) *displays {
 
 // sample asks for the values that traffic shows to be new.
 func (d *displays) sample(traffic *protocol.Traffic) {
-	life := d.body.Current()
-	if life == nil {
+	memberRun := d.body.Current()
+	if memberRun == nil {
 		return
 	}
-	restarted := life != d.life
-	d.life = life
-	life.Do(func(m *body.Member) {
+	restarted := memberRun != d.memberRun
+	d.memberRun = memberRun
+	memberRun.Do(func(m *body.Member) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		for _, t := range d.tiles {
@@ -166,10 +166,10 @@ func (d *displays) shown() []display {
 }
 
 func (d *displays) close() {
-	if d == nil || d.life == nil {
+	if d == nil || d.memberRun == nil {
 		return
 	}
-	d.life.Do(func(*body.Member) {
+	d.memberRun.Do(func(*body.Member) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		for _, t := range d.tiles {

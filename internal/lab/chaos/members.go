@@ -75,7 +75,7 @@ func (e *episode) replaceAll() error {
 	return nil
 }
 
-// splitDuringReplace cuts the hosts in half while a holder hands over its seat. Nobody outside can
+// splitDuringReplace cuts the hosts in half while a holder hands over its replica. Nobody outside can
 // know which holders then count, so the Body need only stay safe.
 func (e *episode) splitDuringReplace() error {
 	old := e.holders()[0]

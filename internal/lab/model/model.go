@@ -25,17 +25,17 @@ type Rule uint
 
 // The rules.
 const (
-	// OneCreation lets only the boot that the log names create a seat.
+	// OneCreation lets only the boot that the log names create a replica.
 	OneCreation Rule = 1 << iota
-	// FileIdentity retires a seat whose files are not the originals.
+	// FileIdentity retires a replica id whose files are not the originals.
 	FileIdentity
-	// MachineIdentity retires a seat whose files are on other hardware.
+	// MachineIdentity retires a replica id whose files are on other hardware.
 	MachineIdentity
-	// SyncMarker retires a seat whose files hold fewer syncs than this machine saw completed.
+	// SyncMarker retires a replica id whose files hold fewer syncs than this machine saw completed.
 	SyncMarker
 	// Check keeps a rebooted replica out of Raft until enough holders have answered its new boot.
 	Check
-	// Marks retires a seat whose chain does not cover the mark that a greeter remembers.
+	// Marks retires a replica id whose chain does not cover the mark that a greeter remembers.
 	Marks
 	// BootChain compares marks boot by boot. Without it only the totals of syncs are compared.
 	BootChain
@@ -104,7 +104,7 @@ type Config struct {
 
 func (c *Config) has(rule Rule) bool { return c.Rules&rule != 0 }
 
-// The machines. The original and the double share a seat.
+// The machines. The original and the double share a replica.
 const (
 	original = iota
 	peerB
@@ -113,7 +113,7 @@ const (
 	machines
 )
 
-func seat(machine int) Holder { return Holder(machine%double) + A }
+func replicaID(machine int) Holder { return Holder(machine%double) + A }
 
 func isPeer(machine int) bool { return machine == peerB || machine == peerC }
 
@@ -162,7 +162,7 @@ func (c chain) total() (sum uint8) {
 	return sum
 }
 
-// Only the seat that goes back in time needs a chain, and only its peers a witness.
+// Only the replica that goes back in time needs a chain, and only its peers a witness.
 type disk struct {
 	raft    raft
 	chain   chain

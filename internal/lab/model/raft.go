@@ -11,7 +11,7 @@ func (w *world) campaign(m int) bool {
 	if self.phase < follower || self.phase == leader || self.raft.term == w.Terms || !w.supports(m, self.raft.log) {
 		return false
 	}
-	self.raft.term, self.raft.vote = self.raft.term+1, seat(m)
+	self.raft.term, self.raft.vote = self.raft.term+1, replicaID(m)
 	self.phase, self.backed = candidate, false
 	if w.SyncFirst {
 		w.sync(m)
@@ -68,7 +68,7 @@ func (w *world) advance(m int) {
 // request delivers a candidate's or leader's message, and the answer too if answered.
 func (w *world) request(from, to int, answered bool) bool {
 	sender, receiver := &w.machines[from], &w.machines[to]
-	if !w.Returns && (from == original || to == original) && (w.leaving == seat(from) || w.leaving == seat(to)) {
+	if !w.Returns && (from == original || to == original) && (w.leaving == replicaID(from) || w.leaving == replicaID(to)) {
 		return false
 	}
 	if sender.phase < candidate || receiver.phase < follower || receiver.raft.term > sender.raft.term || !w.hear(from, to) {
@@ -80,7 +80,7 @@ func (w *world) request(from, to int, answered bool) bool {
 	}
 	var agreed bool
 	if sender.phase == candidate {
-		agreed = w.supports(to, sender.raft.log) && receiver.vote(seat(from), sender.raft.log)
+		agreed = w.supports(to, sender.raft.log) && receiver.vote(replicaID(from), sender.raft.log)
 	} else {
 		agreed = receiver.accept(sender.raft.log)
 	}
@@ -102,11 +102,11 @@ func (w *world) request(from, to int, answered bool) bool {
 
 func (m *machine) follow() { m.phase, m.backed, m.acked = follower, false, 0 }
 
-func (m *machine) vote(seat Holder, theirs log) bool {
-	if m.raft.vote != 0 && m.raft.vote != seat || theirs.rank() < m.raft.log.rank() {
+func (m *machine) vote(replicaID Holder, theirs log) bool {
+	if m.raft.vote != 0 && m.raft.vote != replicaID || theirs.rank() < m.raft.log.rank() {
 		return false
 	}
-	m.raft.vote = seat
+	m.raft.vote = replicaID
 	return true
 }
 

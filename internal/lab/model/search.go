@@ -37,7 +37,7 @@ func actions() []action {
 			add(func(w *world) bool { return w.giveUp(m) }, "%s drops its guard", name)
 		}
 		for to, other := range names {
-			if seat(to) == seat(m) {
+			if replicaID(to) == replicaID(m) {
 				continue
 			}
 			add(func(w *world) bool { return w.request(m, to, true) }, "%s asks %s, who agrees", name, other)
@@ -46,7 +46,7 @@ func actions() []action {
 				add(func(w *world) bool { return w.answer(m, to) }, "%s answers %s", name, other)
 			}
 			if to != double {
-				add(func(w *world) bool { return w.propose(m, seat(to)) }, "%s proposes that %s is away", name, other)
+				add(func(w *world) bool { return w.propose(m, replicaID(to)) }, "%s proposes that %s is away", name, other)
 			}
 		}
 	}
@@ -105,11 +105,11 @@ func (w *world) normalise() {
 // mirrored returns the state with B and C exchanged, which has the same future but for names.
 func (s state) mirrored() state {
 	other := [machines]uint8{original, peerC, peerB, double}
-	otherSeat := [...]Holder{Nobody, A, C, B}
-	s.leaving, s.away = otherSeat[s.leaving], otherSeat[s.away]
+	otherReplica := [...]Holder{Nobody, A, C, B}
+	s.leaving, s.away = otherReplica[s.leaving], otherReplica[s.away]
 	rename := func(entries *[maxEntries]entry) {
 		for i := range entries {
-			entries[i].machine, entries[i].away = other[entries[i].machine], otherSeat[entries[i].away]
+			entries[i].machine, entries[i].away = other[entries[i].machine], otherReplica[entries[i].away]
 		}
 	}
 	s.machines[peerB], s.machines[peerC] = s.machines[peerC], s.machines[peerB]
@@ -119,7 +119,7 @@ func (s state) mirrored() state {
 		self.answers[0], self.answers[1] = self.answers[1], self.answers[0]
 		for _, r := range []*raft{&self.raft, &self.disk.raft} {
 			rename(&r.log.entries)
-			r.vote = otherSeat[r.vote]
+			r.vote = otherReplica[r.vote]
 		}
 	}
 	return s

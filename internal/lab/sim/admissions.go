@@ -20,16 +20,16 @@ func (m *machine) identify() {
 }
 
 // knocking is one process's attempts on a peer that shuts it out.
-type knocking struct {
+type proving struct {
 	due, pause time.Duration
 }
 
-// tendKnock stands for the transport's knocks, with its longest pauses and the real admissions.
+// tendProof stands for the transport's knocks, with its longest pauses and the real admissions.
 // A host knocks only at members that joined before it, and the first time only after a dial.
-func (w *world) tendKnock(caller, peer *machine) {
+func (w *world) tendProof(caller, peer *machine) {
 	p := caller.process
 	if p.endTo(peer.key) != nil || !peer.running() || peer.process.wants(caller.key) {
-		delete(p.knocks, peer)
+		delete(p.proofs, peer)
 		return
 	}
 	view := p.member.View()
@@ -37,19 +37,19 @@ func (w *world) tendKnock(caller, peer *machine) {
 	if self == nil || other == nil || other.ID > self.ID {
 		return
 	}
-	k, begun := p.knocks[peer]
+	k, begun := p.proofs[peer]
 	switch {
 	case w.now < k.due:
 	case !begun:
-		p.knocks[peer] = knocking{due: w.now + w.between(0, time.Second) + 320*ms, pause: 640 * ms}
+		p.proofs[peer] = proving{due: w.now + w.between(0, time.Second) + 320*ms, pause: 640 * ms}
 	default:
-		p.knocks[peer] = knocking{due: w.now + k.pause, pause: time.Second}
-		w.knock(p, peer.process)
+		p.proofs[peer] = proving{due: w.now + k.pause, pause: time.Second}
+		w.prove(p, peer.process)
 	}
 }
 
-// knock takes a handshake and two exchanges, all of which need full-size packets.
-func (w *world) knock(caller, peer *process) {
+// prove takes a handshake and two exchanges, all of which need full-size packets.
+func (w *world) prove(caller, peer *process) {
 	there, back := w.link(caller.machine, peer.machine), w.link(peer.machine, caller.machine)
 	passes := func() bool {
 		return !caller.dead && !caller.paused && there.passes() && back.passes() && there.smallOnly+back.smallOnly == 0

@@ -98,7 +98,7 @@ func (l *loop) serve() {
 	w.after(took, l.serve)
 }
 
-// turn does what a host's Life does in one, and returns what that cost.
+// turn does what a host's MemberRun does in one, and returns what that cost.
 func (p *process) turn() time.Duration {
 	l := p.hostLoop()
 	if p.dead {

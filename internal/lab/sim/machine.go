@@ -45,9 +45,9 @@ type machine struct {
 	// watched is set while the marker shows the drive to be current, and rebooted from when it did not
 	// until the host says that its replica is cleared.
 	watched, rebooted bool
-	// sound holds the boots since the drive last lost anything. Their seats are intact.
+	// sound holds the boots since the drive last lost anything. Their replicas are intact.
 	sound []uint64
-	// suspect is set while the host has reason to give up its seat, and restart for that.
+	// suspect is set while the host has reason to give up its replica id, and restart for that.
 	suspect bool
 	// backup is an image of the drive, taken some time ago.
 	backup backup
@@ -95,7 +95,7 @@ type process struct {
 	// ends holds its sessions, and channels those that the member has been told of.
 	ends     []*end
 	channels map[ident.Key]*end
-	knocks   map[*machine]knocking
+	proofs   map[*machine]proving
 	diskless bool
 	declared declaration
 	// shown is the last view whose plan the checker has seen from here.
@@ -117,7 +117,7 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, diskless: m.cannotOpen(), knocks: map[*machine]knocking{}, channels: map[ident.Key]*end{}}
+	p := &process{machine: m, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	if p.diskless {

@@ -37,7 +37,7 @@ var mutants = []struct {
 		"w.entries, w.responses = request.Entries, request.Responses",
 		`w.entries, w.responses = request.Entries, request.Responses
 		for _, ack := range request.Responses {
-			if ack.GetType() == pb.MsgAppResp && ack.GetTo() != r.meta.seat {
+			if ack.GetType() == pb.MsgAppResp && ack.GetTo() != r.meta.replicaID {
 				r.send(ack)
 			}
 		}`}}},
@@ -53,7 +53,7 @@ var mutants = []struct {
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
 	{"holders leave without their blobs", heirsStory, []edit{
 		{"leader/blobs.go", "done := !l.saved.UsesBlobs() ||", "done := true ||"},
-		{"leader/reseat.go", " && !l.lacksBlobs(id)", ""},
+		{"leader/reconfigure.go", " && !l.lacksBlobs(id)", ""},
 	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }

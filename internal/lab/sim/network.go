@@ -113,7 +113,7 @@ func (w *world) tendNetwork() {
 		}
 		for _, b := range w.machines {
 			if a.key != b.key {
-				w.tendKnock(a, b)
+				w.tendProof(a, b)
 			}
 		}
 		for _, b := range w.machines[:i] {

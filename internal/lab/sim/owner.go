@@ -199,7 +199,7 @@ func (w *world) settle() {
 	w.harmed = false
 	for _, m := range w.machines {
 		if member := w.newest.MemberByKey(m.key); member != nil && !m.gone {
-			m.sound, m.suspect = append(m.sound, member.SeatBoot), false
+			m.sound, m.suspect = append(m.sound, member.ReplicaBoot), false
 		} else {
 			m.leave()
 		}

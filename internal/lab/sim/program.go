@@ -25,7 +25,7 @@ func (w *world) drawHabits() {
 		tuning: body.Tuning{
 			CheckpointBytes: pick(t, 0, 2<<10, 8<<10, 32<<10),
 			KeptLogBytes:    pick(t, 0, 1, 1, 8<<10),
-			PageBytes:       pick(t, 0, 512, 4<<10),
+			ChunkBytes:      pick(t, 0, 512, 4<<10),
 			CacheBytes:      pick(t, 0, 1, 1<<10),
 			WindowBytes:     pick(t, 0, 256, 4<<10),
 			UnsavedBytes:    pick(t, 0, 0, 2<<10),

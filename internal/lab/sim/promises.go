@@ -108,9 +108,9 @@ func (w *world) outcasts() (names []string) {
 	for _, m := range w.machines {
 		side := reach(m, present, w.linked)
 		// Half of a joint majority is enough, as the other half may be about to go.
-		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(seat uint64) bool {
-			member := w.newest.MemberBySeat(seat)
-			// A seat that its member has given up may live on in a clone, or in its original.
+		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(replicaID uint64) bool {
+			member := w.newest.MemberByReplica(replicaID)
+			// A replica that its member has given up may live on in a clone, or in its original.
 			return slices.ContainsFunc(side, func(other *machine) bool {
 				return member == nil && other.suspect || member != nil && other.key == member.Key
 			})
@@ -171,7 +171,7 @@ func (w *world) reliable() (names []string) {
 	return names
 }
 
-// canDecide reports whether these machines hold a majority of intact seats that all reach each
+// canDecide reports whether these machines hold a majority of intact replicas that all reach each
 // other. The holders are those that status shows, so a swap counts as done once it is reported done.
 func (w *world) canDecide(side []*machine) bool {
 	var clique []*machine
@@ -180,29 +180,29 @@ func (w *world) canDecide(side []*machine) bool {
 			clique = append(clique, m)
 		}
 	}
-	intact := func(seat uint64) bool {
-		member := w.newest.MemberBySeat(seat)
+	intact := func(replicaID uint64) bool {
+		member := w.newest.MemberByReplica(replicaID)
 		return member != nil && slices.ContainsFunc(clique, func(m *machine) bool {
-			return m.key == member.Key && slices.Contains(m.sound, member.SeatBoot) && !m.mayWait(clique)
+			return m.key == member.Key && slices.Contains(m.sound, member.ReplicaBoot) && !m.mayWait(clique)
 		})
 	}
 	return w.newest.Needed().Majority(intact)
 }
 
-// seatedAsDue reports whether a member has a seat if it offers storage, and otherwise only as a holder that is needed.
-func seatedAsDue(view *ledger.View, member *ledger.Member) bool {
+// replicatesAsDue reports whether a member has a replica if it offers storage, and otherwise only as a holder that is needed.
+func replicatesAsDue(view *ledger.View, member *ledger.Member) bool {
 	if member.Stores() {
-		return member.Seat != 0 && (view.Holders.Votes(member.Seat) || view.Storers() > len(view.Holders.Voters))
+		return member.ReplicaID != 0 && (view.Holders.Votes(member.ReplicaID) || view.Storers() > len(view.Holders.Voters))
 	}
-	return member.Seat == 0 || view.Holders.Votes(member.Seat) && !member.Declines && view.Storers() < len(view.Holders.Voters)
+	return member.ReplicaID == 0 || view.Holders.Votes(member.ReplicaID) && !member.Declines && view.Storers() < len(view.Holders.Voters)
 }
 
-// settled reports whether every member is up to date and seated as the design says.
+// settled reports whether every member is up to date and has the role that the design gives it.
 func (w *world) settled() bool {
 	view := w.newest
 	for _, member := range view.Members {
 		m := w.machine(member.Name)
-		if member.Retiring || !m.running() || member.Declines != m.declines || !seatedAsDue(view, &member) {
+		if member.Retiring || !m.running() || member.Declines != m.declines || !replicatesAsDue(view, &member) {
 			return false
 		}
 		status := m.process.member.Status()
@@ -211,7 +211,7 @@ func (w *world) settled() bool {
 			return false
 		}
 	}
-	if slices.ContainsFunc(view.Holders.Voters, func(seat uint64) bool { return view.MemberBySeat(seat) == nil }) {
+	if slices.ContainsFunc(view.Holders.Voters, func(replicaID uint64) bool { return view.MemberByReplica(replicaID) == nil }) {
 		return false
 	}
 	wanted := 3

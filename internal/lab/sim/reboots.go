@@ -19,13 +19,13 @@ func (m *machine) mayWait(clique []*machine) bool {
 		}
 	}
 	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
-		working := filter(half, func(seat uint64) bool { return !slices.Contains(view.Plan.Away, seat) })
+		working := filter(half, func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) })
 		if view.Settings.StrictRollCall || 2*len(working) <= len(half) {
 			working = half
 		}
 		var self, missing int
-		for _, seat := range working {
-			switch member := view.MemberBySeat(seat); {
+		for _, replicaID := range working {
+			switch member := view.MemberByReplica(replicaID); {
 			case member == nil:
 			case member.Key == m.key:
 				self = 1

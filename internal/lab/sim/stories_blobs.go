@@ -69,7 +69,7 @@ func (b *bulkPath) requireHeld() {
 	held := map[string]bool{}
 	for _, m := range b.machines {
 		for name, file := range m.drive.blobs {
-			if file.bytes >= bulkBytes && holders.Majority(func(seat uint64) bool { return b.seals(seat, name) }) {
+			if file.bytes >= bulkBytes && holders.Majority(func(replicaID uint64) bool { return b.seals(replicaID, name) }) {
 				held[name] = true
 			}
 		}
@@ -79,8 +79,8 @@ func (b *bulkPath) requireHeld() {
 	}
 }
 
-func (w *world) seals(seat uint64, name string) bool {
-	member := w.newest.MemberBySeat(seat)
+func (w *world) seals(replicaID uint64, name string) bool {
+	member := w.newest.MemberByReplica(replicaID)
 	return member != nil && w.machine(member.Name).drive.blobs[name].sealed
 }
 
@@ -92,6 +92,6 @@ func (w *world) stallDuringCopy() {
 	if w.oneIn(2) { // the only one that can lead is then on its way out
 		w.replace(without(w.members(), m, leader)[0])
 	}
-	w.watchFor(time.Second, func() bool { return w.newest.MemberByKey(m.key).SeatBoot == m.process.member.Self().Boot })
+	w.watchFor(time.Second, func() bool { return w.newest.MemberByKey(m.key).ReplicaBoot == m.process.member.Self().Boot })
 	w.outlast(w.stallState(leader))
 }

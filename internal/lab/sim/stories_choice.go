@@ -58,7 +58,7 @@ func (w *world) loseAnyOne() {
 }
 
 // handBack has a member without storage stand in for one that is long away, and not for one that naps.
-// The seat goes back only once its owner has settled.
+// The replica goes back only once its owner has settled.
 func (w *world) handBack() {
 	away := w.follower()
 	holds := func() bool { return slices.Contains(w.holders(), away) }
@@ -70,9 +70,9 @@ func (w *world) handBack() {
 	w.wait(time.Second)
 	on()
 	if w.wait(timing.UnsteadyFor / 2); holds() {
-		w.fail("%s had its seat back before it had settled", away.name)
+		w.fail("%s had its replica back before it had settled", away.name)
 	}
-	w.await("the seat to go back", settleLimit, holds)
+	w.await("the replica to go back", settleLimit, holds)
 }
 
 // fullDiskShows has every member tell of a disk that fills, and blame it when that costs the majority.

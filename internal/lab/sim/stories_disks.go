@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
-// powerCuts requires that every seat survives, since no healthy disk may look stale.
+// powerCuts requires that every replica survives, since no healthy disk may look stale.
 func (w *world) powerCuts() {
 	before := w.newest
 	for range 5 {
@@ -20,8 +20,8 @@ func (w *world) powerCuts() {
 	}
 	w.settle()
 	for _, member := range before.Members {
-		if w.newest.Member(member.ID).Seat != member.Seat {
-			w.fail("a power cut cost %s its seat", member.Name)
+		if w.newest.Member(member.ID).ReplicaID != member.ReplicaID {
+			w.fail("a power cut cost %s its replica", member.Name)
 		}
 	}
 }

@@ -79,16 +79,16 @@ func (w *world) retireBesideHeirs() {
 	w.outlast(all(unchokeFirst, unchokeSecond))
 }
 
-// stalledHeir kills an heir before its disk has taken its seat, and then another holder. The heir
+// stalledHeir kills an heir before its disk has taken its replica id, and then another holder. The heir
 // returns with nothing, so the Body must not have come to count on it.
 func (w *world) stalledHeir() {
 	old := w.follower()
 	w.kill(old)
 	heir := w.replace(old)
 	unstall := w.stallDisk(heir)
-	w.await("the heir's seat", settleLimit, func() bool {
+	w.await("the heir's replica", settleLimit, func() bool {
 		member := w.newest.MemberByKey(heir.key)
-		return member != nil && member.Seat != 0
+		return member != nil && member.ReplicaID != 0
 	})
 	w.wait(time.Second)
 	second := pick(&w.timeline, without(w.holders(), heir, old)...)

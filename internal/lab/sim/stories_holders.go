@@ -60,7 +60,7 @@ func (w *world) endOfSwap() {
 	w.wait(history.RecoveryLimit)
 	for _, m := range filter(w.members(), (*machine).running) {
 		s := m.process.member.Status()
-		up := func(seat uint64) bool { return w.machine(s.View.MemberBySeat(seat).Name).running() }
+		up := func(replicaID uint64) bool { return w.machine(s.View.MemberByReplica(replicaID).Name).running() }
 		if !s.Majority && (s.View.Needed().Majority(up) || !strings.Contains(s.Reason, leader.name+" is out of reach")) {
 			w.fail("%s shows the holders as %+v, yet waits: %s", m.name, s.View.Needed(), s.Reason)
 		}
@@ -158,7 +158,7 @@ func (w *world) electionsBeforeSwap() {
 // longAbsence keeps a holder away under load. Once what it has missed far outweighs the state,
 // the others must not keep all that for it to replay.
 func (w *world) longAbsence() {
-	w.tuning.CheckpointBytes, w.tuning.KeptLogBytes, w.tuning.PageBytes = 2<<10, 0, 512
+	w.tuning.CheckpointBytes, w.tuning.KeptLogBytes, w.tuning.ChunkBytes = 2<<10, 0, 512
 	w.powerCut(w.members()...)()
 	w.settle()
 	on := w.kill(w.follower())
@@ -234,7 +234,7 @@ func (w *world) missedJoin() {
 	sleeper := w.follower()
 	on := w.kill(sleeper)
 	heir := w.replace(pick(&w.timeline, without(w.holders(), sleeper)...))
-	w.await("the heir's seat", settleLimit, func() bool {
+	w.await("the heir's replica", settleLimit, func() bool {
 		return slices.Contains(w.holders(), heir) && len(w.newest.Needed().Outgoing) == 0
 	})
 	others := w.powerCut(without(w.machines, sleeper, heir)...)

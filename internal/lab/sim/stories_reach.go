@@ -16,7 +16,7 @@ var reachStories = []story{
 	{"successor-behind", 3, 3, (*world).successorBehind},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
 	{"hub-dial-out", 5, 5, func(w *world) { w.throughAHub(true) }},
-	{"hub-without-seat", 5, 3, (*world).hubWithoutSeat},
+	{"hub-without-seat", 5, 3, (*world).hubWithoutReplica},
 }
 
 // farHosts loses a host, mostly the leader, at a distance.
@@ -73,8 +73,8 @@ func (w *world) throughAHub(dialOut bool) {
 	part()
 }
 
-// hubWithoutSeat leaves two of three holders, joined only by a member that holds nothing.
-func (w *world) hubWithoutSeat() {
+// hubWithoutReplica leaves two of three holders, joined only by a member that holds nothing.
+func (w *world) hubWithoutReplica() {
 	w.relayed = true
 	leader := w.leader()
 	left := without(w.holders(), leader)

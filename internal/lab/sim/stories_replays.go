@@ -8,9 +8,9 @@ import (
 )
 
 var replayStories = []story{
-	{"old-line", 3, 3, (*world).oldLine},
+	{"old-line", 3, 3, (*world).oldLeaderStream},
 	{"old-greetings", 4, 4, (*world).oldGreetings},
-	{"old-seat", 4, 4, (*world).oldSeat},
+	{"old-seat", 4, 4, (*world).oldReplica},
 }
 
 // repeat gives a member old messages of another, so many times.
@@ -24,8 +24,8 @@ func (w *world) repeat(from, to *machine, old [][]byte, times int) {
 	}
 }
 
-// oldLine replays to a restarted member what the same leader told its last boot.
-func (w *world) oldLine() {
+// oldLeaderStream replays to a restarted member what the same leader told its last boot.
+func (w *world) oldLeaderStream() {
 	for range 4 {
 		m, leader := w.follower(), w.leader()
 		old := slices.Clone(w.link(leader, m).overheard)
@@ -50,8 +50,8 @@ func (w *world) oldGreetings() {
 	w.repeat(witness, m, old, 10)
 }
 
-// oldSeat has one boot give up its seat and take another, while what it acknowledged in the first is still arriving.
-func (w *world) oldSeat() {
+// oldReplica has one boot give up its replica id and take another, while what it acknowledged in the first is still arriving.
+func (w *world) oldReplica() {
 	m, leader := w.follower(), w.leader()
 	w.wait(time.Second)
 	old := slices.Clone(w.link(m, leader).overheard)

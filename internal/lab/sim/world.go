@@ -258,7 +258,7 @@ func (w *world) members() []*machine {
 func (w *world) holders() []*machine {
 	return filter(w.members(), func(m *machine) bool {
 		member := w.newest.MemberByKey(m.key)
-		return member != nil && w.newest.Holders.Votes(member.Seat)
+		return member != nil && w.newest.Holders.Votes(member.ReplicaID)
 	})
 }
 

@@ -4,18 +4,18 @@ import (
 	"bytes"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// uplink is a member's line to the leader.
-type uplink struct {
-	line  *line.Line
-	lines uint64
+// streamClient is a member's stream to the leader.
+type streamClient struct {
+	leaderStream *leaderstream.Stream
+	streams      uint64
 	// welcomed is set once the leader has answered, and health and troubles are what it last said.
 	welcomed bool
 	health   string
@@ -25,7 +25,7 @@ type uplink struct {
 	said    []byte
 	stalled bool
 	shaky   bool
-	// asked is the program that has been asked for on this line.
+	// asked is the program that has been asked for on this leader stream.
 	asked ident.Hash
 	// start gathers the pieces of a start.
 	start []byte
@@ -35,19 +35,19 @@ type uplink struct {
 	holdings msg.Holdings
 }
 
-func (u *uplink) flush() {
-	if u.line != nil {
-		u.line.Flush()
+func (u *streamClient) flush() {
+	if u.leaderStream != nil {
+		u.leaderStream.Flush()
 	}
 }
 
-func (u *uplink) flushIfLocal() {
-	if u.line != nil && u.line.Local() {
+func (u *streamClient) flushIfLocal() {
+	if u.leaderStream != nil && u.leaderStream.Local() {
 		u.flush()
 	}
 }
 
-// openLeader returns the leader of the highest term if it takes lines, or is about to.
+// openLeader returns the leader of the highest term if it takes leader streams, or is about to.
 func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 	p = m.peers.Leading()
 	switch l := m.leader; {
@@ -62,70 +62,70 @@ func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 	return nil, 0
 }
 
-func (m *Member) pollUplink() {
-	u := &m.uplink
+func (m *Member) pollStreamClient() {
+	u := &m.streamClient
 	leader, term := m.openLeader()
-	if u.line != nil && (u.line.Peer != leader || u.line.Term != term) {
-		line.HangUp(m.peers, u.line.Peer, msg.KindToLeader, u.line.Term, u.line.ID)
+	if u.leaderStream != nil && (u.leaderStream.Peer != leader || u.leaderStream.Term != term) {
+		leaderstream.HangUp(m.peers, u.leaderStream.Peer, msg.KindToLeader, u.leaderStream.Term, u.leaderStream.ID)
 		m.hangUp()
 	}
 	if leader == nil {
 		return
 	}
-	if u.line == nil {
-		u.lines++
-		u.line, u.stale = line.New(m.local, m.peers, leader, msg.KindToLeader, term, u.lines), true
-		m.clock.LineOpened()
-		m.gateway.LineOpened(u.line)
+	if u.leaderStream == nil {
+		u.streams++
+		u.leaderStream, u.stale = leaderstream.New(m.local, m.peers, leader, msg.KindToLeader, term, u.streams), true
+		m.clock.StreamOpened()
+		m.gateway.StreamOpened(u.leaderStream)
 	}
 	if stalled, shaky := m.local.Replica != nil && m.local.Stalled(), m.election.Shaky(); u.stale || stalled != u.stalled || shaky != u.shaky {
 		u.stale, u.stalled, u.shaky = false, stalled, shaky
 		if text := wire.MustJSON(m.hello()); !bytes.Equal(text, u.said) {
 			u.said = text
-			u.line.Put(msg.UpHello, 0, text)
+			u.leaderStream.Put(msg.UpHello, 0, text)
 		}
 	}
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
-		u.line.Put(msg.UpProgram, 0, nil)
+		u.leaderStream.Put(msg.UpProgram, 0, nil)
 	}
 }
 
-// hangUp ends the line, and with it this member's part in the epoch.
+// hangUp ends the leader stream, and with it this member's part in the epoch.
 func (m *Member) hangUp() {
-	if m.uplink.line != nil {
-		m.gateway.LineLost(m.uplink.welcomed)
-		m.uplink = uplink{lines: m.uplink.lines}
+	if m.streamClient.leaderStream != nil {
+		m.gateway.StreamLost(m.streamClient.welcomed)
+		m.streamClient = streamClient{streams: m.streamClient.streams}
 		m.worker.Stop()
 	}
 }
 
-// receiveFromLeader takes one message of this member's own line.
+// receiveFromLeader takes one message of this member's own leader stream.
 func (m *Member) receiveFromLeader(p *peers.Peer, in *wire.Reader) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
-	to := m.uplink.line
+	to := m.streamClient.leaderStream
 	if to == nil || to.Peer != p || to.Term != term || to.ID != id {
 		return
 	}
 	next, intact := to.Accept(number)
-	for next && intact && in.More() && m.uplink.line == to {
-		m.uplink.welcomed = true
+	for next && intact && in.More() && m.streamClient.leaderStream == to {
+		m.streamClient.welcomed = true
 		kind, number, payload := in.Uint(), in.Uint(), in.Bytes()
 		if kind == msg.DownChunk || kind == msg.DownFeed {
 			m.countArrived(len(payload))
 		}
 		intact = m.takeItem(kind, number, payload) && in.Err() == nil
 	}
-	if !intact && m.uplink.line == to {
+	if !intact && m.streamClient.leaderStream == to {
 		m.hangUp()
 		m.local.WakeAt(m.local.Now)
 	}
 }
 
 func (m *Member) countArrived(bytes int) {
-	u := &m.uplink
+	u := &m.streamClient
 	if u.arrived += bytes; u.arrived >= m.local.Tuning.WindowBytes {
-		u.line.Put(msg.UpArrived, uint64(u.arrived), nil)
+		u.leaderStream.Put(msg.UpArrived, uint64(u.arrived), nil)
 		u.arrived = 0
 	}
 }
@@ -141,22 +141,22 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		if hash := ledger.ProgramHash(payload); hash == m.View().Program && m.lacks(hash) {
 			m.fetchProgram(hash, payload)
 		}
-		m.uplink.asked = ident.Hash{}
+		m.streamClient.asked = ident.Hash{}
 	case msg.DownTime:
-		m.clock.Ask(m.uplink.line)
+		m.clock.Ask(m.streamClient.leaderStream)
 	case msg.DownTimeAnswer:
-		m.clock.Take(m.uplink.line, in.Int(), in.Uint(), number)
+		m.clock.Take(m.streamClient.leaderStream, in.Int(), in.Uint(), number)
 	case msg.DownStartPiece:
-		m.uplink.start = append(m.uplink.start, payload...)
+		m.streamClient.start = append(m.streamClient.start, payload...)
 	case msg.DownStart:
-		m.worker.Start(m.uplink.line, number, append(m.uplink.start, payload...))
-		m.uplink.start = nil
+		m.worker.Start(m.streamClient.leaderStream, number, append(m.streamClient.start, payload...))
+		m.streamClient.start = nil
 	case msg.DownTroubles:
 		troubles, ok := msg.Decode[ledger.Troubles](payload)
-		m.uplink.troubles = troubles
+		m.streamClient.troubles = troubles
 		return ok
 	case msg.DownHealth:
-		m.uplink.health = string(payload)
+		m.streamClient.health = string(payload)
 	case msg.DownReply:
 		answer, ok := msg.Decode[msg.Reply](payload)
 		return ok && m.gateway.Answer(number, answer)

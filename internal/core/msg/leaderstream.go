@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/query"
 )
 
-// What a member sends up its line. Each item is its kind, a number and a payload.
+// What a member sends up its leader stream. Each item is its kind, a number and a payload.
 const (
 	UpHello      = iota + 1 // a hello, first and after each change
 	UpProgram               // asks for the deployed program
@@ -60,23 +60,23 @@ const (
 	DownShipped // epoch; the log index by which such a step is saved
 	DownGone    // subscription that has starved; the last value that is no longer kept
 
-	DownTimeAnswer // answers upTime or a new line: the term that started the steady time; its reading, its setbacks
+	DownTimeAnswer // answers upTime or a new leader stream: the term that started the steady time; its reading, its setbacks
 )
 
 // Hello is what a leader needs to know to plan for a member.
 type Hello struct {
 	Condition Condition `json:"condition"`
 	Addrs     *[]string `json:"addrs,omitempty"`
-	// Stores says that the member has a working disk, and Seat which replica is sound on it.
-	Stores bool   `json:"stores,omitempty"`
-	Seat   uint64 `json:"seat,omitempty"`
+	// Stores says that the member has a working disk, and ReplicaID which replica is sound on it.
+	Stores    bool   `json:"stores,omitempty"`
+	ReplicaID uint64 `json:"seat,omitempty"`
 	// Shaky says that the member doubts its own links.
 	Shaky bool `json:"shaky,omitempty"`
 }
 
 // Holdings is which blobs a member has synced.
 type Holdings struct {
-	Seat uint64 `json:"seat,omitempty"`
+	ReplicaID uint64 `json:"seat,omitempty"`
 	// Reserved numbers the reservations that it has applied, and has the blobs of.
 	Reserved []uint64 `json:"reserved,omitempty"`
 	// It has every blob that came into use before the log index LacksSince, or all if that is 0.

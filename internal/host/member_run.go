@@ -20,8 +20,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// Life is one Member, from its start to its end. Its exported methods are safe for concurrent use.
-type Life struct {
+// MemberRun is one Member, from its start to its end. Its exported methods are safe for concurrent use.
+type MemberRun struct {
 	body   *Body
 	worker *worker
 	// mount is nil if the member keeps no log.
@@ -30,7 +30,7 @@ type Life struct {
 	// listing orders changes to whether the endpoint is hidden.
 	listing sync.Mutex
 
-	// cause is set once the Life must end, and done is closed when it has.
+	// cause is set once the MemberRun must end, and done is closed when it has.
 	cause      atomic.Pointer[error]
 	done       chan struct{}
 	background sync.WaitGroup
@@ -53,8 +53,8 @@ type Life struct {
 	leaving  bool
 }
 
-func newLife(b *Body, m *mount) *Life {
-	l := &Life{
+func newMemberRun(b *Body, m *mount) *MemberRun {
+	l := &MemberRun{
 		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
 		places:   newBodyPlaces(),
@@ -66,12 +66,12 @@ func newLife(b *Body, m *mount) *Life {
 	return l
 }
 
-// Do runs f on the Member's loop, in order of posting, unless the Life ends first.
+// Do runs f on the Member's loop, in order of posting, unless the MemberRun ends first.
 // f must not block.
-func (l *Life) Do(f func(*body.Member)) { l.post(func() { f(l.member) }) }
+func (l *MemberRun) Do(f func(*body.Member)) { l.post(func() { f(l.member) }) }
 
 // Call is Do, and waits for f to return. After an error, f has returned or will never run.
-func (l *Life) Call(ctx context.Context, f func(*body.Member)) error {
+func (l *MemberRun) Call(ctx context.Context, f func(*body.Member)) error {
 	var claimed atomic.Bool
 	returned := make(chan struct{})
 	l.Do(func(m *body.Member) {
@@ -107,29 +107,29 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// Done is closed when the Life is over. Callbacks that are pending then may never be called.
-func (l *Life) Done() <-chan struct{} { return l.done }
+// Done is closed when the MemberRun is over. Callbacks that are pending then may never be called.
+func (l *MemberRun) Done() <-chan struct{} { return l.done }
 
-func (l *Life) post(f func()) { l.worker.post(l, schedule.Event{Call: f}) }
+func (l *MemberRun) post(f func()) { l.worker.post(l, schedule.Event{Call: f}) }
 
-// end asks for the Life to end before it handles anything more. The first cause stands.
-func (l *Life) end(cause error) {
+// end asks for the MemberRun to end before it handles anything more. The first cause stands.
+func (l *MemberRun) end(cause error) {
 	l.cause.CompareAndSwap(nil, &cause)
 	l.worker.schedule(l)
 }
 
-func (l *Life) ending() bool { return l.cause.Load() != nil }
+func (l *MemberRun) ending() bool { return l.cause.Load() != nil }
 
-// contain is deferred around a Member's code, so that a panic ends this Life and no other.
-func (l *Life) contain() {
+// contain is deferred around a Member's code, so that a panic ends this MemberRun and no other.
+func (l *MemberRun) contain() {
 	if problem := recover(); problem != nil {
 		l.body.logger.Error("the member failed and will restart", "panic", problem, "stack", string(debug.Stack()))
 		l.end(fmt.Errorf("panic: %v", problem))
 	}
 }
 
-// begin is a Life's first event.
-func (l *Life) begin() {
+// begin is a MemberRun's first event.
+func (l *MemberRun) begin() {
 	h, env := l.body.host, (*env)(l)
 	var self ledger.Host
 	config := body.Config{
@@ -146,7 +146,7 @@ func (l *Life) begin() {
 	l.member, self, l.leaving = member, member.Self(), h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
-		Premises: l.body.Premises(), Extra: h.options.Registry.Offers(),
+		Resources: l.body.Resources(), Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()
@@ -162,7 +162,7 @@ func (l *Life) begin() {
 }
 
 // turn handles some events, and then gives the Member its round.
-func (l *Life) turn(events []schedule.Event) {
+func (l *MemberRun) turn(events []schedule.Event) {
 	defer l.contain()
 	l.turns.Add(1)
 	for i := range events {
@@ -188,13 +188,13 @@ func (l *Life) turn(events []schedule.Event) {
 	l.worker.scheduler.WakeAt(&l.task, due)
 }
 
-func (l *Life) receive(c *transport.Channel, message []byte) {
+func (l *MemberRun) receive(c *transport.Channel, message []byte) {
 	c.Done(len(message))
 	l.member.Receive(c.Peer(), message)
 }
 
 // catchUp follows a change of View or Program.
-func (l *Life) catchUp() {
+func (l *MemberRun) catchUp() {
 	l.changed = false
 	h, view := l.body.host, l.member.View()
 	if l.mount == nil && h.keepsLog(view) {
@@ -233,14 +233,14 @@ func peersOf(view *ledger.View, self ident.Key) map[ident.Key][]string {
 }
 
 // relist keeps the Body off the roster while it is in no state to answer.
-func (l *Life) relist() {
+func (l *MemberRun) relist() {
 	l.listing.Lock()
 	defer l.listing.Unlock()
 	l.endpoint.Hide(l.worker.stuck.Load() || l.body.muted.Load())
 }
 
-// finish is a Life's last act on the loop.
-func (l *Life) finish() {
+// finish is a MemberRun's last act on the loop.
+func (l *MemberRun) finish() {
 	if l.edges != nil {
 		l.contained(l.edges.Stop)
 	}
@@ -253,7 +253,7 @@ func (l *Life) finish() {
 	close(l.done)
 }
 
-func (l *Life) contained(f func()) {
+func (l *MemberRun) contained(f func()) {
 	defer l.contain()
 	f()
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// password is a Porter that accepts one proof, and keeps the news.
+// password is a Prover that accepts one proof, and keeps the news.
 type password struct{ heard []byte }
 
 func (*password) Proof(ident.Body, ident.Key) []byte         { return []byte("friend") }
@@ -37,22 +37,22 @@ type duplex struct {
 func FuzzAnswer(f *testing.F) {
 	for _, proof := range []string{"friend", "foe", strings.Repeat("x", maxProofBytes+1)} {
 		var sent bytes.Buffer
-		caller := &Transport{config: Config{Porter: &password{}}}
+		caller := &Transport{config: Config{Prover: &password{}}}
 		if err := caller.plead(duplex{strings.NewReader("yy"), &sent}, ident.Body{1}, ident.Key{}, []byte(proof)); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(sent.Bytes())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var porter password
+		var prover password
 		var told bytes.Buffer
 		in := bytes.NewReader(data)
-		err := answer(t.Context(), &porter, duplex{in, &told}, ident.Key{})
+		err := answer(t.Context(), &prover, duplex{in, &told}, ident.Key{})
 		if len(data) >= 42 && slices.Equal(data[:4], []byte{0, 0, 0, 38}) && string(data[36:42]) == "friend" {
-			if told.Len() == 0 || (err == nil) != (porter.heard != nil) {
-				t.Fatalf("a friend was told %q and gave news %q: %v", told.Bytes(), porter.heard, err)
+			if told.Len() == 0 || (err == nil) != (prover.heard != nil) {
+				t.Fatalf("a friend was told %q and gave news %q: %v", told.Bytes(), prover.heard, err)
 			}
-		} else if read := len(data) - in.Len(); err == nil || told.Len() > 0 || porter.heard != nil || read > 36+maxProofBytes {
+		} else if read := len(data) - in.Len(); err == nil || told.Len() > 0 || prover.heard != nil || read > 36+maxProofBytes {
 			t.Fatalf("a stranger was told %q after %d bytes: %v", told.Bytes(), read, err)
 		}
 	})

@@ -22,14 +22,14 @@ import (
 // The peer says no by hanging up. A knock opens no channel. It only gives the peer's Body a reason
 // to call SetPeers.
 
-// knockProtocol is the ALPN name of a knock.
-const knockProtocol = "bodyline-knock/1"
+// proofProtocol is the ALPN name of a knock.
+const proofProtocol = "bodyline-knock/1"
 
 // maxProofBytes is all that is read from a caller that has proved nothing.
 const maxProofBytes = 16 << 10
 
-// Porter makes and judges knocks. Its methods are called from any goroutine, and may block.
-type Porter interface {
+// Prover makes and judges proofs of membership. Its methods are called from any goroutine, and may block.
+type Prover interface {
 	// Proof shows that this host belongs to a Body. It is empty if the peer has no need of one.
 	Proof(body ident.Body, peer ident.Key) []byte
 	// News is what a peer that accepts the proof is told.
@@ -38,16 +38,16 @@ type Porter interface {
 	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) (take func(news []byte) error, err error)
 }
 
-// knockSoon makes sure that a peer is knocked at for as long as it shuts a Body out.
+// proveSoon makes sure that a peer is shown a proof for as long as it shuts a Body out.
 // The caller holds t.mu.
-func (t *Transport) knockSoon(p *peer) {
-	if t.config.Porter != nil && !p.knocking && t.ctx.Err() == nil {
-		p.knocking = true
-		t.tasks.Go(func() { t.keepKnocking(p) })
+func (t *Transport) proveSoon(p *peer) {
+	if t.config.Prover != nil && !p.proving && t.ctx.Err() == nil {
+		p.proving = true
+		t.tasks.Go(func() { t.keepProving(p) })
 	}
 }
 
-func (t *Transport) keepKnocking(p *peer) {
+func (t *Transport) keepProving(p *peer) {
 	// The first pause, of about 250 ms, lets a peer that is only starting open its Bodies.
 	for round := 5; ; round++ {
 		select {
@@ -57,13 +57,13 @@ func (t *Transport) keepKnocking(p *peer) {
 		}
 		t.mu.Lock()
 		endpoints := p.shutOut()
-		p.knocking = len(endpoints) > 0
+		p.proving = len(endpoints) > 0
 		t.mu.Unlock()
 		if len(endpoints) == 0 {
 			return
 		}
 		for _, e := range endpoints {
-			if err := t.knock(p, e); err != nil {
+			if err := t.prove(p, e); err != nil {
 				t.config.Logger.Debug("knock not answered", "peer", p.key.Short(), "body", e.body.Short(), "error", err)
 			}
 		}
@@ -91,9 +91,9 @@ func (p *peer) shutsOut(e *Endpoint) bool {
 	return p.refusedAt != ""
 }
 
-// knock calls on the peer for one endpoint, if that is still shut out and has something to prove.
-func (t *Transport) knock(p *peer, e *Endpoint) (err error) {
-	proof := t.config.Porter.Proof(e.body, p.key)
+// prove calls on the peer for one endpoint, if that is still shut out and has something to prove.
+func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
+	proof := t.config.Prover.Proof(e.body, p.key)
 	var addrs []string
 	t.mu.Lock()
 	if len(proof) > 0 && p.shutsOut(e) {
@@ -108,7 +108,7 @@ func (t *Transport) knock(p *peer, e *Endpoint) (err error) {
 	for _, addr := range addrs {
 		var socket *socket
 		var conn *tls.Conn
-		if socket, conn, err = t.connect(ctx, p.key, addr, knockProtocol); err == nil {
+		if socket, conn, err = t.connect(ctx, p.key, addr, proofProtocol); err == nil {
 			defer t.visit(ctx, p.key, socket)()
 			return t.plead(conn, e.body, p.key, proof)
 		}
@@ -131,7 +131,7 @@ func (t *Transport) plead(conn io.ReadWriter, body ident.Body, peer ident.Key, p
 	if err := ask(conn, slices.Concat(body[:], proof)); err != nil {
 		return err
 	}
-	news, err := t.config.Porter.News(body, peer)
+	news, err := t.config.Prover.News(body, peer)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (t *Transport) plead(conn io.ReadWriter, body ident.Body, peer ident.Key, p
 }
 
 // answer is the peer's side of a knock.
-func answer(ctx context.Context, porter Porter, conn io.ReadWriter, caller ident.Key) error {
+func answer(ctx context.Context, prover Prover, conn io.ReadWriter, caller ident.Key) error {
 	var body ident.Body
 	var take func([]byte) error
 	err := consider(conn, len(body)+maxProofBytes, func(request []byte) (err error) {
@@ -147,7 +147,7 @@ func answer(ctx context.Context, porter Porter, conn io.ReadWriter, caller ident
 			return wire.ErrMalformed
 		}
 		proof := request[copy(body[:], request):]
-		take, err = porter.Judge(ctx, body, caller, proof)
+		take, err = prover.Judge(ctx, body, caller, proof)
 		return err
 	})
 	if err != nil {

@@ -13,9 +13,9 @@ const (
 	flowGap    = 3 * timing.ClientBeat
 )
 
-// pulse decides when a session must next say something, as protocol.KindBeat lays down.
+// heartbeat decides when a session must next say something, as protocol.KindBeat lays down.
 // session.mu guards it.
-type pulse struct {
+type heartbeat struct {
 	// pledge and slack are what the client was last told.
 	pledge, slack time.Duration
 	due           time.Time
@@ -28,18 +28,18 @@ type pulse struct {
 	valuedAt      time.Time
 }
 
-// newPulse tells wakeAfter when the next beat is needed.
-func newPulse(wakeAfter func(time.Duration)) pulse {
-	p := pulse{pledge: timing.IdleReaderBeat, wakeAfter: wakeAfter}
+// newHeartbeat tells wakeAfter when the next beat is needed.
+func newHeartbeat(wakeAfter func(time.Duration)) heartbeat {
+	p := heartbeat{pledge: timing.IdleReaderBeat, wakeAfter: wakeAfter}
 	p.arm(p.pledge)
 	return p
 }
 
 // delivered notes that the next write has values.
-func (p *pulse) delivered() { p.valued = true }
+func (p *heartbeat) delivered() { p.valued = true }
 
 // speak adds a beat to a write if one is due or has news, and starts a new silence.
-func (p *pulse) speak(out *protocol.Buffer, owing bool, slack time.Duration) {
+func (p *heartbeat) speak(out *protocol.Buffer, owing bool, slack time.Duration) {
 	now, quiet := time.Now(), out.Len() == 0
 	if now.Sub(p.valuedAt) > flowGap {
 		p.streak = 0
@@ -74,17 +74,17 @@ func (p *pulse) speak(out *protocol.Buffer, owing bool, slack time.Duration) {
 }
 
 // brisk spends half of the slack on beating less often.
-func (p *pulse) brisk() time.Duration { return timing.ClientBeat + p.slack/2 }
+func (p *heartbeat) brisk() time.Duration { return timing.ClientBeat + p.slack/2 }
 
 // asked shortens the silence for a client that has begun to wait.
-func (p *pulse) asked() {
+func (p *heartbeat) asked() {
 	if time.Until(p.due) > p.brisk() {
 		p.arm(p.brisk())
 	}
 }
 
 // arm rounds a long wait down on the calendar clock, so that the host wakes once for its peers and many clients.
-func (p *pulse) arm(within time.Duration) {
+func (p *heartbeat) arm(within time.Duration) {
 	now := time.Now()
 	if within > timing.IdleBeat {
 		within = now.Add(within).Truncate(timing.IdleBeat).Sub(now)

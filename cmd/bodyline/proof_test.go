@@ -35,8 +35,8 @@ func (d *device) papers() (p papers) {
 	return p
 }
 
-// knock shows a proof to a running device, and reports whether it was accepted. It tells no news.
-func (p papers) knock(t *testing.T, at papers, proof []byte) bool {
+// prove shows a proof to a running device, and reports whether it was accepted. It tells no news.
+func (p papers) prove(t *testing.T, at papers, proof []byte) bool {
 	config := transport.ClientConfig(&p.Certificate, func(key ident.Key) bool { return key == at.Key })
 	config.NextProtos = []string{"bodyline-knock/1"}
 	conn, err := tls.Dial("tcp", at.Local, config)
@@ -89,11 +89,11 @@ func TestASleeperBelievesOnlyAMemberThatJoinedWhileItWasAway(t *testing.T) {
 		{"an altered proof", newcomer, altered},
 		{"a proof past the limit", newcomer, slices.Concat(newcomer.Admission, make([]byte, 16<<10))},
 	} {
-		if c.caller.knock(t, sleeper, c.proof) {
+		if c.caller.prove(t, sleeper, c.proof) {
 			t.Errorf("the sleeper accepted %s", c.what)
 		}
 	}
-	if !newcomer.knock(t, sleeper, newcomer.Admission) {
+	if !newcomer.prove(t, sleeper, newcomer.Admission) {
 		t.Error("the sleeper refused a true proof")
 	}
 

@@ -24,11 +24,11 @@ func beating(t *testing.T) (*session, *atomic.Int64) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		beats.Add(1)
-		s.pulse.fired = true
-		s.pulse.speak(new(protocol.Buffer), s.owed > 0, 0)
+		s.heartbeat.fired = true
+		s.heartbeat.speak(new(protocol.Buffer), s.owed > 0, 0)
 	})
-	s.pulse = newPulse(func(d time.Duration) { timer.Reset(d) })
-	s.pulse.majority, s.pulse.following = true, true
+	s.heartbeat = newHeartbeat(func(d time.Duration) { timer.Reset(d) })
+	s.heartbeat.majority, s.heartbeat.following = true, true
 	t.Cleanup(func() { timer.Stop() })
 	return s, beats
 }
@@ -61,7 +61,7 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 			s.deliver(1, "host", ledger.Chunk{First: 1, Count: 1})
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.pulse.speak(&s.out, false, 0)
+			s.heartbeat.speak(&s.out, false, 0)
 		}
 		deliver()
 		if n := during(time.Second-1, beats); n != 0 {
@@ -75,7 +75,7 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 		}
 
 		s.mu.Lock()
-		s.pulse.following = false
+		s.heartbeat.following = false
 		s.mu.Unlock()
 		during(5*time.Second, beats)
 		if n := during(10*time.Minute, beats); n != 10 {

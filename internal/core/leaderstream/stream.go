@@ -1,7 +1,7 @@
-// Package line is the ordered channel between a member and the leader.
+// Package leaderstream is the ordered channel between a member and the leader.
 //
-// Nothing on a line is ever sent twice. A gap ends the line, and whoever used it starts again on the next.
-package line
+// Nothing on a leader stream is ever sent twice. A gap ends it, and whoever used it starts again on the next.
+package leaderstream
 
 import (
 	"bytes"
@@ -12,12 +12,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// MessageBytes is the size past which a line starts another message.
+// MessageBytes is the size past which a leader stream starts another message.
 const MessageBytes = 256 << 10
 
-// Line is one end of an ordered channel between a member and the leader of one term. It gathers
+// Stream is one end of an ordered channel between a member and the leader of one term. It gathers
 // a round's items into one message. Messages are numbered from 1, and number 0 hangs up.
-type Line struct {
+type Stream struct {
 	Peer     *peers.Peer
 	Term, ID uint64
 
@@ -31,28 +31,28 @@ type Line struct {
 	out, scratch []byte
 }
 
-// New makes one end of a line, which sends messages of this kind.
-func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64) *Line {
-	return &Line{member: m, peers: set, Peer: to, kind: kind, Term: term, ID: id}
+// New makes one end of a leader stream, which sends messages of this kind.
+func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64) *Stream {
+	return &Stream{member: m, peers: set, Peer: to, kind: kind, Term: term, ID: id}
 }
 
-// Local reports whether this is the leader's line to itself.
-func (l *Line) Local() bool { return l.Peer == l.peers.Me }
+// Local reports whether this is the leader's stream to itself.
+func (l *Stream) Local() bool { return l.Peer == l.peers.Me }
 
 // Pending reports whether items are waiting for Flush.
-func (l *Line) Pending() bool { return l.out != nil }
+func (l *Stream) Pending() bool { return l.out != nil }
 
 // numbering counts the messages of one lane.
 type numbering struct{ sent, received uint64 }
 
 // Put adds an item.
-func (l *Line) Put(kind, number uint64, payload []byte) {
+func (l *Stream) Put(kind, number uint64, payload []byte) {
 	l.begin(kind, number, len(payload))
 	l.out = append(l.out, payload...)
 }
 
 // begin starts an item whose payload, of this size, the caller appends to out.
-func (l *Line) begin(kind, number uint64, size int) {
+func (l *Stream) begin(kind, number uint64, size int) {
 	if len(l.out) >= MessageBytes {
 		l.Flush()
 	}
@@ -64,17 +64,17 @@ func (l *Line) begin(kind, number uint64, size int) {
 }
 
 // PutUints adds an item of numbers.
-func (l *Line) PutUints(kind, number uint64, fields ...uint64) {
+func (l *Stream) PutUints(kind, number uint64, fields ...uint64) {
 	l.scratch = wire.AppendUints(l.scratch[:0], fields...)
 	l.Put(kind, number, l.scratch)
 }
 
 // PutJSON adds an item of one value.
-func (l *Line) PutJSON(kind, number uint64, v any) { l.Put(kind, number, wire.MustJSON(v)) }
+func (l *Stream) PutJSON(kind, number uint64, v any) { l.Put(kind, number, wire.MustJSON(v)) }
 
 // PutChunk sends a chunk after any leading fields, copying its values only once. It returns the
 // size of the payload.
-func (l *Line) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
+func (l *Stream) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
 	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
 	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
 	l.out = append(append(l.out, l.scratch...), chunk.Values...)
@@ -82,7 +82,7 @@ func (l *Line) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint6
 }
 
 // Flush sends what has been added.
-func (l *Line) Flush() {
+func (l *Stream) Flush() {
 	message := l.out
 	if message == nil {
 		return
@@ -96,7 +96,7 @@ func (l *Line) Flush() {
 	l.peers.Send(l.Peer, message, wire.Ordinary)
 }
 
-// Accept reports whether a message is the next one, and whether the line can go on.
+// Accept reports whether a message is the next one, and whether the leader stream can go on.
 func (n *numbering) Accept(number uint64) (next, intact bool) {
 	if number == n.received+1 {
 		n.received++
@@ -105,7 +105,7 @@ func (n *numbering) Accept(number uint64) (next, intact bool) {
 	return false, number != 0 && number <= n.received
 }
 
-// HangUp tells the other end that a line does not exist here.
+// HangUp tells the other end that a leader stream does not exist here.
 func HangUp(set *peers.Set, p *peers.Peer, kind, term, id uint64) {
 	set.Send(p, wire.AppendUints(set.Message(kind, 24), term, id, 0), wire.Ordinary)
 }

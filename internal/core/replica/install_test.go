@@ -32,8 +32,8 @@ const (
 	smallPage             = 1 << 10
 )
 
-// copyRig owns the two ends of a copy, and runs their work and messages in order.
-type copyRig struct {
+// snapshotRig owns the two ends of a snapshot, and runs their work and messages in order.
+type snapshotRig struct {
 	Owner
 	*rand.Rand
 	t                *testing.T
@@ -46,10 +46,10 @@ type copyRig struct {
 	carried  int
 }
 
-const senderSeat, receiverSeat = 1, 2
+const senderID, receiverID = 1, 2
 
-func newCopyRig(t *testing.T, seed uint64) *copyRig {
-	c := &copyRig{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), source: testkit.Memory{}, target: testkit.Memory{}}
+func newSnapshotRig(t *testing.T, seed uint64) *snapshotRig {
+	c := &snapshotRig{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), source: testkit.Memory{}, target: testkit.Memory{}}
 	for key := range tableKeys {
 		c.set(2 * key)
 	}
@@ -58,30 +58,30 @@ func newCopyRig(t *testing.T, seed uint64) *copyRig {
 	return c
 }
 
-func (c *copyRig) Now() time.Duration   { return c.now }
-func (*copyRig) Reaches(uint64) bool    { return true }
-func (*copyRig) Message(int) []byte     { return nil }
-func (c *copyRig) Go(work, then func()) { c.events = append(c.events, work, then) }
+func (c *snapshotRig) Now() time.Duration   { return c.now }
+func (*snapshotRig) Reaches(uint64) bool    { return true }
+func (*snapshotRig) Message(int) []byte     { return nil }
+func (c *snapshotRig) Go(work, then func()) { c.events = append(c.events, work, then) }
 
-func (c *copyRig) SendTo(seat uint64, message []byte, bulk bool) {
+func (c *snapshotRig) SendTo(replicaID uint64, message []byte, bulk bool) {
 	c.messages = append(c.messages, func() {
 		in := wire.NewReader(message[1:])
-		if seat == senderSeat {
-			c.sender.receivePageAck(receiverSeat, &in)
+		if replicaID == senderID {
+			c.sender.receivePageAck(receiverID, &in)
 		} else {
 			c.carried += len(message)
-			c.receiver.receivePage(senderSeat, &in)
+			c.receiver.receivePage(senderID, &in)
 		}
 	})
 }
 
-func (c *copyRig) replica(state testkit.Memory) *Replica {
-	return &Replica{Config: Config{Owner: c, Storage: disk.Storage{State: state}, PageBytes: smallPage}}
+func (c *snapshotRig) replica(state testkit.Memory) *Replica {
+	return &Replica{Config: Config{Owner: c, Storage: disk.Storage{State: state}, ChunkBytes: smallPage}}
 }
 
-func (c *copyRig) restartReceiver() { c.receiver = c.replica(c.target) }
+func (c *snapshotRig) restartReceiver() { c.receiver = c.replica(c.target) }
 
-func (c *copyRig) elect(term uint64) {
+func (c *snapshotRig) elect(term uint64) {
 	r := c.replica(c.source)
 	var err error
 	r.ledger, err = ledger.New(c.source, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
@@ -96,12 +96,12 @@ func (c *copyRig) elect(term uint64) {
 
 func sourceKey(key int) string { return fmt.Sprintf("\x00z%04d", key) }
 
-func (c *copyRig) set(key int) {
+func (c *snapshotRig) set(key int) {
 	c.source[sourceKey(key)] = fmt.Appendf(nil, "%0*d", valueBytes-10, c.Uint64())
 }
 
 // change sets, adds or removes some keys.
-func (c *copyRig) change(keys int) {
+func (c *snapshotRig) change(keys int) {
 	for range keys {
 		if key := c.IntN(2 * tableKeys); c.IntN(2) == 0 {
 			c.set(key)
@@ -111,10 +111,10 @@ func (c *copyRig) change(keys int) {
 	}
 }
 
-// copy begins a copy, and breaks its connection once so many bytes have crossed.
-func (c *copyRig) copy(bytes int) {
+// copy begins a snapshot, and breaks its connection once so many bytes have crossed.
+func (c *snapshotRig) copy(bytes int) {
 	c.carried = 0
-	c.sender.beginCopy(receiverSeat)
+	c.sender.beginSnapshot(receiverID)
 	for _, checkpointed := range c.sender.waiters {
 		checkpointed()
 	}
@@ -127,14 +127,14 @@ func (c *copyRig) copy(bytes int) {
 		*queue = (*queue)[1:]
 		if next(); c.carried >= bytes {
 			c.messages = nil
-			c.sender.abortCopy(receiverSeat)
-			c.receiver.abortCopy(senderSeat)
+			c.sender.abortSnapshot(receiverID)
+			c.receiver.abortSnapshot(senderID)
 		}
 	}
 }
 
-// finish completes a copy of want, for which at most so many bytes may cross.
-func (c *copyRig) finish(want testkit.Memory, bytes int) {
+// finish completes a snapshot of want, for which at most so many bytes may cross.
+func (c *snapshotRig) finish(want testkit.Memory, bytes int) {
 	c.t.Helper()
 	c.copy(10 * tableBytes)
 	if len(c.sender.outgoing) > 0 || c.receiver.err != nil || !maps.EqualFunc(keysIn(c.target, 1), want, slices.Equal) {
@@ -146,19 +146,19 @@ func (c *copyRig) finish(want testkit.Memory, bytes int) {
 }
 
 func TestABrokenCopyResumesWithItsImage(t *testing.T) {
-	c := newCopyRig(t, 1)
+	c := newSnapshotRig(t, 1)
 	want := keysIn(c.source, 0)
 	c.copy(tableBytes * 9 / 10)
 	c.change(tableKeys)
 	c.now += resumeTime
-	if c.sender.expireCopies(); c.sender.SendingCopy() || c.sender.copiesFrom() != 0 {
+	if c.sender.expireSnapshots(); c.sender.SendingSnapshot() || c.sender.copiesFrom() != 0 {
 		t.Fatal("a broken copy is not sent, but must keep its log")
 	}
 	c.finish(want, tableBytes/3)
 }
 
 func TestABrokenCopyLetsGoInTheEnd(t *testing.T) {
-	c := newCopyRig(t, 1)
+	c := newSnapshotRig(t, 1)
 	c.copy(tableBytes / 2)
 	c.now += resumeTime + 1
 	if c.sender.trimLog(); len(c.sender.outgoing) > 0 {
@@ -167,7 +167,7 @@ func TestABrokenCopyLetsGoInTheEnd(t *testing.T) {
 }
 
 func TestABrokenCopyLetsGoThoughTheBodyIsQuiet(t *testing.T) {
-	c := newCopyRig(t, 1)
+	c := newSnapshotRig(t, 1)
 	c.copy(tableBytes / 2)
 	c.sender.checkpoint = Position{c.sender.ledger.Index, c.sender.ledger.Term}
 	c.sender.log.reset(c.sender.checkpoint)
@@ -185,7 +185,7 @@ func TestABrokenCopyLetsGoThoughTheBodyIsQuiet(t *testing.T) {
 
 func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
 	for seed := range uint64(20) {
-		c := newCopyRig(t, seed)
+		c := newSnapshotRig(t, seed)
 		c.copy(tableBytes * 9 / 10)
 		c.change(3)
 		c.elect(2)
@@ -196,7 +196,7 @@ func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
 
 func TestACopyIsExactWhateverEarlierOnesLeft(t *testing.T) {
 	for seed := range uint64(30) {
-		c := newCopyRig(t, seed)
+		c := newSnapshotRig(t, seed)
 		for term := range uint64(3) {
 			c.copy(1 + c.IntN(tableBytes*3/2))
 			c.change(c.IntN(1 << c.IntN(12)))

@@ -3,8 +3,8 @@ package leader
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/line"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -12,14 +12,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// downlink is the leader's end of one member's line.
-type downlink struct {
-	*line.Line
+// streamServer is the leader's end of one member's leader stream.
+type streamServer struct {
+	*leaderstream.Stream
 	member *local.Member
 	leader *Leader
 	host   ledger.Host
 	hello  msg.Hello
-	// greeted is set once the hello has come, and planned once a plan has counted on this line.
+	// greeted is set once the hello has come, and planned once a plan has counted on this leader stream.
 	greeted, planned, closed bool
 	// plannedRank is the rank that the plan was last held against.
 	plannedRank planner.Rank
@@ -44,8 +44,8 @@ type downlink struct {
 	holdings msg.Holdings
 }
 
-func (l *Leader) downlink(p *peers.Peer) *downlink {
-	for _, link := range l.downlinks {
+func (l *Leader) streamServer(p *peers.Peer) *streamServer {
+	for _, link := range l.servers {
 		if link.Peer == p {
 			return link
 		}
@@ -53,16 +53,16 @@ func (l *Leader) downlink(p *peers.Peer) *downlink {
 	return nil
 }
 
-func (link *downlink) name() string {
-	if member := link.leader.tip.View.Member(link.host.Member); member != nil {
+func (link *streamServer) name() string {
+	if member := link.leader.speculative.View.Member(link.host.Member); member != nil {
 		return member.Name
 	}
 	return "a removed member"
 }
 
-// Receive takes one message of a line that ends here. Its first message opens the line.
+// Receive takes one message of a leader stream that ends here. Its first message opens it.
 func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
-	if l.tip == nil {
+	if l.speculative == nil {
 		l.early = append(l.early, earlyMessage{p, *in})
 		return
 	}
@@ -70,15 +70,15 @@ func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
 	if l.term != term || l.broken {
 		return // the member will see from a greeting that this is not the leader
 	}
-	if number == 1 && id > p.LastLine {
-		p.LastLine = id
+	if number == 1 && id > p.LastStream {
+		p.LastStream = id
 		l.Drop(p, "reconnected")
-		l.openDownlink(p, id)
+		l.openServer(p, id)
 	}
-	link := l.downlink(p)
+	link := l.streamServer(p)
 	if link == nil || link.ID != id {
-		if number != 0 && id >= p.LastLine {
-			line.HangUp(l.peers, p, msg.KindFromLeader, term, id)
+		if number != 0 && id >= p.LastStream {
+			leaderstream.HangUp(l.peers, p, msg.KindFromLeader, term, id)
 		}
 		return
 	}
@@ -91,44 +91,44 @@ func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
 	}
 }
 
-// hangUp ends a line that has broken, or has stopped making sense.
-func (link *downlink) hangUp() {
-	link.leader.Drop(link.Peer, "lost its line")
-	line.HangUp(link.leader.peers, link.Peer, msg.KindFromLeader, link.Term, link.ID)
+// hangUp ends a leader stream that has broken, or has stopped making sense.
+func (link *streamServer) hangUp() {
+	link.leader.Drop(link.Peer, "lost its leader stream")
+	leaderstream.HangUp(link.leader.peers, link.Peer, msg.KindFromLeader, link.Term, link.ID)
 }
 
-func (l *Leader) openDownlink(p *peers.Peer, id uint64) {
+func (l *Leader) openServer(p *peers.Peer, id uint64) {
 	m := l.member
 	member := m.View().MemberByKey(p.Key)
 	if member == nil {
 		return
 	}
-	link := &downlink{
-		Line:   line.New(m, l.peers, p, msg.KindFromLeader, l.term, id),
+	link := &streamServer{
+		Stream: leaderstream.New(m, l.peers, p, msg.KindFromLeader, l.term, id),
 		member: m, leader: l, host: ledger.Host{Member: member.ID, Boot: p.Boot},
 		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
 	}
-	l.downlinks = append(l.downlinks, link)
+	l.servers = append(l.servers, link)
 	if p != l.peers.Me {
 		link.PutJSON(msg.DownView, 0, l.told)
 	}
-	l.clock.Tell(link.Line)
+	l.clock.Tell(link.Stream)
 	link.Put(msg.DownHealth, 0, []byte(l.health))
 	if len(l.troubles) > 0 {
 		link.PutJSON(msg.DownTroubles, 0, l.troubles)
 	}
 }
 
-// Drop ends a peer's line. If the plan counts on it, the epoch ends too.
+// Drop ends a peer's leader stream. If the plan counts on it, the epoch ends too.
 func (l *Leader) Drop(p *peers.Peer, cause string) {
 	defer l.reviewAway(p)
 	l.dropEarly(p)
-	l.seatsDue = 0
-	link := l.downlink(p)
+	l.reconfigDue = 0
+	link := l.streamServer(p)
 	if link == nil {
 		return
 	}
-	l.downlinks = slices.DeleteFunc(l.downlinks, func(other *downlink) bool { return other == link })
+	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
 	link.closed = true
 	l.closeFeeds(link)
 	if link.planned {
@@ -137,7 +137,7 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 }
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
-func (link *downlink) flush() {
+func (link *streamServer) flush() {
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
 		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.room()))
 		if link.untold = 0; link.savedSteps >= link.awaitedSteps {

@@ -10,8 +10,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Books hold everything that a verdict on a record depends on, and nothing bulky but unfinished parcels.
-type Books struct {
+// Metadata holds everything that a verdict on a record depends on, and nothing bulky but unfinished parcels.
+type Metadata struct {
 	View  *View  `json:"view"`
 	Graph *Graph `json:"-"`
 	// Time is the Body's time at the last entry, in Unix nanoseconds.
@@ -147,7 +147,7 @@ func reject(kind RejectionKind, format string, args ...any) *Rejection {
 var errMalformed = reject(Invalid, "malformed record")
 
 // apply judges one record of an entry with this Raft term, and advances by it if it is accepted.
-func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
+func (b *Metadata) apply(term uint64, record []byte) (Result, *Rejection) {
 	r := wire.NewReader(record)
 	switch kind := r.Uint(); kind {
 	case kindSend, kindSendAfter:
@@ -175,8 +175,8 @@ func (b *Books) apply(term uint64, record []byte) (Result, *Rejection) {
 	return Result{}, errMalformed
 }
 
-// Encode makes the record of a command that follows everything in these Books.
-func (b *Books) Encode(command Command) []byte {
+// Encode makes the record of a command that follows everything in this Metadata.
+func (b *Metadata) Encode(command Command) []byte {
 	var program []byte
 	if command.Continues() {
 		command.Prev = b.View.Head
@@ -189,7 +189,7 @@ func (b *Books) Encode(command Command) []byte {
 	return append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), program...)
 }
 
-func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
+func (b *Metadata) applyFlowCommand(c *Command) (Result, *Rejection) {
 	switch {
 	case c.OpenSender != nil:
 		return b.openSender(c.OpenSender)
@@ -220,18 +220,18 @@ func (b *Books) applyFlowCommand(c *Command) (Result, *Rejection) {
 }
 
 // Live reports whether the plan places the deployed program and steps can count under it.
-func (b *Books) Live(term uint64) bool {
+func (b *Metadata) Live(term uint64) bool {
 	return !b.Void && b.View.Plan.Term == term && b.View.Plan.Program == b.View.Program
 }
 
 // append adds values to the end of a stream. Each blob.Ref among them is a chunk of its own.
-func (b *Books) append(stream int, values []byte) {
+func (b *Metadata) append(stream int, values []byte) {
 	for count, stretch := range blob.Stretches(values) {
 		b.shelf.addChunk(stream, b.nextChunk(stream, count, stretch))
 	}
 }
 
-func (b *Books) nextChunk(stream, count int, values []byte) Chunk {
+func (b *Metadata) nextChunk(stream, count int, values []byte) Chunk {
 	flow := &b.Flows[stream]
 	chunk := Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.Time, Values: values}
 	if owner := b.Graph.Streams[stream].Owner; owner != None {
@@ -243,7 +243,7 @@ func (b *Books) nextChunk(stream, count int, values []byte) Chunk {
 }
 
 // consumed returns the last value of a stream that no reader still needs.
-func (b *Books) consumed(stream int) uint64 {
+func (b *Metadata) consumed(stream int) uint64 {
 	if b.Graph.IsOutbox(stream) {
 		return b.Flows[stream].Acked
 	}
@@ -254,13 +254,13 @@ func (b *Books) consumed(stream int) uint64 {
 	return floor
 }
 
-func (b *Books) newID() uint64 {
+func (b *Metadata) newID() uint64 {
 	b.LastID++
 	return b.LastID
 }
 
-// clone returns Books that can advance on their own.
-func (b *Books) clone(shelf shelf) Books {
+// clone returns Metadata that can advance on its own.
+func (b *Metadata) clone(shelf shelf) Metadata {
 	c := *b
 	c.shelf, c.step = shelf, Step{}
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)

@@ -85,7 +85,7 @@ func TestAnIdleReaderLeavesAHostThatAnotherMemberHasLost(t *testing.T) {
 		other := s.host("b", true)
 		h.idle()
 		time.Sleep(100 * time.Millisecond)
-		s.client.ear.doubt()
+		s.client.detector.doubt()
 		s.expectWithin(10*time.Millisecond, func() { other.expectFollow(1) })
 	})
 }

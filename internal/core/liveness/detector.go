@@ -2,7 +2,7 @@
 // so hosts, clients and the simulator all run it.
 //
 // Silence has three causes, and each party answers for its own. The sender declares its stalls, the
-// receiver never counts its own, and what remains is the link's, which an Ear learns. A client needs
+// receiver never counts its own, and what remains is the link's, which a Detector learns. A client needs
 // no more than that, since its mistakes cost little. Between hosts, a Link also sends the beats and
 // asks other hosts what they hear.
 package liveness
@@ -29,8 +29,8 @@ const (
 	mostDebt   = 4 * time.Second
 )
 
-// Ear knows when a peer is next due to be heard, and how late it may be. Its zero value trusts the link.
-type Ear struct {
+// Detector knows when a peer is next due to be heard, and how late it may be. Its zero value trusts the link.
+type Detector struct {
 	// Pledge is the longest that the peer means to be quiet, and Slack what it asks for its own stalls.
 	Pledge, Slack time.Duration
 	// Answer is how long the peer may take to answer, the way there and back included.
@@ -52,19 +52,19 @@ type Ear struct {
 }
 
 // Listen begins a silence, and keeps what is known of the link.
-func (e *Ear) Listen(now time.Duration) { e.heard, e.awaiting, e.excused = now, false, 0 }
+func (e *Detector) Listen(now time.Duration) { e.heard, e.awaiting, e.excused = now, false, 0 }
 
 // Ask notes that the peer owes an answer.
-func (e *Ear) Ask(now time.Duration) {
+func (e *Detector) Ask(now time.Duration) {
 	if !e.awaiting {
 		e.askedAt, e.awaiting = now, true
 	}
 }
 
 // Hear takes a sign of life.
-func (e *Ear) Hear(now time.Duration) { e.hear(now, e.Overdue(now)-e.Slack) }
+func (e *Detector) Hear(now time.Duration) { e.hear(now, e.Overdue(now)-e.Slack) }
 
-func (e *Ear) hear(now, late time.Duration) {
+func (e *Detector) hear(now, late time.Duration) {
 	seen := min(now-e.heard, glimpse)
 	e.debt, e.worst, e.unproven = fade(e.debt, seen, memory), fade(e.worst, seen, memory), max(e.unproven-seen, 0)
 	e.watched += seen
@@ -72,7 +72,7 @@ func (e *Ear) hear(now, late time.Duration) {
 	e.Listen(now)
 }
 
-func (e *Ear) charge(late time.Duration) {
+func (e *Detector) charge(late time.Duration) {
 	if late <= harmless || late >= absence && e.Patience() < late {
 		return
 	}
@@ -84,11 +84,11 @@ func (e *Ear) charge(late time.Duration) {
 
 // Excuse notes that this side was not running, and so not listening. Only the longest pause of a
 // silence counts, or a starved host would never give up on anyone.
-func (e *Ear) Excuse(now, paused time.Duration) {
+func (e *Detector) Excuse(now, paused time.Duration) {
 	e.excused = max(e.excused, min(paused, now-e.due()))
 }
 
-func (e *Ear) due() time.Duration {
+func (e *Detector) due() time.Duration {
 	if e.awaiting {
 		return min(e.heard+e.Pledge, e.askedAt+e.Answer)
 	}
@@ -96,25 +96,25 @@ func (e *Ear) due() time.Duration {
 }
 
 // Overdue is how late the peer is, and negative if it is not.
-func (e *Ear) Overdue(now time.Duration) time.Duration { return now - e.after(0) }
+func (e *Detector) Overdue(now time.Duration) time.Duration { return now - e.after(0) }
 
 // Patience is how late a live peer may well be.
-func (e *Ear) Patience() time.Duration {
+func (e *Detector) Patience() time.Duration {
 	if e.unproven > 0 {
 		return e.least() + max(timing.RadioMargin, e.worst)
 	}
 	return e.least() + max(min(e.debt-mostCharge, timing.RadioMargin), e.worst)
 }
 
-func (e *Ear) onRadio() bool { return e.debt-mostCharge >= timing.RadioMargin }
+func (e *Detector) onRadio() bool { return e.debt-mostCharge >= timing.RadioMargin }
 
 // least is the patience for a flawless link.
-func (e *Ear) least() time.Duration { return timing.Margin + e.Slack }
+func (e *Detector) least() time.Duration { return timing.Margin + e.Slack }
 
 // Deadline is when the peer falls under suspicion.
-func (e *Ear) Deadline() time.Duration { return e.after(e.Patience()) }
+func (e *Detector) Deadline() time.Duration { return e.after(e.Patience()) }
 
-func (e *Ear) after(lateness time.Duration) time.Duration { return e.due() + e.excused + lateness }
+func (e *Detector) after(lateness time.Duration) time.Duration { return e.due() + e.excused + lateness }
 
 func fade(amount, passed, memory time.Duration) time.Duration {
 	if amount < time.Millisecond {

@@ -17,11 +17,11 @@ func (b *Body) Admit(member *ledger.Member) (admission.Chain, error) {
 	return b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
 }
 
-// porter is a Host as a transport.Porter. Its proof is its admission, and its news is its View.
-type porter Host
+// prover is a Host as a transport.Prover. Its proof is its admission, and its news is its View.
+type prover Host
 
 // Proof is only for members that joined before this one. The others were told of it as they joined.
-func (p *porter) Proof(id ident.Body, peer ident.Key) []byte {
+func (p *prover) Proof(id ident.Body, peer ident.Key) []byte {
 	b := (*Host)(p).Body(id)
 	if b == nil {
 		return nil
@@ -33,7 +33,7 @@ func (p *porter) Proof(id ident.Body, peer ident.Key) []byte {
 	return b.admission
 }
 
-func (p *porter) News(id ident.Body, peer ident.Key) ([]byte, error) {
+func (p *prover) News(id ident.Body, peer ident.Key) ([]byte, error) {
 	b := (*Host)(p).Body(id)
 	if b == nil {
 		return nil, errNotJoined(id)
@@ -41,7 +41,7 @@ func (p *porter) News(id ident.Body, peer ident.Key) ([]byte, error) {
 	return json.Marshal(b.View().For(peer))
 }
 
-func (p *porter) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
+func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
 	b := (*Host)(p).Body(id)
 	if b == nil {
 		return nil, errNotJoined(id)

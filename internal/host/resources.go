@@ -13,10 +13,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// Premises is what a host's operator has made available to one Body: secrets, folders and an
+// Resources is what a host's operator has made available to one Body: secrets, folders and an
 // allowance. They are read at each use.
-type Premises struct {
-	// host is the host's folder, and dir the one inside it that holds the premises.
+type Resources struct {
+	// host is the host's folder, and dir the one inside it that holds the resources.
 	host, dir string
 	body      ident.Body
 }
@@ -26,7 +26,7 @@ const maxSecretBytes = 64 << 10
 // The length is checked apart: as part of the pattern it costs every process 2.5 MiB.
 var secretName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]*$`)
 
-func (p Premises) secretPath(name string) (string, error) {
+func (p Resources) secretPath(name string) (string, error) {
 	if !secretName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("%q cannot name a secret: use up to 64 letters, digits, '_', '-' and '.'", name)
 	}
@@ -34,7 +34,7 @@ func (p Premises) secretPath(name string) (string, error) {
 }
 
 // SetSecret stores a secret for the Body's sources and effects.
-func (p Premises) SetSecret(name, value string) error {
+func (p Resources) SetSecret(name, value string) error {
 	path, err := p.secretPath(name)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (p Premises) SetSecret(name, value string) error {
 }
 
 // RemoveSecret deletes a secret.
-func (p Premises) RemoveSecret(name string) error {
+func (p Resources) RemoveSecret(name string) error {
 	path, err := p.secretPath(name)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (p Premises) RemoveSecret(name string) error {
 }
 
 // Secrets returns the names of the stored secrets, in order.
-func (p Premises) Secrets() ([]string, error) {
+func (p Resources) Secrets() ([]string, error) {
 	entries, err := os.ReadDir(filepath.Join(p.dir, secretsFolder))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -70,7 +70,7 @@ func (p Premises) Secrets() ([]string, error) {
 }
 
 // Secret returns a stored secret.
-func (p Premises) Secret(name string) (string, error) {
+func (p Resources) Secret(name string) (string, error) {
 	path, err := p.secretPath(name)
 	if err != nil {
 		return "", err
@@ -87,7 +87,7 @@ func explainNoSecret(name string, err error) error {
 }
 
 // SetFolders says which folders, or single files, the Body may use.
-func (p Premises) SetFolders(paths []string) error {
+func (p Resources) SetFolders(paths []string) error {
 	absolute := []string{}
 	for _, path := range paths {
 		if _, err := os.Stat(path); err != nil {
@@ -105,7 +105,7 @@ func (p Premises) SetFolders(paths []string) error {
 }
 
 // Folders returns what SetFolders stored.
-func (p Premises) Folders() ([]string, error) {
+func (p Resources) Folders() ([]string, error) {
 	var paths []string
 	err := readJSON(filepath.Join(p.dir, foldersFile), &paths)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -117,7 +117,7 @@ func (p Premises) Folders() ([]string, error) {
 // Path resolves a program's file name, which need not exist yet. A relative one is taken to be in
 // the first offered folder. Links are followed before the check, and the host's own files are
 // out of bounds even inside an offered folder.
-func (p Premises) Path(name string) (string, error) {
+func (p Resources) Path(name string) (string, error) {
 	folders, err := p.Folders()
 	if err != nil {
 		return "", err

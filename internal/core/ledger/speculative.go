@@ -7,10 +7,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
-// Tip is the leader's Books, run ahead over the records that it has proposed. It holds the
+// Speculative is the leader's Metadata, run ahead over the records that it has proposed. It holds the
 // values of those records only until they are saved.
-type Tip struct {
-	Books
+type Speculative struct {
+	Metadata
 	// Handed is set whenever a value enters an outbox.
 	Handed bool
 
@@ -22,20 +22,20 @@ type Tip struct {
 	holding touched
 }
 
-// NewTip starts from a Ledger that has applied the whole log of the leader of this term.
-func NewTip(saved *Ledger, term uint64) *Tip {
-	t := &Tip{saved: saved, term: term, unsaved: make([]chunks, len(saved.Flows))}
-	t.Books = saved.clone(t)
+// NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
+func NewSpeculative(saved *Ledger, term uint64) *Speculative {
+	t := &Speculative{saved: saved, term: term, unsaved: make([]chunks, len(saved.Flows))}
+	t.Metadata = saved.clone(t)
 	return t
 }
 
 // Apply judges a record for the entry being built, whose time is Time, and advances by it if it
 // is accepted. Only accepted records may be proposed, and the record must not change afterwards.
-func (t *Tip) Apply(record []byte) (Result, *Rejection) { return t.apply(t.term, record) }
+func (t *Speculative) Apply(record []byte) (Result, *Rejection) { return t.apply(t.term, record) }
 
 // Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.
-// It needs the tip and the saved ledger to have the same program.
-func (t *Tip) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+// It needs the speculative state and the saved ledger to have the same program.
+func (t *Speculative) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
 	if seq <= t.saved.Flows[stream].Head {
 		return t.saved.Read(stream, seq, maxBytes, into)
 	}
@@ -43,10 +43,10 @@ func (t *Tip) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
 }
 
 // Touched returns the streams that have gained values since the last call.
-func (t *Tip) Touched() []int { return t.touched.take() }
+func (t *Speculative) Touched() []int { return t.touched.take() }
 
 // Tidy lets go of the values that have been saved.
-func (t *Tip) Tidy() {
+func (t *Speculative) Tidy() {
 	if t.tidied == t.saved.Index || t.Graph.Hash != t.saved.Graph.Hash {
 		return
 	}
@@ -63,7 +63,7 @@ func (t *Tip) Tidy() {
 	})
 }
 
-func (t *Tip) addChunk(stream int, chunk Chunk) {
+func (t *Speculative) addChunk(stream int, chunk Chunk) {
 	if t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return
@@ -73,7 +73,7 @@ func (t *Tip) addChunk(stream int, chunk Chunk) {
 	t.holding.add(stream)
 }
 
-func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
+func (t *Speculative) reshape(_ []byte, kept []int, _ []folder) {
 	t.unsaved = carryOver(t.unsaved, kept)
 	t.touched, t.holding = touched{}, touched{}
 	for stream := range kept {
@@ -81,11 +81,11 @@ func (t *Tip) reshape(_ []byte, kept []int, _ []folder) {
 	}
 }
 
-func (*Tip) letGo(blob.ID)              {}
-func (*Tip) leave(*carry)               {}
-func (*Tip) put(folder, []byte, []byte) {}
-func (*Tip) keepDoubt(int, uint64)      {}
-func (*Tip) requeue(int, uint64, Chunk) {}
+func (*Speculative) letGo(blob.ID)              {}
+func (*Speculative) leave(*carry)               {}
+func (*Speculative) put(folder, []byte, []byte) {}
+func (*Speculative) keepDoubt(int, uint64)      {}
+func (*Speculative) requeue(int, uint64, Chunk) {}
 
 func carryOver[T any](before []T, kept []int) []T {
 	after := make([]T, len(kept))

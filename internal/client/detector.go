@@ -14,10 +14,10 @@ import (
 // secondLook follows each silence, in case that was this process's own pause.
 const secondLook = 2 * time.Millisecond
 
-// ear reads a connection and notices when its host falls silent. Only time spent waiting in Read
+// detector reads a connection and notices when its host falls silent. Only time spent waiting in Read
 // counts, so a slow callback accuses nobody. It goes on listening, as the host may speak again
 // before a better one is found. A mistake thus costs a few handshakes, and needs no witness.
-type ear struct {
+type detector struct {
 	conn net.Conn
 	// origin is where the detector's times count from.
 	origin time.Time
@@ -25,19 +25,19 @@ type ear struct {
 	accuse func(silent bool)
 
 	mu       sync.Mutex
-	detector liveness.Ear
+	detector liveness.Detector
 	// roundTrip is what the hello took.
 	roundTrip time.Duration
 	// owed is set while the host owes an answer, and waiting while a Read has a deadline to keep up to date.
 	owed, waiting bool
 }
 
-func newEar(conn net.Conn) *ear { return &ear{conn: conn, origin: time.Now()} }
+func newDetector(conn net.Conn) *detector { return &detector{conn: conn, origin: time.Now()} }
 
-func (e *ear) now() time.Duration { return time.Since(e.origin) }
+func (e *detector) now() time.Duration { return time.Since(e.origin) }
 
 // inherit takes over what the client's last link had learnt, since the trouble may be at this end.
-func (e *ear) inherit(last *ear) {
+func (e *detector) inherit(last *detector) {
 	if last != nil {
 		last.mu.Lock()
 		defer last.mu.Unlock()
@@ -46,7 +46,7 @@ func (e *ear) inherit(last *ear) {
 }
 
 // expect notes what the host has pledged, and whether it owes an answer.
-func (e *ear) expect(pledge, slack time.Duration, answer bool) {
+func (e *detector) expect(pledge, slack time.Duration, answer bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.detector.Pledge, e.detector.Slack, e.detector.Answer = pledge, slack, e.roundTrip+timing.ClientBeat
@@ -58,7 +58,7 @@ func (e *ear) expect(pledge, slack time.Duration, answer bool) {
 }
 
 // doubt says that another member has lost the host, which is therefore late unless it has just spoken.
-func (e *ear) doubt() {
+func (e *detector) doubt() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.detector.Pledge = 0; e.waiting {
@@ -67,11 +67,11 @@ func (e *ear) doubt() {
 }
 
 // setDeadline needs e.mu.
-func (e *ear) setDeadline() error {
+func (e *detector) setDeadline() error {
 	return e.conn.SetReadDeadline(e.origin.Add(e.detector.Deadline()))
 }
 
-func (e *ear) Read(p []byte) (int, error) {
+func (e *detector) Read(p []byte) (int, error) {
 	if e.accuse == nil {
 		return e.conn.Read(p)
 	}
@@ -102,7 +102,7 @@ func (e *ear) Read(p []byte) (int, error) {
 }
 
 // begin starts a silence, with a deadline that a request may bring forward.
-func (e *ear) begin() error {
+func (e *detector) begin() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.detector.Listen(e.now()); e.owed {
@@ -114,7 +114,7 @@ func (e *ear) begin() error {
 
 func timedOut(n int, err error) bool { return n == 0 && errors.Is(err, os.ErrDeadlineExceeded) }
 
-func (e *ear) listen(p []byte, until time.Time) (int, error) {
+func (e *detector) listen(p []byte, until time.Time) (int, error) {
 	if err := e.conn.SetReadDeadline(until); err != nil {
 		return 0, err
 	}

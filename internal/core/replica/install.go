@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// incoming is a copy that is filling the spare area.
+// incoming is a snapshot that is filling the spare area.
 type incoming struct {
 	from, term, id uint64
 	next           uint64
@@ -16,10 +16,10 @@ type incoming struct {
 	ledger         *ledger.Ledger
 }
 
-// Filling reports whether the replica lacks the state, or is too far behind to do without a copy.
-func (r *Replica) Filling() bool { return r.ledger == nil || r.incoming != nil }
+// Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
+func (r *Replica) Installing() bool { return r.ledger == nil || r.incoming != nil }
 
-// Copying returns the bytes received so far of a copy, and about how many it has.
+// Copying returns the bytes received so far of a snapshot, and about how many it has.
 func (r *Replica) Copying() (bytes, total int64) {
 	if r.incoming == nil {
 		return 0, 0
@@ -41,7 +41,7 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 	case current == nil || current.term != term || current.id != id || number > current.next:
 		answer(false)
 	case number == current.next:
-		r.storePage(current, readPage(in), answer)
+		r.storeChunk(current, readChunk(in), answer)
 	}
 }
 
@@ -53,7 +53,7 @@ func (r *Replica) survey(current *incoming, from, held []byte, answer func(bool,
 	r.enqueue(func() (err error) {
 		spare := &Image{state.Snapshot(), area}
 		defer spare.Close()
-		found, _, err = spare.measure(span{from: from}, r.PageBytes)
+		found, _, err = spare.measure(span{from: from}, r.ChunkBytes)
 		return err
 	}, func() {
 		switch held = found.appendHeld(held); {
@@ -67,7 +67,7 @@ func (r *Replica) survey(current *incoming, from, held []byte, answer func(bool,
 	})
 }
 
-func (r *Replica) storePage(current *incoming, p page, answer func(bool, ...byte)) {
+func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...byte)) {
 	current.next++
 	current.bytes += int64(p.skipped + len(p.pairs))
 	state, area := r.Storage.State, spareArea(r.meta.area)
@@ -83,17 +83,17 @@ func (r *Replica) storePage(current *incoming, p page, answer func(bool, ...byte
 		return err
 	}, func() {
 		if r.incoming == current && p.last {
-			r.offerCopy(current, copied, answer)
+			r.offerSnapshot(current, copied, answer)
 		} else {
 			answer(r.incoming == current)
 		}
 	})
 }
 
-// offerCopy shows a complete copy to Raft, which takes it unless the log has caught up meanwhile.
-func (r *Replica) offerCopy(in *incoming, copied *ledger.Ledger, answer func(bool, ...byte)) {
+// offerSnapshot shows a complete snapshot to Raft, which takes it unless the log has caught up meanwhile.
+func (r *Replica) offerSnapshot(in *incoming, copied *ledger.Ledger, answer func(bool, ...byte)) {
 	in.ledger = copied
-	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.seat), Term: &in.term, Snapshot: snapshotOf(copied)})
+	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.replicaID), Term: &in.term, Snapshot: snapshotOf(copied)})
 	r.Advance()
 	if !r.installing {
 		r.incoming = nil
@@ -111,11 +111,11 @@ func (r *Replica) offerCopy(in *incoming, copied *ledger.Ledger, answer func(boo
 	}
 }
 
-// installCopy points the metadata at the copy, and returns what to do once that is on disk.
-func (r *Replica) installCopy() (then func()) {
+// installSnapshot points the metadata at the snapshot, and returns what to do once that is on disk.
+func (r *Replica) installSnapshot() (then func()) {
 	copied, old := r.incoming.ledger, r.meta.area
 	r.installing, r.meta.area, r.meta.hasState = true, spareArea(old), true
-	// Entries that were still waiting are in the copy, and must not change Raft's holders again.
+	// Entries that were still waiting are in the snapshot, and must not change Raft's holders again.
 	applies := r.applies
 	r.applies = nil
 	return func() {

@@ -18,19 +18,19 @@ func (endlessState) Scan(lo, _ []byte, visit func(key, value []byte) bool) error
 	return nil
 }
 
-// copyLink is an Owner whose messages cross a link of some bytes a second.
-type copyLink struct {
+// snapshotLink is an Owner whose messages cross a link of some bytes a second.
+type snapshotLink struct {
 	Owner
 	rate, carried int
 	now, queue    time.Duration
 	arrivals      []time.Duration
 }
 
-func (l *copyLink) Now() time.Duration { return l.now }
-func (*copyLink) Go(work, then func()) { work(); then() }
-func (*copyLink) Message(int) []byte   { return nil }
+func (l *snapshotLink) Now() time.Duration { return l.now }
+func (*snapshotLink) Go(work, then func()) { work(); then() }
+func (*snapshotLink) Message(int) []byte   { return nil }
 
-func (l *copyLink) SendTo(_ uint64, message []byte, _ bool) {
+func (l *snapshotLink) SendTo(_ uint64, message []byte, _ bool) {
 	l.carried += len(message)
 	arrival := l.now
 	if n := len(l.arrivals); n > 0 {
@@ -47,14 +47,14 @@ func TestACopyFillsItsLinkWithoutALongQueue(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, rate := range []int{10e6, 500e6} {
-		link := &copyLink{rate: rate}
-		out := &outgoing{seat: 2, image: &Image{snapshot: endlessState{}}, attempt: &attempt{rest: []span{{}}, sent: 1, acked: 1}}
-		r := &Replica{Config: Config{Owner: link, PageBytes: 1 << 20}, ledger: state, copier: copier{outgoing: []*outgoing{out}}}
+		link := &snapshotLink{rate: rate}
+		out := &outgoing{replicaID: 2, image: &Image{snapshot: endlessState{}}, attempt: &attempt{rest: []span{{}}, sent: 1, acked: 1}}
+		r := &Replica{Config: Config{Owner: link, ChunkBytes: 1 << 20}, ledger: state, snapshots: snapshots{outgoing: []*outgoing{out}}}
 		r.sendPages(out)
-		for page := 0; link.carried < size; page++ {
-			link.now = link.arrivals[page] + trip
-			ack := wire.NewReader(wire.AppendBool(wire.AppendUints(nil, 0, 0, uint64(page+1)), true))
-			r.receivePageAck(out.seat, &ack)
+		for chunk := 0; link.carried < size; chunk++ {
+			link.now = link.arrivals[chunk] + trip
+			ack := wire.NewReader(wire.AppendBool(wire.AppendUints(nil, 0, 0, uint64(chunk+1)), true))
+			r.receivePageAck(out.replicaID, &ack)
 		}
 		used := float64(link.carried) / link.arrivals[len(link.arrivals)-1].Seconds() / float64(rate)
 		if used < 0.9 || link.queue > 150*time.Millisecond {

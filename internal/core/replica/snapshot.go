@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/hearthnet/bodyline/internal/core/flight"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// A snapshot's window counts in units, of which the largest chunk has chunkUnits.
+	chunkUnits = 16
+	// resumeTime is how long, at least, the image of a snapshot is kept after its connection broke.
+	resumeTime = 10 * time.Second
+)
+
+// snapshotLimits allow only a short queue, because it may be in the network, where heartbeats share it.
+var snapshotLimits = flight.Limits{Widest: 4 * chunkUnits, Queue: 30 * time.Millisecond}
+
+// snapshots moves a whole checkpoint to a replica that the log can no longer catch up. Chunks are
+// written to the receiver's spare area, and one write of its log's metadata then switches areas.
+//
+// Page 0 is only an offer. Its answer has digests of what the spare area holds already, and spans
+// that match are not sent. So a snapshot that broke off carries on, whoever sends the rest.
+type snapshots struct {
+	outgoing     []*outgoing
+	lastSnapshot uint64
+	incoming     *incoming
+	// offered has the term and id of the newest offer. None is taken twice, since its chunks rely on its answer.
+	offered Position
+	// installing is set from Raft's acceptance of a snapshot until the switch is on disk.
+	installing bool
+}
+
+type outgoing struct {
+	replicaID uint64
+	// image is nil until the checkpoint that it shows is written.
+	image *Image
+	index uint64
+	// reading is set while the image is in use off the loop.
+	reading, closed bool
+	// attempt is nil once the connection has broken, which it did at brokeAt.
+	attempt *attempt
+	brokeAt time.Duration
+}
+
+// attempt is the part of a snapshot that ends with its connection.
+type attempt struct {
+	id uint64
+	// rest is what has yet to be sent or compared. It is empty until the offer is answered.
+	rest []span
+	// skipped counts the bytes that have matched since the last chunk.
+	skipped     int
+	sent, acked uint64
+	window      flight.Window
+}
+
+func (out *outgoing) broken() bool { return out.attempt == nil }
+
+func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
+	if i := slices.IndexFunc(r.outgoing, func(out *outgoing) bool { return out.replicaID == replicaID }); i >= 0 {
+		return r.outgoing[i]
+	}
+	return nil
+}
+
+func (r *Replica) beginSnapshot(replicaID uint64) {
+	if !r.Owner.Reaches(replicaID) {
+		r.breakSnapshot(replicaID)
+		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
+		return
+	}
+	r.lastSnapshot++
+	next := &attempt{id: r.lastSnapshot}
+	if out := r.snapshotTo(replicaID); out != nil && out.broken() {
+		out.attempt = next // of the same image, all that has arrived is sure to match
+		r.offer(out)
+		return
+	}
+	r.closeSnapshot(replicaID)
+	out := &outgoing{replicaID: replicaID, index: r.checkpoint.Index, attempt: next}
+	r.outgoing = append(r.outgoing, out)
+	// A fresh checkpoint is sure to list the receiver among the holders, as Raft demands.
+	r.afterCheckpoint(r.snapshotAwaits(replicaID, func() {
+		if !out.closed {
+			out.image, out.index = r.image(), r.checkpoint.Index
+			r.offer(out)
+		}
+	}))
+}
+
+func (r *Replica) offer(out *outgoing) {
+	r.Owner.SendTo(out.replicaID, wire.AppendUints(r.beginPage(out.attempt, 0), uint64(r.ledger.StoredBytes())), false)
+}
+
+func (r *Replica) beginPage(a *attempt, size int) []byte {
+	a.sent++
+	return wire.AppendUints(r.Owner.Message(size+128), kindPage, r.leading, a.id, a.sent-1)
+}
+
+// sendPages reads and sends chunks, one after another, while the window has room.
+func (r *Replica) sendPages(out *outgoing) {
+	a := out.attempt
+	if out.reading || a == nil || len(a.rest) == 0 || a.window.Full() {
+		return
+	}
+	// Each chunk costs its receiver a write, so chunks are as large as lets two be on their way.
+	unit := max(r.ChunkBytes/chunkUnits, 1)
+	size := unit * min(a.window.Size()/2, chunkUnits)
+	var p chunk
+	var rest []span
+	var err error
+	out.reading = true
+	r.Owner.Go(func() { p, rest, err = out.image.next(a.rest, size, r.ChunkBytes) }, r.snapshotAwaits(out.replicaID, func() {
+		if out.reading = false; out.closed {
+			out.image.Close()
+			return
+		}
+		if r.fail(err); err != nil {
+			return
+		}
+		a.rest, a.skipped = rest, a.skipped+p.skipped
+		if out.attempt == a && !p.idle() {
+			p.skipped, a.skipped = a.skipped, 0
+			r.Owner.SendTo(out.replicaID, p.append(r.beginPage(a, len(p.pairs))), true)
+			a.window.Sent(r.Owner.Now(), min(max(len(p.pairs)/unit, 1), chunkUnits)) // one long row must not fill the window
+		}
+		r.sendPages(out)
+	}))
+}
+
+func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
+	term, id, number, ok := in.Uint(), in.Uint(), in.Uint(), in.Bool()
+	out := r.snapshotTo(from)
+	if out == nil || out.broken() || out.attempt.id != id || term != r.leading || number >= out.attempt.sent {
+		return
+	}
+	switch a := out.attempt; {
+	case !ok:
+		r.closeSnapshot(from)
+		r.node.ReportSnapshot(from, raft.SnapshotFailure)
+	case number < a.acked:
+	case number == 0:
+		a.acked, a.rest = 1, readHeld(in)
+		r.sendPages(out)
+	case len(a.rest) == 0 && number+1 == a.sent:
+		r.closeSnapshot(from)
+		r.node.ReportSnapshot(from, raft.SnapshotFinish)
+	default:
+		for ; a.acked <= number; a.acked++ {
+			a.window.Answered(r.Owner.Now(), snapshotLimits)
+		}
+		r.sendPages(out)
+	}
+}
+
+// abortSnapshot ends any snapshot to or from a replica, because messages may have been lost.
+func (r *Replica) abortSnapshot(replicaID uint64) {
+	if r.breakSnapshot(replicaID) {
+		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
+	}
+	if r.incoming != nil && r.incoming.from == replicaID && !r.installing {
+		r.incoming = nil
+	}
+}
+
+// breakSnapshot ends the attempt at a snapshot to a replica, if there is one, but keeps its image.
+func (r *Replica) breakSnapshot(replicaID uint64) bool {
+	out := r.snapshotTo(replicaID)
+	if out == nil || out.broken() {
+		return false
+	}
+	if out.attempt, out.brokeAt = nil, r.Owner.Now(); out.image == nil {
+		r.closeSnapshot(replicaID)
+	}
+	return true
+}
+
+// expireSnapshots closes the broken snapshots that nobody came back for, since they hold on to the log.
+func (r *Replica) expireSnapshots() {
+	for _, out := range slices.Clone(r.outgoing) {
+		if out.broken() && r.Owner.Now()-out.brokeAt > resumeTime {
+			r.closeSnapshot(out.replicaID)
+		}
+	}
+}
+
+func (r *Replica) closeSnapshot(replicaID uint64) {
+	out := r.snapshotTo(replicaID)
+	if out == nil {
+		return
+	}
+	r.outgoing = slices.DeleteFunc(r.outgoing, func(other *outgoing) bool { return other == out })
+	if out.closed = true; out.image != nil && !out.reading {
+		out.image.Close()
+	}
+}
+
+func (r *Replica) closeOutgoing() {
+	for len(r.outgoing) > 0 {
+		r.closeSnapshot(r.outgoing[0].replicaID)
+	}
+}
+
+func (r *Replica) closeSnapshots() {
+	r.closeOutgoing()
+	r.incoming, r.offered, r.installing = nil, Position{}, false
+}
+
+// copiesFrom is the lowest index after which a snapshot under way will need the log.
+func (r *Replica) copiesFrom() uint64 {
+	from := uint64(math.MaxUint64)
+	for _, out := range r.outgoing {
+		from = min(from, out.index)
+	}
+	return from
+}
+
+// SendingSnapshot reports whether a snapshot is on its way from this replica.
+func (r *Replica) SendingSnapshot() bool {
+	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return !out.broken() })
+}
+
+// WorthReplaying is the index from which a replica that has been away catches up more cheaply from
+// the log than from a snapshot. A replica that is in touch is allowed far more, lest it copy for ever.
+func (r *Replica) WorthReplaying() uint64 {
+	return r.log.within(max(r.ledger.StoredBytes(), int64(r.ChunkBytes)))
+}
