@@ -28,12 +28,15 @@ type simReport struct {
 	Readings         int64          `json:"readings"`
 	Effects          int64          `json:"effects"`
 	Faults           map[string]int `json:"faults"`
+	// Recoveries is by story.
+	Recoveries map[string]*recoveryTail `json:"recoveries"`
 }
 
 func simCommand() *cobra.Command {
 	var story string
 	var first, last uint64
 	var trace bool
+	var slow time.Duration
 	seeds, most := "1-1000", 20
 	check := func() (err error) {
 		switch first, last, err = parseSeeds(seeds); {
@@ -49,10 +52,12 @@ func simCommand() *cobra.Command {
 	cmd := command("sim", "Run the protocol core in a simulated world, once for each seed", check, func(cmd *cobra.Command) error {
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
-		report, began := simReport{Faults: map[string]int{}}, time.Now()
+		report, began := simReport{Faults: map[string]int{}, Recoveries: map[string]*recoveryTail{}}, time.Now()
 		note := func(seed uint64, result sim.Result) {
-			if report.add(result); result.Failure != "" {
+			if report.add(seed, result); result.Failure != "" {
 				cmd.PrintErrf("seed %d (%s): %s\n", seed, result.Story, result.Failure)
+			} else if longest := result.Longest(); slow > 0 && longest.Lasted > slow {
+				cmd.PrintErrf("slow %d (%s): %v\n", seed, result.Story, longest)
 			}
 			if most > 0 && report.Failed >= most {
 				stop()
@@ -74,6 +79,7 @@ func simCommand() *cobra.Command {
 	flags.StringVar(&seeds, "seeds", seeds, "one seed, or a range FIRST-LAST")
 	flags.StringVar(&story, "story", "", "one of "+strings.Join(sim.Stories(), ", ")+" (default: each seed chooses)")
 	flags.BoolVar(&trace, "trace", false, "print what happens in one seed's run")
+	flags.DurationVar(&slow, "slow", 0, "also list the seeds that pass with a longer recovery than this")
 	flags.IntVar(&most, "max-failures", most, "stop after this many failures; 0 never stops")
 	return cmd
 }
@@ -92,7 +98,11 @@ func parseSeeds(text string) (first, last uint64, err error) {
 	return first, last, nil
 }
 
-func (r *simReport) add(result sim.Result) {
+func (r *simReport) add(seed uint64, result sim.Result) {
+	if r.Recoveries[result.Story] == nil {
+		r.Recoveries[result.Story] = &recoveryTail{}
+	}
+	r.Recoveries[result.Story].add(seed, result)
 	if r.Seeds++; result.Failure != "" {
 		r.Failed++
 	}

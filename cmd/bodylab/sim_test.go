@@ -12,6 +12,8 @@ func TestSim(t *testing.T) {
 	}{
 		"--seeds 3-6":                    {0, `{"seeds":4,"failed":0,`},
 		"--seeds 7 --story calm --trace": {0, "host1    starts"},
+		"--seeds 7 --story hand-overs":   {0, `"recoveries":{"hand-overs":{"count":`},
+		"--seeds 7 --slow 1ns":           {0, "slow 7 ("},
 		"--seeds 6-3":                    {2, "--seeds must be a number or a range"},
 		"--seeds -3":                     {2, "--seeds must be a number or a range"},
 		"--seeds 1-2 --trace":            {2, "--trace needs one seed"},

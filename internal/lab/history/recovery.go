@@ -102,6 +102,19 @@ func (r *Recovery) Net() time.Duration {
 	return r.net
 }
 
+// Lasted is Net, or a lower bound on it while some output has yet to flow.
+func (r *Recovery) Lasted(now time.Duration) time.Duration {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	lasted := r.net
+	for o := range r.waiting {
+		if sent, known := r.sent[o]; known {
+			lasted = max(lasted, now-sent)
+		}
+	}
+	return lasted
+}
+
 // judged stands in for the deadline of an output that has been reported late.
 const judged = -1
 

@@ -88,6 +88,7 @@ func (m *machine) leave() {
 
 // review tells the checker what is promised from now on. It is called after every change.
 func (w *world) review() {
+	w.timeRecovery()
 	w.checker.Heal()
 	if outcasts := w.outcasts(); len(outcasts) > 0 {
 		w.checker.Cut(w.now, outcasts...)

@@ -39,6 +39,8 @@ type Result struct {
 	// that did so while a running member had kept it.
 	Guesses, GuessesDespiteKeeper int
 	Elapsed                       time.Duration
+	// Recoveries holds those of every Body in the run.
+	Recoveries []Outage
 	// Digest sums up every message and when it arrived. Equal runs have equal digests.
 	Digest uint64
 }
@@ -75,6 +77,8 @@ type world struct {
 	askedAt time.Duration
 	timekeeping
 	recovery *history.Recovery
+	// disturbed is when the promises were last reviewed.
+	disturbed time.Duration
 
 	// rebooting is set if a machine was still rebooted at the last survey.
 	rebooting bool
@@ -140,6 +144,9 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 			if _, expected := cause.(failure); !expected {
 				w.fail("panic: %v\n%s", cause, debug.Stack())
 			}
+		}
+		for _, b := range w.bodies() {
+			b.timeRecovery()
 		}
 		if result = w.result; w.checker != nil {
 			result.Summary = w.checker.Summary()
