@@ -68,6 +68,7 @@ func (w *world) drawWorkload() {
 	if load.piece > 0 && !w.light && form != workload.LargeState {
 		w.tuning.PieceBytes, w.workload = load.piece, w.workload.Enlarged(load.every, 8*load.piece)
 	}
+	w.trace("the load", form, "in pieces of", w.tuning.PieceBytes)
 }
 
 // bulkLoad has pieces of a size, and a value of eight pieces among every so many, if that is not 0.
