@@ -2,7 +2,8 @@
 
 **Decision.** An `mqtt_in` has one broker session, named after its Body and component. A *bookmark* in the Body's books says whether
 that session is this input's, and what it subscribes to. Hosts speak MQTT 5 with a window of 4,096 messages, and 3.1.1 where they must.
-Gaps in a counting broker's packet numbers are reported as lost messages. A retained message counts if it differs from the last heard.
+Gaps in Mosquitto's packet numbers are reported as lost messages. Where no client can tell,
+`losses` lists a possible loss, and an output refuses the broker. A retained message counts if it differs from the last heard.
 
 ## How we knew
 
@@ -28,19 +29,31 @@ between came and lost depends on the load, and their sum does not.
 | Gap reports, and a window of 4,096 | 5,000 and 0 | 28,137 and 1,863 |
 
 No version of MQTT tells a subscriber what was dropped. But Mosquitto numbers a message before it finds the queue full, so the
-gap in packet numbers is the count. Other brokers take the lowest free number, or any, so a gap counts only after 64 numbers in a
-row, and a step back starts that run again. Those brokers' drops stay unseen. Only Mosquitto was run; the other patterns are in a table test.
+gap in packet numbers is the count. Other brokers take the lowest free number, or number a message as they send it.
 
-- **A drop at the end of a burst** shows only in the next message, which may be days away. After a burst and a quiet second, the input
-  subscribes to `$SYS/broker/version` for a moment, and its retained message supplies the number. Publishing to itself would do too,
-  but needs a right to write, and reaches everyone on `#`. Where `$SYS` is denied, the report waits for the next message.
+The first rule trusted gaps after 64 numbers in a row. It was wrong both ways: it missed Mosquitto's early drops, and said nothing of a broker that
+counts in a row and drops before it counts. Now the input asks for `$SYS/broker/version`, as a guest, and trusts the numbers of Mosquitto alone. Only Mosquitto was run.
+
+- **A drop at the end of a burst** shows only in the next message, which may be days away. At each connection, and after each quiet second that follows messages, the input
+  subscribes to that topic for a moment, and its retained message supplies the number. Publishing to itself would do too, but needs a right to write, and reaches everyone on `#`.
 - **A failed call undoes its state,** so an unreadable payload would have made its own number look skipped. It is reported without failing.
 - **Overlapping filters.** Mosquitto sends a version 5 client one copy for each matching filter, so such an input keeps
-  to 3.1.1. There it spares the copies but skips their numbers, so small gaps are ignored and the count is "up to".
+  to 3.1.1. There it spares the copies but skips their numbers, one for each further filter that the message before matched. Ignoring every small gap hid single drops.
 - Not chosen: warning whenever about 1,000 come at once (a guess at one setting, and no count), and reading
   `$SYS/broker/publish/messages/dropped` (it sums all clients, so another's trouble would raise the alarm).
 
-The reports go to the error stream, not `losses`, which lists readings by their numbers in a tenure. These never had one.
+## What nobody can know
+
+In each case a subscriber sees the same bytes whether or not something was lost. Certain losses go to the error stream, which fails `health`. Possible ones go
+to `losses`, once for each input and cause, so that they do not bury the others.
+
+| Case | Why it cannot be seen | What is done |
+|---|---|---|
+| QoS 0, while away or behind | It has no number. Even one such publisher cannot be ruled out. | A possible loss at each reconnection, and at 64 messages or KiB in a second |
+| A broker that is not known as Mosquitto | MQTT gives packet numbers no order, and may reuse one at once, so a repeat and a twin are the same bytes | A possible loss at each connection. Refusing would stop working homes and save no message. |
+| A denied publish in 3.1.1 | The acknowledgement has no reason code. Hearing it back needs a right to read. | The output is refused: its values wait, and none is lost |
+| A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: it is a quiet topic, from the first day |
+| A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence |
 
 ## Whose session it is
 
@@ -64,8 +77,10 @@ A host can die between saving a message and acknowledging it. The broker then se
 so the component keeps fingerprints: 8,192 now, since 256 were fewer than a broker may leave unacknowledged. They include a count of
 sessions, which a notice raises whenever the broker has none. The input subscribes only once that notice is saved.
 
-What is left: if a host dies between the broker's answer and that commit, its successor finds a session and keeps the old count. A second
-fault must then follow for an identical message to be taken for a repeat.
+That left a double fault. A host died between the broker's answer and that commit, so its successor found a session and kept the old count. After a second
+crash, a new message with an old one's number and payload was dropped, and even the lost session went unreported. Now the input asks for the version before it subscribes,
+and waits until that packet is saved. A new session gives it the number 1, and a broker restored from an older copy steps back; both raise the count and are reported.
+A flag in the bookmark, set while connecting, was the other option: two more commits at each start, and it could only say "perhaps".
 
 ## Retained messages
 

@@ -48,7 +48,7 @@ func (a *app) dismiss() *cobra.Command {
 func (a *app) losses() *cobra.Command {
 	var all bool
 	cmd := report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *protocol.Losses) {
-		if len(losses.Losses)+len(losses.Doubts) == 0 && losses.DroppedFailures == 0 {
+		if len(losses.Losses)+len(losses.Unseen)+len(losses.Doubts) == 0 && losses.DroppedFailures == 0 {
 			p.line("Nothing is lost or in doubt.")
 		}
 		showDoubts(p, losses.Doubts)
@@ -62,6 +62,9 @@ func (a *app) losses() *cobra.Command {
 		}
 		if losses.DroppedFailures > 0 {
 			p.line("lost\terrors\t%d failed values\tdropped unread from the full error stream", losses.DroppedFailures)
+		}
+		for _, u := range losses.Unseen {
+			p.line("possible\t%s\t%s\t%s", u.Component, u.Time.Local().Format(time.DateTime), u.Cause)
 		}
 		showPossible(p, possible, all)
 	})

@@ -121,8 +121,10 @@ type Record struct {
 type Losses struct {
 	Losses []Loss `json:"losses"`
 	// Cleared holds the reports whose host has since said that no reading was lost.
-	Cleared []Loss  `json:"cleared,omitempty"`
-	Doubts  []Doubt `json:"doubts"`
+	Cleared []Loss `json:"cleared,omitempty"`
+	// Unseen holds the latest report of each reason for which a source may have missed readings.
+	Unseen []Unseen `json:"unseen,omitempty"`
+	Doubts []Doubt  `json:"doubts"`
 	// DroppedFailures counts the failed values that the error stream let go unread.
 	DroppedFailures uint64 `json:"dropped_failures,omitempty"`
 }
@@ -138,6 +140,13 @@ type Loss struct {
 	First  uint64    `json:"first"`
 	Last   uint64    `json:"last,omitempty"`
 	Exact  bool      `json:"exact"`
+}
+
+// Unseen says that readings may not have reached a source, and that nothing can tell.
+type Unseen struct {
+	Component string    `json:"component"`
+	Cause     string    `json:"cause"`
+	Time      time.Time `json:"time"`
 }
 
 // Doubt is a value that an effect claimed and never confirmed.

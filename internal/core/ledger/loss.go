@@ -18,6 +18,8 @@ type Loss struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last,omitempty"`
 	Exact bool   `json:"exact,omitempty"`
+	// Unseen says why the source may have missed readings altogether. Such a report has no tenure or numbers.
+	Unseen string `json:"unseen,omitempty"`
 	// Held keeps a certain loss from being pushed out by possible ones, until it is Dismissed.
 	Held      bool `json:"held,omitempty"`
 	Dismissed bool `json:"dismissed,omitempty"`
@@ -56,7 +58,7 @@ func (b *Metadata) addLoss(loss Loss) {
 
 // LossOf returns the report on a source's ended tenure, or nil.
 func (b *Metadata) LossOf(tenure uint64) *Loss {
-	if i := slices.IndexFunc(b.Losses, func(l Loss) bool { return l.Tenure == tenure }); i >= 0 {
+	if i := slices.IndexFunc(b.Losses, func(l Loss) bool { return l.Tenure == tenure && l.Unseen == "" }); i >= 0 {
 		return &b.Losses[i]
 	}
 	return nil

@@ -131,6 +131,10 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 		if l.Dismissed {
 			continue
 		}
+		if l.Unseen != "" {
+			report.Unseen = append(report.Unseen, protocol.Unseen{Component: l.Component, Cause: l.Unseen, Time: time.Unix(0, l.Time).UTC()})
+			continue
+		}
 		list := &report.Losses
 		if l.Exact && !l.Certain() {
 			list = &report.Cleared

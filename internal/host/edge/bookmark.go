@@ -24,15 +24,23 @@ func (post Goroutines) withBookmarks(site component.Site, feed Feed) component.S
 	return site
 }
 
-func (b bookmarks) Bookmark(ctx context.Context) (string, error) { return b.ask(ctx, nil) }
+func (b bookmarks) Bookmark(ctx context.Context) (string, error) {
+	return b.ask(ctx, ledger.Bookmark{})
+}
 
 func (b bookmarks) SetBookmark(ctx context.Context, text string) error {
-	_, err := b.ask(ctx, &text)
+	_, err := b.ask(ctx, ledger.Bookmark{Text: &text})
 	return err
 }
 
-func (b bookmarks) ask(ctx context.Context, text *string) (string, error) {
+func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
+	_, err := b.ask(ctx, ledger.Bookmark{Missed: cause})
+	return err
+}
+
+func (b bookmarks) ask(ctx context.Context, mark ledger.Bookmark) (string, error) {
 	s, answered := b.source, make(chan struct{})
+	mark.Component, mark.Tenure = s.shape.Name, s.ID
 	var result ledger.Result
 	var refusal *body.Error
 	var retry backoff
@@ -41,7 +49,7 @@ func (b bookmarks) ask(ctx context.Context, text *string) (string, error) {
 		if s.edges.stopped || ctx.Err() != nil {
 			return
 		}
-		s.edges.Member.Submit(ledger.Command{Bookmark: &ledger.Bookmark{Component: s.shape.Name, Tenure: s.ID, Text: text}}, func(r ledger.Result, err *body.Error) {
+		s.edges.Member.Submit(ledger.Command{Bookmark: &mark}, func(r ledger.Result, err *body.Error) {
 			if err != nil && passing(err) {
 				s.edges.after(retry.next(requestRetry), submit)
 				return

@@ -12,9 +12,10 @@ import (
 
 // reports holds the newest of the chain's records, the possible losses and the doubts.
 type reports struct {
-	Events []event         `json:"events"`
-	Losses []protocol.Loss `json:"losses"`
-	Doubts []doubt         `json:"doubts"`
+	Events []event           `json:"events"`
+	Losses []protocol.Loss   `json:"losses"`
+	Unseen []protocol.Unseen `json:"unseen"`
+	Doubts []doubt           `json:"doubts"`
 	// AllLosses and AllDoubts also count those that are not listed.
 	AllLosses int `json:"all_losses"`
 	AllDoubts int `json:"all_doubts"`
@@ -49,6 +50,7 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	r.AllLosses, r.AllDoubts = len(losses.Losses), len(losses.Doubts)
 	r.Losses, r.Doubts = slices.Clone(losses.Losses[max(0, r.AllLosses-listed):]), nil
 	slices.Reverse(r.Losses)
+	r.Unseen = losses.Unseen
 	for _, d := range losses.Doubts[:min(r.AllDoubts, listed)] {
 		text := clip(string(d.Value))
 		d.Value = nil

@@ -116,3 +116,23 @@ mqtt_out "boiler" {
 	}
 	h.awaitDoubts()
 }
+
+func TestWhatMQTTHidesIsReportedOrRefused(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // without $SYS, nothing shows that it is Mosquitto
+	broker := testbroker.Start(t, "acl_file "+acl)
+	h := up(t, 3, subscriber+`
+mqtt_out "lamp" {
+  from   = button
+  broker = %[2]q
+  topic  = "lamp"
+}`, broker.URL, broker.Old())
+	h.listen(broker, "button", "0", "0")
+	h.outage(func() {})
+	h.listen(broker, "button", "1", "1")
+	if unseen := h.losses().Unseen; len(unseen) != 2 || !strings.Contains(unseen[0].Cause, "was away") || !strings.Contains(unseen[1].Cause, "does not tell") {
+		t.Fatalf("the possible losses are %+v", unseen)
+	}
+	h.awaitRefusal("lamp", "only MQTT 3.1.1")
+}

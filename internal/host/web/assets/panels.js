@@ -75,7 +75,7 @@ export function showMembers(layout, { members, leader, majority }) {
   );
 }
 
-export function showAttention({ status, losses, doubts, all_losses: allLosses, all_doubts: allDoubts }) {
+export function showAttention({ status, losses, unseen, doubts, all_losses: allLosses, all_doubts: allDoubts }) {
   const note = (label, ...text) => el("li", el("span.badge", label), el("p", ...text));
   const folded = (summary, notes, all) =>
     el("details.card", el("summary", summary), el("ul.notes", notes, all > notes.length && note("more", `and ${all - notes.length} more; see `, el("code", "bodyline losses --all"))));
@@ -87,7 +87,7 @@ export function showAttention({ status, losses, doubts, all_losses: allLosses, a
       status.copy && note("copying", `${status.host} has about ${Math.min(99, Math.floor((100 * status.copy.bytes) / status.copy.total))}% of the Body's state.`),
     ],
   );
-  redraw(byId("records"), [losses, doubts, allLosses, allDoubts], () => {
+  redraw(byId("records"), [losses, unseen, doubts, allLosses, allDoubts], () => {
     const doubtful = (doubts ?? []).map((d) =>
       note(
         d.not_done ? "not done" : "in doubt",
@@ -99,9 +99,11 @@ export function showAttention({ status, losses, doubts, all_losses: allLosses, a
       ),
     );
     const possible = (losses ?? []).map((l) => note("possible", el("b", l.component), `: any readings from ${l.first} on, taken on ${l.host} before ${when(l.time)}`));
+    const missed = (unseen ?? []).map((u) => note("possible", el("b", u.component), `, ${when(u.time)}: `, el("bdi", u.cause)));
     return [
       doubtful.length && Object.assign(folded(`The ${counted(allDoubts, "value")} in doubt`, doubtful, allDoubts), { open: true }),
       possible.length && folded(`${counted(allLosses, "stop")} of a source, with no reading known to be lost`, possible, allLosses),
+      missed.length && folded(`${counted(missed.length, "reason")} why readings may not have reached a source`, missed, missed.length),
     ];
   });
 }

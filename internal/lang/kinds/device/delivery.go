@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -20,44 +21,44 @@ const (
 	recentPackets = 2 * window
 	// Packets are numbered from 1 to packetNumbers, and then from 1 again.
 	packetNumbers = math.MaxUint16
-	// countedRun is how many packet numbers in a row show that a broker counts them up.
-	countedRun = 64
 )
 
 // Notices take their place among the messages, and have none of a device's payload.
 const (
 	sessionBegun = "session begun"
 	sessionLost  = "session lost"
-	// strayMessage stands for one that matches no filter, as after an edit. Only its number counts.
-	strayMessage = "stray message"
+	caughtUp     = "caught up"
+	// These say whether what the broker drops leaves gaps in its packet numbers.
+	dropsNumbered   = "drops are numbered"
+	dropsUnnumbered = "drops are not numbered"
+	// Only the numbers of these count. A stray message matches no filter, as after an edit.
+	strayMessage   = "stray message"
+	versionMessage = "version message"
 )
 
 func notice(what string) message { return message{Request: new([]byte(what))} }
 
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
 	m := messages.Decode(v)
-	switch what := string(orZero(m.Request)); what {
+	switch string(orZero(m.Request)) {
 	case sessionLost:
-		ctx.Report(fmt.Sprintf("%s no longer has this input's session, as after a restart: any messages that it held for the input, or took before it subscribed again, are lost", s.url))
-		fallthrough
+		s.loseSession(ctx, "no longer has this input's session, as after a restart")
 	case sessionBegun:
-		// Packet numbers start again, so none of the old ones may match.
-		ctx.Store("session", value.Int(load(ctx, "session")+1))
-		ctx.Delete("numbering")
-		return nil
+		beginSession(ctx)
+	case dropsNumbered:
+		ctx.Store("numbered", value.Int(1))
+	case dropsUnnumbered:
+		ctx.Delete("numbered")
+		ctx.Delete("last")
 	}
 	if m.Packet != nil {
-		if redelivered(ctx, m) {
-			return nil
+		if orZero(m.Duplicate) && load(ctx, packetKey(m)) == packetPrint(ctx, m) {
+			return nil // a host saved it, and did not live to acknowledge it
 		}
-		// With overlapping filters, Mosquitto also skips a number for each copy that it spares.
-		spared, about := 0, ""
-		if s.overlapping {
-			spared, about = len(s.filters)-1, "up to "
+		if load(ctx, "numbered") != 0 {
+			s.checkNumber(ctx, m)
 		}
-		if count := skipped(ctx, *m.Packet, spared); count > 0 {
-			ctx.Report(fmt.Sprintf("%s%d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", about, count, s.url))
-		}
+		ctx.Store(packetKey(m), value.Int(packetPrint(ctx, m)))
 	}
 	if m.Request != nil || s.replayed(ctx, m) {
 		return nil
@@ -67,6 +68,17 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Report(err.Error())
 	}
 	return nil
+}
+
+// beginSession follows a new start of packet numbers, so that none of the old ones match.
+func beginSession(ctx component.Context) {
+	ctx.Store("session", value.Int(load(ctx, "session")+1))
+	ctx.Delete("last")
+}
+
+func (s *subscriber) loseSession(ctx component.Context, how string) {
+	ctx.Report(fmt.Sprintf("%s %s: any messages that it held for the input, or took before it subscribed again, are lost", s.url, how))
+	beginSession(ctx)
 }
 
 // load returns the state under key, or 0.
@@ -84,33 +96,47 @@ func fingerprint(about string, m message) int64 {
 	return int64(max(hash.Sum64(), 1))
 }
 
-// redelivered reports whether m was saved before, by a host that did not live to acknowledge it.
-func redelivered(ctx component.Context, m message) bool {
-	key := "packet " + strconv.Itoa(*m.Packet%recentPackets)
-	print := fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet, orZero(m.Topic)), m)
-	if orZero(m.Duplicate) && load(ctx, key) == print {
-		return true
-	}
-	ctx.Store(key, value.Int(print))
-	return false
+func packetKey(m message) string { return "packet " + strconv.Itoa(*m.Packet%recentPackets) }
+
+func packetPrint(ctx component.Context, m message) int64 {
+	return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet, orZero(m.Topic)), m)
 }
 
-// skipped returns how many messages the broker numbered before this packet and never sent.
-// Mosquitto numbers a message before it finds the queue full. MQTT does not require any order,
-// so a gap counts only once the broker has shown that it counts up, and if it is over spared.
-func skipped(ctx component.Context, packet, spared int) (count int) {
-	saved := load(ctx, "numbering")
-	last, run := int(saved&packetNumbers), saved>>16
-	switch gap := (packet - last - 1 + packetNumbers) % packetNumbers; {
-	case gap <= spared:
-		run = min(run+1, countedRun)
-	case run < countedRun || gap >= packetNumbers-recentPackets: // a small step back
-		run = 1
+// checkNumber reports what the broker numbered before m and never sent. The state under "last" has the
+// number before, and above it how many the broker has spent on copies of that message which it spared.
+func (s *subscriber) checkNumber(ctx component.Context, m message) {
+	saved := load(ctx, "last")
+	last, spared := int(saved&packetNumbers), int(saved>>16)
+	gap := (*m.Packet - last - 1 + packetNumbers) % packetNumbers
+	back := gap >= packetNumbers-recentPackets
+	switch {
+	case last == 0 || gap <= spared:
+	case back && orZero(m.Duplicate):
+		return // it was sent before those that are known
+	case *m.Packet == 1 && string(orZero(m.Request)) == versionMessage:
+		s.loseSession(ctx, "no longer has this input's session, as after a restart")
+	case back:
+		s.loseSession(ctx, fmt.Sprintf("has gone back to an older copy of this input's session, or dropped %d messages", gap-spared))
 	default:
-		count = gap
+		about := ""
+		if s.overlapping {
+			about = "up to "
+		}
+		ctx.Report(fmt.Sprintf("%s%d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", about, gap-spared, s.url))
 	}
-	ctx.Store("numbering", value.Int(run<<16|int64(packet)))
-	return count
+	ctx.Store("last", value.Int(int64(s.spared(m))<<16|int64(*m.Packet)))
+}
+
+// spared counts the filters past the first that a live message matches. Each costs a number.
+func (s *subscriber) spared(m message) (copies int) {
+	if s.overlapping && m.Topic != nil && !orZero(m.Retained) {
+		for _, filter := range s.filters {
+			if mqtt.Overlap(filter, *m.Topic) {
+				copies++
+			}
+		}
+	}
+	return max(copies-1, 0)
 }
 
 // replayed reports whether m is a retained message that must not count. The broker sends those

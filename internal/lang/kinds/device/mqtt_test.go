@@ -10,8 +10,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -20,7 +22,7 @@ func subscribed(t *testing.T, attributes string) (*testbroker.Broker, *run) {
 	broker := testbroker.Start(t)
 	broker.Publish("home/hall", "0", true)
 	s := newRig(t, `mqtt_in "it" { ; broker = %q ; topic = "home/#" ; %s ; }`, broker.URL, attributes).start()
-	s.save(2) // the notice of a new session comes first
+	s.saveMessages(1)
 	return broker, s
 }
 
@@ -38,6 +40,54 @@ func (r *rig) Bookmark(context.Context) (string, error) {
 func (r *rig) SetBookmark(_ context.Context, text string) error {
 	bookmarks.Store(r.t, text)
 	return nil
+}
+
+// missed holds the causes of possible losses, by test.
+var missed sync.Map
+
+func (r *rig) MayHaveMissed(_ context.Context, cause string) error {
+	missed.Store([2]any{r.t, cause}, true)
+	return nil
+}
+
+// mayHaveMissed reports whether a possible loss has been reported with these words.
+func (r *rig) mayHaveMissed(words string) (found bool) {
+	for key := range missed.Range {
+		k := key.([2]any)
+		found = found || k[0] == r.t && strings.Contains(k[1].(string), words)
+	}
+	return found
+}
+
+// next saves notices, and returns the first reading that is a device's message.
+func (s *run) next() reading {
+	s.t.Helper()
+	for {
+		next := receive(s.t, s.readings)
+		if s.field(next, "request").IsNull() {
+			return next
+		}
+		s.keep(next)
+	}
+}
+
+func (s *run) field(r reading, name string) component.Value {
+	i, _ := s.Inbox.FieldIndex(name)
+	return r.value.Index(i)
+}
+
+func (s *run) keep(r reading) {
+	s.t.Helper()
+	if must(s.t, s.Processor.Process(s.rig, component.Inbox, r.value)); r.settled != nil {
+		r.settled(true)
+	}
+}
+
+func (s *run) saveMessages(count int) {
+	s.t.Helper()
+	for range count {
+		s.keep(s.next())
+	}
 }
 
 // inBothVersions runs a test against a broker of today, and one that knows only 3.1.1.
@@ -84,27 +134,25 @@ func TestMQTTInReadsPayloadsAndTopics(t *testing.T) {
 	for _, payload := range []string{"nan", "warm", "\xff", `"21.5"`} {
 		broker.Publish("home/Küche", payload, false)
 	}
-	s.save(4)
+	s.saveMessages(4)
 	equal(t, s.emitted, `"home/hall 0"`, `error: cannot read the payload: want float, got "warm"`, "error: cannot read the payload: it is not UTF-8 text", `"home/Küche 21.5"`)
 }
 
 func TestMQTTInLosesAndRepeatsNothingInAMove(t *testing.T) {
 	broker, s := subscribed(t, "type = int")
 	broker.Publish("home/hall", "1", true)
-	_, err := s.take() // saved, but its host is lost before it can acknowledge
-	must(t, err)
+	s.keep(reading{value: s.next().value}) // saved, but its host is lost before it can acknowledge
 	broker.Publish("home/hall", "2", false)
-	receive(t, s.readings).settled(false)
+	s.next().settled(false)
 	s.stop()
 	broker.Publish("home/hall", "2", true)
 
 	s = s.start()
 	s.saveUntil("2")
 	for retained := false; !retained; {
-		next := receive(t, s.readings)
-		field, _ := s.Inbox.FieldIndex("retained")
-		retained = next.value.Index(field).Bool()
-		must(t, s.Processor.Process(s.rig, -1, next.value))
+		next := s.next()
+		retained = s.field(next, "retained").Bool()
+		s.keep(next)
 	}
 	equal(t, s.emitted, "0", "1", "2", "2")
 }
@@ -148,7 +196,7 @@ func TestANewSessionsMessagesAreNoRepeats(t *testing.T) {
 		for range 4 {
 			broker.Publish("a", "7", false)
 		}
-		s.save(4)
+		s.saveMessages(4)
 		s.stop()
 		broker.Restart()
 		broker.Publish("a", "1", true)
@@ -156,7 +204,7 @@ func TestANewSessionsMessagesAreNoRepeats(t *testing.T) {
 		s.saveUntil("1")
 		for range 3 { // sent to a host that never saves them
 			broker.Publish("a", "7", false)
-			receive(t, s.readings)
+			s.next()
 		}
 		s.stop()
 		broker.Publish("a", "2", true)
@@ -187,7 +235,7 @@ func TestABurstFitsTheWindow(t *testing.T) {
 	broker := testbroker.Start(t, "max_queued_messages 1000")
 	s := listen(t, broker, broker.URL, "")
 	broker.Burst("a", 1, 5000)
-	s.save(5000)
+	s.saveMessages(5000)
 	equal(t, s.emitted, numbers(0, 5000)...)
 }
 
@@ -196,8 +244,7 @@ func TestManyUnacknowledgedMessagesComeOnce(t *testing.T) {
 		s := listen(t, broker, url, "")
 		broker.Burst("a", 1, 3000)
 		for range 3000 {
-			_, err := s.take()
-			must(t, err)
+			s.keep(reading{value: s.next().value})
 		}
 		s.stop()
 		broker.Publish("a", "3001", true)
@@ -222,39 +269,104 @@ func TestOverlappingFiltersBringAMessageOnceAndNoFalseAlarm(t *testing.T) {
 	}
 }
 
-func TestOnlyAGapInCountedPacketsIsALoss(t *testing.T) {
-	count := func(first, last int) (packets []int) {
-		for n := first; n <= last; n++ {
-			packets = append(packets, (n-1)%65535+1)
-		}
-		return packets
-	}
+func TestEveryStrayPacketNumberIsReported(t *testing.T) {
 	for name, c := range map[string]struct {
 		packets []int
-		lost    string
+		report  string
 	}{
-		"the numbers wrap":         {count(65400, 65700), ""},
-		"a gap as they wrap":       {append(count(65400, 65533), 2), "3"},
-		"the lowest free number":   {append(count(1, 100), 1, 2, 5, 1, 9), ""},
-		"numbers at random":        {[]int{5, 900, 40000, 12, 13, 500}, ""},
-		"a counter shared by many": {append(count(1, 20), count(25, 50)...), ""},
+		"the numbers wrap":   {[]int{65534, 65535, 1, 2}, ""},
+		"a gap as they wrap": {[]int{65533, 2}, "3 messages are lost"},
+		"an early gap":       {[]int{1, 3}, "1 messages are lost"},
+		"a step back":        {[]int{20, 21, 15, 16}, "an older copy"},
 	} {
-		r := newRig(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "a" ; type = int ; }`)
+		r := newRig(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "a" ; type = int ; skip_missing = true ; }`)
+		r.state["numbered"] = component.Int(1)
 		for _, packet := range c.packets {
-			v, err := r.Inbox.ParseJSON([]byte(`{"payload":"unreadable","packet":` + strconv.Itoa(packet) + `}`))
+			v, err := r.Inbox.ParseJSON([]byte(`{"payload":"","packet":` + strconv.Itoa(packet) + `}`))
 			must(t, err)
 			must(t, r.Processor.Process(r, component.Inbox, v))
 		}
-		lost := ""
-		for _, report := range r.emitted {
-			if number, _, ok := strings.Cut(report, " messages are lost"); ok {
-				lost += strings.TrimPrefix(number, "error: ")
-			}
-		}
-		if lost != c.lost {
-			t.Errorf("%s: %q were reported lost, want %q", name, lost, c.lost)
+		if len(r.emitted) != min(len(c.report), 1) || !strings.Contains(strings.Join(r.emitted, ""), c.report) {
+			t.Errorf("%s: got %q, want %q", name, r.emitted, c.report)
 		}
 	}
+}
+
+// A host makes a new session and dies before the Body knows. The next dies with messages that are the
+// same, in number and payload, as the old session's.
+func TestTwoFaultsMakeNoNewMessageARepeat(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		for range 6 {
+			broker.Publish("a", "7", false)
+		}
+		s.saveMessages(6)
+		s.stop()
+		broker.Restart()
+		broker.Publish("a", "1", true)
+		for s = s.start(); receive(t, s.readings).settled == nil; {
+		}
+		s.stop()
+		s = s.start()
+		s.saveUntil("1")
+		for range 2 {
+			broker.Publish("a", "7", false)
+			s.next()
+		}
+		s.stop()
+		broker.Publish("a", "2", true)
+		s = s.start()
+		s.saveUntil("2")
+		mentions(t, errors.New(s.emitted[7]), "are lost")
+		equal(t, s.emitted[8:], "1", "7", "7", "2")
+	})
+}
+
+func TestASingleDropShowsAmongOverlappingFilters(t *testing.T) {
+	broker := testbroker.Start(t, "max_queued_messages 3")
+	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
+	s.stop()
+	broker.Publish("a", "", true)
+	broker.Burst("b/d", 1, 3)
+	for s = s.start(); !strings.Contains(s.emitted[len(s.emitted)-1], "are lost"); {
+		s.save(1)
+	}
+}
+
+func TestWhatCannotBeSeenIsAPossibleLoss(t *testing.T) {
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // which leaves out $SYS
+	t.Run("an unknown broker", func(t *testing.T) {
+		broker := testbroker.Start(t, "acl_file "+acl)
+		if s := listen(t, broker, broker.URL, ""); !s.mayHaveMissed("does not tell what it drops") {
+			t.Fatal("nothing was reported")
+		}
+	})
+	t.Run("an absence", func(t *testing.T) {
+		_, s := subscribed(t, "type = int")
+		if s.stop(); s.mayHaveMissed("") {
+			t.Fatal("a false alarm")
+		}
+		if s.start().saveMessages(1); !s.mayHaveMissed("was away") {
+			t.Fatal("nothing was reported")
+		}
+	})
+	t.Run("a burst of QoS 0", func(t *testing.T) {
+		broker, s := subscribed(t, "qos = 0")
+		broker.Publish("home/hall", strings.Repeat("x", 64<<10), false)
+		testkit.Poller(10*time.Millisecond, patience)(t, "a report", func() bool { return s.mayHaveMissed("burst") })
+	})
+}
+
+func TestAnOutputRefusesABrokerThatHidesDenials(t *testing.T) {
+	const block = `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; %s ; }`
+	url := testbroker.Start(t).Old()
+	for _, attribute := range []string{"unconfirmed = true", "qos = 0"} {
+		must(t, newRig(t, block, url, attribute).act("on"))
+	}
+	r := newRig(t, block, url, "")
+	mentions(t, r.probe(), "only MQTT 3.1.1")
+	mentions(t, r.expect("on", "not done"), "only MQTT 3.1.1")
 }
 
 func TestARetainedMessageCountsIfItChanged(t *testing.T) {
@@ -263,13 +375,13 @@ func TestARetainedMessageCountsIfItChanged(t *testing.T) {
 			broker, s := subscribed(t, `type = int ; qos = 0 ; retained = "`+mode+`"`)
 			s.stop()
 			s = s.start()
-			s.save(1)
+			s.saveMessages(1)
 			broker.Publish("home/hall", "1", true)
-			s.save(1)
+			s.saveMessages(1)
 			s.stop()
 			broker.Publish("home/hall", "0", true)
 			s = s.start()
-			s.save(1)
+			s.saveMessages(1)
 			equal(t, s.emitted, want...)
 		})
 	}
@@ -287,7 +399,7 @@ func TestAnOversizeMessageHoldsNothingUp(t *testing.T) {
 
 func TestNoTopicWedgesAnOutput(t *testing.T) {
 	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
-		r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = value ; payload = "x" ; }`, url)
+		r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = value ; payload = "x" ; unconfirmed = true ; }`, url)
 		for _, topic := range []string{"a\uffff", "\ufdd0", "\U0001fffe", "a\u0085", strings.Repeat("a/", 200)} {
 			mentions(t, r.act(topic), "cannot publish")
 		}

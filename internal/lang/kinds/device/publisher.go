@@ -16,6 +16,8 @@ import (
 type publisher struct {
 	broker
 	retain bool
+	// unconfirmed allows a broker that cannot say whether it took a message.
+	unconfirmed bool
 }
 
 // publication is one message to publish.
@@ -23,6 +25,7 @@ type publication struct{ Topic, Payload string }
 
 func buildMQTTOut(b component.Builder) component.Processor {
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
+	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
 	oneOf(b, "topic")
 	topic, payload := text(b, "topic", from), text(b, "payload", from)
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
@@ -38,10 +41,28 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	}}).declare(b)
 }
 
+// dial connects, and refuses a broker on which a denied publish would count as done.
+func (p *publisher) dial(ctx context.Context, site component.Site) (*mqtt.Client, error) {
+	client, err := p.connect(ctx, site, guest())
+	if err == nil && client.Old && !p.unconfirmed {
+		client.Close()
+		return nil, fmt.Errorf("%s speaks only MQTT 3.1.1, in which a denied publish looks done; upgrade it, or set unconfirmed = true", p.url)
+	}
+	return client, err
+}
+
+func (p *publisher) Probe(site component.Site) error {
+	client, err := p.dial(context.Background(), site)
+	if err == nil {
+		client.Close()
+	}
+	return err
+}
+
 func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (_ *message, err error) {
 	client := idle.take(p.account(site))
 	if client == nil {
-		if client, err = p.connect(ctx, site, guest()); err != nil {
+		if client, err = p.dial(ctx, site); err != nil {
 			return nil, component.NotDone(err)
 		}
 	}
@@ -75,10 +96,11 @@ func (p *publisher) Release(site component.Site) {
 type account struct {
 	place                         [2]string
 	url, username, passwordSecret string
+	unconfirmed                   bool
 }
 
-func (m broker) account(site component.Site) account {
-	return account{place(site), m.url.String(), m.username, m.passwordSecret}
+func (p *publisher) account(site component.Site) account {
+	return account{place(site), p.url.String(), p.username, p.passwordSecret, p.unconfirmed}
 }
 
 // pool holds connections between actions. The outputs of an account share them, and so have only

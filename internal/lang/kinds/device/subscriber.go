@@ -21,9 +21,8 @@ const (
 	window = 4096
 	// sessionLife is how long a broker keeps the session of an input that is away, or gone.
 	sessionLife = 7 * 24 * time.Hour
-	// A burst is over after a lull. Mosquitto always has a retained message on tailTopic.
-	lull      = time.Second
-	tailTopic = "$SYS/broker/version"
+	// A burst is over after a lull.
+	lull = time.Second
 )
 
 // subscriber takes messages from a broker. Every host uses the same session, so the broker keeps
@@ -80,11 +79,17 @@ type listening struct {
 	*subscriber
 	ctx   context.Context
 	offer func(component.Value, func(bool))
+	marks component.Bookmarks
 	// unsettled has an entry for each numbered message on its way to be saved.
 	unsettled chan struct{}
-	// burst counts the numbered messages since the last lull, and quiet marks the next.
-	burst atomic.Int64
+	// numbered is set if the broker's drops show as gaps in its packet numbers.
+	numbered bool
+	// heard is set by each numbered message of a device, and quiet marks the next lull.
+	heard atomic.Bool
 	quiet *time.Timer
+	// bursts tells of what gauge has noticed.
+	gauge  gauge
+	bursts chan struct{}
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
@@ -94,21 +99,30 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l := &listening{subscriber: s, ctx: ctx, offer: offer, unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull)}
-	client, had, err := l.resume(site, marks)
+	l := &listening{
+		subscriber: s, ctx: ctx, offer: offer, marks: marks,
+		unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull), bursts: make(chan struct{}, 1),
+	}
+	client, had, err := l.resume(site)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if err = l.subscribe(client, marks, had); err == nil {
+	if err = l.catchUp(client); err == nil {
+		err = l.subscribe(client, had)
+	}
+	if err == nil {
 		err = l.stay(client)
 	}
 	return fmt.Errorf("%s: %w", s.url, err)
 }
 
 // resume connects, and returns the filters that the session may have.
-func (l *listening) resume(site component.Site, marks component.Bookmarks) (*mqtt.Client, []string, error) {
-	mark, err := marks.Bookmark(l.ctx)
+func (l *listening) resume(site component.Site) (*mqtt.Client, []string, error) {
+	mark, err := l.marks.Bookmark(l.ctx)
+	if err == nil {
+		l.numbered, err = l.numbersDrops(l.ctx, site)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -116,37 +130,60 @@ func (l *listening) resume(site component.Site, marks component.Bookmarks) (*mqt
 	// In version 5, Mosquitto sends a message once for each filter that it matches.
 	options := mqtt.Options{ID: fmt.Sprintf("bodyline%x", sum)[:clientIDBytes], Old: l.overlapping}
 	var had session
-	news := sessionLost
-	if json.Unmarshal([]byte(mark), &had) != nil || had.Broker != l.url.String() {
+	begins := json.Unmarshal([]byte(mark), &had) != nil || had.Broker != l.url.String()
+	if begins {
 		// Any session by this name was left by an earlier input, and holds what is not meant for this one.
-		if err := l.visit(l.ctx, site, options); err != nil {
-			return nil, nil, err
-		}
-		had, news = session{}, sessionBegun
+		had, err = session{}, l.visit(l.ctx, site, options)
+		l.tell(sessionBegun)
+	} else {
+		err = l.marks.MayHaveMissed(l.ctx, mayMissAway)
+	}
+	if l.numbered {
+		l.tell(dropsNumbered)
+	} else if l.tell(dropsUnnumbered); err == nil && l.qos > 0 {
+		err = l.marks.MayHaveMissed(l.ctx, mayMissAny)
+	}
+	if err != nil {
+		return nil, nil, err
 	}
 	options.Session, options.Window, options.Receive, options.MaxPayload = sessionLife, window, l.receive, maxPayload
 	client, err := l.connect(l.ctx, site, options)
-	if err == nil && (news == sessionBegun || !client.Resumed) {
-		// The new session is to have no message before the Body knows of it.
-		settled := make(chan struct{})
-		l.offer(notice(news).value(), func(bool) { close(settled) })
-		select {
-		case <-settled:
-		case <-l.ctx.Done():
-		}
+	if err == nil && !begins && !client.Resumed {
+		l.tell(sessionLost)
 	}
 	return client, had.Filters, err
 }
 
+func (l *listening) tell(news string) { l.offer(notice(news).value(), nil) }
+
+// catchUp returns once the Body knows which session this is, so that a new one has no message before
+// then. A host may have made it and died, and only the number of its next packet shows that.
+func (l *listening) catchUp(client *mqtt.Client) error {
+	if l.numbered {
+		askVersion(l.ctx, client, 1)
+	}
+	settled := make(chan bool, 1)
+	l.offer(notice(caughtUp).value(), func(saved bool) { settled <- saved })
+	select {
+	case saved := <-settled:
+		if !saved {
+			return errors.New("the start of the session was not saved")
+		}
+		return nil
+	case <-l.ctx.Done():
+		return l.ctx.Err()
+	}
+}
+
 // subscribe gives the session this input's filters and no others. Those that stay miss nothing.
-func (l *listening) subscribe(client *mqtt.Client, marks component.Bookmarks, had []string) error {
+func (l *listening) subscribe(client *mqtt.Client, had []string) error {
 	remember := func(filters []string) error {
 		if slices.Equal(had, filters) {
 			return nil
 		}
 		had = filters
 		mark, _ := json.Marshal(session{l.url.String(), filters})
-		return marks.SetBookmark(l.ctx, string(mark))
+		return l.marks.SetBookmark(l.ctx, string(mark))
 	}
 	if err := remember(union(had, l.filters)); err != nil {
 		return err
@@ -165,7 +202,7 @@ func (l *listening) subscribe(client *mqtt.Client, marks component.Bookmarks, ha
 }
 
 // stay waits for the connection's end. What a broker has dropped shows only in the number of the
-// next message, which may be long in coming, so after each burst it asks for one.
+// next message, which may be long in coming, so at each lull it asks for one.
 func (l *listening) stay(client *mqtt.Client) error {
 	for {
 		select {
@@ -173,25 +210,36 @@ func (l *listening) stay(client *mqtt.Client) error {
 			return l.ctx.Err()
 		case <-client.Done():
 			return client.Err()
+		case <-l.bursts:
+			if err := l.marks.MayHaveMissed(l.ctx, mayMissBehind); err != nil {
+				return err
+			}
 		case <-l.quiet.C:
-		}
-		if len(l.unsettled) > 0 {
-			l.quiet.Reset(lull)
-		} else if l.burst.Swap(0) >= countedRun && !matches(l.filters, tailTopic) {
-			// A broker may refuse, and the report then waits for the next message.
-			_ = client.Subscribe(l.ctx, 1, tailTopic)
-			_ = client.Unsubscribe(l.ctx, tailTopic)
+			if len(l.unsettled) > 0 {
+				l.quiet.Reset(lull)
+			} else if l.heard.Swap(false) && l.numbered {
+				askVersion(l.ctx, client, 1)
+			}
 		}
 	}
 }
 
 func (l *listening) receive(received *mqtt.Message, ack func()) {
 	m := notice(strayMessage)
+	if received.Topic == versionTopic {
+		m = notice(versionMessage)
+	}
 	if matches(l.filters, received.Topic) {
 		m = newMessage(received.Payload)
 		m.Topic, m.Retained = &received.Topic, &received.Retain
 	}
 	if received.QoS == 0 {
+		if l.gauge.add(time.Now(), len(received.Payload)) {
+			select {
+			case l.bursts <- struct{}{}:
+			default:
+			}
+		}
 		l.offer(m.value(), nil)
 		return
 	}
@@ -200,7 +248,9 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 	case <-l.ctx.Done():
 		return
 	}
-	l.burst.Add(1)
+	if received.Topic != versionTopic {
+		l.heard.Store(true)
+	}
 	l.quiet.Reset(lull)
 	m.Packet, m.Duplicate = new(int(received.PacketID)), &received.Duplicate
 	l.offer(m.value(), func(saved bool) {

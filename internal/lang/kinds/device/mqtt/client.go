@@ -51,6 +51,8 @@ type Options struct {
 type Client struct {
 	// Resumed is set if the broker still had the session.
 	Resumed bool
+	// Old is set in version 3.1.1, which acknowledges a denied publish like any other.
+	Old bool
 
 	options Options
 	dialect dialect
@@ -74,7 +76,11 @@ func Connect(ctx context.Context, o Options) (*Client, error) {
 			return c, err
 		}
 	}
-	return connect(ctx, o, version311)
+	c, err := connect(ctx, o, version311)
+	if err == nil {
+		c.Old = true
+	}
+	return c, err
 }
 
 var errVersion = errors.New("the broker did not accept this version of MQTT")

@@ -1,0 +1,69 @@
+package device
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
+)
+
+// This file is about losses that no client of a broker can see. mqtt_in reports them as possible.
+
+const (
+	mayMissAway   = "it was away from its broker, which need not keep QoS 0 messages"
+	mayMissBehind = "QoS 0 messages came in a burst, of which a broker may drop some"
+	mayMissAny    = "its broker does not tell what it drops; Mosquitto does, if the input may read " + versionTopic
+
+	// Mosquitto always has a retained message on versionTopic.
+	versionTopic = "$SYS/broker/version"
+	// burstKiB is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
+	burstKiB = 64
+	// burstReports is the least time between two reports of bursts.
+	burstReports = time.Minute
+)
+
+// numbersDrops reports whether the broker is known to number a message before it drops it. It asks
+// as a guest, because the session may have a long queue, and some brokers hang up on the question.
+func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (bool, error) {
+	if s.qos == 0 || matches(s.filters, versionTopic) {
+		return false, nil
+	}
+	var known atomic.Bool
+	options := guest()
+	options.Receive = func(m *mqtt.Message, _ func()) { known.Store(strings.HasPrefix(string(m.Payload), "mosquitto ")) }
+	client, err := s.connect(ctx, site, options)
+	if err != nil {
+		return false, err
+	}
+	defer client.Close()
+	askVersion(ctx, client, 0)
+	return known.Load(), nil
+}
+
+// askVersion returns after the broker has sent or queued its version, unless it refuses.
+func askVersion(ctx context.Context, client *mqtt.Client, qos byte) {
+	if client.Subscribe(ctx, qos, versionTopic) == nil {
+		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
+	}
+}
+
+// gauge notices bursts of messages that have no numbers.
+type gauge struct {
+	since, reported time.Time
+	kiB             int
+}
+
+// add counts a message, and reports whether it completes a burst that is news.
+func (g *gauge) add(now time.Time, bytes int) bool {
+	if now.Sub(g.since) > lull {
+		g.since, g.kiB = now, 0
+	}
+	if g.kiB += 1 + bytes>>10; g.kiB < burstKiB || now.Sub(g.reported) < burstReports {
+		return false
+	}
+	g.reported = now
+	return true
+}
