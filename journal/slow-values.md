@@ -1,8 +1,8 @@
 # Slow values
 
 **A component's call runs on the host's loop only if it is built in and takes under about half a millisecond of counted work.** WebAssembly,
-custom kinds, conversions of state and every longer call run on another goroutine, as an *errand*. A call that has not ended after 10 s fails
-its value. Values wait encoded, so a backlog takes the memory that its credit says.
+custom kinds, conversions of state and every longer call run on another goroutine, as an *errand*. A built-in call is bounded by its count alone; any other fails
+its value if it has not ended after 10 s. Values wait encoded, so a backlog takes the memory that its credit says.
 
 ## The problem
 
@@ -29,6 +29,8 @@ These were argued, not built.
   call of its own. So giving one up is a flag, and the stray goroutine can change nothing.
 - The 10 s are twenty checks, not a time, so a host that slept does not blame a value. Go cannot stop a goroutine, so a component
   with 16 such calls still running waits for one to end.
+- The 10 s first applied to counted calls too. A pattern over 1 MiB then passed on an idle machine and failed on a busy one, which a test showed only
+  when all others ran beside it. We had seen the same under the race detector, and wrongly took it for a fault of the test. A count ends by itself, so it now has no clock.
 - A host runs four errands for each core at once, and one Body half of those. Go gives each 10 ms in turn, which bounds the wait of a heartbeat.
 - Turns are shared by the same count, and the clock is read once in 125,000 steps. That replaced quotas learnt by timing.
 

@@ -53,7 +53,7 @@ output "out" { from = sound }
 
 func TestSlowValuesHoldUpNothingElse(t *testing.T) {
 	if testing.Short() {
-		t.Skip("under the race detector, the match that should succeed runs past a call's 10 s")
+		t.Skip("under the race detector, the match that should succeed takes half a minute of CPU")
 	}
 	t.Parallel()
 	source := write(t, "slow.hcl", slowPaths)

@@ -10,7 +10,7 @@ import (
 // that has such work is sent away on an errand at the end of a round, and is left alone until that returns.
 
 const (
-	// A call is given up once patience checks in a row have found it running. Counting checks, not
+	// A call that is not counted is given up once patience checks in a row have found it running. Counting checks, not
 	// time, keeps a host that was paused from blaming a value for that.
 	checkEvery = 500 * time.Millisecond
 	patience   = 20
@@ -38,6 +38,10 @@ type overseer struct {
 }
 
 func (u *unit) runsApart() bool { return u.instance.Apart || u.long || u.primer != nil }
+
+// counted reports whether the unit's calls end by their count of steps. No clock may then fail one,
+// or a value that passes on one host would fail on a slower or busier one.
+func (u *unit) counted() bool { return !u.instance.Apart && u.primer == nil }
 
 // leave has the unit go at the end of the round, once it has the keys that it is known to need.
 func (u *unit) leave() {
@@ -72,7 +76,10 @@ func (r *Runner) dispatch() {
 		if len(r.out) == 0 {
 			r.checkAt = r.Link.Now() + checkEvery
 		}
-		u.errand, u.checks, u.seen, r.out = e, 0, 0, append(r.out, u)
+		u.errand, u.checks, u.seen = e, 0, 0
+		if !u.counted() {
+			r.out = append(r.out, u)
+		}
 		r.Link.Apart(e.run, func() {
 			if e.abandoned {
 				u.overdue--

@@ -68,6 +68,23 @@ func TestACallThatDoesNotEndFailsOnlyItsValue(t *testing.T) {
 	}
 }
 
+func TestACountedCallNeverFailsForBeingSlow(t *testing.T) {
+	h := startFar(t, "map \"it\" {\n from = in\n to = sum(range(value * 100000))\n}", 1<<20)
+	h.feed(1)
+	h.Round(0)
+	// As if the host were too busy to get on with the call.
+	errand := h.units[1].errand
+	errand.started, errand.running = 1, true
+	for n := range 3 * patience {
+		h.Oversee(time.Duration(n+1) * time.Minute)
+	}
+	errand.started = 0
+	pass(&h.errands, 1)
+	if h.finish(func() {}); h.units[1].inlets[0].cursor != 1 || h.failures != "" {
+		t.Errorf("it took %d values, and the failures are %q", h.units[1].inlets[0].cursor, h.failures)
+	}
+}
+
 func TestABacklogTakesNoMoreMemoryThanItsBytes(t *testing.T) {
 	const count = 4 << 20
 	h := startFar(t, "map \"it\" {\n from = in\n to = value\n}", 1<<20)
