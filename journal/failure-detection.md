@@ -95,6 +95,8 @@ that passes only small packets is still found out. This replaced the kernel's vi
 | A late timer measures a pause | After a doze it shows only the end, so a host back from 1.2 s away asked for a second more | A stall that its sessions did not survive is forgotten |
 | Distance adds only to the wait for an answer | At 500 ms with 1% lost, every run had a mistake | Suspicion waits for the first probe's round trip, which costs 500 ms there |
 | The first real runs, at 280 ms, were slow from noise | The patience was exactly 200 ms too long | The lab held each host's UDP port as its reservation. The fallback had been well tried. |
+| A round trip that rises by at most a quarter for each beat is safe from stalls | A host woke to 114 queued beats, took a link of 3 ms for one of 6.6 s, and waited 10 s for the next lost leader | A trip of over 550 ms counts once for each trip |
+| Its time names a write | Two shared an instant, the second stuck, and the datagrams showed nothing missing | No two writes have the same stamp |
 
 ## The first detector
 

@@ -11,7 +11,7 @@ import (
 type Beat struct {
 	// Sent is by the sender's clock. Echo is the newest Sent that it has had, plus the time since, or 0.
 	Sent, Echo time.Duration
-	// Streamed is the Sent of its last write to the stream.
+	// Streamed is when it last wrote to the stream. No two writes share one.
 	Streamed time.Duration
 	// Pledge and Slack are as in Detector.
 	Pledge, Slack time.Duration
@@ -36,11 +36,11 @@ type Link struct {
 	// newest is the peer's last beat, which came at newestAt.
 	newest   Beat
 	newestAt time.Duration
-	// roundTrip is smoothed, and 0 until it has been measured.
-	roundTrip time.Duration
+	// roundTrip is smoothed, and 0 until it has been measured. It last rose at raisedAt.
+	roundTrip, raisedAt time.Duration
 	// datagramAt is when the last came, or 0.
 	datagramAt time.Duration
-	// streamed is the Sent of the last write to arrive. The stream has been behind the datagrams,
+	// streamed is the Streamed of the last write to arrive. The stream has been behind the datagrams,
 	// and standing still, since stuckAt, or is not if that is 0.
 	streamed, stuckAt time.Duration
 	// blackouts counts up for each long silence that no witness could vouch through, and down for the others.
@@ -115,7 +115,7 @@ func (l *Link) Write(now time.Duration, work bool) Beat {
 			l.detector.Ask(now)
 		}
 	}
-	if l.wroteAt = now; !l.urgent {
+	if l.wroteAt = max(now, l.wroteAt+1); !l.urgent {
 		l.answerAt = timing.Never
 	}
 	return l.speak(now)
@@ -175,7 +175,7 @@ func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
 	if datagram {
 		l.datagramAt, l.hears = now, true
 	} else {
-		l.streamed, l.stuckAt = max(l.streamed, beat.Sent), 0
+		l.streamed, l.stuckAt = max(l.streamed, beat.Streamed), 0
 	}
 	if beat.Streamed > l.streamed && l.stuckAt == 0 {
 		l.stuckAt = now
@@ -195,13 +195,8 @@ func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
 }
 
 func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
-	// A write may have queued behind bulk, and so can only lower the estimate.
-	if trip := max(now-beat.Echo, 1); beat.Echo != 0 && l.roundTrip == 0 {
-		l.roundTrip = trip
-	} else if beat.Echo != 0 && trip < l.roundTrip {
-		l.roundTrip -= (l.roundTrip - trip) / 2
-	} else if beat.Echo != 0 && (datagram || l.streamOnly()) {
-		l.roundTrip += min(trip-l.roundTrip, l.roundTrip+harmless) / 4
+	if beat.Echo != 0 {
+		l.measure(now, beat.Echo, datagram || l.streamOnly())
 	}
 	if l.roundTrip != 0 {
 		l.detector.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
@@ -217,6 +212,22 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 	l.detector.Pledge, l.detector.Slack = min(beat.Pledge, timing.IdleBeat), beat.Slack
 	if l.streamOnly() {
 		l.detector.Slack += timing.ResendMargin
+	}
+}
+
+// measure takes a round trip that began at since. A write may have queued behind bulk, and so can
+// only lower the estimate, unless there is nothing more direct.
+func (l *Link) measure(now, since time.Duration, direct bool) {
+	switch trip := max(now-since, 1); {
+	case l.roundTrip == 0:
+		l.roundTrip = min(trip, timing.FarTrip)
+	case trip < l.roundTrip:
+		l.roundTrip -= (l.roundTrip - trip) / 2
+	// So long a trip is likelier a stall or a pause than distance. Every beat that waited it out
+	// tells of it, so only one that began after the last rise counts.
+	case trip > timing.FarTrip && since < l.raisedAt:
+	case direct:
+		l.roundTrip, l.raisedAt = l.roundTrip+min(trip-l.roundTrip, l.roundTrip+harmless)/4, now
 	}
 }
 
