@@ -34,7 +34,7 @@ func (r Result) Longest() (longest Outage) {
 // timeRecovery notes how long the present recovery has lasted, as it is about to be replaced.
 func (w *world) timeRecovery() {
 	began := w.disturbed
-	if w.disturbed = w.now; w.recovery == nil {
+	if w.disturbed = w.now; w.recovery == nil || w.outsidePromises {
 		return
 	}
 	if lasted := w.recovery.Lasted(w.now); lasted > 0 {

@@ -195,6 +195,11 @@ func (w *world) fillDisks() heal {
 	w.excused = true
 	w.review()
 	refusals, theirs, end := w.refusals, n.refusals, w.surge(800)
+	// The program decides how much of the surge stays, and so how soon the disks are full.
+	for before, m := 0, w.machines[0]; w.refusals == refusals && m.stored() > before; {
+		before = m.stored()
+		w.watchFor(10*time.Second, func() bool { return w.refusals > refusals })
+	}
 	w.await("values to be refused for want of room", settleLimit, func() bool { return w.refusals > refusals+20 })
 	if w.wait(history.RecoveryLimit); !strings.Contains(w.refusal, "disk") && !strings.Contains(w.refusal, "room") {
 		w.fail("the disks are full, but the reason given is %q", w.refusal)

@@ -1,0 +1,60 @@
+package liveness_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// exchange has two ends write to each other every beat until some time, and returns that.
+func exchange(a, b *liveness.Link, now, until, trip time.Duration) time.Duration {
+	for ; now < until; now += trip + timing.BriskBeat {
+		b.Arrive(now+trip/2, a.Write(now, true), false)
+		a.Arrive(now+trip, b.Write(now+trip/2, true), false)
+	}
+	return now
+}
+
+func openPair() (a, b *liveness.Link, now time.Duration) {
+	a, b = &liveness.Link{}, &liveness.Link{}
+	a.Open(time.Second, false)
+	b.Open(time.Second, false)
+	return a, b, exchange(a, b, time.Second, 10*time.Second, 2*ms)
+}
+
+func TestBeatsThatWaitedOutAStallDoNotPassForDistance(t *testing.T) {
+	a, b, now := openPair()
+	var held []liveness.Beat
+	for range 100 {
+		held, now = append(held, b.Write(now, true)), now+50*ms
+	}
+	for _, beat := range held[:50] { // the rest are lost with the session
+		a.Arrive(now, beat, false)
+	}
+	if noticed := pollUntilLost(a, now, 0, false) - now; noticed > timing.MaxSilence {
+		t.Errorf("the next loss was noticed after %v", noticed)
+	}
+}
+
+func TestALinkThatHasGrownLongIsStillMeasured(t *testing.T) {
+	a, b, now := openPair()
+	now = exchange(a, b, now, now+20*time.Second, 800*ms)
+	if beat := a.Datagram(now + time.Second); beat.Pledge != timing.StrainedBeat {
+		t.Errorf("it pledges %v, like a near host", beat.Pledge)
+	}
+}
+
+func TestTheLastOfTwoWritesInOneInstantIsMissedIfItSticks(t *testing.T) {
+	a, b, now := openPair()
+	a.Arrive(now, b.Write(now, true), false)
+	b.Write(now, true)
+	for until := now + timing.MaxSilence; now < until; now += 5 * ms {
+		a.Arrive(now, b.Datagram(now), true)
+		if a.Poll(now, func() bool { return false }).Lost == liveness.Stuck {
+			return
+		}
+	}
+	t.Error("the session goes on")
+}
