@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -14,7 +16,21 @@ import (
 
 const maxDeployBytes = 48 << 20
 
+// previewed is the program of the last dry run, which the deploy that follows need not check again.
+type previewed struct {
+	request protocol.DeployRequest
+	checked *shape.Program
+}
+
+func (p *previewed) is(request protocol.DeployRequest, asWritten bool) bool {
+	return p != nil && p.checked.AsWritten == asWritten && p.request.Filename == request.Filename &&
+		p.request.Source == request.Source && maps.EqualFunc(p.request.Files, request.Files, bytes.Equal)
+}
+
 func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, asWritten bool) (*shape.Program, error) {
+	if last := s.previewed.Swap(nil); last.is(request, asWritten) {
+		return last.checked, nil
+	}
 	if err := s.intakes.programs.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -22,6 +38,9 @@ func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, as
 	checked, err := program.Recompile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files), asWritten)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+	}
+	if request.DryRun {
+		s.previewed.Store(&previewed{request, checked})
 	}
 	return checked, nil
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -32,11 +33,12 @@ type Server struct {
 	registry *component.Registry
 	http     *http.Server
 	// open ends at Close.
-	open     context.Context
-	stop     context.CancelFunc
-	passes   passes
-	surveyor surveyor
-	intakes  *intakes
+	open      context.Context
+	stop      context.CancelFunc
+	passes    passes
+	surveyor  surveyor
+	intakes   *intakes
+	previewed atomic.Pointer[previewed]
 }
 
 // Handler answers a request that has been let in. It returns the JSON response, or nil if it has

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
@@ -25,9 +26,17 @@ type Deployed struct {
 // an earlier program ignores its migrate attributes, which were written for the one before it.
 func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back bool) (*shape.Edit, error) {
 	o := &outline{source: []byte(next.Source), kinds: kinds, readFile: Among(next.Files), files: map[string][]byte{}}
-	declared, err := o.restore(next)
-	if err != nil {
-		return nil, err
+	// Most edits change no state's type, and so need no second reading of the text.
+	declared := sync.OnceValue(func() map[string]*declaration {
+		declared, err := o.restore(next)
+		if err != nil {
+			reject(startOf(next.Filename), "%v", err)
+		}
+		return declared
+	})
+	named := make(map[string]bool, len(next.Components))
+	for _, c := range next.Components {
+		named[c.Name] = true
 	}
 	edit := &shape.Edit{States: map[string]shape.StateEdit{}}
 	was, stays := handover.Match(from.Components, next.Components), make([]bool, len(from.Components))
@@ -40,7 +49,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			continue
 		}
 		e := editor{
-			outline: o, d: declared[after.Name], before: &from.Components[old], after: after, saved: from.Instances[old].State,
+			outline: o, declared: declared, before: &from.Components[old], after: after, saved: from.Instances[old].State,
 			migrates: !back && after.Migrate != "" && after.Migrate != from.Components[old].Migrate,
 			sources:  func() map[string]string { return from.slotSources(next.Components, was, c) },
 		}
@@ -51,7 +60,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		})
 	}
 	for old, instance := range from.Instances {
-		if name := from.Components[old].Name; !stays[old] && instance.State != nil && declared[name] == nil {
+		if name := from.Components[old].Name; !stays[old] && instance.State != nil && !named[name] {
 			edit.States[name] = shape.StateEdit{Type: instance.State.String()}
 		}
 	}
@@ -81,7 +90,7 @@ func (from Deployed) slotSources(after []shape.Component, was []int, c int) map[
 // editor compares one component with the one that it continues, which has state of type saved.
 type editor struct {
 	*outline
-	d             *declaration
+	declared      func() map[string]*declaration
 	before, after *shape.Component
 	saved         *value.Type
 	migrates      bool
@@ -103,7 +112,8 @@ func (e editor) state() shape.StateEdit {
 	case e.before.State == e.after.State:
 		return shape.StateEdit{}
 	}
-	fresh := e.d.again()
+	d := e.declared()[e.after.Name]
+	fresh := d.again()
 	e.build(fresh)
 	to := fresh.instance.State
 	if to == nil || stateDigest(strings.Replace(fresh.layout, "state "+to.String(), "state "+edit.Type, 1)) != e.before.State {
@@ -120,7 +130,7 @@ func (e editor) state() shape.StateEdit {
 	}
 	err := handover.Layout{Type: edit.Type, Migrate: edit.Migrate}.Check(to)
 	if edit.Converted = err == nil; err != nil && e.migrates {
-		reject(e.d.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, e.saved)
+		reject(d.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, e.saved)
 	} else if err != nil {
 		edit.Migrate, edit.Note = "", fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", e.saved, to)
 	}
