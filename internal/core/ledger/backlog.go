@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -19,17 +18,17 @@ const (
 	tidyBytes = 64 << 10
 )
 
-// stock says where a stream's waiting values are. Recent ones are in memory; those that still
-// wait at a checkpoint move to disk.
+// stock says where a stream's waiting values are, once they are filed. Recent ones are in memory;
+// those that still wait at a checkpoint move to disk.
 type stock struct {
-	// Added counts the bytes ever added, so that the backlog is the difference of two offsets.
+	// Added counts the bytes ever filed, so that the backlog is the difference of two offsets.
 	Added int64 `json:"a,omitempty"`
 	// The disk holds the waiting values up to Stored, and none up to Cleared.
 	Stored  uint64 `json:"s,omitempty"`
 	Cleared uint64 `json:"c,omitempty"`
 	// Narrower lists the types that values which may still be read were written in, oldest first.
 	Narrower []narrower `json:"n,omitempty"`
-	// Heard is the last value of an inbox or outbox, unless that was large.
+	// Heard is how a checkpoint stores Ledger.heard.
 	Heard []byte `json:"h,omitempty"`
 	// Lost holds the last value of each Ref whose blob was given up.
 	Lost []uint64 `json:"l,omitempty"`
@@ -73,7 +72,7 @@ func (l *Ledger) Expire(stream int, now int64) {
 		if len(oldest) == 0 || keepFor > 0 && l.View.Clock.Corrected(oldest[0].Time, oldest[0].Epoch) >= now-keepFor {
 			return
 		}
-		s := &l.stocks[stream]
+		s := l.stock(stream)
 		s.expired = oldest[0].Last()
 		s.recent.dropThrough(s.expired, 0) // or Backlog would go on counting them
 	}
@@ -81,31 +80,14 @@ func (l *Ledger) Expire(stream int, now int64) {
 
 func (l *Ledger) unneeded(stream int) uint64 { return max(l.floor(stream), l.stocks[stream].expired) }
 
-func (l *Ledger) addChunk(stream int, chunk Chunk) {
-	if l.Flows[stream].Watched {
-		chunk.Values = bytes.Clone(chunk.Values) // so as not to hold on to the whole entry
-	} else {
-		l.loan.note(stream, chunk)
-	}
-	if ref, ok := blob.First(chunk.Values); ok {
-		l.nameInStream(stream, chunk.Last(), ref)
-		l.stocks[stream].Heard = nil
-	} else if s := &l.Graph.Streams[stream]; s.inbox || s.outbox {
-		l.stocks[stream].hear(chunk)
-	}
-	l.stocks[stream].recent.add(chunk)
-	l.stocks[stream].Added += int64(len(chunk.Values))
-	l.touched.add(stream)
-	l.holding.add(stream)
-}
-
 // Touched returns the streams that have gained values since the last call.
 func (l *Ledger) Touched() []int { return l.touched.take() }
 
 // TidyIfDue tidies once enough has been added to be worth a look at every stream.
 func (l *Ledger) TidyIfDue() {
 	if l.untidy >= tidyBytes {
-		l.Tidy()
+		l.trimTail()
+		l.tidyStocks()
 	}
 }
 
@@ -114,6 +96,11 @@ func (l *Ledger) FirstKept(stream int) uint64 { return l.unneeded(stream) + 1 }
 
 // Tidy lets go of values in memory that are consumed or on disk.
 func (l *Ledger) Tidy() {
+	l.file()
+	l.tidyStocks()
+}
+
+func (l *Ledger) tidyStocks() {
 	l.untidy = 0
 	l.holding.retain(func(stream int) bool {
 		s, spare := &l.stocks[stream], 0
@@ -128,13 +115,28 @@ func (l *Ledger) Tidy() {
 // Read appends a stream's values from seq on to into, until it has about maxBytes. Values that
 // are no longer kept are passed over.
 func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+	// A deploy and a loss of blobs both empty the tail, so its values need no converting.
+	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
+		return found
+	}
 	found := l.readAsWritten(stream, seq, maxBytes, into)
 	l.stocks[stream].markLost(found[len(into):])
 	return found[:len(into)+len(l.widen(stream, found[len(into):], maxBytes))]
 }
 
+func (l *Ledger) readTail(stream int, seq uint64, maxBytes int, into []Chunk) (found []Chunk, ok bool) {
+	if seq > l.Flows[stream].Head {
+		return into, true
+	}
+	l.keepArrivals()
+	return l.tail.read(stream, seq, maxBytes, tailReach, into)
+}
+
 func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
-	s := &l.stocks[stream]
+	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
+		return found
+	}
+	s := l.stock(stream)
 	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
 		return s.recent.read(seq, maxBytes, into)
 	}
@@ -197,7 +199,7 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
 func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.namedBacklog(stream) }
 
 func (l *Ledger) plainBacklog(stream int) int64 {
-	s := &l.stocks[stream]
+	s := l.stock(stream)
 	floor := l.unneeded(stream)
 	if floor >= s.Stored {
 		if floor >= l.Flows[stream].Head {
@@ -219,7 +221,7 @@ func (l *Ledger) plainBacklog(stream int) int64 {
 // RoughBacklog is Backlog without the disk. It takes the values that still wait to be of the
 // same mean size as those since the last measure.
 func (l *Ledger) RoughBacklog(stream int) int64 {
-	s, floor, head := &l.stocks[stream], l.unneeded(stream), l.Flows[stream].Head
+	s, floor, head := l.stock(stream), l.unneeded(stream), l.Flows[stream].Head
 	if floor >= s.Stored {
 		return l.Backlog(stream)
 	}

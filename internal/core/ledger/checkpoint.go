@@ -61,13 +61,16 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 	}
 	// The copies are without the room that decoding left to grow in.
 	l.Metadata, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
-	l.Index, l.Term = stored.Index, stored.Term
+	l.Index, l.Term, l.heard = stored.Index, stored.Term, make([][]byte, len(l.stocks))
+	for stream := range l.stocks {
+		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
+	}
 	l.loadUses()
 	return l, l.err
 }
 
 func newLedger(state disk.Reader, area byte) *Ledger {
-	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1)}
+	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
 	l.Metadata = Metadata{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
 	return l
@@ -96,6 +99,7 @@ type streamChange struct {
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
+	l.file()
 	for stream := range l.stocks {
 		l.Expire(stream, l.Time)
 	}
@@ -107,7 +111,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	for stream := range l.stocks {
 		s, floor := &l.stocks[stream], l.unneeded(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
-		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: s.Heard, Lost: s.Lost}
+		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(len(chunk.Values))

@@ -20,7 +20,7 @@ func (r *rig) applyPacked(records ...[]byte) {
 	}
 	var buffer []byte
 	r.Apply(r.Index+1, r.term, PackEntry(nil, entry), func(_ Result, rejection *Rejection) {
-		if buffer = r.loan.buffer; rejection != nil || buffer == nil {
+		if buffer = r.arrivals.lent; rejection != nil || buffer == nil {
 			r.Fatalf("the verdict is %v, with %d bytes unpacked", rejection, len(buffer))
 		}
 	})

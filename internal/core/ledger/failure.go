@@ -118,7 +118,7 @@ func (l *Ledger) DroppedFailures() uint64 {
 	}
 	l.Expire(ErrorStream, 0)
 	gone := l.unneeded(ErrorStream)
-	if l.stocks[ErrorStream].Added > keptErrorBytes || l.stocks[ErrorStream].Cleared > gone {
+	if s := l.stock(ErrorStream); s.Added > keptErrorBytes || s.Cleared > gone {
 		// What expired before this replica started shows only by its absence.
 		for _, oldest := range l.Read(ErrorStream, gone+1, 1, nil) {
 			gone = oldest.First - 1

@@ -54,10 +54,10 @@ func (l *Ledger) Glances(look Look) map[string]Glance {
 func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	node, account := l.Graph.Nodes[c], l.Accounts[c]
 	if node.Inbox != None {
-		g.Heard = l.stocks[node.Inbox].Heard
+		g.Heard = l.heard[node.Inbox]
 	}
 	if node.Outbox != None {
-		g.Handed = l.stocks[node.Outbox].Heard
+		g.Handed = l.heard[node.Outbox]
 	}
 	switch {
 	case account.Bytes == 0:

@@ -30,6 +30,9 @@ type Graph struct {
 	Streams []Stream
 	Edges   []Edge
 	byName  map[string]int
+	// ports repeats what a step needs of Streams, and readers all their Readers, in few lines of cache.
+	ports   []port
+	readers []int32
 }
 
 // Node locates one component's streams and connections.
@@ -46,15 +49,19 @@ type Stream struct {
 	Owner   int
 	Type    string
 	Readers []int // positions in Edges
-	// The owner's Node says so too, but is one more trip to memory for each chunk.
-	inbox, outbox bool
+}
+
+type port struct {
+	// The stream's edges are Graph.readers[first:end].
+	owner, first, end int32
+	inbox, outbox     bool
 }
 
 // Edge connects a stream to one component that reads it.
 type Edge struct{ Stream, Reader int }
 
 // noProgram is the Graph of a Body before its first deploy.
-var noProgram = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None}}}
+var noProgram = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None}}, ports: []port{{owner: None}}}
 
 // EncodeProgram gives the bytes that the log stores, and whose hash names the program.
 func EncodeProgram(p *shape.Program) []byte {
@@ -111,7 +118,26 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 		}
 	}
 	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // likewise
+	g.listPorts()
 	return g, nil
+}
+
+func (g *Graph) listPorts() {
+	g.ports, g.readers = make([]port, len(g.Streams)), make([]int32, 0, len(g.Edges))
+	for s, stream := range g.Streams {
+		p := port{owner: int32(stream.Owner), first: int32(len(g.readers))}
+		for _, edge := range stream.Readers {
+			g.readers = append(g.readers, int32(edge))
+		}
+		if p.end = int32(len(g.readers)); stream.Owner != None {
+			p.inbox, p.outbox = s == g.Nodes[stream.Owner].Inbox, s == g.Nodes[stream.Owner].Outbox
+		}
+		g.ports[s] = p
+	}
+}
+
+func (g *Graph) readersOf(stream int) []int32 {
+	return g.readers[g.ports[stream].first:g.ports[stream].end]
 }
 
 // Whole returns the program with its source and files, from the data that g was decoded from.
@@ -156,9 +182,6 @@ func (g *Graph) addStreams(c int, types map[string]string) error {
 	node.Outbox = add(&component.Outbox)
 	node.Outs = len(g.Streams) - node.Out
 	node.Inbox = add(&component.Inbox)
-	for s := node.Out; s < len(g.Streams); s++ {
-		g.Streams[s].inbox, g.Streams[s].outbox = s == node.Inbox, s == node.Outbox
-	}
 
 	takes := component.Edge == shape.Input || component.Edge == shape.Source
 	gives := component.Edge == shape.Output || component.Edge == shape.Effect
@@ -220,7 +243,7 @@ func (g *Graph) Outbox(component string) int {
 
 // IsOutbox reports whether a stream is read from outside the graph.
 func (g *Graph) IsOutbox(stream int) bool {
-	return stream == ErrorStream || g.Streams[stream].outbox
+	return stream == ErrorStream || g.ports[stream].outbox
 }
 
 // Upstream calls visit for component c and those whose values can reach it. It goes no further

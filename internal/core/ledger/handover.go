@@ -95,7 +95,7 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 			part.State, part.Earlier = l.State(old, nil), l.layoutsAfter(k, c)
 		} else if node.Inbox != None && k.streams[node.Inbox] != None {
 			inbox := k.streams[node.Inbox]
-			part.Heard = l.widened(l.stocks[inbox].Heard, l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)
+			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)
 		}
 	}
 	return plan
@@ -105,11 +105,11 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 const maxHeardBytes = 1 << 10
 
 // hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
-func (s *stock) hear(chunk Chunk) {
+func (l *Ledger) hear(stream int, chunk Chunk) {
 	r := wire.NewReader(wire.Skip(chunk.Values, chunk.Count-1))
 	if last := r.Bytes(); len(last) <= maxHeardBytes {
-		s.Heard = append(s.Heard[:0], last...)
+		l.heard[stream] = append(l.heard[stream][:0], last...)
 	} else {
-		s.Heard = nil
+		l.heard[stream] = nil
 	}
 }

@@ -22,10 +22,13 @@ type Ledger struct {
 
 	keys
 	blobUses
-	stocks  []stock // by stream
+	arrivals *arrivals
+	tail     tail
+	stocks   []stock // by stream
+	// heard has the last value of each inbox and outbox, unless that was large.
+	heard   [][]byte
 	touched touched
 	holding touched // the streams with values in memory
-	loan    loan
 	untidy  int
 	dropped []folder
 	stowed  map[uint64]int // by parcel: how much of it the checkpoints hold
@@ -47,9 +50,10 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 	}
 	if unpacked != nil {
 		l.implied += len(unpacked) - len(data)
-		data, l.loan.buffer = unpacked, unpacked
-		defer l.endLoan()
+		data = unpacked
 	}
+	l.beginEntry(unpacked)
+	defer l.endEntry()
 	time, keepFrom, records := readEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
 	for record := range records {
@@ -159,7 +163,7 @@ func (l *Ledger) StoredBytes() (total int64) {
 
 // Held is about how many bytes of changed keys and waiting values are in memory.
 func (l *Ledger) Held() (total int) {
-	total = l.freshBytes
+	total = l.freshBytes + l.tail.bytes
 	for _, stream := range l.holding.list {
 		total += l.stocks[stream].recent.bytes
 	}
@@ -167,7 +171,7 @@ func (l *Ledger) Held() (total int) {
 }
 
 func (l *Ledger) leave(k *carry) {
-	if k.edit == nil {
+	if l.file(); k.edit == nil {
 		return
 	}
 	// A first deploy has a handover too: it gives a gate the start of its variable.
@@ -178,8 +182,7 @@ func (l *Ledger) leave(k *carry) {
 
 func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
 	l.put(folder{kind: programKeys}, nil, program)
-	l.copyLent()
-	l.stocks = carryOver(l.stocks, kept)
+	l.stocks, l.heard = carryOver(l.stocks, kept), carryOver(l.heard, kept)
 	l.dropped = append(l.dropped, dropped...)
 	for _, f := range dropped {
 		l.endUses(f)

@@ -46,7 +46,7 @@ func TestTheSpeculativeStateKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
 	if _, rejection := r.speculative.Apply(sendRecord(sender, 2, "new")); rejection != nil {
 		t.Fatal(rejection)
 	}
-	if r.speculative.Tidy(); len(r.speculative.unsaved[r.Graph.Nodes[in].Inbox].list) != 1 {
+	if r.speculative.Tidy(); r.speculative.unsaved.count() != 1 {
 		t.Error("an unsaved value was dropped for having the number of a saved one")
 	}
 }

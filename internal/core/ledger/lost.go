@@ -15,6 +15,7 @@ import (
 
 // LoseBlobs gives up every value whose blob is missing.
 func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
+	l.file()
 	if ref, ok := blob.Read(l.Source()); ok && missing(ref.ID) {
 		return errors.New("this copy lacks the Body's program, which had not reached it yet; use another holder's, or a backup")
 	}

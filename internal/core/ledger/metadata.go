@@ -234,7 +234,7 @@ func (b *Metadata) append(stream int, values []byte) {
 func (b *Metadata) nextChunk(stream, count int, values []byte) Chunk {
 	flow := &b.Flows[stream]
 	chunk := Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.Time, Values: values}
-	if owner := b.Graph.Streams[stream].Owner; owner != None {
+	if owner := int(b.Graph.ports[stream].owner); owner != None {
 		host, _ := b.View.Plan.HostOf(owner)
 		chunk.Member = host.Member
 	}
@@ -248,7 +248,7 @@ func (b *Metadata) consumed(stream int) uint64 {
 		return b.Flows[stream].Acked
 	}
 	floor := b.Flows[stream].Head
-	for _, edge := range b.Graph.Streams[stream].Readers {
+	for _, edge := range b.Graph.readersOf(stream) {
 		floor = min(floor, b.Cursors[edge])
 	}
 	return floor

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -17,14 +18,13 @@ type Speculative struct {
 	saved   *Ledger
 	term    uint64
 	tidied  uint64
-	unsaved []chunks // by stream
+	unsaved tail
 	touched touched
-	holding touched
 }
 
 // NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
 func NewSpeculative(saved *Ledger, term uint64) *Speculative {
-	t := &Speculative{saved: saved, term: term, unsaved: make([]chunks, len(saved.Flows))}
+	t := &Speculative{saved: saved, term: term}
 	t.Metadata = saved.clone(t)
 	return t
 }
@@ -39,7 +39,8 @@ func (t *Speculative) Read(stream int, seq uint64, maxBytes int, into []Chunk) [
 	if seq <= t.saved.Flows[stream].Head {
 		return t.saved.Read(stream, seq, maxBytes, into)
 	}
-	return t.unsaved[stream].read(seq, maxBytes, into)
+	found, _ := t.unsaved.read(stream, seq, maxBytes, math.MaxInt, into)
+	return found
 }
 
 // Touched returns the streams that have gained values since the last call.
@@ -53,13 +54,11 @@ func (t *Speculative) Tidy() {
 	invariant.Check(t.View.Height >= t.saved.View.Height, "the tip is not behind the saved history")
 	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
-	t.holding.retain(func(stream int) bool {
+	t.unsaved.dropWhile(func(c *tailChunk) bool {
 		// Two unsaved deploys can leave the same program, with a stream that starts again from 1.
-		if saved := t.saved.Flows[stream]; saved.ID == t.Flows[stream].ID {
-			invariant.Check(t.Flows[stream].Head >= saved.Head, "the tip is not behind a saved stream")
-			t.unsaved[stream].dropThrough(saved.Head, 0)
-		}
-		return len(t.unsaved[stream].list) > 0
+		saved, ahead := &t.saved.Flows[c.stream], &t.Flows[c.stream]
+		invariant.Check(saved.ID != ahead.ID || ahead.Head >= saved.Head, "the speculative state is not behind a saved stream")
+		return saved.ID == ahead.ID && c.Last() <= saved.Head
 	})
 }
 
@@ -68,17 +67,20 @@ func (t *Speculative) addChunk(stream int, chunk Chunk) {
 		t.Handed = true
 		return
 	}
-	t.unsaved[stream].add(chunk)
+	t.unsaved.add(stream, chunk)
 	t.touched.add(stream)
-	t.holding.add(stream)
 }
 
 func (t *Speculative) reshape(_ []byte, kept []int, _ []folder) {
-	t.unsaved = carryOver(t.unsaved, kept)
-	t.touched, t.holding = touched{}, touched{}
-	for stream := range kept {
-		t.holding.add(stream)
-	}
+	before := t.unsaved
+	t.unsaved, t.touched = tail{}, touched{}
+	moved := heirs(kept, len(before.newest)+slices.Max(kept)+1)
+	before.dropWhile(func(c *tailChunk) bool {
+		if moved[c.stream] != None {
+			t.unsaved.add(moved[c.stream], c.Chunk)
+		}
+		return true
+	})
 }
 
 func (*Speculative) letGo(blob.ID)              {}

@@ -119,7 +119,7 @@ func (b *Metadata) withinParts(s *Step) bool {
 		}
 		previous = e.Stream
 		stream := &g.Streams[e.Stream]
-		if !inPart(stream.Owner) || stream.inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
+		if !inPart(stream.Owner) || g.ports[e.Stream].inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
 			return false
 		}
 	}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A Ledger's values pass through up to four places, and most end in the first or second:
+//
+//   - While an entry is applied, they are arrivals, which point into it.
+//   - Those that it does not itself consume are copied together, and join the tail.
+//   - Those that wait long, or that something asks about, are filed in their streams' stocks.
+//   - Those that still wait at a checkpoint move to disk.
+
+const (
+	// The tail holds at most tailBytes in tailChunks.
+	tailBytes, tailChunks = 512 << 10, 4096
+	// A read that would go back more than tailReach chunks has them filed first.
+	tailReach = 32
+	// A chunk of ownBytes or more shares its memory with no other.
+	ownBytes = 2 << 10
+)
+
+// arrivals is the chunks of the entry that is being applied.
+type arrivals struct {
+	list []tailChunk
+	// lent is the borrowed buffer that the entry was unpacked in, if any.
+	lent []byte
+}
+
+// All Ledgers share them, so that they stay in the processor's cache.
+var spareArrivals = sync.Pool{New: func() any { return new(arrivals) }}
+
+func (l *Ledger) beginEntry(lent []byte) {
+	l.arrivals = spareArrivals.Get().(*arrivals)
+	l.arrivals.lent = lent
+}
+
+func (l *Ledger) endEntry() {
+	l.keepArrivals()
+	wire.GiveBack(l.arrivals.lent)
+	l.arrivals.lent = nil
+	spareArrivals.Put(l.arrivals)
+	l.arrivals = nil
+}
+
+func (l *Ledger) addChunk(stream int, chunk Chunk) {
+	if ref, ok := blob.First(chunk.Values); ok {
+		l.nameInStream(stream, chunk.Last(), ref)
+		l.heard[stream] = nil
+	} else if port := &l.Graph.ports[stream]; port.inbox || port.outbox {
+		l.hear(stream, chunk)
+	}
+	if l.touched.add(stream); l.arrivals == nil {
+		l.tail.add(stream, chunk)
+		return
+	}
+	l.arrivals.list = append(l.arrivals.list, tailChunk{Chunk: chunk, stream: stream})
+}
+
+// keepArrivals moves those that someone may still read to the tail. Nothing else that a Ledger keeps
+// points into an entry.
+func (l *Ledger) keepArrivals() {
+	a := l.arrivals
+	if a == nil || len(a.list) == 0 {
+		return
+	}
+	a.list = slices.DeleteFunc(a.list, func(c tailChunk) bool { return l.isDoneWith(&c) })
+	size := 0
+	for i := range a.list {
+		if n := len(a.list[i].Values); n < ownBytes {
+			size += n
+		}
+	}
+	shared := make([]byte, 0, size)
+	for i := range a.list {
+		switch c := &a.list[i]; {
+		case len(c.Values) < ownBytes:
+			shared = append(shared, c.Values...)
+			c.Values = slices.Clip(shared[len(shared)-len(c.Values):])
+		case len(c.Values) <= len(a.lent) || l.Flows[c.stream].Watched: // a tap's must not hold on to the whole entry
+			c.Values = bytes.Clone(c.Values)
+		}
+		l.tail.add(a.list[i].stream, a.list[i].Chunk)
+	}
+	clear(a.list)
+	a.list = a.list[:0]
+}
+
+func (l *Ledger) isDoneWith(c *tailChunk) bool {
+	return c.Last() <= l.consumed(c.stream) && !l.Flows[c.stream].Watched
+}
+
+// trimTail drops what has been consumed, and files what has waited while the tail filled.
+func (l *Ledger) trimTail() {
+	l.tail.dropWhile(func(c *tailChunk) bool {
+		return l.isDoneWith(c) || (l.tail.bytes > tailBytes || l.tail.count() > tailChunks) && l.fileChunk(c)
+	})
+}
+
+// file brings the stocks up to date.
+func (l *Ledger) file() {
+	l.keepArrivals()
+	l.tail.dropWhile(func(c *tailChunk) bool { return l.isDoneWith(c) || l.fileChunk(c) })
+}
+
+func (l *Ledger) fileChunk(c *tailChunk) bool {
+	s, chunk := &l.stocks[c.stream], c.Chunk
+	if len(chunk.Values) < ownBytes {
+		chunk.Values = bytes.Clone(chunk.Values)
+	}
+	s.recent.add(chunk)
+	s.Added += int64(len(chunk.Values))
+	l.holding.add(c.stream)
+	return true
+}
+
+// stock returns one stream's, with all its values.
+func (l *Ledger) stock(stream int) *stock {
+	l.file()
+	return &l.stocks[stream]
+}

@@ -1,0 +1,80 @@
+package ledger
+
+import "slices"
+
+// tail holds the newest chunks of all streams in one ring, in the order of the log. Adding a wave and
+// dropping it each walk memory in order, however many streams it touches.
+type tail struct {
+	// Chunks are numbered from 1. Those after dropped, up to added, are in the ring, whose size is a power of two.
+	ring           []tailChunk
+	dropped, added uint64
+	// newest numbers each stream's last chunk.
+	newest []uint64
+	bytes  int
+}
+
+type tailChunk struct {
+	Chunk
+	stream int
+	// previous numbers the stream's chunk before this one.
+	previous uint64
+}
+
+const (
+	leastRing = 8
+	// An empty ring of more than keptRing chunks is let go.
+	keptRing = 256
+)
+
+func (t *tail) count() int { return int(t.added - t.dropped) }
+
+func (t *tail) at(number uint64) *tailChunk { return &t.ring[number&uint64(len(t.ring)-1)] }
+
+func (t *tail) add(stream int, chunk Chunk) {
+	if t.count() == len(t.ring) {
+		full := *t
+		t.ring = make([]tailChunk, max(leastRing, 2*len(t.ring)))
+		for n := t.dropped + 1; n <= t.added; n++ {
+			*t.at(n) = *full.at(n)
+		}
+	}
+	if stream >= len(t.newest) {
+		t.newest = append(t.newest, make([]uint64, stream+1-len(t.newest))...)
+	}
+	t.added++
+	*t.at(t.added) = tailChunk{chunk, stream, t.newest[stream]}
+	t.newest[stream], t.bytes = t.added, t.bytes+len(chunk.Values)
+}
+
+// dropWhile drops the oldest chunks for as long as done says so.
+func (t *tail) dropWhile(done func(*tailChunk) bool) {
+	for t.dropped < t.added && done(t.at(t.dropped+1)) {
+		t.dropped++
+		c := t.at(t.dropped)
+		t.bytes, c.Values = t.bytes-len(c.Values), nil
+	}
+	if t.count() == 0 && len(t.ring) > keptRing {
+		t.ring = nil
+	}
+}
+
+// read appends a stream's values from seq on, until it has about maxBytes. It looks at up to
+// most chunks, from the newest back, and reports whether they reached back to seq.
+func (t *tail) read(stream int, seq uint64, maxBytes, most int, into []Chunk) (found []Chunk, reached bool) {
+	if found = into; stream >= len(t.newest) {
+		return found, false
+	}
+	for n := t.newest[stream]; n > t.dropped && !reached && len(found)-len(into) < most; n = t.at(n).previous {
+		c := t.at(n)
+		if reached = c.First <= seq; c.Last() >= seq {
+			found = append(found, c.From(seq))
+		}
+	}
+	slices.Reverse(found[len(into):])
+	end := len(into)
+	for ; end < len(found) && maxBytes > 0; end++ {
+		maxBytes -= len(found[end].Values)
+	}
+	clear(found[end:])
+	return found[:end], reached
+}
