@@ -174,6 +174,11 @@ gained nothing, and `GOGC=400` about a tenth, which is too little for five times
 rest of 0.3 s, joining 64 MiB took 146 ms and wrote 6 MiB, against 174 ms and 5 MiB at `1453994`, in one run each. With the narrower window and no rest,
 joining 32 MiB wrote 16 MiB, where it had written 112.
 
+**A deploy read its program again and again:** in the command, twice for the preview, twice for the deploy, and once on each host.
+The host now keeps the preview's result for the deploy, and `Deployed.Edit` reads the text only if a state's type changed. The command also gets 16 MiB of room
+for garbage, which took `check` of 2,000 components from 350 ms of CPU to 265 and from 45 MiB to 69. Together, deploying 2,003 components took 800 to 984 ms
+against 1,004 to 1,194 at `1453994`. A fifth of what is left is HCL's lexer.
+
 **Memory is within its 50 MiB.** With one Body at 5,000 inputs a second for 20 s, hosts peaked at 37 to 48 MiB.
 
 | Still slower | Now | `1453994` | What is known |
@@ -182,5 +187,4 @@ joining 32 MiB wrote 16 MiB, where it had written 112.
 | Bytes written in that flood | 1.2 to 1.9 times as many | | Pebble's flushes and compactions are 13% of the CPU, so a backlog probably reaches checkpoints. |
 | Small values beside values of 1 MiB | 15 to 24 ms | 11 ms | Nearly twice the bulk passes, on the same cores. |
 | `recv` into a pipe, 16 KiB and small | 166 and 354 ms | 124 and 271 ms | It waits until each is read, which keeps [`head` from losing values](pipes.md). |
-| Deploying 2,003 components | 1,285 ms | 964 ms | Parsing takes 0.71 s of the hosts' CPU against 0.40. `Deployed.Edit` parses again what was just compiled (0.14 s). |
 | A trivial custom kind | 760 ns | 471 ns | Half is the errand, and a fifth is carrying out its results on the loop. No function stands out. |

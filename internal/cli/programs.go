@@ -24,6 +24,7 @@ func badProgram(err error) error { return protocol.Errorf(protocol.Invalid, "%v"
 
 // readProgram checks a program here, so that mistakes carry the path that the user typed.
 func (a *app) readProgram(path string) (protocol.DeployRequest, *shape.Program, error) {
+	defer roomyHeap()()
 	checked, err := program.CompileFile(path, a.registry)
 	if err != nil {
 		return protocol.DeployRequest{}, nil, badProgram(err)

@@ -133,6 +133,7 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 	cmd.Flags().Uint64Var(&count, "count", 0, "stop after this many `values`")
 	cmd.Flags().Uint64Var(&after, "after", 0, "resume exactly after this sequence `number`")
 	cmd.RunE = a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+		defer roomyHeap()()
 		var options client.ReceiverOptions
 		if cmd.Flags().Changed("after") {
 			options.After = &after
