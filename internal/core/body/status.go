@@ -41,6 +41,8 @@ type Status struct {
 	Copied, CopyTotal int64
 	// LacksBytes is the size of the blobs in use that this member should hold, and has yet to fetch.
 	LacksBytes int64
+	// Running is the plan whose components run here, or nil.
+	Running *ledger.Plan
 	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
 	Idle bool
 	// Removed and Forked are final: the member was removed, or met another history of its Body.
@@ -80,6 +82,7 @@ func (m *Member) Status() Status {
 		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
+	s.Running = m.worker.Running()
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	s.Vouchable = s.Vouchable || s.Leader == 0 && m.waiting() != ""
 	// Without a majority there is nobody to hand anything to.

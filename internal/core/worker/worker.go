@@ -63,6 +63,14 @@ type watch struct {
 	on     bool
 }
 
+// Running is the plan whose components run here, or nil. It may not be saved yet.
+func (w *Worker) Running() *ledger.Plan {
+	if w.runner == nil {
+		return nil
+	}
+	return w.plan
+}
+
 // FollowPlan stops work that a newer view has ended.
 func (w *Worker) FollowPlan(view *ledger.View) {
 	if plan := w.plan; plan != nil && (view.Plan.Epoch > plan.Epoch || view.Program != plan.Program) {

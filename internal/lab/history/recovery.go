@@ -22,6 +22,8 @@ type Recovery struct {
 	limited bool
 	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
 	waiting map[*output]time.Duration
+	// grace holds what Travel has added to those.
+	grace map[*output]time.Duration
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
@@ -115,11 +117,26 @@ func (r *Recovery) Lasted(now time.Duration) time.Duration {
 	return lasted
 }
 
+// Travel allows for links so slow that a value needs more than probeWindow with no fault at all. The
+// caller gives that time at RecoveryLimit, for each route whose components all run by then, and 0 for the others.
+func (r *Recovery) Travel(way func(*workload.Route) time.Duration) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	r.grace = map[*output]time.Duration{}
+	for _, s := range r.checker.senders {
+		for _, l := range s.lanes {
+			if _, waiting := r.waiting[l.output]; waiting {
+				r.grace[l.output] = max(r.grace[l.output], way(l.route)-probeWindow)
+			}
+		}
+	}
+}
+
 // judged stands in for the deadline of an output that has been reported late.
 const judged = -1
 
 func (r *Recovery) judge(o *output, now time.Duration) {
-	if due := r.waiting[o]; due > 0 && now > due {
+	if due := r.waiting[o]; due > 0 && now > due+r.grace[o] {
 		r.waiting[o] = judged
 		r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
 			o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+)
+
+// allowForDistance holds a far Body to what is promised: that its components run within the limit.
+// A new value must then arrive as soon as its way allows, which grows with the program and has no bound.
+func (w *world) allowForDistance() {
+	if w.farthest == 0 {
+		return
+	}
+	recovery, before := w.recovery, w.newest.Plan.Epoch
+	w.after(history.RecoveryLimit, func() {
+		if w.recovery == recovery {
+			recovery.Travel(func(route *workload.Route) time.Duration { return w.way(route, before) })
+		}
+	})
+}
+
+// way is what the links alone cost a value: to the leader, to each further host on its route and back, a commit,
+// and to the reader. It is 0 unless each component runs now, under the newest plan or one made since an epoch.
+func (w *world) way(route *workload.Route, before uint64) (total time.Duration) {
+	var leader, last *machine
+	for _, stage := range route.Stages {
+		host, plan := w.runs(w.workload.Components[stage.Component].Name, min(w.newest.Plan.Epoch, before+1))
+		if host == nil {
+			w.trace("the Body", "does not run", w.workload.Components[stage.Component].Name)
+			return 0
+		}
+		if leader = w.machine(w.names[plan.Leader]); host != last {
+			total, last = total+w.roundTrip(leader, host), host
+		}
+	}
+	var farthest time.Duration
+	var votes []time.Duration
+	for _, m := range w.fit() {
+		if farthest = max(farthest, w.roundTrip(leader, m)); slices.Contains(w.holders(), m) {
+			votes = append(votes, w.roundTrip(leader, m))
+		}
+	}
+	if slices.Sort(votes); len(votes) > 0 {
+		total += votes[min(len(w.newest.Holders.Voters)/2, len(votes)-1)]
+	}
+	return total + farthest
+}
+
+// runs finds the machine that runs a component in an epoch no older than least, for a leader that can save.
+func (w *world) runs(name string, least uint64) (*machine, *ledger.Plan) {
+	for _, m := range filter(w.machines, (*machine).running) {
+		status := m.process.member.Status()
+		if plan := status.Running; plan != nil && plan.Epoch >= least && status.Majority {
+			c, known := m.process.member.Program().Index(name)
+			if host, placed := plan.HostOf(c); known && placed && host == status.Self {
+				return m, plan
+			}
+		}
+	}
+	return nil, nil
+}
+
+// roundTrip is the longest that distance makes one, directly or through the member that passes messages on.
+func (w *world) roundTrip(a, b *machine) time.Duration {
+	if a == b || !a.running() {
+		return 0
+	}
+	status := a.process.member.Status()
+	if member := status.View.MemberByKey(b.key); member != nil && status.Via[member.ID] != "" {
+		return 2 * (a.distance + 2*w.machine(status.Via[member.ID]).distance + b.distance)
+	}
+	return 2 * (a.distance + b.distance)
+}
