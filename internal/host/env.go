@@ -70,7 +70,7 @@ func (r *receiver) Up(c *transport.Channel) {
 	r.task.Met(now())
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
-		r.member.PeerUp(c.Peer())
+		r.member.PeerUp(c.Peer(), c.Nonce())
 	}})
 }
 

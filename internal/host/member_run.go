@@ -204,8 +204,8 @@ func (l *MemberRun) catchUp() {
 	if peers := peersOf(view, h.Key()); !reflect.DeepEqual(peers, l.peers) {
 		l.peers = peers
 		l.endpoint.SetPeers(peers)
-		for key := range l.channels {
-			l.member.PeerUp(key)
+		for key, c := range l.channels {
+			l.member.PeerUp(key, c.Nonce())
 		}
 	}
 	if offers := offersOf(view, h.Key()); !slices.Equal(offers, l.offers) {

@@ -37,8 +37,8 @@ func FuzzReceive(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m.PeerUp(leader)
-		m.PeerUp(stranger)
+		m.PeerUp(leader, 0)
+		m.PeerUp(stranger, 0)
 		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
 		m.Follow(Follow{}, func(ledger.Chunk) {}, func(*msg.Error) {})
 		m.Poll()

@@ -19,7 +19,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 		m.lose(p)
 	}
 	answer, first := g.Challenge != p.Heard, !p.Greeted
-	if p.Heard = g.Challenge; first && g.Heard != m.peers.Challenge(p) {
+	if p.Heard = g.Challenge; first && !m.peers.Answers(p, &g) {
 		m.greet(p, m.presence())
 		return
 	}
@@ -58,6 +58,7 @@ func (m *Member) presence() msg.Presence {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
 		now.Ready, now.Installing, now.Priority = now.Started && !m.local.Stalled(), r.Installing() || m.custody.Installing(), m.election.Priority()
 		now.Awaits, now.End = m.check.Awaits(), m.election.End()
+		now.Isolated = now.End.Index != 0 && !m.peers.SoundMajority(m.View().Holders)
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// PeerUp says that a session with another host is open.
-func (m *Member) PeerUp(key ident.Key) { m.router.PeerUp(key) }
+// PeerUp says that a session with another host is open. Its two ends share a nonce that no other session has.
+func (m *Member) PeerUp(key ident.Key, nonce uint64) { m.router.PeerUp(key, nonce) }
 
 // PeerDown says that the session with another host is over.
 func (m *Member) PeerDown(key ident.Key) { m.router.PeerDown(key) }
@@ -22,7 +22,7 @@ func (m *Member) Receive(from ident.Key, message []byte) { m.router.Receive(from
 // sessions is the Member as its router sees it.
 type sessions struct{ *Member }
 
-func (m sessions) Up(key ident.Key) { m.peers.Up(key) }
+func (m sessions) Up(key ident.Key, opening peers.Opening) { m.peers.Up(key, opening) }
 
 func (m sessions) Down(key ident.Key) {
 	if p := m.peers.ByKey(key); p != nil && p.Up && !m.local.Stopped {

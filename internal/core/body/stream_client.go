@@ -2,6 +2,7 @@ package body
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
@@ -145,7 +146,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case msg.DownTime:
 		m.clock.Ask(m.streamClient.leaderStream)
 	case msg.DownTimeAnswer:
-		m.clock.Take(m.streamClient.leaderStream, in.Int(), in.Uint(), number)
+		m.clock.Take(m.streamClient.leaderStream, in.Int(), in.Uint(), time.Duration(in.Uint()), number)
 	case msg.DownStartPiece:
 		m.streamClient.start = append(m.streamClient.start, payload...)
 	case msg.DownStart:

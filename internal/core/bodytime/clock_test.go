@@ -62,5 +62,5 @@ func newClock() *Clock {
 // toldBy has another member, which leads a term, tell the time on a new leader stream.
 func toldBy(c *Clock, term uint64, steady int64) {
 	c.StreamOpened()
-	c.Take(leaderstream.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 2)
+	c.Take(leaderstream.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 0, 2)
 }

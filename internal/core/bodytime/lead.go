@@ -44,7 +44,7 @@ func (c *Clock) Prepared(view *ledger.View, elected time.Duration) bool {
 		return member.Key != c.member.Key && (p == nil || !p.Greeted)
 	}
 	_, _, found := c.keptOffset(view)
-	return found || !slices.ContainsFunc(view.Members, absent) || c.member.Due(elected+timing.KeeperWait)
+	return found || !slices.ContainsFunc(view.Members, absent) || c.member.Due(min(elected, max(c.member.Started, c.peers.LastGreeted()))+timing.KeeperWait)
 }
 
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
@@ -129,7 +129,7 @@ func (c *Clock) BodyTime(speculative *ledger.Speculative) int64 {
 	return speculative.View.Clock.At(c.Steady(c.member.Now))
 }
 
-// Tell answers a member's question about the time.
-func (c *Clock) Tell(to *leaderstream.Stream) {
-	to.Put(msg.DownTimeAnswer, c.term, wire.AppendUints(wire.AppendInt(nil, c.Steady(c.member.Env.Now())), c.setbacks))
+// Tell answers a member's question about the time, which has waited here for so long.
+func (c *Clock) Tell(to *leaderstream.Stream, held time.Duration) {
+	to.Put(msg.DownTimeAnswer, c.term, wire.AppendUints(wire.AppendInt(nil, c.Steady(c.member.Env.Now())), c.setbacks, uint64(held)))
 }

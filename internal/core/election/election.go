@@ -138,6 +138,7 @@ func (e *Election) Poll() {
 		first := !e.contested
 		e.contest()
 		e.asked, e.first = true, first
+		e.member.Env.Log("standing for election", "term", r.Term()+1, "first", first)
 		r.Campaign()
 	}
 	e.due = e.next(saved.View.Holders)
@@ -185,6 +186,7 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 	for _, p := range e.peers.All {
 		switch end := p.Greeting.End; {
 		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !p.Greeting.Ready || end.Index != 0 && !e.mayWin(holders, end):
+		case p.Greeting.Isolated && e.member.Due(p.GreetedAt+p.RoundTrip(e.member.Now)): // a new contact may only not have been greeted yet
 		case p.Greeting.Priority > priority:
 			keener++
 		case hopeless || p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.ReplicaID, r.ReplicaID())) < 0:

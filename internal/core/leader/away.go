@@ -12,11 +12,18 @@ import (
 // away lists the holders that cannot vote or write just now.
 func (l *Leader) away(holders ledger.Holders) (replicas []uint64) {
 	for _, replicaID := range slices.Concat(holders.Voters, holders.Outgoing) {
-		if !l.peers.Ready(replicaID) && !slices.Contains(replicas, replicaID) {
+		if !l.atWork(replicaID) && !slices.Contains(replicas, replicaID) {
 			replicas = append(replicas, replicaID)
 		}
 	}
 	return replicas
+}
+
+// atWork counts a holder that is in touch and waits only for the answers to its reboot. It is ready a
+// round trip later, and a second plan for that would throw away the first one's work.
+func (l *Leader) atWork(replicaID uint64) bool {
+	p := l.peers.WithReplica(replicaID)
+	return l.peers.Ready(replicaID) || p != nil && p.Greeting.Rebooted && !p.Greeting.Started
 }
 
 // reviewAway asks for a plan if the last one is wrong about whether a peer is away. Most such changes
@@ -30,7 +37,7 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	if member == nil || !view.Holders.Votes(member.ReplicaID) {
 		return
 	}
-	switch ready, away := l.peers.Ready(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
+	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
 		l.Replan(member.Name+" is up", returnDelay(p))
 	case !ready && !away:

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -12,6 +13,7 @@ import (
 type earlyMessage struct {
 	from *peers.Peer
 	rest wire.Reader
+	at   time.Duration
 }
 
 // takeEarly serves what came before the leader was open.
@@ -19,7 +21,7 @@ func (l *Leader) takeEarly() {
 	early := l.early
 	l.early = nil
 	for _, message := range early {
-		l.Receive(message.from, &message.rest)
+		l.receive(message.from, &message.rest, l.member.Env.Now()-message.at)
 	}
 }
 

@@ -194,7 +194,7 @@ func (l *Leader) expire(stream int) {
 
 // reviewClock asks for a plan if the calendars find the time wrong.
 func (l *Leader) reviewClock() {
-	if r := l.clock.Retiming(l.speculative); r.By != 0 || r.Ease != 0 {
+	if r := l.clock.Retiming(l.speculative); r.Moves() {
 		l.Replan("the time was corrected", 0)
 	}
 }

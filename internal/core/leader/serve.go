@@ -42,7 +42,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 	case msg.UpUnfollow:
 		l.closeFeed(link.follows[number])
 	case msg.UpTime:
-		l.clock.Tell(link.Stream)
+		l.clock.Tell(link.Stream, 0)
 	case msg.UpArrived:
 		link.arrived(int(number))
 	case msg.UpStep:

@@ -12,7 +12,7 @@ import (
 // mayStartAhead reports whether the saved ledger already says where each component will stand under the
 // speculative state's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
 func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
-	return plan.Retiming == nil && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
+	return !plan.Retiming.Moves() && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
 		slices.EqualFunc(l.speculative.Accounts, l.saved.Accounts, func(speculative, saved ledger.Account) bool { return speculative.Version == saved.Version })
 }
 

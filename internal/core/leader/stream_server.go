@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -63,9 +64,14 @@ func (link *streamServer) name() string {
 // Receive takes one message of a leader stream that ends here. Its first message opens it.
 func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
 	if l.speculative == nil {
-		l.early = append(l.early, earlyMessage{p, *in})
-		return
+		l.early = append(l.early, earlyMessage{p, *in, l.member.Env.Now()})
+	} else {
+		l.receive(p, in, 0)
 	}
+}
+
+// receive takes a message that has waited here for so long.
+func (l *Leader) receive(p *peers.Peer, in *wire.Reader, held time.Duration) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
 	if l.term != term || l.broken {
 		return // the member will see from a greeting that this is not the leader
@@ -73,7 +79,7 @@ func (l *Leader) Receive(p *peers.Peer, in *wire.Reader) {
 	if number == 1 && id > p.LastStream {
 		p.LastStream = id
 		l.Drop(p, "reconnected")
-		l.openServer(p, id)
+		l.openServer(p, id, held)
 	}
 	link := l.streamServer(p)
 	if link == nil || link.ID != id {
@@ -97,7 +103,7 @@ func (link *streamServer) hangUp() {
 	leaderstream.HangUp(link.leader.peers, link.Peer, msg.KindFromLeader, link.Term, link.ID)
 }
 
-func (l *Leader) openServer(p *peers.Peer, id uint64) {
+func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	m := l.member
 	member := m.View().MemberByKey(p.Key)
 	if member == nil {
@@ -112,7 +118,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64) {
 	if p != l.peers.Me {
 		link.PutJSON(msg.DownView, 0, l.told)
 	}
-	l.clock.Tell(link.Stream)
+	l.clock.Tell(link.Stream, held)
 	link.Put(msg.DownHealth, 0, []byte(l.health))
 	if len(l.troubles) > 0 {
 		link.PutJSON(msg.DownTroubles, 0, l.troubles)

@@ -55,6 +55,9 @@ type Retiming struct {
 	From int64 `json:"from,omitempty"`
 }
 
+// Moves reports whether r, which may be nil, changes any reading of the time.
+func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) }
+
 func (c Clock) after(plan *Plan) Clock {
 	r := plan.Retiming
 	c.Setbacks += r.Setbacks

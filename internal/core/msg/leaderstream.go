@@ -60,7 +60,7 @@ const (
 	DownShipped // epoch; the log index by which such a step is saved
 	DownGone    // subscription that has starved; the last value that is no longer kept
 
-	DownTimeAnswer // answers upTime or a new leader stream: the term that started the steady time; its reading, its setbacks
+	DownTimeAnswer // answers upTime or a new leader stream: the term that started the steady time; its reading, its setbacks, how long the question was held
 )
 
 // Hello is what a leader needs to know to plan for a member.

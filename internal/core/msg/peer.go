@@ -40,6 +40,8 @@ type Presence struct {
 	Awaits   string `json:"awaits,omitempty"`
 	// End is where its log ends, while it has no leader.
 	End replica.Position `json:"end,omitzero"`
+	// Isolated says that it then cannot stand, for want of a majority in touch.
+	Isolated bool `json:"isolated,omitempty"`
 	// Leading is the term that the member leads, and Open says that it takes leader streams.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`

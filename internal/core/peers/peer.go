@@ -25,6 +25,8 @@ type Peer struct {
 
 	// Heard is the last challenge that came from the peer, and ended counts the contacts that are over.
 	Heard, ended uint64
+	// opening is the session's challenge, which is good for its first contact.
+	opening uint64
 	// Within one boot, leader streams only count up, so replays are recognised.
 	lastBoot, LastStream uint64
 
@@ -62,5 +64,5 @@ func (p *Peer) Lose(now time.Duration) {
 	}
 	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
 	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false
-	p.Heard, p.ended = 0, p.ended+1
+	p.Heard, p.opening, p.ended = 0, 0, p.ended+1
 }

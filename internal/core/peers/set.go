@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
@@ -33,8 +34,12 @@ func (s *Set) Remove(p *Peer) {
 	s.All = slices.DeleteFunc(s.All, func(other *Peer) bool { return other == p })
 }
 
+// Opening holds the challenges that came with a session, which spare its contact half a round trip.
+// Ours is one that no message from before the session can hold, and Theirs is the same for the peer. Either may be 0.
+type Opening struct{ Ours, Theirs uint64 }
+
 // Up says that a session with another host is open.
-func (s *Set) Up(key ident.Key) {
+func (s *Set) Up(key ident.Key, opening Opening) {
 	p := s.ByKey(key)
 	if p == nil && key != s.member.Key {
 		p = &Peer{Key: key}
@@ -42,6 +47,7 @@ func (s *Set) Up(key ident.Key) {
 	}
 	if p != nil && !p.Up {
 		p.Up, p.MustGreet, p.ToldView = true, true, false
+		p.opening, p.Heard = opening.Ours, opening.Theirs
 	}
 	if p != nil && p.Boot == 0 {
 		p.MustGreet = true // it may have become a member only just now
@@ -50,6 +56,11 @@ func (s *Set) Up(key ident.Key) {
 
 // Challenge is a number that no message from before the present contact with a peer can hold.
 func (s *Set) Challenge(p *Peer) uint64 { return s.member.Self.Boot + p.ended }
+
+// Answers reports whether a greeting was made for the contact that is about to begin.
+func (s *Set) Answers(p *Peer, g *msg.Greeting) bool {
+	return g.Heard == s.Challenge(p) || g.Heard != 0 && g.Heard == p.opening
+}
 
 // ByKey returns a peer, or nil.
 func (s *Set) ByKey(key ident.Key) *Peer {

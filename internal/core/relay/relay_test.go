@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -59,13 +60,15 @@ func newNetwork(t *testing.T, seed uint64) *network {
 	return w
 }
 
+func (n *node) Random() uint64 { return n.random.Uint64() }
+
 func (n *node) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if n.linked[n.index][to[0]] {
 		n.lanes[n.index][to[0]][lane] = append(n.lanes[n.index][to[0]][lane], message)
 	}
 }
 
-func (n *node) Up(peer ident.Key) {
+func (n *node) Up(peer ident.Key, _ peers.Opening) {
 	if n.up[peer[0]] {
 		n.t.Fatalf("%d heard twice that %d is up", n.index, peer[0])
 	}
@@ -93,7 +96,7 @@ func (w *network) link(a, b int, linked bool) {
 	w.linked[a][b], w.linked[b][a] = linked, linked
 	for _, pair := range [][2]int{{a, b}, {b, a}} {
 		if linked {
-			w.nodes[pair[0]].router.PeerUp(key(pair[1]))
+			w.nodes[pair[0]].router.PeerUp(key(pair[1]), 0)
 		} else {
 			w.lanes[pair[0]][pair[1]] = [wire.Lanes][][]byte{}
 			w.nodes[pair[0]].router.PeerDown(key(pair[1]))

@@ -13,13 +13,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Owner hears of sessions, whichever way they go.
 type Owner interface {
-	Up(peer ident.Key)
+	Up(peer ident.Key, opening peers.Opening)
 	Down(peer ident.Key)
 	Receive(from ident.Key, message []byte)
 }
@@ -32,7 +33,6 @@ type Router struct {
 	// paths has the oldest direct sessions first, and those are the first choice for a tunnel.
 	paths    []*path
 	circuits []circuit
-	tunnels  uint64
 	// There is nothing to review until due, unless the view is a new one.
 	due  time.Duration
 	view *ledger.View
@@ -42,6 +42,8 @@ type Router struct {
 type path struct {
 	key    ident.Key
 	direct bool
+	// opening is that of the direct session.
+	opening peers.Opening
 	// reaches is whom the peer has direct sessions with, and told what it was last told of this member's.
 	reaches, told []ledger.MemberID
 	tunnel        *tunnel
@@ -52,7 +54,7 @@ type path struct {
 
 // New returns a Router over an Env that has no sessions yet.
 func New(m *local.Member, env local.Env, owner Owner) *Router {
-	return &Router{Env: env, member: m, owner: owner, tunnels: m.Self.Boot}
+	return &Router{Env: env, member: m, owner: owner}
 }
 
 func (r *Router) find(key ident.Key) *path {
@@ -115,23 +117,23 @@ func (r *Router) Unsent(to ident.Key, lane wire.Lane) int {
 }
 
 // PeerUp says that a direct session is open.
-func (r *Router) PeerUp(key ident.Key) {
+func (r *Router) PeerUp(key ident.Key, nonce uint64) {
 	p := r.find(key)
 	if p != nil && p.direct {
-		r.owner.Up(key)
+		r.owner.Up(key, peers.Opening{})
 		return
 	}
 	if p == nil {
 		p = &path{key: key}
 	}
 	r.paths = append(slices.DeleteFunc(r.paths, func(other *path) bool { return other == p }), p)
-	p.direct, r.due = true, 0
+	p.direct, p.opening, r.due = true, peers.Opening{Ours: nonce, Theirs: nonce}, 0
 	if p.tunnel != nil && p.tunnel.up {
 		r.beginHandover(p)
 		return
 	}
 	r.closeTunnel(p)
-	r.owner.Up(key)
+	r.owner.Up(key, p.opening)
 }
 
 // PeerDown says that a direct session is over.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -17,6 +18,8 @@ type tunnel struct {
 	id   uint64
 	via  *path
 	peer ledger.MemberID
+	// The id is a challenge only for the end that drew it.
+	opening peers.Opening
 	// up is set once the owner has been told. The end that asked waits for the other to speak, and
 	// that one waits for the end of any direct session that it still believes in.
 	up                     bool
@@ -32,9 +35,9 @@ func (r *Router) seek(p *path, id ledger.MemberID) {
 	}
 	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 })
 	if len(vias) > 0 && r.reached(p.retryAt) {
-		r.tunnels++
-		p.tunnel = &tunnel{id: r.tunnels, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
-		r.post(p.tunnel.via, envelope{op: opOpen, peer: id, tunnel: r.tunnels})
+		nonce := r.Random() | 1
+		p.tunnel = &tunnel{id: nonce, opening: peers.Opening{Ours: nonce}, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
+		r.post(p.tunnel.via, envelope{op: opOpen, peer: id, tunnel: nonce})
 	}
 }
 
@@ -46,7 +49,7 @@ func (r *Router) take(via *path, e envelope) bool {
 	}
 	if e.op == opOpen {
 		r.closeTunnel(p)
-		p.tunnel = &tunnel{id: e.tunnel, via: via, peer: e.peer, openedAt: r.Now()}
+		p.tunnel = &tunnel{id: e.tunnel, opening: peers.Opening{Theirs: e.tunnel}, via: via, peer: e.peer, openedAt: r.Now()}
 	}
 	t := p.tunnel
 	switch {
@@ -69,7 +72,7 @@ func (r *Router) take(via *path, e envelope) bool {
 
 func (r *Router) raise(p *path) {
 	p.tunnel.up = true
-	r.owner.Up(p.key)
+	r.owner.Up(p.key, p.tunnel.opening)
 }
 
 func (r *Router) beginHandover(p *path) {
@@ -115,7 +118,7 @@ func (r *Router) endTunnel(p *path) {
 		r.owner.Down(p.key)
 	}
 	if t.up && p.direct {
-		r.owner.Up(p.key)
+		r.owner.Up(p.key, p.opening)
 		r.release(p, t)
 	}
 }

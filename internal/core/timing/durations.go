@@ -131,10 +131,8 @@ const (
 const (
 	// QuickTrip is the longest round trip whose answer is taken as the time.
 	QuickTrip = 400 * time.Millisecond
-	// FarTrip is the longest whose answer is good enough to start work by, while a better one is sought.
+	// FarTrip is the longest that distance alone is expected to make one over a single link.
 	FarTrip = 550 * time.Millisecond
-	// ClockPatience is how long a new leader stream waits for one, before it makes do with the best so far.
-	ClockPatience = 3 * time.Second
 	// ClockInterval is how often the Body's time is checked and passed on, against drift.
 	ClockInterval = 10 * time.Minute
 	// Calendar clocks within ClockTolerance of each other agree.

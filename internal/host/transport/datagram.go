@@ -108,6 +108,7 @@ func (t *Transport) openBypass(s *session, dialled bool) (closeBypass func()) {
 	if b.out, b.in, err = newSealers(&state); err != nil {
 		return func() {}
 	}
+	s.nonce = uint64(binary.BigEndian.Uint32(b.out.tag[:]))<<32 | uint64(binary.BigEndian.Uint32(b.in.tag[:]))
 	if b.dialled = dialled; !dialled {
 		b.port, b.in, b.out = t.board.port, b.out, b.in
 		t.board.sessions.LoadOrStore(b.in.tag, s)

@@ -19,10 +19,12 @@ type session struct {
 	host    *Transport
 	peer    ident.Key
 	process uint64
-	socket  *socket
-	tls     *tls.Conn
-	began   time.Duration
-	ended   chan struct{}
+	// nonce comes from the secret of its TLS.
+	nonce  uint64
+	socket *socket
+	tls    *tls.Conn
+	began  time.Duration
+	ended  chan struct{}
 
 	mu sync.Mutex
 	// cause is why the session ended, or nil.
@@ -71,6 +73,9 @@ type Channel struct {
 
 // Peer returns the key of the host at the other end.
 func (c *Channel) Peer() ident.Key { return c.session.peer }
+
+// Nonce is a number that both ends know, and that no other channel of this Body has had. Slots only count up.
+func (c *Channel) Nonce() uint64 { return c.session.nonce + c.slot + c.theirSlot }
 
 // Gone is closed when the channel goes down.
 func (c *Channel) Gone() <-chan struct{} {

@@ -227,7 +227,7 @@ func (w *world) replay() heal {
 		p.After(w.between(0, time.Second), func() {
 			w.trace(p.name, "gets an old message of", from.name)
 			if p.member.View().MemberByKey(key) == nil && p.endTo(key) == nil {
-				p.member.PeerUp(key)
+				p.member.PeerUp(key, w.random.Uint64())
 				defer p.member.PeerDown(key)
 			}
 			p.member.Receive(key, message)

@@ -168,7 +168,7 @@ func (w *world) mayConnect(a, b *machine) bool {
 func (w *world) connect(a, b *process) {
 	ends := [2]*end{{process: a, link: w.link(b.machine, a.machine)}, {process: b, link: w.link(a.machine, b.machine)}}
 	ends[0].peer, ends[1].peer = ends[1], ends[0]
-	blocked := w.patient || w.oneIn(8)
+	blocked, nonce := w.patient || w.oneIn(8), w.random.Uint64()
 	for _, e := range ends {
 		if old := e.process.endTo(e.peer.process.key); old != nil {
 			w.close(old)
@@ -183,7 +183,7 @@ func (w *world) connect(a, b *process) {
 		p.task.Met(uptime + w.now)
 		p.post(schedule.Event{Barrier: true, Call: func() {
 			p.channels[peer] = e
-			p.member.PeerUp(peer)
+			p.member.PeerUp(peer, nonce)
 		}})
 	}
 }
