@@ -29,7 +29,9 @@ func (l *Leader) ShouldResign() bool {
 	better := func(p *peers.Peer) bool {
 		return p.Greeting.Priority > priority && (priority < msg.Modest || m.Due(p.SettledAt()))
 	}
-	if priority < msg.Willing && l.hasSuccessor(better) {
+	// A hand-over can fail, as when the last entries are still on their way. The Body is served before the next.
+	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt)) {
+		l.peers.YieldsAt = m.Now + timing.SteadyTime
 		return true
 	}
 	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.

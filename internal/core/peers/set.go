@@ -19,6 +19,8 @@ type Set struct {
 	All []*Peer
 	// Me is the member's own end of its leader stream while it leads.
 	Me *Peer
+	// YieldsAt is when it may next give up the lead for a better holder.
+	YieldsAt time.Duration
 
 	member   *local.Member
 	loopback [][]byte

@@ -33,6 +33,7 @@ var harshnesses = []harshness{
 var settings = map[string]func(*world){
 	"work-returns":      func(w *world) { w.phone = true },
 	"successor-behind":  func(w *world) { w.heavy = true },
+	"hand-over-fails":   func(w *world) { w.light = true },
 	"far-hosts-100":     (*world).widenWindows,
 	"far-hosts-300":     (*world).widenWindows,
 	"far-plans":         func(w *world) { w.widenWindows(); w.light = false },

@@ -1,0 +1,24 @@
+package sim
+
+import "time"
+
+// tailStories each aim at something that once made one recovery in many thousands late.
+var tailStories = []story{
+	{"hand-over-fails", 5, 3, (*world).handOverFails},
+}
+
+// handOverFails leaves a leader that would rather not lead, and one other holder at the end of a narrow
+// relay, whose log is short whenever the leader resigns. The Body must be served between the attempts.
+func (w *world) handOverFails() {
+	w.relayed = true
+	leader := w.leader()
+	others := shuffled(&w.timeline, without(w.holders(), leader))
+	for _, m := range w.machines {
+		m.uplink = 2 * mbit
+	}
+	part := w.bring("one link cut", w.impairBothWays([]*machine{leader}, others[:1], cutting), leader, others[0])
+	w.deploy()
+	w.wait(w.between(0, 50*ms))
+	w.outlast(all(w.powerCut(others[1]), part))
+	w.wait(time.Second)
+}
