@@ -20,6 +20,8 @@ type Beat struct {
 	Learning bool
 	// Asks wants an answer, and Hears says that the receiver's datagrams get through.
 	Asks, Hears bool
+	// Stopped says that the sender has just come out of a stall of its own.
+	Stopped bool
 }
 
 // Link is one host's end of the link to another. Its owner calls Poll at Next, which any other call may move.
@@ -45,8 +47,11 @@ type Link struct {
 	streamed, stuckAt time.Duration
 	// blackouts counts up for each long silence that no witness could vouch through, and down for the others.
 	blackouts int
-	// known is set once there has been a session.
-	known bool
+	// blameless is the detector as it was until blamedAt, when the link was charged with a silence that may have been a pause.
+	blameless Detector
+	blamedAt  time.Duration
+	// known is set once there has been a session, and mistaken if the last was given up on needlessly.
+	known, mistaken bool
 }
 
 // voice is what decides when a link next says something.
@@ -76,8 +81,13 @@ func (l *Link) Open(now time.Duration, sameLink bool) {
 	*l = Link{Self: was.Self, known: true, voice: voice{spokeAt: now, pledged: timing.IdleBeat, answerAt: now, urgent: true}}
 	l.detector.unproven = timing.Probation
 	if sameLink && was.known {
+		if !was.gaveUp { // the peer did, so what came late had probably waited for this host
+			was.acquit(now)
+		}
 		l.detector, l.roundTrip, l.blackouts = was.detector, was.roundTrip, was.blackouts
 		if was.gaveUp && now-was.detector.heard < absence { // it was there all along
+			l.mistaken = true
+			l.blame(now)
 			l.detector.charge(now - was.detector.heard)
 		}
 	}
@@ -131,7 +141,10 @@ func (l *Link) speak(now time.Duration) Beat {
 	l.spokeAt, l.pledged = now, l.period(now)
 	beat := Beat{
 		Sent: now, Streamed: l.wroteAt, Pledge: l.pledged, Slack: l.Self.Slack(),
-		Debt: l.detector.debt, Learning: l.detector.unproven > 0, Asks: l.detector.awaiting, Hears: l.hears,
+		Debt: l.detector.debt, Learning: l.detector.unproven > 0, Asks: l.detector.awaiting, Hears: l.hears, Stopped: l.Self.justStopped(now),
+	}
+	if l.blamed(now) { // the peer could not take it back
+		beat.Debt = l.blameless.debt
 	}
 	if l.newestAt != 0 {
 		beat.Echo = l.newest.Sent + now - l.newestAt
@@ -201,6 +214,10 @@ func (l *Link) adopt(now time.Duration, beat Beat, datagram bool) {
 	if l.roundTrip != 0 {
 		l.detector.Answer = l.roundTrip + l.roundTrip/4 + timing.AnswerDelay
 	}
+	if beat.Stopped && l.mistaken { // the peer answers for that
+		l.acquit(now)
+		l.mistaken = false
+	}
 	// A young link takes the word of the other direction. So a host that has restarted has nothing to learn.
 	if l.detector.watched < memory {
 		l.detector.debt = max(l.detector.debt, min(beat.Debt, mostDebt))
@@ -237,8 +254,29 @@ func (l *Link) hear(now, late time.Duration) {
 	if paused > absence/5 {
 		late = 0
 	}
+	if late > timing.Margin {
+		l.blame(now)
+	}
 	l.heardAgain()
 	l.detector.hear(now, late-max(l.Self.stall, paused))
+}
+
+func (l *Link) blamed(now time.Duration) bool {
+	return l.blamedAt != 0 && now-l.blamedAt < timing.IdleBeat
+}
+
+// blame comes before a large charge.
+func (l *Link) blame(now time.Duration) {
+	if !l.blamed(now) {
+		l.blameless, l.blamedAt = l.detector, now
+	}
+}
+
+// acquit takes back what the link has just been charged.
+func (l *Link) acquit(now time.Duration) {
+	if d := &l.detector; l.blamed(now) {
+		d.debt, d.worst, d.unproven, l.blamedAt = l.blameless.debt, l.blameless.worst, l.blameless.unproven, 0
+	}
 }
 
 func (l *Link) streamOnly() bool {

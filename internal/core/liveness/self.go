@@ -12,6 +12,8 @@ const (
 	timerSlop   = 5 * time.Millisecond
 	// Stalls fade by 1/e in stallMemory, and more slowly while there are few chances to see one.
 	stallMemory = 10 * time.Second
+	// habit is how soon one stop must follow another to be expected again.
+	habit = stallMemory / 2
 	// crowd is more peers than one Body needs.
 	crowd = 16
 )
@@ -26,8 +28,10 @@ type Self struct {
 
 	// stall is the longest recent one, as it had faded by at.
 	stall, at time.Duration
-	// before is what stall was until doubtedAt, when the host overslept a doze.
+	// before is what stall was until doubtedAt, when the host overslept a doze or stopped without warning.
 	before, doubtedAt time.Duration
+	// stoppedAt is when it last came out of a stall that could have cost its sessions.
+	stoppedAt time.Duration
 	// watched is how long its timers have lately been frequent.
 	watched time.Duration
 	busyAt  time.Duration
@@ -40,16 +44,21 @@ func (s *Self) Woke(now, late time.Duration) {
 		s.watched = 0
 	}
 	s.stall, s.at = fade(s.stall, min(now-s.at, timing.StrainedBeat), stallMemory), now
-	if dozed && late-timerSlop > s.stall {
+	// One stop of a punctual host says nothing of the next. A second soon after is a habit.
+	sudden := late > timing.Margin+2*stallWeight*s.stall && (s.stoppedAt == 0 || now-s.stoppedAt > habit)
+	if sudden || dozed && late-timerSlop > s.stall {
 		s.before, s.doubtedAt = s.stall, now
+	}
+	if late > timing.Margin {
+		s.stoppedAt = now
 	}
 	if late < absence {
 		s.stall = max(s.stall, late-timerSlop)
 	}
 }
 
-// Met notes a new session. A timer that is late after a doze shows only the end of a pause, so if the
-// peers had given up meanwhile, that was an absence.
+// Met notes a new session. A timer that is late after a doze shows only the end of a pause, and a sudden
+// stop may be a debugger's or a lid's. If the peers had given up meanwhile, that was an absence.
 func (s *Self) Met(now time.Duration) {
 	if s.doubtedAt != 0 && now-s.doubtedAt < timing.IdleBeat {
 		s.stall, s.doubtedAt = s.before, 0
@@ -65,6 +74,10 @@ func (s *Self) Watch(now time.Duration, busy bool) (wake time.Duration, dozing b
 		return s.After(now, timing.IdleBeat), true
 	}
 	return s.After(now, timing.BriskBeat), false
+}
+
+func (s *Self) justStopped(now time.Duration) bool {
+	return s.stoppedAt != 0 && now-s.stoppedAt < timing.IdleBeat
 }
 
 func (s *Self) crowded() bool { return s.Peers > crowd }
