@@ -61,6 +61,8 @@ type Client struct {
 	running sync.WaitGroup
 	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
 	trouble, chores, roused signal
+	// greeted says that the link has had a hello.
+	greeted signal
 	// scouted holds the targets that a scout is asking.
 	scouted sync.Map
 
@@ -69,6 +71,8 @@ type Client struct {
 	body    string
 	members []protocol.Contact
 	link    *link
+	// standby may be nil.
+	standby *standby
 	// bulkAt is when a large value last crossed it.
 	bulkAt time.Time
 	// detector is that of the last link.
@@ -130,7 +134,7 @@ func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(),
-		trouble: newSignal(), chores: newSignal(), roused: newSignal(),
+		trouble: newSignal(), chores: newSignal(), roused: newSignal(), greeted: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}
 }
@@ -170,6 +174,9 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 	c.start.Do(func() {
 		c.running.Go(c.keep)
 		c.running.Go(c.keepHouse)
+		if c.open == nil {
+			c.running.Go(c.keepStandby)
+		}
 	})
 	for {
 		replies := make(chan protocol.Reply, 1)

@@ -37,7 +37,6 @@ type link struct {
 	lost string
 	// pledge is the longest that the host will be silent while it owes no answer, and slack is for its stalls.
 	pledge, slack time.Duration
-	vigil         vigil
 	// silent is set while the host says nothing. gaveUp is set from when it answers Unavailable
 	// until it has a majority again; a host that merely lacks one still holds work for a while.
 	silent bool
@@ -102,6 +101,19 @@ func (l *link) greet() error {
 	return json.Unmarshal(frame.Payload, &l.hello)
 }
 
+// nextHello passes over the beats of a link that has not been adopted.
+func (l *link) nextHello() error {
+	for {
+		frame, err := protocol.ReadFrame(l.frames)
+		if err != nil {
+			return err
+		} else if frame.Kind == protocol.KindHello {
+			l.hello = protocol.Hello{}
+			return json.Unmarshal(frame.Payload, &l.hello)
+		}
+	}
+}
+
 // Close closes a link that was never adopted.
 func (l *link) Close() error { return l.conn.Close() }
 
@@ -126,7 +138,6 @@ func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
 // brief tells the detector what to expect.
 func (l *link) brief() {
 	l.detector.expect(l.pledge, l.slack, len(l.calls)+l.flights.count > 0)
-	l.tendVigil()
 }
 
 func (l *link) read() {
@@ -218,6 +229,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		l.hello = hello
 		l.client.learn(hello.Members)
 		l.stand(hello.Majority)
+		l.client.reviewStandby()
 		l.client.trouble.raise()
 	case protocol.KindReply:
 		var reply protocol.Reply
@@ -291,6 +303,7 @@ func (c *Client) adopt(l *link) {
 	l.detector.inherit(c.detector)
 	c.detector = l.detector
 	l.brief()
+	c.reviewStandby()
 	c.running.Go(l.read)
 	c.running.Go(l.write)
 	c.refuse(nil)
@@ -303,7 +316,6 @@ func (c *Client) drop(l *link, cause error) {
 	}
 	c.link = nil
 	close(l.gone)
-	l.vigil.end()
 	l.conn.Close()
 	unanswered := &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: fmt.Sprintf("lost %s: %v", l.hello.Host, cause)}
 	for _, done := range l.calls {

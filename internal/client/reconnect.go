@@ -19,6 +19,8 @@ const (
 	// homeGrace and leaderGrace are how long a better host may take after a first has answered.
 	homeGrace   = 100 * time.Millisecond
 	leaderGrace = 3 * time.Millisecond
+	// settling is how long a client that had to move puts off moving again, only to be at the leader.
+	settling = 100 * time.Millisecond
 
 	minPause = 20 * time.Millisecond
 	maxPause = 500 * time.Millisecond
@@ -30,7 +32,7 @@ const (
 
 // keep sees to it that there is a link, and to the best host that can be found.
 func (c *Client) keep() {
-	var troubled, searched time.Time
+	var troubled, searched, fled time.Time
 	var searches throttle
 	pause := minPause
 	for c.ctx.Err() == nil {
@@ -39,7 +41,7 @@ func (c *Client) keep() {
 		content := l.healthy() && (!c.options.PreferLeader || l.hello.Leader == l.hello.Host)
 		electing := l.usable() && !l.hello.Majority
 		waiting := l != nil && !l.silent && !l.hello.Majority
-		loyalty := c.loyalty()
+		loyalty, served := c.loyalty(), l.healthy()
 		c.mu.Unlock()
 		if content {
 			troubled, pause = time.Time{}, minPause
@@ -50,6 +52,10 @@ func (c *Client) keep() {
 			troubled = time.Now()
 		}
 		if wait := loyalty - time.Since(troubled); electing && wait > 0 {
+			c.rest(time.After(wait))
+			continue
+		}
+		if wait := settling - time.Since(fled); served && wait > 0 {
 			c.rest(time.After(wait))
 			continue
 		}
@@ -66,7 +72,9 @@ func (c *Client) keep() {
 		c.mu.Lock()
 		moved := c.consider(found, err, time.Since(troubled)) || c.link != l && c.link != nil
 		c.mu.Unlock()
-		if !moved {
+		if moved && !served && !first {
+			fled = time.Now()
+		} else if !moved {
 			c.rest(time.After(pause/2 + rand.N(pause)))
 			pause = min(2*pause, maxPause)
 		}
@@ -128,6 +136,10 @@ func (c *Client) search(first bool) (*link, error) {
 		})
 		gone = present.gone
 	}
+	var spare *standby
+	if anyWillDo && !homing {
+		spare, c.standby = c.standby, nil
+	}
 	c.mu.Unlock()
 
 	if !anyWillDo {
@@ -135,7 +147,9 @@ func (c *Client) search(first bool) (*link, error) {
 		return nil, errScouted
 	}
 	grace, ideal := leaderGrace, func(l *link) bool { return l.hello.Majority && l.hello.Leader == l.hello.Host }
-	if homing && !c.options.PreferLeader {
+	if spare != nil {
+		return c.raceStandby(spare, targets, ideal)
+	} else if homing && !c.options.PreferLeader {
 		grace, ideal = homeGrace, func(l *link) bool { return l.target.key == c.home.key }
 	}
 	return race(c.ctx, targets, grace, c.connect, ideal)

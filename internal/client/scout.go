@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -71,12 +69,7 @@ func (l *link) awaitMajority(ctx context.Context) bool {
 	}
 	stop := context.AfterFunc(ctx, func() { l.Close() })
 	for !l.hello.Majority {
-		frame, err := protocol.ReadFrame(l.frames)
-		if err == nil && frame.Kind == protocol.KindHello {
-			l.hello = protocol.Hello{}
-			err = json.Unmarshal(frame.Payload, &l.hello)
-		}
-		if err != nil {
+		if l.nextHello() != nil {
 			stop()
 			return false
 		}

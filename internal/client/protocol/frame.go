@@ -34,6 +34,7 @@ const (
 	KindFollow                   // a body.Follow in JSON; answered by KindChunk, until KindFailed
 	KindCredit                   // how many bytes of a follow's chunks have been consumed
 	KindUnfollow                 // nothing
+	KindGreet                    // nothing; answered by KindHello
 )
 
 // Frames from a host.

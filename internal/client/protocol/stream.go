@@ -61,6 +61,8 @@ type Hello struct {
 	Majority bool       `json:"majority"`
 	Reason   string     `json:"reason,omitempty"`
 	Members  []Contact  `json:"members"`
+	// Planned names the members that the plan counts on.
+	Planned []string `json:"planned,omitempty"`
 	// Gap is the least time that a streaming client should leave between its writes.
 	Gap time.Duration `json:"gap"`
 }

@@ -40,6 +40,8 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 		s.gather(func(*body.Member) { s.credit(id, size) })
 	case protocol.KindUnfollow:
 		s.gather(func(*body.Member) { s.unfollow(id) })
+	case protocol.KindGreet:
+		s.gather(s.greet)
 	default:
 		return wire.ErrMalformed
 	}

@@ -57,6 +57,12 @@ func (s *session) review(m *body.Member) {
 	s.reviewedTurn.Store(s.memberRun.Turns())
 }
 
+// greet sends a Hello even if the last still holds.
+func (s *session) greet(m *body.Member) {
+	s.told = standing{}
+	s.review(m)
+}
+
 func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
@@ -65,6 +71,9 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	}
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)
+		for _, host := range view.Plan.Hosts {
+			hello.Planned = append(hello.Planned, nameOf(view, host.Member))
+		}
 	}
 	return hello
 }

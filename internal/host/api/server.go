@@ -94,7 +94,6 @@ func (s *Server) route() {
 	s.Handle("GET /v1/traffic", protocol.Watch, func(r *Request) (any, error) { return Traffic(r.Context(), r.Body) })
 	s.Handle("GET /v1/settings", protocol.Watch, settings)
 	s.Handle("GET /v1/stream", protocol.Watch, upgrade)
-	s.Handle("GET /v1/vigil/{member}", protocol.Watch, vigil)
 	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "count")
 	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "count")
 

@@ -1,24 +1,6 @@
 package host
 
-import (
-	"context"
-	"time"
-
-	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ident"
-)
-
-// Gone returns what is closed when the member's connection to a peer ends, or nil if it has none.
-func (l *MemberRun) Gone(ctx context.Context, peer ident.Key) (gone <-chan struct{}) {
-	if l.Call(ctx, func(*body.Member) {
-		if c := l.channels[peer]; c != nil {
-			gone = c.Gone()
-		}
-	}) != nil {
-		return nil
-	}
-	return gone
-}
+import "time"
 
 // Responsive reports whether the member's loop turns, however slowly.
 func (l *MemberRun) Responsive() bool {
