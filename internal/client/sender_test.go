@@ -317,7 +317,7 @@ func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
 		h.expectNothing()
 		s.client.Dispatch()
 		h.receipt(h.expectBatch(7, 1, 2, false), body.Receipt{})
-		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{})
+		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{Credit: 16 << 10})
 		sender.expect("1 saved", "2 saved", "3 refused", "4 saved")
 		Queue(sender.Sender, make([]int, 3*groupSize))
 		h.expectBatch(7, 5, 3*groupSize, false)

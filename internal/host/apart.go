@@ -36,3 +36,7 @@ func (e *env) Apart(work, then func()) {
 }
 
 func (*env) Called(int) {}
+
+func (e *env) Turn() (spent, slice time.Duration) {
+	return now() - e.worker.turnAt, e.worker.scheduler.Slice()
+}

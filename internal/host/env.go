@@ -67,7 +67,6 @@ func (e *env) Restart(err error) {
 type receiver MemberRun
 
 func (r *receiver) Up(c *transport.Channel) {
-	r.task.Met(now())
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer(), c.Nonce())
@@ -75,7 +74,6 @@ func (r *receiver) Up(c *transport.Channel) {
 }
 
 func (r *receiver) Down(c *transport.Channel) {
-	r.task.Lost(now())
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer())

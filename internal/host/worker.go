@@ -31,6 +31,7 @@ type worker struct {
 
 	// The rest is used only by the job. armed is when its timer will fire.
 	armed  time.Duration
+	turnAt time.Duration
 	sends  transport.Round
 	events []schedule.Event
 }
@@ -119,7 +120,7 @@ func (w *worker) turn(at *time.Duration) bool {
 		return false
 	}
 	w.steps.Add(1)
-	if able {
+	if w.turnAt = *at; able {
 		l.turn(w.events)
 		clear(w.events)
 	}

@@ -8,20 +8,23 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// A sender holds behindGrants of its credit in undecided values, so that they do not grow old with it.
-// One that cannot wait holds burstGrants, which rides out the loss of a host, until it proves the faster for good.
-const burstGrants, behindGrants = 16, 2
+const (
+	// A sender that cannot wait holds burstGrants of its credit, and at least leastBurst, which rides out the loss of a host.
+	burstGrants, leastBurst = 16, 1 << 20
+	// It is behind once its queue has grown for trendQueues times as long as a queue should take, and until it has had none for as long.
+	trendQueues = 2
+)
 
 // allowance is the credit that a sender's host has granted, and how much of it is used. All are a credit.Weight.
 type allowance struct {
 	granted, flying, undecided int
-	// The sender has had more to send than credit since shortSince, when it had shortOf undecided.
-	shortSince time.Duration
-	shortOf    int
-	// behind is set once that has grown, which a backlog from an outage does not. It lasts until
-	// the sender has been within its credit for a while since shortAt.
-	behind  bool
-	shortAt time.Duration
+	// short is set if the sender had more to send than credit at the last receipt, at grantedAt. That has been so, or not so, for
+	// as long as lasted, since it had earlier undecided. A silence hardly counts, since it may be a loss or a stall.
+	short             bool
+	earlier           int
+	lasted, grantedAt time.Duration
+	// behind is set once its queue has grown while receipts came, which a backlog from an outage does not.
+	behind bool
 }
 
 func (a *allowance) size() int { return cmp.Or(a.granted, credit.FirstGrant) }
@@ -32,35 +35,31 @@ func (a *allowance) spent() bool { return a.flying >= a.size() }
 // fills reports whether a batch is large enough, which is when two would use the credit.
 func (a *allowance) fills(cost int) bool { return 2*cost >= a.size() }
 
-// full reports whether the next value must wait, or be refused.
+// full reports whether the next value must wait, or be refused. A sender that waits holds no more
+// than its credit: it cannot take values back, and each later one has to follow them.
 func (a *allowance) full(waits bool) bool {
 	if waits || a.behind {
-		return a.undecided >= behindGrants*a.size()
+		return a.undecided >= a.size()
 	}
 	return a.undecided >= a.burst()
 }
 
-func (a *allowance) burst() int { return burstGrants * max(a.size(), credit.Initial) }
+func (a *allowance) burst() int { return max(burstGrants*a.size(), leastBurst) }
 
-// grant takes the credit of a receipt.
-func (a *allowance) grant(weight int, now func() time.Duration) {
-	a.granted = cmp.Or(weight, a.granted)
-	if a.undecided <= a.size() && weight != credit.LeastGrant {
-		a.shortSince, a.behind = 0, a.behind && now()-a.shortAt < timing.CreditPatience
+// grant takes the credit of a receipt, before its batch is decided.
+func (a *allowance) grant(weight int, now time.Duration) {
+	short, gap := a.undecided >= a.size(), min(now-a.grantedAt, timing.QueueTime*3/2)
+	a.granted, a.grantedAt, a.lasted = cmp.Or(weight, a.granted), now, a.lasted+gap
+	switch {
+	case short != a.short:
+	case a.lasted < trendQueues*timing.QueueTime:
 		return
+	default:
+		a.behind = short && (a.behind || a.undecided >= min(a.earlier, a.burst()*7/8))
 	}
-	switch a.shortAt = now(); {
-	case weight == credit.LeastGrant: // it comes with a refusal for want of time
-		a.behind = true
-	case a.shortSince == 0:
-		a.shortSince, a.shortOf = a.shortAt, a.undecided
-	case a.shortAt-a.shortSince > timing.QueueTime:
-		a.shortSince, a.shortOf, a.behind = a.shortAt, a.undecided, a.behind || a.undecided >= min(a.shortOf, a.burst()*7/8)
-	}
+	a.short, a.earlier, a.lasted = short, a.undecided, 0
 }
 
 // hoards reports whether a sender that would rather be refused than wait should give up its oldest batch, which
 // has this cost. Only what waits behind it counts: without a receipt, the credit would never grow again.
-func (a *allowance) hoards(cost int) bool {
-	return a.behind && a.undecided-cost > 2*behindGrants*a.size()
-}
+func (a *allowance) hoards(cost int) bool { return a.behind && a.undecided-cost > 2*a.size() }

@@ -148,6 +148,7 @@ func (p *Pipeline) Transmit(link Link) {
 			// It would be left in doubt, where now it can be refused.
 			p.giveUp(b, p.overdue(b, nil))
 		default:
+			p.join(p.sent)
 			p.launch(link, b)
 		}
 	}
@@ -200,12 +201,12 @@ func (p *Pipeline) Answer(attempt uint64, receipt *msg.Receipt) {
 		return
 	}
 	b := p.batches[at]
+	p.credit.grant(receipt.Credit, p.options.Now())
 	if p.land(b); receipt.Err == nil {
 		p.decide(b, verdict{epoch: receipt.Epoch, lost: receipt.Lost, forgotten: receipt.Forgotten})
 	} else {
 		p.failed(b, receipt.Err)
 	}
-	p.credit.grant(receipt.Credit, p.options.Now)
 }
 
 func (p *Pipeline) failed(b *batch, err *msg.Error) {

@@ -68,3 +68,41 @@ func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
 		p.Take(nil)
 	}
 }
+
+// flood offers a sender that cannot wait so many values in each step, of which its host saves half its credit in each that is not
+// stalled. It returns how many were refused, and the most steps that a value of the last half waited to be launched.
+func flood(offered, credit int, stalled func(step int) bool) (refusals, longest int) {
+	const steps, gap = 400, 20 * time.Millisecond
+	var step int
+	options := Options{Timeout: time.Hour, Window: 1 << 30, BatchBytes: 1 << 20, RefuseWhenFull: true, Now: func() time.Duration { return time.Duration(step) * gap }}
+	p, link := New(options, ledger.Sender{ID: 7}, value.IntType, 0), new(launches)
+	for ; step < steps; step++ {
+		for range offered {
+			p.Add([]byte{2}, nil, nil)
+		}
+		p.Transmit(link)
+		for left := credit / 2; left > 0 && len(*link) > 0 && !stalled(step); {
+			at := slices.IndexFunc(p.batches, func(b *batch) bool { return b.attempt == (*link)[0] })
+			if left -= p.batches[at].cost; step > steps/2 {
+				longest = max(longest, step-int(p.batches[at].began/gap))
+			}
+			p.Answer((*link)[0], &msg.Receipt{Credit: credit})
+			*link = (*link)[1:]
+		}
+		for _, run := range p.Take(nil) {
+			if run.Outcome == Refused {
+				refusals += int(run.Last - run.First + 1)
+			}
+		}
+	}
+	return refusals, longest
+}
+
+func TestAStallRefusesNothingButAFloodGrowsNoOlder(t *testing.T) {
+	if refusals, _ := flood(180, 16<<10, func(step int) bool { return step >= 50 && step < 150 }); refusals > 0 {
+		t.Errorf("%d values were refused after a stall of two seconds", refusals)
+	}
+	if refusals, longest := flood(1000, 16<<10, func(int) bool { return false }); refusals == 0 || longest > 10 {
+		t.Errorf("of a flood, %d values were refused, and one waited for %d steps", refusals, longest)
+	}
+}

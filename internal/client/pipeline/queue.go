@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
@@ -82,6 +83,20 @@ func (p *Pipeline) addValue(encoded []byte) {
 	p.weight += len(b.values) - before
 	cost := credit.Weight(b.count, len(b.values))
 	b.cost, p.credit.undecided = cost, p.credit.undecided+cost-b.cost
+}
+
+// join adds to a batch that is about to go for the first time those behind it, which were cut to a smaller credit.
+func (p *Pipeline) join(at int) {
+	b, end := p.batches[at], at+1
+	for ; end < len(p.batches) && b.under == 0; end++ {
+		next := p.batches[end]
+		if next.done || next.under != 0 || next.typ != b.typ || p.credit.fills(b.cost+next.cost) || len(b.values)+len(next.values) > p.options.BatchBytes {
+			break
+		}
+		b.values, b.count = append(b.values, next.values...), b.count+next.count
+		b.weight, b.cost = b.weight+next.weight, b.cost+next.cost
+	}
+	p.batches = slices.Delete(p.batches, at+1, end)
 }
 
 func (q *queue) addDecided(first, count uint64, v verdict) {

@@ -145,7 +145,8 @@ func (m *Member) exchange() {
 		if !m.peers.Looped() {
 			return
 		}
-		if m.peers.Drain(m.healthy, m.receive); m.local.Env.Now()-m.local.Now > timing.LocalTime {
+		m.peers.Drain(m.healthy, m.receive)
+		if spent, slice := m.local.Env.Turn(); spent > slice/2 || m.local.Env.Now()-m.local.Now > timing.LocalTime {
 			return
 		}
 	}

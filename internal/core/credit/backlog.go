@@ -1,43 +1,32 @@
 package credit
 
-import "time"
+import (
+	"time"
 
-// leastBacklog is how many values may wait on a connection, however slowly it passes them.
-const leastBacklog = 64
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
 
-// Backlog follows one connection from review to review, to tell whether its reader keeps up.
+// leastBacklog values may wait on a connection however slowly it passes them, and more at a distance.
+const leastBacklog = 16
+
+// Backlog is the credit of one connection: it may hold what its reader lately took in a set time. That starts
+// small and doubles each time it is used, so a flood never gets far ahead of a reader whose pace is not known yet.
 type Backlog struct {
-	head, cursor uint64
+	cursor uint64
 	// passed is about how many values the reader took in the last horizon.
-	passed int64
-	// least is the smallest that the backlog has been since it was found too long, or 0.
-	least int64
-	// wary is how much longer it gives only the room that it has, if it stays short.
-	wary time.Duration
+	passed float64
+	// inherited is a backlog that built up while nothing was limited. It falls by half of what the
+	// reader takes, so an old backlog slows new values but does not stop them.
+	inherited int64
 }
 
-// NewBacklog starts from the last values that were written and read.
-func NewBacklog(head, cursor uint64) Backlog { return Backlog{head: head, cursor: cursor} }
+// Inherit excuses what the connection holds, given the last values that were written and read.
+func (b *Backlog) Inherit(head, cursor uint64) { b.cursor, b.inherited = cursor, 2*int64(head-cursor) }
 
-// Review reports whether what feeds the connection must be limited and, if so, how many values may be
-// added. To a backlog that is too long that is half of what it has shrunk by, so an old one slows new
-// values but does not stop them.
-func (b *Backlog) Review(head, cursor uint64, elapsed, horizon time.Duration) (room int, limited bool) {
-	all, old := int64(head-cursor), int64(b.head)-int64(cursor) // the newer ones have had no chance yet
-	b.passed = int64(float64(b.passed+int64(cursor-b.cursor)) * float64(horizon) / float64(horizon+elapsed))
-	b.head, b.cursor = head, cursor
-	allowed := leastBacklog + b.passed
-	if b.wary = max(b.wary-elapsed, 0); old > allowed || b.wary > 0 && 2*all > allowed {
-		b.wary = 2 * horizon
-	}
-	switch {
-	case old <= allowed:
-		b.least = 0
-		return int(min(allowed-all, 1<<30)), b.wary > 0
-	case b.least == 0:
-		b.least = all
-	case all < b.least:
-		room, b.least = int(min((b.least-all+1)/2, 1<<30)), all
-	}
-	return room, true
+// Review returns how many values the connection may hold, whose reader is a round trip away.
+func (b *Backlog) Review(cursor uint64, elapsed, trip time.Duration) int64 {
+	taken, horizon := int64(cursor-b.cursor), timing.QueueTime/2+trip+trip/2
+	b.passed = (b.passed + float64(taken)) * float64(horizon) / float64(horizon+elapsed)
+	b.cursor, b.inherited = cursor, max(b.inherited-taken, 0)
+	return max(leastBacklog+trip.Milliseconds()+int64(b.passed), b.inherited/2)
 }

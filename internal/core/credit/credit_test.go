@@ -32,6 +32,7 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 		grants, holding = slices.Repeat([]int{Initial}, senders), make([]int, senders)
 	)
 	passed = make([]int, senders)
+	gate.SetDistance(p.delay)
 	launch := func(t *Ticket[int]) {
 		free = max(free, now) + time.Duration(t.Weight)*time.Second/time.Duration(p.rate)
 		flying = append(flying, flight{t, free + p.delay})
@@ -75,7 +76,7 @@ func TestAFloodKeepsAnyPathBusyWithAShortQueue(t *testing.T) {
 				total += weight
 			}
 			turn := time.Duration(senders*2*LeastGrant) * time.Second / time.Duration(p.rate) // no grant is smaller
-			if total < p.rate*9/10 || onPath > 1500*time.Millisecond+p.delay || inAll > 2*time.Second+4*p.delay+turn || slices.Min(passed) < total/senders/10 {
+			if total < p.rate*9/10 || onPath > 1500*time.Millisecond+p.delay || inAll > 1500*time.Millisecond+4*p.delay+turn || slices.Min(passed) < total/senders/10 {
 				t.Errorf("%+v, %d senders: %d a second pass, %d for the least; %v on the path, %v in all", p, senders, total, slices.Min(passed), onPath, inAll)
 			}
 		}
@@ -129,12 +130,10 @@ func TestSendersTakeTurnsAndEachKeepsItsOrder(t *testing.T) {
 func drain(backlog uint64, takes, offered, copies int) (admitted int, longest uint64) {
 	const reviews = 400
 	head, cursor := backlog, uint64(0)
-	b := NewBacklog(head, cursor)
+	var b Backlog
+	b.Inherit(head, cursor)
 	for n := range reviews {
-		in := offered
-		if room, limited := b.Review(head, cursor, timing.BacklogInterval, timing.BacklogTime); limited {
-			in = min(in, max(room, 0))
-		}
+		in := min(offered, max(int(b.Review(cursor, timing.QueueTime/8, 0)-int64(head-cursor)), 0))
 		head += uint64(in * copies)
 		if cursor = min(head, cursor+uint64(takes)); n >= reviews/2 {
 			admitted, longest = admitted+in, max(longest, head-cursor)
@@ -148,7 +147,7 @@ func TestABacklogSlowsItsInputsOnlyAsMuchAsItMust(t *testing.T) {
 	if admitted, _ := drain(0, takes, 900, 1); admitted != 900 {
 		t.Errorf("of 900 that fit, %d were let in", admitted)
 	}
-	if admitted, longest := drain(0, takes, 10*takes, 1); admitted < takes*9/10 || longest > 15*takes {
+	if admitted, longest := drain(0, takes, 10*takes, 1); admitted < takes*9/10 || longest > 5*takes {
 		t.Errorf("under a flood %d were let in, and up to %d waited", admitted, longest)
 	}
 	if admitted, _ := drain(1000*takes, takes, 900, 1); admitted < takes/4 || admitted > takes/2 {
@@ -156,6 +155,32 @@ func TestABacklogSlowsItsInputsOnlyAsMuchAsItMust(t *testing.T) {
 	}
 	if admitted, longest := drain(0, takes, takes, 10); admitted < takes/20 || longest > 100*takes {
 		t.Errorf("with ten made of each, %d were let in, and up to %d waited", admitted, longest)
+	}
+}
+
+func TestAFloodStartsSmallAndSoonFindsItsReadersPace(t *testing.T) {
+	var b Backlog
+	var cursor uint64
+	for n := range 20 {
+		most := b.Review(cursor, time.Millisecond, 0)
+		if cursor += uint64(most); n == 0 && most > 100 || n == 15 && most < 100_000 {
+			t.Errorf("review %d allows %d", n, most)
+		}
+	}
+}
+
+func TestARunnerTakesOnWhatFitsItsSlice(t *testing.T) {
+	const slice, fixed = 20 * time.Millisecond, time.Millisecond
+	var intake Intake
+	for _, perByte := range []time.Duration{200, 20_000, 1000} {
+		var took time.Duration
+		for range 5 {
+			took = fixed + time.Duration(intake.Size())*perByte
+			intake.Worked(intake.Size(), took, slice)
+		}
+		if intake.Worked(1, fixed, slice); took < slice*9/10 || took > slice*11/10 || intake.Size() <= leastIntake {
+			t.Errorf("at %v a byte, a round takes %v, and then %d bytes", perByte, took, intake.Size())
+		}
 	}
 }
 

@@ -115,11 +115,10 @@ func (g *Gate[T]) Release(t *Ticket[T]) {
 
 // Answered is Release for an item that went all the way. It returns the sender's credit from now on.
 func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) int {
-	senders := len(g.senders)
 	g.Release(t)
 	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
-	return g.window.Grant(now-t.enteredAt, t.own, senders, 2*most)
+	return g.window.Grant(now-t.enteredAt, t.own, 2*most)
 }
 
 func (g *Gate[T]) leave(t *Ticket[T]) {
@@ -151,6 +150,9 @@ func (g *Gate[T]) Expire() (items []T) {
 	s.waiting = nil
 	return items
 }
+
+// SetDistance says how far apart the hosts are.
+func (g *Gate[T]) SetDistance(trip time.Duration) { g.window.Distance = trip }
 
 // Reset forgets everything, for a new path, and returns the items that were waiting.
 func (g *Gate[T]) Reset() (items []T) {

@@ -15,9 +15,11 @@ const (
 	// ample is a window whose batches are so large that a wider one saves no work.
 	ample = 1 << 20
 	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
-	FirstGrant = 16 << 10
+	FirstGrant = 2 << 10
 	// LeastGrant keeps a batch worth its record, however many senders there are.
 	LeastGrant = 1 << 10
+	// An answer takes at most farTrips round trips: two to a leader beyond a relay, and two for its commit.
+	farTrips = 4
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
 	valueWeight, batchWeight = 32, 128
 	// Values over largeBytes are fetched at their receivers' pace, and so count as largeWeight.
@@ -37,6 +39,8 @@ func Weight(count, bytes int) int {
 type Window struct {
 	// Precedence lengthens the horizon, so that on a path that two windows share the other narrows first.
 	Precedence time.Duration
+	// Distance is the longest round trip between hosts that are not busy.
+	Distance time.Duration
 
 	size int
 	// base is the quickest answer. Slower ones must not raise it, or busy hosts would pass for distant ones.
@@ -48,7 +52,7 @@ func (w *Window) Size() int { return cmp.Or(w.size, Initial) }
 
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
-	return min(timing.QueueTime+w.base+w.base/4, timing.MostQueueTime) + w.Precedence
+	return timing.QueueTime + w.base + w.base/4 + w.Precedence
 }
 
 // Timely reports whether an answer came within the horizon.
@@ -56,7 +60,7 @@ func (w *Window) Timely(took time.Duration) bool { return took <= w.horizon() }
 
 // Answered takes the time that an answer took, and the weight that was unanswered when it set out.
 func (w *Window) Answered(took time.Duration, ahead, most int) {
-	w.base = min(cmp.Or(w.base, timing.MostQueueTime), max(took, 1))
+	w.base = min(cmp.Or(w.base, took), max(took, 1), timing.QueueTime/2+farTrips*w.Distance)
 	// Small values wait behind all that is in the window, so past ample it grows only to keep the path full.
 	size, filling := w.Size(), min(timing.BulkQueueTime+3*w.base+w.Precedence, w.horizon())
 	long := adjust(size, floor+within(w.horizon(), took, ahead), w.Timely(took))
@@ -73,11 +77,11 @@ func adjust(size, fits int, timely bool) int {
 	return min(size, fits)
 }
 
-// Grant returns the weight that one of so many senders may have unanswered, given an answer to it.
-// That is enough for its next values to be at hand. An equal part comes on top, or one that had
-// little in a queue that all share would never get more.
-func (w *Window) Grant(took time.Duration, ahead, senders, most int) int {
-	return min(within(w.horizon()*3/2, took, ahead)+max(floor/2/senders, LeastGrant), most)
+// Grant returns the weight that a sender may have unanswered, given an answer to it. That is enough for its
+// next values to be at hand. Saving may be far quicker than the work that follows, so only a very quick answer
+// more than doubles it. An equal part comes on top, or one that had little in a queue that all share would never get more.
+func (w *Window) Grant(took time.Duration, ahead, most int) int {
+	return min(within(w.horizon()*3/2, took, ahead), max(2*ahead, within(timing.BulkQueueTime, took, ahead)), most) + LeastGrant
 }
 
 // within is the weight that passes in a horizon, at the pace of this weight in the time that it took.

@@ -56,7 +56,7 @@ func (l *Leader) enter(w waitingSend) bool {
 		case !l.member.Due(w.since + timing.CreditPatience):
 			return false
 		default:
-			w.link.reply(w.operation, msg.Reply{Err: msg.Overload(shortage, timing.BacklogTime)})
+			w.link.reply(w.operation, msg.Reply{Err: msg.Overload(shortage, timing.QueueTime)})
 			return true
 		}
 	}

@@ -26,6 +26,9 @@ type holderPace struct {
 	keptUp, slow bool
 }
 
+// A holder may lag by lagQueues times as long as a queue may be.
+const lagQueues = 3
+
 // A slow holder counts as stuck after stuckHorizons without progress, since one large entry may take longer than one.
 const stuckHorizons = 3
 
@@ -43,11 +46,11 @@ func (p *holderPace) review(match, saved uint64, now, horizon time.Duration) {
 
 func (l *Leader) pollLaggards() {
 	m := l.member
-	if m.Now-l.pacedAt >= timing.BacklogInterval {
+	if m.Now-l.pacedAt >= timing.QueueTime/4 {
 		l.reviewLaggards()
 	}
 	if l.lagging != "" {
-		m.WakeAt(l.pacedAt + timing.BacklogInterval)
+		m.WakeAt(l.pacedAt + timing.QueueTime/4)
 	}
 }
 
@@ -64,7 +67,7 @@ func (l *Leader) reviewLaggards() {
 		case pace == nil:
 			l.paces[replicaID] = &holderPace{target: l.saved.Index, since: m.Now}
 		default:
-			if pace.review(match, l.saved.Index, m.Now, timing.BacklogTime+l.peers.PlausibleTrip(p)); pace.slow {
+			if pace.review(match, l.saved.Index, m.Now, lagQueues*timing.QueueTime+l.peers.PlausibleTrip(p)); pace.slow {
 				l.lagging, l.laggedAt = member.Name+" is not keeping up with the log", m.Now
 			}
 		}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -11,90 +12,107 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// trickle values may join a path in each review however far behind it is, so a flood does not shut out a switch.
+// trickle values may join a path in each half of a QueueTime however far behind it is, so a flood does not shut out a switch.
 const trickle = 8
 
-// paths slows the inputs that feed a component whose host is falling behind, and no others.
+// paths gives each input credit for what the components that it feeds can soon take.
 type paths struct {
-	// backlogs follow the edges of the program that the epoch reviewed runs.
+	// backlogs follow the edges of the program reviewed, and rooms its components.
+	reviewed *ledger.Graph
 	backlogs []credit.Backlog
-	reviewed uint64
-	pathsAt  time.Duration
-	// slow holds the components, inputs among them, that feed one which is behind.
-	slow map[int]*slowPath
+	rooms    []pathRoom
+	// pathsAt is the time of the last review, and trickledAt of the last that renewed the trickles.
+	pathsAt, trickledAt time.Duration
 }
 
-// slowPath is how many values an input may take until the next review.
-type slowPath struct {
-	room, trickle int
-	reason        string
-}
+// pathRoom is how many values a component may pass on until the next review, and the reader that limits it.
+type pathRoom struct{ values, trickled, reader int }
 
 // slowed says why an input has no room for so many values now, or is empty.
-func (p *paths) slowed(input, count int) string {
-	if path := p.slow[input]; path != nil && path.room <= 0 && path.trickle < count {
-		return path.reason
+func (l *Leader) slowed(input, count int) string {
+	if l.reviewed != l.speculative.Graph || l.rooms[input].values > 0 || l.rooms[input].trickled+count <= trickle {
+		return ""
 	}
-	return ""
+	host, _ := l.speculative.View.Plan.HostOf(l.rooms[input].reader)
+	return l.speculative.View.NameOf(host.Member) + " has more work than time"
 }
 
-func (p *paths) admit(input, count int) {
-	switch path := p.slow[input]; {
-	case path == nil:
-	case path.trickle >= count:
-		path.trickle -= count
-	default:
-		path.room -= count
+func (l *Leader) admit(input, count int) {
+	if l.reviewed != l.speculative.Graph {
+		return
 	}
+	room := &l.rooms[input]
+	if room.values <= 0 {
+		room.trickled += count
+	}
+	room.values -= count
 }
 
 // pollPaths sets a timer only while sends wait. Otherwise it rides with the rounds that values bring.
 func (l *Leader) pollPaths() {
 	m, speculative := l.member, l.speculative
-	if l.reviewed != l.running {
-		l.paths = paths{backlogs: l.backlogs[:0], reviewed: l.running, pathsAt: m.Now}
-		for edge, cursor := range speculative.Cursors {
-			l.backlogs = append(l.backlogs, credit.NewBacklog(speculative.Flows[speculative.Graph.Edges[edge].Stream].Head, cursor))
+	if l.reviewed != speculative.Graph {
+		l.paths = paths{reviewed: speculative.Graph, backlogs: make([]credit.Backlog, len(speculative.Cursors)), rooms: make([]pathRoom, len(speculative.Graph.Nodes)), pathsAt: m.Now}
+		for i, edge := range speculative.Graph.Edges {
+			l.backlogs[i].Inherit(speculative.Flows[edge.Stream].Head, speculative.Cursors[i])
 		}
+	} else if len(l.waiting) == 0 && m.Now-l.pathsAt < timing.QueueTime/4 {
+		return
 	}
-	if elapsed := m.Now - l.pathsAt; l.running != 0 && elapsed >= timing.BacklogInterval {
-		l.reviewPaths(elapsed)
-	}
-	if len(l.waiting) > 0 && len(l.slow) > 0 {
-		m.WakeAt(l.pathsAt + timing.BacklogInterval)
+	if l.reviewPaths(); len(l.waiting) > 0 {
+		m.WakeAt(l.trickledAt + timing.QueueTime/2)
 	}
 }
 
-func (l *Leader) reviewPaths(elapsed time.Duration) {
-	graph := l.speculative.Graph
-	l.pathsAt, l.slow = l.member.Now, nil
-	var farthest time.Duration // values on their way to a runner and back are no queue
-	for _, link := range l.servers {
-		farthest = max(farthest, link.Peer.RoundTrip(l.member.Now))
+func (l *Leader) reviewPaths() {
+	now, speculative, graph := l.member.Now, l.speculative, l.speculative.Graph
+	elapsed, renew := now-l.pathsAt, now-l.trickledAt >= timing.QueueTime/2
+	if l.pathsAt = now; renew {
+		l.trickledAt = now
 	}
+	for c := range l.rooms {
+		if l.rooms[c].values = math.MaxInt; renew {
+			l.rooms[c].trickled = 0
+		}
+	}
+	behind, distance := false, l.peers.Distance()
 	for i, edge := range graph.Edges {
-		room, limited := l.backlogs[i].Review(l.speculative.Flows[edge.Stream].Head, l.speculative.Cursors[i], elapsed, timing.BacklogTime+farthest)
-		if !limited {
-			continue
+		head, cursor, writer := speculative.Flows[edge.Stream].Head, speculative.Cursors[i], graph.Streams[edge.Stream].Owner
+		held, most := int64(head-cursor), l.backlogs[i].Review(cursor, elapsed, distance)
+		// Further on, it is not known how many values one that enters will become.
+		switch inbox := graph.Nodes[writer].Inbox == edge.Stream; {
+		case !inbox && 2*held <= most:
+		case l.setsPace(edge.Reader):
+			l.narrow(writer, int(min(most-held, math.MaxInt32)), edge.Reader)
+			behind = behind || !inbox
+		default:
+			l.backlogs[i].Inherit(head, cursor)
 		}
-		reader := &graph.Components[edge.Reader]
-		if host, placed := l.speculative.View.Plan.HostOf(edge.Reader); placed && l.paused[reader.Name] == "" && !takesItsTime(reader) {
-			l.slowDown(graph, graph.Streams[edge.Stream].Owner, slowPath{room, trickle, l.speculative.View.NameOf(host.Member) + " has more work than time"})
+	}
+	for behind { // Readers come after their writers, except in loops.
+		behind = false
+		for _, edge := range slices.Backward(graph.Edges) {
+			room := l.rooms[edge.Reader]
+			behind = l.narrow(graph.Streams[edge.Stream].Owner, room.values, room.reader) || behind
 		}
 	}
 }
 
-func (l *Leader) slowDown(graph *ledger.Graph, from int, limit slowPath) {
-	if l.slow == nil {
-		l.slow = map[int]*slowPath{}
+// narrow gives a component less room, and reports whether it had more.
+func (p *paths) narrow(c, values, reader int) bool {
+	room := &p.rooms[c]
+	if values >= room.values {
+		return false
 	}
-	graph.Upstream(from, func(c int) bool {
-		tighter := l.slow[c] == nil || limit.room < l.slow[c].room
-		if tighter {
-			l.slow[c] = new(limit)
-		}
-		return tighter
-	})
+	room.values, room.reader = values, reader
+	return true
+}
+
+// setsPace reports whether the inputs that feed a component wait for it.
+func (l *Leader) setsPace(c int) bool {
+	plan, component := &l.speculative.View.Plan, &l.speculative.Graph.Components[c]
+	_, placed := plan.HostOf(c)
+	return placed && plan.Program == l.speculative.Graph.Hash && l.paused[component.Name] == "" && !takesItsTime(component)
 }
 
 // takesItsTime reports whether a component runs the owner's own code. That may be slow by design, so

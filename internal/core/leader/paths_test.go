@@ -24,9 +24,9 @@ func TestOnlyInputsThatFeedAHostWithoutTimeAreSlowed(t *testing.T) {
 	}
 	plan := &l.speculative.View.Plan
 	plan.Hosts, plan.Placement = []ledger.Host{{Member: 1}}, []byte{1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
-	plan.Placement[2*unplaced+1], l.running = 0, 1
+	plan.Placement[2*unplaced+1], plan.Program = 0, l.speculative.Graph.Hash
 	for range 5 {
-		l.member.Now += timing.BacklogInterval
+		l.member.Now += timing.QueueTime / 2
 		l.pollPaths()
 		for i := range readers {
 			l.speculative.Flows[l.speculative.Graph.Nodes[2*i].Out].Head += 1000

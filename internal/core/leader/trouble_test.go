@@ -17,7 +17,7 @@ func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 		l.pollTroubles()
 		return l.troubles
 	}
-	if l.slow = map[int]*slowPath{0: {reason: "a has more work than time"}}; len(look()) > 0 {
+	if l.reviewed, l.rooms = l.speculative.Graph, make([]pathRoom, len(l.speculative.Graph.Nodes)); len(look()) > 0 {
 		t.Errorf("a path that nobody waits for is listed: %+v", l.troubles)
 	}
 	for sender := range l.speculative.Senders {

@@ -5,6 +5,7 @@ package leaderstream
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -38,6 +39,9 @@ func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64)
 
 // Local reports whether this is the leader's stream to itself.
 func (l *Stream) Local() bool { return l.Peer == l.peers.Me }
+
+// Distance is the longest round trip from this member while no host is busy.
+func (l *Stream) Distance() time.Duration { return l.peers.Distance() }
 
 // Pending reports whether items are waiting for Flush.
 func (l *Stream) Pending() bool { return l.out != nil }

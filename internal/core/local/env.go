@@ -27,6 +27,8 @@ type Env interface {
 	Apart(work, then func())
 	// Called says how many values components have just taken, which is what a simulated loop spends its time on.
 	Called(times int)
+	// Turn says how long the loop has spent on this member since it last served another, and how long a piece of work may keep those waiting.
+	Turn() (spent, slice time.Duration)
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
 	Post(f func())
 	// Changed says that Member.View or Member.Program has changed.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -14,8 +15,8 @@ import (
 // One goes with each greeting. Every wait for a peer begins with a greeting, so none goes by
 // a stale figure, and a Body at rest sends none.
 type probe struct {
-	out          bool
-	sentAt, took time.Duration
+	out                    bool
+	sentAt, took, quickest time.Duration
 }
 
 // Probe begins to time a round trip, unless one is under way.
@@ -32,6 +33,7 @@ func (s *Set) TakeProbe(p *Peer, kind, sentAt uint64) {
 		s.Send(p, wire.AppendUints(s.Message(msg.KindEcho, 10), sentAt), wire.Ordinary)
 	} else if p.probe.out && sentAt == uint64(p.probe.sentAt) {
 		p.probe.out, p.probe.took = false, s.member.Env.Now()-p.probe.sentAt
+		p.probe.quickest = min(cmp.Or(p.probe.quickest, p.probe.took), p.probe.took)
 	}
 }
 
@@ -40,6 +42,16 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 	trip := p.probe.took
 	if p.probe.out {
 		trip = max(trip, now-p.probe.sentAt)
+	}
+	return min(trip, timing.MaxRoundTrip)
+}
+
+// Distance is the quickest round trip of the farthest peer, which tells distant hosts from busy ones.
+func (s *Set) Distance() (trip time.Duration) {
+	for _, p := range s.All {
+		if p.Greeted {
+			trip = max(trip, p.probe.quickest)
+		}
 	}
 	return min(trip, timing.MaxRoundTrip)
 }

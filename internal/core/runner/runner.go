@@ -97,6 +97,8 @@ type Runner struct {
 	unsavedBytes      int
 	// StepCredit bounds those bytes. It starts as UnsavedBytes, and may be changed between rounds.
 	StepCredit int
+	// Intake is the bytes of fed values that the components share in a round, and Taken what the last one took.
+	Intake, Taken int
 }
 
 // New starts a Runner from what AppendStart wrote.
@@ -104,7 +106,7 @@ func New(config Config, start []byte) (*Runner, error) {
 	n := len(config.Graph.Nodes)
 	r := &Runner{
 		Config: config, graph: config.Graph, units: make([]*unit, n), ready: make([]uint64, (n+63)/64),
-		shared: map[int]*window{}, feeds: map[uint64]*window{}, StepCredit: config.UnsavedBytes,
+		shared: map[int]*window{}, feeds: map[uint64]*window{}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
 	return r, r.readStart(start)
@@ -113,13 +115,13 @@ func New(config Config, start []byte) (*Runner, error) {
 // Round runs what is ready at the Body's time now, in Unix nanoseconds, and submits it as one step.
 // It returns how many values its components took.
 func (r *Runner) Round(now int64) (calls int) {
-	if !r.Ready(now) {
+	if r.Taken = 0; !r.Ready(now) {
 		return 0
 	}
 	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
 	r.fireTimers()
 	rested := r.spreadChains()
-	share := roundBytes / max(1, r.countReady())
+	share := max(r.Intake/max(1, r.countReady()), 1)
 	r.runReady(r.resume, len(r.units), share)
 	if r.hasRoom() {
 		r.runReady(0, r.resume, share)

@@ -143,6 +143,9 @@ func (u *unit) drain(in *inlet, share int) (done int) {
 		if in.cursor >= public {
 			r.passed += bytes
 		}
+		if !w.local {
+			r.Taken += bytes
+		}
 		in.cursor, done, share = in.cursor+uint64(taken), done+taken, share-bytes
 	}
 	u.took(in, done)

@@ -5,15 +5,10 @@ import "time"
 // Credit.
 const (
 	// QueueTime is about how long a queue of sends or steps may be, on top of the path's own delay.
-	// So it is also how long a plan waits behind them. The two together are at most MostQueueTime.
-	QueueTime     = 200 * time.Millisecond
-	MostQueueTime = 800 * time.Millisecond
+	// So it is also how long a plan waits behind them. Each other queue is sized from it.
+	QueueTime = 200 * time.Millisecond
 	// BulkQueueTime takes the place of QueueTime for a queue of over a megabyte.
 	BulkQueueTime = 30 * time.Millisecond
-	// BacklogTime is how much work may wait for a component before its inputs slow down. A leader
-	// looks every BacklogInterval while values flow.
-	BacklogTime     = 500 * time.Millisecond
-	BacklogInterval = 50 * time.Millisecond
 	// WatchTurn is how long a watcher that does not read its large values keeps others waiting.
 	WatchTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -26,6 +27,8 @@ type Worker struct {
 	leaderStream *leaderstream.Stream
 	// ahead is the last plan that came before it was saved.
 	ahead *ledger.Plan
+	// intake outlasts each runner, since the next works at much the same pace.
+	intake credit.Intake
 	work
 }
 
@@ -159,10 +162,22 @@ func (w *Worker) Round() (err error) {
 	w.watches, w.held = nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
 	w.runner.Oversee(w.member.Now)
-	now := w.clock.Latest()
-	w.member.Env.Called(w.runner.Round(now))
+	w.run()
 	w.awaitSteps()
 	return nil
+}
+
+// run has the runner take on what fits the member's slice of the loop.
+func (w *Worker) run() {
+	env, now := w.member.Env, w.clock.Latest()
+	if !w.runner.Ready(now) {
+		return
+	}
+	before, slice := env.Turn()
+	w.runner.Intake = w.intake.Size()
+	env.Called(w.runner.Round(now))
+	after, _ := env.Turn()
+	w.intake.Worked(w.runner.Taken, after-before, slice)
 }
 
 func (w *Worker) startRunner() error {

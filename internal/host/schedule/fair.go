@@ -2,16 +2,12 @@ package schedule
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 )
 
 const (
 	// A loop forgets half of the time that it has given a task in each halfLife.
 	halfLife = 200 * time.Millisecond
-	// A Body counts as recovering for recoveryTime after losing a peer. Nothing is lost by erring,
-	// since one that asks little gets it.
-	recoveryTime = 4 * time.Second
 	// When a loop has too little time, each class may have precedence times as much as the next.
 	precedence = 8
 
@@ -37,8 +33,6 @@ const (
 
 // account is what a task has had of its loop's time, and what it is entitled to.
 type account struct {
-	// lostAt and metAt are when a peer last went and came.
-	lostAt, metAt   atomic.Int64
 	mending, behind bool
 
 	// used is right as of era, which counts half-lives.
@@ -60,8 +54,8 @@ func (a *account) rate(at time.Duration) {
 	a.used, a.era = a.used>>max(era-a.era, 0), era
 	a.queuedAt = cmp.Or(a.queuedAt, at)
 	waited := at - a.queuedAt
-	switch lostAt, metAt := time.Duration(a.lostAt.Load()), time.Duration(a.metAt.Load()); {
-	case a.mending || lostAt > metAt && at-lostAt < recoveryTime:
+	switch {
+	case a.mending:
 		a.class, a.rank = recovering, a.used/precedence-waited*precedence
 	case a.behind:
 		a.class, a.rank = catchingUp, a.used*precedence-waited
@@ -71,10 +65,6 @@ func (a *account) rate(at time.Duration) {
 }
 
 func (a *account) hog() bool { return a.lastTurn > hogTurn }
-
-// Lost and Met note that a peer went or came. Any goroutine may call them, without the lock.
-func (a *account) Lost(at time.Duration) { a.lostAt.Store(int64(at)) }
-func (a *account) Met(at time.Duration)  { a.metAt.Store(int64(at)) }
 
 // SetNeed says whether the Body is waiting on this host for a leader, a plan or a holder, and
 // whether its member is only catching up.

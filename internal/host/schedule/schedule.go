@@ -189,6 +189,13 @@ func (s *Scheduler) Take(t *Task, spare []Event) []Event {
 	return events
 }
 
+// Slice is how long a piece of work may take in this round, so that every task soon has its turn.
+// A few tasks get two rounds' time each, and more share what those would have, down to a tenth of a round.
+func (s *Scheduler) Slice() time.Duration {
+	const few = 4
+	return max(2*roundTime*few/time.Duration(max(len(s.round), few)), roundTime/10)
+}
+
 // Charge notes how long t's turn took.
 func (s *Scheduler) Charge(t *Task, began, ended time.Duration) {
 	s.budget.charge(&t.account, began, ended)

@@ -9,21 +9,19 @@ import (
 
 func TestBodiesThatRecoverGoFirstAndThoseThatCatchUpLast(t *testing.T) {
 	const at = time.Hour
-	rank := func(used, sinceLoss, sinceMeeting time.Duration, mending bool) time.Duration {
-		a := account{used: used, era: at / halfLife, mending: mending, behind: sinceMeeting < time.Second}
-		a.lostAt.Store(int64(at - sinceLoss))
-		a.metAt.Store(int64(at - sinceMeeting))
+	rank := func(used time.Duration, mending, behind bool) time.Duration {
+		a := account{used: used, era: at / halfLife, mending: mending, behind: behind}
 		a.rate(at)
 		return a.rank
 	}
-	const used, long = 10 * time.Millisecond, time.Minute
+	const used = 10 * time.Millisecond
 	ranks := []time.Duration{
-		rank(used, long, time.Second, true),           // it is back, and has no leader yet
-		rank(2*used, time.Second, long, false),        // it has just lost a peer
-		rank(used, long, long, false),                 // it is undisturbed
-		rank(4*used, long, long, false),               // and busier
-		rank(used, time.Second, time.Second/2, false), // it is back, and behind
-		rank(100*used, long, long, true),              // no claim excuses hogging
+		rank(used, true, true),      // it is back, and has no leader yet
+		rank(2*used, true, false),   // it has just lost its leader
+		rank(used, false, false),    // it is undisturbed
+		rank(4*used, false, false),  // and busier
+		rank(used, false, true),     // it is back, and behind
+		rank(100*used, true, false), // no claim excuses hogging
 	}
 	if !slices.IsSorted(ranks) || len(slices.Compact(ranks)) != 6 {
 		t.Errorf("the ranks are %v", ranks)
@@ -69,11 +67,15 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 	t.Error("it waited for longer than its own last turn took")
 }
 
-func TestMeetingAPeerDoesNotDemoteABodyThatIsUpToDate(t *testing.T) {
-	var a account
-	a.Met(time.Hour)
-	if a.rate(time.Hour); a.class != working {
-		t.Errorf("its class is %d", a.class)
+func TestBusyTasksShareOneLapHoweverManyTheyAre(t *testing.T) {
+	for _, tasks := range []int{1, 4, 40} {
+		s := New(new(atomic.Int64))
+		for range tasks {
+			s.Wake(new(Task))
+		}
+		if s.Gather(time.Hour); s.Slice() < time.Millisecond || s.Slice()*time.Duration(tasks) > 80*time.Millisecond {
+			t.Errorf("each of %d has %v", tasks, s.Slice())
+		}
 	}
 }
 

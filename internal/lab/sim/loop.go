@@ -149,3 +149,9 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 
 // Called learns how many calls the runner's round made.
 func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }
+
+// Turn implements body.Env.
+func (p *process) Turn() (spent, slice time.Duration) {
+	l := p.hostLoop()
+	return l.spent * time.Duration(l.owner.slowness), l.scheduler.Slice()
+}

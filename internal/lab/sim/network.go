@@ -180,7 +180,6 @@ func (w *world) connect(a, b *process) {
 	for _, e := range ends {
 		w.trace(e.process.name, "hears from", e.peer.process.name)
 		p, peer := e.process, e.peer.process.key
-		p.task.Met(uptime + w.now)
 		p.post(schedule.Event{Barrier: true, Call: func() {
 			p.channels[peer] = e
 			p.member.PeerUp(peer, nonce)
@@ -196,7 +195,6 @@ func (w *world) close(e *end) {
 	w.trace(e.process.name, "has lost", e.peer.process.name)
 	w.hangUp(e, true)
 	p, peer := e.process, e.peer.process.key
-	p.task.Lost(uptime + w.now)
 	p.post(schedule.Event{Barrier: true, Call: func() {
 		delete(p.channels, peer)
 		p.member.PeerDown(peer)
