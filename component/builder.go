@@ -41,6 +41,9 @@ type Builder interface {
 	Expr(attribute string, want *Type, vars ...Var) *Expr
 	// Lasting compiles an attribute again, as the type of the main port. It returns nil if that needs now, or more than vars.
 	Lasting(attribute string, vars ...Var) *Expr
+	// Reads lists the fields of a variable that an attribute uses, with "" for any other use of it.
+	// bare is set if the attribute is nothing but that variable, or one field of it.
+	Reads(attribute, variable string) (fields []string, bare bool)
 	// Type reads an attribute that is a type.
 	Type(attribute string) *Type
 	// Entries returns the names in an attribute that is written as an object, in their order.

@@ -14,7 +14,7 @@ const (
 )
 
 // PresentFunc gives the value that a component's main port stands at, from the state under one key.
-type PresentFunc func(state Value) (Value, Presence)
+type PresentFunc func(key string, state Value) (Value, Presence)
 
 // StateIsPresent is the PresentFunc of a component that stores what it emits.
-func StateIsPresent(state Value) (Value, Presence) { return state, Lasting }
+func StateIsPresent(_ string, state Value) (Value, Presence) { return state, Lasting }

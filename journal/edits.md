@@ -54,6 +54,23 @@ nothing downstream under the old program. Otherwise it fills slots only, and a c
 - A second deploy forgot a present value that a kept component had yet to act on, since the connection no longer looked new. It now stays owed, unless newer values are
   queued on it. Treating that connection as never heard was rejected: a rollback would then have acted a second time.
 
+### Keys
+
+A keyed component stands at one value for each key, and the picture holds them all, up to 1 MiB of state in one deploy. Past that the deploy is refused
+unless the owner confirms it, like any other loss. The verdict needs only the sizes in the metadata. A test hands over 20,000 keys and a blob on three hosts.
+
+The harder half was that state is not the value. A threshold for each room saves a bool, and emits `{ room = value.room, on = state }`.
+
+| Option | Verdict |
+|---|---|
+| Save the last emitted value under each key | A second write for every value of every keyed fold, for an edit that may never come, and nothing for state that is already saved. |
+| **Rebuild `value` from the key, if `emit` reads only the field that is the key** | Chosen. It costs values nothing. The check is on the syntax: compiling against a smaller record would accept `"${value}"`, and answer wrongly. |
+| No limit: the reader fetches pages of the origin's state | It would see newer states before the older values queued for it, so the ledger would have to copy each key on its first write. Not built. |
+| No limit: the origin stands still until its readers are primed | A reader whose host is away would stop paths that the edit never touched. |
+
+Keys have no order in time, which has two consequences. They fill a slot only if one is left, as behind a filter. And a new component with state shows only its last
+value for each of its own keys: a fold over three rooms would otherwise switch the boiler off for the first, warm one, and on again for the second.
+
 ## Converting
 
 | Option | |
@@ -86,7 +103,6 @@ The story `live-edits` renames, migrates, widens and adds to a branch that check
 
 ## Left
 
-- Components with a `key` have a present value for each key, and the picture would be as large as their state. They give none. Nor do `changed` with `by`,
-  and a `fold` whose `when` or `emit` needs the last input.
+- Keyed state past 1 MiB is not handed over, and the deploy asks first. Nor is what needs more of the last input than its key.
 - A kept component that is owed one action for a new connection, and meets another deploy before it has run at all, only remembers the value.
 - A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.

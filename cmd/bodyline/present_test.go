@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -76,6 +77,68 @@ output "seen" { from = same }
 	succeed(t, "deploy", "--yes", write(t, "1.hcl", kept), "--dir", dir)
 	expect(t, 0, "saved", "1", "send", "in", "--dir", dir)
 	values(t, dir, "seen", "1")
-	expect(t, 0, "out: it gets no present value from keyed, picky, shy, and waits", "",
+	expect(t, 0, "out: it gets no present value from picky, shy, and waits", "",
 		"deploy", "--dry-run", write(t, "2.hcl", kept+`output "out" { from = [keyed, picky, same] }`), "--dir", dir)
+}
+
+func TestEachKeyIsHandedOverOnceOrTheDeployAsks(t *testing.T) {
+	t.Parallel()
+	const (
+		keys = 20_000
+		kept = `
+input "in" { type = int }
+input "long" { type = string }
+changed "keyed" {
+  from = in
+  key  = value
+}
+changed "large" {
+  from = long
+  key  = length(value)
+}
+map "length" {
+  from = large
+  to   = length(value)
+}
+output "lengths" { from = length }
+output "seen" { from = keyed }
+`
+		total = `
+fold "sum" {
+  from  = keyed
+  start = 0
+  next  = state + value
+}
+output "total" {
+  from  = sum
+  needs = ["siren"]
+}
+output "sizes" { from = length }
+`
+	)
+	k := up(t, t.TempDir())
+	dir := k.dir("host1")
+	succeed(t, "deploy", "--yes", write(t, "1.hcl", kept), "--dir", dir)
+	sendLong := func(size int) {
+		expect(t, 0, "saved", `"`+strings.Repeat("x", size)+`"`, "send", "long", "--dir", dir)
+		values(t, dir, "lengths", strconv.Itoa(size))
+	}
+	sendLong(400_000)
+	expect(t, 0, "saved", numbers(1, keys), "send", "in", "--dir", dir)
+	succeed(t, "recv", "seen", "--count", strconv.Itoa(keys), "--dir", dir)
+	succeed(t, "deploy", write(t, "2.hcl", kept+total), "--dir", dir)
+	values(t, dir, "sizes", "400000")
+
+	// The new output has no host until later, and the old one hears nothing again.
+	expect(t, 0, "saved", "1\n-5", "send", "in", "--dir", dir)
+	values(t, dir, "seen", "-5")
+	succeed(t, "offer", "--add", "siren", "--dir", dir)
+	values(t, dir, "total", strconv.Itoa(keys*(keys+1)/2), strconv.Itoa(keys*(keys+1)/2-5))
+
+	sendLong(900_000)
+	more := write(t, "3.hcl", kept+total+`output "more" { from = length }`)
+	expect(t, 1, "DISCARDS the present values", "", "deploy", more, "--dir", dir)
+	succeed(t, "deploy", more, "--discard", "large", "--dir", dir)
+	sendLong(1)
+	values(t, dir, "more", "1")
 }

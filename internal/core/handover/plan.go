@@ -21,11 +21,19 @@ type Part struct {
 	// Busy is set if values were queued for it, and Timed if it had timers.
 	Busy  bool `json:"busy,omitempty"`
 	Timed bool `json:"timed,omitempty"`
-	// State is the stored form under the key "", and Earlier the layouts that it may have.
-	State   []byte   `json:"state,omitempty"`
+	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
+	Keys    []string `json:"keys,omitempty"`
+	States  [][]byte `json:"states,omitempty"`
 	Earlier []Layout `json:"earlier,omitempty"`
 	// Heard is the last value in the inbox of an input or source.
 	Heard []byte `json:"heard,omitempty"`
+}
+
+// Add puts the state under one key in the picture, unless there is none.
+func (p *Part) Add(key string, stored []byte) {
+	if len(stored) > 0 {
+		p.Keys, p.States = append(p.Keys, key), append(p.States, stored)
+	}
 }
 
 // Prime gives one input of a component the present value of what it reads, if there is one.

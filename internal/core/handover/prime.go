@@ -3,7 +3,6 @@ package handover
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -23,8 +22,10 @@ type Primer struct {
 
 // present is what one port stands at.
 type present struct {
-	value component.Value
-	is    component.Presence
+	// values has one value, unless it is keyed: it then stems from keys, in no order of time.
+	values []component.Value
+	keyed  bool
+	is     component.Presence
 	// coming marks the first value of a component that has yet to begin, and will then emit it.
 	coming bool
 }
@@ -61,6 +62,14 @@ func (unheard) Emit(int, component.Value) {}
 type delivery struct {
 	input int
 	value component.Value
+	keyed bool
+}
+
+func (p present) deliver(to []delivery, input int) []delivery {
+	for _, v := range p.values {
+		to = append(to, delivery{input, v, p.keyed})
+	}
+	return to
 }
 
 // sort returns the present values that fill slots, and those that then act. Of the slots only the
@@ -70,22 +79,35 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 	for _, prime := range primes {
 		link := p.Components[c].From[prime.Input]
 		got := p.ports(ctx, link.Component)[link.Port]
-		d, slotted := delivery{prime.Input, got.value}, p.Components[c].Slot(prime.Input) != ""
+		acting := prime.Acts && got.is == component.Lasting
+		if p.Components[c].Slot(prime.Input) == "" {
+			if acting {
+				acts = got.deliver(acts, prime.Input)
+			}
+			continue
+		}
+		// Of several keys, nothing tells which spoke last.
+		if got.is == component.Absent || len(got.values) != 1 {
+			continue
+		}
+		d := delivery{input: prime.Input, value: got.values[0]}
 		// One that emits for its slots waits for a coming value, or it would emit twice.
-		if slotted && got.is != component.Absent && (!got.coming || !p.Components[c].Presents) {
+		if !got.coming || !p.Components[c].Presents {
 			remembered = append(remembered, d)
 		}
-		if prime.Acts && got.is == component.Lasting && slotted {
+		if acting {
 			last = []delivery{d}
-		} else if prime.Acts && got.is == component.Lasting {
-			acts = append(acts, d)
 		}
 	}
 	return remembered, append(last, acts...)
 }
 
 func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {
+	s, rehearsed := ctx.(*scratch)
 	for _, d := range deliveries {
+		if rehearsed {
+			s.open(d.keyed)
+		}
 		if err := p.Instances[c].Processor.Process(ctx, d.input, d.value); err != nil {
 			return fmt.Errorf("with the present value %.1000s: %w", p.Instances[c].From[d.input].AppendJSON(nil, d.value), err)
 		}
@@ -105,7 +127,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 	if p.Plan[c] != nil && p.Instances[c].Err == nil {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
-			p.known[c] = s.ports
+			p.known[c] = s.presents()
 		}
 	}
 	return p.known[c]
@@ -148,16 +170,33 @@ func (p *Primer) begin(s *scratch, c int) error {
 // recall asks a kept component for its present value, once its own slots are filled.
 func (p *Primer) recall(s *scratch, c int) error {
 	part, instance := p.Plan[c], &p.Instances[c]
-	if len(part.State) > 0 {
-		v, err := ReadState(part.Earlier, instance.State, part.State)
-		if s.Store("", v); err != nil {
+	converter, err := NewConverter(part.Earlier, instance.State)
+	if err != nil {
+		return err
+	}
+	keyed := p.Components[c].Keyed
+	for i, key := range part.Keys {
+		v, err := converter.Decode(Unmark(part.States[i]))
+		switch {
+		case err != nil && !keyed:
 			return err
+		case err != nil: // the key will start afresh
+		case !keyed:
+			s.Store(key, v)
+		default:
+			if v, is := instance.Present(key, v); is != component.Absent {
+				s.ports[0] = present{values: append(s.ports[0].values, v), keyed: true, is: is}
+			}
 		}
 	}
+	if keyed {
+		return nil // it has no slots
+	}
 	remembered, acts := p.sort(s.Context, c, part.Primes)
-	err := p.feed(unheard{s}, c, remembered)
+	err = p.feed(unheard{s}, c, remembered)
 	if state, found := s.Load(""); found {
-		s.ports[0].value, s.ports[0].is = instance.Present(state)
+		v, is := instance.Present("", state)
+		s.ports[0] = present{values: []component.Value{v}, is: is}
 	}
 	if len(remembered) > 0 && len(acts) > 0 { // it emits that value itself
 		s.ports[0].is = min(s.ports[0].is, component.Remembered)
@@ -175,43 +214,17 @@ func (p *Primer) relay(s *scratch, c int) error {
 	remembered, acts := p.sort(s.Context, c, every)
 	if described.State == "" && len(described.From) == 1 && len(acts) == 0 {
 		if got := p.ports(s.Context, described.From[0].Component)[described.From[0].Port]; got.is == component.Remembered {
-			remembered, s.coming = []delivery{{0, got.value}}, got.coming
+			remembered, s.coming = got.deliver(nil, 0), got.coming
 		}
 	}
 	s.is = component.Remembered
 	if err := p.feed(s, c, remembered); err != nil {
 		return err
 	}
+	s.keyed = s.keyed || slices.ContainsFunc(acts, func(d delivery) bool { return d.keyed })
 	// A kept component that has values queued, or that acts, will emit its present value itself.
 	if !part.Busy && (part.New || len(part.Primes) == 0) {
 		s.is = component.Lasting
 	}
 	return p.feed(s, c, acts)
-}
-
-// scratch is a Context that takes only the time from a real one, and keeps the last value of each port.
-type scratch struct {
-	component.Context
-	state map[string]component.Value
-	ports []present
-	// is and coming describe what is emitted from now on.
-	is     component.Presence
-	coming bool
-}
-
-func (s *scratch) Emit(port int, v component.Value) {
-	s.ports[port] = present{v.Clone(), s.is, s.coming}
-}
-
-func (s *scratch) Store(key string, v component.Value) { s.state[key] = v }
-func (s *scratch) Delete(key string)                   { delete(s.state, key) }
-func (s *scratch) Hand(component.Value)                {}
-func (s *scratch) SetTimer(string, time.Time)          {}
-func (s *scratch) CancelTimer(string)                  {}
-func (s *scratch) Timer(string) (time.Time, bool)      { return time.Time{}, false }
-func (s *scratch) Report(string)                       {}
-
-func (s *scratch) Load(key string) (component.Value, bool) {
-	v, found := s.state[key]
-	return v, found
 }

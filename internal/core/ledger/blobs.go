@@ -134,8 +134,10 @@ var presents = folder{kind: handoverKeys}
 func (l *Ledger) keepPresents(plan handover.Plan) {
 	l.endUses(presents)
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
-		if ref, ok := blob.Read(plan[c].State); ok {
-			l.beginUse(presents, string(numberKey(uint64(c))), ref)
+		for i, stored := range plan[c].States {
+			if ref, ok := blob.Read(stored); ok {
+				l.beginUse(presents, string(numberKey(uint64(c)))+plan[c].Keys[i], ref)
+			}
 		}
 	}
 }

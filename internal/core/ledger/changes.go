@@ -112,7 +112,9 @@ func (l *Ledger) Preview(program *shape.Program) ([]Change, error) {
 		}
 		return l.describeState(c, of)
 	})
-	plan := l.planHandover(k)
+	unprimed := l.unprimed()
+	changes = l.noteTooLarge(changes, k, unprimed)
+	plan := l.planFor(k, unprimed)
 	for i := range changes {
 		change := &changes[i]
 		c, stays := g.Index(change.Name())

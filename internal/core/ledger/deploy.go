@@ -113,7 +113,7 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 		return nil, ErrOvertaken
 	}
 	k := b.carryTo(g, deploy.Edit)
-	changes := b.changes(k, someState)
+	changes := b.noteTooLarge(b.changes(k, someState), k, nil)
 	var unconfirmed []string
 	for _, change := range changes {
 		if len(change.Discards) > 0 && !slices.Contains(deploy.Discard, change.Component) {

@@ -79,7 +79,8 @@ func (l *Ledger) unprimed() handover.Plan {
 }
 
 func (l *Ledger) planHandover(k *carry) handover.Plan {
-	plan := handover.Change{Before: l.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: l.unprimed()}.Plan()
+	plan := l.planFor(k, l.unprimed())
+	tooLarge := l.tooLarge(k, plan)
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
 		part, node := plan[c], k.graph.Nodes[c]
 		for edge := range node.edges {
@@ -92,7 +93,14 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		}
 		part.Version, part.Timed = l.Accounts[old].Version, l.Accounts[old].Timers > 0
 		if k.graph.Components[c].Presents {
-			part.State, part.Earlier = l.State(old, nil), l.layoutsAfter(k, c)
+			part.Earlier = l.layoutsAfter(k, c)
+			if !k.graph.Components[c].Keyed {
+				part.Add("", l.State(old, nil))
+			} else if !slices.Contains(tooLarge, c) {
+				for _, pair := range l.AllState(old) {
+					part.Add(string(pair.Key), pair.Value)
+				}
+			}
 		} else if node.Inbox != None && k.streams[node.Inbox] != None {
 			inbox := k.streams[node.Inbox]
 			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)

@@ -42,7 +42,9 @@ func Presents(start []byte) (stored []*[]byte, rewrite func() []byte) {
 	index := in.Uint()
 	left, _ := readInheritance(&in) // New reports it
 	for _, c := range slices.Sorted(maps.Keys(left.Plan)) {
-		stored = append(stored, &left.Plan[c].State)
+		for i := range left.Plan[c].States {
+			stored = append(stored, &left.Plan[c].States[i])
+		}
 	}
 	return stored, func() []byte {
 		if len(stored) == 0 {

@@ -79,6 +79,8 @@ type Component struct {
 	Presents bool `json:"presents,omitempty"`
 	Passes   bool `json:"passes,omitempty"`
 	Plain    bool `json:"plain,omitempty"`
+	// Keyed is set if it Presents one value for each key.
+	Keyed bool `json:"keyed,omitempty"`
 }
 
 // Link names the port that a component reads.

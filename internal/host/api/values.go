@@ -131,7 +131,7 @@ func readState(instance component.Instance, layouts []handover.Layout, stored []
 		return nil, nil
 	}
 	if instance.Present != nil {
-		if now, presence := instance.Present(v); presence != component.Absent {
+		if now, presence := instance.Present("", v); presence != component.Absent {
 			present = instance.Ports[0].AppendJSON(nil, now)
 		}
 	}

@@ -70,7 +70,7 @@ func buildFold(b component.Builder) component.Processor {
 	a, state, previous := readAccumulator(b, in, of, "next")
 	when, result := optionalExpr(b, "when", component.BoolType, in, state, previous), emitted(b, 1, in, state, previous)
 	if when == nil {
-		presentEmitted(b, state.Type)
+		presentEmitted(b, in.Type, state.Type)
 	}
 	key := b.Key(in)
 	return newRoutine(func(c *expr.Coder, v vm.Place) {

@@ -15,9 +15,7 @@ func buildChanged(b component.Builder) component.Processor {
 	by, first := exprOr(b, "by", nil, 0, valueOf(of)), component.Optional(b, "first", true)
 	b.Port("", of)
 	b.State(by.Type())
-	if !b.Has("by") {
-		b.Present(presentIf(first))
-	}
+	presentChanged(b, of, first)
 	key := b.Key(valueOf(of))
 	return newRoutine(func(c *expr.Coder, v vm.Place) {
 		name, current := c.Eval(key, v), c.Eval(by, v)
@@ -40,20 +38,12 @@ func ifChanged(c *expr.Coder, key, current vm.Place, of *component.Type, then fu
 	})
 }
 
-// presentIf gives the state as the present value. One that was never news is no reason to act.
-func presentIf(lasting bool) component.PresentFunc {
-	if lasting {
-		return component.StateIsPresent
-	}
-	return func(state component.Value) (component.Value, component.Presence) { return state, component.Remembered }
-}
-
 func buildThreshold(b component.Builder) component.Processor {
 	of := b.From()
 	on, off := b.Expr("on", component.BoolType, valueOf(of)), b.Expr("off", component.BoolType, valueOf(of))
 	result := emitted(b, 1, valueOf(of), component.Var{Name: "state", Type: component.BoolType})
 	b.State(component.BoolType)
-	presentEmitted(b, component.BoolType)
+	presentEmitted(b, of, component.BoolType)
 	key := b.Key(valueOf(of))
 	return newRoutine(func(c *expr.Coder, v vm.Place) {
 		name, isOn, isOff := c.Eval(key, v), c.Eval(on, v), c.Eval(off, v)
@@ -190,13 +180,13 @@ func (c *combine) Process(ctx component.Context, input int, v component.Value) e
 	saved[c.fieldOf[input]] = component.List(v)
 	state := component.Record(saved...)
 	ctx.Store("", state)
-	if all, is := c.present(state); is != component.Absent {
+	if all, is := c.present("", state); is != component.Absent {
 		ctx.Emit(0, all)
 	}
 	return nil
 }
 
-func (c *combine) present(state component.Value) (component.Value, component.Presence) {
+func (c *combine) present(_ string, state component.Value) (component.Value, component.Presence) {
 	fields := make([]component.Value, state.Len())
 	for i, latest := range state.Items() {
 		if latest.Len() > 0 {

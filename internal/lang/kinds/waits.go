@@ -78,8 +78,10 @@ func buildWatchdog(b component.Builder) component.Processor {
 		b.Port("", component.RecordOf(component.Field{Name: "key", Type: component.StringType}, component.Field{Name: "quiet", Type: component.BoolType}))
 	} else {
 		b.Port("", component.BoolType)
-		b.Present(component.StateIsPresent)
 	}
+	b.Present(func(key string, _ component.Value) (component.Value, component.Presence) {
+		return w.says(key, true), component.Lasting
+	})
 	return w
 }
 
@@ -95,7 +97,7 @@ func (w *watchdog) Begin(ctx component.Context) error {
 func (w *watchdog) heard(ctx component.Context, key string, _ component.Value) error {
 	if _, quiet := ctx.Load(key); quiet {
 		ctx.Delete(key)
-		w.announce(ctx, key, false)
+		ctx.Emit(0, w.says(key, false))
 	}
 	ctx.SetTimer(key, ctx.Now().Add(w.wait))
 	return nil
@@ -103,16 +105,15 @@ func (w *watchdog) heard(ctx component.Context, key string, _ component.Value) e
 
 func (w *watchdog) missed(ctx component.Context, key string) error {
 	ctx.Store(key, component.Bool(true))
-	w.announce(ctx, key, true)
+	ctx.Emit(0, w.says(key, true))
 	return nil
 }
 
-func (w *watchdog) announce(ctx component.Context, key string, quiet bool) {
-	v := component.Bool(quiet)
+func (w *watchdog) says(key string, quiet bool) component.Value {
 	if w.hasKey {
-		v = component.Record(component.String(key), v)
+		return component.Record(component.String(key), component.Bool(quiet))
 	}
-	ctx.Emit(0, v)
+	return component.Bool(quiet)
 }
 
 // rateLimit passes a number of values in each period, which starts with the first of them.

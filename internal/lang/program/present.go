@@ -1,6 +1,9 @@
 package program
 
 import (
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
@@ -15,6 +18,25 @@ func (b *builder) Lasting(attribute string, vars ...expr.Var) (compiled *expr.Ex
 	// It has been compiled with more, so a mistake can only be a variable that it lacks.
 	_ = expr.Catch(func() { compiled = b.compile(t, b.instance.Ports[b.stated.port], expr.Env{Vars: vars, Timeless: true}) })
 	return compiled
+}
+
+func (b *builder) Reads(attribute, variable string) (fields []string, bare bool) {
+	t, found := b.find(attribute)
+	if !found {
+		return nil, false
+	}
+	for _, use := range t.Variables() {
+		if use.RootName() != variable {
+			continue
+		}
+		var step hcl.TraverseAttr
+		if len(use) > 1 {
+			step, _ = use[1].(hcl.TraverseAttr)
+		}
+		_, alone := t.Expression.(*hclsyntax.ScopeTraversalExpr)
+		fields, bare = append(fields, step.Name), alone && (len(use) == 1 || len(use) == 2 && step.Name != "")
+	}
+	return fields, bare
 }
 
 func (b *builder) Passes() { b.d.Passes = true }
@@ -34,10 +56,11 @@ func (b *builder) describePresence(processor component.Processor) {
 	standard := b.kind.Standard && len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
 	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
-	b.d.Presents = standard && b.instance.Present != nil && !b.keyed
+	b.d.Presents = standard && b.instance.Present != nil
+	b.d.Keyed = b.d.Presents && b.keyed
 	if present, convert := b.instance.Present, b.stated.emitted; present != nil && convert != nil {
-		b.instance.Present = func(state component.Value) (component.Value, component.Presence) {
-			v, is := present(state)
+		b.instance.Present = func(key string, state component.Value) (component.Value, component.Presence) {
+			v, is := present(key, state)
 			if is == component.Absent {
 				return v, is
 			}

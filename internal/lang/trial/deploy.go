@@ -3,8 +3,10 @@ package trial
 import (
 	"container/heap"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -70,10 +72,12 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 		return err
 	}
 	primer := handover.Primer{Plan: change.Plan(), Components: p.Components, Instances: m.instances}
-	for c, part := range primer.Plan {
-		if state, found := m.state[slot{c, ""}]; found {
-			part.State = append(handover.Mark(nil, 0), state...)
+	for _, at := range slices.SortedFunc(maps.Keys(m.state), func(a, b slot) int { return strings.Compare(a.name, b.name) }) {
+		if part := primer.Plan[at.component]; part != nil && p.Components[at.component].Presents {
+			part.Add(at.name, append(handover.Mark(nil, 0), m.state[at]...))
 		}
+	}
+	for c, part := range primer.Plan {
 		part.Heard = m.heard[c]
 	}
 	for timer := range m.timers {

@@ -31,9 +31,57 @@ const breach = `
 	gate "breach": from = door; by = armed
 	output "alarm": from = breach`
 
+// rooms has two cold rooms and a warm one once it has been sent readings.
+const (
+	rooms = `
+	input "reading": type = { room = string, c = int }
+	threshold "chilly": from = reading; key = value.room; on = value.c < 18; off = value.c > 20; emit = { room = value.room, on = state }
+	`
+	keyedKinds = `
+	input "meter": type = { id = int, w = int }
+	changed "last": from = meter; key = value.id; by = value.w
+	fold "count": from = meter; key = value.id; start = 0; next = state + 1; emit = "${value.id}: ${state}"
+	fold "whole": from = meter; key = value.id; start = 0; next = state + 1; emit = "${value}"
+	watchdog "quiet": from = meter; key = value.id; for = "1m"
+	`
+	readings = `send "reading" { values = [{ room = "attic", c = 25 }, { room = "den", c = 15 }, { room = "hall", c = 10 }] }; `
+)
+
 func TestEdits(t *testing.T) {
 	// Both programs begin with the house. The steps deploy the second.
 	for name, c := range map[string]struct{ before, after, steps, fails string }{
+		"a new reader gets each key once, and a kept one nothing": {
+			before: rooms + `output "kept": from = chilly`, after: rooms + `output "kept": from = chilly` + "\n" + `output "o": from = chilly`,
+			steps: readings + `expect "kept" { values = [{ room = "attic", on = false }, { room = "den", on = true }, { room = "hall", on = true }] }; deploy {}
+				expect "o" { values = [{ room = "attic", on = false }, { room = "den", on = true }, { room = "hall", on = true }] }; expect "kept" { values = [] }`},
+		"keys do not act again through what is put in between": {
+			before: rooms + `output "o": from = chilly`, after: rooms + `map "m": from = chilly; to = value` + "\n" + `output "o": from = m`,
+			steps: readings + `expect "o" { values = [{ room = "attic", on = false }, { room = "den", on = true }, { room = "hall", on = true }] }; deploy {}; expect "o" { values = [] }`},
+		"a new fold over keys acts on its total alone": {
+			before: rooms, after: rooms + `fold "all": from = chilly; state = map(bool); start = {}; next = put(state, value.room, value.on); emit = anytrue(values(state))
+				output "boiler": from = all`,
+			steps: readings + `deploy {}; expect "boiler" { value = true }
+				send "reading" { value = { room = "den", c = 25 } }; expect "boiler" { value = true }`},
+		"one key fills a slot": {
+			before: rooms, after: rooms + `filter "den": from = chilly; when = value.room == "den"
+				gate "g": from = door; by = den; when = latest.on`,
+			steps: readings + `deploy {}; send "door" { value = "open" }; expect "g" { value = "open" }`},
+		"several keys do not, since any may have been last": {
+			before: rooms, after: rooms + `gate "g": from = door; by = chilly; when = true`,
+			steps: readings + `deploy {}; send "door" { value = "open" }; expect "g" { values = [] }`},
+		"a new keyed component starts from each key": {
+			before: rooms, after: rooms + `changed "c": from = chilly; key = value.room; by = value.on
+				held "long": from = c; key = value.room; when = value.on; for = "1m"`,
+			steps: readings + `deploy {}; wait { for = "1m" }; expect "long" { values = [{ room = "den", on = true }, { room = "hall", on = true }] }`},
+		"changed, fold and watchdog give their keys": {
+			before: keyedKinds, after: keyedKinds + `output "a": from = last
+				output "b": from = count
+				output "c": from = quiet`,
+			steps: `send "meter" { values = [{ id = 1, w = 5 }, { id = 1, w = 6 }] }; wait { for = "1m" }; send "meter" { value = { id = 2, w = 7 } }; deploy {}
+				expect "a" { values = [{ id = 1, w = 6 }, { id = 2, w = 7 }] }; expect "b" { values = ["1: 2", "2: 1"] }; expect "c" { value = { key = "1", quiet = true } }`},
+		"what the key does not tell is not made up": {
+			before: keyedKinds, after: keyedKinds + `output "o": from = whole`,
+			steps: `send "meter" { value = { id = 1, w = 5 } }; deploy {}; expect "o" { values = [] }`},
 		"a new gate knows a kept variable": {
 			after: breach, steps: `deploy {}; send "door" { value = "open" }; expect "alarm" { value = "open" }`},
 		"and not its start": {
