@@ -44,6 +44,14 @@ A change that waits for a plan also takes in whatever plan was due, so a third m
 Plans of format 1 name no holders, and changes under them are judged as they were. The rules about who must remain only became
 looser, except behind a new field of the record that retires a member.
 
+## Learning that a joint state has begun
+
+After a power cut in a swap, the newcomer can have the only log that the others may vote for, while no replica knows of the commit that gave it a vote.
+A member's saved view does know. Twice the replica searched its log for the entry by what it held: first by the view's head, which committed a stale entry with the same bytes, and
+then by the view's plan, which rested on an argument about epochs that no model covered. Now the view carries the entry's index and term (`JointAt`), and the search is deleted.
+What remains is Raft's own rule, that a log which has a committed index under the same term has that entry, so there is nothing of ours to model. It also covers changes of format 1.
+Without it, `dark-in-swap` waits for good in about one run of a hundred; with it, in none of 1,500.
+
 ## What it gains
 
 | Check | Without stand-ins | With |

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"iter"
 	"slices"
@@ -61,22 +59,6 @@ func unpack(data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	}
 	return entry, nil
-}
-
-// EntryOpens reports whether an entry that is not packed has the record that holds this plan.
-func EntryOpens(entry []byte, plan *Plan) bool {
-	if len(entry) == 0 || entry[0] != 0 {
-		return false
-	}
-	_, _, records := readEntry(entry)
-	for record := range records {
-		var c Command
-		if in := wire.NewReader(record); in.Uint() == kindCommand && json.Unmarshal(in.Bytes(), &c) == nil &&
-			bytes.Equal(wire.MustJSON(c.Plan), wire.MustJSON(plan)) {
-			return true
-		}
-	}
-	return false
 }
 
 func readEntry(entry []byte) (time int64, keepFrom uint64, records iter.Seq[[]byte]) {

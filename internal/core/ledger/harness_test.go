@@ -60,7 +60,13 @@ func (r *rig) record(record []byte) (result Result, rejection *Rejection) {
 			r.Fatalf("the tip accepted what the log rejects: %v", late)
 		}
 	})
-	if a, b := wire.MustJSON(&r.speculative.Metadata), wire.MustJSON(&r.Metadata); !bytes.Equal(a, b) {
+	// Only the log knows at which index an entry stands.
+	logged, view := r.Metadata, *r.View
+	if len(view.Holders.Outgoing) > 0 && view.JointAt.Index == 0 {
+		r.Fatal("a joint state does not say where it began")
+	}
+	logged.View, view.JointAt = &view, r.speculative.View.JointAt
+	if a, b := wire.MustJSON(&r.speculative.Metadata), wire.MustJSON(&logged); !bytes.Equal(a, b) {
 		r.Fatalf("the tip and the log differ:\n%s\n%s", a, b)
 	}
 	return result, nil

@@ -57,7 +57,11 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 	time, keepFrom, records := readEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
 	for record := range records {
+		before := l.View
 		result, rejection := l.apply(term, record)
+		if l.View != before && len(before.Holders.Outgoing) == 0 && len(l.View.Holders.Outgoing) > 0 {
+			l.View.JointAt = Place{Index: index, Term: term} // nobody has seen the new View yet
+		}
 		l.Void = l.Void || rejection != nil
 		each(result, rejection)
 	}

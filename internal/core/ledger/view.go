@@ -25,6 +25,8 @@ type View struct {
 	Former   []ident.Key `json:"former,omitempty"`
 	Departed []Departed  `json:"departed,omitempty"`
 	Holders  Holders     `json:"holders"`
+	// JointAt is the entry that began the last joint state. Only a Ledger sets it, so that entry is committed.
+	JointAt Place `json:"joint_at,omitzero"`
 	// Parting keeps the outgoing holders for one more record after a joint state. Until that is
 	// saved, a majority need not know that the joint state is over, and may wait for them.
 	Parting  []uint64 `json:"parting,omitempty"`

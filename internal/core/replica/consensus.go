@@ -29,7 +29,6 @@ type consensus struct {
 	// leading is the term in which this replica leads, or 0.
 	leading   uint64
 	voteGuard Position
-	searched  search
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
 	// commits holds, for each follower, an append that says only how far the log is committed.

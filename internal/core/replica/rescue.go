@@ -37,35 +37,14 @@ func (r *Replica) atRest() bool {
 }
 
 // LearnJoint commits the entry that began a saved view's joint state, if the log has it. After a power cut no
-// replica may know of that commit, while a newcomer has the only log that the others' floors let them vote for.
-// The view's plan names that entry, since a term proposes each epoch once. Its head does not: later records move it,
-// and a change of format 1 has no plan, so two terms can propose the same bytes.
+// replica may know of that commit, while a newcomer has the only log that the others' guards let them vote for.
+// An index and a term name one entry, so this is as safe as the news of any other commit.
 func (r *Replica) LearnJoint(view *ledger.View) {
 	defer r.guard()
 	other := slices.IndexFunc(view.Holders.Outgoing, func(replicaID uint64) bool { return replicaID != r.meta.replicaID })
-	if other < 0 || r.ledger == nil || view.Height <= r.ledger.View.Height || r.searched == (search{view, r.Last()}) || !r.atRest() {
-		return
+	if other >= 0 && r.ledger != nil && view.JointAt.Index > r.meta.commit && r.atRest() {
+		r.commitThrough(view.Holders.Outgoing[other], view.JointAt.Index, view.JointAt.Term)
 	}
-	r.searched = search{view, r.Last()}
-	for index := max(r.meta.commit, r.ledger.Index) + 1; index <= r.log.last(); {
-		entries, err := r.log.Entries(index, r.log.last()+1, uint64(r.AppendBytes))
-		if err != nil || len(entries) == 0 {
-			return
-		}
-		for _, e := range entries {
-			if e.GetType() == pb.EntryConfChangeV2 && e.GetTerm() == view.Plan.Term && ledger.EntryOpens(reconfigurationEntry(e.Data), &view.Plan) {
-				r.commitThrough(view.Holders.Outgoing[other], e.GetIndex(), e.GetTerm())
-				return
-			}
-		}
-		index += uint64(len(entries))
-	}
-}
-
-// search is what LearnJoint last looked for, and in which log.
-type search struct {
-	view *ledger.View
-	last Position
 }
 
 func (r *Replica) commitThrough(from, index, term uint64) {
