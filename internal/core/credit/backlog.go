@@ -23,6 +23,9 @@ type Backlog struct {
 // Inherit excuses what the connection holds, given the last values that were written and read.
 func (b *Backlog) Inherit(head, cursor uint64) { b.cursor, b.inherited = cursor, 2*int64(head-cursor) }
 
+// Stuck reports whether the reader has taken nothing for some horizons.
+func (b *Backlog) Stuck() bool { return b.passed < 0.1 }
+
 // Review returns how many values the connection may hold, whose reader is a round trip away.
 func (b *Backlog) Review(cursor uint64, elapsed, trip time.Duration) int64 {
 	taken, horizon := int64(cursor-b.cursor), timing.QueueTime/2+trip+trip/2

@@ -12,8 +12,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// trickle values may join a path in each half of a QueueTime however far behind it is, so a flood does not shut out a switch.
-const trickle = 8
+// trickle values may join a path in each half of a QueueTime while its reader is stuck on one value, so that
+// a switch is not refused. Behind a reader that moves, senders take turns.
+const trickle = 16
 
 // paths gives each input credit for what the components that it feeds can soon take.
 type paths struct {
@@ -25,15 +26,19 @@ type paths struct {
 	pathsAt, trickledAt time.Duration
 }
 
-// pathRoom is how many values a component may pass on until the next review, and the reader that limits it.
-type pathRoom struct{ values, trickled, reader int }
+// pathRoom is how many values a component may pass on until the next review, and the edge that limits it.
+type pathRoom struct{ values, trickled, edge int }
 
 // slowed says why an input has no room for so many values now, or is empty.
 func (l *Leader) slowed(input, count int) string {
-	if l.reviewed != l.speculative.Graph || l.rooms[input].values > 0 || l.rooms[input].trickled+count <= trickle {
+	if l.reviewed != l.speculative.Graph {
 		return ""
 	}
-	host, _ := l.speculative.View.Plan.HostOf(l.rooms[input].reader)
+	room := l.rooms[input]
+	if room.values > 0 || room.trickled+count <= trickle && l.backlogs[room.edge].Stuck() {
+		return ""
+	}
+	host, _ := l.speculative.View.Plan.HostOf(l.reviewed.Edges[room.edge].Reader)
 	return l.speculative.View.NameOf(host.Member) + " has more work than time"
 }
 
@@ -83,7 +88,7 @@ func (l *Leader) reviewPaths() {
 		switch inbox := graph.Nodes[writer].Inbox == edge.Stream; {
 		case !inbox && 2*held <= most:
 		case l.setsPace(edge.Reader):
-			l.narrow(writer, int(min(most-held, math.MaxInt32)), edge.Reader)
+			l.narrow(writer, int(min(most-held, math.MaxInt32)), i)
 			behind = behind || !inbox
 		default:
 			l.backlogs[i].Inherit(head, cursor)
@@ -93,18 +98,18 @@ func (l *Leader) reviewPaths() {
 		behind = false
 		for _, edge := range slices.Backward(graph.Edges) {
 			room := l.rooms[edge.Reader]
-			behind = l.narrow(graph.Streams[edge.Stream].Owner, room.values, room.reader) || behind
+			behind = l.narrow(graph.Streams[edge.Stream].Owner, room.values, room.edge) || behind
 		}
 	}
 }
 
 // narrow gives a component less room, and reports whether it had more.
-func (p *paths) narrow(c, values, reader int) bool {
+func (p *paths) narrow(c, values, edge int) bool {
 	room := &p.rooms[c]
 	if values >= room.values {
 		return false
 	}
-	room.values, room.reader = values, reader
+	room.values, room.edge = values, edge
 	return true
 }
 

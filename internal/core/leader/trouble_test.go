@@ -17,9 +17,10 @@ func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 		l.pollTroubles()
 		return l.troubles
 	}
-	if l.reviewed, l.rooms = l.speculative.Graph, make([]pathRoom, len(l.speculative.Graph.Nodes)); len(look()) > 0 {
+	if l.pollPaths(); len(look()) > 0 {
 		t.Errorf("a path that nobody waits for is listed: %+v", l.troubles)
 	}
+	clear(l.rooms)
 	for sender := range l.speculative.Senders {
 		l.keep(waitingSend{link: own, send: ledger.Send{Sender: sender, First: 1, Count: 100}})
 	}
