@@ -13,7 +13,7 @@ import (
 // speculative state's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
 func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
 	return !plan.Retiming.Moves() && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
-		slices.EqualFunc(l.speculative.Accounts, l.saved.Accounts, func(speculative, saved ledger.Account) bool { return speculative.Version == saved.Version })
+		l.speculative.Steps == l.saved.Steps
 }
 
 // start lets the hosts act on a plan, unless they already do, or another is on its way.

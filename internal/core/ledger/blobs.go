@@ -54,6 +54,19 @@ func useKey(f folder, key string) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{f.kind}, f.id), key...)
 }
 
+// write takes a step's changes to one folder. It looks at them only if blobs may be involved.
+func (l *Ledger) write(f folder, writes []byte, named bool) {
+	switch {
+	case len(writes) == 0:
+	case named || len(l.uses) > 0 && len(l.uses[f]) > 0:
+		for key, value := range eachWrite(writes) {
+			l.put(f, key, value)
+		}
+	default:
+		l.fresh.write(f, writes)
+	}
+}
+
 // put stores a value, or deletes it if it is empty, and follows the blobs that it and the old one name.
 func (l *Ledger) put(f folder, key, value []byte) {
 	l.keys.put(f, key, value)

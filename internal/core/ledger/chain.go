@@ -118,6 +118,7 @@ func (b *Metadata) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
 		next.Clock, b.Time = next.Clock.after(plan), b.Time+plan.Retiming.By
 	}
 	b.followPlan(next)
+	b.beginVersions(plan)
 	b.Void = false
 	return nil
 }

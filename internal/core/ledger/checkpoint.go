@@ -70,7 +70,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 }
 
 func newLedger(state disk.Reader, area byte) *Ledger {
-	l := &Ledger{keys: keys{state: state, area: area, fresh: overlay{}}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
+	l := &Ledger{keys: keys{state: state, area: area}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
 	l.Metadata = Metadata{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
 	return l
@@ -197,7 +197,7 @@ func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Ch
 
 // EndCheckpoint follows a successful Write.
 func (l *Ledger) EndCheckpoint(c *Checkpoint) {
-	l.flushing, l.implied = nil, l.implied-c.implied
+	l.flushing, l.implied = overlay{}, l.implied-c.implied
 	l.endDropping(c.unused)
 	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -71,26 +74,21 @@ func TestAnEntryThatCannotBeUnpackedIsDamage(t *testing.T) {
 }
 
 func TestEditsAgreeWithAMap(t *testing.T) {
-	random, o, f, model := rand.New(rand.NewPCG(1, 1)), overlay{}, folder{stateKeys, 1}, map[string]string{}
-	for i := range 2000 {
-		key, value := strconv.Itoa(random.IntN(40)), strings.Repeat(strconv.Itoa(i), random.IntN(3))
-		if random.IntN(3) > 0 {
-			o.open(f).put([]byte(key), []byte(value))
-			model[key] = value
-			continue
+	random, o := rand.New(rand.NewPCG(1, 1)), new(overlay)
+	folders, model := []folder{{stateKeys, 1}, {stateKeys, 2}, {timerKeys, 1}, {historyKeys, 1}}, changedKeys{}
+	for i := range 20_000 {
+		f, key, value := folders[random.IntN(4)], strconv.Itoa(random.IntN(40)), strings.Repeat(strconv.Itoa(i), random.IntN(3))
+		if model[f.number()] == nil {
+			model[f.number()] = map[string][]byte{}
 		}
-		wanted, known := model[key]
-		if got, changed := o[f].get([]byte(key)); changed != known || string(got) != wanted {
-			t.Fatalf("%s is %q (%v), want %q (%v)", key, got, changed, wanted, known)
+		if random.IntN(30) > 0 {
+			o.write(f, pack(key, "overwritten", key, value))
+			model[f.number()][key] = []byte(value)
+		} else if got := o.changed(f); !maps.EqualFunc(got, model[f.number()], bytes.Equal) {
+			t.Fatalf("%v has %q, want %q", f, got, model[f.number()])
 		}
 	}
-	for key, value := range o[f].all() {
-		if wanted, known := model[key]; !known || string(value) != wanted {
-			t.Errorf("%s is listed as %q, want %q", key, value, wanted)
-		}
-		delete(model, key)
-	}
-	if len(model) > 0 {
-		t.Errorf("%v are not listed", model)
+	if got := o.all(); !reflect.DeepEqual(got, model) {
+		t.Errorf("the checkpoint gets %v, want %v", got, model)
 	}
 }

@@ -114,16 +114,16 @@ func (r *rig) send(sender, first uint64, values ...string) *Rejection {
 
 // through is a step that takes values from the inbox all the way to the lamp's outbox.
 func (r *rig) through(values ...string) *Step {
-	s := &Step{Epoch: r.View.Plan.Epoch, Host: r.host}
+	s := &Step{Epoch: r.View.Plan.Epoch, Host: r.host, Version: r.HostVersions[0][0]}
 	for _, c := range []int{in, count, lamp} {
 		node := r.Graph.Nodes[c]
-		s.Parts = append(s.Parts, Part{Component: c, Version: r.Accounts[c].Version})
+		s.Parts = append(s.Parts, Part{Component: c})
 		s.Takes = append(s.Takes, Take{Edge: node.In, Count: len(values)})
 		s.Emissions = append(s.Emissions, Emission{Stream: node.Out, Count: len(values)})
 	}
 	s.Emissions[lamp].Written, s.Emissions[lamp].Values = len(values), pack(values...)
 	s.Parts[count].Bytes = 2
-	s.Writes = []Write{{Component: count, Key: []byte("k"), Value: []byte(values[0])}}
+	s.Parts[count].StateWrites = pack("k", values[0])
 	return s
 }
 

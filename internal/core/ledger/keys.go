@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // The kinds of stored key.
@@ -41,10 +42,6 @@ type keys struct {
 	area byte
 	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
 	fresh, flushing overlay
-	freshBytes      int
-	// last is the part of fresh that was last changed. A step changes one folder many times in a row.
-	last       *edits
-	lastFolder folder
 	// err is the first failed read. The Ledger is unusable after it.
 	err error
 }
@@ -57,19 +54,18 @@ func (k *keys) path(f folder, key []byte) []byte {
 func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
 
 func (k *keys) put(f folder, key, value []byte) {
-	if k.last == nil || f != k.lastFolder {
-		k.last, k.lastFolder = k.fresh.open(f), f
-	}
-	k.freshBytes += k.last.put(key, value)
+	write := AppendWrite(wire.Borrow(), key, value)
+	k.fresh.write(f, write)
+	wire.GiveBack(write)
 }
 
 // turnOver gives the fresh changes to a checkpoint.
-func (k *keys) turnOver() { k.flushing, k.fresh, k.freshBytes, k.last = k.fresh, overlay{}, 0, nil }
+func (k *keys) turnOver() { k.flushing, k.fresh = k.fresh, overlay{} }
 
 // get returns a copy of a value, or nil.
 func (k *keys) get(f folder, key []byte) []byte {
-	for _, layer := range [...]overlay{k.fresh, k.flushing} {
-		if value, changed := layer[f].get(key); changed {
+	for _, layer := range [...]*overlay{&k.fresh, &k.flushing} {
+		if value, changed := layer.changed(f)[string(key)]; changed {
 			return append([]byte(nil), value...)
 		}
 	}
@@ -93,8 +89,9 @@ func (k *keys) first(f folder, n int) []Pair {
 			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
 		}
 	}
-	changed, start := maps.Collect(k.flushing[f].all()), k.path(f, nil)
-	maps.Insert(changed, k.fresh[f].all())
+	changed, start := map[string][]byte{}, k.path(f, nil)
+	maps.Copy(changed, k.flushing.changed(f))
+	maps.Copy(changed, k.fresh.changed(f))
 	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
 		if _, newer := changed[string(key[len(start):])]; !newer {
 			add(key[len(start):], value)
@@ -111,9 +108,9 @@ func (k *keys) first(f folder, n int) []Pair {
 // changes lists an overlay as writes, in order of key.
 func (k *keys) changes(layer overlay) []disk.Change {
 	var changes []disk.Change
-	for f, changed := range layer {
-		for key, value := range changed.all() {
-			change := disk.Change{Key: k.path(f, []byte(key))}
+	for number, changed := range layer.all() {
+		for key, value := range changed {
+			change := disk.Change{Key: k.path(folderOf(number), []byte(key))}
 			if len(value) > 0 {
 				change.Value = value
 			}

@@ -167,7 +167,7 @@ func (l *Ledger) StoredBytes() (total int64) {
 
 // Held is about how many bytes of changed keys and waiting values are in memory.
 func (l *Ledger) Held() (total int) {
-	total = l.freshBytes + l.tail.bytes
+	total = l.fresh.bytes + l.tail.bytes
 	for _, stream := range l.holding.list {
 		total += l.stocks[stream].recent.bytes
 	}

@@ -16,16 +16,35 @@ func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
 		"a replaced program": func(r *rig, _ *Step) { p := program(); p.Name = "new"; r.must(Command{Deploy: &Deploy{Program: p}}) },
 		"another boot":       func(_ *rig, s *Step) { s.Host.Boot++ },
 		"another member":     func(_ *rig, s *Step) { s.Host.Member++ },
-		"another version":    func(_ *rig, s *Step) { s.Parts[count].Version++ },
+		"another version":    func(_ *rig, s *Step) { s.Version++ },
+		"a start before a step of the last epoch": func(r *rig, s *Step) {
+			r.accept(r.step(r.through("a")))
+			r.replan()
+			s.Epoch++
+		},
 		"a repeat": func(r *rig, s *Step) {
 			if rejection := r.step(s); rejection != nil {
 				r.Fatal(rejection)
 			}
 		},
-		"values that do not exist":  func(_ *rig, s *Step) { s.Takes[in].Count = 3 },
-		"dropping a needed value":   func(_ *rig, s *Step) { s.Takes[lamp].Count = 0 },
-		"a write outside its parts": func(_ *rig, s *Step) { s.Writes[0].Component = sensor },
-		"a miscounted emission":     func(_ *rig, s *Step) { s.Emissions[lamp].Values = pack("x", "y") },
+		"values that do not exist":     func(_ *rig, s *Step) { s.Takes[in].Count = 3 },
+		"dropping a needed value":      func(_ *rig, s *Step) { s.Takes[lamp].Count = 0 },
+		"a write placed elsewhere":     func(r *rig, s *Step) { r.moveAway(sensor, s); s.Parts[count].Component = sensor },
+		"a take placed elsewhere":      func(r *rig, s *Step) { r.moveAway(lamp, s); s.Parts, s.Emissions = s.Parts[:lamp], s.Emissions[:lamp] },
+		"an emission placed elsewhere": func(r *rig, s *Step) { r.moveAway(sensor, s); s.Emissions[in].Stream = r.Graph.Nodes[sensor].Out },
+		"a write cut short":            func(_ *rig, s *Step) { s.Parts[count].StateWrites = []byte{1, 'k', 5} },
+		"a pass to a reader placed elsewhere": func(r *rig, s *Step) {
+			r.moveAway(lamp, s)
+			*s = Step{Epoch: s.Epoch, Host: s.Host, Passes: []Pass{{r.Graph.Nodes[count].Out, 1}}}
+		},
+		"a pass out of the Body": func(r *rig, s *Step) { s.Passes = []Pass{{r.Graph.Nodes[lamp].Outbox, 1}} },
+		"a pass into an inbox":   func(r *rig, s *Step) { s.Passes = []Pass{{r.Graph.Nodes[sensor].Inbox, 1}} },
+		"a pass that overtakes a value": func(r *rig, s *Step) {
+			port := r.Graph.Nodes[in].Out
+			r.accept(r.step(&Step{Epoch: s.Epoch, Host: s.Host, Emissions: []Emission{{Stream: port, Count: 1, Written: 1, Values: pack("x")}}}))
+			*s = Step{Epoch: s.Epoch, Host: s.Host, Version: 1, Passes: []Pass{{port, 1}}}
+		},
+		"a miscounted emission": func(_ *rig, s *Step) { s.Emissions[lamp].Values = pack("x", "y") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -40,6 +59,28 @@ func TestTheFenceRejectsAndChangesNothing(t *testing.T) {
 				t.Fatal("the rejected step changed the books")
 			}
 		})
+	}
+}
+
+// moveAway opens an epoch, for a step, in which another host has one component.
+func (r *rig) moveAway(c int, s *Step) {
+	placement := bytes.Repeat([]byte{1}, len(r.Graph.Nodes))
+	placement[c] = 2
+	s.Epoch++
+	r.must(Command{Plan: &Plan{Epoch: s.Epoch, Term: r.term, Program: r.View.Program, Hosts: []Host{r.host, {Member: 1, Boot: 99}}, Placement: placement}})
+}
+
+func TestAPassMovesAStreamAndAllItsReaders(t *testing.T) {
+	r := newRig(t)
+	r.accept(r.send(r.open("", 1), 1, "a", "b"))
+	s := r.through("a", "b")
+	s.Parts, s.Takes, s.Emissions = s.Parts[count:lamp], s.Takes[:count], s.Emissions[lamp:]
+	s.Passes = []Pass{{r.Graph.Nodes[in].Out, 2}, {r.Graph.Nodes[count].Out, 1}, {r.Graph.Nodes[count].Out, 1}}
+	r.accept(r.step(s))
+	for _, name := range []string{"in", "count", "lamp"} {
+		if traffic := r.Traffic()[name]; traffic.In != 2 || traffic.Out != 2 || traffic.Waiting != 0 {
+			t.Errorf("%s has %+v", name, traffic)
+		}
 	}
 }
 

@@ -25,6 +25,11 @@ type Metadata struct {
 	// HandedOver is set if the deployed program took over from another, and may have a Handover.
 	HandedOver bool `json:"handed_over,omitempty"`
 
+	// Steps counts those that were accepted. HostVersions has, for each host of the plan, the Version
+	// of its next step, and of its next shipped one.
+	Steps        uint64      `json:"steps,omitempty"`
+	HostVersions [][2]uint64 `json:"host_versions,omitempty"`
+
 	Accounts []Account `json:"accounts"` // by component
 	Flows    []Flow    `json:"flows"`    // by stream
 	Cursors  []uint64  `json:"cursors"`  // by edge: the last value consumed
@@ -53,14 +58,13 @@ type Metadata struct {
 	implied int
 
 	shelf shelf
-	step  Step // reused between records
 }
 
 // Account is one component's progress.
 type Account struct {
 	// ID prefixes the component's state, and changes when a deploy discards it.
 	ID uint64 `json:"i"`
-	// Version counts the component's accepted steps.
+	// Version counts the accepted steps that had a Part for the component.
 	Version uint64 `json:"v,omitempty"`
 	Bytes   int64  `json:"b,omitempty"`
 	Timers  int64  `json:"t,omitempty"`
@@ -99,6 +103,8 @@ type shelf interface {
 	value(stream int, seq uint64) []byte
 	// put stores a value, or deletes it if it is empty.
 	put(folder folder, key, value []byte)
+	// write is put for each of a Part's writes.
+	write(folder folder, writes []byte, named bool)
 	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
 	keepDoubt(stream int, seq uint64)
 	requeue(stream int, seq uint64, chunk Chunk)
@@ -153,10 +159,7 @@ func (b *Metadata) apply(term uint64, record []byte) (Result, *Rejection) {
 	case kindSend, kindSendAfter:
 		return Result{}, b.applySend(kind, &r)
 	case kindStep, kindLongStep:
-		if b.step.read(kind, &r); r.Err() != nil {
-			return Result{}, errMalformed
-		}
-		return Result{}, b.applyStep(term, &b.step)
+		return Result{}, b.applyStepRecord(term, kind, &r)
 	case kindPiece:
 		return Result{}, b.applyPiece(term, &r)
 	case kindUnwrap:
@@ -262,7 +265,7 @@ func (b *Metadata) newID() uint64 {
 // clone returns Metadata that can advance on its own.
 func (b *Metadata) clone(shelf shelf) Metadata {
 	c := *b
-	c.shelf, c.step = shelf, Step{}
+	c.shelf, c.HostVersions = shelf, slices.Clone(b.HostVersions)
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
 	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)

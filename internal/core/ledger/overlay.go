@@ -2,88 +2,79 @@ package ledger
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// overlay holds the changes to stored keys that no checkpoint has yet, by folder.
-type overlay map[folder]*edits
-
-// edits is one folder's changes, in order. Most replicas never read them before the checkpoint, so
-// a change is only appended, and the first read after it does the indexing. The collector then
-// has nothing to scan, and the checkpoint finds each key's last value while the cache is warm.
-type edits struct {
-	// list holds keys and values in turn, each appended with wire.AppendBytes. An empty value is a
-	// deletion. A checkpoint may be reading it, and touches nothing else.
-	list []byte
-	// latest gives the position of each key's last value in list[:indexed].
-	latest  map[string]int
-	indexed int
+// overlay holds the changes to stored keys that no checkpoint has yet. Most replicas never read
+// them before the checkpoint, so a step's writes are only copied to the end of one list, as the log has
+// them. The first read of any state or timer does the indexing.
+type overlay struct {
+	// blocks hold runs: a folder, and some writes to it. A checkpoint may be reading them, and touches nothing else.
+	blocks [][]byte
+	bytes  int
+	// latest has the runs before byte at of this block, and all that were not from steps.
+	latest    changedKeys
+	block, at int
 }
 
-// open returns a folder's edits, to add to.
-func (o overlay) open(f folder) *edits {
-	e := o[f]
-	if e == nil {
-		e = new(edits)
-		o[f] = e
+// changedKeys gives each key's last value, which is empty for a deletion. Both point into blocks.
+type changedKeys map[uint64]map[string][]byte
+
+// Blocks grow with the overlay, so that a quiet Body's are small.
+const leastBlockBytes, mostBlockBytes = 256, 64 << 10
+
+func (f folder) number() uint64 { return f.id<<8 | uint64(f.kind) }
+
+func folderOf(number uint64) folder { return folder{byte(number), number >> 8} }
+
+func (f folder) takesSteps() bool { return f.kind == stateKeys || f.kind == timerKeys }
+
+func (o *overlay) write(f folder, writes []byte) {
+	last := len(o.blocks) - 1
+	if need := len(writes) + 2*binary.MaxVarintLen64; last < 0 || need > cap(o.blocks[last])-len(o.blocks[last]) {
+		o.blocks, last = append(o.blocks, make([]byte, 0, max(need, min(max(o.bytes, leastBlockBytes), mostBlockBytes)))), last+1
 	}
-	return e
+	before := len(o.blocks[last])
+	o.blocks[last] = wire.AppendBytes(binary.AppendUvarint(o.blocks[last], f.number()), writes)
+	o.bytes += len(o.blocks[last]) - before
+	if !f.takesSteps() {
+		o.latest.index(o.blocks[last][before:])
+	}
 }
 
-// put returns how many bytes it has added.
-func (e *edits) put(key, value []byte) int {
-	before := len(e.list)
-	// Left to append, a long list would be copied five times over.
-	if need := len(e.list) + len(key) + len(value) + 2*binary.MaxVarintLen32; need > cap(e.list) {
-		e.list = append(make([]byte, 0, max(need, 2*len(e.list))), e.list...)
-	}
-	e.list = wire.AppendBytes(wire.AppendBytes(e.list, key), value)
-	return len(e.list) - before
-}
-
-// get returns a key's last value, which must not be modified. e may be nil.
-func (e *edits) get(key []byte) (value []byte, changed bool) {
-	if e == nil {
-		return nil, false
-	}
-	if e.latest == nil {
-		e.latest = map[string]int{}
-	}
-	e.index(e.latest, e.indexed)
-	e.indexed = len(e.list)
-	at, changed := e.latest[string(key)]
-	if !changed {
-		return nil, false
-	}
-	return e.valueAt(at), true
-}
-
-// all gives each changed key once, with its last value, in no order. It changes nothing in e, which may be nil.
-func (e *edits) all() iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		if e == nil {
-			return
-		}
-		latest := map[string]int{}
-		e.index(latest, 0)
-		for key, at := range latest {
-			if !yield(key, e.valueAt(at)) {
-				return
-			}
+// changed returns a folder's keys, which must not be modified.
+func (o *overlay) changed(f folder) map[string][]byte {
+	for ; f.takesSteps() && o.block < len(o.blocks); o.block, o.at = o.block+1, 0 {
+		o.latest.index(o.blocks[o.block][o.at:])
+		if o.at = len(o.blocks[o.block]); o.block == len(o.blocks)-1 {
+			break
 		}
 	}
+	return o.latest[f.number()]
 }
 
-func (e *edits) index(latest map[string]int, from int) {
-	for r := wire.NewReader(e.list[from:]); r.More(); r.Bytes() {
-		key := r.Bytes()
-		latest[wire.View(key)] = len(e.list) - len(r.Rest())
+// all returns every folder's keys. It changes nothing in o.
+func (o *overlay) all() (latest changedKeys) {
+	for _, block := range o.blocks {
+		latest.index(block)
 	}
+	return latest
 }
 
-func (e *edits) valueAt(at int) []byte {
-	r := wire.NewReader(e.list[at:])
-	return r.Bytes()
+func (c *changedKeys) index(runs []byte) {
+	for r := wire.NewReader(runs); r.More(); {
+		number := r.Uint()
+		keys := (*c)[number]
+		if *c == nil {
+			*c = changedKeys{}
+		}
+		if keys == nil {
+			keys = map[string][]byte{}
+			(*c)[number] = keys
+		}
+		for key, value := range eachWrite(r.Bytes()) {
+			keys[wire.View(key)] = value
+		}
+	}
 }

@@ -23,9 +23,13 @@ func (s *Step) Pack(p *blob.Packer) {
 	for i := range s.Emissions {
 		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, true)
 	}
-	for i, w := range s.Writes {
-		if !w.Timer && p.Large(len(w.Value)) {
-			s.Writes[i].Value = p.Value(w.Value).Append(nil)
+	for i, part := range s.Parts {
+		s.Parts[i].StateWrites = nil
+		for key, value := range eachWrite(part.StateWrites) {
+			if p.Large(len(value)) {
+				value = p.Value(value).Append(nil)
+			}
+			s.Parts[i].StateWrites = AppendWrite(s.Parts[i].StateWrites, key, value)
 		}
 	}
 	s.Failures = packFailures(p, s.Failures)
@@ -35,9 +39,11 @@ func (s *Step) blobs() (ids []blob.ID) {
 	for _, e := range s.Emissions {
 		ids = blob.AppendIDs(ids, e.Values)
 	}
-	for _, w := range s.Writes {
-		if ref, ok := blob.Read(w.Value); ok && !w.Timer && !slices.Contains(ids, ref.ID) {
-			ids = append(ids, ref.ID)
+	for _, part := range s.Parts {
+		for _, value := range eachWrite(part.StateWrites) {
+			if ref, ok := blob.Read(value); ok && !slices.Contains(ids, ref.ID) {
+				ids = append(ids, ref.ID)
+			}
 		}
 	}
 	return blob.AppendIDs(ids, s.Failures)

@@ -61,7 +61,7 @@ func TestAParcelOutlastsRestartsAndCountsWhereItIsUnwrapped(t *testing.T) {
 func TestAPlanAmongThePiecesFencesTheirStep(t *testing.T) {
 	r := newRig(t)
 	r.accept(r.send(r.open("", 1), 1, "a"))
-	r.ship(longRecord(r.through("a")), func() {})
+	r.ship(r.longRecord(r.through("a")), func() {})
 	r.replan()
 	if rejection := r.unwrap(); rejection == nil || rejection.Kind != Superseded {
 		t.Errorf("the old epoch's step gave %v", rejection)
@@ -82,7 +82,7 @@ func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 			t.Errorf("%+v was accepted", q)
 		}
 	}
-	record := longRecord(r.through("second"))
+	record := r.longRecord(r.through("second"))
 	before, after, _ := bytes.Cut(record, []byte("second"))
 	r.accept(r.piece(piece{size: len(record), data: before}))
 	r.accept(r.piece(piece{size: len(record), offset: len(before), quote: quote{epoch, inbox, 2}}))

@@ -86,6 +86,7 @@ func (t *Speculative) reshape(_ []byte, kept []int, _ []folder) {
 func (*Speculative) letGo(blob.ID)              {}
 func (*Speculative) leave(*carry)               {}
 func (*Speculative) put(folder, []byte, []byte) {}
+func (*Speculative) write(folder, []byte, bool) {}
 func (*Speculative) keepDoubt(int, uint64)      {}
 func (*Speculative) requeue(int, uint64, Chunk) {}
 

@@ -1,187 +1,260 @@
 package ledger
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Step is one atomic record of a host's work on any number of its components.
+// Step is one atomic record of a host's work on any number of its components. Its lists may name a
+// component, edge or stream more than once.
 type Step struct {
 	Epoch uint64
 	Host  Host
-	// Parts are in order of component. The other lists are in order of part.
-	Parts     []Part
-	Takes     []Take
+	// Version is the Metadata's Steps when the epoch began, plus the host's earlier steps in it.
+	// Shipped steps are counted apart, since others may pass them.
+	Version uint64
+	Shipped bool
+
+	Parts []Part
+	Takes []Take
+	// Passes come before Emissions in their streams.
+	Passes    []Pass
 	Emissions []Emission
-	Writes    []Write
 	// Failures holds Failed values for the error stream, each appended with wire.AppendBytes.
 	Failed   int
 	Failures []byte
 }
 
-// Part says that a step builds on one version of a component. Its cursors, state and timers
-// change only together with its version, so the version stands for all of them.
+// Part says that a component has been called, or has changed what it stores.
 type Part struct {
 	Component int
-	Version   uint64
 	// Bytes and Timers say how much the state and timers grew, and how many more timers are set.
 	Bytes, Timers int64
+	// StateWrites and TimerWrites hold keys and values in turn, each appended with wire.AppendBytes.
+	// An empty value deletes.
+	StateWrites, TimerWrites []byte
+	// named is set by the judge if some of the state may be a blob.Ref.
+	named bool
 }
 
 // Take says how many values were consumed from an edge.
 type Take struct{ Edge, Count int }
+
+// Pass adds Count values to a stream, and has every reader consume them.
+type Pass struct{ Stream, Count int }
 
 // Emission adds Count values to a stream. Only the last Written of them are in Values:
 // every reader consumed the others within the step.
 type Emission struct {
 	Stream, Count, Written int
 	Values                 []byte
-}
-
-// Write changes one key of a component's state, or one of its timers. An empty Value deletes.
-type Write struct {
-	Component  int
-	Timer      bool
-	Key, Value []byte
+	// plain is set by the judge if no blob.Ref is among them.
+	plain bool
 }
 
 // Reset empties the step and keeps its storage.
 func (s *Step) Reset() {
+	clear(s.Parts)
 	clear(s.Emissions)
-	clear(s.Writes)
-	*s = Step{Parts: s.Parts[:0], Takes: s.Takes[:0], Emissions: s.Emissions[:0], Writes: s.Writes[:0]}
+	*s = Step{Parts: s.Parts[:0], Takes: s.Takes[:0], Passes: s.Passes[:0], Emissions: s.Emissions[:0]}
 }
 
-// applyStep is the fence. A plan record seals the epoch before it just by being in the log:
+// All Bodies read their steps into the same few, which so stay in the processor's cache.
+var spareSteps = sync.Pool{New: func() any { return new(Step) }}
+
+func (b *Metadata) applyStepRecord(term, kind uint64, r *wire.Reader) *Rejection {
+	s := spareSteps.Get().(*Step)
+	defer spareSteps.Put(s)
+	defer s.Reset()
+	if kind == kindLongStep {
+		return b.applyLongStep(term, s, r)
+	}
+	if s.read(r); r.Err() != nil {
+		return errMalformed
+	}
+	return b.applyStep(term, s)
+}
+
+// fence ends an epoch. A plan record seals the one before it just by being in the log:
 // from that position on, every replica rejects the old epoch's steps here, whatever their
 // host believes and however late they come.
 //
 // The term matters because hosts run ahead of the commit. A step may have consumed values that
 // only its leader's log held, and another leader's log could hold others under the same numbers.
-func (b *Metadata) applyStep(term uint64, s *Step) *Rejection {
+func (b *Metadata) fence(term uint64, s *Step) *Rejection {
 	if s.Epoch != b.View.Plan.Epoch || !b.Live(term) {
 		return reject(Superseded, "epoch %d is over", s.Epoch)
 	}
-	if rejection := b.judgeParts(s); rejection != nil {
+	return nil
+}
+
+func (b *Metadata) applyStep(term uint64, s *Step) *Rejection {
+	if rejection := b.fence(term, s); rejection != nil {
 		return rejection
 	}
-	if !b.withinParts(s) {
+	host := slices.Index(b.View.Plan.Hosts, s.Host)
+	if host < 0 || host >= len(b.HostVersions) || !b.isPlacedOn(byte(host+1), s) {
+		return reject(Invalid, "the step touches what is not placed on its host")
+	}
+	version := &b.HostVersions[host][0]
+	if s.Shipped {
+		version = &b.HostVersions[host][1]
+	}
+	if s.Version != *version {
+		return reject(Invalid, "the step builds on version %d of its host's components, not %d", s.Version, *version)
+	}
+	if !s.isWellFormed() {
 		return errMalformed
 	}
-	b.move(s, 1)
-	adds := b.addsUp(s)
-	b.move(s, -1)
-	if !adds {
-		return reject(Invalid, "the step consumes values that do not exist, or drops some that are needed")
+	rejection := b.settleStep(s)
+	if rejection == nil {
+		*version++
 	}
-	b.advance(s)
-	return nil
+	return rejection
 }
 
-func (b *Metadata) judgeParts(s *Step) *Rejection {
-	previous := None
-	for _, part := range s.Parts {
-		if part.Component <= previous || part.Component >= len(b.Accounts) {
-			return errMalformed
-		}
-		previous = part.Component
-		if host, placed := b.View.Plan.HostOf(part.Component); !placed || host != s.Host {
-			return reject(Invalid, "%s is not placed on the step's host", b.Graph.Components[part.Component].Name)
-		}
-		if part.Version != b.Accounts[part.Component].Version {
-			return reject(Invalid, "the step builds on another version of %s", b.Graph.Components[part.Component].Name)
-		}
-	}
-	return nil
+// beginVersions follows a plan. A runner that started from an earlier position of the log has a lower version.
+func (b *Metadata) beginVersions(plan *Plan) {
+	b.HostVersions = slices.Repeat([][2]uint64{{b.Steps, b.Steps}}, len(plan.Hosts))
 }
 
-// withinParts reports whether the step is well formed and touches only the components of its parts.
-func (b *Metadata) withinParts(s *Step) bool {
-	g := b.Graph
-	var rest []Part
-	inPart := func(c int) bool {
-		for len(rest) > 0 && rest[0].Component < c {
-			rest = rest[1:]
-		}
-		return len(rest) > 0 && rest[0].Component == c
+// isPlacedOn reports whether all that the step names exists, and has this place in the plan.
+func (b *Metadata) isPlacedOn(place byte, s *Step) bool {
+	g, placement := b.Graph, b.View.Plan.Placement
+	emits := func(stream int) bool {
+		return stream != ErrorStream && stream < len(g.ports) && !g.ports[stream].inbox && placement[g.ports[stream].owner] == place
 	}
-	rest = s.Parts
+	for i := range s.Parts {
+		if c := s.Parts[i].Component; c >= len(placement) || placement[c] != place {
+			return false
+		}
+	}
 	for _, t := range s.Takes {
-		if t.Edge >= len(g.Edges) || !inPart(g.Edges[t.Edge].Reader) {
+		if t.Edge >= len(g.Edges) || placement[g.Edges[t.Edge].Reader] != place {
 			return false
 		}
 	}
-	rest = s.Parts
-	previous := ErrorStream
-	for _, e := range s.Emissions {
-		if e.Stream <= previous || e.Stream >= len(g.Streams) || e.Written > e.Count {
+	for _, p := range s.Passes {
+		if !emits(p.Stream) || g.ports[p.Stream].outbox {
 			return false
 		}
-		previous = e.Stream
-		stream := &g.Streams[e.Stream]
-		if !inPart(stream.Owner) || g.ports[e.Stream].inbox || !blob.Holds(e.Values, e.Written, maxEncodedBytes, true) {
-			return false
+		for _, edge := range g.readersOf(p.Stream) {
+			if placement[g.Edges[edge].Reader] != place {
+				return false
+			}
 		}
 	}
-	rest = s.Parts
-	for _, w := range s.Writes {
-		if !inPart(w.Component) {
-			return false
-		}
-	}
-	return blob.Holds(s.Failures, s.Failed, maxEncodedBytes, false)
-}
-
-// maxEncodedBytes leaves room for the framing of the largest value.
-const maxEncodedBytes = 2 * shape.MaxValueBytes
-
-// move shifts cursors and heads by the step, forward or back.
-func (b *Metadata) move(s *Step, sign int) {
-	for _, t := range s.Takes {
-		b.Cursors[t.Edge] += uint64(sign * t.Count)
-	}
-	for _, e := range s.Emissions {
-		b.Flows[e.Stream].Head += uint64(sign * e.Count)
-	}
-}
-
-// addsUp checks the cursors and heads that the step would leave.
-func (b *Metadata) addsUp(s *Step) bool {
-	for _, t := range s.Takes {
-		if b.Cursors[t.Edge] > b.Flows[b.Graph.Edges[t.Edge].Stream].Head {
-			return false
-		}
-	}
-	for _, e := range s.Emissions {
-		if e.Written < e.Count && b.consumed(e.Stream) < b.Flows[e.Stream].Head-uint64(e.Written) {
+	for i := range s.Emissions {
+		if !emits(s.Emissions[i].Stream) {
 			return false
 		}
 	}
 	return true
 }
 
-func (b *Metadata) advance(s *Step) {
-	for _, part := range s.Parts {
+// maxEncodedBytes leaves room for the framing of the largest value.
+const maxEncodedBytes = 2 * shape.MaxValueBytes
+
+func (s *Step) isWellFormed() bool {
+	for i := range s.Parts {
+		p := &s.Parts[i]
+		state, named := checkWrites(p.StateWrites)
+		timers, _ := checkWrites(p.TimerWrites)
+		if p.named = named; !state || !timers {
+			return false
+		}
+	}
+	for i := range s.Emissions {
+		e := &s.Emissions[i]
+		short, rest := wire.SkipShort(e.Values, len(e.Values))
+		if e.plain = len(rest) == 0; e.Written > e.Count || !blob.Holds(rest, e.Written-short, maxEncodedBytes, true) {
+			return false
+		}
+	}
+	return blob.Holds(s.Failures, s.Failed, maxEncodedBytes, false)
+}
+
+// checkWrites reports whether writes are whole, and whether a value starts as a blob.Ref does.
+func checkWrites(writes []byte) (whole, named bool) {
+	r := wire.NewReader(writes)
+	for r.More() {
+		r.Bytes()
+		value := r.Bytes()
+		named = named || len(value) > 0 && value[0] == 0
+	}
+	return r.Err() == nil, named
+}
+
+// settleStep advances by a well-formed step, if its counts add up.
+func (b *Metadata) settleStep(s *Step) *Rejection {
+	adds := b.move(s, 1)
+	for _, t := range s.Takes {
+		adds = adds && b.Cursors[t.Edge] <= b.Flows[b.Graph.Edges[t.Edge].Stream].Head
+	}
+	if !adds {
+		b.move(s, -1)
+		return reject(Invalid, "the step consumes values that do not exist, or drops some that are needed")
+	}
+	b.Steps++
+	b.shelveEmissions(s.Emissions)
+	for i := range s.Parts {
+		part := &s.Parts[i]
 		account := &b.Accounts[part.Component]
 		account.Version++
 		account.Bytes += part.Bytes
 		account.Timers += part.Timers
 		account.Begun = true
-	}
-	for _, t := range s.Takes {
-		b.Cursors[t.Edge] += uint64(t.Count)
-	}
-	for _, e := range s.Emissions {
-		b.Flows[e.Stream].Head += uint64(e.Count - e.Written)
-		if e.Written > 0 {
-			b.append(e.Stream, e.Values)
-		}
-	}
-	for _, w := range s.Writes {
-		b.shelf.put(b.stateFolder(w.Component, w.Timer), w.Key, w.Value)
+		b.shelf.write(folder{stateKeys, account.ID}, part.StateWrites, part.named)
+		b.shelf.write(folder{timerKeys, account.ID}, part.TimerWrites, false)
 	}
 	if s.Failed > 0 {
 		b.appendFailures(s.Failures)
+	}
+	return nil
+}
+
+// move shifts cursors and heads by the step, forward or back. Going forward, it reports whether
+// every value that is not written has been consumed.
+func (b *Metadata) move(s *Step, sign int) (consumed bool) {
+	consumed = true
+	for _, t := range s.Takes {
+		b.Cursors[t.Edge] += uint64(sign * t.Count)
+	}
+	for _, p := range s.Passes {
+		count, flow := uint64(sign*p.Count), &b.Flows[p.Stream]
+		flow.Head += count
+		for _, edge := range b.Graph.readersOf(p.Stream) {
+			b.Cursors[edge] += count
+			consumed = consumed && b.Cursors[edge] >= flow.Head
+		}
+	}
+	for i := range s.Emissions {
+		e := &s.Emissions[i]
+		flow := &b.Flows[e.Stream]
+		flow.Head += uint64(sign * e.Count)
+		consumed = consumed && (e.Written == e.Count || b.consumed(e.Stream) >= flow.Head-uint64(e.Written))
+	}
+	return consumed
+}
+
+// shelveEmissions follows move, and so first takes the heads back.
+func (b *Metadata) shelveEmissions(emissions []Emission) {
+	for i := range emissions {
+		b.Flows[emissions[i].Stream].Head -= uint64(emissions[i].Count)
+	}
+	for i := range emissions {
+		e := &emissions[i]
+		switch b.Flows[e.Stream].Head += uint64(e.Count - e.Written); {
+		case e.Written == 0:
+		case e.plain:
+			b.shelf.addChunk(e.Stream, b.nextChunk(e.Stream, e.Written, e.Values))
+		default:
+			b.append(e.Stream, e.Values)
+		}
 	}
 }
 

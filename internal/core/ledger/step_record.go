@@ -2,17 +2,18 @@ package ledger
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// The components of a chain are numbered in a row, and mostly have the same version and pass on the
-// same number of values. So each item of a step starts with its distance from the item before, and
-// two flags that say what else follows. A component inside a chain then takes three bytes in all.
+// The components of a chain are numbered in a row, and mostly pass on the same number of values. So
+// each item of a step starts with its distance from the item before, and two flags that say what else
+// follows. A component inside a chain then takes one byte.
 const (
-	// differs marks a version or count that is not that of the item before.
+	// differs marks a count that is not that of the item before, or a part that grows.
 	differs = 1 << iota
-	// carries marks a part that grows, an emission with values, or the write of a timer.
+	// carries marks an emission with values, or a part with writes.
 	carries
 	flagBits = iota
 )
@@ -35,109 +36,113 @@ func readItem(r *wire.Reader, position *int) (flags int64) {
 	return head
 }
 
+// counted is a position and its count, as takes, passes and emissions all begin.
+type counted struct{ at, count int }
+
+// append writes the item after c, which c then is.
+func (c *counted) append(dst []byte, at, count int, isCarrying bool) []byte {
+	if dst = appendItem(dst, at-c.at, count != c.count, isCarrying); count != c.count {
+		dst = binary.AppendUvarint(dst, uint64(count))
+	}
+	c.at, c.count = at, count
+	return dst
+}
+
+func (c *counted) read(r *wire.Reader) (isCarrying bool) {
+	flags := readItem(r, &c.at)
+	if flags&differs != 0 {
+		c.count = r.Small()
+	}
+	return flags&carries != 0
+}
+
 // Append encodes the step as a record.
 func (s *Step) Append(dst []byte) []byte {
-	dst = wire.AppendUints(dst, kindStep, s.Epoch, uint64(s.Host.Member), s.Host.Boot)
-	dst = s.appendWrites(s.appendEmissions(s.appendTakes(s.appendParts(dst))))
-	return wire.AppendBytes(wire.AppendUints(dst, uint64(s.Failed)), s.Failures)
+	dst = wire.AppendBool(wire.AppendUints(dst, kindStep, s.Epoch, uint64(s.Host.Member), s.Host.Boot, s.Version), s.Shipped)
+	var take, pass, emission counted
+	dst = wire.AppendUints(dst, uint64(len(s.Takes)))
+	for _, t := range s.Takes {
+		dst = take.append(dst, t.Edge, t.Count, false)
+	}
+	dst = wire.AppendUints(dst, uint64(len(s.Passes)))
+	for _, p := range s.Passes {
+		dst = pass.append(dst, p.Stream, p.Count, false)
+	}
+	dst = wire.AppendUints(dst, uint64(len(s.Emissions)))
+	for i := range s.Emissions {
+		e := &s.Emissions[i]
+		written := e.Written != 0 || len(e.Values) > 0
+		if dst = emission.append(dst, e.Stream, e.Count, written); written {
+			dst = wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Written)), e.Values)
+		}
+	}
+	return wire.AppendBytes(wire.AppendUints(s.appendParts(dst), uint64(s.Failed)), s.Failures)
+}
+
+func (s *Step) read(r *wire.Reader) {
+	s.Reset()
+	s.Epoch, s.Host, s.Version, s.Shipped = r.Uint(), Host{Member: MemberID(r.Uint()), Boot: r.Uint()}, r.Uint(), r.Bool()
+	var take, pass, emission counted
+	for range r.Count() {
+		take.read(r)
+		s.Takes = append(s.Takes, Take{take.at, take.count})
+	}
+	for range r.Count() {
+		pass.read(r)
+		s.Passes = append(s.Passes, Pass{pass.at, pass.count})
+	}
+	for range r.Count() {
+		written := emission.read(r)
+		e := Emission{Stream: emission.at, Count: emission.count}
+		if written {
+			e.Written, e.Values = r.Small(), r.Bytes()
+		}
+		s.Emissions = append(s.Emissions, e)
+	}
+	s.readParts(r)
+	s.Failed, s.Failures = r.Small(), r.Bytes()
 }
 
 func (s *Step) appendParts(dst []byte) []byte {
 	dst = wire.AppendUints(dst, uint64(len(s.Parts)))
-	var before Part
-	for _, p := range s.Parts {
-		grows := p.Bytes != 0 || p.Timers != 0
-		if dst = appendItem(dst, p.Component-before.Component, p.Version != before.Version, grows); p.Version != before.Version {
-			dst = wire.AppendInt(dst, int64(p.Version-before.Version))
-		}
-		if before = p; grows {
+	before := 0
+	for i := range s.Parts {
+		p := &s.Parts[i]
+		grows, writes := p.Bytes != 0 || p.Timers != 0, len(p.StateWrites)+len(p.TimerWrites) > 0
+		if dst, before = appendItem(dst, p.Component-before, grows, writes), p.Component; grows {
 			dst = wire.AppendInt(wire.AppendInt(dst, p.Bytes), p.Timers)
+		}
+		if writes {
+			dst = wire.AppendBytes(wire.AppendBytes(dst, p.StateWrites), p.TimerWrites)
 		}
 	}
 	return dst
 }
 
 func (s *Step) readParts(r *wire.Reader) {
-	var p Part
+	c := 0
 	for range r.Count() {
-		flags := readItem(r, &p.Component)
+		flags := readItem(r, &c)
+		p := Part{Component: c}
 		if flags&differs != 0 {
-			p.Version += uint64(r.Int())
-		}
-		if p.Bytes, p.Timers = 0, 0; flags&carries != 0 {
 			p.Bytes, p.Timers = r.Int(), r.Int()
+		}
+		if flags&carries != 0 {
+			p.StateWrites, p.TimerWrites = r.Bytes(), r.Bytes()
 		}
 		s.Parts = append(s.Parts, p)
 	}
 }
 
-func (s *Step) appendTakes(dst []byte) []byte {
-	dst = wire.AppendUints(dst, uint64(len(s.Takes)))
-	var before Take
-	for _, t := range s.Takes {
-		if dst = appendItem(dst, t.Edge-before.Edge, t.Count != before.Count, false); t.Count != before.Count {
-			dst = wire.AppendUints(dst, uint64(t.Count))
-		}
-		before = t
-	}
-	return dst
+// AppendWrite adds a key and its value to a Part's writes.
+func AppendWrite(writes, key, value []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(writes, key), value)
 }
 
-func (s *Step) readTakes(r *wire.Reader) {
-	var t Take
-	for range r.Count() {
-		if readItem(r, &t.Edge)&differs != 0 {
-			t.Count = r.Small()
+func eachWrite(writes []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for r := wire.NewReader(writes); r.More() && yield(r.Bytes(), r.Bytes()); {
 		}
-		s.Takes = append(s.Takes, t)
-	}
-}
-
-func (s *Step) appendEmissions(dst []byte) []byte {
-	dst = wire.AppendUints(dst, uint64(len(s.Emissions)))
-	var before Emission
-	for _, e := range s.Emissions {
-		written := e.Written != 0 || len(e.Values) > 0
-		if dst = appendItem(dst, e.Stream-before.Stream, e.Count != before.Count, written); e.Count != before.Count {
-			dst = wire.AppendUints(dst, uint64(e.Count))
-		}
-		if before = e; written {
-			dst = wire.AppendBytes(wire.AppendUints(dst, uint64(e.Written)), e.Values)
-		}
-	}
-	return dst
-}
-
-func (s *Step) readEmissions(r *wire.Reader) {
-	var e Emission
-	for range r.Count() {
-		flags := readItem(r, &e.Stream)
-		if flags&differs != 0 {
-			e.Count = r.Small()
-		}
-		if e.Written, e.Values = 0, nil; flags&carries != 0 {
-			e.Written, e.Values = r.Small(), r.Bytes()
-		}
-		s.Emissions = append(s.Emissions, e)
-	}
-}
-
-func (s *Step) appendWrites(dst []byte) []byte {
-	dst = wire.AppendUints(dst, uint64(len(s.Writes)))
-	before := 0
-	for _, w := range s.Writes {
-		dst, before = appendItem(dst, w.Component-before, false, w.Timer), w.Component
-		dst = wire.AppendBytes(wire.AppendBytes(dst, w.Key), w.Value)
-	}
-	return dst
-}
-
-func (s *Step) readWrites(r *wire.Reader) {
-	var w Write
-	for range r.Count() {
-		w.Timer = readItem(r, &w.Component)&carries != 0
-		w.Key, w.Value = r.Bytes(), r.Bytes()
-		s.Writes = append(s.Writes, w)
 	}
 }
 
@@ -145,38 +150,8 @@ func (s *Step) readWrites(r *wire.Reader) {
 func (s *Step) Read(record []byte) bool {
 	r := wire.NewReader(record)
 	kind := r.Uint()
-	s.read(kind, &r)
+	s.read(&r)
 	return kind == kindStep && r.Err() == nil
-}
-
-func (s *Step) read(kind uint64, r *wire.Reader) {
-	s.Reset()
-	s.Epoch, s.Host = r.Uint(), Host{Member: MemberID(r.Uint()), Boot: r.Uint()}
-	if kind == kindLongStep {
-		s.readLong(r)
-	} else {
-		s.readParts(r)
-		s.readTakes(r)
-		s.readEmissions(r)
-		s.readWrites(r)
-	}
-	s.Failed, s.Failures = r.Small(), r.Bytes()
-}
-
-// readLong reads the items of format 1, which has every field in full.
-func (s *Step) readLong(r *wire.Reader) {
-	for range r.Count() {
-		s.Parts = append(s.Parts, Part{Component: r.Small(), Version: r.Uint(), Bytes: r.Int(), Timers: r.Int()})
-	}
-	for range r.Count() {
-		s.Takes = append(s.Takes, Take{Edge: r.Small(), Count: r.Small()})
-	}
-	for range r.Count() {
-		s.Emissions = append(s.Emissions, Emission{Stream: r.Small(), Count: r.Small(), Written: r.Small(), Values: r.Bytes()})
-	}
-	for range r.Count() {
-		s.Writes = append(s.Writes, Write{Component: r.Small(), Timer: r.Bool(), Key: r.Bytes(), Value: r.Bytes()})
-	}
 }
 
 // StepHost returns who claims to have made a step record.

@@ -1,19 +1,27 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
-	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // longRecord encodes a step as format 1 did.
-func longRecord(s *Step) []byte {
+func (r *rig) longRecord(s *Step) []byte {
 	dst := wire.AppendUints(nil, 2, s.Epoch, uint64(s.Host.Member), s.Host.Boot, uint64(len(s.Parts)))
+	var writes []byte
+	count := uint64(0)
 	for _, p := range s.Parts {
-		dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(p.Component), p.Version), p.Bytes), p.Timers)
+		dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(p.Component), r.Accounts[p.Component].Version), p.Bytes), p.Timers)
+		for timer, list := range [][]byte{p.StateWrites, p.TimerWrites} {
+			for key, value := range eachWrite(list) {
+				writes, count = AppendWrite(wire.AppendUints(writes, uint64(p.Component), uint64(timer)), key, value), count+1
+			}
+		}
 	}
 	dst = wire.AppendUints(dst, uint64(len(s.Takes)))
 	for _, t := range s.Takes {
@@ -23,65 +31,90 @@ func longRecord(s *Step) []byte {
 	for _, e := range s.Emissions {
 		dst = wire.AppendBytes(wire.AppendUints(dst, uint64(e.Stream), uint64(e.Count), uint64(e.Written)), e.Values)
 	}
-	dst = wire.AppendUints(dst, uint64(len(s.Writes)))
-	for _, w := range s.Writes {
-		dst = wire.AppendBool(wire.AppendUints(dst, uint64(w.Component)), w.Timer)
-		dst = wire.AppendBytes(wire.AppendBytes(dst, w.Key), w.Value)
-	}
+	dst = append(wire.AppendUints(dst, count), writes...)
 	return wire.AppendBytes(wire.AppendUints(dst, uint64(s.Failed)), s.Failures)
+}
+
+func TestAStepOfFormat1IsJudgedAsItWas(t *testing.T) {
+	r := newRig(t)
+	r.accept(r.send(r.open("", 1), 1, "a", "b"))
+	for name, spoil := range map[string]func(*Step){
+		"another epoch":            func(s *Step) { s.Epoch++ },
+		"another boot":             func(s *Step) { s.Host.Boot++ },
+		"parts out of order":       func(s *Step) { slices.Reverse(s.Parts) },
+		"a take outside its parts": func(s *Step) { s.Parts, s.Emissions = s.Parts[:lamp], s.Emissions[:lamp] },
+		"a stream twice":           func(s *Step) { s.Emissions = append(s.Emissions, s.Emissions[lamp]) },
+		"values that do not exist": func(s *Step) { s.Takes[in].Count = 3 },
+		"dropping a needed value":  func(s *Step) { s.Takes[lamp].Count = 0 },
+		"a miscounted emission":    func(s *Step) { s.Emissions[lamp].Values = pack("x", "y") },
+	} {
+		s := r.through("a")
+		spoil(s)
+		if _, rejection := r.record(r.longRecord(s)); rejection == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	s := r.through("a")
+	s.Parts[count].Timers, s.Parts[count].TimerWrites = 1, pack("soon", "due")
+	record := r.longRecord(s)
+	for _, accepted := range []bool{true, false} { // the second time on another version
+		if _, rejection := r.record(record); accepted != (rejection == nil) {
+			t.Fatalf("the verdict is %v", rejection)
+		}
+	}
+	want(t, r.State(count, []byte("k")), 'a')
+	want(t, r.Timers(count)[0].Value, 'd', 'u', 'e')
+	want(t, r.values(r.Graph.Nodes[lamp].Outbox), "a")
 }
 
 func arbitraryStep(random *rand.Rand) *Step {
 	small := func() int { return [...]int{0, 0, 1, 1, 2, 200, math.MaxInt32}[random.IntN(7)] }
 	large := func() int64 { return [...]int64{0, 0, 1, -1, math.MaxInt64, math.MinInt64}[random.IntN(6)] }
 	text := func() []byte { return []byte("abc")[:random.IntN(4)] }
-	s := &Step{Epoch: uint64(large()), Host: Host{Member: MemberID(small()), Boot: uint64(large())}, Failed: small(), Failures: text()}
+	s := &Step{
+		Epoch: uint64(large()), Host: Host{Member: MemberID(small()), Boot: uint64(large())}, Version: uint64(large()), Shipped: small() == 0,
+		Failed: small(), Failures: text(),
+	}
 	for range random.IntN(6) {
-		s.Parts = append(s.Parts, Part{small(), uint64(large()), large(), large()})
-		s.Takes = append(s.Takes, Take{small(), small()})
-		s.Emissions = append(s.Emissions, Emission{small(), small(), small(), text()})
-		s.Writes = append(s.Writes, Write{small(), small() == 0, text(), text()})
+		s.Parts = append(s.Parts, Part{Component: small(), Bytes: large(), Timers: large(), StateWrites: text(), TimerWrites: text()})
+		s.Takes, s.Passes = append(s.Takes, Take{small(), small()}), append(s.Passes, Pass{small(), small()})
+		s.Emissions = append(s.Emissions, Emission{Stream: small(), Count: small(), Written: small(), Values: text()})
 	}
 	return s
 }
 
-func TestBothEncodingsOfAStepKeepEveryField(t *testing.T) {
+func TestAStepsRecordKeepsEveryField(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var got Step
 	for range 3000 {
 		want := arbitraryStep(random)
 		record := want.Append(nil)
-		if !got.Read(record) || !reflect.DeepEqual(longRecord(&got), longRecord(want)) {
+		if !got.Read(record) || fmt.Sprint(got) != fmt.Sprint(*want) {
 			t.Fatalf("wrote %+v, and read %+v", want, got)
 		}
 		if got.Read(record[:random.IntN(len(record))]) {
 			t.Fatalf("a part of %+v passed for a step", want)
 		}
-		r := wire.NewReader(longRecord(want))
-		if got.read(r.Uint(), &r); r.Err() != nil || !reflect.DeepEqual(got.Append(nil), record) {
-			t.Fatalf("format 1 wrote %+v, and it was read as %+v", want, got)
-		}
 	}
 }
 
 func TestAStepWithAPositionBelowZeroIsMalformed(t *testing.T) {
-	for _, s := range []Step{{Parts: []Part{{Component: -1}}}, {Takes: []Take{{Edge: 3}, {Edge: -1}}}, {Emissions: []Emission{{Stream: -1}}}, {Writes: []Write{{Component: -1}}}} {
+	for _, s := range []Step{{Parts: []Part{{Component: -1}}}, {Takes: []Take{{Edge: 3}, {Edge: -1}}}, {Emissions: []Emission{{Stream: -1}}}, {Passes: []Pass{{Stream: -1}}}} {
 		if new(Step).Read(s.Append(nil)) {
 			t.Errorf("%+v was read", s)
 		}
 	}
 }
 
-func TestAComponentInsideAChainTakesThreeBytes(t *testing.T) {
+func TestAComponentInsideAChainTakesOneByte(t *testing.T) {
 	size := func(components int) int {
 		var s Step
 		for c := 500; c < 500+components; c++ {
-			s.Parts, s.Takes = append(s.Parts, Part{Component: c, Version: 1 << 30}), append(s.Takes, Take{c, 300})
-			s.Emissions = append(s.Emissions, Emission{Stream: c, Count: 300})
+			s.Passes = append(s.Passes, Pass{c, 300})
 		}
 		return len(s.Append(nil))
 	}
-	if grew := size(11) - size(1); grew != 30 {
+	if grew := size(11) - size(1); grew != 10 {
 		t.Errorf("ten more components took %d bytes", grew)
 	}
 }

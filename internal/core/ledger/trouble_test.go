@@ -16,7 +16,7 @@ func (r *rig) troubles() (lines []string) {
 
 func (r *rig) failIn(component, cause string, times int) {
 	r.Helper()
-	s := &Step{Epoch: r.View.Plan.Epoch, Host: r.host, Failed: times}
+	s := &Step{Epoch: r.View.Plan.Epoch, Host: r.host, Version: r.HostVersions[0][0], Failed: times}
 	for range times {
 		s.Failures = Failure{Component: component, Cause: cause}.Append(s.Failures)
 	}

@@ -20,12 +20,12 @@ func TestOnlyLongCallsOfABuiltInKindAreMadeApart(t *testing.T) {
 		h := startFar(t, "map \"it\" {\n from = in\n to = "+expression+"\n}\nmap \"other\" {\n from = in\n to = value\n}", 1<<20)
 		h.feed(3)
 		h.Round(0)
-		if it, other := h.units[1].inlets[0].cursor, h.units[2].inlets[0].cursor; (it == 0) != apart || (len(h.errands) == 1) != apart || other != 3 {
+		if it, other := h.taken(1), h.taken(2); (it == 0) != apart || (len(h.errands) == 1) != apart || other != 3 {
 			t.Errorf("%.40s: a round took %d values and its neighbour %d, with %d errands", expression, it, other, len(h.errands))
 		}
 		pass(&h.errands, 1)
-		if h.finish(func() {}); h.units[1].inlets[0].cursor != 3 || h.failures != "" {
-			t.Errorf("%.40s: it took %d values, and the failures are %q", expression, h.units[1].inlets[0].cursor, h.failures)
+		if h.finish(func() {}); h.taken(1) != 3 || h.failures != "" {
+			t.Errorf("%.40s: it took %d values, and the failures are %q", expression, h.taken(1), h.failures)
 		}
 	}
 }
@@ -63,7 +63,7 @@ func TestACallThatDoesNotEndFailsOnlyItsValue(t *testing.T) {
 	close(release)
 	<-ended
 	h.finish(func() {})
-	if got := h.units[2].inlets[0].cursor; got != 2 || strings.Count(h.failures, "took more than 10s") != 1 || !strings.Contains(h.failures, `"value":2`) {
+	if got := h.taken(2); got != 2 || strings.Count(h.failures, "took more than 10s") != 1 || !strings.Contains(h.failures, `"value":2`) {
 		t.Errorf("%d values went on, and the failures are %q", got, h.failures)
 	}
 }
@@ -80,8 +80,8 @@ func TestACountedCallNeverFailsForBeingSlow(t *testing.T) {
 	}
 	errand.started = 0
 	pass(&h.errands, 1)
-	if h.finish(func() {}); h.units[1].inlets[0].cursor != 1 || h.failures != "" {
-		t.Errorf("it took %d values, and the failures are %q", h.units[1].inlets[0].cursor, h.failures)
+	if h.finish(func() {}); h.taken(1) != 1 || h.failures != "" {
+		t.Errorf("it took %d values, and the failures are %q", h.taken(1), h.failures)
 	}
 }
 
@@ -97,7 +97,7 @@ func TestABacklogTakesNoMoreMemoryThanItsBytes(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.Round(0)
-	if grown := liveBytes() - before; grown > 2<<20 || h.units[1].inlets[0].cursor == 0 {
+	if grown := liveBytes() - before; grown > 2<<20 || h.taken(1) == 0 {
 		t.Errorf("%d MiB of values took %d MiB more", len(chunk.Values)>>20, grown>>20)
 	}
 	runtime.KeepAlive(h)

@@ -278,3 +278,9 @@ func TestACallThatLacksManyKeysAsksForThemInBoundedTrips(t *testing.T) {
 		t.Errorf("%d values took %d calls", done, calls)
 	}
 }
+
+// taken is how many values a component has consumed from its first inlet.
+func (h *farHost) taken(c int) uint64 {
+	h.units[c].disturb()
+	return h.units[c].inlets[0].cursor
+}

@@ -1,6 +1,10 @@
 package runner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
 
 // A step with something large in it is slow to save, and a Runner's steps are saved in order. So
 // the components that made it, and those after them here, get a step of their own, which is shipped
@@ -38,6 +42,7 @@ func (r *Runner) admitBulk(u *unit) bool {
 }
 
 func (u *unit) stop() {
+	u.disturb()
 	u.stops++
 	u.runner.lull(u)
 }
@@ -55,21 +60,34 @@ func (r *Runner) setBulkAside() []byte {
 			r.bulky = append(r.bulky, u.chain.units[0])
 		}
 	}
-	stopped, aside := r.downstream(r.bulky), []*unit(nil)
-	r.touched = slices.DeleteFunc(r.touched, func(u *unit) bool {
-		if stopped[u] {
-			aside = append(aside, u)
-		}
-		return stopped[u]
-	})
+	stopped := r.downstream(r.bulky)
+	aside := extract(&r.touched, func(u *unit) bool { return stopped[u] })
 	r.madeShipments, r.shipping = r.madeShipments+1, true
+	rest := r.step
+	r.step = ledger.Step{Version: r.firstVersion + uint64(r.madeShipments-1), Shipped: true}
+	emits := func(stream int) bool { return stopped[r.units[r.graph.Streams[stream].Owner]] }
+	r.step.Takes = extract(&rest.Takes, func(t ledger.Take) bool { return stopped[r.units[r.graph.Edges[t.Edge].Reader]] })
+	r.step.Passes = extract(&rest.Passes, func(p ledger.Pass) bool { return emits(p.Stream) })
+	r.step.Emissions = extract(&rest.Emissions, func(e ledger.Emission) bool { return emits(e.Stream) })
 	record := r.compose(aside).Append(nil)
-	r.shipping = false
+	r.step, r.shipping = rest, false
 	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, len(record)}), r.shippedBytes+len(record)
 	for u := range stopped {
 		u.stop()
 	}
 	return record
+}
+
+// extract removes some items from a list, and returns them.
+func extract[T any](list *[]T, wanted func(T) bool) (taken []T) {
+	*list = slices.DeleteFunc(*list, func(item T) bool {
+		take := wanted(item)
+		if take {
+			taken = append(taken, item)
+		}
+		return take
+	})
+	return taken
 }
 
 // downstream returns some units, and all that they feed without leaving this Runner.

@@ -43,6 +43,7 @@ type timerUndo struct {
 }
 
 func (c *call) open(u *unit) *call {
+	u.disturb()
 	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, noCell, 0, false, false, 0
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
@@ -65,12 +66,13 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 		c.undo()
 		return false
 	}
+	c.unit.touch()
 	if err != nil {
 		c.undo()
 		c.fail(fmt.Sprint(err), t, v) // unlike err.Error, this survives an error that panics
 		return true
 	}
-	r.produced += c.bytes
+	r.produced, c.unit.emitted = r.produced+c.bytes, c.unit.emitted || len(c.emitted) > 0
 	for _, w := range c.emitted {
 		r.announce(w)
 	}

@@ -20,12 +20,16 @@ const (
 )
 
 type chain struct {
+	runner *Runner
 	// units starts with the head, and has each before its readers.
 	units []*unit
 	// code is nil until the chain first runs.
 	code *chainCode
 	// ranIn is the last round in which it did.
 	ranIn uint64
+	// clear is set from when isClear has looked at every member until something disturbs one. Meanwhile
+	// nothing but the chain's own links knows what has gone through it.
+	clear bool
 }
 
 type chainCode struct {
@@ -48,15 +52,30 @@ type chainSite struct {
 
 // link is a stream that a chain emits on.
 type link struct {
-	window *window
-	site   int
-	// joined are its readers in the chain. If there are others, or it is written, it has a layout.
-	joined  []*inlet
-	written bool
-	layout  vm.Layout
+	stream, site int32
+	way          way
+	written      bool
 	// unchanged is set if it carries the value that the head took.
 	unchanged bool
+	// unnoted counts the values that have passed since the chain was last disturbed.
+	unnoted uint64
+	layout  vm.Layout
+	window  *window
+	// joined are its readers in the chain.
+	joined []*inlet
 }
+
+// way is where a link's values go.
+type way uint8
+
+const (
+	// passes is to the chain's own members only, so that they are never encoded.
+	passes way = iota
+	// leaves is straight into the step, since nothing here reads them.
+	leaves
+	// waits is into the stream's window.
+	waits
+)
 
 type keyLoad struct {
 	unit       *unit
@@ -96,7 +115,8 @@ func (r *Runner) joinChains() {
 		}
 	}
 	for ; len(heads) > 0; heads = heads[1:] {
-		c := &chain{units: []*unit{heads[0]}}
+		c := &chain{runner: r, units: []*unit{heads[0]}}
+		heads[0].head = true
 		for i := 0; i < len(c.units); i++ {
 			c.units[i].chain = c
 			for _, w := range c.units[i].outlets {
@@ -155,7 +175,7 @@ func (l *linker) site() int {
 
 func (l *linker) Emit(port int, v vm.Place) {
 	w := l.unit.outlets[port]
-	out := link{window: w, site: l.site(), written: w.written()}
+	out := link{window: w, stream: int32(w.stream), site: int32(l.site()), written: w.written()}
 	l.coder.Bound(v, l.small)
 	for _, edge := range l.unit.runner.graph.Streams[w.stream].Readers {
 		if reader := l.unit.runner.units[l.unit.runner.graph.Edges[edge].Reader]; reader != nil && reader.chain == l.unit.chain && reader != reader.chain.units[0] {
@@ -163,6 +183,9 @@ func (l *linker) Emit(port int, v vm.Place) {
 		}
 	}
 	if out.written || len(out.joined) < len(w.readers) {
+		if out.way = waits; len(w.readers)+w.strays == 0 {
+			out.way = leaves
+		}
 		out.layout = l.coder.Layout(v, w.valueType)
 		out.unchanged = slices.Equal(out.layout, l.layout)
 		l.sites[out.site].writes = append(l.sites[out.site].writes, len(l.links))

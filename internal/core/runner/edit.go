@@ -113,7 +113,7 @@ func (u *unit) beginWith(first func(*call) error) bool {
 		u.fetch()
 		return false
 	}
-	if u.touch(); err != nil && u.primer != nil && !u.passive {
+	if err != nil && u.primer != nil && !u.passive {
 		u.passive = true
 	} else {
 		u.begun, u.primer = true, nil

@@ -9,12 +9,10 @@ import (
 // round is the working memory of one round.
 type round struct {
 	call call
-	wave wave
 	spread
 	// arena holds the records that its calls decode and make.
 	arena value.Arena
-	// The units that have changed, and the windows.
-	touched []*unit
+	// The windows that have changed.
 	stirred []*window
 	tally
 }
@@ -64,8 +62,6 @@ func (r *Runner) tidy() {
 	if r.tally = (tally{}); cap(r.call.scratch) > keptBufferBytes {
 		r.call.scratch = nil
 	}
-	if cap(r.buffer) > max(keptBufferBytes, min(4*len(r.buffer), 2*stepBytes)) {
-		r.buffer = nil
-	}
-	r.buffer = r.buffer[:0]
+	r.giveBack()
+	r.draft = nil
 }

@@ -89,8 +89,10 @@ type Runner struct {
 
 	round
 	overseer
-	draft
+	*draft
 	shipper
+	// firstVersion is that of the first step, and of the first shipment.
+	firstVersion      uint64
 	steps, savedSteps uint64
 	savedIndex        uint64
 	unsaved           []int // the size of each step in flight
@@ -119,6 +121,7 @@ func (r *Runner) Round(now int64) (calls int) {
 		return 0
 	}
 	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
+	r.draft = spareDrafts.Get().(*draft)
 	r.fireTimers()
 	rested := r.spreadChains()
 	share := max(r.Intake/max(1, r.countReady()), 1)
@@ -208,6 +211,7 @@ func (r *Runner) Saved(steps, index uint64) {
 // Watch says whether all of a stream's values must be written, for a tap.
 func (r *Runner) Watch(stream int, on bool) {
 	if w := r.shared[stream]; w != nil {
+		w.writer.disturb()
 		w.watched = on
 	}
 }

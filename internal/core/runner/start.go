@@ -15,10 +15,10 @@ const (
 )
 
 // AppendStart encodes where a plan's components on one host stand. It must be called
-// before any step of that host has been accepted in this epoch.
+// before any step has been accepted in this epoch.
 func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledger.Host, preload bool) []byte {
 	dst = wire.AppendUints(dst, saved.Index)
-	dst = appendInheritance(dst, saved, plan, host)
+	dst = wire.AppendUints(appendInheritance(dst, saved, plan, host), saved.Steps)
 	budget := int64(preloadTotalBytes)
 	for c, node := range saved.Graph.Nodes {
 		if on, _ := plan.HostOf(c); on != host {
@@ -56,6 +56,7 @@ func (r *Runner) readStart(start []byte) error {
 	in := wire.NewReader(start)
 	r.readFloor = in.Uint()
 	left, err := readInheritance(&in)
+	r.firstVersion = in.Uint()
 	primer := handover.Primer{Plan: left.Plan, Components: r.graph.Components, Instances: r.Instances}
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {

@@ -1,30 +1,49 @@
 package runner
 
 import (
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // keptBufferBytes is the most scratch space that is kept between steps, unless they are using it.
 const keptBufferBytes = 1 << 20
 
-// draft is the step that the current round is making.
+// draft is the step that the current round is making. Takes, passes and a chain's emissions join it
+// as they happen, and what calls have changed at the end.
 type draft struct {
 	step ledger.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
-	buffer []byte
+	buffer  []byte
+	touched []*unit
+	wave    wave
+}
+
+// A Runner has a draft only during a round. All share the same few, which so stay in the processor's cache.
+var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
+
+func (d *draft) giveBack() {
+	if cap(d.buffer) > max(keptBufferBytes, min(4*len(d.buffer), 2*stepBytes)) {
+		d.buffer, d.wave.rows = nil, nil
+	}
+	d.step.Reset()
+	clear(d.touched)
+	d.buffer, d.touched, d.wave = d.buffer[:0], d.touched[:0], wave{rows: d.wave.rows}
+	spareDrafts.Put(d)
 }
 
 // changes is one unit's share of the draft.
 type changes struct {
-	inStep      bool
-	takenFrom   []*inlet
-	dirtyCells  []int32
-	dirtyTimers []*timer
-	failed      int
-	failures    []byte
+	// emitted is set if its outlets may have fresh values.
+	inStep, emitted bool
+	dirtyCells      []int32
+	dirtyTimers     []*timer
+	failed          int
+	failures        []byte
 }
 
 func (u *unit) changeCell(id int32) {
@@ -43,15 +62,13 @@ func (u *unit) changeTimer(t *timer) {
 
 // submit sends the round's work as one step, or as two if some of it is bulk.
 func (r *Runner) submit() {
-	if len(r.touched) == 0 {
-		return
-	}
 	slices.SortFunc(r.touched, inGraphOrder)
 	var bulk []byte
 	if len(r.bulky) > 0 {
 		bulk = r.setBulkAside()
 	}
-	if len(r.touched) > 0 {
+	if len(r.touched)+len(r.step.Takes) > 0 {
+		r.step.Version = r.firstVersion + r.steps
 		r.steps++
 		size := r.Link.Step(r.compose(r.touched))
 		r.unsaved, r.unsavedBytes = append(r.unsaved, size), r.unsavedBytes+size
@@ -59,51 +76,50 @@ func (r *Runner) submit() {
 	if bulk != nil {
 		r.Link.Ship(bulk)
 	}
-
-	r.step.Reset()
-	r.touched = r.touched[:0]
 }
 
-// compose makes a step of these units' changes. It is valid until the next.
+// compose completes the draft's step with these units' changes.
 func (r *Runner) compose(units []*unit) *ledger.Step {
 	step := &r.step
-	step.Reset()
 	step.Epoch, step.Host = r.Plan.Epoch, r.Host
 	for _, u := range units {
-		part := ledger.Part{Component: u.index, Version: u.version}
-		r.addTakes(u)
-		r.addEmissions(u)
-		part.Bytes = r.addCells(u)
+		if u.emitted {
+			for _, w := range u.outlets {
+				r.addEmission(w)
+			}
+		}
+		part := ledger.Part{Component: u.index}
+		r.addCells(u, &part)
 		r.addTimers(u, &part)
 		step.Parts = append(step.Parts, part)
 		if u.failed > 0 {
 			step.Failed, step.Failures = step.Failed+u.failed, append(step.Failures, u.failures...)
 			u.failed, u.failures = 0, nil
 		}
-		u.version++
-		u.inStep = false
+		u.inStep, u.emitted = false, false
 	}
 	return step
 }
 
-func (r *Runner) addTakes(u *unit) {
-	for _, in := range u.takenFrom {
-		r.step.Takes = append(r.step.Takes, ledger.Take{Edge: in.edge, Count: in.taken})
-		in.taken = 0
+// addTake has an inlet consume values.
+func (r *Runner) addTake(in *inlet, count int) {
+	r.calls += count
+	if n := len(r.step.Takes) - 1; n >= 0 && r.step.Takes[n].Edge == in.edge {
+		r.step.Takes[n].Count += count
+		return
 	}
-	u.takenFrom = u.takenFrom[:0]
+	r.step.Takes = append(r.step.Takes, ledger.Take{Edge: in.edge, Count: count})
 }
 
-func (r *Runner) addEmissions(u *unit) {
-	for _, w := range u.outlets {
-		if w.fresh == 0 {
-			continue
-		}
-		written := w.unconsumed()
-		r.step.Emissions = append(r.step.Emissions,
-			ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written))})
-		w.fresh = 0
+// addEmission adds a window's fresh values.
+func (r *Runner) addEmission(w *window) {
+	if w.fresh == 0 {
+		return
 	}
+	written := w.unconsumed()
+	r.step.Emissions = append(r.step.Emissions,
+		ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written))})
+	w.fresh = 0
 }
 
 // rowsAfter returns a window's last values in one piece, and leaves none of them decoded.
@@ -142,15 +158,17 @@ func (w *window) unconsumed() int {
 	return int(min(waiting, uint64(w.fresh)))
 }
 
-func (r *Runner) addCells(u *unit) (growth int64) {
+func (r *Runner) addCells(u *unit, part *ledger.Part) {
+	buffer := r.buffer
 	for _, id := range u.dirtyCells {
-		c, key := u.cell(id), r.keep(u.key(id))
-		start, stored := len(r.buffer), 0
-		if r.buffer = u.appendStored(r.buffer, id); c.holds != absent {
-			stored = len(key) + len(r.buffer) - start
+		c, key := u.cell(id), u.key(id)
+		buffer = append(wire.AppendBytes(buffer, key), 0)
+		start, stored := len(buffer), 0
+		if buffer = u.appendStored(buffer, id); c.holds != absent {
+			stored = len(key) + len(buffer) - start
 		}
-		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Key: key, Value: r.buffer[start:]})
-		growth += int64(stored) - int64(c.stored)
+		buffer = value.EndRow(buffer, start-1, 1)
+		part.Bytes += int64(stored) - int64(c.stored)
 		r.cache.bytes += max(stored, len(key)) - max(int(c.stored), len(key))
 		if c.stored, c.step, c.dirty = int32(stored), r.steps, false; r.shipping {
 			c.shipment = r.madeShipments
@@ -161,29 +179,24 @@ func (r *Runner) addCells(u *unit) (growth int64) {
 			u.dropped = r.steps
 		}
 	}
-	u.dirtyCells = u.dirtyCells[:0]
-	return growth
+	u.dirtyCells, part.StateWrites, r.buffer = u.dirtyCells[:0], buffer[len(r.buffer):], buffer
 }
 
 func (r *Runner) addTimers(u *unit, part *ledger.Part) {
+	start := len(r.buffer)
 	for _, t := range u.dirtyTimers {
-		name := r.keep(t.name)
-		start := len(r.buffer)
+		var room [2 * binary.MaxVarintLen64]byte
+		stored := room[:0]
 		if t.set {
-			r.buffer = wire.AppendUints(wire.AppendInt(r.buffer, t.due), r.Plan.Epoch)
+			stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch)
 			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}
 		if t.stored {
 			part.Timers, part.Bytes = part.Timers-1, part.Bytes-int64(t.size())
 		}
-		r.step.Writes = append(r.step.Writes, ledger.Write{Component: u.index, Timer: true, Key: name, Value: r.buffer[start:]})
+		r.buffer = wire.AppendBytes(wire.AppendBytes(r.buffer, t.name), stored)
 		t.stored, t.dirty = t.set, false
 		u.tidyTimer(t)
 	}
-	u.dirtyTimers = u.dirtyTimers[:0]
-}
-
-func (r *Runner) keep(text string) []byte {
-	r.buffer = append(r.buffer, text...)
-	return r.buffer[len(r.buffer)-len(text):]
+	u.dirtyTimers, part.TimerWrites = u.dirtyTimers[:0], r.buffer[start:]
 }

@@ -146,6 +146,7 @@ func (u *unit) unpark() {
 func (r *Runner) Hold(components []int) {
 	for c, u := range r.units {
 		if u != nil {
+			u.disturb()
 			_, u.held = slices.BinarySearch(components, c)
 			if u.unpark(); len(u.waiting)+len(u.parked) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
 				r.wake(u)

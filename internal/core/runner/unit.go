@@ -30,7 +30,6 @@ const (
 type unit struct {
 	runner  *Runner
 	index   int
-	version uint64
 	inlets  []inlet
 	outlets []*window
 	// stops counts the shipments that the unit waits for.
@@ -48,12 +47,15 @@ type unit struct {
 	instance *component.Instance
 	// waiting holds the inlets that may have values, in the order in which they get a turn.
 	waiting []*inlet
-	// chain is nil unless the unit is a routine.
+	// chain is nil unless the unit is a routine, and head is set for its first.
 	chain *chain
+	head  bool
 	state
 	// While it is fetching or leaving, the keys that it used in the round askedIn must stay.
 	askedIn uint32
 
+	// version is the account's at the start.
+	version uint64
 	// primer is set until the unit has been given the present values of a deploy. If acting on
 	// them fails, it is passive, and they only fill its slots.
 	primer     *handover.Primer
@@ -196,15 +198,7 @@ func (u *unit) touch() {
 
 func (u *unit) took(in *inlet, count int) {
 	if count > 0 {
-		u.count(in, count)
+		u.runner.addTake(in, count)
 		u.runner.stir(in.window)
 	}
-}
-
-func (u *unit) count(in *inlet, count int) {
-	if in.taken == 0 {
-		u.takenFrom = append(u.takenFrom, in)
-	}
-	in.taken, u.runner.calls = in.taken+count, u.runner.calls+count
-	u.touch()
 }

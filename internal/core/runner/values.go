@@ -114,13 +114,13 @@ func (v *values) seal(seq uint64, buffer []byte) []byte {
 }
 
 // skip passes over values that nobody needs, nor any before them.
-func (v *values) skip(count int) {
+func (v *values) skip(count uint64) {
 	last := v.last()
 	if v.base < last {
 		v.seal(last, nil)
 		v.dropThrough(last)
 	}
-	v.startAfter(last + uint64(count))
+	v.startAfter(last + count)
 }
 
 // dropThrough forgets the encoded values up to seq, and returns their bytes.

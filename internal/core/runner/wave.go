@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
@@ -9,16 +10,45 @@ import (
 // rowSteps is the price of taking one value through a chain, besides its instructions.
 const rowSteps = 8
 
-func (u *unit) leads() bool { return u.chain != nil && u.chain.units[0] == u }
+func (u *unit) leads() bool { return u.chain != nil && u.head }
 
 // isClear reports whether a value could go through the whole chain without overtaking another.
 func (c *chain) isClear() bool {
+	if c.clear {
+		return true
+	}
 	for _, u := range c.units[1:] {
 		if in := &u.inlets[0]; in.available() > 0 || in.window.shared != nil || !u.begun || !u.mayRun() || u.errand != nil || u.long {
 			return false
 		}
 	}
+	// What calls have emitted in this round goes ahead of what the chain will.
+	r := c.runner
+	for i := range c.current().links {
+		if l := &c.code.links[i]; l.way != waits && l.window.fresh > 0 {
+			r.addEmission(l.window)
+			c.ranIn = r.rounds
+		}
+	}
+	c.clear = true
 	return true
+}
+
+// disturb comes before anything that uses a unit by itself, or may keep it from running in its chain.
+func (u *unit) disturb() {
+	if u == nil || u.chain == nil || !u.chain.clear {
+		return
+	}
+	u.chain.clear = false
+	for i := range u.chain.code.links {
+		if l := &u.chain.code.links[i]; l.unnoted > 0 {
+			l.window.skip(l.unnoted)
+			for _, in := range l.joined {
+				in.cursor += l.unnoted
+			}
+			l.unnoted = 0
+		}
+	}
 }
 
 // current returns code that writes the streams which are now written.
@@ -53,7 +83,7 @@ type wave struct {
 }
 
 func (w *wave) begin(c *chain, from items, steps, room int) {
-	*w = wave{chainCode: c.current(), chain: c, from: from, steps: steps, room: room, rows: w.rows}
+	*w = wave{chainCode: c.code, chain: c, from: from, steps: steps, room: room, rows: w.rows}
 	for len(w.rows) < len(w.links) {
 		w.rows = append(w.rows, nil)
 	}
@@ -62,7 +92,7 @@ func (w *wave) begin(c *chain, from items, steps, room int) {
 // run takes up to count values of the head's inlet through the chain, and at most share bytes. It
 // stops before the first that needs ordinary calls, and returns how many it took, and their bytes.
 func (c *chain) run(from *items, count uint64, share int) (done, bytes int) {
-	r := c.units[0].runner
+	r := c.runner
 	w := &r.wave
 	w.begin(c, *from, r.turnEnd-r.work, r.room())
 	w.take((*vm.Machine)(r.call.Evaluator()), count, share)
@@ -148,32 +178,20 @@ func (w *wave) commit(site *chainSite, row []byte) {
 
 // deliver accounts for all that the wave has emitted, as if each unit had taken its values in turn.
 func (w *wave) deliver() {
-	r := w.chain.units[0].runner
+	r := w.chain.runner
 	if w.from = (items{}); w.done == 0 {
 		return
 	}
 	w.chain.ranIn, r.work, r.produced = r.rounds, r.work+w.work, r.produced+w.produced
 	for i := range w.links {
-		l := &w.links[i]
-		out, count := l.window, w.sites[l.site].passes
-		if count == 0 {
-			continue
+		if l := &w.links[i]; w.sites[l.site].passes > 0 {
+			r.emitWave(l, w.sites[l.site].passes, w.rows[i])
+			w.rows[i] = w.rows[i][:0]
 		}
-		if l.layout == nil {
-			out.skip(count)
-		} else {
-			r.buffer = out.seal(out.sealed, r.buffer)
-			r.buffer = append(r.buffer, w.rows[i]...)
-			out.add(r.buffer[len(r.buffer)-len(w.rows[i]):], count)
-			out.borrowed, w.rows[i] = out.borrowed+1, w.rows[i][:0]
-		}
-		out.fresh += count
-		for _, in := range l.joined {
-			in.cursor += uint64(count)
-			in.unit.count(in, count)
-		}
-		if l.layout != nil {
-			r.announce(out)
+	}
+	for i := range w.loads {
+		if u := w.loads[i].unit; len(u.dirtyCells) > 0 {
+			u.touch()
 		}
 	}
 	for i := range w.sites {
@@ -181,9 +199,35 @@ func (w *wave) deliver() {
 	}
 }
 
+func (r *Runner) emitWave(l *link, count int, rows []byte) {
+	switch l.way {
+	case passes:
+		r.step.Passes = append(r.step.Passes, ledger.Pass{Stream: int(l.stream), Count: count})
+		l.unnoted, r.calls, r.produced = l.unnoted+uint64(count), r.calls+count*len(l.joined), r.produced+1
+	case leaves:
+		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: r.keep(rows)})
+	case waits:
+		out := l.window
+		r.buffer = out.seal(out.sealed, r.buffer)
+		out.add(r.keep(rows), count)
+		out.borrowed, out.fresh, out.writer.emitted = out.borrowed+1, out.fresh+count, true
+		out.writer.touch()
+		for _, in := range l.joined {
+			in.cursor += uint64(count)
+			r.addTake(in, count)
+		}
+		r.announce(out)
+	}
+}
+
+func (d *draft) keep(rows []byte) []byte {
+	d.buffer = append(d.buffer, rows...)
+	return d.buffer[len(d.buffer)-len(rows):]
+}
+
 // catchUp follows an ordinary call of the head, and has the others take what that led to.
 func (c *chain) catchUp() {
-	r := c.units[0].runner
+	r := c.runner
 	defer func(end int) { r.turnEnd = end }(r.turnEnd)
 	for _, u := range c.units[1:] {
 		if len(u.waiting) > 0 && u.mayRun() && r.hasRoom() {

@@ -44,7 +44,6 @@ type inlet struct {
 	input  int
 	window *window
 	cursor uint64
-	taken  int // in the step being drafted
 	queued bool
 }
 
@@ -119,6 +118,7 @@ func (r *Runner) separate(w *window, seq uint64) {
 		in.window = &window{stream: w.stream, readers: []*inlet{in}, shared: w}
 		in.window.valueType = w.valueType
 		in.window.startAfter(in.cursor)
+		w.writer.disturb()
 		w.strays++
 		r.openFeed(in.window)
 		return true
@@ -189,6 +189,7 @@ func (r *Runner) rejoin(own, shared *window) bool {
 	r.Link.Close(own.feed)
 	delete(r.feeds, own.feed)
 	in.window, shared.readers = shared, append(shared.readers, in)
+	shared.writer.disturb()
 	shared.strays--
 	r.announce(shared)
 	return true

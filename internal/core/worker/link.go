@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -32,10 +31,8 @@ func (l runnerLink) Close(feed uint64) {
 }
 
 func (l runnerLink) Step(step *ledger.Step) int {
-	record := step.Append(l.record[:0])
-	if cap(record) <= 4*leaderstream.MessageBytes {
-		l.record = record
-	}
+	record := step.Append(wire.Borrow())
+	defer wire.GiveBack(record)
 	l.leaderStream.Put(msg.UpStep, step.Epoch, record)
 	l.steps.add(len(record), l.member.Now)
 	return len(record)

@@ -56,7 +56,6 @@ type work struct {
 	watches []watch
 	held    []int
 	runner  *runner.Runner
-	record  []byte
 	steps   steps
 	bulk
 }

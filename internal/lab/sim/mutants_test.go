@@ -22,8 +22,8 @@ type edit struct{ file, old, new string }
 
 var (
 	noEpochCheck   = edit{"ledger/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
-	noHostCheck    = edit{"ledger/step.go", "!placed || host != s.Host", "false && placed && host == s.Host"}
-	noVersionCheck = edit{"ledger/step.go", "part.Version != b.Accounts[part.Component].Version", "false"}
+	noHostCheck    = edit{"ledger/step.go", " || !b.isPlacedOn(byte(host+1), s)", ""}
+	noVersionCheck = edit{"ledger/step.go", "s.Version != *version", "false"}
 )
 
 var mutants = []struct {
