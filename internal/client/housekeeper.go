@@ -45,7 +45,7 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 		again = s.tend(now) || again
 		streams = append(streams, s)
 	}
-	if again {
+	if c.acks.send(c.link); again {
 		c.rouse()
 	} else if ticked {
 		c.dozing = true

@@ -129,10 +129,15 @@ func (l *link) nextID() uint64 {
 
 // call sends a request. Its reply, or the link's end, is passed to done with Client.mu held.
 func (l *link) call(call protocol.Call, done func(protocol.Reply)) {
+	l.out.JSON(protocol.KindCall, l.await(done), call)
+	l.wake.raise()
+}
+
+// await returns the id of a new request, whose reply is for done.
+func (l *link) await(done func(protocol.Reply)) uint64 {
 	id := l.nextID()
 	l.calls[id] = done
-	l.out.JSON(protocol.KindCall, id, call)
-	l.wake.raise()
+	return id
 }
 
 // brief tells the detector what to expect.
@@ -177,12 +182,17 @@ func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, erro
 		return touched, net.ErrClosed
 	}
 	for _, frame := range frames {
-		s, err := l.apply(frame)
+		var err error
+		switch frame.Kind {
+		case protocol.KindReceipt:
+			touched, err = l.takeReceipt(frame, touched)
+		case protocol.KindChunks:
+			touched, err = l.takeChunks(frame, touched)
+		default:
+			err = l.apply(frame)
+		}
 		if err != nil {
 			return touched, err
-		}
-		if s != nil {
-			touched = append(touched, s)
 		}
 		if frame.Kind != protocol.KindBeat {
 			c.rouse()
@@ -192,27 +202,39 @@ func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, erro
 	return touched, nil
 }
 
-// apply takes in one frame, and returns the stream that may now owe callbacks.
-func (l *link) apply(frame protocol.Frame) (stream, error) {
+func (l *link) takeReceipt(frame protocol.Frame, touched []stream) ([]stream, error) {
+	count, receipt, err := protocol.ReadReceipt(frame.Payload)
+	if err != nil || count > l.flights.count {
+		return touched, wire.ErrMalformed
+	}
+	l.note(receipt.Err)
+	for i := range uint64(count) {
+		if f := l.flights.take(frame.ID + i); f.sender != nil {
+			f.sender.answer(f.attempt, &receipt)
+			touched = append(touched, f.sender)
+		}
+	}
+	return touched, nil
+}
+
+func (l *link) takeChunks(frame protocol.Frame, touched []stream) ([]stream, error) {
+	for in := wire.NewReader(frame.Payload); in.More(); {
+		id, host, chunk, err := protocol.ReadChunk(&in)
+		if err != nil {
+			return touched, err
+		}
+		if r := l.follows[id]; r != nil {
+			l.client.carry(chunk.Values)
+			r.arrive(host, chunk)
+			touched = append(touched, r)
+		}
+	}
+	return touched, nil
+}
+
+// apply takes in a frame that has no news of values.
+func (l *link) apply(frame protocol.Frame) error {
 	switch frame.Kind {
-	case protocol.KindReceipt:
-		receipt, err := protocol.ReadReceipt(frame.Payload)
-		f := l.flights.take(frame.ID)
-		if err != nil || f.sender == nil {
-			return nil, err
-		}
-		l.note(receipt.Err)
-		f.sender.answer(f.attempt, &receipt)
-		return f.sender, nil
-	case protocol.KindChunk:
-		host, chunk, err := protocol.ReadChunk(frame.Payload)
-		r := l.follows[frame.ID]
-		if err != nil || r == nil {
-			return nil, err
-		}
-		l.client.carry(chunk.Values)
-		r.arrive(host, chunk)
-		return r, nil
 	case protocol.KindBeat:
 		r := wire.NewReader(frame.Payload)
 		l.pledge = min(time.Duration(r.Small())*time.Millisecond, timing.IdleSenderBeat)
@@ -221,7 +243,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 	case protocol.KindHello:
 		var hello protocol.Hello
 		if err := json.Unmarshal(frame.Payload, &hello); err != nil {
-			return nil, err
+			return err
 		}
 		if hello.Leader == "" && l.hello.Leader != "" {
 			l.lost = l.hello.Leader
@@ -233,8 +255,8 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 		l.client.trouble.raise()
 	case protocol.KindReply:
 		var reply protocol.Reply
-		if err := json.Unmarshal(frame.Payload, &reply); err != nil {
-			return nil, err
+		if err := json.Unmarshal(frame.Payload, &reply); err != nil && len(frame.Payload) > 0 {
+			return err
 		}
 		l.note(reply.Err)
 		if done := l.calls[frame.ID]; done != nil {
@@ -244,7 +266,7 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 	case protocol.KindFailed:
 		failure := new(protocol.Error)
 		if err := json.Unmarshal(frame.Payload, failure); err != nil {
-			return nil, err
+			return err
 		}
 		l.note(failure)
 		if r := l.follows[frame.ID]; r != nil {
@@ -252,9 +274,9 @@ func (l *link) apply(frame protocol.Frame) (stream, error) {
 			r.interrupt(failure)
 		}
 	default:
-		return nil, errors.New("the host sent a frame of an unknown kind")
+		return errors.New("the host sent a frame of an unknown kind")
 	}
-	return nil, nil
+	return nil
 }
 
 // note stops using a host that has given up on finding a majority.

@@ -5,24 +5,24 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // outlet joins a Sender's pipeline to the client's link. Everything here needs Client.mu.
 type outlet struct{ *Sender }
 
-func (s outlet) Launch(attempt uint64, batch body.Batch) {
-	if batch.Type == s.named {
-		batch.Type = ""
-	} else {
-		s.named = batch.Type
+func (s outlet) Launch(attempt uint64, batch ledger.Send, retry bool) {
+	l := s.client.link
+	if !s.named {
+		s.named = true
+		l.out.Bytes(protocol.KindType, 0, []byte(s.pipeline.Type().String()))
 	}
 	s.client.carry(batch.Values)
-	l := s.client.link
-	l.out.Batch(l.flights.add(s.Sender, attempt), batch)
+	l.out.Send(l.flights.add(s.Sender, attempt), batch, retry)
 }
 
 func (s outlet) Reopen() {
-	s.named = ""
+	s.named = false
 	s.client.link.call(s.opening(), func(reply protocol.Reply) {
 		if reply.Err != nil {
 			s.pipeline.NotReopened(reply.Err)
@@ -54,7 +54,7 @@ func (s *Sender) transmit(*link) { s.pipeline.Transmit(outlet{s}) }
 
 func (s *Sender) answer(attempt uint64, receipt *body.Receipt) {
 	if receipt.Err != nil {
-		s.named = "" // The host may have forgotten it.
+		s.named = false // The host may have forgotten it.
 	}
 	if s.pipeline.Answer(attempt, receipt); s.pipeline.Due() && !s.queued {
 		s.client.schedule(s)
@@ -62,7 +62,7 @@ func (s *Sender) answer(attempt uint64, receipt *body.Receipt) {
 }
 
 func (s *Sender) detach() {
-	s.named = ""
+	s.named = false
 	s.pipeline.Detach()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -25,12 +26,12 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 			s.client.Dispatch()
 			for left := each; left > 0; {
 				frame := h.expect(protocol.KindSend)
-				b, _, err := protocol.ReadBatch(frame.Payload)
-				if err != nil || len(b.Values) > protocol.MaxBatchBytes {
-					s.Fatalf("%d values came in %d bytes: %v", b.Count, len(b.Values), err)
+				b, ok := ledger.ReadSend(frame.Payload)
+				if !ok || len(b.Values) > protocol.MaxBatchBytes {
+					s.Fatalf("%d values came in %d bytes", b.Count, len(b.Values))
 				}
 				left, shared = left-b.Count, shared+b.Count-1
-				h.receipt(frame.ID, body.Receipt{Credit: 8 << 20})
+				h.receipt(frame.ID, body.Receipt{Credit: credit.Exactly(8 << 20)})
 			}
 		}
 		if shared == 0 {

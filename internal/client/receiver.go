@@ -43,12 +43,8 @@ type ReceiverOptions struct {
 	HandleAll func(Deliveries)
 }
 
-const (
-	// Each acknowledgement is a record in the log, so they come ackInterval apart, or ackBytes.
-	ackInterval = time.Second
-	ackBytes    = 32 << 10
-	creditBytes = 32 << 10
-)
+// creditBytes of consumed values are worth a frame.
+const creditBytes = 32 << 10
 
 // Receiver follows an output or a connection, and gives each value once and in order.
 type Receiver struct {
@@ -85,7 +81,6 @@ type Receiver struct {
 	err    error
 
 	acked, ackSaved uint64
-	ackAt           time.Time
 	takenSinceAck   int
 	acking          bool
 }
@@ -299,13 +294,13 @@ func (r *Receiver) Close(ctx context.Context) error {
 	c.mu.Unlock()
 	r.announce() // Waits for a Handle that is running, and so for its acknowledgement.
 	c.mu.Lock()
-	ack, owed := r.ack(), r.acked > r.ackSaved
+	ack, owed := protocol.Ack{Output: r.follow.Component, Reader: r.follow.Reader, Seq: r.acked}, r.acked > r.ackSaved
 	c.mu.Unlock()
 	if !owed {
 		return nil
 	}
-	if _, err := c.call(ctx, ack); err != nil {
-		return fmt.Errorf("acknowledging %s up to %d: %w", r.connection, ack.Ack.Seq, err)
+	if _, err := c.call(ctx, protocol.Call{Ack: &ack}); err != nil {
+		return fmt.Errorf("acknowledging %s up to %d: %w", r.connection, ack.Seq, err)
 	}
 	return nil
 }
@@ -317,10 +312,6 @@ func (r *Receiver) acknowledge(seq uint64) {
 		r.acked = max(r.acked, min(seq, r.follow.Next-1))
 		r.client.rouse()
 	}
-}
-
-func (r *Receiver) ack() protocol.Call {
-	return protocol.Call{Ack: &protocol.Ack{Output: r.follow.Component, Reader: r.follow.Reader, Seq: r.acked}}
 }
 
 func (r *Receiver) transmit(l *link) {
@@ -393,17 +384,8 @@ func (r *Receiver) tend(now time.Time) bool {
 	if r.id == 0 || r.credit >= creditBytes/4 {
 		c.schedule(r)
 	}
-	due := now.Sub(r.ackAt) >= ackInterval || r.takenSinceAck >= ackBytes
-	if due && r.acked > r.ackSaved && !r.acking && c.link.usable() {
-		ack := r.ack()
-		ack.Ack.Unhurried = true
-		r.acking, r.ackAt, r.takenSinceAck = true, now, 0
-		c.link.call(ack, func(reply protocol.Reply) {
-			r.acking = false
-			if reply.Err == nil {
-				r.ackSaved = ack.Ack.Seq
-			}
-		})
+	if r.acked > r.ackSaved && !r.acking {
+		c.acks.offer(r, now)
 	}
 	return r.id == 0 || r.acked > r.ackSaved
 }

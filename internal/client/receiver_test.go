@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 func (a *actor) receiver(options ReceiverOptions) *Receiver {
@@ -63,17 +65,30 @@ func TestAReceiverResumesElsewhereAndSeesEachValueOnce(t *testing.T) {
 	})
 }
 
-func TestAcknowledgementsAreGathered(t *testing.T) {
+// expectAcks answers the next acknowledgements, which must be up to these numbers.
+func (a *actor) expectAcks(reply protocol.Reply, want ...uint64) {
+	a.Helper()
+	frame := a.expect(protocol.KindAcks)
+	var got []uint64
+	ledger.Acks(frame.Payload).Each(func(_ int, ack ledger.Ack) { got = append(got, ack.Seq) })
+	if slices.Sort(got); !slices.Equal(got, want) {
+		a.Fatalf("acknowledged %v, not %v", got, want)
+	}
+	a.say(func(out *protocol.Buffer) { out.JSON(protocol.KindReply, frame.ID, reply) })
+}
+
+func TestAcknowledgementsAreGatheredAndOnlyARefusedOneComesAgain(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		h.receiver(ReceiverOptions{Handle: func(Delivery) {}})
-		id := h.expectFollow(1)
-		for seq := uint64(1); seq <= 50; seq++ {
-			h.chunk(id, seq, seq)
+		for range 3 {
+			h.receiver(ReceiverOptions{Handle: func(Delivery) {}})
+			id := h.expectFollow(1)
+			for seq := uint64(1); seq <= 50; seq++ {
+				h.chunk(id, seq, seq)
+			}
 		}
-		if call := h.answer(protocol.Reply{}); call.Ack.Seq != 50 {
-			t.Fatalf("acknowledged %d", call.Ack.Seq)
-		}
+		h.expectAcks(protocol.Reply{Refused: []int{1}}, 50, 50, 50)
+		h.expectAcks(protocol.Reply{}, 50)
 		time.Sleep(time.Minute)
 		h.expectNothing()
 	})

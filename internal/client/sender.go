@@ -93,8 +93,8 @@ type Sender struct {
 	// announced is the newest value whose outcome was given. room is signalled when that moves.
 	announced uint64
 	room      sync.Cond
-	// named is the type that this link's host has been told, or empty.
-	named   string
+	// named is set once this link's host has been told its type.
+	named   bool
 	options SenderOptions
 	input   string
 	// replays is the number of values that earlier runs have sent.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -240,9 +241,9 @@ func TestLinesWithoutASenderAreRefusedUnlessItIsNamed(t *testing.T) {
 // expectAfter takes the next frame, which must be a batch from first on that follows after.
 func (a *actor) expectAfter(after, first uint64) (attempt uint64) {
 	a.Helper()
-	frame := a.expect(protocol.KindSend)
-	if b, _, err := protocol.ReadBatch(frame.Payload); err != nil || b.After != after || b.First != first {
-		a.Fatalf("got value %d after %d, want %d after %d: %v", b.First, b.After, first, after, err)
+	frame := a.expect(protocol.KindSend, protocol.KindResend)
+	if b, ok := ledger.ReadSend(frame.Payload); !ok || b.After != after || b.First != first {
+		a.Fatalf("got value %d after %d, want %d after %d", b.First, b.After, first, after)
 	}
 	return frame.ID
 }
@@ -257,7 +258,7 @@ func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 		sender.Send(3)
 		three := h.expectAfter(1, 3)
 		refused := time.Now()
-		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}, Credit: 1})
+		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}, Credit: credit.Exactly(1)})
 		h.refuse(three, body.Early, false)
 		one = h.expectAfter(0, 1)
 		if waited := time.Since(refused); waited < time.Second {
@@ -317,7 +318,7 @@ func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
 		h.expectNothing()
 		s.client.Dispatch()
 		h.receipt(h.expectBatch(7, 1, 2, false), body.Receipt{})
-		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{Credit: 16 << 10})
+		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{Credit: credit.Exactly(16 << 10)})
 		sender.expect("1 saved", "2 saved", "3 refused", "4 saved")
 		Queue(sender.Sender, make([]int, 3*groupSize))
 		h.expectBatch(7, 5, 3*groupSize, false)
@@ -328,18 +329,44 @@ func TestASenderNamesItsTypeOnlyUntilItsHostKnowsIt(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
 		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
-		expect := func(want string) uint64 {
+		expect := func(times int32) uint64 {
 			frame := h.expect(protocol.KindSend)
-			if _, named, _ := protocol.ReadBatch(frame.Payload); string(named) != want {
-				t.Fatalf("the type is %q, not %q", named, want)
+			if named := h.named.Load(); named != times {
+				t.Fatalf("the type was named %d times, not %d", named, times)
 			}
 			return frame.ID
 		}
 		sender.Send(1)
-		h.receipt(expect("int"), body.Receipt{})
+		h.receipt(expect(1), body.Receipt{})
 		sender.Send(2)
-		h.refuse(expect(""), body.Early, false)
-		h.receipt(expect("int"), body.Receipt{})
+		h.refuse(expect(1), body.Early, false)
+		h.receipt(expect(2), body.Receipt{})
 		sender.expect("1 saved", "2 saved")
+	})
+}
+
+func TestTheSendersOfAClientShareAWaveAndItsReceipt(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		var senders []watchedSender
+		for id := range uint64(3) {
+			sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7 + id})
+			sender.Send(1)
+			h.receipt(h.expectBatch(7+id, 1, 1, false), body.Receipt{})
+			senders = append(senders, sender)
+		}
+		for _, sender := range senders {
+			Queue(sender.Sender, []int{2})
+		}
+		s.client.Dispatch()
+		first, _, third := h.expectBatch(7, 2, 1, false), h.expectBatch(8, 2, 1, false), h.expectBatch(9, 2, 1, false)
+		if waves := h.waves.Load() - 3; waves != 1 {
+			t.Errorf("they came in %d waves", waves)
+		}
+		h.say(func(out *protocol.Buffer) { out.Receipt(first, 2, body.Receipt{}) })
+		h.refuse(third, body.Busy, false)
+		senders[0].expect("1 saved", "2 saved")
+		senders[1].expect("1 saved", "2 saved")
+		senders[2].expect("1 saved", "2 refused")
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"encoding/json"
 	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,9 +50,11 @@ var members = []protocol.Contact{{Name: "other", Key: ident.Key{1}, Addrs: []str
 // actor is one connection's host.
 type actor struct {
 	*stage
-	conn   net.Conn
-	frames chan protocol.Frame
-	hush   chan struct{}
+	conn net.Conn
+	// frames has one for each batch of a wave, and none for the types that were named.
+	frames       chan protocol.Frame
+	named, waves atomic.Int32
+	hush         chan struct{}
 }
 
 func (s *stage) host(name string, majority bool) *actor {
@@ -66,7 +70,7 @@ func (s *stage) host(name string, majority bool) *actor {
 			if err != nil {
 				return
 			}
-			a.frames <- frame
+			a.hear(frame)
 		}
 	}()
 	go func() {
@@ -86,22 +90,37 @@ func (s *stage) host(name string, majority bool) *actor {
 	return a
 }
 
+func (a *actor) hear(frame protocol.Frame) {
+	switch frame.Kind {
+	case protocol.KindType:
+		a.named.Add(1)
+	case protocol.KindSend, protocol.KindResend:
+		a.waves.Add(1)
+		for record := range wire.Each(frame.Payload) {
+			a.frames <- protocol.Frame{Kind: frame.Kind, ID: frame.ID, Payload: record}
+			frame.ID++
+		}
+	default:
+		a.frames <- frame
+	}
+}
+
 func (a *actor) say(add func(*protocol.Buffer)) {
 	var out protocol.Buffer
 	add(&out)
 	_ = out.Flush(a.conn) // The client may have moved on.
 }
 
-func (a *actor) expect(kind protocol.Kind) protocol.Frame {
+func (a *actor) expect(kinds ...protocol.Kind) protocol.Frame {
 	a.Helper()
 	select {
 	case frame := <-a.frames:
-		if frame.Kind != kind {
-			a.Fatalf("got a frame of kind %d (%q), want %d", frame.Kind, frame.Payload, kind)
+		if !slices.Contains(kinds, frame.Kind) {
+			a.Fatalf("got a frame of kind %d (%q), want %d", frame.Kind, frame.Payload, kinds)
 		}
 		return frame
 	case <-time.After(5 * time.Second):
-		a.Fatalf("no frame of kind %d came", kind)
+		a.Fatalf("no frame of kind %d came", kinds)
 		panic("unreachable")
 	}
 }
@@ -134,16 +153,16 @@ func (a *actor) answer(reply protocol.Reply) protocol.Call {
 // expectBatch checks everything about the next batch but its values, and returns its id.
 func (a *actor) expectBatch(sender, first uint64, count int, retry bool) uint64 {
 	a.Helper()
-	frame := a.expect(protocol.KindSend)
-	b, _, err := protocol.ReadBatch(frame.Payload)
-	if err != nil || b.Sender != sender || b.First != first || b.Count != count || b.Retry != retry {
-		a.Fatalf("got batch %+v (%v), want sender %d, first %d, count %d, retry %v", b, err, sender, first, count, retry)
+	frame := a.expect(protocol.KindSend, protocol.KindResend)
+	b, ok := ledger.ReadSend(frame.Payload)
+	if !ok || b.Sender != sender || b.First != first || b.Count != count || frame.Kind == protocol.KindResend != retry {
+		a.Fatalf("got batch %+v of kind %d, want sender %d, first %d, count %d, retry %v", b, frame.Kind, sender, first, count, retry)
 	}
 	return frame.ID
 }
 
 func (a *actor) receipt(id uint64, receipt body.Receipt) {
-	a.say(func(out *protocol.Buffer) { out.Receipt(id, receipt) })
+	a.say(func(out *protocol.Buffer) { out.Receipt(id, 1, receipt) })
 	synctest.Wait()
 }
 

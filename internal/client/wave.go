@@ -136,9 +136,9 @@ func (l *link) gather() {
 	}
 }
 
-// flights are the batches that await a receipt. Their frames are numbered in order.
+// flights are the batches that await a receipt. They are numbered in order.
 type flights struct {
-	// waiting[i] is for frame settled+i+1.
+	// waiting[i] is for batch settled+i+1.
 	waiting []flight
 	settled uint64
 	count   int
@@ -154,7 +154,7 @@ func (f *flights) add(s *Sender, attempt uint64) (id uint64) {
 	return f.settled + uint64(len(f.waiting))
 }
 
-// take returns a zero flight for a frame that awaits no receipt.
+// take returns a zero flight for a batch that awaits no receipt.
 func (f *flights) take(id uint64) (taken flight) {
 	if i := id - f.settled - 1; i < uint64(len(f.waiting)) && f.waiting[i].sender != nil {
 		taken, f.waiting[i], f.count = f.waiting[i], flight{}, f.count-1

@@ -39,7 +39,7 @@ type Options struct {
 type Link interface {
 	// Launch sends a batch, whose receipt goes to Answer. Values of over ReusedBytes never change;
 	// smaller ones must be copied.
-	Launch(attempt uint64, batch msg.Batch)
+	Launch(attempt uint64, batch ledger.Send, retry bool)
 	// Reopen asks for a new sender id. The reply goes to Reopened or NotReopened.
 	Reopen()
 }
@@ -49,6 +49,7 @@ type Pipeline struct {
 	queue
 	id  uint64
 	typ *value.Type
+	tag uint32
 	// last is the newest value's number, and attempts the newest attempt's.
 	last, attempts uint64
 	// sent counts the batches at the head of the queue that Transmit has dealt with, and flying
@@ -68,7 +69,7 @@ type Pipeline struct {
 
 // New starts on a sender that the log has opened. Its first value has the number after last.
 func New(options Options, opened ledger.Sender, typ *value.Type, last uint64) *Pipeline {
-	p := &Pipeline{options: options, id: opened.ID, typ: typ, last: last}
+	p := &Pipeline{options: options, id: opened.ID, typ: typ, tag: ledger.TypeTag(typ.String()), last: last}
 	p.beginReplay(opened)
 	return p
 }
@@ -159,9 +160,7 @@ func (p *Pipeline) launch(link Link, b *batch) {
 	b.sealed, b.attempt, b.under = true, p.attempts, p.id
 	p.flying++
 	p.credit.flying += b.cost
-	link.Launch(b.attempt, msg.Batch{
-		Sender: p.id, Type: b.typ.String(), After: p.lastUndecided(), First: b.first, Count: b.count, Values: b.values, Retry: b.doubt,
-	})
+	link.Launch(b.attempt, ledger.Send{Sender: p.id, TypeTag: p.tag, After: p.lastUndecided(), First: b.first, Count: b.count, Values: b.values}, b.doubt)
 }
 
 // lastUndecided is the last value that has been sent and may yet be saved, or 0.
@@ -177,7 +176,7 @@ func (p *Pipeline) lastUndecided() uint64 {
 // Reopened takes the new id, and with it the input's present type.
 func (p *Pipeline) Reopened(id uint64, typ *value.Type) {
 	if p.asking, p.id = false, id; !typ.Equal(p.typ) {
-		p.typ = typ
+		p.typ, p.tag = typ, ledger.TypeTag(typ.String())
 	}
 }
 
@@ -201,7 +200,7 @@ func (p *Pipeline) Answer(attempt uint64, receipt *msg.Receipt) {
 		return
 	}
 	b := p.batches[at]
-	p.credit.grant(receipt.Credit, p.options.Now())
+	p.credit.grant(receipt.Credit.For(b.cost), p.options.Now())
 	if p.land(b); receipt.Err == nil {
 		p.decide(b, verdict{epoch: receipt.Epoch, lost: receipt.Lost, forgotten: receipt.Forgotten})
 	} else {

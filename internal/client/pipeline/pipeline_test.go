@@ -53,8 +53,8 @@ func TestRunsSayOfEachValueWhatItsReceiptDoes(t *testing.T) {
 // launches is a Link that notes the attempts.
 type launches []uint64
 
-func (l *launches) Launch(attempt uint64, _ msg.Batch) { *l = append(*l, attempt) }
-func (l *launches) Reopen()                            {}
+func (l *launches) Launch(attempt uint64, _ ledger.Send, _ bool) { *l = append(*l, attempt) }
+func (l *launches) Reopen()                                      {}
 
 func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
 	options := Options{Timeout: time.Hour, Window: 1 << 20, BatchBytes: 100, RefuseWhenFull: true, Now: func() time.Duration { return time.Second }}
@@ -64,14 +64,14 @@ func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
 		if p.Transmit(link); len(*link) != n+1 {
 			t.Fatalf("value %d was never sent: %+v", n+1, p.Take(nil))
 		}
-		p.Answer((*link)[n], &msg.Receipt{Err: msg.Overload("busy", 0), Credit: credit.LeastGrant})
+		p.Answer((*link)[n], &msg.Receipt{Err: msg.Overload("busy", 0), Credit: credit.Exactly(credit.LeastGrant)})
 		p.Take(nil)
 	}
 }
 
 // flood offers a sender that cannot wait so many values in each step, of which its host saves half its credit in each that is not
 // stalled. It returns how many were refused, and the most steps that a value of the last half waited to be launched.
-func flood(offered, credit int, stalled func(step int) bool) (refusals, longest int) {
+func flood(offered, granted int, stalled func(step int) bool) (refusals, longest int) {
 	const steps, gap = 400, 20 * time.Millisecond
 	var step int
 	options := Options{Timeout: time.Hour, Window: 1 << 30, BatchBytes: 1 << 20, RefuseWhenFull: true, Now: func() time.Duration { return time.Duration(step) * gap }}
@@ -81,12 +81,12 @@ func flood(offered, credit int, stalled func(step int) bool) (refusals, longest 
 			p.Add([]byte{2}, nil, nil)
 		}
 		p.Transmit(link)
-		for left := credit / 2; left > 0 && len(*link) > 0 && !stalled(step); {
+		for left := granted / 2; left > 0 && len(*link) > 0 && !stalled(step); {
 			at := slices.IndexFunc(p.batches, func(b *batch) bool { return b.attempt == (*link)[0] })
 			if left -= p.batches[at].cost; step > steps/2 {
 				longest = max(longest, step-int(p.batches[at].began/gap))
 			}
-			p.Answer((*link)[0], &msg.Receipt{Credit: credit})
+			p.Answer((*link)[0], &msg.Receipt{Credit: credit.Exactly(granted)})
 			*link = (*link)[1:]
 		}
 		for _, run := range p.Take(nil) {

@@ -39,7 +39,7 @@ type heldFlaw struct {
 
 func (p *Pipeline) beginReplay(earlier ledger.Sender) {
 	p.earlier = earlier
-	if d := earlier.Digest; d != nil && d.TypeTag == ledger.TypeTag(p.typ.String()) && earlier.Forgotten == 0 && p.last == 0 {
+	if d := earlier.Digest; d != nil && d.TypeTag == p.tag && earlier.Forgotten == 0 && p.last == 0 {
 		p.digest = new(ledger.Digest)
 	} else {
 		p.differs = fmt.Sprintf(

@@ -12,11 +12,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
-	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -29,9 +26,12 @@ type Kind byte
 
 // Frames from a client. It chooses the ids.
 const (
-	KindSend     Kind = iota + 1 // a body.Batch; answered by KindReceipt
+	KindSend     Kind = iota + 1 // a body.Wave, whose batches have this id and the following ones; answered by KindReceipt
+	KindResend                   // the same, with Retry
+	KindType                     // the text of a type, ahead of the first batch that has its tag
+	KindAcks                     // a ledger.Acks; answered by KindReply
 	KindCall                     // a Call in JSON; answered by KindReply
-	KindFollow                   // a body.Follow in JSON; answered by KindChunk, until KindFailed
+	KindFollow                   // a body.Follow in JSON; answered by KindChunks, until KindFailed
 	KindCredit                   // how many bytes of a follow's chunks have been consumed
 	KindUnfollow                 // nothing
 	KindGreet                    // nothing; answered by KindHello
@@ -41,9 +41,9 @@ const (
 const (
 	KindHello   Kind = iota + 16 // a Hello in JSON: first, and again when it changes
 	KindBeat                     // the longest silence to come unless an answer is owed, then the host's slack, both in ms; the id is 1 if the host is in touch with a majority
-	KindReceipt                  // a body.Receipt
-	KindReply                    // a Reply in JSON
-	KindChunk                    // a host's name, then a ledger.Chunk
+	KindReceipt                  // how many batches from this id on, and their body.Receipt
+	KindReply                    // a Reply in JSON, or nothing for an empty one
+	KindChunks                   // any number of a follow's id, a host's name and a ledger.Chunk
 	KindFailed                   // an Error in JSON
 )
 
@@ -149,6 +149,10 @@ type Buffer struct {
 	parts [][]byte
 	tail  []byte
 	size  int
+	// open is the kind of the frame at start, if that may still grow. Its next batch has the id next.
+	open  Kind
+	start int
+	next  uint64
 }
 
 const copyLimit = pipeline.ReusedBytes
@@ -173,32 +177,42 @@ func (b *Buffer) Flush(w io.Writer) error {
 	return err
 }
 
-func (b *Buffer) begin(kind Kind, id uint64) (start int) {
+func (b *Buffer) begin(kind Kind, id uint64) {
 	if b.tail == nil {
 		b.tail = wire.Borrow()
 	}
-	start = len(b.tail)
+	b.open, b.start = kind, len(b.tail)
 	b.tail = wire.AppendUints(append(b.tail, 0, 0, 0, 0, byte(kind)), id)
-	return start
 }
 
-// end closes the frame that began at start with rest, which nobody may modify afterwards.
-func (b *Buffer) end(start int, rest []byte) {
-	binary.BigEndian.PutUint32(b.tail[start:], uint32(len(b.tail)-start-4+len(rest)))
+// grows reports whether the last frame is of this kind, and can take more bytes within a limit.
+func (b *Buffer) grows(kind Kind, more, limit int) bool {
+	return b.open == kind && len(b.tail)-b.start+more <= limit
+}
+
+// end finishes the last frame with rest, which nobody may modify afterwards.
+func (b *Buffer) end(rest []byte) {
+	binary.BigEndian.PutUint32(b.tail[b.start:], uint32(len(b.tail)-b.start-4+len(rest)))
 	if len(rest) <= copyLimit {
 		b.tail = append(b.tail, rest...)
 		return
 	}
 	b.parts = append(b.parts, b.tail, rest)
 	b.size += len(b.tail) + len(rest)
-	b.tail = nil
+	b.tail, b.open = nil, 0
+}
+
+// Bytes adds a frame that holds just these, which nobody may modify afterwards.
+func (b *Buffer) Bytes(kind Kind, id uint64, payload []byte) {
+	b.begin(kind, id)
+	b.end(payload)
 }
 
 // Numbers adds a frame of varints.
 func (b *Buffer) Numbers(kind Kind, id uint64, numbers ...uint64) {
-	start := b.begin(kind, id)
+	b.begin(kind, id)
 	b.tail = wire.AppendUints(b.tail, numbers...)
-	b.end(start, nil)
+	b.end(nil)
 }
 
 // JSON adds a frame that holds one of this package's messages.
@@ -207,66 +221,5 @@ func (b *Buffer) JSON(kind Kind, id uint64, message any) {
 	if err != nil {
 		panic(err)
 	}
-	b.end(b.begin(kind, id), text)
-}
-
-// Batch adds a KindSend frame. An empty Type is that of the sender's last batch on this connection.
-func (b *Buffer) Batch(id uint64, batch body.Batch) {
-	start := b.begin(KindSend, id)
-	b.tail = wire.AppendUints(b.tail, batch.Sender, batch.After, batch.First, uint64(batch.Count))
-	b.tail = wire.AppendBytes(wire.AppendBool(b.tail, batch.Retry), batch.Type)
-	b.end(start, batch.Values)
-}
-
-// ReadBatch decodes a KindSend frame. The type's text comes apart, to spare a copy of it.
-func ReadBatch(payload []byte) (batch body.Batch, typeText []byte, err error) {
-	r := wire.NewReader(payload)
-	batch = body.Batch{Sender: r.Uint(), After: r.Uint(), First: r.Uint(), Count: r.Small(), Retry: r.Bool()}
-	typeText, batch.Values = r.Bytes(), r.Rest()
-	return batch, typeText, r.Err()
-}
-
-// Receipt adds a KindReceipt frame.
-func (b *Buffer) Receipt(id uint64, receipt body.Receipt) {
-	start := b.begin(KindReceipt, id)
-	b.tail = wire.AppendUints(b.tail, receipt.Epoch, receipt.Forgotten, uint64(receipt.Credit), uint64(len(receipt.Lost)))
-	for _, lost := range receipt.Lost {
-		b.tail = wire.AppendUints(b.tail, lost.First, lost.Last)
-	}
-	if err := receipt.Err; err != nil {
-		b.tail = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(b.tail, string(err.Code)), err.Reason), err.Unsure)
-		b.tail = wire.AppendInt(b.tail, int64(err.RetryAfter))
-	}
-	b.end(start, nil)
-}
-
-// ReadReceipt decodes a KindReceipt frame.
-func ReadReceipt(payload []byte) (body.Receipt, error) {
-	r := wire.NewReader(payload)
-	receipt := body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: r.Small()}
-	for range r.Count() {
-		receipt.Lost = append(receipt.Lost, ledger.Range{First: r.Uint(), Last: r.Uint()})
-	}
-	if r.More() {
-		receipt.Err = &Error{Code: body.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
-	}
-	return receipt, r.Err()
-}
-
-// Chunk adds a KindChunk frame, for values that the member named host wrote.
-func (b *Buffer) Chunk(id uint64, host string, chunk ledger.Chunk) {
-	start := b.begin(KindChunk, id)
-	b.tail = wire.AppendUints(wire.AppendBytes(b.tail, host), chunk.First, uint64(chunk.Count), chunk.Epoch)
-	b.end(start, chunk.Values)
-}
-
-// ReadChunk decodes a KindChunk frame.
-func ReadChunk(payload []byte) (host []byte, chunk ledger.Chunk, err error) {
-	r := wire.NewReader(payload)
-	host = r.Bytes()
-	chunk = ledger.Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Values: r.Rest()}
-	if r.Err() != nil || !wire.Holds(chunk.Values, chunk.Count, maxFrame) {
-		return nil, ledger.Chunk{}, wire.ErrMalformed
-	}
-	return host, chunk, nil
+	b.Bytes(kind, id, text)
 }

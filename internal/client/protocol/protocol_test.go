@@ -7,21 +7,25 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 var (
-	testBatch   = body.Batch{Sender: 1, Type: "int", After: 1, First: 2, Count: 1, Retry: true, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
+	testBatch   = ledger.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
+	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3}, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
 func written(t testing.TB, chunk ledger.Chunk) []byte {
 	var out Buffer
-	out.Batch(1, testBatch)
+	out.Send(1, testBatch, true)
+	out.Send(2, testBatch, true)
+	out.Send(3, testBatch, false)
 	out.Chunk(2, "pi", chunk)
-	out.Receipt(3, testReceipt)
+	out.Chunk(4, "pi", chunk)
+	out.Receipt(3, 2, testReceipt)
 	size := out.Len()
 	var stream bytes.Buffer
 	if err := out.Flush(&stream); err != nil || stream.Len() != size || out.Len() != 0 {
@@ -41,15 +45,21 @@ func TestFramesSurviveTheWire(t *testing.T) {
 			}
 			return frame.Payload
 		}
-		batch, typeText, err := ReadBatch(next(1))
-		if batch.Type = string(typeText); err != nil || !reflect.DeepEqual(batch, testBatch) {
-			t.Errorf("batch: %+v, %v", batch, err)
+		one := body.Wave{}.Add(testBatch)
+		if again, fresh := next(1), next(3); !bytes.Equal(again, one.Add(testBatch).Sends) || !bytes.Equal(fresh, one.Sends) {
+			t.Errorf("waves: %v and %v", again, fresh)
 		}
-		if host, got, err := ReadChunk(next(2)); err != nil || string(host) != "pi" || !reflect.DeepEqual(got, chunk) {
-			t.Errorf("chunk of %d bytes from %q: %v", size, host, err)
+		var chunks wire.Reader
+		for _, want := range []uint64{2, 4} {
+			if want == 2 || size > copyLimit {
+				chunks = wire.NewReader(next(0))
+			}
+			if id, host, got, err := ReadChunk(&chunks); err != nil || id != want || string(host) != "pi" || !reflect.DeepEqual(got, chunk) {
+				t.Errorf("chunk of %d bytes for %d from %q: %v", size, id, host, err)
+			}
 		}
-		if got, err := ReadReceipt(next(3)); err != nil || !reflect.DeepEqual(got, testReceipt) {
-			t.Errorf("receipt: %+v, %v", got, err)
+		if count, got, err := ReadReceipt(next(3)); err != nil || count != 2 || !reflect.DeepEqual(got, testReceipt) {
+			t.Errorf("receipt of %d: %+v, %v", count, got, err)
 		}
 	}
 }
@@ -62,9 +72,8 @@ func FuzzFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			_, _, _ = ReadBatch(frame.Payload)
-			_, _ = ReadReceipt(frame.Payload)
-			if _, chunk, err := ReadChunk(frame.Payload); err == nil && chunk.Count > len(chunk.Values) {
+			_, _, _ = ReadReceipt(frame.Payload)
+			if _, _, chunk, err := ReadChunk(new(wire.NewReader(frame.Payload))); err == nil && chunk.Count > len(chunk.Values) {
 				t.Fatalf("%d values in %d bytes", chunk.Count, len(chunk.Values))
 			}
 		}

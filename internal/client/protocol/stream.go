@@ -83,8 +83,6 @@ type Ack struct {
 	Output string `json:"output"`
 	Reader uint64 `json:"reader,string"`
 	Seq    uint64 `json:"seq"`
-	// Unhurried says that nobody waits for the answer, so it can share a later commit.
-	Unhurried bool `json:"unhurried,omitempty"`
 }
 
 // Tap names a connection by its two ends. From may name a port, as in "route.cold".
@@ -100,4 +98,6 @@ type Reply struct {
 	// Type is the text of an input's type.
 	Type   string       `json:"type,omitempty"`
 	Follow *body.Follow `json:"follow,omitempty"`
+	// Refused answers KindAcks with the positions of those that had no effect.
+	Refused []int `json:"refused,omitempty"`
 }

@@ -61,6 +61,9 @@ func (p *Packer) Value(value []byte) Ref {
 
 // Needed reports whether Packer.Values would change packed values, runs aside.
 func Needed(values []byte, largeBytes int) bool {
+	if largeBytes >= wire.ShortBytes {
+		_, values = wire.SkipShort(values, len(values))
+	}
 	for r := wire.NewReader(values); r.More(); {
 		if field, marked := r.Marked(); marked || len(field) > largeBytes {
 			return true

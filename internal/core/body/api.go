@@ -21,7 +21,7 @@ type (
 	Condition    = msg.Condition
 	Code         = msg.Code
 	Error        = msg.Error
-	Batch        = msg.Batch
+	Wave         = msg.Wave
 	Receipt      = msg.Receipt
 	Follow       = msg.Follow
 	Subscription = msg.Subscription
@@ -60,9 +60,9 @@ type Config struct {
 type Gateway interface {
 	// Submit saves a command.
 	Submit(command ledger.Command, done func(ledger.Result, *Error))
-	// Send saves a batch of one sender's values. A sender's batches are sent in order. Nobody
-	// modifies the values afterwards.
-	Send(batch Batch, done func(Receipt))
+	// Send saves the batches of a wave, and gives each one receipt. A sender's batches are sent in order.
+	// Nobody modifies the wave afterwards.
+	Send(wave Wave, answered msg.Answered)
 	// Follow delivers a stream's saved values in order until it is closed or fails.
 	Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription
 	// Ask answers from the leader's saved state or, failing that, this member's own.
@@ -81,7 +81,12 @@ func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)
 }
 
 // Send implements Gateway.
-func (m *Member) Send(batch Batch, done func(Receipt)) { m.gateway.Send(batch, done) }
+func (m *Member) Send(wave Wave, answered msg.Answered) { m.gateway.Send(wave, answered) }
+
+// Acknowledge saves how far some readers have come, in no hurry. It gives the positions of those that had no effect.
+func (m *Member) Acknowledge(acks ledger.Acks, done func(refused []int, err *Error)) {
+	m.gateway.Acknowledge(acks, done)
+}
 
 // Follow implements Gateway.
 func (m *Member) Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription {

@@ -103,11 +103,11 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 
 // sendTo sends values, in their binary form, to the input "in".
 func (s *solo) sendTo(of string, values ...[]byte) {
-	batch := Batch{Sender: s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID, Type: of, First: 1, Count: len(values)}
+	batch := ledger.Send{Sender: s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID, TypeTag: ledger.TypeTag(of), First: 1, Count: len(values)}
 	for _, value := range values {
 		batch.Values = wire.AppendBytes(batch.Values, value)
 	}
-	s.member.Send(batch, func(receipt Receipt) {
+	s.member.Send(Wave{}.Add(batch), func(_, _ int, receipt Receipt) {
 		if receipt.Err != nil {
 			s.t.Fatal(receipt.Err)
 		}
@@ -198,7 +198,7 @@ func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
 	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
 	values := wire.AppendBytes(nil, wire.AppendBytes(nil, strings.Repeat("x", 100_000)))
 	for n := range uint64(20) {
-		s.member.Send(Batch{Sender: sender, Type: "string", First: n + 1, Count: 1, Values: values}, func(receipt Receipt) {
+		s.member.Send(Wave{}.Add(ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("string"), First: n + 1, Count: 1, Values: values}), func(_, _ int, receipt Receipt) {
 			if receipt.Err != nil {
 				t.Fatalf("value %d: %v", n+1, receipt.Err)
 			}

@@ -160,9 +160,9 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.streamClient.health = string(payload)
 	case msg.DownReply:
 		answer, ok := msg.Decode[msg.Reply](payload)
-		return ok && m.gateway.Answer(number, answer)
+		return ok && m.gateway.Answer(number, 1, answer)
 	case msg.DownSaved:
-		return m.gateway.Answer(number, msg.Reply{Receipt: &Receipt{Epoch: in.Uint()}})
+		return m.gateway.Answer(number, in.Uint(), msg.Reply{Receipt: &Receipt{Epoch: in.Uint()}})
 	case msg.DownChunk:
 		if chunk := ledger.ReadChunk(&in); in.Err() == nil {
 			m.gateway.Deliver(number, chunk)

@@ -40,7 +40,7 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 	for ; now < span; now += tick {
 		for ; len(flying) > 0 && flying[0].due <= now; flying = flying[1:] {
 			t := flying[0].ticket
-			grants[t.Sender], holding[t.Sender] = gate.Answered(t, now, most), holding[t.Sender]-t.Weight
+			grants[t.Sender], holding[t.Sender] = gate.Answered(t, now, most).For(t.Weight), holding[t.Sender]-t.Weight
 			if now > span/2 {
 				passed[t.Sender] += t.Weight / int(span/2/time.Second)
 				onPath, inAll = max(onPath, now-t.passedAt), max(inAll, now-t.enteredAt)

@@ -51,8 +51,19 @@ type Ticket[T any] struct {
 // Light reports whether a weight is no more than a trickle's.
 func Light(weight int) bool { return weight <= lightWeight }
 
-// Enter reports whether an item passes at once. Otherwise it waits for Next or Expire.
-func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
+// Fits reports whether nothing waits, and this weight would not overfill the window.
+func (g *Gate[T]) Fits(weight int) bool {
+	return len(g.turns) == 0 && g.flying+weight <= g.window.Size()
+}
+
+// Divide gives part its share of whole, an item that has passed. The last part leaves nothing of it.
+func (g *Gate[T]) Divide(whole, part *Ticket[T]) {
+	part.enteredAt, part.passedAt, part.ahead, part.light = whole.enteredAt, whole.passedAt, whole.ahead, whole.light
+	part.own = g.join(part).held
+	g.leave(&Ticket[T]{Sender: whole.Sender, Weight: part.Weight})
+}
+
+func (g *Gate[T]) join(t *Ticket[T]) *sender[T] {
 	s := g.senders[t.Sender]
 	if s == nil {
 		if g.senders == nil {
@@ -62,6 +73,12 @@ func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
 		g.senders[s.id] = s
 	}
 	s.held += t.Weight
+	return s
+}
+
+// Enter reports whether an item passes at once. Otherwise it waits for Next or Expire.
+func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
+	s := g.join(t)
 	t.enteredAt, t.moved, t.own = now, g.moved, s.held
 	t.light = len(s.waiting) == 0 && Light(s.held) && g.light < g.window.Size()/2
 	if t.light || len(g.turns) == 0 && g.flying < g.window.Size() {
@@ -114,11 +131,11 @@ func (g *Gate[T]) Release(t *Ticket[T]) {
 }
 
 // Answered is Release for an item that went all the way. It returns the sender's credit from now on.
-func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) int {
+func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) Grant {
 	g.Release(t)
 	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
-	return g.window.Grant(now-t.enteredAt, t.own, 2*most)
+	return g.window.Grant(now-t.enteredAt, t.Weight, t.own, 2*most)
 }
 
 func (g *Gate[T]) leave(t *Ticket[T]) {

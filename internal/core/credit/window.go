@@ -77,11 +77,29 @@ func adjust(size, fits int, timely bool) int {
 	return min(size, fits)
 }
 
-// Grant returns the weight that a sender may have unanswered, given an answer to it. That is enough for its
+// Grant is the weight that a sender may have unanswered, in terms of the batch that was answered.
+// One thus serves all the senders of a wave.
+type Grant struct {
+	// The batch's weight counts Times/whole times, Plus comes on top, and Most bounds the sum.
+	Times, Plus, Most int
+}
+
+const whole = 1 << 10
+
+// Exactly grants this weight, whatever was answered.
+func Exactly(weight int) Grant { return Grant{Plus: weight, Most: weight} }
+
+// For returns the credit of a sender whose batch had this weight. It is 0 for a zero Grant.
+func (g Grant) For(weight int) int {
+	return int(min(int64(weight)*int64(g.Times)/whole+int64(g.Plus), int64(g.Most)))
+}
+
+// Grant returns a sender's credit, given an answer to weight out of the ahead that it had unanswered. That is enough for its
 // next values to be at hand. Saving may be far quicker than the work that follows, so only a very quick answer
 // more than doubles it. An equal part comes on top, or one that had little in a queue that all share would never get more.
-func (w *Window) Grant(took time.Duration, ahead, most int) int {
-	return min(within(w.horizon()*3/2, took, ahead), max(2*ahead, within(timing.BulkQueueTime, took, ahead)), most) + LeastGrant
+func (w *Window) Grant(took time.Duration, weight, ahead, most int) Grant {
+	own := int(min(int64(ahead)*whole/int64(weight), 1<<29))
+	return Grant{min(within(w.horizon()*3/2, took, own), max(2*own, within(timing.BulkQueueTime, took, own))), LeastGrant, most + LeastGrant}
 }
 
 // within is the weight that passes in a horizon, at the pace of this weight in the time that it took.

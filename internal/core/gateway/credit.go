@@ -23,14 +23,20 @@ func (g *Gateway) canHold(op *operation) bool {
 func (g *Gateway) launchQueued() {
 	g.launchWaiting()
 	var held orders
-	g.queued = slices.DeleteFunc(g.queued, func(op *operation) bool {
-		goes := held.mayGo(op)
-		op.ticket.Owed = op.kind == msg.UpResend
-		if goes && (!op.isSend() || g.gate.Enter(&op.ticket, g.member.Now)) {
+	kept := 0
+	for i := 0; i < len(g.queued); i++ {
+		// Senders take turns, and wait for their own blobs, one by one.
+		if wave := g.queued[i]; wave.ids > 1 && (len(held)+len(g.lastBulk) > 0 || !g.gate.Fits(wave.ticket.Weight)) {
+			g.queued = slices.Replace(g.queued, i, i+1, wave.cut()...)
+		}
+		op := g.queued[i]
+		if op.ticket.Owed = op.kind == msg.UpResend; !held.mayGo(op) {
+			g.queued[kept], kept = op, kept+1
+		} else if !op.isSend() || g.gate.Enter(&op.ticket, g.member.Now) {
 			g.launch(op)
 		}
-		return goes
-	})
+	}
+	g.queued = slices.Delete(g.queued, kept, len(g.queued))
 	g.member.WakeAt(g.gate.Deadline())
 }
 

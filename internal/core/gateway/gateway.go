@@ -43,7 +43,7 @@ type Gateway struct {
 
 	lastID uint64
 	queued []*operation
-	sent   map[uint64]*operation
+	sent   sent
 	// gate holds the sends that wait for credit on the leader stream, and held is the weight of all that are unanswered.
 	gate credit.Gate[*operation]
 	held int
@@ -60,15 +60,16 @@ type Gateway struct {
 
 // New returns a Gateway that has no leader stream yet.
 func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
-	return &Gateway{member: self, peers: set, owner: owner, sent: map[uint64]*operation{}, lastBulk: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
+	return &Gateway{member: self, peers: set, owner: owner, lastBulk: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
 }
 
 // StreamOpened gives the gateway a stream to the leader.
 func (g *Gateway) StreamOpened(to *leaderstream.Stream) { g.leaderStream = to }
 
 type operation struct {
-	id, kind uint64
-	payload  []byte
+	// A wave takes as many ids as it has batches, and any other operation one.
+	id, ids, kind uint64
+	payload       []byte
 	// order is shared by the operations that must keep theirs, and is 0 for one that need not.
 	order uint64
 	// An operation that has bulk bytes for blobs gets its payload from pack, and holds them until release.
@@ -78,9 +79,12 @@ type operation struct {
 	// unsure is set once an attempt has gone unanswered.
 	unsure bool
 	done   func(msg.Reply)
-	// Only a send has a weight on its ticket, and credit is its sender's once it is answered.
-	ticket credit.Ticket[*operation]
-	credit int
+	// Only a wave has the rest. It is from position at on of the one that answered was given for,
+	// and credit is its senders' once it is answered.
+	answered msg.Answered
+	at       int
+	ticket   credit.Ticket[*operation]
+	credit   credit.Grant
 	// excused is set once it has given its credit back early.
 	excused bool
 }
@@ -107,31 +111,10 @@ func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
 	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(ledger.Command{Barrier: &struct{}{}})}, func(r msg.Reply) { done(r.Index, r.Err) })
 }
 
-// Send saves a batch of one sender's values, which nobody modifies afterwards.
-func (g *Gateway) Send(batch msg.Batch, done func(msg.Receipt)) {
-	send := ledger.Send{Sender: batch.Sender, TypeTag: ledger.TypeTag(batch.Type), After: batch.After, First: batch.First, Count: batch.Count, Values: batch.Values}
-	op := &operation{kind: msg.UpSend, order: send.Sender}
-	if batch.Retry {
-		op.kind = msg.UpResend
-	}
-	if blob.Needed(send.Values, g.member.Tuning.LargeBytes()) {
-		large := send
-		op.bulk, op.pack = len(send.Values), func(p *blob.Packer) []byte {
-			large.Pack(p)
-			return large.Append(nil)
-		}
-	} else {
-		op.payload = send.Append(make([]byte, 0, 32+len(send.Values)))
-	}
-	op.ticket = credit.Ticket[*operation]{Item: op, Sender: batch.Sender, Weight: credit.Weight(send.Count, len(send.Values)-op.bulk)}
-	g.enqueue(op, func(r msg.Reply) {
-		receipt := *cmp.Or(r.Receipt, &msg.Receipt{})
-		receipt.Err, receipt.Credit = r.Err, op.credit
-		if r.Err != nil && r.Err.Code == msg.Overloaded {
-			receipt.Credit = credit.LeastGrant // whatever follows a refused batch travels for nothing
-		}
-		done(receipt)
-	})
+// Acknowledge saves how far some readers have come, with a commit that is needed anyway if one comes
+// soon. It gives the positions of those that had no effect.
+func (g *Gateway) Acknowledge(acks ledger.Acks, done func(refused []int, err *msg.Error)) {
+	g.enqueue(&operation{kind: msg.UpAcks, payload: acks}, func(r msg.Reply) { done(r.Result.Refused, r.Err) })
 }
 
 // Ask answers from the leader's saved state or, failing that, this member's own.
@@ -160,8 +143,9 @@ func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 			done(msg.Reply{Err: msg.Overload("too much waits on this host for the leader", timing.QueueTime)})
 		})
 	default:
-		g.lastID, g.held = g.lastID+1, g.held+op.ticket.Weight
-		if op.id, op.done, g.queued = g.lastID, done, append(g.queued, op); op.pack != nil {
+		op.id, op.ids = g.lastID+1, max(op.ids, 1)
+		g.lastID, g.held = g.lastID+op.ids, g.held+op.ticket.Weight
+		if op.done, g.queued = done, append(g.queued, op); op.pack != nil {
 			g.pack(op)
 		}
 	}
@@ -190,8 +174,9 @@ func (g *Gateway) Poll() {
 }
 
 func (g *Gateway) launch(op *operation) {
-	invariant.Check(op.done != nil && g.sent[op.id] == nil, "only an unanswered operation is sent, once on each leader stream")
-	g.sent[op.id] = op
+	at, found := g.sent.find(op.id)
+	invariant.Check(op.done != nil && !found, "only an unanswered operation is sent, once on each leader stream")
+	g.sent = slices.Insert(g.sent, at, op)
 	g.leaderStream.Put(op.kind, op.id, op.payload)
 	g.excuse(op)
 }
@@ -208,15 +193,24 @@ func (g *Gateway) deadline() time.Duration {
 	return max(g.adrift+timing.MinorityPatience, g.member.Started+timing.StartPatience)
 }
 
-// Answer takes the reply to an operation, and reports whether one was due.
-func (g *Gateway) Answer(id uint64, r msg.Reply) bool {
-	op := g.sent[id]
-	if op != nil {
-		delete(g.sent, id)
+// Answer takes one reply to count consecutive operations, and reports whether it was due.
+func (g *Gateway) Answer(id, count uint64, r msg.Reply) bool {
+	for count > 0 {
+		at, found := g.sent.find(id)
+		if !found {
+			return false
+		}
+		op := g.sent[at]
+		if op.id < id || op.ids > count {
+			g.sent = slices.Replace(g.sent, at, at+1, g.cutSent(op)...)
+			continue
+		}
+		id, count = id+op.ids, count-op.ids
+		g.sent.remove(at)
 		g.settle(op, r)
 		g.finish(op, r)
 	}
-	return op != nil
+	return true
 }
 
 func (g *Gateway) finish(op *operation, r msg.Reply) {
@@ -239,8 +233,8 @@ func (g *Gateway) StreamLost(welcomed bool) {
 	if welcomed {
 		g.adrift = g.member.Env.Now()
 	}
-	unanswered := slices.Collect(maps.Values(g.sent))
-	clear(g.sent)
+	unanswered := g.sent
+	g.sent = nil
 	clear(g.lastBulk)
 	for _, op := range unanswered {
 		op.unsure = op.kind != msg.UpAsk
@@ -248,7 +242,7 @@ func (g *Gateway) StreamLost(welcomed bool) {
 			op.kind = msg.UpResend
 		}
 	}
-	g.queued = slices.Concat(unanswered, g.gate.Reset(), g.queued)
+	g.queued = slices.Concat([]*operation(unanswered), g.gate.Reset(), g.queued)
 	slices.SortFunc(g.queued, func(a, b *operation) int { return cmp.Compare(a.id, b.id) })
 	for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
 		g.subscriptions[id].open, g.subscriptions[id].starvedAt = false, 0

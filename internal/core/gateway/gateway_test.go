@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -50,7 +51,7 @@ func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 		}
 	}
 	send := func(sender, first uint64, size int) {
-		g.Send(msg.Batch{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}, func(msg.Receipt) {})
+		g.Send(msg.Wave{}.Add(ledger.Send{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}), func(_, _ int, _ msg.Receipt) {})
 	}
 	send(1, 1, 1<<20)
 	send(1, 2, 1)
@@ -68,7 +69,7 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	g := connected()
 	values, refused := make([]byte, 256<<10-credit.Weight(1000, 0)), 0
 	send := func(sender uint64, count int, values []byte) {
-		g.Send(msg.Batch{Sender: sender, Count: count, Values: values}, func(r msg.Receipt) {
+		g.Send(msg.Wave{}.Add(ledger.Send{Sender: sender, Count: count, Values: values}), func(_, _ int, r msg.Receipt) {
 			if r.Err != nil && r.Err.Code == msg.Overloaded && r.Err.RetryAfter > 0 {
 				refused++
 			}
@@ -79,9 +80,9 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	}
 	send(2, 1, values[:10])
 	g.Poll()
-	g.Answer(1, msg.Reply{})
+	g.Answer(1, 1, msg.Reply{})
 	g.Poll()
-	g.Answer(2, msg.Reply{})
+	g.Answer(2, 1, msg.Reply{})
 	if send(1, 1000, values); refused != 10 {
 		t.Errorf("%d sends were refused, not the 10 heavy ones that came while it was full", refused)
 	}
@@ -91,7 +92,7 @@ func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
 	g := connected()
 	var errs []*msg.Error
 	for range 8 {
-		g.Send(msg.Batch{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}, func(r msg.Receipt) { errs = append(errs, r.Err) })
+		g.Send(msg.Wave{}.Add(ledger.Send{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}), func(_, _ int, r msg.Receipt) { errs = append(errs, r.Err) })
 	}
 	if items := sentUp(t, g); len(items) != 2 || g.HasWork() {
 		t.Fatalf("%v are on the leader stream, and the gateway wants to go on: %v", items, g.HasWork())

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // unsavedWindows of sends may be unsaved at once, which only many leader streams together can reach.
@@ -30,12 +31,19 @@ type waitingSend struct {
 	since     time.Duration
 }
 
-func (link *streamServer) takeSend(operation uint64, record []byte, again bool) bool {
-	send, ok := ledger.ReadSend(record)
-	if l, w := link.leader, (waitingSend{link, operation, send, record, again, link.member.Now}); ok && !l.enter(w) {
-		l.keep(w)
+// takeWave judges each batch by itself. Those that enter together are answered together.
+func (link *streamServer) takeWave(operation uint64, sends []byte, again bool) bool {
+	for r := wire.NewReader(sends); r.More(); operation++ {
+		record := r.Bytes()
+		send, ok := ledger.ReadSend(record)
+		if !ok {
+			return false
+		}
+		if l, w := link.leader, (waitingSend{link, operation, send, record, again, link.member.Now}); !l.enter(&w) {
+			l.keep(w)
+		}
 	}
-	return ok
+	return true
 }
 
 func (l *Leader) keep(w waitingSend) {
@@ -47,22 +55,31 @@ func (l *Leader) keep(w waitingSend) {
 }
 
 // enter puts a send in the log or refuses it. It reports false if the send must wait.
-func (l *Leader) enter(w waitingSend) bool {
-	if input, adds := l.inputOf(w.send); adds && l.obstacle(w.send, input, w.again) == nil {
-		switch shortage := l.shortage(w.send, input); {
-		case shortage == "":
-			l.admit(input, w.send.Count)
-			l.spared -= w.send.Count
-		case !l.member.Due(w.since + timing.CreditPatience):
-			return false
-		default:
-			w.link.reply(w.operation, msg.Reply{Err: msg.Overload(shortage, timing.QueueTime)})
+func (l *Leader) enter(w *waitingSend) bool {
+	sender := l.speculative.Senders[w.send.Sender]
+	if input, adds := l.inputOf(sender, w.send); adds {
+		refusal := l.obstacle(sender, input, w.again)
+		if refusal == nil {
+			switch shortage := l.shortage(w.send, input); {
+			case shortage == "":
+				l.admit(input, w.send.Count)
+				l.spared -= w.send.Count
+				// The log would reject a gap too, but only after a large value had travelled.
+				if gap := w.send.Gap(max(sender.Cursor, w.link.lastPending(w.send.Sender))); gap != nil {
+					refusal = errorOf(gap)
+				}
+			case !l.member.Due(w.since + timing.CreditPatience):
+				return false
+			default:
+				refusal = msg.Overload(shortage, timing.QueueTime)
+			}
+		}
+		if refusal != nil {
+			w.link.reply(w.operation, msg.Reply{Err: refusal})
 			return true
 		}
 	}
-	if w.link.admits(w.operation, w.send, w.again) {
-		w.link.awaitSend(w.send, w.record, w.operation)
-	}
+	w.link.awaitSend(w.send, w.record, w.operation)
 	return true
 }
 
@@ -77,7 +94,7 @@ func (l *Leader) pollEntrance() {
 	l.waiting = waiting[:0]
 	clear(l.waitingOf)
 	for _, w := range waiting {
-		if !w.link.closed && !l.enter(w) {
+		if !w.link.closed && !l.enter(&w) {
 			l.keep(w)
 		}
 	}
@@ -85,8 +102,7 @@ func (l *Leader) pollEntrance() {
 }
 
 // inputOf returns the component that a send adds values to. If there is none, the log has the answer.
-func (l *Leader) inputOf(send ledger.Send) (c int, adds bool) {
-	sender := l.speculative.Senders[send.Sender]
+func (l *Leader) inputOf(sender *ledger.Sender, send ledger.Send) (c int, adds bool) {
 	if sender == nil || send.Last() <= sender.Cursor {
 		return 0, false
 	}
@@ -114,25 +130,8 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 	return ""
 }
 
-// refuse returns why a send cannot be taken, or nil.
-func (l *Leader) refuse(from *streamServer, send ledger.Send, again bool) *msg.Error {
-	input, adds := l.inputOf(send)
-	if !adds {
-		return nil
-	}
-	if refusal := l.obstacle(send, input, again); refusal != nil {
-		return refusal
-	}
-	// The log would reject it too, but only after a large value had travelled.
-	if gap := send.Gap(max(l.speculative.Senders[send.Sender].Cursor, from.lastPending(send.Sender))); gap != nil {
-		return errorOf(gap)
-	}
-	return nil
-}
-
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
-func (l *Leader) obstacle(send ledger.Send, input int, again bool) *msg.Error {
-	sender := l.speculative.Senders[send.Sender]
+func (l *Leader) obstacle(sender *ledger.Sender, input int, again bool) *msg.Error {
 	busy := func(reason string) *msg.Error {
 		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.AdmissionInterval}
 	}
@@ -153,7 +152,7 @@ func (l *Leader) obstacle(send ledger.Send, input int, again bool) *msg.Error {
 // overload says why sends are waiting, or is empty.
 func (l *Leader) overload() string {
 	for _, w := range l.waiting {
-		if input, adds := l.inputOf(w.send); adds && !w.link.closed {
+		if input, adds := l.inputOf(l.speculative.Senders[w.send.Sender], w.send); adds && !w.link.closed {
 			return l.shortage(w.send, input)
 		}
 	}

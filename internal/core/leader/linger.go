@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// lingerer holds the commands that nobody waits for. A commit of their own would cost every
+// lingerer holds acknowledgements, which nobody waits for. A commit of their own would cost every
 // holder a wake-up and a sync, as much as the value that they acknowledge.
 type lingerer struct {
 	lingering []lingering
@@ -17,14 +18,14 @@ type lingerer struct {
 type lingering struct {
 	link      *streamServer
 	operation uint64
-	command   ledger.Command
+	acks      ledger.Acks
 }
 
-func (l *Leader) linger(link *streamServer, operation uint64, command ledger.Command) {
+func (l *Leader) linger(link *streamServer, operation uint64, acks ledger.Acks) {
 	if len(l.lingering) == 0 {
 		l.lingerDue = l.member.Now + timing.LingerTime
 	}
-	l.lingering = append(l.lingering, lingering{link, operation, command})
+	l.lingering = append(l.lingering, lingering{link, operation, acks})
 }
 
 func (l *Leader) pollLingering() {
@@ -33,11 +34,22 @@ func (l *Leader) pollLingering() {
 	}
 }
 
-// endLingering comes before every other record, so that commands keep their order.
+// endLingering comes before every other record, so that requests keep their order.
 func (l *Leader) endLingering() {
 	waiting := l.lingering
 	l.lingering = nil
 	for _, w := range waiting {
-		w.link.submit(w.operation, w.command)
+		_, rejection := l.append(w.acks.Record(), waiter{then: w.saved})
+		if rejection != nil { // for its form alone, so any leader would say the same
+			w.link.reply(w.operation, msg.Reply{Err: errorOf(rejection)})
+		}
+	}
+}
+
+func (w lingering) saved(result ledger.Result) {
+	if len(result.Refused) > 0 {
+		w.link.reply(w.operation, msg.Reply{Result: result})
+	} else {
+		w.link.tellSaved(w.operation, 1)
 	}
 }

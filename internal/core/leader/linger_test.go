@@ -18,7 +18,7 @@ func TestAnUnhurriedAcknowledgementWaitsForAnotherRecordOrItsTime(t *testing.T) 
 		l, link := looped(coretest.LedgerWithValues(t))
 		l.member.Now = time.Minute
 		l.speculative.Flows[ledger.ErrorStream] = ledger.Flow{Head: 5, Reader: 9}
-		link.takeSubmit(1, ledger.Command{Ack: &ledger.Ack{Component: shape.Errors, Reader: 9, Seq: 3}, Unhurried: true})
+		l.linger(link, 1, ledger.Acks{}.Add(shape.Errors, 9, 3))
 		if l.pollLingering(); len(l.entry) > 0 {
 			t.Fatalf("%s: it began an entry", name)
 		}

@@ -22,20 +22,30 @@ type proposer struct {
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
 	awaited, flowing bool
 	keepFrom         uint64
-	// waiters has one element for each record that is proposed but not applied.
+	// waiters stand for the records that are proposed but not applied. Of the first one's sends, applied are.
 	waiters      []waiter
+	applied      uint64
 	unsavedBytes int
 	progressAt   time.Duration
 }
 
-// waiter says who is told when a record is saved.
+// waiter says who is told when a record is saved. The sends of one entry whose operations are consecutive share one.
 type waiter struct {
 	link *streamServer
 	size int
-	// A send has an operation, a sender and a range, and a step has an epoch.
-	operation, sender, first, last uint64
-	epoch                          uint64
-	then                           func(ledger.Result)
+	// Sends have the first one's operation, and a step has an epoch.
+	operation, sends uint64
+	epoch            uint64
+	then             func(ledger.Result)
+}
+
+// absorb reports whether w now stands for the next record too.
+func (w *waiter) absorb(next *waiter) bool {
+	follows := w.sends > 0 && next.sends > 0 && w.link == next.link && w.operation+w.sends == next.operation
+	if follows {
+		w.sends, w.size = w.sends+next.sends, w.size+next.size
+	}
+	return follows
 }
 
 // append adds a record to the log if the speculative state accepts it. The record must not change afterwards.
@@ -53,7 +63,8 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	if rejection != nil {
 		return result, rejection
 	}
-	if len(l.entry) == 0 {
+	opens := len(l.entry) == 0
+	if opens {
 		l.entry = ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
 		l.entryBegan = m.Now
 	}
@@ -65,15 +76,16 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.flowing, l.flowedAt = true, m.Now
 	}
 	w.size = len(record)
-	l.waiters, l.unsavedBytes = append(l.waiters, w), l.unsavedBytes+w.size
+	if l.unsavedBytes += w.size; opens || len(l.waiters) == 0 || !l.waiters[len(l.waiters)-1].absorb(&w) {
+		l.waiters = append(l.waiters, w)
+	}
 	return result, nil
 }
 
 // command appends a command, and calls then, if it is not nil, once that is saved.
 func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
-	before, rides := l.speculative.View, command.Ack != nil && (command.Unhurried || l.member.Now-l.flowedAt < timing.RideTime)
-	command.Unhurried = false
+	before, rides := l.speculative.View, command.Ack != nil && l.member.Now-l.flowedAt < timing.RideTime
 	result, rejection := l.append(l.speculative.Encode(command), waiter{then: then})
 	l.awaited = l.awaited || rejection == nil && !rides
 	if l.speculative.View != before {
@@ -148,8 +160,11 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 		l.waiters = nil
 		return
 	}
+	if l.applied++; l.applied < l.waiters[0].sends {
+		return
+	}
 	w := l.waiters[0]
-	l.waiters[0], l.waiters = waiter{}, l.waiters[1:]
+	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
 	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
@@ -164,6 +179,6 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	case w.epoch != 0:
 		w.link.stepSaved(w)
 	case w.link != nil:
-		w.link.sendSaved(w)
+		w.link.tellSaved(w.operation, w.sends)
 	}
 }

@@ -32,7 +32,9 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		link.reply(number, l.member.Answer(question))
 		return ok
 	case msg.UpSend, msg.UpResend:
-		return link.takeSend(number, payload, kind == msg.UpResend)
+		return link.takeWave(number, payload, kind == msg.UpResend)
+	case msg.UpAcks:
+		l.linger(link, number, payload)
 	case msg.UpFollow:
 		request, ok := msg.Decode[msg.FollowRequest](payload)
 		l.follow(link, number, request)
@@ -113,8 +115,6 @@ func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
 	switch {
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
-	case command.Unhurried:
-		link.leader.linger(link, operation, command)
 	default:
 		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(operation, command) }})
 	}
@@ -134,19 +134,20 @@ func (link *streamServer) submit(operation uint64, command ledger.Command) {
 	}
 }
 
-// admits reports whether a send can be taken now, and otherwise answers it with why not.
-func (link *streamServer) admits(operation uint64, send ledger.Send, again bool) bool {
-	refusal := link.leader.refuse(link, send, again)
-	if refusal != nil {
-		link.reply(operation, msg.Reply{Err: refusal})
-	}
-	return refusal == nil
-}
-
-// appendSend puts the record of a send in the log, to be answered by sendSaved.
+// appendSend puts the record of a send in the log, to be answered once that is saved.
 func (link *streamServer) appendSend(send ledger.Send, record []byte, operation uint64) {
 	l := link.leader
-	w := waiter{link: link, operation: operation, sender: send.Sender, first: send.First, last: send.Last()}
+	w := waiter{link: link, operation: operation, sends: 1}
+	// Only values that come again can have been passed over.
+	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {
+		if lost := sender.LostAmong(send.First, send.Last()); len(lost) > 0 || send.First <= sender.Forgotten {
+			receipt := &msg.Receipt{Lost: lost, Forgotten: sender.Forgotten}
+			w = waiter{link: link, then: func(ledger.Result) {
+				receipt.Epoch = l.saved.View.Plan.Epoch
+				link.reply(operation, msg.Reply{Receipt: receipt})
+			}}
+		}
+	}
 	if _, rejection := l.append(record, w); rejection != nil {
 		l.confirm(func() {
 			r := msg.Reply{Err: errorOf(rejection)}
@@ -158,14 +159,10 @@ func (link *streamServer) appendSend(send ledger.Send, record []byte, operation 
 	}
 }
 
-// sendSaved answers a send whose record a majority has synced.
-func (link *streamServer) sendSaved(w waiter) {
-	saved := link.leader.saved
-	sender, epoch := saved.Senders[w.sender], saved.View.Plan.Epoch
-	if lost := sender.LostAmong(w.first, w.last); len(lost) > 0 || w.first <= sender.Forgotten {
-		link.reply(w.operation, msg.Reply{Receipt: &msg.Receipt{Epoch: epoch, Lost: lost, Forgotten: sender.Forgotten}})
-	} else if !link.closed {
-		link.PutUints(msg.DownSaved, w.operation, epoch)
+// tellSaved answers consecutive operations, of which a majority has synced every value.
+func (link *streamServer) tellSaved(first, count uint64) {
+	if !link.closed {
+		link.PutUints(msg.DownSaved, first, count, link.leader.saved.View.Plan.Epoch)
 	}
 }
 

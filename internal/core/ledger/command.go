@@ -18,9 +18,6 @@ type Command struct {
 	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
 	Nonce uint64 `json:"nonce,omitempty"`
 
-	// Unhurried lets the command wait for a commit that is needed anyway. It is not logged.
-	Unhurried bool `json:"unhurried,omitempty"`
-
 	// Continuity records that only the leader makes.
 	Found           *Found           `json:"found,omitempty"`
 	Plan            *Plan            `json:"plan,omitempty"`
@@ -192,6 +189,8 @@ type Result struct {
 	Sender *Sender `json:"sender,omitempty"`
 	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
 	Cursor uint64 `json:"cursor,omitempty"`
+	// Refused answers a record of Acks with the positions of those that had no effect.
+	Refused []int `json:"refused,omitempty"`
 	// Bookmark answers a Bookmark that has no Text.
 	Bookmark string `json:"bookmark,omitempty"`
 	// Changes answers Deploy, also when it is refused.

@@ -125,6 +125,7 @@ const (
 	kindUnwrap
 	kindSendAfter
 	kindStep
+	kindAcks
 )
 
 // Rejection is the verdict on a record that changed nothing.
@@ -160,6 +161,8 @@ func (b *Metadata) apply(term uint64, record []byte) (Result, *Rejection) {
 		return Result{}, b.applySend(kind, &r)
 	case kindStep, kindLongStep:
 		return Result{}, b.applyStepRecord(term, kind, &r)
+	case kindAcks:
+		return b.applyAcks(r.Rest())
 	case kindPiece:
 		return Result{}, b.applyPiece(term, &r)
 	case kindUnwrap:

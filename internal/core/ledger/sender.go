@@ -35,14 +35,22 @@ type Send struct {
 func (s Send) Last() uint64 { return s.First + uint64(s.Count) - 1 }
 
 // Append encodes the send as a record.
-func (s Send) Append(dst []byte) []byte {
+func (s Send) Append(dst []byte) []byte { return append(s.appendFields(dst), s.Values...) }
+
+// AppendHead starts the record as a field of a wave or an entry. The caller appends the Values.
+func (s Send) AppendHead(dst []byte) []byte {
+	var room [6 * binary.MaxVarintLen64]byte
+	fields := s.appendFields(room[:0])
+	return append(binary.AppendUvarint(dst, uint64(len(fields)+len(s.Values))), fields...)
+}
+
+func (s *Send) appendFields(dst []byte) []byte {
 	if s.After == 0 {
-		dst = wire.AppendUints(dst, kindSend)
+		dst = append(dst, kindSend)
 	} else {
 		dst = wire.AppendUints(dst, kindSendAfter, s.After)
 	}
-	dst = wire.AppendUints(dst, s.Sender, uint64(s.TypeTag), s.First, uint64(s.Count))
-	return append(dst, s.Values...)
+	return wire.AppendUints(dst, s.Sender, uint64(s.TypeTag), s.First, uint64(s.Count))
 }
 
 // ReadSend decodes what Append wrote.

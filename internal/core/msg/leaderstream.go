@@ -15,8 +15,9 @@ const (
 	UpProgram               // asks for the deployed program
 	UpSubmit                // operation; a Command
 	UpAsk                   // operation; a Question
-	UpSend                  // operation; a send record
+	UpSend                  // the first of as many operations as it has batches; a Wave's Sends
 	UpResend                // the same, for values that may be in the log already
+	UpAcks                  // operation; a ledger.Acks
 	UpFollow                // subscription; a followRequest
 	UpCredit                // subscription; bytes
 	UpUnfollow              // subscription
@@ -42,7 +43,7 @@ const (
 	DownTime                  // has the member ask for the time again
 	DownHealth                // why the leader cannot save, or nothing
 	DownReply                 // operation; a reply
-	DownSaved                 // operation; the epoch in which all its values were saved
+	DownSaved                 // the first of some consecutive operations; how many, and the epoch in which all of each was saved
 	DownChunk                 // subscription; a chunk
 	DownEnded                 // subscription; an Error
 	DownStart                 // epoch; where the member's components stand

@@ -3,6 +3,7 @@ package msg
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -42,22 +43,27 @@ func Overload(reason string, retryAfter time.Duration) *Error {
 
 func (e *Error) Error() string { return e.Reason }
 
-// Batch is consecutive values of one sender.
-type Batch struct {
-	Sender uint64
-	// Type is the text of the inbox type in which the values are encoded.
-	Type string
-	// After is the last earlier value that the sender has neither given up nor seen saved, or 0.
-	// The batch is Early until that one is in the log. Values that were given up then become lost.
-	After, First uint64
-	// Values holds Count values, each appended with wire.AppendBytes.
-	Count  int
-	Values []byte
-	// Retry marks values whose earlier attempt went unanswered.
+// Wave is batches that travel together, of any of one connection's senders. They cost one
+// operation and one receipt for as long as they fare alike, but each is judged by itself.
+type Wave struct {
+	// Sends holds the record of each batch, a ledger.Send, as a field: that is how an entry holds them too.
+	Sends []byte
+	// Retry marks batches whose earlier attempt went unanswered.
 	Retry bool
+	// From tells the connections of one member apart. It matters only for a wave of several batches.
+	From uint32
 }
 
-// Receipt is the outcome of a Batch. Without Err, each value is saved unless it is in Lost or
+// Add appends a batch.
+func (w Wave) Add(send ledger.Send) Wave {
+	w.Sends = append(send.AppendHead(w.Sends), send.Values...)
+	return w
+}
+
+// Answered takes the receipt of count batches of a Wave, from position first on.
+type Answered func(first, count int, receipt Receipt)
+
+// Receipt is the outcome of some batches. Without Err, each value is saved unless it is in Lost or
 // at most Forgotten. With Err, this attempt saved nothing, unless Err.Unsure.
 type Receipt struct {
 	Err       *Error
@@ -67,8 +73,8 @@ type Receipt struct {
 	// Final is set with Closed for a source whose tenure has ended: its readings up to Final are
 	// decided as above, and the rest are lost.
 	Final *uint64
-	// Credit, unless 0, is the credit.Weight that the sender may have unanswered from now on.
-	Credit int
+	// Credit, unless zero, is what each of their senders may have unanswered from now on.
+	Credit credit.Grant
 }
 
 // Follow names a stream and a place in it.

@@ -113,18 +113,11 @@ func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
 }
 
 func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
-	command, err := acknowledgement(b, ack)
-	if err == nil {
-		_, err = submit(ctx, b, command)
-	}
-	return err
-}
-
-func acknowledgement(b *host.Body, ack protocol.Ack) (ledger.Command, error) {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
-		return ledger.Command{}, protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
+		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
-	return ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}, Unhurried: ack.Unhurried}, nil
+	_, err := submit(ctx, b, ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
+	return err
 }
 
 func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow, error) {

@@ -6,16 +6,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // take checks one of the client's frames, and gathers the work that it asks of the loop.
 // It calls done once the frame's values need no more memory.
 func (s *session) take(frame protocol.Frame, done func()) error {
-	if frame.Kind == protocol.KindSend {
-		return s.takeBatch(frame.ID, frame.Payload, done)
+	if frame.Kind == protocol.KindSend || frame.Kind == protocol.KindResend {
+		return s.takeWave(frame, done)
 	}
 	defer done()
 	switch id := frame.ID; frame.Kind {
@@ -25,9 +23,12 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 			return err
 		}
 		s.owe(callWeight)
-		s.call(call, func(reply protocol.Reply) {
-			s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
-		})
+		go func() { s.reply(id, answer(s.ctx, s.grant, call)) }()
+	case protocol.KindType:
+		return s.learnType(string(frame.Payload))
+	case protocol.KindAcks:
+		s.owe(callWeight)
+		s.acknowledge(id, frame.Payload)
 	case protocol.KindFollow:
 		var follow body.Follow
 		if err := json.Unmarshal(frame.Payload, &follow); err != nil {
@@ -48,84 +49,28 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 	return nil
 }
 
-// call spares acknowledgements, which never stop coming, a goroutine.
-func (s *session) call(call protocol.Call, done func(protocol.Reply)) {
-	if ack := call.Ack; ack != nil && s.grant.Allow(protocol.Use) == nil {
-		if command, err := acknowledgement(s.grant.Body, *ack); err == nil {
-			s.gather(func(m *body.Member) {
-				m.Submit(command, func(_ ledger.Result, err *body.Error) { done(protocol.Reply{Err: err}) })
-			})
-			return
-		}
-	}
-	go func() { done(answer(s.ctx, s.grant, call)) }()
+func (s *session) reply(id uint64, reply protocol.Reply) {
+	s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
 }
 
-func (s *session) takeBatch(id uint64, payload []byte, release func()) error {
-	batch, typeText, err := protocol.ReadBatch(payload)
-	if err != nil {
-		release()
-		return err
-	}
-	s.grant.Body.Uses(int64(len(payload)))
-	// A large batch has had its turn at the intake. It may take long to save, and the connection must be read meanwhile.
-	weight := min(len(payload), protocol.LargeBytes) + batchWeight
-	s.owe(weight)
-	done := func(receipt body.Receipt) {
-		release()
-		s.emit(weight, func(out *protocol.Buffer) { out.Receipt(id, receipt) })
-	}
-	if err := s.check(&batch, typeText); err != nil {
-		done(body.Receipt{Err: asFailure(err)})
-		return nil
-	}
-	s.gathered = append(s.gathered, request{batch: batch, done: done})
-	return nil
-}
-
-// check trusts nothing that the client encoded, and fills in the batch's type.
-func (s *session) check(batch *body.Batch, typeText []byte) error {
-	typ := s.senders[batch.Sender]
-	if len(typeText) == 0 && typ == nil {
-		return protocol.Errorf(body.Early, "the batch must name its type")
-	}
-	if len(typeText) > 0 && (typ == nil || typ.String() != string(typeText)) {
-		var err error
-		if typ, err = s.meet(batch.Sender, string(typeText)); err != nil {
-			return err
-		}
-	}
-	batch.Type = typ.String()
-	if batch.Count == 0 || !wire.Holds(batch.Values, batch.Count, shape.MaxValueBytes) {
-		return protocol.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
-	}
-	if batch.Count > 1 && len(batch.Values) > protocol.MaxBatchBytes {
-		return protocol.Errorf(body.Rejected, "a batch of several values has at most %d KiB", protocol.MaxBatchBytes>>10)
-	}
-	for encoded := range wire.Each(batch.Values) {
-		if err := typ.Validate(encoded); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *session) meet(sender uint64, typeText string) (*value.Type, error) {
+func (s *session) acknowledge(id uint64, acks ledger.Acks) {
 	if err := s.grant.Allow(protocol.Use); err != nil {
-		return nil, err
+		s.reply(id, protocol.Reply{Err: asFailure(err)})
+		return
 	}
-	if !ledger.OpenedByClient(sender) {
-		return nil, protocol.Errorf(protocol.Forbidden, "no client opened this sender; only its own host sends for a source")
+	if len(acks) > protocol.MaxBatchBytes {
+		s.reply(id, protocol.Reply{Err: protocol.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
+		return
 	}
-	typ, err := value.ParseType(typeText)
-	if err != nil {
-		return nil, err
-	}
-	if len(s.senders) >= maxSenders {
-		clear(s.senders)
-	}
-	s.senders[sender] = typ
-	return typ, nil
+	s.gather(func(m *body.Member) {
+		m.Acknowledge(acks, func(refused []int, err *body.Error) {
+			if err != nil || len(refused) > 0 {
+				s.reply(id, protocol.Reply{Err: err, Refused: refused})
+			} else {
+				s.emit(callWeight, func(out *protocol.Buffer) { out.Numbers(protocol.KindReply, id) })
+			}
+		})
+	})
 }
 
 func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
@@ -141,25 +86,23 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	}
 	f := new(following)
 	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, m.View().NameOf(chunk.Member), chunk) }, failed)
+	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, f, m.View().NameOf(chunk.Member), chunk) }, failed)
 }
 
 // deliver passes a chunk on. Each stream has a window of its own, so a client that follows many
 // and reads slowly is told to come back for some of them.
-func (s *session) deliver(id uint64, host string, chunk ledger.Chunk) {
-	s.mu.Lock()
-	unwritten := s.out.Len()
-	s.mu.Unlock()
-	if unwritten > maxUnwrittenBytes {
+func (s *session) deliver(id uint64, f *following, host string, chunk ledger.Chunk) {
+	room := false
+	s.emit(0, func(out *protocol.Buffer) {
+		if room = out.Len() <= maxUnwrittenBytes; room {
+			out.Chunk(id, host, chunk)
+			s.heartbeat.delivered()
+		}
+	})
+	if f.uncredited += len(chunk.Values); !room {
 		s.unfollow(id)
 		s.fail(id, protocol.Errorf(body.Busy, "this connection has over %d MiB of values unread", maxUnwrittenBytes>>20))
-		return
 	}
-	s.follows[id].uncredited += len(chunk.Values)
-	s.emit(0, func(out *protocol.Buffer) {
-		out.Chunk(id, host, chunk)
-		s.heartbeat.delivered()
-	})
 }
 
 func (s *session) fail(id uint64, err *body.Error) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -23,7 +22,7 @@ func TestAClientThatFollowsManyStreamsAndReadsNoneHoldsBoundedMemory(t *testing.
 	chunk := ledger.Chunk{First: 1, Count: 1, Values: make([]byte, size)}
 	for id := range uint64(streams) {
 		s.follows[id] = &following{Subscription: subscriptions}
-		s.deliver(id, "host", chunk)
+		s.deliver(id, s.follows[id], "host", chunk)
 	}
 	if s.out.Len() > maxUnwrittenBytes+2*size || len(s.follows) == 0 || len(s.follows)+subscriptions.closed != streams {
 		t.Errorf("%d bytes wait, for %d streams; %d were closed", s.out.Len(), len(s.follows), subscriptions.closed)
@@ -35,7 +34,7 @@ func TestOnlyALoneValueMayOutgrowABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &session{senders: map[uint64]*value.Type{1: text}}
+	s := &session{grant: Grant{Role: protocol.Use}, types: map[uint32]*value.Type{0: text}}
 	for _, c := range []struct {
 		count, size int
 		taken       bool
@@ -44,11 +43,11 @@ func TestOnlyALoneValueMayOutgrowABatch(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch := body.Batch{Sender: 1, First: 1, Count: c.count}
+		batch := ledger.Send{Sender: 1 << 62, First: 1, Count: c.count}
 		for range c.count {
 			batch.Values = wire.AppendBytes(batch.Values, encoded)
 		}
-		if err := s.check(&batch, []byte("string")); (err == nil) != c.taken {
+		if err := s.check(&batch); (err == nil) != c.taken {
 			t.Errorf("%d values of %d bytes gave %v", c.count, c.size, err)
 		}
 	}

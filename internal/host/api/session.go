@@ -29,7 +29,7 @@ const (
 	batchWeight = 512
 	callWeight  = 16 << 10
 	maxFollows  = 2 * shape.MaxComponents
-	maxSenders  = 4096
+	maxTypes    = 4096
 )
 
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
@@ -44,13 +44,15 @@ type session struct {
 	wake func()
 	// roaming is set if the client can dial other members, and so is told of them.
 	roaming bool
+	number  uint32
 
 	// The reader owns these. task is nil unless it runs on the process's loop.
 	task     *loop.Task
 	in       guardedReader
 	intake   intake
 	gathered []request
-	senders  map[uint64]*value.Type
+	// types holds those that the client has named, by ledger.TypeTag.
+	types map[uint32]*value.Type
 
 	// The loop owns these.
 	follows   map[uint64]*following
@@ -106,7 +108,7 @@ func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, co
 	s := &session{
 		roaming: roaming, grant: r.Grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
 		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
-		senders: map[uint64]*value.Type{}, follows: map[uint64]*following{},
+		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
 	process := r.Body.Loop()
@@ -142,10 +144,10 @@ func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, co
 	})
 }
 
-// request is a batch to send, or else other work for the Body's loop.
+// request is a wave to send, or else other work for the Body's loop.
 type request struct {
-	batch body.Batch
-	done  func(body.Receipt)
+	wave  body.Wave
+	run   *run
 	other func(*body.Member)
 }
 
@@ -184,7 +186,7 @@ func (s *session) handOver() {
 			if r := &work[i]; r.other != nil {
 				r.other(m)
 			} else {
-				m.Send(r.batch, r.done)
+				m.Send(r.wave, r.run.answered)
 			}
 		}
 		s.reviewIfDue(m)

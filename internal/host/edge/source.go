@@ -155,7 +155,7 @@ func (s *source) End(err error) {
 }
 
 func (s *source) send() {
-	batch := body.Batch{Sender: s.ID, Type: s.shape.Inbox, First: s.decided + 1, Retry: s.unanswered}
+	batch := ledger.Send{Sender: s.ID, TypeTag: ledger.TypeTag(s.shape.Inbox), First: s.decided + 1}
 	for _, reading := range s.unsaved {
 		if batch.Count > 0 && len(batch.Values)+len(reading.Value) > batchBytes {
 			break
@@ -164,7 +164,7 @@ func (s *source) send() {
 		batch.Count++
 	}
 	s.sending.busy = true
-	s.edges.Member.Send(batch, func(receipt body.Receipt) {
+	s.edges.Member.Send(body.Wave{Retry: s.unanswered}.Add(batch), func(_, _ int, receipt body.Receipt) {
 		s.received(batch.Count, receipt)
 		s.advance()
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -202,7 +203,9 @@ func (w *world) ack(ack ledger.Ack) *body.Error {
 	return nil
 }
 
-func (w *world) Send(batch body.Batch, done func(body.Receipt)) {
+func (w *world) Send(wave body.Wave, done msg.Answered) {
+	sends := wire.NewReader(wave.Sends)
+	batch, _ := ledger.ReadSend(sends.Bytes())
 	w.request(func() *body.Error {
 		if err := w.fence(batch.Sender); err != nil {
 			return err
@@ -223,7 +226,7 @@ func (w *world) Send(batch body.Batch, done func(body.Receipt)) {
 		if err != nil && err.Code == body.Closed {
 			receipt.Final = new(uint64(len(w.saved)))
 		}
-		done(receipt)
+		done(0, 1, receipt)
 	})
 }
 

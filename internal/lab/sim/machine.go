@@ -105,6 +105,8 @@ type process struct {
 	// copied is how much of a copy of the state it had at the last survey.
 	copied int64
 
+	wave *wave
+
 	dead, paused bool
 	// held is what has come due, off the loop, during a pause.
 	held []func()

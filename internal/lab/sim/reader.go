@@ -132,12 +132,23 @@ func (f *follower) acknowledge() {
 	}
 	ack := &ledger.Ack{Component: f.request.Component, Reader: f.request.Reader, Seq: seq}
 	via.do(func() {
-		via.member.Submit(ledger.Command{Ack: ack, Unhurried: seq%2 == 0}, func(_ ledger.Result, err *body.Error) {
-			if err == nil {
-				f.acked = max(f.acked, seq)
-			} else if err.Code == body.Rejected {
-				f.checker.Report(history.Missing, "%s disowns number %d, which it delivered: %v", ack.Component, seq, err)
-			}
-		})
+		if seq%2 == 0 {
+			via.member.Acknowledge(ledger.Acks{}.Add(ack.Component, ack.Reader, seq), func(refused []int, err *body.Error) {
+				if len(refused) > 0 {
+					err = &body.Error{Code: body.Rejected, Reason: "it had no effect"}
+				}
+				f.acknowledged(seq, err)
+			})
+		} else {
+			via.member.Submit(ledger.Command{Ack: ack}, func(_ ledger.Result, err *body.Error) { f.acknowledged(seq, err) })
+		}
 	})
+}
+
+func (f *follower) acknowledged(seq uint64, err *body.Error) {
+	if err == nil {
+		f.acked = max(f.acked, seq)
+	} else if err.Code == body.Rejected {
+		f.checker.Report(history.Missing, "%s disowns number %d, which it delivered: %v", f.request.Component, seq, err)
+	}
 }

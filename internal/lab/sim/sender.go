@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"reflect"
 	"time"
@@ -140,25 +139,23 @@ type senderLink struct {
 	host *process
 }
 
-func (l senderLink) Launch(attempt uint64, batch body.Batch) {
+func (l senderLink) Launch(attempt uint64, batch ledger.Send, retry bool) {
 	link := l.link
-	batch.Values = bytes.Clone(batch.Values)
-	l.host.do(func() {
-		l.host.member.Send(batch, func(receipt body.Receipt) {
-			if l.judge(batch, receipt); l.link == link {
-				l.received(attempt, receipt)
-			}
-		})
+	l.host.send(batch, retry, func(receipt body.Receipt) {
+		if l.judge(batch, receipt); l.link == link {
+			l.received(attempt, receipt)
+		}
 	})
 }
 
 func (l senderLink) Reopen() { l.fail("%v was evicted", l.record) }
 
 // judge checks any receipt, even one that the client no longer waits for.
-func (l senderLink) judge(batch body.Batch, receipt body.Receipt) {
+func (l senderLink) judge(batch ledger.Send, receipt body.Receipt) {
 	first, last := int64(batch.First), int64(batch.First)+int64(batch.Count)-1
 	l.trace(l.host.name, "answers", l.record, first, last, receipt.Err, receipt.Lost)
-	if waiting := int(l.last - l.told); receipt.Credit > 0 && receipt.Credit < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {
+	granted := receipt.Credit.For(credit.Weight(batch.Count, len(batch.Values)))
+	if waiting := int(l.last - l.told); granted > 0 && granted < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {
 		l.shed++
 	}
 	switch err := receipt.Err; {

@@ -1,0 +1,41 @@
+package ledger
+
+import "github.com/hearthnet/bodyline/internal/core/wire"
+
+// Acks is how far one connection's readers have come, in any number of outputs. Each is judged by itself.
+type Acks []byte
+
+// Add confirms an output's values up to seq.
+func (a Acks) Add(output string, reader, seq uint64) Acks {
+	return wire.AppendUints(wire.AppendBytes(a, output), reader, seq)
+}
+
+// Each calls visit with each position and acknowledgement, and reports whether all are well formed.
+func (a Acks) Each(visit func(at int, ack Ack)) bool {
+	r := wire.NewReader(a)
+	for at := 0; r.More(); at++ {
+		if ack := (Ack{Component: wire.View(r.Bytes()), Reader: r.Uint(), Seq: r.Uint()}); r.Err() == nil {
+			visit(at, ack)
+		}
+	}
+	return r.Err() == nil
+}
+
+// Record encodes them for the log.
+func (a Acks) Record() []byte { return append([]byte{kindAcks}, a...) }
+
+func (b *Metadata) applyAcks(acks Acks) (result Result, _ *Rejection) {
+	if !acks.Each(func(int, Ack) {}) {
+		return result, errMalformed
+	}
+	acks.Each(func(at int, ack Ack) {
+		// Only its own host confirms an effect's actions, and with a command.
+		stream := b.Graph.Outbox(ack.Component)
+		if stream == None || b.isEffect(stream) || ack.Reader == 0 || ack.Reader != b.Flows[stream].Reader || ack.Seq > b.Flows[stream].Head {
+			result.Refused = append(result.Refused, at)
+		} else {
+			b.Flows[stream].Acked = max(b.Flows[stream].Acked, ack.Seq)
+		}
+	})
+	return result, nil
+}

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+func TestEachAcknowledgementOfARecordIsJudgedByItself(t *testing.T) {
+	r := newRig(t)
+	effect := r.Graph.Outbox("lamp")
+	for _, flows := range [][]Flow{r.Flows, r.speculative.Flows} {
+		flows[ErrorStream].Head, flows[ErrorStream].Reader = 5, 9
+		flows[effect].Head, flows[effect].Claimed, flows[effect].Reader = 5, 5, 9
+	}
+	acks := Acks{}.Add("gone", 9, 1).Add(shape.Errors, 9, 3).Add(shape.Errors, 8, 4).Add(shape.Errors, 9, 6).Add("lamp", 9, 1).Add(shape.Errors, 9, 2)
+	if _, rejection := r.record(acks[:len(acks)-1].Record()); rejection == nil || r.speculative.Flows[ErrorStream].Acked != 0 {
+		t.Fatal("a record that was cut short had an effect")
+	}
+	result, rejection := r.record(acks.Record())
+	if rejection != nil {
+		t.Fatal(rejection)
+	}
+	want(t, result.Refused, 0, 2, 3, 4)
+	want(t, []uint64{r.Flows[ErrorStream].Acked, r.Flows[effect].Acked}, 3, 0)
+}
