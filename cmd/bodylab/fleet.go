@@ -50,6 +50,8 @@ func fleetCommand() *cobra.Command {
 	flags.DurationVar(&f.Tick, "tick", 10*time.Millisecond, "the least time between one Body's sends; the wait counts as latency")
 	flags.IntVar(&f.Hit, "hit", 0, "Bodies in the storm's path (default: a third, up to 2000)")
 	flags.Float64Var(&f.Surge, "surge", 3, "what an overload multiplies the rates by")
+	flags.IntVar(&f.Slow, "slow", 0, "storing processes in each neighbourhood that run half of the time, and whose disks stall now and then")
+	flags.DurationVar(&f.WarmUp, "warm-up", 0, "how long the load runs before the calm (default: half of --calm)")
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
 	flags.DurationVar(&f.Duration, "duration", 0, "of each scenario (default: 5m of churn, 100s of restarts, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
@@ -85,7 +87,7 @@ func (f *fleetRun) check() error {
 	}
 	err := errors.Join(within("bodies", f.Bodies, 1, 100_000), within("processes", f.Processes, 5, 1000), within("threads", f.Threads, 1, 256),
 		within("full", f.Full, 0, f.Bodies), within("hit", f.Hit, 0, f.Bodies), within("rate", f.Rate, 1, maxRate),
-		within("surge", f.Surge, 1, 1000), within("least", f.Least, 0.001, maxRate))
+		within("slow", f.Slow, 0, f.Processes), within("warm-up", f.WarmUp.Seconds(), 0, 3600), within("surge", f.Surge, 1, 1000), within("least", f.Least, 0.001, maxRate))
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,8 @@ func (h *household) conclude(ctx context.Context) {
 		h.checker.Report(history.Stuck, "it did not become whole: %v", err)
 		return
 	}
-	h.readChain(ctx)
+	h.plans = h.readChain(ctx)
+	h.countPlans(h.plans)
 	if len(h.outages) > 0 {
 		digest.sample(plansInAll, int64(status.Epoch-h.epoch))
 	}
@@ -96,33 +97,12 @@ func (h *household) conclude(ctx context.Context) {
 	}
 }
 
-// readChain checks the continuity chain, and measures what the scenario added to it.
-func (h *household) readChain(ctx context.Context) {
-	var chain *bodyline.History
-	if err := persist(ctx, func() (err error) { chain, err = h.client.History(ctx); return err }); err != nil {
-		h.checker.Report(history.Stuck, "its history cannot be had: %v", err)
-		return
-	}
-	var links []history.Link
-	var records, bytes int64
-	for _, record := range chain.Records {
-		links = append(links, history.Link{Height: record.Height, Hash: record.Hash, Record: record.Record})
-		if record.Time.After(h.run.Start) {
-			records, bytes = records+1, bytes+int64(len(record.Record))
-		}
-	}
-	h.checker.Chain("the leader", h.id, links)
-	if len(h.outages) > 0 {
-		h.run.digest.sample(recordsAdded, records)
-		h.run.digest.sample(recordBytes, bytes)
-	}
-}
-
 // close gives the verdict.
 func (h *household) close() {
 	if h.client != nil {
 		h.client.Close()
 	}
+	h.judgeRecoveries(h.plans)
 	summary := h.checker.Finish()
 	for i := range summary.First {
 		summary.First[i].Detail = fmt.Sprintf("Body %d (%.12s): %s", h.number, h.id, summary.First[i].Detail)

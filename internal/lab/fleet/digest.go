@@ -23,12 +23,12 @@ type figure string
 const (
 	// The time until all outputs flow, after a change with each prospect.
 	recoveryTime figure = "recovery"
-	overlapTime  figure = "overlap"
 	returnTime   figure = "return"
 	resumeTime   figure = "resume"
 	// These follow one of the above, and count the changes that gave no time.
-	nothingCanFlow figure = ": nothing can flow"
-	overtaken      figure = ": overtaken"
+	nothingCanFlow    figure = ": nothing can flow"
+	overtaken         figure = ": overtaken"
+	holdersHadChanged figure = ": holders had changed"
 
 	lostMajority     figure = "lost majority"
 	rebootWaitTime   figure = "reboot wait"
@@ -48,8 +48,10 @@ const (
 	memberResident   figure = "member resident"
 	memberHeap       figure = "member heap"
 	diskBytes        figure = "disk bytes"
-	// refusedFor is followed by a reason.
-	refusedFor figure = "refused: "
+	longWaits        figure = "long waits"
+	// unpromptedPlans is followed by a phase and a cause, and refusedFor by a reason.
+	unpromptedPlans figure = "plans: "
+	refusedFor      figure = "refused: "
 )
 
 // in names the figure as it was in one scenario.

@@ -23,8 +23,8 @@ type household struct {
 	run     *run
 	program *workload.Program
 	checker *history.Checker
-	// slots holds the bin for the inputs that are due in each slot of the run.
-	slots []atomic.Pointer[bin]
+	// slots holds the class and the bin of the inputs that are due in each slot of the run.
+	slots []atomic.Pointer[classedBin]
 
 	id, token string
 	client    *bodyline.Client
@@ -40,11 +40,12 @@ type household struct {
 	// unsaved is set if a value has failed to be saved since the last sweep.
 	unsaved atomic.Bool
 
+	// late is written only by watch, and plans only by conclude.
+	late  []lateRecovery
+	plans []datedPlan
+
 	// mutex guards the rest.
 	mutex sync.Mutex
-	// repairs counts the replacements under way, and repaired is when the last was done.
-	repairs  int
-	repaired time.Duration
 	// holders is the newest status seen, and stages is what has been foreseen from it.
 	holders *bodyline.Status
 	stages  []stage
@@ -56,10 +57,10 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[bin], r.end()/slot+1)}
+	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[classedBin], r.end()/slot+1)}
 	h.stages = []stage{{0, r.classOf(plan)}}
 	if last := r.acts[len(r.acts)-1]; last.scenario == Churn {
-		h.stages = append(h.stages, stage{last.from, majorityUp})
+		h.stages = append(h.stages, stage{last.from, undisturbed})
 	}
 	h.label(0)
 	return h, nil

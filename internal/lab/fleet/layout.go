@@ -30,9 +30,12 @@ type Config struct {
 	Least float64 `json:"least_rate"`
 	// Hit Bodies are in the storm's path.
 	Hit int `json:"-"`
+	// Slow processes that store, in each neighbourhood, are held up for half of the time.
+	Slow int `json:"slow"`
 	// Surge multiplies every rate in an Overload.
 	Surge float64 `json:"-"`
-	// Calm is measured before the scenarios. Each lasts for Duration, or if that is zero for its usual time.
+	// The load rises in WarmUp, and Calm is measured before the scenarios. Each lasts for Duration, or if that is zero for its usual time.
+	WarmUp   time.Duration `json:"-"`
 	Calm     time.Duration `json:"-"`
 	Duration time.Duration `json:"-"`
 	// Tick is the least time between one Body's sends. The wait counts as latency.
@@ -62,6 +65,7 @@ type site struct {
 	// slot is its place among the processes of its machine.
 	machine, slot int
 	offers        []string
+	slow          bool
 	homes         []*home
 	outages       []outage
 }
@@ -94,6 +98,7 @@ func newLayout(config Config) *layout {
 		l.homes = append(l.homes, h)
 	}
 	l.deal()
+	l.chooseSlow(l.random("slow", 0))
 	l.schedule(l.random("faults", 0))
 	return l
 }

@@ -11,21 +11,16 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // floodRate is more than a Body on a shared host can take.
 const floodRate = 1_000_000
 
-// patience is how long a value waits for its outcome. One that was on its way when the majority went
-// would be left unknown by the client's usual timeout, which is shorter than a host's sleep.
-const patience = 5 * time.Minute
-
 // connect opens every output and input, together, so that they share commits.
 func (h *household) connect(ctx context.Context) error {
 	var group errgroup.Group
-	h.traffic = lab.NewTraffic(h.program, h.checker, hosts.Waves{Senders: h.client, Readers: h.client, Timeout: patience}, &tally{household: h})
+	h.traffic = lab.NewTraffic(h.program, h.checker, h.waves(), &tally{household: h})
 	for _, at := range slices.Concat(h.program.Outputs, h.program.Inputs) {
 		group.Go(func() error { return persist(ctx, func() error { return h.traffic.Open(ctx, at) }) })
 	}
@@ -47,13 +42,13 @@ type refusal struct {
 func (t *tally) Now() time.Duration { return t.run.now() }
 
 func (t *tally) Sent(due, _ time.Duration, deliveries int) {
-	b := t.binAt(due)
+	b := t.slotAt(due)
 	b.Inputs.Add(1)
 	b.Expected.Add(int64(deliveries))
 }
 
 func (t *tally) Delivered(due, now time.Duration) {
-	t.binAt(due).Latency.Add((now - due).Microseconds())
+	t.slotAt(due).Latency.Add((now - due).Microseconds())
 	if t.run.phases[calmPhase].from <= due && due < t.run.acts[0].to {
 		lab.Raise(&t.slowest, int64(now-due))
 	}
@@ -81,7 +76,7 @@ func (t *tally) Told(count int64, outcome history.Outcome, reason string) {
 
 // load sends at random moments, on a schedule that nothing the Body does can slow.
 func (h *household) load(ctx context.Context) {
-	const largestBurst = 4096
+	const largestBurst, longestRamp = 4096, 10 * time.Second
 	random := h.run.random("load", h.number)
 	after := func(at time.Duration) time.Duration {
 		rate := h.rate
@@ -94,7 +89,7 @@ func (h *household) load(ctx context.Context) {
 	}
 	// Homes do not start, or tick, together.
 	warm := h.run.phases[warmPhase]
-	next := after(warm.from + time.Duration(random.Int64N(int64(warm.to-warm.from)/2)))
+	next := after(warm.from + time.Duration(random.Int64N(int64(min(warm.to-warm.from, longestRamp))/2)))
 	for wake := next; next < h.run.end() && h.run.await(ctx, wake) == nil; {
 		now := h.run.now()
 		if h.floods {

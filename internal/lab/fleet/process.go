@@ -35,6 +35,8 @@ type process struct {
 	mutex      sync.Mutex
 	boot       *boot
 	conditions host.Conditions
+	// It is stopped while either of these is set.
+	asleep, stuttering bool
 	// spent is what earlier boots used.
 	spent lab.Usage
 }
@@ -44,9 +46,9 @@ const niceness = 5
 // boot is one execution of a host.
 type boot struct {
 	*os.Process
-	census chan int64
-	exited chan struct{}
-	doomed atomic.Bool
+	census          chan int64
+	exited          chan struct{}
+	serving, doomed atomic.Bool
 }
 
 func (p *process) start(ctx context.Context) (heap int64, err error) {
@@ -83,7 +85,11 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 			p.run.digest.violate(history.Crash, "host %d ended by itself (%v); see %s.log", p.number, cmd.ProcessState, p.dir)
 		}
 	}()
-	return b.heap(ctx)
+	if heap, err = b.heap(ctx); err != nil {
+		return 0, err
+	}
+	b.serving.Store(true)
+	return heap, p.impose(func(*host.Conditions) {}) // they may have changed since it read them
 }
 
 func (b *boot) heap(ctx context.Context) (int64, error) {
@@ -159,11 +165,15 @@ func (p *process) end(ctx context.Context, signal syscall.Signal) {
 
 // impose changes the host's lab conditions.
 func (p *process) impose(change func(*host.Conditions)) error {
-	defer p.signal(syscall.SIGUSR1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	change(&p.conditions)
-	return lab.WriteConditions(p.dir, p.conditions)
+	err := lab.WriteConditions(p.dir, p.conditions)
+	// The signal would kill one that has yet to listen for it.
+	if p.boot != nil && p.boot.serving.Load() {
+		_ = p.boot.Signal(syscall.SIGUSR1) // it can only have exited, which is reported
+	}
+	return err
 }
 
 // usage sums all boots so far, but gives the memory of the present one.
@@ -257,7 +267,7 @@ func (p *process) lose(ctx context.Context, how harm) {
 	case retired:
 		p.end(ctx, syscall.SIGTERM)
 	case paused:
-		p.signal(syscall.SIGSTOP)
+		p.hold(&p.asleep, true)
 	}
 }
 
@@ -266,7 +276,7 @@ func (p *process) restore(ctx context.Context, o outage) (err error) {
 	case stopped, severed:
 		return nil
 	case paused:
-		p.signal(syscall.SIGCONT)
+		p.hold(&p.asleep, false)
 		return nil
 	case rebooted:
 		err = os.RemoveAll(p.memory())

@@ -21,8 +21,12 @@ type Report struct {
 	LostMajority  int64   `json:"lost_majority"`
 	// Vouches counts the times that an owner ended a wait for a holder that had been replaced.
 	Vouches int64 `json:"vouches"`
-	// UntouchedPlans counts the plans made by Bodies that lost nothing in the first scenario.
-	UntouchedPlans int64 `json:"untouched_plans"`
+	// UntouchedPlans counts the plans of the calm, and those of Bodies that lost nothing in the first scenario.
+	// Plans has them by phase and cause, with those of the warm-up.
+	UntouchedPlans int64            `json:"untouched_plans"`
+	Plans          map[string]int64 `json:"plans"`
+	// LongWaits counts the times that a sender waited for a majority past its usual timeout.
+	LongWaits int64 `json:"long_waits"`
 	// Figures holds each distribution that has samples, under its name and unit.
 	Figures  map[string]Distribution `json:"figures"`
 	Refusals map[string]int64        `json:"refusals"`
@@ -86,7 +90,6 @@ func (d *Digest) timed() (rows []row) {
 	for _, s := range d.Config.Scenarios {
 		for _, r := range []row{
 			{recoveryTime, "recovery", "s"},
-			{overlapTime, "recovery from overlapping losses", "s"},
 			{returnTime, "flow after a return", "s"},
 			{resumeTime, "resuming with a majority", "s"},
 		} {
@@ -124,9 +127,9 @@ func figureKey(f figure, unit string) string {
 func (d *Digest) Report() *Report {
 	r := &Report{
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
-		Vouches:      d.Counts[vouches],
+		Vouches: d.Counts[vouches], LongWaits: d.Counts[longWaits],
 		LostMajority: d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
-		Figures: map[string]Distribution{}, Refusals: map[string]int64{},
+		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), Plans: d.counted(unpromptedPlans),
 		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
 	for _, s := range d.Config.Scenarios {
@@ -139,17 +142,23 @@ func (d *Digest) Report() *Report {
 			r.Figures[figureKey(row.figure, row.unit)] = Distribution{total, at(0.5), at(0.9), at(0.99), at(1)}
 		}
 	}
-	for f, n := range d.Counts {
-		if reason, ok := strings.CutPrefix(string(f), string(refusedFor)); ok {
-			r.Refusals[reason] = n
-		}
-	}
 	for at, p := range d.Phases {
 		if at != censusPhase && at != warmPhase {
 			r.Phases = append(r.Phases, d.describe(p))
 		}
 	}
 	return r
+}
+
+// counted returns the counts whose names follow a prefix.
+func (d *Digest) counted(prefix figure) map[string]int64 {
+	counts := map[string]int64{}
+	for f, n := range d.Counts {
+		if name, ok := strings.CutPrefix(string(f), string(prefix)); ok {
+			counts[name] = n
+		}
+	}
+	return counts
 }
 
 func (d *Digest) describe(p phaseCost) Phase {
@@ -160,11 +169,18 @@ func (d *Digest) describe(p phaseCost) Phase {
 		HostCores: cores(p.Cost.Hosts), LabCores: cores(p.Cost.Lab), MachineCores: cores(p.Cost.Machine),
 		Written: float64(p.Cost.Written) / seconds / float64(d.Config.Bodies),
 	}
+	var up bin
 	for class, t := range d.Tracks {
 		if sum := t.between(p.From, p.To); sum.Inputs.Load() > 0 {
 			described.Rate += float64(sum.Inputs.Load()) / seconds
 			described.Latency[class] = sum.latency()
+			if strings.HasPrefix(class, majorityUp) {
+				up.merge(sum)
+			}
 		}
+	}
+	if up.Inputs.Load() > 0 {
+		described.Latency[majorityUp] = up.latency()
 	}
 	return described
 }
@@ -186,6 +202,10 @@ func (r *Report) String() string {
 		}
 	}
 	t.Row("plans of untouched Bodies", "%d", r.UntouchedPlans)
+	for _, cause := range slices.Sorted(maps.Keys(r.Plans)) {
+		t.Row("  plans", "%d in the %s", r.Plans[cause], cause)
+	}
+	t.Row("waits for a majority past the usual timeout", "%d", r.LongWaits)
 	t.Row("disk", "%.2f MiB a Body", r.Disk)
 	for _, reason := range slices.Sorted(maps.Keys(r.Refusals)) {
 		t.Row("refused", "%d: %s", r.Refusals[reason], reason)
@@ -200,6 +220,9 @@ func (r *Report) unmeasured(f figure) (text string) {
 	}
 	if n := r.digest.Counts[f+overtaken]; n > 0 {
 		text += fmt.Sprintf("; %d met the next change first", n)
+	}
+	if n := r.digest.Counts[f+holdersHadChanged]; n > 0 {
+		text += fmt.Sprintf("; %d had no majority after all", n)
 	}
 	return text
 }

@@ -166,6 +166,10 @@ func (r *run) play(parent context.Context) error {
 	var machine errgroup.Group
 	for _, p := range r.processes {
 		machine.Go(func() error { return p.suffer(ctx) })
+		if p.slow {
+			machine.Go(func() error { return p.stutter(ctx) })
+			machine.Go(func() error { return p.stallDisk(ctx) })
+		}
 	}
 	machine.Go(func() error { return r.meter(ctx) })
 	if err := machine.Wait(); err != nil && parent.Err() == nil {

@@ -112,7 +112,7 @@ func (l *layout) end() time.Duration {
 func (l *layout) schedule(random *rand.Rand) {
 	l.addPhase("census", 2*time.Second)
 	l.addPhase("idle", 2*time.Second)
-	l.addPhase("warm-up", l.Calm/2)
+	l.addPhase("warm-up", cmp.Or(l.WarmUp, l.Calm/2))
 	l.addPhase("calm", l.Calm)
 	for _, scenario := range l.Scenarios {
 		from := l.end()

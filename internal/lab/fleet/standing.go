@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline"
@@ -10,7 +11,15 @@ import (
 
 // Churn leaves no Body untouched, so there an input is classed by how its Body stood when it was due.
 const (
-	majorityUp    = "with a majority up"
+	majorityUp = "with a majority up"
+	// Those are classed further, by what last befell the Body within the aftermath.
+	undisturbed   = majorityUp + ", undisturbed"
+	afterLoss     = majorityUp + ", after a loss"
+	afterReturn   = majorityUp + ", after a host's return"
+	afterSplit    = majorityUp + ", after a split's end"
+	afterMajority = majorityUp + ", after the majority's return"
+	afterDevice   = majorityUp + ", after a sensor's or a display's return"
+
 	noMajority    = "without a majority"
 	noDevice      = "without a sensor or a display"
 	awaitingImage = "waiting after a reboot"
@@ -18,7 +27,8 @@ const (
 
 const (
 	// slot is how finely inputs are classed.
-	slot = 100 * time.Millisecond
+	slot      = 100 * time.Millisecond
+	aftermath = 7 * time.Second
 	// A Body is asked for its holders lookAhead before each change. The inputs of the last inFlight
 	// before a loss of the majority or of a device are classed with what follows, since they wait it out.
 	lookAhead, inFlight = 1500 * time.Millisecond, 300 * time.Millisecond
@@ -30,7 +40,12 @@ type stage struct {
 	class string
 }
 
-func (h *household) binAt(due time.Duration) *bin {
+type classedBin struct {
+	*bin
+	class string
+}
+
+func (h *household) slotAt(due time.Duration) *classedBin {
 	return h.slots[min(int(due/slot), len(h.slots)-1)].Load()
 }
 
@@ -41,12 +56,16 @@ func (h *household) label(after time.Duration) {
 		if i+1 < len(h.stages) {
 			to = min(to, int(h.stages[i+1].from/slot))
 		}
-		if s.class == majorityUp && h.wait.under.Load() {
+		if strings.HasPrefix(s.class, majorityUp) && h.wait.under.Load() {
 			s.class = awaitingImage
 		}
 		t := h.run.digest.track(s.class)
+		last := &classedBin{}
 		for at := int(max(s.from, after) / slot); at < to; at++ {
-			h.slots[at].Store(t.at(time.Duration(at) * slot))
+			if b := t.at(time.Duration(at) * slot); b != last.bin {
+				last = &classedBin{b, s.class}
+			}
+			h.slots[at].Store(last)
 		}
 	}
 }
@@ -78,19 +97,31 @@ func (h *household) learn(status *bodyline.Status) {
 }
 
 func (h *household) classify(at time.Duration) {
-	next := stage{at, majorityUp}
-	if live := h.majority(at, h.away(at, at)); live == nil {
-		next = stage{at - inFlight, noMajority}
-	} else if offering(live, "sensor") == 0 || offering(live, "display") == 0 {
-		next = stage{at - inFlight, noDevice}
-	}
+	live := h.majority(at, h.away(at, at))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if last := h.stages[len(h.stages)-1]; last.class != next.class {
-		next.from = max(next.from, last.from)
-		h.stages = append(h.stages, next)
-		h.label(h.run.now() + slot)
+	h.stages = slices.DeleteFunc(h.stages, func(s stage) bool { return s.from > at })
+	last := h.stages[len(h.stages)-1]
+	next := stage{at, afterReturn}
+	switch {
+	case live == nil:
+		next = stage{at - inFlight, noMajority}
+	case offering(live, "sensor") == 0 || offering(live, "display") == 0:
+		next = stage{at - inFlight, noDevice}
+	case last.class == noMajority || last.class == afterMajority:
+		next.class = afterMajority
+	case last.class == noDevice || last.class == afterDevice:
+		next.class = afterDevice
+	case slices.ContainsFunc(h.outages, func(o outage) bool { return o.from == at }):
+		next.class = afterLoss
+	case slices.ContainsFunc(h.outages, func(o outage) bool { return o.to == at && o.how == severed }):
+		next.class = afterSplit
 	}
+	next.from = max(next.from, last.from)
+	if h.stages = append(h.stages, next); strings.HasPrefix(next.class, majorityUp) {
+		h.stages = append(h.stages, stage{at + aftermath, undisturbed})
+	}
+	h.label(h.run.now() + slot)
 }
 
 // away lists the members that are not running at some time from one moment to another.
@@ -118,11 +149,7 @@ func (h *household) majority(at time.Duration, away []*site) []*site {
 		}
 	}
 	for _, side := range [][]*site{near, far} {
-		names := h.names(side, at)
-		most := func(set []string) bool {
-			return len(set) == 0 || 2*count(set, func(name string) bool { return slices.Contains(names, name) }) > len(set)
-		}
-		if most(h.holders.Holders) && most(h.holders.Outgoing) {
+		if names := h.names(side, at); isMajority(names, h.holders.Holders) && isMajority(names, h.holders.Outgoing) {
 			return side
 		}
 	}

@@ -27,7 +27,6 @@ const (
 	keeps   prospect = iota // it has a majority, and must recover in time
 	loses                   // it has none, and must save nothing
 	lacks                   // it has none, unless its holders changed at the last moment
-	unsure                  // that depends on how earlier losses were made good
 	regains                 // hosts have only come back
 )
 
@@ -37,9 +36,6 @@ func (h *household) watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { h.lookOut(ctx) })
-	if h.untouched(h.run.acts[0]) {
-		tasks.Go(func() { h.countPlans(ctx) })
-	}
 	times := append(changes(h.outages), h.run.end()+h.run.Closing/2)
 	lacked := false
 	for i, at := range times[:len(times)-1] {
@@ -70,8 +66,6 @@ func (h *household) watch(ctx context.Context) {
 				h.checker.Cut(h.run.now(), minority...)
 			}
 			h.time(ctx, recoveryTime, at, next, live)
-		case unsure:
-			h.time(ctx, overlapTime, at, next, live)
 		case regains:
 			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, next, live)
 		}
@@ -79,26 +73,13 @@ func (h *household) watch(ctx context.Context) {
 	}
 }
 
-// takeBearings notes the epoch and the holders during the warm-up, once forming is long over.
+// takeBearings notes the epoch and the holders at the end of the calm.
 func (h *household) takeBearings(ctx context.Context) {
-	warm := h.run.phases[warmPhase]
-	_ = h.run.await(ctx, warm.from+(warm.to-warm.from)*time.Duration(h.number)/time.Duration(h.run.Bodies))
+	_ = h.run.await(ctx, h.run.phases[calmPhase].to-askLimit-time.Second*time.Duration(h.number)/time.Duration(h.run.Bodies))
 	if status, err := h.ask(ctx, h.members[0], 0); err == nil {
 		h.learn(status)
 		h.epoch = status.Epoch
 	}
-}
-
-// countPlans is for a Body that the first act leaves alone, and asks as that ends.
-func (h *household) countPlans(ctx context.Context) {
-	_ = h.run.await(ctx, h.run.acts[0].to-time.Second*time.Duration(h.number)/time.Duration(h.run.Bodies))
-	_ = persist(ctx, func() error { // one that never answers is reported at the end
-		status, err := h.client.Status(ctx)
-		if err == nil {
-			h.run.digest.count(untouchedPlans, int64(status.Epoch)-int64(h.epoch))
-		}
-		return err
-	})
 }
 
 // foresee also names the members that must be able to work.
@@ -112,16 +93,7 @@ func (h *household) foresee(at time.Duration, first bool) (prospect, []string) {
 	case !slices.ContainsFunc(h.outages, func(o outage) bool { return o.from == at }):
 		return regains, h.names(live, at)
 	}
-	from, to := at-history.RecoveryLimit, at+history.RecoveryLimit
-	about := h.away(from, to)
-	// A split is judged only if it is the first thing to befall the Body.
-	split := slices.ContainsFunc(h.outages, func(o outage) bool {
-		return o.how == severed && o.from <= to && o.to > from && (!first || o.from != at)
-	})
-	if lasting := h.majority(at, about); lasting != nil && !split && (first || count(about, h.mayHold) <= 1 && h.repairedBy(from)) {
-		return keeps, h.names(lasting, at)
-	}
-	return unsure, h.names(live, at)
+	return keeps, h.names(live, at)
 }
 
 // without names the members that are not in live.
@@ -155,16 +127,13 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 	if took += began - since; !done {
 		took = h.run.now() - since
 	}
-	late := took > history.RecoveryLimit
-	if h.waitedSince(since) && !limited {
-		return // that is timed apart
-	}
-	if late && limited {
-		h.checker.Report(history.SlowRecovery, "%v after the loss at %v, its outputs had yet to flow", took.Round(time.Millisecond), since)
-	}
-	if done || late {
+	switch late := took > history.RecoveryLimit; {
+	case h.waitedSince(since): // that is timed apart
+	case late && limited:
+		h.late = append(h.late, lateRecovery{since, took, live})
+	case done || late:
 		digest.sampleTime(kind, took)
-	} else {
+	default:
 		digest.count(kind+overtaken, 1)
 	}
 }
@@ -196,28 +165,18 @@ func (h *household) canvass(ctx context.Context, since, next time.Duration, coun
 
 // repair starts to swap in the hosts that arrive at the given time.
 func (h *household) repair(ctx context.Context, at time.Duration, tasks *sync.WaitGroup) {
-	note := func(change int) {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.repairs, h.repaired = h.repairs+change, h.run.now()
-	}
 	for _, o := range h.outages {
 		if o.how == replaced && o.to == at {
-			note(+1)
 			tasks.Go(func() {
-				defer note(-1)
 				if err := h.replace(ctx, o); err != nil {
 					h.checker.Report(history.Stuck, "host %d could not be replaced: %v", o.site.number, err)
 					return
 				}
 				h.run.digest.sampleTime(replaceTime, h.run.now()-at)
+				if deadline := h.mendDeadline(at); h.run.now() > deadline {
+					h.checker.Report(history.Stuck, "host %d, due at %v, was replaced %v late", o.site.number, at, (h.run.now() - deadline).Round(time.Millisecond))
+				}
 			})
 		}
 	}
-}
-
-func (h *household) repairedBy(at time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.repairs == 0 && h.repaired <= at
 }

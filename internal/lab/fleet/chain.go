@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+// datedPlan is a plan of the continuity chain, with its time in the run.
+type datedPlan struct {
+	*ledger.Plan
+	at time.Duration
+}
+
+// readChain checks the continuity chain, measures what the run added to it, and returns its plans.
+func (h *household) readChain(ctx context.Context) (plans []datedPlan) {
+	var chain *bodyline.History
+	if err := persist(ctx, func() (err error) { chain, err = h.client.History(ctx); return err }); err != nil {
+		h.checker.Report(history.Stuck, "its history cannot be had: %v", err)
+		return nil
+	}
+	var links []history.Link
+	var records, bytes int64
+	for _, record := range chain.Records {
+		links = append(links, history.Link{Height: record.Height, Hash: record.Hash, Record: record.Record})
+		if record.Time.After(h.run.Start) {
+			records, bytes = records+1, bytes+int64(len(record.Record))
+		}
+		var command ledger.Command
+		if json.Unmarshal([]byte(record.Record), &command) == nil && command.Plan != nil {
+			plans = append(plans, datedPlan{command.Plan, record.Time.Sub(h.run.Start)})
+		}
+	}
+	h.checker.Chain("the leader", h.id, links)
+	if len(h.outages) > 0 {
+		h.run.digest.sample(recordsAdded, records)
+		h.run.digest.sample(recordBytes, bytes)
+	}
+	return plans
+}
+
+// countPlans counts, by phase and cause, the plans that no fault of the schedule called for.
+func (h *household) countPlans(plans []datedPlan) {
+	act := h.run.acts[0]
+	for _, plan := range plans {
+		at := slices.IndexFunc(h.run.phases, func(p phase) bool { return p.covers(plan.at) })
+		// A clock may be a little behind the fault that follows.
+		if at < 0 || plan.at >= act.to-skew || plan.at >= act.from-skew && !h.untouched(act) {
+			continue
+		}
+		cause, _, _ := strings.Cut(plan.Cause, ";")
+		h.run.digest.count(unpromptedPlans+figure(h.run.phases[at].name+": "+particulars.ReplaceAllString(cause, "…")), 1)
+		if at >= calmPhase {
+			h.run.digest.count(untouchedPlans, 1)
+		}
+	}
+}
+
+// lateRecovery is a loss after which outputs did not flow in time, although the members in live were up.
+type lateRecovery struct {
+	since, took time.Duration
+	live        []string
+}
+
+// judgeRecoveries reports each late one, unless the chain shows holders of whom no majority was up.
+// Without a chain, all are reported.
+func (h *household) judgeRecoveries(plans []datedPlan) {
+	for _, late := range h.late {
+		kind := recoveryTime.in(h.run.actAt(late.since).scenario)
+		if lackedMajority(plans, late) {
+			h.run.digest.count(kind+holdersHadChanged, 1)
+			continue
+		}
+		h.run.digest.sampleTime(kind, late.took)
+		h.checker.Report(history.SlowRecovery, "%v after the loss at %v, its outputs had yet to flow", late.took.Round(time.Millisecond), late.since)
+	}
+}
+
+func lackedMajority(plans []datedPlan, late lateRecovery) bool {
+	for i, plan := range plans {
+		inForce := plan.at < late.since+history.RecoveryLimit && (i+1 == len(plans) || plans[i+1].at > late.since)
+		if inForce && !(isMajority(late.live, ledger.Names(plan.Roster.Holders)) && isMajority(late.live, ledger.Names(plan.Roster.Outgoing))) {
+			return true
+		}
+	}
+	return false
+}
+
+// isMajority is also true of an empty set.
+func isMajority(names, set []string) bool {
+	return len(set) == 0 || 2*count(set, func(name string) bool { return slices.Contains(names, name) }) > len(set)
+}
