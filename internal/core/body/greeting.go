@@ -52,7 +52,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 }
 
 func (m *Member) presence() msg.Presence {
-	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk()}
+	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	m.clock.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()

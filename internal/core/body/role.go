@@ -10,6 +10,7 @@ import (
 )
 
 func (m *Member) pollElection() {
+	m.local.Lag.Poll(&m.local.Round)
 	r := m.local.Replica
 	if r == nil || !r.Started() || !m.local.Active() {
 		return
@@ -19,8 +20,11 @@ func (m *Member) pollElection() {
 			m.local.WakeAt(m.local.Now + timing.StallTime - waited)
 		}
 	}
+	if m.local.Stalled() {
+		m.local.Lag.Stalled(m.local.Now)
+	}
 	if m.leader != nil && m.leader.ShouldResign() {
-		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky())
+		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky(), "lag", m.local.Lag.Mean().Round(time.Millisecond))
 		m.leader.Resign()
 		m.advance()
 		m.local.WakeAt(m.local.Now)

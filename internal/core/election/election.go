@@ -178,7 +178,7 @@ func (e *Election) Wake() {
 }
 
 // turn is how long this member lets others campaign first. All rank the holders alike: those whose
-// logs can win, by priority, then the busiest.
+// logs can win, by priority, then the most prompt, then the one with the most components.
 func (e *Election) turn(holders ledger.Holders) time.Duration {
 	r := e.member.Replica
 	priority, load, hopeless := e.Priority(), e.Load(e.member.Key), !e.mayWin(holders, r.End())
@@ -189,7 +189,7 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 		case p.Greeting.Isolated && e.member.Due(p.GreetedAt+p.RoundTrip(e.member.Now)): // a new contact may only not have been greeted yet
 		case p.Greeting.Priority > priority:
 			keener++
-		case hopeless || p.Greeting.Priority == priority && cmp.Or(load-e.Load(p.Key), cmp.Compare(p.ReplicaID, r.ReplicaID())) < 0:
+		case hopeless || p.Greeting.Priority == priority && cmp.Or(cmp.Compare(p.Greeting.Lag, e.member.Lag.Announced(e.member.Now)), load-e.Load(p.Key), cmp.Compare(p.ReplicaID, r.ReplicaID())) < 0:
 			ahead++
 		}
 	}

@@ -23,7 +23,23 @@ func (l *Leader) away(holders ledger.Holders) (replicas []uint64) {
 // round trip later, and a second plan for that would throw away the first one's work.
 func (l *Leader) atWork(replicaID uint64) bool {
 	p := l.peers.WithReplica(replicaID)
-	return l.peers.Ready(replicaID) || p != nil && p.Greeting.Rebooted && !p.Greeting.Started
+	return l.peers.Ready(replicaID) || p != nil && p.Greeting.Rebooted && !p.Greeting.Started || p != nil && l.stallsBriefly(p)
+}
+
+// stallsBriefly reports whether a holder's disk has only just come to count as stalled. A disk that comes
+// and goes would otherwise cost two plans each time.
+func (l *Leader) stallsBriefly(p *peers.Peer) bool {
+	since, absent := l.absent[p.ReplicaID]
+	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && !(absent && l.member.Due(since+timing.StallTime))
+}
+
+// pollAway follows the stalls that last.
+func (l *Leader) pollAway() {
+	for _, p := range l.peers.All {
+		if p.Greeting.Started && !p.Greeting.Ready {
+			l.reviewAway(p)
+		}
+	}
 }
 
 // reviewAway asks for a plan if the last one is wrong about whether a peer is away. Most such changes

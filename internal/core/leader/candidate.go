@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -15,7 +16,7 @@ func (link *streamServer) candidate(member *ledger.Member) planner.Candidate {
 	return c
 }
 
-// abilities is the part of a candidate whose every change needs a new plan.
+// abilities is the part of a candidate that a plan must respect.
 func (link *streamServer) abilities(member *ledger.Member) planner.Candidate {
 	condition := link.hello.Condition
 	withdrawn := map[string]string{}
@@ -43,6 +44,8 @@ func (link *streamServer) rank(member *ledger.Member) planner.Rank {
 		return planner.Flapping
 	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, ledger.Storage):
 		return planner.Roaming
+	case link.slow():
+		return planner.Slow
 	case link.hello.Shaky || link.Peer.Shakiness(now) > 0:
 		return planner.JustBack
 	}
@@ -70,22 +73,27 @@ func (l *Leader) pollRanks() {
 		if member == nil {
 			continue
 		}
-		if link.plannedRank = link.rank(member); link.plannedRank < was && l.wouldRelieve() {
+		if link.plannedRank = link.rank(member); link.plannedRank < was && l.wouldRelieve(lastResort) {
 			l.Replan(member.Name+" is steady again", 0)
 		}
 	}
 }
 
-// wouldRelieve reports whether a new plan would take a component off a last resort.
-func (l *Leader) wouldRelieve() bool {
+func lastResort(link *streamServer) bool { return link.plannedRank >= planner.Roaming }
+
+// outdated reports whether the plan is wrong for what the members can run now, or has work on a last resort that could leave it.
+func (l *Leader) outdated() bool {
 	view := l.speculative.View
-	next, links := l.makePlan(view.Needed())
-	for c := range next.Placement {
-		from, _ := view.Plan.HostOf(c)
-		to, _ := next.HostOf(c)
-		if from != to && slices.ContainsFunc(links, func(link *streamServer) bool { return link.host == from && link.plannedRank >= planner.Roaming }) {
-			return true
-		}
+	if l.planDue != timing.Never || view.Plan.Program != view.Program {
+		return true
 	}
-	return false
+	next, links := l.makePlan(view.Needed())
+	if !slices.Equal(next.Hosts, view.Plan.Hosts) || !reflect.DeepEqual(next.Refusals, view.Plan.Refusals) {
+		return true
+	}
+	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links)}
+	for _, link := range links {
+		input.Candidates = append(input.Candidates, link.abilities(view.Member(link.host.Member)))
+	}
+	return !slices.Equal(planner.Place(input).On, input.Previous) || l.wouldRelieve(lastResort)
 }

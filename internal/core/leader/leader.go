@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/election"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -43,6 +44,8 @@ type Leader struct {
 	told     *ledger.View
 	health   string
 	clockDue time.Duration
+	// slowSpell is how long the member has been outpaced.
+	slowSpell lag.Spell
 
 	proposer
 	reserver
@@ -113,6 +116,8 @@ func (l *Leader) Poll() {
 	l.pollStorage()
 	l.pollEntrance()
 	l.pollRanks()
+	l.pollSlow()
+	l.pollAway()
 	l.pollTroubles()
 	l.pollPlan()
 	l.pollReconfig()

@@ -62,7 +62,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 		l.Replan(link.name()+" is up", returnDelay(link.Peer))
 	case h.Condition.Leaving && !before.Leaving:
 		l.Replan(link.name()+" is leaving", 0)
-	case !reflect.DeepEqual(link.abilities(member), before):
+	case !reflect.DeepEqual(link.abilities(member), before) && l.outdated():
 		l.Replan(link.name()+" changed what it can run", 0)
 	}
 	if h.Addrs != nil && (!slices.Equal(*h.Addrs, member.Addrs) || h.Condition.Declines != member.Declines) {

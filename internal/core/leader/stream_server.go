@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -24,6 +25,7 @@ type streamServer struct {
 	greeted, planned, closed bool
 	// plannedRank is the rank that the plan was last held against.
 	plannedRank planner.Rank
+	slowSpell   lag.Spell
 
 	// epoch is the one whose start was sent here. Its runner has not heard of the last untold
 	// bytes of its saved steps, and waits to hear up to awaitedSteps.

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
@@ -29,6 +30,7 @@ type Member struct {
 	// Replica is nil on a host that has no working disk.
 	Replica   *replica.Replica
 	Condition msg.Condition
+	Lag       lag.Meter
 	Blobs     *blob.Store
 	Unpack    *unpack.Set
 

@@ -5,6 +5,7 @@ package msg
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
@@ -35,6 +36,8 @@ type Presence struct {
 	Installing bool     `json:"filling,omitempty"`
 	Priority   Priority `json:"will,omitempty"`
 	Term       uint64   `json:"term,omitempty"`
+	// Lag is how its host keeps up.
+	Lag lag.Level `json:"lag,omitempty"`
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`

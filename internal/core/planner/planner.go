@@ -25,13 +25,14 @@ type Candidate struct {
 	Leaving bool
 }
 
-// Rank orders candidates by how likely they are to stay, best first.
+// Rank orders candidates by how likely they are to stay and to keep up, best first.
 type Rank int
 
 // The ranks.
 const (
 	Steady   Rank = iota
 	JustBack      // it was lost a moment ago, as in a restart
+	Slow          // its host does not keep up
 	Roaming       // it only dials out and offers no storage, as a phone does
 	Flapping      // it keeps dropping out
 	ranks

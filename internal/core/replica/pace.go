@@ -10,10 +10,8 @@ import (
 const (
 	// A write that keeps the Body waiting for noticeable counts against the disk.
 	noticeable = 20 * time.Millisecond
-	// A disk is slow once such writes outnumber the others by slowWrites, over at least slowSpell.
-	// That outlasts the burst in which other Bodies on the disk copy their state, and a move costs a plan.
+	// A disk is slow once such writes outnumber the others by slowWrites, over at least timing.SlowSpell.
 	slowWrites = 8
-	slowSpell  = 10 * time.Second
 )
 
 // pace judges the disk by what it costs the Body. A leader applies only what it has synced itself,
@@ -99,5 +97,5 @@ func (r *Replica) rate(w write) {
 	if late && now-w.began >= timing.StallTime {
 		p.strikes, p.slow = slowWrites, true
 	}
-	p.slow = p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= slowSpell)
+	p.slow = p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= timing.SlowSpell)
 }

@@ -91,13 +91,15 @@ func harshStories() (list []story) {
 	for _, h := range harshnesses {
 		list = append(list, story{h.name, 0, 0, (*world).chaos})
 	}
-	return slices.Concat(list, bulkStories, reachStories, loadStories)
+	return slices.Concat(list, bulkStories, reachStories, loadStories, slowStories)
 }
 
 func (w *world) drawHarshness() {
 	ordinary := w.result.Story == "chaos" || w.result.Story == "churn"
 	if set := settings[w.result.Story]; set != nil {
 		set(w)
+	} else if slices.ContainsFunc(slowStories, func(s story) bool { return s.name == w.result.Story }) {
+		w.widenWindows()
 	}
 	for _, h := range harshnesses {
 		// Drawing first keeps a seed's meaning the same when a line of pending goes.

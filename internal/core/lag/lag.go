@@ -1,0 +1,119 @@
+// Package lag tells how long a member waits for its host, whether that is slow, crowded, or short of the
+// processor. It sets itself an alarm, and notes how late the round comes.
+//
+// Lag decides where the lead and the work go, and never what the Body accepts.
+package lag
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Level is how a member's host keeps up. It is coarse and sticky, since each change is announced.
+type Level int
+
+// The levels. A member with little to do is Prompt.
+const (
+	Prompt Level = iota
+	Busy
+	Slow
+)
+
+const (
+	// Values flow if flowBytes of messages come in flowSamples. A trickle is not worth waking for.
+	flowBytes, flowSamples = 16 << 10, 8
+	// The mean follows about the last weight samples. None counts for more than longest, so a burst soon fades.
+	weight  = 8
+	longest = 5 * timing.SlowLag
+)
+
+// Meter follows one member's lag. Its zero value is ready.
+type Meter struct {
+	// bytes have come since heardAt, and buy samples.
+	bytes, samples int
+	heardAt        time.Duration
+
+	due, spacing, mean time.Duration
+	level              Level
+	// stalledAt is when its disk was last seen to be stalled, or 0.
+	slowUntil, stalledAt time.Duration
+}
+
+// Hear counts a message.
+func (m *Meter) Hear(bytes int, now time.Duration) {
+	if now-m.heardAt > flowSamples*timing.LagInterval {
+		m.bytes, m.heardAt = 0, now
+	}
+	if m.bytes += bytes; m.bytes >= flowBytes {
+		m.bytes, m.heardAt, m.samples = 0, now, flowSamples
+	}
+}
+
+// Poll is for the start of each round. Alarms are unevenly spaced, so that they keep in step with no load.
+func (m *Meter) Poll(round *timing.Round) {
+	if m.due != 0 && round.Due(m.due) {
+		m.sample(min(round.Now-m.due, longest))
+		if m.due, m.samples = 0, m.samples-1; m.samples == 0 {
+			m.mean, m.level = 0, Prompt
+		}
+	}
+	if m.due == 0 && m.samples > 0 {
+		m.spacing = (m.spacing + timing.LagInterval*618/1000) % timing.LagInterval // the golden ratio
+		m.due = round.Now + timing.LagInterval/2 + m.spacing
+		round.WakeAt(m.due)
+	}
+}
+
+func (m *Meter) sample(late time.Duration) {
+	m.mean += (late - m.mean) / weight
+	m.level = min(max(m.level, levelOf(m.mean)), levelOf(m.mean+m.mean/2))
+}
+
+func levelOf(mean time.Duration) Level {
+	switch {
+	case mean >= timing.SlowLag:
+		return Slow
+	case mean >= timing.BusyLag:
+		return Busy
+	}
+	return Prompt
+}
+
+// Mean is the recent wait.
+func (m *Meter) Mean() time.Duration { return m.mean }
+
+// Level is as measured.
+func (m *Meter) Level() Level { return m.level }
+
+// Yield notes that the member gives up the lead for being Slow.
+func (m *Meter) Yield(now time.Duration) { m.slowUntil = now + timing.SlowMemory }
+
+// Stalled notes that the member's disk is. One that stalls again soon makes the member Slow for a good while.
+func (m *Meter) Stalled(now time.Duration) {
+	if since := now - m.stalledAt; m.stalledAt != 0 && since >= timing.StallTime && since < timing.SlowMemory {
+		m.Yield(now)
+	}
+	m.stalledAt = now
+}
+
+// Announced is the level by which others should choose.
+func (m *Meter) Announced(now time.Duration) Level {
+	if now < m.slowUntil {
+		return Slow
+	}
+	return m.level
+}
+
+// Spell adds up the time for which something is so, less the time for which it is not. Its zero value is ready.
+type Spell struct{ sum, at time.Duration }
+
+// Note takes whether it has been so since the last call, and returns the sum.
+func (s *Spell) Note(so bool, now time.Duration) time.Duration {
+	elapsed := min(now-s.at, 2*timing.LagInterval) // nobody looked for longer
+	if s.at = now; !so {
+		elapsed = -elapsed
+	}
+	s.sum = max(s.sum+elapsed, 0)
+	return s.sum
+}

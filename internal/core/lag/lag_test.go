@@ -1,0 +1,72 @@
+package lag
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// host gives a Meter its rounds, each late by the same time, and so many bytes before each.
+type host struct {
+	Meter
+	round timing.Round
+}
+
+func (h *host) run(length, late time.Duration, bytes int) (rounds int) {
+	for end := h.round.Now + length; h.round.Now < end; rounds++ {
+		h.round.Begin(h.round.Next + late)
+		h.Hear(bytes, h.round.Now)
+		h.Poll(&h.round)
+	}
+	return rounds
+}
+
+func TestLevelsFollowTheWaitAndAreSticky(t *testing.T) {
+	h := new(host)
+	for _, step := range []struct {
+		late time.Duration
+		want Level
+	}{
+		{timing.BusyLag - time.Millisecond, Prompt},
+		{timing.SlowLag - time.Millisecond, Busy},
+		{2 * timing.SlowLag, Slow},
+		{timing.SlowLag - time.Millisecond, Slow},
+		{timing.BusyLag - time.Millisecond, Busy},
+		{time.Millisecond, Prompt},
+	} {
+		if h.run(timing.SlowSpell, step.late, flowBytes); h.Level() != step.want {
+			t.Fatalf("rounds that are %v late give level %d, not %d", step.late, h.Level(), step.want)
+		}
+	}
+}
+
+func TestATrickleSetsNoAlarmAndEndsTheLag(t *testing.T) {
+	h := new(host)
+	h.run(timing.SlowSpell, time.Second, flowBytes)
+	h.run(2*timing.IdlePoll, time.Second, 100)
+	if rounds := h.run(10*timing.IdlePoll, 0, 100); rounds > 10 || h.Level() != Prompt {
+		t.Errorf("a quiet member has %d rounds, at level %d", rounds, h.Level())
+	}
+}
+
+func TestABurstFadesBeforeAnythingMoves(t *testing.T) {
+	h := new(host)
+	h.run(timing.SlowSpell/2, time.Second/4, flowBytes)
+	if h.run(timing.SlowSpell/2, 0, flowBytes); h.Level() == Slow {
+		t.Errorf("the mean is still %v", h.Mean())
+	}
+}
+
+func TestOnlyASecondStallCounts(t *testing.T) {
+	var m Meter
+	for _, at := range []time.Duration{time.Hour, time.Hour + time.Second, 2 * time.Hour} {
+		if m.Stalled(at); m.Announced(at) != Prompt {
+			t.Fatalf("a lone stall at %v makes a member slow", at)
+		}
+	}
+	again := 2*time.Hour + time.Minute
+	if m.Stalled(again); m.Announced(again) != Slow || m.Announced(again+timing.SlowMemory) != Prompt {
+		t.Error("a second stall does not make a member slow for a while")
+	}
+}

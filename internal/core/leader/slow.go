@@ -1,0 +1,61 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/lag"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// The lead and the work leave a slow host only for one that has time to spare, so nothing moves among
+// hosts that are all overloaded. Nothing moves back.
+
+// slowPatience differs from Body to Body, so that a host's Bodies leave it one by one, and only until it keeps up.
+func (l *Leader) slowPatience() time.Duration {
+	const steps = 64
+	return timing.SlowSpell + timing.SlowSpell*time.Duration(l.member.Self.Boot>>1%steps)/steps
+}
+
+// outpaced reports whether this member has long been slow, beside a holder that is prompt.
+func (l *Leader) outpaced() bool {
+	m := l.member
+	prompt := func(p *peers.Peer) bool {
+		return p.Greeting.Lag == lag.Prompt && p.Greeting.Priority >= l.election.Priority() && !p.Flapping(m.Now)
+	}
+	so := m.Lag.Level() == lag.Slow && l.hasSuccessor(prompt)
+	return l.slowSpell.Note(so, m.Now) >= l.slowPatience() && so
+}
+
+// slow reports whether a member holds values up. The leader never counts, since all pass through it anyway.
+func (link *streamServer) slow() bool {
+	return link.Peer.Greeting.Lag == lag.Slow && link.member.Lag.Level() != lag.Slow
+}
+
+// pollSlow takes work off a member that has long been slow, beside a leader that is prompt.
+func (l *Leader) pollSlow() {
+	for _, link := range l.servers {
+		so := link.slow() && l.member.Lag.Level() == lag.Prompt
+		if link.slowSpell.Note(so, l.member.Now) < l.slowPatience() || !so || l.planDue != timing.Never {
+			continue
+		}
+		if link.slowSpell = (lag.Spell{}); l.wouldRelieve(func(from *streamServer) bool { return from == link }) {
+			l.Replan(link.name()+" is slow", 0)
+		}
+	}
+}
+
+// wouldRelieve reports whether a new plan would take a component off one of some members.
+func (l *Leader) wouldRelieve(some func(*streamServer) bool) bool {
+	view := l.speculative.View
+	next, links := l.makePlan(view.Needed())
+	for c := range next.Placement {
+		from, _ := view.Plan.HostOf(c)
+		to, _ := next.HostOf(c)
+		if from != to && slices.ContainsFunc(links, func(link *streamServer) bool { return link.host == from && some(link) }) {
+			return true
+		}
+	}
+	return false
+}
