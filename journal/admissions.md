@@ -53,6 +53,9 @@ were placed, on loopback on a busy 32-core machine. One second of each is the ro
 | 90 s | 4 s | 8 | 1.4 to 4.2 s |
 | 90 s | 1 s | 8 | 1.4 to 2.2 s |
 
+A chain keeps 64 links, so that its size and cost are bounded. A member can outsleep that only if 64 hosts in a row each let in the next, and all those that it knew are gone.
+It then shares no key with the Body, and nothing but the owner could tell it whom to trust, so it must join again.
+
 ## What an outsider can cost
 
 Signatures are checked from the known member's end. From the caller's end, anyone could have 63 good signatures of their own

@@ -60,7 +60,7 @@ It now leaves only one that is paused or has no majority, as the client does. Th
 
 Outcomes are promised in order, and a doubt can last the whole timeout. Giving refusals first would silently mislead a program that pairs outcomes
 with values by position. Giving up on the doubt would leave values unknown that a receipt will decide. So the order stays, and `OnHeldBack` and
-the standard error of `send` tell at once. Plain HTTP has no second channel, and still waits.
+the standard error of `send` tell at once. Plain HTTP has no second channel, so a client asks for a line of another shape with `held_back=true`.
 
 ## A small value behind a large one
 

@@ -50,7 +50,7 @@ After a power cut in a swap, the newcomer can have the only log that the others 
 A member's saved view does know. Twice the replica searched its log for the entry by what it held: first by the view's head, which committed a stale entry with the same bytes, and
 then by the view's plan, which rested on an argument about epochs that no model covered. Now the view carries the entry's index and term (`JointAt`), and the search is deleted.
 What remains is Raft's own rule, that a log which has a committed index under the same term has that entry, so there is nothing of ours to model. It also covers changes of format 1.
-Without it, `dark-in-swap` waits for good in about one run of a hundred; with it, in none of 1,500.
+Without it, `dark-in-swap` fails 25 of 1,500 seeds; with the search, or with the position, none.
 
 ## What it gains
 

@@ -35,7 +35,7 @@ func foundMany(t *testing.T, dirs []string, bodies int) {
 		identity, err := client.Inspect(dir)
 		must(t, err)
 		door := func(body string) *client.Client {
-			return client.WithKey(&identity.Certificate, body, protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
+			return client.AsHost(identity, body)
 		}
 		hosts, doors = append(hosts, door("")), append(doors, door)
 	}

@@ -2,12 +2,16 @@ package main
 
 import (
 	"crypto/tls"
+	"net"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Three hosts of the released version wrote these folders, and were killed together. They run the
@@ -47,21 +51,49 @@ func TestAMemberOfAnotherVersionIsNamed(t *testing.T) {
 	succeed(t, "init", "--dir", a, "--name", "a", "--listen", "127.0.0.1:0")
 	runHost(t, a)
 	succeed(t, "join", fetch[struct{ Code string }](t, "invite", "--dir", a).Code, "--dir", b, "--name", "b", "--listen", addr)
-
-	older, err := tls.Listen("tcp", addr, &tls.Config{
-		NextProtos:     []string{"bodyline/1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(tls.Certificate), nil },
+	answerAsAnOlderVersion(t, addr)
+	await(t, a, "the remedy", func(s bodyline.Status) bool {
+		return strings.Contains(s.Advice, "one version of Bodyline here and on b")
 	})
-	must(t, err)
-	defer older.Close()
+	expect(t, 0, "Tried b at "+addr+": it runs another version", "", "status", "--dir", a)
+}
+
+func TestHealthDoesNotAdviseRecoveryFromAnotherVersion(t *testing.T) {
+	t.Parallel()
+	k := up(t, t.TempDir(), sums, "--hosts", "3")
+	dir := k.Hosts[0].Dir
+	status := await(t, dir, "a settled Body", settled)
+	for _, m := range status.Members {
+		if m.Name != status.Host {
+			k.signal(syscall.SIGKILL, m.Name)
+			answerAsAnOlderVersion(t, m.Addrs[0])
+		}
+	}
+	await(t, dir, "the remedy", func(s bodyline.Status) bool { return !s.Majority && strings.Contains(s.Advice, "one version") })
+	for _, command := range []string{"health", "status"} {
+		await(t, dir, "the remedy from "+command, func(bodyline.Status) bool {
+			said := attempt(t, "", command, "--dir", dir).stdout
+			return strings.Contains(said, "one version") && !strings.Contains(said, "recover")
+		})
+	}
+}
+
+// answerAsAnOlderVersion listens at addr once that is free.
+func answerAsAnOlderVersion(t *testing.T, addr string) {
+	var older net.Listener
+	testkit.Poller(10*time.Millisecond, patience)(t, "a free port", func() bool {
+		var err error
+		older, err = tls.Listen("tcp", addr, &tls.Config{
+			NextProtos:     []string{"bodyline/1"},
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(tls.Certificate), nil },
+		})
+		return err == nil
+	})
+	t.Cleanup(func() { _ = older.Close() })
 	go func() {
 		for conn, err := older.Accept(); err == nil; conn, err = older.Accept() {
 			_ = conn.(*tls.Conn).Handshake() // It fails, as it should.
 			conn.Close()
 		}
 	}()
-	await(t, a, "the remedy", func(s bodyline.Status) bool {
-		return strings.Contains(s.Advice, "one version of Bodyline here and on b")
-	})
-	expect(t, 0, "Tried b at "+addr+": it runs another version", "", "status", "--dir", a)
 }

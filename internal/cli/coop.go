@@ -117,7 +117,7 @@ func (c *coopApp) admitTo(ctx context.Context, identity *host.Identity, bodies [
 		admitting.Go(func() error {
 			ctx, cancel := c.bounded(ctx)
 			defer cancel()
-			owner := client.WithKey(&identity.Certificate, view.Body.String(), protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
+			owner := client.AsHost(identity, view.Body.String())
 			defer owner.Close()
 			if err := owner.Admit(ctx, admission); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", view.Body.Short(), err)

@@ -47,7 +47,7 @@ func (c *coopApp) replace() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			heir := client.WithKey(&identity.Certificate, "", protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
+			heir := client.AsHost(identity, "")
 			defer heir.Close()
 			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal, Heir: heir, HeirKey: identity.Key, HeirName: args[1]})
 		}),

@@ -22,14 +22,7 @@ func (a *app) send() *cobra.Command {
 		ValidArgsFunction: a.completeComponents("input"),
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
 			out := &outcomes{JSONLines: client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, json: a.json}
-			said := ""
-			heldBack := func(refused client.Outcomes) {
-				if refused.Reason != said {
-					said = refused.Reason
-					fmt.Fprintf(stderr, "bodyline: while a line awaits its outcome, later ones are refused: %s\n", said)
-				}
-			}
-			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout, OnHeldBack: heldBack}, os.Stdin, out); err != nil {
+			if err := c.SendLines(ctx, args[0], client.SenderOptions{Name: name, Timeout: a.timeout}, os.Stdin, out); err != nil {
 				return err
 			}
 			if out.earlier > 0 {
@@ -54,6 +47,11 @@ type outcomes struct {
 	first          client.Outcome
 	// earlier counts the values that an earlier run under the same name had saved.
 	earlier int
+}
+
+func (p *outcomes) PrintHeldBack(reason string) error {
+	fmt.Fprintf(stderr, "bodyline: while a line awaits its outcome, later ones are refused: %s\n", reason)
+	return nil
 }
 
 func (p *outcomes) Print(o client.Outcome) (err error) {

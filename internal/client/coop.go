@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host"
 )
 
 // WithKey makes a Client that shows a key to these members of a Body.
@@ -19,6 +20,11 @@ func WithKey(certificate *tls.Certificate, body string, members ...protocol.Cont
 		}
 	}
 	return c
+}
+
+// AsHost makes a Client that shows the host on this machine its own key.
+func AsHost(identity *host.Identity, body string) *Client {
+	return WithKey(&identity.Certificate, body, protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
 }
 
 // Census lists the Bodies that the client's key may see on one host.

@@ -16,12 +16,15 @@ import (
 // SendLines sends each line of text as a JSON value, and prints the outcomes in order with the
 // line's number for N. Blank lines are no values: adding some does not disturb a named sender.
 // It returns when text has ended and every line has its outcome. If ctx ends first, the lines
-// already read get theirs at once.
+// already read get theirs at once. An out that is a HeldBackPrinter also hears of refusals before their turn.
 func (c *Client) SendLines(ctx context.Context, input string, options SenderOptions, text io.Reader, out Printer[Outcome]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	f := &feed{client: c, input: input, options: options, labels: numbering{shrunk: newSignal()}, decided: newSignal()}
 	f.options.OnOutcome, f.options.OnOutcomes = nil, f.decide
+	if _, hears := out.(HeldBackPrinter); hears {
+		f.options.OnHeldBack = f.holdBack
+	}
 	if err := f.open(ctx); err != nil && !transient(err) {
 		return err
 	}
@@ -33,6 +36,11 @@ func (c *Client) SendLines(ctx context.Context, input string, options SenderOpti
 	}
 	close(f.decided)
 	return cmp.Or(<-printed, err)
+}
+
+// HeldBackPrinter is told why later lines are refused while an earlier one awaits its outcome.
+type HeldBackPrinter interface {
+	PrintHeldBack(reason string) error
 }
 
 // transient reports whether err says that the Body cannot take work just now.
@@ -64,6 +72,8 @@ type feed struct {
 	mu       sync.Mutex
 	outcomes []Outcomes
 	decided  signal
+	// heldBack is the reason of the last refusal that had to wait for its turn.
+	heldBack string
 }
 
 func (f *feed) open(ctx context.Context) error {
@@ -143,12 +153,21 @@ func (f *feed) decide(run Outcomes) {
 	f.decided.raise()
 }
 
+func (f *feed) holdBack(run Outcomes) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.heldBack = run.Reason
+	f.decided.raise()
+}
+
 // print drains the outcomes even after out has failed, so that nobody waits for it.
 func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 	var runs []Outcomes
+	said := ""
 	for range f.decided {
 		f.mu.Lock()
 		runs, f.outcomes = f.outcomes, runs[:0]
+		heldBack := f.heldBack
 		f.mu.Unlock()
 		for _, run := range runs {
 			for range run.Last - run.First + 1 {
@@ -159,7 +178,11 @@ func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 			}
 		}
 		f.labels.shrunk.raise()
-		if err == nil && len(runs) > 0 {
+		news := heldBack != said
+		if said = heldBack; err == nil && news {
+			err = out.(HeldBackPrinter).PrintHeldBack(heldBack)
+		}
+		if err == nil && (len(runs) > 0 || news) {
 			err = out.Flush()
 		}
 		if err != nil {

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // Exporter serves a fresh survey to each scrape, so that one Prometheus job covers every Body.
@@ -19,17 +19,7 @@ func (o *Operator) Exporter(selection Selection) http.Handler {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		families, err := gauges(bodies).Gather()
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		format := expfmt.FmtText
-		w.Header().Set("Content-Type", string(format))
-		encoder := expfmt.NewEncoder(w, format)
-		for _, family := range families {
-			_ = encoder.Encode(family) // The scraper may have gone.
-		}
+		promhttp.HandlerFor(gauges(bodies), promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	})
 }
 

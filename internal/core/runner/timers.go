@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 const (
@@ -47,15 +48,20 @@ func (u *unit) timer(name string) *timer {
 	return t
 }
 
-// corrected returns when a timer that was saved in an epoch is due, if the Body's time has taken
-// steps since. A timer keeps its duration, but a component that keeps dates works them out again.
-func (u *unit) corrected(due int64, epoch uint64) int64 {
-	moved := u.runner.Clock.Corrected(due, epoch)
-	if _, dated := u.instance.Processor.(component.Dated); dated {
-		u.begun = u.begun && moved == due
-		return due
+// TimerDue returns when a timer that was saved in an epoch is due, if the Body's time has taken
+// steps since. A timer keeps its duration, unless its component keeps dates.
+func TimerDue(processor component.Processor, clock ledger.Clock, saved int64, epoch uint64) int64 {
+	if _, dated := processor.(component.Dated); dated {
+		return saved
 	}
-	return moved
+	return clock.Corrected(saved, epoch)
+}
+
+// corrected is TimerDue. A component whose dates did not move with the time works them out again.
+func (u *unit) corrected(saved int64, epoch uint64) int64 {
+	due := TimerDue(u.instance.Processor, u.runner.Clock, saved, epoch)
+	u.begun = u.begun && due == u.runner.Clock.Corrected(saved, epoch)
+	return due
 }
 
 // withMargin returns when a time that an earlier epoch noted has surely come.

@@ -7,33 +7,53 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// explainAbsences says why each member that is down could not be dialled, if that costs the
-// majority or will not mend by itself.
-func explainAbsences(report *protocol.Status, b *host.Body) {
-	if !slices.ContainsFunc(report.Members, func(m protocol.MemberStatus) bool { return !m.Up }) {
-		return
+// dials lists the host's links. That costs, so it is asked only when a member is down.
+type dials func() []transport.Link
+
+// dialProblems says why each member that is down could not be dialled, and names those that run another version.
+func dialProblems(s body.Status, links dials) (problems map[ledger.MemberID]string, outdated []string) {
+	if len(s.Up) >= len(s.View.Members) {
+		return nil, nil
 	}
-	problems := map[string]string{}
-	for _, link := range b.Links() {
-		problems[link.Key.String()] = link.Problem
-	}
-	var outdated []string
-	for i := range report.Members {
-		m := &report.Members[i]
-		switch problem := problems[m.Key]; {
-		case m.Up:
-		case strings.HasSuffix(problem, transport.ErrOtherVersion.Error()):
-			m.Problem, outdated = problem, append(outdated, m.Name)
-		case !report.Majority:
-			m.Problem = problem
+	problems = map[ledger.MemberID]string{}
+	for _, link := range links() {
+		if m := s.View.MemberByKey(link.Key); m != nil && !slices.Contains(s.Up, m.ID) {
+			if problems[m.ID] = link.Problem; isOutdated(link.Problem) {
+				outdated = append(outdated, m.Name)
+			}
 		}
 	}
-	// The usual advice ends with recovery, which would leave a sound Body behind.
-	if len(outdated) > 0 && report.Survives == 0 {
-		report.Advice = "run one version of Bodyline here and on " + english.WordSeries(outdated, "and")
+	slices.Sort(outdated)
+	return problems, outdated
+}
+
+func isOutdated(problem string) bool {
+	return strings.HasSuffix(problem, transport.ErrOtherVersion.Error())
+}
+
+// advise is margin, but for members of another version. The usual advice ends with recovery, which would leave a sound Body behind.
+func advise(s body.Status, links dials) (survives int, advice string) {
+	if survives, advice = margin(s); survives > 0 {
+		return survives, advice
+	}
+	if _, outdated := dialProblems(s, links); len(outdated) > 0 {
+		advice = "run one version of Bodyline here and on " + english.WordSeries(outdated, "and")
+	}
+	return survives, advice
+}
+
+// explainAbsences gives a member's problem if it costs the majority or will not mend by itself.
+func explainAbsences(report *protocol.Status, s body.Status, links dials) {
+	problems, _ := dialProblems(s, links)
+	for i := range report.Members {
+		m := &report.Members[i]
+		if problem := problems[s.View.Members[i].ID]; !m.Up && (!report.Majority || isOutdated(problem)) {
+			m.Problem = problem
+		}
 	}
 }

@@ -97,10 +97,10 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		status = body.Status{View: r.Body.View(), Reason: "the Body does not answer on this host"}
 	}
 	view, program := status.View, r.Body.Program()
-	report := describe(status, program)
+	report := describe(status, r.Body.Links, program)
 	summary := protocol.Summary{
 		Body: report.Body, Labels: view.Labels, Height: view.Height, Program: report.Program,
-		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: troubles(status, program),
+		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: report.Troubles,
 	}
 	if report.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)

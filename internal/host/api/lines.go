@@ -111,12 +111,36 @@ func send(r *Request) (any, error) {
 	if options.Timeout, err = duration("timeout", r.URL.Query().Get("timeout"), client.DefaultTimeout); err != nil {
 		return nil, err
 	}
+	heldBack, err := flag(r, "held_back")
+	if err != nil {
+		return nil, err
+	}
 	return streamLines(r, func(s *lineStream) error {
 		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(s, 16<<10)}
 		cut := func() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
 		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: cut}, r.intake}
+		if heldBack {
+			return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, withHeldBack{out})
+		}
 		return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, out)
 	})
+}
+
+func flag(r *Request, name string) (bool, error) {
+	given := r.URL.Query().Get(name)
+	if given != "" && given != "true" && given != "false" {
+		return false, protocol.Errorf(body.Rejected, "%s must be true or false, not %q", name, given)
+	}
+	return given == "true", nil
+}
+
+// withHeldBack adds lines that are no outcome, so only a client that asks gets them.
+type withHeldBack struct {
+	client.JSONLines[client.Outcome]
+}
+
+func (p withHeldBack) PrintHeldBack(reason string) error {
+	return json.NewEncoder(p).Encode(map[string]string{"held_back": reason})
 }
 
 type opener func(context.Context, *client.Client, client.ReceiverOptions) (*client.Receiver, error)
@@ -153,9 +177,9 @@ func deliver(r *Request, open opener) (any, error) {
 	if count == nil {
 		count = new(uint64(math.MaxInt64))
 	}
-	acknowledging := r.URL.Query().Get("ack")
-	if acknowledging != "" && acknowledging != "true" && acknowledging != "false" {
-		return nil, protocol.Errorf(body.Rejected, "ack must be true or false, not %q", acknowledging)
+	acknowledging, err := flag(r, "ack")
+	if err != nil {
+		return nil, err
 	}
 	return streamLines(r, func(s *lineStream) error {
 		receiver, err := open(s.ctx, s.client, client.ReceiverOptions{After: after})
@@ -166,7 +190,7 @@ func deliver(r *Request, open opener) (any, error) {
 			r.Writer.Header().Set("Bodyline-Reader", strconv.FormatUint(reader, 10))
 		}
 		if _, err = s.Write(nil); err == nil && *count > 0 {
-			err = receiver.Drain(s.ctx, *count, acknowledging == "true", client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+			err = receiver.Drain(s.ctx, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)
 		defer cancel()

@@ -179,9 +179,13 @@ func Traffic(ctx context.Context, b *host.Body) (*protocol.Traffic, error) {
 	if err != nil {
 		return nil, err
 	}
+	return trafficIn(answer), nil
+}
+
+func trafficIn(answer body.Answer) *protocol.Traffic {
 	report := &protocol.Traffic{StoredBytes: answer.StoredBytes, Components: map[string]protocol.Flow{}}
 	for name, traffic := range answer.Traffic {
 		report.Components[name] = protocol.Flow(traffic)
 	}
-	return report, nil
+	return report
 }

@@ -97,7 +97,7 @@ func (s *Server) route() {
 	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "count")
 	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "count")
 
-	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout")
+	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout", "held_back")
 	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
 	s.Mux.HandleFunc(hookPattern, s.hook)
 	s.Handle("POST /v1/ack", protocol.Use, ack)

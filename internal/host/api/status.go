@@ -18,12 +18,12 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := describe(status, b.Program())
-	explainAbsences(report, b)
+	report := describe(status, b.Links, b.Program())
+	explainAbsences(report, status, b.Links)
 	return report, nil
 }
 
-func describe(s body.Status, program *body.Program) *protocol.Status {
+func describe(s body.Status, links dials, program *body.Program) *protocol.Status {
 	view, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	report := &protocol.Status{
@@ -66,8 +66,8 @@ func describe(s body.Status, program *body.Program) *protocol.Status {
 			}
 		}
 	}
-	report.Survives, report.Advice = margin(s)
-	report.Troubles = troubles(s, program)
+	report.Survives, report.Advice = advise(s, links)
+	report.Troubles = troubles(s, links, program)
 	report.Settled = settled(s) && (planned || view.Program.IsZero())
 	return report
 }

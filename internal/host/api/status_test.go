@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
@@ -48,7 +49,7 @@ func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
 func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 	s := household()
 	s.View.Members[1].ReplicaID, s.View.Holders.Learners = 9, []uint64{9}
-	if report := describe(s, nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
+	if report := describe(s, func() []transport.Link { return nil }, nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
 		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
 	}
 }

@@ -62,15 +62,15 @@ func survey(h *host.Host) *protocol.Survey {
 	report := &protocol.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []protocol.TroubledBody{}}
 	for i, status := range statuses {
 		if !status.Removed {
-			tally(report, status, bodies[i].Program())
+			tally(report, status, bodies[i])
 		}
 	}
 	report.Healthy = report.Storage == "" && report.Stuck == 0
 	return report
 }
 
-func tally(report *protocol.Survey, s body.Status, program *body.Program) {
-	plan := &s.View.Plan
+func tally(report *protocol.Survey, s body.Status, b *host.Body) {
+	plan, program := &s.View.Plan, b.Program()
 	survives, _ := margin(s)
 	report.Bodies++
 	report.Epochs += plan.Epoch
@@ -92,7 +92,7 @@ func tally(report *protocol.Survey, s body.Status, program *body.Program) {
 	if strings.HasSuffix(s.Disk, "stalled") {
 		report.Storage = cmp.Or(report.Storage, "the disk has stalled")
 	}
-	list := troubles(s, program)
+	list := troubles(s, b.Links, program)
 	if len(list) == 0 {
 		return
 	}
@@ -119,8 +119,8 @@ func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	outline := describe(status, nil)
-	outline.Troubles = troubles(status, b.Program())
+	outline := describe(status, b.Links, nil)
+	outline.Troubles = troubles(status, b.Links, b.Program())
 	return outline, nil
 }
 

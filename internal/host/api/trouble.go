@@ -22,13 +22,13 @@ const (
 )
 
 // troubles lists all that a Body's owner should see, the gravest first. program may be nil.
-func troubles(s body.Status, program *body.Program) []protocol.Trouble {
+func troubles(s body.Status, links dials, program *body.Program) []protocol.Trouble {
 	list := []protocol.Trouble{}
 	if !s.Majority {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
 		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}
 		if len(s.Up) > 0 && !s.Vouchable {
-			_, lack.Advice = margin(s)
+			_, lack.Advice = advise(s, links)
 		}
 		list = append(list, lack)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -21,7 +22,8 @@ func (s *Server) routeValues() {
 		if key := r.PathValue("key"); key != "" {
 			look.Key = &key
 		}
-		return Values(r.Context(), r.Body, look)
+		report, _, err := Values(r.Context(), r.Body, look)
+		return report, err
 	}
 	for _, path := range []string{"", "/{component}", "/{component}/{key...}"} {
 		s.Handle("GET /v1/values"+path, protocol.Watch, look)
@@ -29,35 +31,38 @@ func (s *Server) routeValues() {
 	s.Handle("GET /v1/why/{component}", protocol.Watch, why)
 }
 
-// Values reports saved values and timers. It needs a majority, since an old value could pass for the present one.
-func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, error) {
-	report, _, err := valuesOf(ctx, b, look)
-	return report, err
-}
-
-func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, *body.Program, error) {
-	answer, err := ask(ctx, b, body.Question{Look: &look, Traffic: true})
+// Values reports saved values and timers, and the traffic at that moment. It needs a majority, since an old value could pass for the present one.
+func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, *protocol.Traffic, error) {
+	report, answer, _, err := valuesOf(ctx, b, look)
 	if err != nil {
 		return nil, nil, err
 	}
+	return report, trafficIn(answer), nil
+}
+
+func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, body.Answer, *body.Program, error) {
+	answer, err := ask(ctx, b, body.Question{Look: &look, Traffic: true})
+	if err != nil {
+		return nil, answer, nil, err
+	}
 	report := &protocol.Values{Components: []protocol.Standing{}}
 	if answer.LookedAt.IsZero() {
-		return report, nil, nil
+		return report, answer, nil, nil
 	}
 	waiting, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
 	var program *body.Program
 	if untilBuilt(waiting, b, func() bool { program = b.Program(); return program != nil && program.Hash == answer.LookedAt }) != nil {
-		return nil, nil, protocol.Errorf(body.Unavailable, "the program is changing; ask again")
+		return nil, answer, nil, protocol.Errorf(body.Unavailable, "the program is changing; ask again")
 	}
 	status, err := memberStatus(ctx, b)
 	if err != nil {
-		return nil, nil, err
+		return nil, answer, nil, err
 	}
 	if !status.Majority {
-		return nil, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
+		return nil, answer, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
 	}
-	hindrances := hindrancesOf(status, program)
+	hindrances := hindrancesOf(status, b.Links, program)
 	for c := range program.Components {
 		name := program.Components[c].Name
 		if glance, looked := answer.Glances[name]; looked {
@@ -68,9 +73,9 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 		}
 	}
 	if look.Component != "" && len(report.Components) == 0 {
-		return nil, nil, protocol.Errorf(body.Rejected, "the program has no component named %q", look.Component)
+		return nil, answer, nil, protocol.Errorf(body.Rejected, "the program has no component named %q", look.Component)
 	}
-	return report, program, nil
+	return report, answer, program, nil
 }
 
 var tooLarge = json.RawMessage(`"(too large to show)"`)
@@ -98,19 +103,11 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock ledger
 		s.Keys[string(pair.Key)] = state
 	}
 	for _, timer := range glance.Timers {
-		due := timer.Due
-		if !isDated(instance) {
-			due = clock.Corrected(due, timer.Epoch)
-		}
+		due := runner.TimerDue(instance.Processor, clock, timer.Due, timer.Epoch)
 		s.Timers = append(s.Timers, protocol.Timer{Key: timer.Name, Due: time.Unix(0, due).UTC()})
 	}
 	slices.SortStableFunc(s.Timers, func(a, b protocol.Timer) int { return a.Due.Compare(b.Due) })
 	return s
-}
-
-func isDated(instance component.Instance) bool {
-	_, dated := instance.Processor.(component.Dated)
-	return dated
 }
 
 // readState returns stored state as JSON, and the present value that it stands for.

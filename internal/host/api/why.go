@@ -15,7 +15,7 @@ import (
 
 // why reports on a component and everything upstream of it.
 func why(r *Request) (any, error) {
-	report, program, err := valuesOf(r.Context(), r.Body, ledger.Look{})
+	report, _, program, err := valuesOf(r.Context(), r.Body, ledger.Look{})
 	if err != nil {
 		return nil, err
 	}
@@ -35,14 +35,14 @@ func why(r *Request) (any, error) {
 }
 
 // hindrancesOf gives, by component, what the Body as a whole knows to be in its way.
-func hindrancesOf(status body.Status, program *body.Program) map[string][]string {
+func hindrancesOf(status body.Status, links dials, program *body.Program) map[string][]string {
 	found := map[string][]string{}
 	if status.View.Plan.Program == program.Hash {
 		for c, reason := range refusals(&status.View.Plan) {
 			found[program.Components[c].Name] = []string{"it does not run: " + reason}
 		}
 	}
-	for _, trouble := range troubles(status, program) {
+	for _, trouble := range troubles(status, links, program) {
 		if trouble.Component != "" && trouble.Kind != protocol.NotRunning {
 			found[trouble.Component] = append(found[trouble.Component], trouble.Summary)
 		}

@@ -5,12 +5,11 @@
 package metrics
 
 import (
-	"io"
 	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -21,13 +20,13 @@ import (
 // Mount adds GET /metrics to a host's API.
 func Mount(server *api.Server, h *host.Host) {
 	server.HandleMonitor("GET /metrics", func(r *api.Request) (any, error) {
-		r.Writer.Header().Set("Content-Type", string(expfmt.FmtText))
-		return nil, write(r.Writer, server.Survey(), h.StoreStats())
+		promhttp.HandlerFor(collect(server.Survey(), h.StoreStats()), promhttp.HandlerOpts{}).ServeHTTP(r.Writer, r.Request)
+		return nil, nil
 	})
 }
 
-// write has a registry of its own, so a host keeps nothing between scrapes.
-func write(w io.Writer, survey *protocol.Survey, disk store.Stats) error {
+// collect makes a new registry, so a host keeps nothing between scrapes.
+func collect(survey *protocol.Survey, disk store.Stats) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	gauge := func(name string, value int64, help string) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value) }))
@@ -70,12 +69,7 @@ func write(w io.Writer, survey *protocol.Survey, disk store.Stats) error {
 	gauge("go_goroutines", int64(runtime.NumGoroutine()), "Goroutines that exist.")
 	counter("bodyline_store_syncs_total", disk.Syncs, "Syncs of the store's log.")
 	counter("bodyline_store_written_bytes_total", disk.BytesWritten, "Bytes that the store has written.")
-
-	families, err := registry.Gather()
-	for _, family := range families {
-		_, _ = expfmt.MetricFamilyToText(w, family) // The scraper may have gone.
-	}
-	return err
+	return registry
 }
 
 func oneIf(condition bool) int64 {

@@ -137,12 +137,16 @@ func (s *scene) refresh() error {
 	next := pulse{Layout: s.version, Status: status}
 	if program != nil {
 		pace += time.Duration(len(program.Components)) * pacePerComponent
-		if traffic, err := api.Traffic(ctx, s.body); err == nil {
+		var traffic *protocol.Traffic
+		if status.Majority {
+			next.Values, traffic = standings(ctx, s.body)
+		}
+		if traffic == nil {
+			traffic, _ = api.Traffic(ctx, s.body) // the page does without
+		}
+		if traffic != nil {
 			next.Counts = count(program, traffic)
 			s.displays.sample(traffic)
-		}
-		if status.Majority {
-			next.Values = standings(ctx, s.body)
 		}
 	}
 	s.reports.refresh(ctx, s.body, view.Height)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
@@ -23,10 +24,10 @@ type standing struct {
 }
 
 // standings is nil without a majority, so that no old value passes for the present one.
-func standings(ctx context.Context, b *host.Body) map[string]standing {
-	values, err := api.Values(ctx, b, ledger.Look{})
+func standings(ctx context.Context, b *host.Body) (map[string]standing, *protocol.Traffic) {
+	values, traffic, err := api.Values(ctx, b, ledger.Look{})
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	all := map[string]standing{}
 	for _, c := range values.Components {
@@ -43,7 +44,7 @@ func standings(ctx context.Context, b *host.Body) map[string]standing {
 			all[c.Name] = s
 		}
 	}
-	return all
+	return all, traffic
 }
 
 // spelled is plain, with a line for each field of a record.
