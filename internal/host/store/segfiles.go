@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,6 +22,9 @@ const (
 	// bulkFrame is the mean frame size above which writing a segment twice
 	// costs more than syncing its length with each frame.
 	bulkFrame = 16 << 10
+	// Zeros go to the disk in pieces, fillPause apart, so that no commit waits behind many.
+	fillPiece = 64 << 10
+	fillPause = 5 * time.Millisecond
 )
 
 // segmentFiles makes, recycles and removes segments, away from the commits' path.
@@ -32,6 +37,8 @@ type segmentFiles struct {
 	spares []uint32
 	next   chan vfs.File // not nil once the next segment is under way; delivers nil on failure
 	tasks  sync.WaitGroup
+	// hurried is set once the next segment will soon be needed.
+	hurried atomic.Bool
 	// reading is held shared from looking an entry up until it has been read.
 	reading sync.RWMutex
 }
@@ -84,6 +91,7 @@ func (s *segmentFiles) prepare(segment uint32, bulk bool) {
 	}
 	next := make(chan vfs.File, 1)
 	s.next = next
+	s.hurried.Store(false)
 	s.tasks.Go(func() {
 		file, err := s.build(segment, spare, bulk)
 		if err != nil {
@@ -98,6 +106,7 @@ func (s *segmentFiles) prepared() bool { return len(s.next) > 0 && s.fs.fuse.err
 
 // take waits for the next segment.
 func (s *segmentFiles) take() (vfs.File, error) {
+	s.hurried.Store(true)
 	file := <-s.next
 	if s.next = nil; file == nil {
 		return nil, s.fs.fuse.err()
@@ -119,7 +128,7 @@ func (s *segmentFiles) build(segment, spare uint32, bulk bool) (vfs.File, error)
 		return nil, err
 	}
 	if !bulk {
-		err = extend(file, s.capacity(segment))
+		err = s.extend(file, s.capacity(segment))
 	}
 	if err = errors.Join(err, file.Sync(), syncDir(s.fs, s.dir)); err != nil {
 		_ = file.Close()
@@ -128,7 +137,7 @@ func (s *segmentFiles) build(segment, spare uint32, bulk bool) (vfs.File, error)
 	return file, nil
 }
 
-func extend(file vfs.File, length int64) error {
+func (s *segmentFiles) extend(file vfs.File, length int64) error {
 	info, err := file.Stat()
 	if err != nil || info.Size() >= length {
 		return err
@@ -136,6 +145,12 @@ func extend(file vfs.File, length int64) error {
 	// A page at a time: Linux caches a larger write as one unit, and each frame then dirties all of it.
 	zeros := make([]byte, 4<<10)
 	for offset := info.Size(); offset < length && err == nil; offset += int64(len(zeros)) {
+		if offset > 0 && offset%fillPiece == 0 && !s.hurried.Load() {
+			if _, err := file.SyncTo(offset); err != nil {
+				return err
+			}
+			time.Sleep(fillPause)
+		}
 		_, err = file.WriteAt(zeros[:min(int64(len(zeros)), length-offset)], offset)
 	}
 	return err
@@ -161,6 +176,7 @@ func (s *segmentFiles) awaitReaders() {
 }
 
 func (s *segmentFiles) close() {
+	s.hurried.Store(true)
 	s.tasks.Wait()
 	if s.next != nil {
 		if file, err := s.take(); err == nil {

@@ -219,6 +219,9 @@ func (l *segmentLog) adopt(f *frame) {
 	if *l.headUsed() += f.size(); *l.headUsed() > l.files.capacity(f.segment)/2 && l.files.next == nil {
 		l.direct.task.Aside(l.prepareNext)
 	}
+	if *l.headUsed() > l.files.capacity(f.segment)/4*3 {
+		l.files.hurried.Store(true)
+	}
 }
 
 func (l *segmentLog) load(id uint64) (meta []byte, extents []disk.Extent, err error) {
