@@ -61,9 +61,7 @@ type Channel struct {
 	slot, theirSlot uint64
 
 	// Guarded by session.mu.
-	down bool
-	// gone is made only if somebody waits for it.
-	gone                   chan struct{}
+	down                   bool
 	lanes                  [wire.Lanes]lane
 	queuedBytes, heldBytes int
 
@@ -76,18 +74,6 @@ func (c *Channel) Peer() ident.Key { return c.session.peer }
 
 // Nonce is a number that both ends know, and that no other channel of this Body has had. Slots only count up.
 func (c *Channel) Nonce() uint64 { return c.session.nonce + c.slot + c.theirSlot }
-
-// Gone is closed when the channel goes down.
-func (c *Channel) Gone() <-chan struct{} {
-	c.session.mu.Lock()
-	defer c.session.mu.Unlock()
-	if c.gone == nil {
-		if c.gone = make(chan struct{}); c.down {
-			close(c.gone)
-		}
-	}
-	return c.gone
-}
 
 func newSession(host *Transport, peer ident.Key, process uint64, socket *socket, conn *tls.Conn, link liveness.Link) *session {
 	s := &session{
@@ -185,9 +171,7 @@ func (s *session) disconnect(body ident.Body) {
 	}
 	c := s.channels[l.slot]
 	delete(s.channels, l.slot)
-	if c.down = true; c.gone != nil {
-		close(c.gone)
-	}
+	c.down = true
 	for i := range c.lanes {
 		c.lanes[i].queue = nil
 	}
