@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -24,13 +23,15 @@ type feed struct {
 	stream int
 	next   uint64
 	credit int
+	// sibling is the stream's next feed in the index.
+	sibling *feed
+
+	begun, queued, parked, closed bool
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow msg.Follow
 	// starvedAt is a value whose blob the follower cannot find, or 0.
 	starvedAt uint64
-
-	begun, queued, parked, closed bool
 }
 
 // Followers read the saved ledger, and runners the speculative state.
@@ -41,7 +42,7 @@ const (
 
 // feeds is the leader's index of feeds.
 type feeds struct {
-	byStream [2]map[int][]*feed
+	byStream [2]feedIndex
 	queue    []*feed
 	starved  []*feed
 	chunks   []ledger.Chunk
@@ -52,7 +53,42 @@ type feeds struct {
 	unwatchDue time.Duration
 }
 
-func (f *feed) tables() (byID map[uint64]*feed, byStream *map[int][]*feed) {
+// feedIndex has the first feed of each stream.
+type feedIndex []*feed
+
+func (x feedIndex) first(stream int) *feed {
+	if stream < 0 || stream >= len(x) {
+		return nil
+	}
+	return x[stream]
+}
+
+// place returns where a stream's list points to f, or else its end.
+func (x feedIndex) place(f *feed) **feed {
+	at := &x[f.stream]
+	for *at != nil && *at != f {
+		at = &(*at).sibling
+	}
+	return at
+}
+
+func (x *feedIndex) add(f *feed) {
+	*x = append(*x, make([]*feed, max(0, f.stream+1-len(*x)))...)
+	if at := x.place(f); *at == nil {
+		*at, f.sibling = f, nil
+	}
+}
+
+func (x feedIndex) remove(f *feed) {
+	if x.first(f.stream) == nil {
+		return
+	}
+	if at := x.place(f); *at == f {
+		*at = f.sibling
+	}
+}
+
+func (f *feed) tables() (byID map[uint64]*feed, byStream *feedIndex) {
 	if f.ahead {
 		return f.link.runnerFeeds, &f.link.leader.byStream[ofRunners]
 	}
@@ -61,10 +97,8 @@ func (f *feed) tables() (byID map[uint64]*feed, byStream *map[int][]*feed) {
 
 func (l *Leader) openFeed(f *feed) {
 	byID, byStream := f.tables()
-	if *byStream == nil {
-		*byStream = map[int][]*feed{}
-	}
-	byID[f.id], (*byStream)[f.stream], f.closed = f, append((*byStream)[f.stream], f), false
+	byID[f.id], f.closed = f, false
+	byStream.add(f)
 	l.enqueue(f)
 }
 
@@ -75,9 +109,7 @@ func (l *Leader) closeFeed(f *feed) {
 	byID, byStream := f.tables()
 	f.closed = true
 	delete(byID, f.id)
-	if others := (*byStream)[f.stream]; others != nil {
-		(*byStream)[f.stream] = slices.DeleteFunc(others, func(other *feed) bool { return other == f })
-	}
+	byStream.remove(f)
 	if !f.ahead && !f.follow.Outbox {
 		l.unwatchDue = l.member.Now + timing.UnwatchDelay
 	}
@@ -115,7 +147,7 @@ func (l *Leader) pollFeeds() {
 	l.pollStarved()
 	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.speculative.Touched()} {
 		for _, stream := range touched {
-			for _, f := range l.byStream[readers][stream] {
+			for f := l.byStream[readers].first(stream); f != nil; f = f.sibling {
 				l.enqueue(f)
 			}
 		}
@@ -141,7 +173,7 @@ func (l *Leader) pump(f *feed) {
 	}
 	light := l.member.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
-		if l.saved.OnDisk(f.stream, f.next) && f.link.full() {
+		if f.link.full() && l.saved.OnDisk(f.stream, f.next) {
 			f.park()
 			return
 		}

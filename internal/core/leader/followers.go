@@ -114,7 +114,7 @@ func (l *Leader) unwatchIdle() {
 	}
 	l.unwatchDue = timing.Never
 	for stream, flow := range l.speculative.Flows {
-		if flow.Watched && len(l.byStream[ofFollowers][stream]) == 0 {
+		if flow.Watched && l.byStream[ofFollowers].first(stream) == nil {
 			l.watch(stream, false)
 		}
 	}

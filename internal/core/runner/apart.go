@@ -37,7 +37,9 @@ type overseer struct {
 	checkAt      time.Duration
 }
 
-func (u *unit) runsApart() bool { return u.instance.Apart || u.long || u.primer != nil }
+func (u *unit) runsApart() bool {
+	return u.chain == nil && u.instance.Apart || u.long || u.primer != nil
+}
 
 // counted reports whether the unit's calls end by their count of steps. No clock may then fail one,
 // or a value that passes on one host would fail on a slower or busier one.

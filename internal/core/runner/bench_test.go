@@ -46,7 +46,7 @@ func (a *alone) run(b testing.TB, wave []streamChunk) {
 	r := a.runner
 	for _, c := range wave {
 		feed := a.feeds[c.stream]
-		if c.First = r.feeds[feed].last() + 1; r.Feed(feed, c.Chunk) != nil {
+		if c.First = r.feedOf(feed).window.last() + 1; r.Feed(feed, c.Chunk) != nil {
 			b.Fatal("the feed broke")
 		}
 	}

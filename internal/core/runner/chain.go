@@ -81,6 +81,8 @@ type keyLoad struct {
 	unit       *unit
 	key, found vm.Place
 	layout     vm.Layout
+	// field is the key's position in the layout of the head's value, or -1 if it is worked out.
+	field int
 	// cell is the one that the present run has found.
 	cell int32
 }
@@ -198,7 +200,7 @@ func (l *linker) Emit(port int, v vm.Place) {
 
 func (l *linker) Load(key vm.Place, of *value.Type) (state, found vm.Place) {
 	state, found, l.load = l.coder.Allocate(of), l.coder.Allocate(value.BoolType), len(l.loads)
-	l.loads = append(l.loads, keyLoad{unit: l.unit, key: key, found: found, layout: l.coder.Layout(state, of)})
+	l.loads = append(l.loads, keyLoad{unit: l.unit, key: key, found: found, layout: l.coder.Layout(state, of), field: l.layout.Find(key)})
 	l.coder.Request(l.load)
 	return state, found
 }

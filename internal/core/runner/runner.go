@@ -77,10 +77,8 @@ type Runner struct {
 	resume int // where the last round ran out of room
 	rounds uint64
 
-	shared   map[int]*window // by stream
-	feeds    map[uint64]*window
-	lastFeed uint64
-	credit   int // for each feed
+	shared map[int]*window // by stream
+	feeds
 
 	timers timerHeap
 	cache  cache
@@ -108,7 +106,7 @@ func New(config Config, start []byte) (*Runner, error) {
 	n := len(config.Graph.Nodes)
 	r := &Runner{
 		Config: config, graph: config.Graph, units: make([]*unit, n), ready: make([]uint64, (n+63)/64),
-		shared: map[int]*window{}, feeds: map[uint64]*window{}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
+		shared: map[int]*window{}, feeds: feeds{ownFeeds: map[uint64]*feed{}}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
 	return r, r.readStart(start)

@@ -32,7 +32,7 @@ func TestACorrectedTimeMovesDurationsButNotDates(t *testing.T) {
 		{almanac{}, 4, 1000, 1000, false},
 		{almanac{}, 5, 1000, 1000, true},
 	} {
-		u := &unit{runner: r, instance: &component.Instance{Processor: c.processor}, begun: true}
+		u := &unit{turnState: turnState{runner: r, begun: true}, instance: &component.Instance{Processor: c.processor}}
 		if got := u.corrected(c.due, c.epoch); got != c.want || u.begun != c.begun {
 			t.Errorf("%T from epoch %d: due at %d, begun %v; want %d, %v", c.processor, c.epoch, got, u.begun, c.want, c.begun)
 		}

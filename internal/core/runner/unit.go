@@ -25,40 +25,21 @@ const (
 	lookAhead = 256
 )
 
-// unit is one component as it runs here. What a wave needs of every unit that it passes comes first,
-// since that is seldom in the cache.
+// unit is one component as it runs here.
 type unit struct {
-	runner  *Runner
-	index   int
-	inlets  []inlet
-	outlets []*window
-	// stops counts the shipments that the unit waits for.
-	stops       int32
-	begun, held bool
-	// fetching is set while keys are on their way.
-	fetching bool
-	// long is set while a built-in component's next call is taken to be too long for the loop.
-	long bool
-	// errand is set from when one leaves until its results are taken. away is set until it returns.
-	errand *errand
-	away   bool
+	turnState
 	changes
-
-	instance *component.Instance
-	// waiting holds the inlets that may have values, in the order in which they get a turn.
-	waiting []*inlet
-	// chain is nil unless the unit is a routine, and head is set for its first.
-	chain *chain
-	head  bool
 	state
+
+	inlets   []inlet
+	outlets  []*window
+	instance *component.Instance
 	// While it is fetching or leaving, the keys that it used in the round askedIn must stay.
 	askedIn uint32
 
 	// version is the account's at the start.
 	version uint64
-	// primer is set until the unit has been given the present values of a deploy. If acting on
-	// them fails, it is passive, and they only fill its slots.
-	primer     *handover.Primer
+	// passive is set if acting on the primer's values has failed. They then only fill its slots.
 	passive    bool
 	timers     map[string]*timer
 	timerBytes int      // of their names
@@ -66,8 +47,32 @@ type unit struct {
 	absence
 }
 
+// turnState is all of a unit that its turn needs, if its chain does the work.
+type turnState struct {
+	runner *Runner
+	index  int
+	// waiting holds the inlets that may have values, in the order in which they get a turn.
+	waiting []*inlet
+	// chain is nil unless the unit is a routine.
+	chain *chain
+	// errand is set from when one leaves until its results are taken.
+	errand *errand
+	// primer is set until the unit has been given the present values of a deploy.
+	primer *handover.Primer
+	// stops counts the shipments that the unit waits for.
+	stops       int32
+	begun, held bool
+	// head is set for the first of a chain.
+	head bool
+	// fetching is set while keys are on their way, and away while an errand is.
+	fetching, away bool
+	// long is set while a built-in component's next call is taken to be too long for the loop.
+	long bool
+}
+
 func newUnit(r *Runner, c int) *unit {
-	return &unit{runner: r, index: c, instance: &r.Instances[c], state: newState(r.Instances[c].State)}
+	instance := &r.Instances[c]
+	return &unit{turnState: turnState{runner: r, index: c}, instance: instance, state: newState(instance.State)}
 }
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }

@@ -110,6 +110,9 @@ func (w *wave) take(m *vm.Machine, count uint64, share int) {
 	w.machine = m
 	m.Start(w.Program)
 	for steps := rowSteps + w.Length(); uint64(w.done) < count && w.bytes < share && w.work < w.steps && w.produced < w.room; w.done++ {
+		if w.done%keysAhead == 0 && len(w.loads) > 0 {
+			w.fetchKeys(count - uint64(w.done))
+		}
 		next := w.from.peek()
 		if w.refused, m.Spent, m.Trail = true, 0, m.Trail[:0]; next.size > w.small {
 			return

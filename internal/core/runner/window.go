@@ -1,15 +1,10 @@
 package runner
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
-
-// feedsPerWindow feeds get a whole window of credit each. More than that share it.
-const feedsPerWindow = 16
 
 // window holds the values of a stream that some local readers have yet to consume.
 //
@@ -83,32 +78,6 @@ func (r *Runner) connect(u *unit) {
 	}
 }
 
-func (r *Runner) openFeeds() {
-	var windows []*window
-	fed := 0
-	for stream := range r.graph.Streams {
-		if w := r.shared[stream]; w != nil {
-			windows = append(windows, w)
-			if !w.local {
-				fed++
-			}
-		}
-	}
-	r.credit = max(r.WindowBytes*feedsPerWindow/max(fed, feedsPerWindow), r.WindowBytes/32)
-	for _, w := range windows {
-		if !w.local {
-			r.openFeed(w)
-		}
-		r.separate(w, w.base)
-	}
-}
-
-func (r *Runner) openFeed(w *window) {
-	r.lastFeed++
-	w.feed, r.feeds[r.lastFeed] = r.lastFeed, w
-	r.Link.Open(w.feed, w.stream, w.last()+1, r.credit)
-}
-
 // separate gives each reader that has not reached seq a window of its own.
 func (r *Runner) separate(w *window, seq uint64) {
 	w.readers = slices.DeleteFunc(w.readers, func(in *inlet) bool {
@@ -123,21 +92,6 @@ func (r *Runner) separate(w *window, seq uint64) {
 		r.openFeed(in.window)
 		return true
 	})
-}
-
-// Feed takes values that Link.Open asked for. Their memory must never change.
-func (r *Runner) Feed(feed uint64, chunk ledger.Chunk) error {
-	w := r.feeds[feed]
-	if w == nil {
-		return nil
-	}
-	if chunk.First != w.last()+1 {
-		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
-	}
-	w.add(chunk.Values, chunk.Count)
-	r.fed += chunk.Count
-	r.announce(w)
-	return nil
 }
 
 // announce wakes the readers of a window that has new values.
@@ -187,7 +141,7 @@ func (r *Runner) rejoin(own, shared *window) bool {
 		return false
 	}
 	r.Link.Close(own.feed)
-	delete(r.feeds, own.feed)
+	delete(r.ownFeeds, own.feed)
 	in.window, shared.readers = shared, append(shared.readers, in)
 	shared.writer.disturb()
 	shared.strays--

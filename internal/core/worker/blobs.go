@@ -13,7 +13,7 @@ import (
 
 // bulk is what one runner has on its way in and out.
 type bulk struct {
-	feeds map[uint64]*unpack.Queue
+	queues map[uint64]*unpack.Queue
 	// reads ends the wait for each component's state, and for the start.
 	reads map[int]func()
 	// shipments have yet to land. The first launched of them are on the leader stream.
@@ -30,7 +30,7 @@ type shipment struct {
 }
 
 func (b *bulk) close() {
-	for _, q := range b.feeds {
+	for _, q := range b.queues {
 		q.Close()
 	}
 	for _, cancel := range b.reads {
@@ -50,18 +50,34 @@ func (w *Worker) completeStart() {
 	w.reads[ledger.None] = w.member.Unpack.Resolve(stored, true, func() { w.start = rewrite() })
 }
 
-func (w *Worker) openQueue(feed uint64) {
-	if w.feeds == nil {
-		w.feeds = map[uint64]*unpack.Queue{}
+// feed passes a chunk to the runner. From a feed's first blob on, a queue keeps its chunks in order.
+func (w *Worker) feed(feed uint64, chunk ledger.Chunk) {
+	q := w.queues[feed]
+	if q == nil && chunk.Named() && w.runner.Feeds(feed) {
+		q = w.member.Unpack.NewQueue(unpack.Reader{
+			Deliver: func(chunk ledger.Chunk) { w.deliver(feed, chunk) },
+			Credit:  func(bytes int) { w.refill(feed, bytes) },
+		})
+		if w.queues == nil {
+			w.queues = map[uint64]*unpack.Queue{}
+		}
+		w.queues[feed] = q
 	}
-	w.feeds[feed] = w.member.Unpack.NewQueue(unpack.Reader{
-		Deliver: func(chunk ledger.Chunk) {
-			if err := w.runner.Feed(feed, chunk); err != nil {
-				w.broken = err
-			}
-		},
-		Credit: func(bytes int) { w.leaderStream.PutUints(msg.UpRefill, w.plan.Epoch, feed, uint64(bytes)) },
-	})
+	if q != nil {
+		q.Add(chunk)
+	} else {
+		w.deliver(feed, chunk)
+	}
+}
+
+func (w *Worker) deliver(feed uint64, chunk ledger.Chunk) {
+	if err := w.runner.Feed(feed, chunk); err != nil {
+		w.broken = err
+	}
+}
+
+func (w *Worker) refill(feed uint64, bytes int) {
+	w.leaderStream.PutUints(msg.UpRefill, w.plan.Epoch, feed, uint64(bytes))
 }
 
 func (w *Worker) takeFetched(in *wire.Reader) {

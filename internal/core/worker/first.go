@@ -34,9 +34,7 @@ func (w *Worker) feedFirst() error {
 	first := w.first
 	w.first = nil
 	for _, f := range first {
-		if q := w.feeds[f.feed]; q != nil {
-			q.Add(f.chunk)
-		}
+		w.feed(f.feed, f.chunk)
 	}
 	return w.broken
 }

@@ -18,15 +18,22 @@ func (l runnerLink) Apart(work, then func()) { l.member.Env.Apart(work, then) }
 
 func (l runnerLink) Open(feed uint64, stream int, next uint64, credit int) {
 	next, credit = l.skipFirst(feed, stream, next, credit)
-	l.openQueue(feed)
 	l.leaderStream.PutUints(msg.UpOpen, l.plan.Epoch, feed, uint64(stream), next, uint64(credit))
 }
 
-func (l runnerLink) Credit(feed uint64, bytes int) { l.feeds[feed].Done(bytes) }
+func (l runnerLink) Credit(feed uint64, bytes int) {
+	if q := l.queues[feed]; q != nil {
+		q.Done(bytes)
+	} else {
+		l.refill(feed, bytes)
+	}
+}
 
 func (l runnerLink) Close(feed uint64) {
-	l.feeds[feed].Close()
-	delete(l.feeds, feed)
+	if q := l.queues[feed]; q != nil {
+		q.Close()
+		delete(l.queues, feed)
+	}
 	l.leaderStream.PutUints(msg.UpClose, l.plan.Epoch, feed)
 }
 

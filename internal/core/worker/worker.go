@@ -125,10 +125,7 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	}
 	switch kind {
 	case msg.DownFeed:
-		feed, chunk := in.Uint(), ledger.ReadChunk(in)
-		if q := w.feeds[feed]; q != nil {
-			q.Add(chunk)
-		}
+		w.feed(in.Uint(), ledger.ReadChunk(in))
 	case msg.DownStepsSaved:
 		w.stepsSaved(in.Uint(), in.Uint(), in.Small())
 	case msg.DownLanded:

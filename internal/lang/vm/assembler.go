@@ -3,6 +3,7 @@ package vm
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -72,6 +73,14 @@ type Program struct {
 	places        []Place
 	calls         []call
 	words, values int
+}
+
+// ListNeeds adds the memory that a run is likely to read.
+func (p *Program) ListNeeds(l *prefetch.List) {
+	prefetch.Add(l, p)
+	prefetch.AddSlice(l, p.code)
+	prefetch.AddSlice(l, p.places)
+	prefetch.AddSlice(l, p.calls)
 }
 
 // Length is about how many steps one run takes, besides those that it pays for.

@@ -102,6 +102,32 @@ func (r *Registers) Decode(l Layout, data []byte, arena *value.Arena) bool {
 	return at == len(data)
 }
 
+// Find returns the position of the string that is in a place, if Text can reach it, and otherwise -1.
+func (l Layout) Find(p Place) int {
+	for i := 0; p.form == boxed && i < len(l) && l[i].coding != asValue; i++ {
+		if l[i].coding == asString && l[i].reg == p.reg {
+			return i
+		}
+	}
+	return -1
+}
+
+// Text reads one string of a value's binary form, or gives nothing if that is malformed.
+func (l Layout) Text(position int, data []byte) string {
+	r := wire.NewReader(data)
+	for i := range l[:position] {
+		switch l[i].coding {
+		case asString, asBytes:
+			r.Bytes()
+		case asFloat:
+			r = wire.NewReader(r.Rest()[min(8, len(r.Rest())):])
+		default:
+			r.Uint()
+		}
+	}
+	return wire.View(r.Bytes())
+}
+
 // Append appends the binary form of the value in some registers.
 func (r *Registers) Append(dst []byte, l Layout) []byte {
 	for i := range l {
