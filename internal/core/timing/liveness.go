@@ -25,6 +25,8 @@ const (
 	CrowdMargin = 200 * time.Millisecond
 	// MaxSilence is the most that a near host can earn.
 	MaxSilence = 2 * time.Second
+	// DialBeat is how often a peer that was lost lately is dialled while nothing answers.
+	DialBeat = 400 * time.Millisecond
 	// Probation is how long a new link must be seen to be punctual.
 	Probation = 3 * time.Second
 )

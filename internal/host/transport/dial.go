@@ -13,12 +13,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
 const (
-	// connectTimeout is short because the kernel's own retries of a lost SYN slow down quickly.
-	connectTimeout = 2500 * time.Millisecond
 	// stagger is the head start that each of a peer's addresses has over the next.
 	stagger = 100 * time.Millisecond
 	// briskAttempts is how many are made at most a second apart.
@@ -59,17 +56,22 @@ func (p *peer) wake() {
 }
 
 func (t *Transport) redial(p *peer, failures int) {
-	for ; ; failures++ {
+	for spent := time.Duration(0); ; failures++ {
+		pause := redialAfter(failures)
+		if failures <= briskAttempts { // an attempt that went unanswered has been pause enough
+			pause -= spent
+		}
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-p.nudge:
-		case <-time.After(redialAfter(failures)):
+		case <-time.After(pause):
 		}
+		began := now()
 		if !t.dialAll(p) {
 			return
 		}
-		if !t.hasMet(p) { // it may not know of this host, and then will not dial it on its return
+		if spent = now() - began; !t.hasMet(p) { // it may not know of this host, and then will not dial it on its return
 			failures = min(failures, briskAttempts-1)
 		}
 	}
@@ -188,8 +190,7 @@ func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol s
 		return nil, nil, err
 	}
 	defer leave()
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	conn, err := mdns.Dial(ctx, &dialer, addr)
+	conn, err := dialTCP(ctx, addr, t.eager(key))
 	if err != nil {
 		return nil, nil, err
 	}

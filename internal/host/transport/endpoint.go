@@ -55,7 +55,7 @@ func (e *Endpoint) update(change func()) {
 	}
 	for key, addrs := range e.peers {
 		if t.peers[key] == nil {
-			t.peers[key] = &peer{key: key, wanted: map[*Endpoint][]string{}, nudge: make(chan struct{}, 1), hangUp: func() {}}
+			t.peers[key] = &peer{key: key, lostAt: now(), wanted: map[*Endpoint][]string{}, nudge: make(chan struct{}, 1), hangUp: func() {}}
 		}
 		e.want(t.peers[key], addrs, &round)
 	}

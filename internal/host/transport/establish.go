@@ -173,7 +173,7 @@ func (t *Transport) run(p *peer, s *session) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p.session, p.link, p.problem = nil, link, cause.Error()
+	p.session, p.link, p.problem, p.lostAt = nil, link, cause.Error(), now()
 	if p.strays++; now()-s.began > time.Second {
 		p.strays = 0
 	}

@@ -84,6 +84,8 @@ type peer struct {
 	session *session
 	// link holds the evidence of earlier sessions.
 	link liveness.Link
+	// lostAt is when the last session ended, or the peer was first wanted.
+	lostAt time.Duration
 	// strays counts sessions in a row that ended young, and slows the next dial.
 	strays   int
 	dialling bool

@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host/mdns"
+)
+
+// connectTimeout is short because the kernel's own retries of a lost SYN slow down quickly.
+const connectTimeout = 2500 * time.Millisecond
+
+// eager reports whether a peer went missing so lately that its Bodies are still waiting for it.
+func (t *Transport) eager(key ident.Key) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[key]
+	return p != nil && now()-p.lostAt < timing.ShrinkAfter
+}
+
+// dialTCP connects. The kernel repeats a lost SYN only after a second, so if eager it opens a further socket
+// at each beat. The first answer counts.
+func dialTCP(ctx context.Context, addr string, eager bool) (net.Conn, error) {
+	return firstAnswer(ctx, eager, func(ctx context.Context) (net.Conn, error) {
+		return mdns.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
+	})
+}
+
+func firstAnswer(ctx context.Context, eager bool, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if !eager {
+		return dial(ctx)
+	}
+	type answer struct {
+		conn net.Conn
+		err  error
+	}
+	answers, over := make(chan answer), make(chan struct{})
+	defer close(over)
+	ticker := time.NewTicker(timing.DialBeat)
+	defer ticker.Stop()
+	for {
+		go func() {
+			conn, err := dial(ctx)
+			select {
+			case answers <- answer{conn, err}:
+			case <-over:
+				if err == nil {
+					conn.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-answers:
+			return first.conn, first.err
+		case <-ticker.C:
+		}
+	}
+}
