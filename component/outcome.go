@@ -41,6 +41,16 @@ type Limited interface {
 	Timeout() time.Duration
 }
 
+// MaxParallel bounds the actions of one Effect that are under way at once.
+const MaxParallel = 64
+
+// Overlapper is an Effect whose actions need not wait for each other, so that the round trip to its device does not
+// bound its rate. Act is called from that many goroutines, and the world may see neighbouring actions in any order.
+// Results still return in order.
+type Overlapper interface {
+	Parallel() int
+}
+
 // Releaser is an Effect that keeps something, such as a connection, between actions. One Effect
 // may serve several Bodies at once, so it keeps one for each site's Body and Host.
 type Releaser interface {

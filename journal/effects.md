@@ -28,6 +28,20 @@ Half the window is acted on while the other half is being claimed. Only one clai
 back, and two could be saved in either order. Actions run in rounds off the loop, each checking the lease itself, because a
 trip through the loop for each action would wait for the host's pacing.
 
+## A distant device
+
+An audit saw 1 to 3 of 30 actions a second at round trips of 250 ms. Its server was that far away too. On real processes the actions came exactly one
+trip apart if repeatable (0.28 s), and two if not (0.57 s, with a connection each). Claims never held one up: order did, since only the answer shows that an action is over.
+
+| Option | Why not |
+|---|---|
+| Pipelined HTTP/1.1 | Keeps the order, but small servers drop what follows the first request, and each of those would be in doubt. |
+| Dial the next connection meanwhile | Twice the rate at most, and a server that closes the spare makes a doubt. |
+| Overlap by default | "Off" could pass "on". |
+| **`parallel = N`** | Chosen. Only the owner knows that order does not matter. |
+
+The ledger did not change. An action that passes a refused one keeps its outcome in memory and stays claimed, so it is never repeated, and is in doubt if the host is lost.
+
 ## The lease
 
 Each claim records its lease: 200 ms and twice the time that a claim takes to save, so that a renewal arrives in time. It was a fixed second, which

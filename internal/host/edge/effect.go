@@ -61,6 +61,10 @@ type effect struct {
 	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
 	obstacle *ledger.Obstacle
 
+	// early is the round's while one runs. Its values, up to furthest, must stay claimed, or a successor would repeat them.
+	early    map[uint64]outcome
+	furthest uint64
+
 	outcomes []outcome
 	acking   lane
 	// acked counts the outcomes in the Ack that is under way. A repeat must be the same Ack.
@@ -80,7 +84,7 @@ type task struct {
 }
 
 func newEffect(t tenure) *effect {
-	f := &effect{tenure: t, next: 1, window: 1}
+	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}}
 	if t.Wait {
 		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
@@ -189,7 +193,7 @@ func (f *effect) claim() {
 	if f.claiming.busy {
 		return
 	}
-	seq, sent := f.ambition(), f.edges.Env.Now()
+	seq, sent := max(f.ambition(), f.furthest), f.edges.Env.Now()
 	switch {
 	case seq < f.asked && seq <= f.done:
 		f.granted = seq
@@ -281,7 +285,7 @@ func (f *effect) act() {
 		return
 	}
 	r := &round{
-		tenure: f.tenure, tasks: f.waiting[:count:count], clock: f.edges.Env.Now, expires: f.lease.expires,
+		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
 		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
 		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
@@ -311,6 +315,9 @@ func (f *effect) acted() {
 		fits := min(claimsAhead*saving, f.lease.needed()) * time.Duration(count) / max(r.took, 1)
 		most := min(max(nearWindow, saving*farRate/time.Second), ledger.MaxClaim/2)
 		f.window = int(max(1, min(fits, time.Duration(growth*f.window), most)))
+		if width := f.width(); width > 1 {
+			f.window = max(f.window, 2*width)
+		}
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {
@@ -319,6 +326,11 @@ func (f *effect) acted() {
 		f.window, f.obstacle = 1, &ledger.Obstacle{Seq: r.tasks[count].seq, Cause: r.obstacle.Error()}
 		f.resting.failed(f.edges, actRetry, f)
 		f.edges.suspect(f.shape.Name)
+	}
+	for seq := range f.early {
+		if f.furthest = max(f.furthest, seq); seq <= f.done {
+			delete(f.early, seq)
+		}
 	}
 	f.passOver(f.done) // The owner may have given a value up during the attempt.
 	f.advance()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +43,9 @@ type round struct {
 	// says why the next task does.
 	outcomes []outcome
 	obstacle error
-	took     time.Duration
+	// early has those of later tasks, from this round or one before, which overlapped one that must be tried again.
+	early map[uint64]outcome
+	took  time.Duration
 }
 
 // outcome is what became of one value.
@@ -67,24 +70,71 @@ func (o outcome) size() int {
 
 func (r *round) perform(ctx context.Context) {
 	start := r.clock()
-	for _, t := range r.tasks {
-		o, ok := r.attempt(ctx, t)
-		if !ok {
+	for group := range slices.Chunk(r.tasks, r.width()) {
+		if !r.performTogether(ctx, group) {
 			break
 		}
-		r.outcomes = append(r.outcomes, o)
 	}
+	r.current.Store(nil)
 	r.took = r.clock() - start
 }
 
-// attempt acts on one value, and returns false if the value must wait for another round.
-func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
+// width is how many of a tenure's actions may be under way at once.
+func (t *tenure) width() int {
+	if overlapper, ok := t.instance.Effect.(component.Overlapper); ok {
+		return min(max(overlapper.Parallel(), 1), component.MaxParallel)
+	}
+	return 1
+}
+
+// attempted is the outcome of an attempt, if it has one, or else any obstacle.
+type attempted struct {
+	outcome
+	over     bool
+	obstacle error
+}
+
+// performTogether attempts some tasks at once, and reports whether none must wait for another round.
+func (r *round) performTogether(ctx context.Context, group []task) bool {
+	var others []chan attempted
+	for _, t := range group[1:] {
+		result := make(chan attempted, 1)
+		if others = append(others, result); r.early[t.seq].seq == 0 {
+			go func() { result <- r.attempt(ctx, t) }()
+		}
+	}
+	began, unbroken := r.clock(), true
+	for i, t := range group {
+		r.current.Store(&underWay{t.seq, began})
+		var a attempted
+		switch a.outcome, a.over = r.early[t.seq]; {
+		case a.over:
+		case i == 0:
+			a = r.attempt(ctx, t)
+		default:
+			a = <-others[i-1]
+		}
+		switch {
+		case unbroken && a.over:
+			r.outcomes = append(r.outcomes, a.outcome)
+		case unbroken:
+			r.obstacle, unbroken = a.obstacle, false
+		case a.over:
+			r.early[t.seq] = a.outcome
+		}
+	}
+	return unbroken
+}
+
+// attempt acts on one value. It may run beside others.
+func (r *round) attempt(ctx context.Context, t task) attempted {
+	over := func(o outcome) attempted { return attempted{outcome: o, over: true} }
 	v, err := r.instance.Outbox.Decode(t.value)
 	if err != nil {
-		return r.failed(t, ledger.NotDone, err), true
+		return over(r.failed(t, ledger.NotDone, err))
 	}
 	if t.seq <= r.doubtful || r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
-		return r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")), true
+		return over(r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")))
 	}
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
@@ -93,18 +143,16 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
 		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {
 			err := fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), limit)
-			return r.failed(t, ledger.NotDone, err), true
+			return over(r.failed(t, ledger.NotDone, err))
 		}
 	}
 
 	// Nothing slow may come between this check and the action.
 	if r.halt.Load() || r.clock() >= r.expires {
-		return outcome{}, false
+		return attempted{}
 	}
 	var results []component.Value
 	returned := false
-	r.current.Store(&underWay{t.seq, r.clock()})
-	defer r.current.Store(nil)
 	err = shielded(func() (err error) {
 		results, err = r.instance.Effect.Act(ctx, r.site, action)
 		returned = true
@@ -113,14 +161,13 @@ func (r *round) attempt(ctx context.Context, t task) (outcome, bool) {
 
 	switch {
 	case err == nil:
-		return r.succeeded(t, results), true
+		return over(r.succeeded(t, results))
 	case errors.Is(err, component.ErrFailed), !returned && r.shape.Repeatable:
-		return r.failed(t, ledger.NotDone, err), true
+		return over(r.failed(t, ledger.NotDone, err))
 	case errors.Is(err, component.ErrNotDone), r.shape.Repeatable:
-		r.obstacle = err
-		return outcome{}, false
+		return attempted{obstacle: err}
 	default:
-		return r.failed(t, "", fmt.Errorf("in doubt: %w", err)), true
+		return over(r.failed(t, "", fmt.Errorf("in doubt: %w", err)))
 	}
 }
 

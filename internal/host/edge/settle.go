@@ -47,7 +47,9 @@ func (f *effect) verdicts(doubts []ledger.Doubt) []ledger.Settle {
 	var settles []ledger.Settle
 	for _, doubt := range doubts {
 		verdict := known[doubt.Seq]
-		if doubt.Seq > f.done {
+		if o, acted := f.early[doubt.Seq]; acted {
+			verdict = o.verdict
+		} else if doubt.Seq > f.done {
 			verdict = ledger.NotDone
 		}
 		if doubt.Component != f.shape.Name || doubt.Tenure != f.ID || verdict == "" {

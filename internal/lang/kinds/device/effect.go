@@ -26,6 +26,8 @@ type effect[O any] struct {
 	repeatable bool
 	// timeout bounds one action, unless it is 0.
 	timeout time.Duration
+	// parallel is how many actions may be under way at once, if that is over 1.
+	parallel int
 
 	orders component.Codec[O]
 	expiry time.Duration
@@ -67,6 +69,17 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 func (e *effect[O]) Expiry() time.Duration { return e.expiry }
 
 func (e *effect[O]) Timeout() time.Duration { return e.timeout }
+
+func (e *effect[O]) Parallel() int { return e.parallel }
+
+// parallel reads that attribute, for a kind whose actions can overlap.
+func parallel(b component.Builder) int {
+	n := component.Optional(b, "parallel", 1)
+	if n < 1 || n > component.MaxParallel {
+		b.Fail("parallel", "parallel is from 1 to %d, not %d", component.MaxParallel, n)
+	}
+	return n
+}
 
 func (e *effect[O]) Release(site component.Site) {
 	if releaser, ok := e.actor.(component.Releaser); ok {

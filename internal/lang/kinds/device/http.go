@@ -42,14 +42,25 @@ type endpoint struct {
 type caller struct {
 	*http.Transport
 	// No request is sent before notBefore, at the server's wish.
+	mu        sync.Mutex
 	notBefore time.Time
+}
+
+// postpone makes requests wait for at least so long from now, and returns until when they do.
+func (c *caller) postpone(wait time.Duration) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if until := time.Now().Add(wait); wait > 0 && until.After(c.notBefore) {
+		c.notBefore = until
+	}
+	return c.notBefore
 }
 
 func (e *endpoint) caller(site component.Site) *caller {
 	kept, ok := e.callers.Load(place(site))
 	if !ok {
 		kept, _ = e.callers.LoadOrStore(place(site), &caller{Transport: &http.Transport{
-			DisableKeepAlives: !e.keepsConnection, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
+			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
 		}})
 	}
@@ -157,7 +168,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 			names, query = append(names, name), append(query, text(b, "query."+name, from))
 		}
 	}
-	return (&effect[call]{actor: e, timeout: e.timeout, answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
+	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
 			return c, err
 		}
@@ -259,8 +270,8 @@ func (e *endpoint) Probe(site component.Site) error {
 
 func (e *endpoint) act(ctx context.Context, site component.Site, action component.Action, c call) (*message, error) {
 	caller := e.caller(site)
-	if time.Now().Before(caller.notBefore) {
-		return nil, component.NotDone(fmt.Errorf("the server asked for no requests until %s", caller.notBefore.Format(time.RFC3339)))
+	if notBefore := caller.postpone(0); time.Now().Before(notBefore) {
+		return nil, component.NotDone(fmt.Errorf("the server asked for no requests until %s", notBefore.Format(time.RFC3339)))
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
@@ -294,7 +305,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
 	}
 	defer response.Body.Close()
-	caller.notBefore = time.Now().Add(retryAfter(response))
+	caller.postpone(retryAfter(response))
 	data, err := e.conclude(response, s, cancel)
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	oneOf(b, "topic")
 	topic, payload := text(b, "topic", from), text(b, "payload", from)
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
-	return (&effect[publication]{actor: p, repeatable: p.retain, prepare: func(now time.Time, v component.Value) (order publication, err error) {
+	return (&effect[publication]{actor: p, repeatable: p.retain, parallel: parallel(b), prepare: func(now time.Time, v component.Value) (order publication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
 		}
