@@ -17,7 +17,7 @@ func (s *Store) advance(e *entry) {
 		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.filed, e.spoiled = false, false })
 	case e.admitted && e.filed && !e.loaded && (!e.verified || e.suspect) && e.demanded():
 		s.load(e)
-	case e.data != nil && e.belongs:
+	case e.data != nil && e.belongs && !e.verifying: // the last pieces go with the seal
 		s.save(e)
 	}
 }

@@ -10,8 +10,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// askPieces at most are asked for at once, and share the answer.
-const askPieces = 8
+const (
+	// askPieces at most are asked for at once, and share the answer.
+	askPieces = 8
+	// A link is handed no more once it has yet to take 1/unsentShare of a flight.
+	unsentShare = 16
+)
 
 // request is a peer's ask, which is answered exactly once.
 type request struct {
@@ -81,7 +85,7 @@ func (s *Store) serve(p *peer) {
 			p.refuse(r)
 		case waited > timing.PieceQueue && p.stuck:
 			p.refuse(r)
-		case unsent >= askPieces*s.PieceBytes:
+		case unsent >= max(askPieces*s.PieceBytes, s.FlightBytes/unsentShare):
 			p.stuck = len(p.reads) == 0
 			s.Owner.WakeAt(now + max(timing.PieceRetry, waited/4))
 			return
