@@ -343,6 +343,33 @@ func TestRecoveryEndsWithTheLastOutput(t *testing.T) {
 	}
 }
 
+func TestOnlyTheOlderValuesThatAnOutputOwesEarnItTime(t *testing.T) {
+	for _, test := range []struct {
+		older int
+		late  bool
+	}{{0, true}, {2, true}, {3, false}} {
+		s := newStory(t, workload.LargeState, 1, 4)
+		s.flow(s.send(0, saved))
+		s.send(0, history.Refused)
+		var values []workload.Value
+		for range test.older {
+			values = append(values, s.send(0, saved))
+		}
+		recovery := s.Disturbed(0, []string{"all"})
+		s.now = history.RecoveryLimit - time.Second
+		for sender := range s.senders {
+			values = append(values, s.send(sender, saved))
+		}
+		s.flow(values[:min(test.older, 1)]...)
+		s.flow(values[test.older+1:]...)
+		recovery.Travel(func(_ *workload.Route, older int) time.Duration { return time.Duration(older) * time.Second })
+		s.Tick(history.RecoveryLimit + 1500*time.Millisecond)
+		if late := s.Summary().Violations > 0; late != test.late {
+			t.Errorf("with %d older values, late is %v", test.older, late)
+		}
+	}
+}
+
 func TestMemoryDoesNotGrowWithTheRun(t *testing.T) {
 	s := newStory(t, workload.Reference, 1, 8)
 	heapAfter := func(count int) int64 {

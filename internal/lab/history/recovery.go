@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type Recovery struct {
 	waiting map[*output]time.Duration
 	// grace holds what Travel has added to those.
 	grace map[*output]time.Duration
+	// drained counts the older values that each has delivered meanwhile.
+	drained map[*output]int
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
@@ -44,7 +47,7 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, sent: map[*output]time.Duration{}}
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -117,19 +120,36 @@ func (r *Recovery) Lasted(now time.Duration) time.Duration {
 	return lasted
 }
 
-// Travel allows for links so slow that a value needs more than probeWindow with no fault at all. The
-// caller gives that time at RecoveryLimit, for each route whose components all run by then, and 0 for the others.
-func (r *Recovery) Travel(way func(*workload.Route) time.Duration) {
+// Travel allows for links so slow that a value needs more than probeWindow with no fault at all, and for the values
+// from before the disturbance that its output must deliver first. The caller gives that time at RecoveryLimit,
+// for each route whose components all run by then, and 0 for the others.
+func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Duration) {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
 	r.grace = map[*output]time.Duration{}
+	var lanes []*lane
+	older := maps.Clone(r.drained)
 	for _, s := range r.checker.senders {
 		for _, l := range s.lanes {
 			if _, waiting := r.waiting[l.output]; waiting {
-				r.grace[l.output] = max(r.grace[l.output], way(l.route)-probeWindow)
+				lanes, older[l.output] = append(lanes, l), older[l.output]+l.older()
 			}
 		}
 	}
+	for _, l := range lanes {
+		r.grace[l.output] = max(r.grace[l.output], way(l.route, older[l.output])-probeWindow)
+	}
+}
+
+// older counts the values from before the disturbance that have yet to come along the lane, or be filtered out.
+func (l *lane) older() (count int) {
+	s := l.sender
+	for n := l.last + 1; n < s.afterLoss; n++ {
+		if s.fates[n-s.base-1]&toldNever == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // judged stands in for the deadline of an output that has been reported late.
@@ -162,10 +182,12 @@ func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
 }
 
 func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
-	if r == nil || len(r.waiting) == 0 || n < l.sender.afterLoss {
+	if r == nil || len(r.waiting) == 0 {
 		return
 	}
-	if _, waiting := r.waiting[l.output]; waiting {
+	if _, waiting := r.waiting[l.output]; waiting && n < l.sender.afterLoss {
+		r.drained[l.output]++
+	} else if waiting {
 		r.judge(l.output, now)
 		delete(r.waiting, l.output)
 		r.took, r.net = now-r.since, max(r.net, now-max(r.sent[l.output], r.since))

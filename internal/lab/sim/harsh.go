@@ -34,6 +34,7 @@ var settings = map[string]func(*world){
 	"work-returns":      func(w *world) { w.phone = true },
 	"successor-behind":  func(w *world) { w.heavy = true },
 	"hand-over-fails":   func(w *world) { w.light = true },
+	"stranded-blobs":    func(w *world) { w.heavy, w.latency = true, 5*ms },
 	"far-hosts-100":     (*world).widenWindows,
 	"far-hosts-300":     (*world).widenWindows,
 	"far-plans":         func(w *world) { w.widenWindows(); w.light = false },

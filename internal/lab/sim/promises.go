@@ -100,7 +100,7 @@ func (w *world) review() {
 	if live := w.reliable(); len(live) > 0 {
 		w.trace("the Body", "must recover on", live)
 		w.recovery = w.checker.Disturbed(w.now, live)
-		w.allowForDistance()
+		w.allowForTravel()
 	}
 }
 

@@ -5,6 +5,8 @@ import "time"
 // tailStories each aim at something that once made one recovery in many thousands late.
 var tailStories = []story{
 	{"hand-over-fails", 5, 3, (*world).handOverFails},
+	{"stranded-values", 0, 3, (*world).strandValues},
+	{"stranded-blobs", 0, 3, (*world).strandValues},
 }
 
 // handOverFails leaves a leader that would rather not lead, and one other holder at the end of a narrow
@@ -21,4 +23,13 @@ func (w *world) handOverFails() {
 	w.wait(w.between(0, 50*ms))
 	w.outlast(all(w.powerCut(others[1]), part))
 	w.wait(time.Second)
+}
+
+// strandValues leaves some components without a host while their inputs go on taking values.
+func (w *world) strandValues() {
+	var heals []heal
+	for _, m := range w.members() {
+		heals = append(heals, w.withdraw(m))
+	}
+	w.endure(15*time.Second, all(heals...))
 }

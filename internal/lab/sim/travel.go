@@ -9,24 +9,23 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
-// allowForDistance holds a far Body to what is promised: that its components run within the limit.
-// A new value must then arrive as soon as its way allows, which grows with the program and has no bound.
-func (w *world) allowForDistance() {
-	if w.farthest == 0 {
-		return
-	}
+// allowForTravel holds a Body to what is promised: that its components run within the limit.
+// A new value must then arrive as soon as its way and the backlog allow, which have no bound.
+func (w *world) allowForTravel() {
 	recovery, before := w.recovery, w.newest.Plan.Epoch
 	w.after(history.RecoveryLimit, func() {
 		if w.recovery == recovery {
-			recovery.Travel(func(route *workload.Route) time.Duration { return w.way(route, before) })
+			recovery.Travel(func(route *workload.Route, older int) time.Duration { return w.way(route, older, before) })
 		}
 	})
 }
 
 // way is what the links alone cost a value: to the leader, to each further host on its route and back, a commit,
-// and to the reader. It is 0 unless each component runs now, under the newest plan or one made since an epoch.
-func (w *world) way(route *workload.Route, before uint64) (total time.Duration) {
+// and to the reader, behind the older values.
+// It is 0 unless each component runs now, under the newest plan or one made since an epoch.
+func (w *world) way(route *workload.Route, older int, before uint64) (total time.Duration) {
 	var leader, last *machine
+	hosts := 0
 	for _, stage := range route.Stages {
 		host, plan := w.runs(w.workload.Components[stage.Component].Name, min(w.newest.Plan.Epoch, before+1))
 		if host == nil {
@@ -34,7 +33,7 @@ func (w *world) way(route *workload.Route, before uint64) (total time.Duration) 
 			return 0
 		}
 		if leader = w.machine(w.names[plan.Leader]); host != last {
-			total, last = total+w.roundTrip(leader, host), host
+			total, last, hosts = total+w.roundTrip(leader, host), host, hosts+1
 		}
 	}
 	var farthest time.Duration
@@ -47,7 +46,9 @@ func (w *world) way(route *workload.Route, before uint64) (total time.Duration) 
 	if slices.Sort(votes); len(votes) > 0 {
 		total += votes[min(len(w.newest.Holders.Voters)/2, len(votes)-1)]
 	}
-	return total + farthest
+	drain := w.drainTime(route, hosts, older)
+	w.trace("the Body", "needs", total+farthest, "for the way, and", drain, "for", older, "older values")
+	return total + farthest + drain
 }
 
 // runs finds the machine that runs a component in an epoch no older than least, for a leader that can save.

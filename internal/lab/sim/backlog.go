@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+)
+
+const (
+	// rowBytes is about the size of a value without its pad, and of the name of a large one.
+	rowBytes = 42
+	// talkBytes is what a member says to the others about one blob, however small: about a dozen names.
+	talkBytes = 12 * rowBytes
+	// A window is free again once its values have been fed, their state or blobs fetched, their
+	// step saved and their credit returned.
+	windowTrips = 4
+)
+
+// drainTime is what the drawn windows and links need for the older values that promise 3 puts ahead of a
+// new one, on a route with so many hosts. With the product's sizes and links without limit it is next to none.
+func (w *world) drainTime(route *workload.Route, hosts, older int) time.Duration {
+	tuning := w.tuning.WithDefaults()
+	window := min(tuning.WindowBytes, tuning.UnsavedBytes)
+	fed, carried := 0, 0
+	for n := range int64(older) {
+		size := rowBytes + len(w.workload.Value(route.Input(), 0, n).Pad)
+		if carried += size; size > tuning.LargeBytes() {
+			size, carried = rowBytes, carried+talkBytes
+		}
+		fed += min(size, window)
+	}
+	var sync time.Duration
+	for _, m := range w.holders() {
+		sync = max(sync, m.drive.typical)
+	}
+	trip := max(2*w.latency, w.farthest) + 2*w.batching + sync
+	took := time.Duration(fed) * windowTrips * trip / time.Duration(window)
+	if w.slowestUplink > 0 {
+		// What each host emits, and the state that it writes, leave the leader for each member that keeps, runs or reads it.
+		copies := 2 * hosts * len(w.members())
+		took += time.Duration(copies*carried) * time.Second / time.Duration(w.slowestUplink)
+	}
+	return took
+}
