@@ -31,8 +31,8 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if g.Leading != before.Leading {
 		p.LedAt = m.local.Now
 	}
-	if before.Rebooted && before.Started && !g.Rebooted {
-		m.election.Reset() // its guard may have turned down the campaigns so far
+	if g.Standing != before.Standing {
+		p.StoodAt = m.local.Now
 	}
 	answer = m.check.Examine(p) || answer
 	m.check.Recollect(p)
@@ -45,6 +45,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	// A replica can also lapse between greetings, once another member has seen its next boot.
 	if p.ReplicaID != 0 && g.Started && m.local.Replica != nil && (!before.Started || replicaID != p.ReplicaID || g.Term > m.local.Replica.Term() || answer) {
 		m.local.Replica.Reconnected(p.ReplicaID)
+		m.local.Replica.PresumeAwake(p.ReplicaID, g.Last)
 	}
 	if m.leader != nil {
 		m.leader.Noticed(p)
@@ -57,8 +58,7 @@ func (m *Member) presence() msg.Presence {
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
 		now.Ready, now.Installing, now.Priority = now.Started && !m.local.Stalled(), r.Installing() || m.custody.Installing(), m.election.Priority()
-		now.Awaits, now.End = m.check.Awaits(), m.election.End()
-		now.Isolated = now.End.Index != 0 && !m.peers.SoundMajority(m.View().Holders)
+		now.Awaits, now.Ballot = m.check.Awaits(), m.election.Ballot()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
@@ -104,7 +104,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	if p.ToldLeading && now.Leading == 0 {
 		lane = wire.Ordinary // behind the term's last entries, without which its successor could not win
 	}
-	p.ToldLeading = now.Leading != 0
+	p.ToldLeading = now.Leading != 0 || p.ToldLeading && now.End.Index != 0
 	m.peers.SendJSON(p, msg.KindGreeting, g, lane)
 	m.peers.Probe(p)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.

@@ -15,8 +15,6 @@ type owner struct{ *Member }
 
 func (o owner) Now() time.Duration { return o.local.Env.Now() }
 
-func (o owner) Voted(granted bool) { o.election.Voted(granted) }
-
 func (o owner) Go(work, then func()) { o.local.Env.Go(work, then) }
 
 func (o owner) Post(f func()) {

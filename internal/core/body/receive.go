@@ -88,8 +88,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	switch kind {
 	case msg.KindReplica:
 		// The greeting from a new replica id can overtake what the old one acknowledged, which must not count for it.
-		if in.Uint() == p.ReplicaID {
-			m.election.Receive(p, in.Rest())
+		if in.Uint() == p.ReplicaID && p.ReplicaID != 0 && m.local.Replica != nil {
+			m.local.Replica.Receive(p.ReplicaID, in.Rest())
 		}
 	case msg.KindToLeader:
 		if m.leader != nil { // otherwise the member will see from a greeting that this is not the leader

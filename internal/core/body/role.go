@@ -35,7 +35,6 @@ func (m *Member) pollElection() {
 	}
 	m.election.Poll()
 	m.advance()
-	m.election.Wake()
 }
 
 func (m *Member) lead(l *leader.Leader) { m.leader, m.local.Leads = l, l != nil }

@@ -1,17 +1,16 @@
 // Package election decides when a holder campaigns. Raft decides who wins, so nothing here bears on safety.
 //
-// The caller passes Raft's messages through it, so that a pre-vote can be held back, and polls it while a
-// started replica has no leader.
+// A holder without a leader announces a ballot: where its log ends, and whether it is free to vote. That is
+// a pre-vote that stands until it is withdrawn, so none is asked for or lost. All rank the holders alike, and
+// the first stands as soon as a majority is free. Timers only cover a holder that does not do its part.
+//
+// The caller polls it while a started replica has no leader.
 package election
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -28,22 +27,22 @@ type Election struct {
 
 // campaign is the state of a holder that has no leader.
 type campaign struct {
-	running bool
-	// since is when it began to wait for its turn or, once contested, when it last campaigned or voted.
-	since     time.Duration
-	contested bool
-	backoff   time.Duration
-	luck      float64
-	// asked is set during its own pre-vote, and first if nothing came before that.
-	asked, first bool
-	term         uint64
-	due          time.Duration
+	// standing is the term for which it has been a candidate since stoodAt, or 0.
+	standing uint64
+	stoodAt  time.Duration
+	// failed counts its campaigns that ran out of time.
+	failed int
+	// While waiting is set, a majority has been free since freeAt.
+	waiting bool
+	freeAt  time.Duration
+	// askAt is when it may next ask what is committed.
+	askAt time.Duration
 }
 
 // New returns an Election that is not campaigning.
 func New(m *local.Member, set *peers.Set) *Election { return &Election{member: m, peers: set} }
 
-// Reset forgets the campaigns so far, so that the next is not backed off.
+// Reset forgets the campaigns so far.
 func (e *Election) Reset() { e.campaign = campaign{} }
 
 // Wedged says that this member's links let it down as leader.
@@ -76,89 +75,121 @@ func (e *Election) Priority() msg.Priority {
 	return msg.Willing
 }
 
-// End is what the member announces of its log: where that ends, if it has no leader.
-func (e *Election) End() replica.Position {
-	if r := e.member.Replica; r.Started() && !r.Rebooted() && !e.Led() {
-		return r.End()
+// Ballot is what the member announces of its part, which is nothing while it has a leader.
+func (e *Election) Ballot() msg.Ballot {
+	r := e.member.Replica
+	if !r.Started() || e.Led() {
+		return msg.Ballot{}
 	}
-	return replica.Position{}
-}
-
-// Receive passes a message to the replica, unless it is a pre-vote that must wait.
-func (e *Election) Receive(p *peers.Peer, message []byte) {
-	switch {
-	case e.member.Replica == nil || p.ReplicaID == 0:
-	case replica.IsPreVote(message) && e.Led():
-		// The candidate may only have noticed the leader's loss first. If so, it need not ask again.
-		p.PreVote = message
-	case replica.IsPreVote(message) && e.crosses(p):
-	default:
-		e.member.Replica.Receive(p.ReplicaID, message)
+	return msg.Ballot{
+		End: r.End(), Guard: r.VoteGuard(), Vote: r.Vote(), Standing: e.standing, Free: e.free(),
+		Abstains: !e.eligible() || !e.peers.SoundMajority(e.member.Saved().View.Holders), Failed: e.failed, Load: e.Load(e.member.Key),
 	}
 }
 
-// crosses reports whether a pre-vote has crossed this member's own, and comes from a holder that should
-// give way. If each granted the other's, the vote would be split.
-func (e *Election) crosses(p *peers.Peer) bool {
-	m, end := e.member, p.Greeting.End
-	return e.running && e.asked && m.Env.Now() < e.since+p.RoundTrip(m.Now) && end.Index != 0 && !m.Replica.End().Before(end) &&
-		cmp.Or(cmp.Compare(p.Greeting.Priority, e.Priority()), cmp.Compare(m.Replica.ReplicaID(), p.ReplicaID)) < 0
+// eligible reports whether this member may stand. An outgoing holder does even if it has heard
+// that it is out: its log may be the only one that can win among those who have not.
+func (e *Election) eligible() bool {
+	r, saved := e.member.Replica, e.member.Saved()
+	return saved != nil && saved.View.Holders.Votes(r.ReplicaID()) && !e.member.Stalled() && !r.Last().Before(r.VoteGuard()) &&
+		(!e.member.View().Retired(r.ReplicaID()) || len(saved.View.Holders.Outgoing) > 0)
+}
+
+// free reports whether no campaign is under way that this member knows of, and that another would spoil.
+func (e *Election) free() bool {
+	return e.standing == 0 && !slices.ContainsFunc(e.peers.All, func(p *peers.Peer) bool {
+		ballot := &p.Greeting.Ballot
+		return p.ReplicaID != 0 && ballot.Standing >= max(e.member.Replica.Term(), 1) && !e.member.Due(p.StoodAt+e.patience(ballot.Failed))
+	})
+}
+
+// patience is how long a campaign is given, after so many that failed.
+func (e *Election) patience(failed int) time.Duration {
+	// A vote is saved before it counts, so a campaign that is cut short of that can only be followed by another.
+	backoff := max(timing.FirstBackoff<<min(failed, 16), 2*e.member.Replica.WriteTime(e.member.Now))
+	return timing.Campaign(min(backoff, timing.MaxBackoff), e.peers.LongestTrip(e.member.View().Holders))
 }
 
 // Poll campaigns if that is due. It is for a started replica that is not Led.
 func (e *Election) Poll() {
-	r := e.member.Replica
-	r.LearnJoint(e.member.View())
-	// An outgoing holder stands even if it has heard that it is out: its log may be the only one
-	// that can win among those who have not.
-	saved := e.member.Saved()
-	if saved == nil || !saved.View.Holders.Votes(r.ReplicaID()) || e.member.View().Retired(r.ReplicaID()) && len(saved.View.Holders.Outgoing) == 0 ||
-		e.member.Stalled() || !saved.View.Holders.Majority(e.peers.Ready) {
-		e.Reset()
-	} else if !e.running {
-		e.campaign = campaign{running: true, since: e.member.Now, term: r.Term(), backoff: timing.FirstBackoff}
-	}
-	for _, p := range e.peers.All {
-		if held := p.PreVote; held != nil {
-			p.PreVote = nil
-			r.Receive(p.ReplicaID, held)
-		}
-	}
-	if !e.running {
+	m, r := e.member, e.member.Replica
+	if r.LearnJoint(m.View()); !e.eligible() || !m.Saved().View.Holders.Majority(e.peers.Ready) {
+		e.standing, e.waiting = 0, false
 		return
 	}
-	if r.Term() != e.term { // a candidate is past its pre-vote, and may win without this holder
-		e.term = r.Term()
-		e.contest()
+	holders := m.Saved().View.Holders
+	switch {
+	case e.standing == 0:
+	case r.Term() > e.standing || !holders.Majority(e.mayVote):
+		e.standing = 0
+	case m.Due(e.stoodAt + e.patience(e.failed)):
+		e.standing, e.failed = 0, e.failed+1
 	}
-	if e.member.Now >= e.next(saved.View.Holders) {
-		if e.contested {
-			e.backoff = min(2*e.backoff, timing.MaxBackoff)
-		}
-		first := !e.contested
-		e.contest()
-		e.asked, e.first = true, first
-		e.member.Env.Log("standing for election", "term", r.Term()+1, "first", first)
-		r.Campaign()
+	if !e.free() {
+		e.waiting = false
+		return
 	}
-	e.due = e.next(saved.View.Holders)
-	// A holder that has announced a log no longer than this one has as good as granted the pre-vote,
-	// unless it has been in a newer term than its last entry, whose winner may be about to speak.
-	for _, p := range e.peers.All {
-		if end := p.Greeting.End; e.first && p.ReplicaID != 0 && end.Term == r.Term() && p.Greeting.Term == r.Term() && !r.End().Before(end) {
-			r.PresumePreVote(p.ReplicaID)
-		}
+	if !holders.Majority(e.wouldVote) {
+		e.waiting = false
+		e.askCommitted()
+		return
+	}
+	if !e.waiting {
+		e.waiting, e.freeAt = true, m.Now
+	}
+	if m.Due(e.freeAt + e.turn(holders)) {
+		e.stand()
 	}
 }
 
-// next is when to campaign, by what is known now.
-func (e *Election) next(holders ledger.Holders) time.Duration {
-	if e.contested {
-		// A vote is saved before it counts, so a campaign that is cut short of that can only be followed by another.
-		backoff := max(e.backoff, 2*e.member.Replica.WriteTime(e.member.Now))
-		return e.since + timing.Campaign(min(backoff, timing.MaxBackoff), e.peers.LongestTrip(holders), e.luck)
+func (e *Election) stand() {
+	m, term := e.member, e.member.Replica.Term()
+	for _, p := range e.peers.All {
+		if p.ReplicaID != 0 {
+			term = max(term, p.Greeting.Term)
+		}
 	}
-	return e.since + e.turn(holders)
+	e.standing, e.stoodAt, e.waiting = term+1, m.Now, false
+	m.Env.Log("standing for election", "term", e.standing)
+	m.Replica.Campaign(term)
+	m.WakeAt(e.stoodAt + e.patience(e.failed))
+}
+
+// wouldVote reports whether a replica is free, and content with this member's log.
+func (e *Election) wouldVote(replicaID uint64) bool {
+	p := e.peers.WithReplica(replicaID)
+	return p == nil && replicaID == e.member.Replica.ReplicaID() || p != nil && p.Greeting.Ready && p.Greeting.Free && accepts(p, e.member.Replica.End())
+}
+
+// mayVote reports whether this member's campaign has a replica's vote, or may yet get it.
+func (e *Election) mayVote(replicaID uint64) bool {
+	self, p := e.member.Replica.ReplicaID(), e.peers.WithReplica(replicaID)
+	if p == nil {
+		return replicaID == self
+	}
+	g := &p.Greeting
+	return accepts(p, e.member.Replica.End()) && (g.Term < e.standing || g.Term == e.standing && (g.Vote == 0 || g.Vote == self))
+}
+
+// accepts reports whether a peer has said nothing against a log that ends here.
+func accepts(p *peers.Peer, end replica.Position) bool {
+	return !end.Before(p.Greeting.End) && !end.Before(p.Greeting.Guard)
+}
+
+// askCommitted is for a holder whose log is too short. It may be counting on holders that have left.
+func (e *Election) askCommitted() {
+	r := e.member.Replica
+	ahead := func(p *peers.Peer) bool { return p.ReplicaID != 0 && p.Greeting.Free && r.End().Before(p.Greeting.End) }
+	if !slices.ContainsFunc(e.peers.All, ahead) || !e.member.Due(e.askAt) {
+		return
+	}
+	for _, p := range e.peers.All {
+		if ahead(p) {
+			r.AskCommitted(p.ReplicaID)
+		}
+	}
+	e.askAt = e.member.Now + timing.Slack
+	e.member.WakeAt(e.askAt)
 }
 
 // Won spares the holders that are known to be behind a probe that they would reject.
@@ -167,64 +198,5 @@ func (e *Election) Won() {
 		if p.ReplicaID != 0 && p.Greeting.End.Index != 0 {
 			e.member.Replica.PresumeBehind(p.ReplicaID, p.Greeting.End)
 		}
-	}
-}
-
-// Wake asks for a round when the next campaign is due.
-func (e *Election) Wake() {
-	if e.running {
-		e.member.WakeAt(e.due)
-	}
-}
-
-// turn is how long this member lets others campaign first. All rank the holders alike: those whose
-// logs can win, by priority, then the most prompt, then the one with the most components.
-func (e *Election) turn(holders ledger.Holders) time.Duration {
-	r := e.member.Replica
-	priority, load, hopeless := e.Priority(), e.Load(e.member.Key), !e.mayWin(holders, r.End())
-	keener, ahead := 0, 0
-	for _, p := range e.peers.All {
-		switch end := p.Greeting.End; {
-		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !p.Greeting.Ready || end.Index != 0 && !e.mayWin(holders, end):
-		case p.Greeting.Isolated && e.member.Due(p.GreetedAt+p.RoundTrip(e.member.Now)): // a new contact may only not have been greeted yet
-		case p.Greeting.Priority > priority:
-			keener++
-		case hopeless || p.Greeting.Priority == priority && cmp.Or(cmp.Compare(p.Greeting.Lag, e.member.Lag.Announced(e.member.Now)), load-e.Load(p.Key), cmp.Compare(p.ReplicaID, r.ReplicaID())) < 0:
-			ahead++
-		}
-	}
-	return timing.Turn(keener, ahead, e.peers.LongestTrip(holders))
-}
-
-// mayWin reports whether a majority might vote for a log that ends here.
-func (e *Election) mayWin(holders ledger.Holders, end replica.Position) bool {
-	return holders.Majority(func(replicaID uint64) bool {
-		if replicaID == e.member.Replica.ReplicaID() {
-			return !end.Before(e.member.Replica.End())
-		}
-		return e.peers.Ready(replicaID) && !end.Before(e.peers.WithReplica(replicaID).Greeting.End)
-	})
-}
-
-// Load counts the components that the plan places on a member.
-func (e *Election) Load(key ident.Key) int {
-	view := e.member.View()
-	member := view.MemberByKey(key)
-	on := slices.IndexFunc(view.Plan.Hosts, func(host ledger.Host) bool { return member != nil && host.Member == member.ID })
-	if on < 0 {
-		return 0
-	}
-	return bytes.Count(view.Plan.Placement, []byte{byte(on + 1)})
-}
-
-func (e *Election) contest() {
-	e.since, e.contested, e.asked, e.first = e.member.Now, true, false, false
-	e.luck = float64(e.member.Env.Random()%1024) / 1024
-}
-
-// Voted gives a candidate that this holder has agreed to time to win.
-func (e *Election) Voted(granted bool) {
-	if e.running && granted {
-		e.contest()
 	}
 }

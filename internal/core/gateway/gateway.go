@@ -190,7 +190,7 @@ func (g *Gateway) deadline() time.Duration {
 	case g.peers.SoundMajority(g.member.View().Holders):
 		return max(g.adrift, g.peers.LastGreeted()) + timing.ElectionPatience
 	}
-	return max(g.adrift+timing.MinorityPatience, g.member.Started+timing.StartPatience)
+	return max(g.adrift+timing.Minority(g.peers.LongestTrip(g.member.View().Holders)), g.member.Started+timing.StartPatience)
 }
 
 // Answer takes one reply to count consecutive operations, and reports whether it was due.

@@ -28,7 +28,7 @@ func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
 
 func TestEntriesKeepTheirOrderWhileOneIsCompressedApart(t *testing.T) {
 	l := solo(t)
-	l.member.Replica.Campaign()
+	l.member.Replica.Campaign(0)
 	l.member.Replica.Advance()
 	closeOne := func(size int) {
 		l.entry = make([]byte, size)

@@ -16,9 +16,9 @@ const maxCauses = 4
 
 // replanner decides when an epoch ends. At most one plan is in flight.
 type replanner struct {
-	planDue time.Duration
-	causes  []string
-	lostAt  time.Duration
+	planDue, plannedAt time.Duration
+	causes             []string
+	lostAt             time.Duration
 	// placed is the program of the speculative state's plan, if the leader has seen it.
 	placed *ledger.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
@@ -129,6 +129,7 @@ func (l *Leader) pollPlan() {
 // openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
 func (l *Leader) openEpoch(change *ledger.Reconfiguration, holders ledger.Holders, then func()) {
 	plan, links := l.makePlan(holders)
+	l.plannedAt = l.member.Now
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
 	for _, link := range l.servers {
 		if link.planned = slices.Contains(links, link); link.planned {

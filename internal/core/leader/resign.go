@@ -25,7 +25,7 @@ func (l *Leader) ShouldResign() bool {
 	if l.speculative == nil && !m.Clogged() {
 		return false
 	}
-	if l.outpaced() {
+	if l.rested() && l.outpaced() {
 		m.Lag.Yield(m.Now)
 		return true
 	}
@@ -35,7 +35,7 @@ func (l *Leader) ShouldResign() bool {
 		return p.Greeting.Priority > priority && (priority < msg.Modest || p.Greeting.Lag != lag.Slow && m.Due(p.SettledAt()))
 	}
 	// A hand-over can fail, as when the last entries are still on their way. The Body is served before the next.
-	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt)) {
+	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested())) {
 		l.peers.YieldsAt = m.Now + timing.SteadyTime
 		return true
 	}
@@ -45,6 +45,12 @@ func (l *Leader) ShouldResign() bool {
 	return deployed && l.hasSuccessor(func(p *peers.Peer) bool {
 		return p.Greeting.Priority >= max(priority, msg.Modest) && l.election.Load(p.Key) > 2*l.election.Load(m.Key)
 	})
+}
+
+// rested reports whether the Body has got over its last plan. At a distance, a hand-over on top of a recovery would make two.
+func (l *Leader) rested() bool {
+	trip := l.peers.Distance()
+	return trip < timing.Stagger || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+timing.Rest(trip))
 }
 
 // hasSuccessor reports whether a suitable holder could lead now. One that lacks entries of an
@@ -63,8 +69,13 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 // pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
 // that a loss has made necessary, since the next leader could only carry it on.
 func (l *Leader) wedged() bool {
-	m := l.member
-	if l.speculative != nil && len(l.waiters) == 0 || !m.Due(max(l.progressAt, l.laggedAt)+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
+	m, since := l.member, max(l.progressAt, l.laggedAt)
+	for _, p := range l.peers.All {
+		if p.ReplicaID != 0 && p.LostAt <= l.progressAt { // a holder that was not there before is given its own time
+			since = max(since, p.GreetedAt)
+		}
+	}
+	if l.speculative != nil && len(l.waiters) == 0 || !m.Due(since+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
 		return false
 	}
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {

@@ -41,10 +41,7 @@ type Presence struct {
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
-	// End is where its log ends, while it has no leader.
-	End replica.Position `json:"end,omitzero"`
-	// Isolated says that it then cannot stand, for want of a majority in touch.
-	Isolated bool `json:"isolated,omitempty"`
+	Ballot
 	// Leading is the term that the member leads, and Open says that it takes leader streams.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
@@ -57,6 +54,22 @@ type Presence struct {
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
+}
+
+// Ballot is a started replica's part in an election, and is zero while it has a leader.
+type Ballot struct {
+	// It votes for no log that ends before its own End, or before its Guard.
+	End   replica.Position `json:"end,omitzero"`
+	Guard replica.Position `json:"guard,omitzero"`
+	// Vote is whom it has voted for in its Term, and Standing the term for which it is a candidate.
+	Vote     uint64 `json:"vote,omitempty"`
+	Standing uint64 `json:"standing,omitempty"`
+	// Free says that it knows of no candidate, and Abstains that it cannot be one.
+	Free     bool `json:"free,omitempty"`
+	Abstains bool `json:"abstains,omitempty"`
+	// Failed counts its campaigns that ran out of time, and Load its components.
+	Failed int `json:"failed,omitempty"`
+	Load   int `json:"load,omitempty"`
 }
 
 // Greeting opens every session, and follows each change of Presence.

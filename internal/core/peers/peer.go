@@ -20,7 +20,7 @@ type Peer struct {
 	ReplicaID  uint64
 	WallOffset time.Duration
 	Diverges   bool
-	// MustGreet and ToldView are per session. ToldLeading is set if the last greeting claimed the lead.
+	// MustGreet and ToldView are per session. ToldLeading is set from a greeting that claims the lead until there is another leader.
 	MustGreet, ToldView, ToldLeading bool
 
 	// Heard is the last challenge that came from the peer, and ended counts the contacts that are over.
@@ -38,12 +38,11 @@ type Peer struct {
 	TimeOffset time.Duration
 
 	probe probe
-	// LedAt is when the peer was first heard to lead its term.
-	LedAt time.Duration
+	// LedAt is when the peer was first heard to lead its term, and StoodAt to stand for it.
+	LedAt, StoodAt time.Duration
 
-	PreVote []byte
-	Losses  int
-	LostAt  time.Duration
+	Losses int
+	LostAt time.Duration
 }
 
 // Present reports whether a peer is in touch and taking part.
@@ -62,7 +61,8 @@ func (p *Peer) Lose(now time.Duration) {
 	if p.Greeted {
 		p.Stumble(now)
 	}
-	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.PreVote, p.Diverges = 0, false, msg.Greeting{}, 0, nil, false
-	p.KeptAt, p.ToldKept, p.probe.out = 0, false, false
+	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.Diverges = 0, false, msg.Greeting{}, 0, false
+	p.KeptAt, p.ToldKept = 0, false
+	p.probe.out, p.probe.quickest = false, 0 // the next contact may go another way
 	p.Heard, p.opening, p.ended = 0, 0, p.ended+1
 }

@@ -66,13 +66,29 @@ func (r *Replica) Term() uint64 { return r.meta.term }
 // Leading returns the term in which this replica leads, or 0.
 func (r *Replica) Leading() uint64 { return r.leading }
 
-// Campaign starts an election, with a pre-vote.
-func (r *Replica) Campaign() {
+// Vote is the replica for which this one has voted in Term, or 0.
+func (r *Replica) Vote() uint64 { return r.meta.vote }
+
+// Campaign asks for votes in the term after this one, or after its own if that is higher. The caller
+// has held the pre-vote, so Raft is given the answers to its own.
+func (r *Replica) Campaign(after uint64) {
 	defer r.guard()
-	if !r.Last().Before(r.voteGuard) {
-		r.fail(r.node.Campaign())
-		r.noteRole()
+	if r.Last().Before(r.voteGuard) {
+		return
 	}
+	if after > r.node.BasicStatus().GetTerm() {
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &after})
+	}
+	r.fail(r.node.Campaign())
+	var replicas []uint64
+	r.Progress(func(replicaID, _ uint64, _ bool) { replicas = append(replicas, replicaID) })
+	term := r.node.BasicStatus().GetTerm() + 1
+	for _, voter := range replicas {
+		if r.node.BasicStatus().RaftState == raft.StatePreCandidate {
+			r.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &voter, To: new(r.meta.replicaID), Term: &term})
+		}
+	}
+	r.noteRole()
 }
 
 // Last is the position of the last entry on disk.
@@ -199,8 +215,8 @@ func (r *Replica) send(message *pb.Message) {
 	case pb.MsgSnap:
 		r.beginSnapshot(to)
 		return
-	case pb.MsgPreVoteResp, pb.MsgVoteResp:
-		r.Owner.Voted(!message.GetReject())
+	case pb.MsgPreVote:
+		return
 	case pb.MsgApp:
 		r.commits = slices.DeleteFunc(r.commits, func(held *pb.Message) bool { return held.GetTo() == to })
 		if len(message.Entries) == 0 && r.leading != 0 {

@@ -20,7 +20,7 @@ func TestAProposalDoesNotShareItsCallersMemory(t *testing.T) {
 	}
 	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
 	r.node, r.meta.replicaID = node, 1
-	r.Campaign()
+	r.Campaign(0)
 	r.respond(node.Ready().Messages[0].Responses) // its own vote
 
 	entry := []byte("proposed")

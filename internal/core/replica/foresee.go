@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// A holder that has lost its leader announces where its log ends. That foretells two of its answers, and
-// Raft is given each a round trip early. Neither bears on safety: no vote or acknowledgement is foretold.
+// A holder announces where its log ends. That foretells some of its answers, and
+// Raft is given each a round trip early. None bears on safety: no vote or acknowledgement is foretold.
 
 // End is the position of the last entry, whether or not it is on disk yet.
 func (r *Replica) End() Position {
@@ -19,14 +19,6 @@ func (r *Replica) End() Position {
 		}
 	}
 	return r.Last()
-}
-
-// PresumePreVote counts a replica for the pre-vote that is under way, if one is.
-func (r *Replica) PresumePreVote(replicaID uint64) {
-	defer r.guard()
-	if status := r.node.BasicStatus(); status.RaftState == raft.StatePreCandidate {
-		r.step(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &replicaID, To: new(r.meta.replicaID), Term: new(status.GetTerm() + 1)})
-	}
 }
 
 // PresumeBehind has a new leader probe a replica from the end of that replica's log.
@@ -43,5 +35,16 @@ func (r *Replica) PresumeBehind(replicaID uint64, end Position) {
 			Type: pb.MsgAppResp.Enum(), From: &replicaID, To: new(r.meta.replicaID), Term: new(r.leading),
 			Reject: new(true), Index: &probed, RejectHint: &end.Index, LogTerm: &end.Term,
 		})
+	}
+}
+
+// PresumeAwake has a leader send a replica that has just greeted what it lacks, without a heartbeat's round trip first.
+func (r *Replica) PresumeAwake(replicaID uint64, last Position) {
+	defer r.guard()
+	if r.leading != 0 {
+		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &replicaID, To: new(r.meta.replicaID), Term: new(r.leading)})
+	}
+	if r.leading != 0 && last.Index != 0 {
+		r.PresumeBehind(replicaID, last)
 	}
 }

@@ -10,32 +10,26 @@ import (
 // The kinds of message between replicas.
 const (
 	kindRaft = iota + 1
-	kindPreVote
+	kindAskCommitted
 	kindPage
 	kindPageAck
 	kindCommitted
 )
 
-// IsPreVote reports whether a message asks to start an election.
-func IsPreVote(message []byte) bool { return len(message) > 0 && message[0] == kindPreVote }
-
 // IsBallot reports whether a message asks for a vote, or answers that.
 func IsBallot(message []byte) bool {
 	in := wire.NewReader(message)
 	kind, raft := in.Uint(), pb.MessageType(in.Uint())
-	return kind == kindPreVote || kind == kindRaft && (raft == pb.MsgPreVoteResp || raft == pb.MsgVote || raft == pb.MsgVoteResp)
+	return kind == kindRaft && (raft == pb.MsgVote || raft == pb.MsgVoteResp)
 }
 
 func (r *Replica) transmit(message *pb.Message) {
-	if !r.Owner.Reaches(message.GetTo()) {
+	// A candidate has started, even if the greeting that says so is still on its way.
+	if !r.Owner.Reaches(message.GetTo()) && message.GetType() != pb.MsgVoteResp {
 		if r.leading != 0 {
 			r.node.ReportUnreachable(message.GetTo())
 		}
 		return
-	}
-	kind := byte(kindRaft)
-	if message.GetType() == pb.MsgPreVote {
-		kind = kindPreVote
 	}
 	size := 64
 	for _, entry := range message.Entries {
@@ -44,7 +38,7 @@ func (r *Replica) transmit(message *pb.Message) {
 	if size > repeatBytes && r.repeatsProbe(message) {
 		message.Entries, size = nil, repeatBytes
 	}
-	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kind), message), false)
+	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kindRaft), message), false)
 }
 
 // appendMessage encodes the fields that travel. Unlike protobuf, this form lets the receiver's
@@ -82,14 +76,12 @@ func (r *Replica) Receive(from uint64, data []byte) {
 	}
 	defer r.guard()
 	switch in := wire.NewReader(data); in.Uint() {
-	case kindRaft, kindPreVote:
-		message := readMessage(from, &in)
-		if in.Err() == nil && message.GetType() == pb.MsgPreVote {
-			r.tellCommitted(message)
-		}
-		if in.Err() == nil && r.accepts(message) {
+	case kindRaft:
+		if message := readMessage(from, &in); in.Err() == nil && r.accepts(message) {
 			r.step(message)
 		}
+	case kindAskCommitted:
+		r.tellCommitted(from, in.Uint())
 	case kindCommitted:
 		r.receiveCommitted(from, &in)
 	case kindPage:
@@ -105,9 +97,9 @@ func (r *Replica) accepts(message *pb.Message) bool {
 		return false
 	}
 	switch message.GetType() {
-	case pb.MsgVote, pb.MsgPreVote:
+	case pb.MsgVote:
 		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.voteGuard)
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp:
 		return true
 	}
 	return false

@@ -31,8 +31,6 @@ type Owner interface {
 	SendTo(replicaID uint64, message []byte, bulk bool)
 	// Applied is called with the verdict on each committed record, in order.
 	Applied(term uint64, result ledger.Result, rejection *ledger.Rejection)
-	// Voted says that this replica answered a candidate, and whether it agreed.
-	Voted(granted bool)
 }
 
 // Config is what a Replica needs.

@@ -12,15 +12,20 @@ import (
 // Raft spreads news of a commit only from a leader, and uses a change of holders only once it is
 // known to be committed. That can wedge a Body: a candidate still in the joint state needs the
 // vote of an outgoing holder, which refuses it for a shorter log, and cannot stand itself because
-// it knows that it is out. So whoever refuses a candidate also tells it what is committed.
+// it knows that it is out. So a holder whose log is too short asks what is committed.
 
-func (r *Replica) tellCommitted(candidate *pb.Message) {
-	if r.ledger == nil || !(Position{candidate.GetIndex(), candidate.GetLogTerm()}).Before(r.Last()) {
+// AskCommitted has another replica say how much of this one's log is.
+func (r *Replica) AskCommitted(replicaID uint64) {
+	r.Owner.SendTo(replicaID, wire.AppendUints(r.Owner.Message(16), kindAskCommitted, r.log.last()), false)
+}
+
+func (r *Replica) tellCommitted(to, last uint64) {
+	if r.ledger == nil {
 		return
 	}
-	index := min(r.ledger.Index, candidate.GetIndex())
+	index := min(r.ledger.Index, last)
 	if term, err := r.log.Term(index); err == nil {
-		r.Owner.SendTo(candidate.GetFrom(), wire.AppendUints(r.Owner.Message(24), kindCommitted, index, term), false)
+		r.Owner.SendTo(to, wire.AppendUints(r.Owner.Message(24), kindCommitted, index, term), false)
 	}
 }
 

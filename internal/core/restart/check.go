@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -22,17 +21,16 @@ type Owner interface {
 type Check struct {
 	Witnesses replica.Witnesses
 
-	member   *local.Member
-	peers    *peers.Set
-	election *election.Election
-	owner    Owner
+	member *local.Member
+	peers  *peers.Set
+	owner  Owner
 
 	answers answers
 }
 
 // New returns a Check that has heard from nobody.
-func New(m *local.Member, set *peers.Set, e *election.Election, owner Owner) *Check {
-	return &Check{member: m, peers: set, election: e, owner: owner, answers: answers{}}
+func New(m *local.Member, set *peers.Set, owner Owner) *Check {
+	return &Check{member: m, peers: set, owner: owner, answers: answers{}}
 }
 
 // Examine checks a peer's greeting against this member's history and disk, and the other way

@@ -58,7 +58,6 @@ func (c *Check) guard(view *ledger.View) bool {
 
 func (c *Check) clear() {
 	c.member.Replica.Clear()
-	c.election.Reset()
 	c.member.WakeAt(c.member.Now)
 }
 

@@ -28,7 +28,7 @@ func TestARecoveryAddsUpToLessThanIsPromised(t *testing.T) {
 				t.Errorf("at %v, %s makes a recovery take %v", trip, name, took)
 			}
 		}
-		if Campaign(FirstBackoff, trip, 0) < 2*trip+sync || OpenWait(trip) < 2*(trip+sync) || StreamWait(trip) <= trip {
+		if Campaign(FirstBackoff, trip) < 2*trip+sync || OpenWait(trip) < 2*(trip+sync) || StreamWait(trip) <= trip {
 			t.Errorf("at %v, some wait ends before what it waits for can come", trip)
 		}
 	}

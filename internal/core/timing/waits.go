@@ -5,18 +5,16 @@ import "time"
 // The waits that follow a measured round trip.
 
 // Turn is how long a holder lets others campaign first: so many that would like to lead more, and so many
-// that only come before it. The first may notice the loss a trip later, and each needs a trip to be heard.
+// that only come before it. The first may notice the loss a little later, and each needs a trip to be heard.
 func Turn(keener, ahead int, trip time.Duration) time.Duration {
 	if keener+ahead == 0 {
 		return 0
 	}
-	return time.Duration(keener)*Reluctance + time.Duration(ahead)*Stagger + time.Duration(1+keener+ahead)*trip
+	return time.Duration(keener)*Reluctance + time.Duration(ahead)*Stagger + time.Duration(keener+ahead)*trip + trip/4
 }
 
-// Campaign is how long one is given, for its pre-vote and its vote. Luck, from 0 to 1, parts two that clash.
-func Campaign(backoff, trip time.Duration, luck float64) time.Duration {
-	return backoff + 2*trip + time.Duration(luck*float64(backoff+trip))
-}
+// Campaign is how long one is given: ample for its votes to travel, since a loss is announced, and more after each failure.
+func Campaign(backoff, trip time.Duration) time.Duration { return backoff + 3*trip }
 
 // OpenWait is how long a member keeps its leader stream to a new leader that has yet to save its first entry.
 func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
@@ -27,3 +25,9 @@ func StreamWait(trip time.Duration) time.Duration { return Slack + trip }
 // Wedge is how long a leader whose links have broken goes without a commit before it resigns.
 // A session that has come back needs a trip to greet, and one to catch up.
 func Wedge(trip time.Duration) time.Duration { return WedgeTime + 2*trip }
+
+// Rest is how long work flows after a plan before the lead is handed to a better holder: about as long as that will stop it.
+func Rest(trip time.Duration) time.Duration { return 8 * trip }
+
+// Minority is how long work is held without a majority in touch. A holder that is, a trip away, may be opening tunnels to the others.
+func Minority(trip time.Duration) time.Duration { return MinorityPatience + 4*trip }

@@ -1,0 +1,57 @@
+package election
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// turn is how long this member lets others stand first. All rank the holders alike, by what each has announced:
+// those whose logs can win, by fewest failures, then by priority, then the most prompt, then the one with the most components.
+func (e *Election) turn(holders ledger.Holders) time.Duration {
+	m, priority, load := e.member, e.Priority(), e.Load(e.member.Key)
+	keener, ahead := 0, 0
+	for _, p := range e.peers.All {
+		g, theirs := &p.Greeting, p.Greeting.Load
+		if g.End.Index == 0 { // it has yet to miss the leader
+			theirs = e.Load(p.Key)
+		}
+		switch {
+		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !g.Ready || g.End.Index != 0 && !e.mayWin(holders, g.End):
+		case g.Abstains && m.Due(p.GreetedAt+p.RoundTrip(m.Now)): // a new contact may only not have been greeted yet
+		case g.Failed > e.failed:
+		case g.Failed == e.failed && g.Priority > priority:
+			keener++
+		case cmp.Or(g.Failed-e.failed, int(priority-g.Priority), cmp.Compare(g.Lag, m.Lag.Announced(m.Now)), load-theirs, cmp.Compare(p.ReplicaID, m.Replica.ReplicaID())) < 0:
+			ahead++
+		}
+	}
+	return timing.Turn(keener, ahead, e.peers.LongestTrip(holders))
+}
+
+// mayWin reports whether a majority might vote for a log that ends here.
+func (e *Election) mayWin(holders ledger.Holders, end replica.Position) bool {
+	return holders.Majority(func(replicaID uint64) bool {
+		if replicaID == e.member.Replica.ReplicaID() {
+			return !end.Before(e.member.Replica.End())
+		}
+		return e.peers.Ready(replicaID) && accepts(e.peers.WithReplica(replicaID), end)
+	})
+}
+
+// Load counts the components that the plan places on a member.
+func (e *Election) Load(key ident.Key) int {
+	view := e.member.View()
+	member := view.MemberByKey(key)
+	on := slices.IndexFunc(view.Plan.Hosts, func(host ledger.Host) bool { return member != nil && host.Member == member.ID })
+	if on < 0 {
+		return 0
+	}
+	return bytes.Count(view.Plan.Placement, []byte{byte(on + 1)})
+}
