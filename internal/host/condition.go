@@ -19,6 +19,7 @@ type surroundings struct {
 	// noRoom says why the store can take no new work, or is empty. Otherwise diskRoom is what each Body may store.
 	noRoom   string
 	diskRoom int64
+	starved  bool
 }
 
 func (h *Host) survey() *surroundings {
@@ -31,9 +32,10 @@ func (h *Host) survey() *surroundings {
 func (h *Host) watchSurroundings() {
 	tick := time.NewTicker(surveyEvery)
 	defer tick.Stop()
+	var hunger hunger
 	for {
 		old := h.surroundings.Load()
-		found := &surroundings{addrs: old.addrs}
+		found := &surroundings{addrs: old.addrs, starved: old.starved}
 		select {
 		case <-h.ctx.Done():
 			return
@@ -41,10 +43,12 @@ func (h *Host) watchSurroundings() {
 			found.noRoom, found.diskRoom = h.storage.noRoom(), h.storage.diskRoom()
 		case <-tick.C:
 			found = h.survey()
+			found.starved = hunger.review(h.loop.Worked(), processCPU())
 		}
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
-		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom
+		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
+			old.starved != found.starved
 		if changed {
 			h.surroundings.Store(found)
 		}
@@ -78,7 +82,7 @@ func (l *MemberRun) declare() {
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
-		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: portion.memory,
+		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: portion.memory, Starved: found.starved,
 	}
 	switch {
 	case l.mount == nil:

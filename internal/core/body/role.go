@@ -10,7 +10,7 @@ import (
 )
 
 func (m *Member) pollElection() {
-	m.local.Lag.Poll(&m.local.Round)
+	m.local.Lag.Poll(&m.local.Round, m.local.Condition.Starved)
 	r := m.local.Replica
 	if r == nil || !r.Started() || !m.local.Active() {
 		return

@@ -13,7 +13,8 @@ import (
 // Level is how a member's host keeps up. It is coarse and sticky, since each change is announced.
 type Level int
 
-// The levels. A member with little to do is Prompt.
+// The levels. A member with little to do is Prompt. One whose host only has too much to do is
+// no worse than Busy: its work would make any other host as late.
 const (
 	Prompt Level = iota
 	Busy
@@ -51,9 +52,11 @@ func (m *Meter) Hear(bytes int, now time.Duration) {
 }
 
 // Poll is for the start of each round. Alarms are unevenly spaced, so that they keep in step with no load.
-func (m *Meter) Poll(round *timing.Round) {
+func (m *Meter) Poll(round *timing.Round, starved bool) {
 	if m.due != 0 && round.Due(m.due) {
-		m.sample(min(round.Now-m.due, longest))
+		if m.sample(min(round.Now-m.due, longest)); !starved {
+			m.level = min(m.level, Busy)
+		}
 		if m.due, m.samples = 0, m.samples-1; m.samples == 0 {
 			m.mean, m.level = 0, Prompt
 		}

@@ -11,13 +11,14 @@ import (
 type host struct {
 	Meter
 	round timing.Round
+	fed   bool
 }
 
 func (h *host) run(length, late time.Duration, bytes int) (rounds int) {
 	for end := h.round.Now + length; h.round.Now < end; rounds++ {
 		h.round.Begin(h.round.Next + late)
 		h.Hear(bytes, h.round.Now)
-		h.Poll(&h.round)
+		h.Poll(&h.round, !h.fed)
 	}
 	return rounds
 }
@@ -38,6 +39,13 @@ func TestLevelsFollowTheWaitAndAreSticky(t *testing.T) {
 		if h.run(timing.SlowSpell, step.late, flowBytes); h.Level() != step.want {
 			t.Fatalf("rounds that are %v late give level %d, not %d", step.late, h.Level(), step.want)
 		}
+	}
+}
+
+func TestAHostThatIsNotStarvedIsOnlyBusy(t *testing.T) {
+	h := &host{fed: true}
+	if h.run(timing.SlowSpell, time.Second, flowBytes); h.Level() != Busy {
+		t.Errorf("its level is %d", h.Level())
 	}
 }
 

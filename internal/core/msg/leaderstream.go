@@ -146,6 +146,8 @@ type Condition struct {
 	DiskRoom int64 `json:"disk_room,omitempty"`
 	// Memory is the Body's share of the host's.
 	Memory credit.Memory `json:"-"`
+	// Starved says that something other than its own work holds the host up.
+	Starved bool `json:"-"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -33,7 +34,11 @@ func (w *world) stutter(m *machine) heal {
 		w.after(spell+w.between(ms, 20*ms), hold)
 	}
 	hold()
-	return func() { over = true }
+	m.amend(func(c *msg.Condition) { c.Starved = true })
+	return func() {
+		over = true
+		m.amend(func(c *msg.Condition) { c.Starved = false })
+	}
 }
 
 // keepBusy has values flow steadily, and returns the end of that.
