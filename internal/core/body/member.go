@@ -17,7 +17,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/restart"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/worker"
 )
 
@@ -146,7 +145,7 @@ func (m *Member) exchange() {
 			return
 		}
 		m.peers.Drain(m.healthy, m.receive)
-		if spent, slice := m.local.Env.Turn(); spent > slice/2 || m.local.Env.Now()-m.local.Now > timing.LocalTime {
+		if spent, slice := m.local.Env.Turn(); spent > slice*3/4 {
 			return
 		}
 	}

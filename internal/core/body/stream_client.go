@@ -125,7 +125,7 @@ func (m *Member) receiveFromLeader(p *peers.Peer, in *wire.Reader) {
 
 func (m *Member) countArrived(bytes int) {
 	u := &m.streamClient
-	if u.arrived += bytes; u.arrived >= m.local.Tuning.WindowBytes {
+	if u.arrived += bytes; u.arrived >= u.leaderStream.ArrivalBytes() {
 		u.leaderStream.Put(msg.UpArrived, uint64(u.arrived), nil)
 		u.arrived = 0
 	}
@@ -156,6 +156,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		troubles, ok := msg.Decode[ledger.Troubles](payload)
 		m.streamClient.troubles = troubles
 		return ok
+	case msg.DownAlone:
+		m.streamClient.leaderStream.Alone = in.Bool()
 	case msg.DownHealth:
 		m.streamClient.health = string(payload)
 	case msg.DownReply:

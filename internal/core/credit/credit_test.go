@@ -32,7 +32,7 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 		grants, holding = slices.Repeat([]int{Initial}, senders), make([]int, senders)
 	)
 	passed = make([]int, senders)
-	gate.SetDistance(p.delay)
+	gate.SetPath(Path{Distance: p.delay})
 	launch := func(t *Ticket[int]) {
 		free = max(free, now) + time.Duration(t.Weight)*time.Second/time.Duration(p.rate)
 		flying = append(flying, flight{t, free + p.delay})

@@ -135,7 +135,7 @@ func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) Grant {
 	g.Release(t)
 	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
-	return g.window.Grant(now-t.enteredAt, t.Weight, t.own, 2*most)
+	return g.window.Grant(now-t.enteredAt, t.Weight, t.own, 2*g.window.Size())
 }
 
 func (g *Gate[T]) leave(t *Ticket[T]) {
@@ -168,8 +168,8 @@ func (g *Gate[T]) Expire() (items []T) {
 	return items
 }
 
-// SetDistance says how far apart the hosts are.
-func (g *Gate[T]) SetDistance(trip time.Duration) { g.window.Distance = trip }
+// SetPath says what is known of the way ahead.
+func (g *Gate[T]) SetPath(path Path) { g.window.Path = path }
 
 // Reset forgets everything, for a new path, and returns the items that were waiting.
 func (g *Gate[T]) Reset() (items []T) {

@@ -12,8 +12,8 @@ const (
 	// Initial is what may be unanswered before anything is known, and floor is the least of any Window.
 	Initial = 64 << 10
 	floor   = 8 << 10
-	// ample is a window whose batches are so large that a wider one saves no work.
-	ample = 1 << 20
+	// ample is a window whose batches are so large that a wider one saves no work, and brisk one that small values hardly notice.
+	ample, brisk = 2 << 20, 192 << 10
 	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
 	FirstGrant = 2 << 10
 	// LeastGrant keeps a batch worth its record, however many senders there are.
@@ -34,13 +34,20 @@ func Weight(count, bytes int) int {
 	return batchWeight + count*valueWeight + bytes
 }
 
+// Path is what a Window cannot learn from its own answers.
+type Path struct {
+	// Distance is the longest round trip between hosts that are not busy.
+	Distance time.Duration
+	// Alone is set while a flood has the Body to itself. Otherwise small values wait behind all that is in a window.
+	Alone bool
+}
+
 // Window bounds what is unanswered to what can be answered within its horizon. Each answer
 // measures that, by Little's law, so it follows a change in one round trip. Its zero value is ready.
 type Window struct {
 	// Precedence lengthens the horizon, so that on a path that two windows share the other narrows first.
 	Precedence time.Duration
-	// Distance is the longest round trip between hosts that are not busy.
-	Distance time.Duration
+	Path
 
 	size int
 	// base is the quickest answer. Slower ones must not raise it, or busy hosts would pass for distant ones.
@@ -61,11 +68,15 @@ func (w *Window) Timely(took time.Duration) bool { return took <= w.horizon() }
 // Answered takes the time that an answer took, and the weight that was unanswered when it set out.
 func (w *Window) Answered(took time.Duration, ahead, most int) {
 	w.base = min(cmp.Or(w.base, took), max(took, 1), timing.QueueTime/2+farTrips*w.Distance)
-	// Small values wait behind all that is in the window, so past ample it grows only to keep the path full.
-	size, filling := w.Size(), min(timing.BulkQueueTime+3*w.base+w.Precedence, w.horizon())
+	// Past enough, it grows only to keep the path full.
+	enough, queue := brisk, timing.BriskQueueTime
+	if w.Alone {
+		enough, queue = ample, timing.QueueTime/4+w.Precedence
+	}
+	size, filling := w.Size(), min(queue+3*w.base, w.horizon())
 	long := adjust(size, floor+within(w.horizon(), took, ahead), w.Timely(took))
 	short := adjust(size, floor+within(filling, took, ahead), took <= filling)
-	w.size = min(long, max(short, ample), most)
+	w.size = min(long, max(short, enough), most)
 }
 
 // adjust moves a size toward what fits. A timely answer shows only how much is possible at least,
@@ -99,7 +110,7 @@ func (g Grant) For(weight int) int {
 // more than doubles it. An equal part comes on top, or one that had little in a queue that all share would never get more.
 func (w *Window) Grant(took time.Duration, weight, ahead, most int) Grant {
 	own := int(min(int64(ahead)*whole/int64(weight), 1<<29))
-	return Grant{min(within(w.horizon()*3/2, took, own), max(2*own, within(timing.BulkQueueTime, took, own))), LeastGrant, most + LeastGrant}
+	return Grant{min(within(w.horizon()*3/2, took, own), max(2*own, within(timing.QueueTime/8, took, own))), LeastGrant, most + LeastGrant}
 }
 
 // within is the weight that passes in a horizon, at the pace of this weight in the time that it took.

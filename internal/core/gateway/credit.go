@@ -75,7 +75,7 @@ func (g *Gateway) settle(op *operation, r msg.Reply) {
 	case r.Err != nil:
 		g.gate.Release(&op.ticket)
 	default:
-		g.gate.SetDistance(g.peers.Distance())
+		g.gate.SetPath(g.leaderStream.Path())
 		op.credit = g.gate.Answered(&op.ticket, g.member.Env.Now(), g.widest())
 	}
 }

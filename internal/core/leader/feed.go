@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A leader stream carries lineWindows windows of values at once, however many feeds it has. Past that,
+	// A leader stream carries what arrives in time, and at most lineWindows windows of values. Past that,
 	// a feed may still send 1/lightShare of a window, so that small values do not wait for bulk.
 	lineWindows = 4
 	lightShare  = 256
@@ -198,21 +198,29 @@ func (f *feed) send(chunk ledger.Chunk) {
 	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
 	if link := f.link; f.ahead {
 		link.fed = link.fed || !chunk.Named() // no entry waits for a blob to be fetched
-		link.travelling += link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id)
+		link.travel(link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id))
 	} else {
-		link.travelling += link.PutChunk(msg.DownChunk, f.id, chunk)
+		link.travel(link.PutChunk(msg.DownChunk, f.id, chunk))
 	}
 }
 
 func (f *feed) park() { f.parked, f.link.parked = true, append(f.link.parked, f) }
 
+func (link *streamServer) travel(bytes int) {
+	link.travelling.Send(bytes, link.ArrivalBytes(), link.member.Now)
+}
+
+func (link *streamServer) widest() int { return lineWindows * link.member.Tuning.WindowBytes }
+
+// full leaves out what the member may have without yet saying so.
 func (link *streamServer) full() bool {
-	return link.travelling >= lineWindows*link.member.Tuning.WindowBytes
+	return link.travelling.Flying()-link.ArrivalBytes() >= min(link.travelling.Size(), link.widest())
 }
 
 // arrived lets the parked feeds try again, in the order in which they stopped.
 func (link *streamServer) arrived(bytes int) {
-	if link.travelling -= bytes; link.full() {
+	link.travelling.Path = link.Path()
+	if link.travelling.Arrived(bytes, link.member.Env.Now(), link.widest()); link.full() {
 		return
 	}
 	for _, f := range link.parked {

@@ -19,10 +19,10 @@ func TestManyFeedsTakeTurnsAndSmallValuesPass(t *testing.T) {
 	open(bulky, 2)
 	for turn := range uint64(bulky) {
 		l.pollFeeds()
-		if link.travelling > size+size/2 || link.follows[turn].next != 2 || link.follows[bulky].next != 3 {
+		if link.travelling.Flying() > size+size/2 || link.follows[turn].next != 2 || link.follows[bulky].next != 3 {
 			t.Fatalf("in turn %d, %d bytes are travelling, that feed is at %d, and the small one at %d",
-				turn, link.travelling, link.follows[turn].next, link.follows[bulky].next)
+				turn, link.travelling.Flying(), link.follows[turn].next, link.follows[bulky].next)
 		}
-		link.arrived(link.travelling)
+		link.arrived(link.travelling.Flying())
 	}
 }

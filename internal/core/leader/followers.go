@@ -50,7 +50,7 @@ func (l *Leader) tryFollow(f *feed) (refusal string) {
 	l.openFeed(f)
 	if f.next == 0 {
 		f.next = l.saved.Flows[f.stream].Head + 1
-		f.link.travelling += f.link.PutChunk(msg.DownChunk, f.id, ledger.Chunk{First: f.next})
+		f.link.travel(f.link.PutChunk(msg.DownChunk, f.id, ledger.Chunk{First: f.next}))
 	}
 	if follow.Outbox && !f.begun {
 		l.skipUnkept(f)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -38,9 +39,8 @@ type streamServer struct {
 	held []uint64
 
 	follows, runnerFeeds map[uint64]*feed
-	// travelling counts the bytes of values that are not known to have arrived, and parked holds
-	// the feeds that wait for that to fall.
-	travelling int
+	// travelling is the credit for values on their way down, and parked holds the feeds that wait for more.
+	travelling credit.Flight
 	parked     []*feed
 
 	pending  []pending
@@ -146,6 +146,10 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
 func (link *streamServer) flush() {
+	if alone := link.leader.company.Alone; alone != link.Alone {
+		link.Alone = alone
+		link.Put(msg.DownAlone, 0, wire.AppendBool(nil, alone))
+	}
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
 		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.room()))
 		if link.untold = 0; link.savedSteps >= link.awaitedSteps {

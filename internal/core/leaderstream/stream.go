@@ -5,8 +5,8 @@ package leaderstream
 
 import (
 	"bytes"
-	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -21,6 +21,8 @@ const MessageBytes = 256 << 10
 type Stream struct {
 	Peer     *peers.Peer
 	Term, ID uint64
+	// Alone is the leader's word that a flood has the Body to itself.
+	Alone bool
 
 	member *local.Member
 	peers  *peers.Set
@@ -40,8 +42,11 @@ func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64)
 // Local reports whether this is the leader's stream to itself.
 func (l *Stream) Local() bool { return l.Peer == l.peers.Me }
 
-// Distance is the longest round trip from this member while no host is busy.
-func (l *Stream) Distance() time.Duration { return l.peers.Distance() }
+// Path is what credit needs to know of the stream.
+func (l *Stream) Path() credit.Path { return credit.Path{Distance: l.peers.Distance(), Alone: l.Alone} }
+
+// ArrivalBytes of values that have come down are reported to the leader at once.
+func (l *Stream) ArrivalBytes() int { return l.member.Tuning.WindowBytes / 64 }
 
 // Pending reports whether items are waiting for Flush.
 func (l *Stream) Pending() bool { return l.out != nil }

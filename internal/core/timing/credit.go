@@ -7,8 +7,8 @@ const (
 	// QueueTime is about how long a queue of sends or steps may be, on top of the path's own delay.
 	// So it is also how long a plan waits behind them. Each other queue is sized from it.
 	QueueTime = 200 * time.Millisecond
-	// BulkQueueTime takes the place of QueueTime for a queue of over a megabyte.
-	BulkQueueTime = 30 * time.Millisecond
+	// BriskQueueTime takes its place on a fast path that small values share with a flood.
+	BriskQueueTime = 3 * time.Millisecond
 	// WatchTurn is how long a watcher that does not read its large values keeps others waiting.
 	WatchTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.

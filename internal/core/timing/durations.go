@@ -9,9 +9,6 @@ import "time"
 const (
 	// IdlePoll is how often a member with nothing to do looks at its clocks.
 	IdlePoll = 10 * time.Second
-	// LocalTime bounds the trips between a leader and its own runner within one round. Everything
-	// that arrives from elsewhere waits for them.
-	LocalTime = 1500 * time.Microsecond
 )
 
 // Judging peers and disks.

@@ -52,7 +52,7 @@ func (w *Worker) awaitSteps() {
 func (w *Worker) stepsSaved(count, index uint64, room int) {
 	s, prompt := &w.steps, w.steps.awaited > w.steps.saved
 	s.window.Precedence = timing.QueueTime // over sends, since finishing work comes before taking more
-	s.window.Distance = w.leaderStream.Distance()
+	s.window.Path = w.leaderStream.Path()
 	var last unsavedStep
 	for ; s.saved < count && len(s.unsaved) > 0; s.saved++ {
 		last, s.unsaved = s.unsaved[0], s.unsaved[1:]

@@ -64,6 +64,9 @@ type Scheduler struct {
 	round  []*Task
 	served int
 	began  time.Duration
+	// quickest is the shortest turn so far, of those that were taken.
+	quickest time.Duration
+	taken    bool
 
 	alarms alarms
 	pacer  pacer
@@ -167,7 +170,7 @@ func (s *Scheduler) Next(at time.Duration) *Task {
 // Take moves a turn's worth of t's events to the start of spare.
 func (s *Scheduler) Take(t *Task, spare []Event) []Event {
 	n, most := 0, len(t.inbox)
-	if t.favoured {
+	if s.taken = true; t.favoured {
 		most = t.front
 	}
 	for bytes := t.quota; n < min(most, eventsPerTurn) && bytes > 0; n++ {
@@ -189,16 +192,15 @@ func (s *Scheduler) Take(t *Task, spare []Event) []Event {
 	return events
 }
 
-// Slice is how long a piece of work may take in this round, so that every task soon has its turn.
-// A few tasks get two rounds' time each, and more share what those would have, down to a tenth of a round.
-func (s *Scheduler) Slice() time.Duration {
-	const few = 4
-	return max(2*roundTime*few/time.Duration(max(len(s.round), few)), roundTime/10)
-}
+// Slice is how long a piece of work may take, so that everything else soon has its turn.
+// On a host so slow that an empty turn takes a good part of that, it is longer.
+func (s *Scheduler) Slice() time.Duration { return min(max(roundTime/5, 10*s.quickest), 2*roundTime) }
 
 // Charge notes how long t's turn took.
 func (s *Scheduler) Charge(t *Task, began, ended time.Duration) {
-	s.budget.charge(&t.account, began, ended)
+	if s.budget.charge(&t.account, began, ended); s.taken {
+		s.quickest, s.taken = min(cmp.Or(s.quickest, ended-began), ended-began), false
+	}
 }
 
 // End finishes a round, and returns when the next may begin. Those that it had no time for take part in that.

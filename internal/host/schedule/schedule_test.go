@@ -67,14 +67,16 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 	t.Error("it waited for longer than its own last turn took")
 }
 
-func TestBusyTasksShareOneLapHoweverManyTheyAre(t *testing.T) {
-	for _, tasks := range []int{1, 4, 40} {
-		s := New(new(atomic.Int64))
-		for range tasks {
-			s.Wake(new(Task))
+func TestASliceIsShortButWorthATurn(t *testing.T) {
+	for empty, want := range map[time.Duration]time.Duration{20 * time.Microsecond: 2 * time.Millisecond, time.Millisecond: 10 * time.Millisecond} {
+		s, task := New(new(atomic.Int64)), new(Task)
+		s.Charge(task, 0, time.Microsecond) // it was skipped
+		for _, took := range []time.Duration{50 * empty, empty, 100 * empty} {
+			s.Take(task, nil)
+			s.Charge(task, 0, took)
 		}
-		if s.Gather(time.Hour); s.Slice() < time.Millisecond || s.Slice()*time.Duration(tasks) > 80*time.Millisecond {
-			t.Errorf("each of %d has %v", tasks, s.Slice())
+		if s.Slice() != want {
+			t.Errorf("if an empty turn takes %v, a slice is %v", empty, s.Slice())
 		}
 	}
 }
