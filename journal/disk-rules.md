@@ -83,6 +83,26 @@ needed: with it off, the search finds a bad state, and `-v` prints the shortest 
 way is to stop a holder, clone it, and start both across a split. The model has one bad disk, one record and no changes of holders. Five holders, swaps
 and the real code are the simulator's job.
 
+## On real disks
+
+The rule was tried again on three host processes, each with its own network namespace and ext4 loop device. A power cut copied the device under a frozen process, which drops
+what was not synced. No saved value was lost within the promises.
+
+| Trial | Outcome |
+|---|---|
+| One or both others reboot while a laptop sleeps, or it falls asleep during the outage | Resumes without it |
+| Four cuts of all power under load, 3.4 million saved values | None missing |
+| A cut, and one holder stays off | Waits; ends with a `vouch`, or when that holder returns, even wiped |
+| A copied folder, and a block clone, across a split | Neither votes |
+| An old image, with the holder that knows better present, and away | Refilled; waits for it, and is then refilled |
+| An old image vouched for, and the histories meet | All three stop, also after a restart |
+| Old images of two holders at once | Of three trials, one stopped, one kept everything, and one lost the last 20 values without a word |
+
+The last is a lost majority, but the manual spoke only of one image, and now says so. Marks reach a third holder lazily, so it refuted one image and not the other.
+
+The faults were in the advice. Two histories gave none. A wait after a reboot advised `recover` where `vouch` would do. A majority of old disks advised waiting for a
+refill that cannot come. And a member that had met the copy first refused the original as a clone, for as long as the copy ran, and said so only in its log.
+
 ## Wrong guesses
 
 **That marks are enough.** A mark is a boot and a count of syncs that other members remember. The search refuted that with every member present:

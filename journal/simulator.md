@@ -176,7 +176,7 @@ Blobs, credit, relays, the detector and the client's own pipeline came in togeth
 | A leader's state store stalled during a holder's copy. Neither could keep a blob, and the leader stayed. | A copy that waits 2 s for the store costs the lead, even to a retiring holder. | `stall-during-copy`, 17 of 200 |
 | On full links one holder fell ever further behind, and the plan after a loss waited for it. | See below. | `many-senders`, 10 of 60 |
 | All power went as a swap was saved. The newcomer had the only log that the others' floors allowed, but no replica knew of the commit that gave it a vote, so nobody could win, for good. | A replica without a leader commits the entry that holds the plan of a saved joint view. | `dark-in-swap`, 13 of 1,000 |
-| That entry was first sought by the view's head. A record saved just after it hid it, and a stale change of format 1, which names no term, could pass for it. | It is sought by the plan. | `dark-in-busy-swap`, 21 of 1,000 |
+| That entry was first sought by the view's head. A record saved just after it hid it, and a stale change of format 1, which names no term, could pass for it. | It was then sought by the plan, and is now [named by its position](holders.md). | `dark-in-busy-swap`, 21 of 1,000 |
 | A restart brought back the marks of a seat that was gone, and its idle disk restarted its host. | Marks are pruned at the start too. | None; 1 seed in 100,000 |
 
 **The slowest holder sets a flood's pace**, if it was keeping up and is still moving. Otherwise a Body that says it survives a loss would first
@@ -208,6 +208,19 @@ Wrong guesses about `strained-hosts`, of 100 seeds each:
 - That the second plan after a holder's return is. Holding the first until the holder had started changed nothing, there or in `far-hosts`.
 
 At a distance, the longest silence had grown with the round trip, just as the rest of a recovery does. Letting it fall took `far-hosts` from 34 of 1,200 to 8.
+
+## Transcripts
+
+`internal/lab/sim/testdata` scripts elections, holder changes and restarts as commands and what they print. The tests play five seeds of each; 150 read the same. Each rule below was taken out by itself.
+
+| Without | Transcripts that fail |
+|---|---|
+| Telling a refused candidate what is committed | `only-holder` |
+| The wait after a reboot | `restarts`, `restarts-of-five`, `old-image`, `two-histories` |
+| Leaving out holders that are away | `restarts` |
+| Retiring copied files | `stale-disks` |
+| The table of terms | `two-histories` |
+| Learning of a joint state from a view; an outgoing holder's candidacy | None. They need a race that a few seeds in a hundred hit, so stories keep them. |
 
 ## Raft's traps
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// dials lists the host's links. That costs, so it is asked only when a member is down.
+// dials lists the host's links. That costs, so it is asked only when something is amiss.
 type dials func() []transport.Link
 
 // dialProblems says why each member that is down could not be dialled, and names those that run another version.
@@ -36,10 +37,15 @@ func isOutdated(problem string) bool {
 	return strings.HasSuffix(problem, transport.ErrOtherVersion.Error())
 }
 
-// advise is margin, but for members of another version. The usual advice ends with recovery, which would leave a sound Body behind.
+// advise is margin, but for what only the links show. The usual advice ends with recovery, which would leave a sound Body behind.
 func advise(s body.Status, links dials) (survives int, advice string) {
-	if survives, advice = margin(s); survives > 0 {
+	if survives, advice = margin(s); survives > 0 || s.Forked || len(s.Up) == len(s.View.Members) && len(s.Unfit) == 0 && s.Majority {
 		return survives, advice
+	}
+	for _, link := range links() {
+		if m := s.View.MemberByKey(link.Key); m != nil && link.Twin != "" {
+			return 0, fmt.Sprintf("two running hosts have the key of %s, at %s and %s; stop the one that is a copy", m.Name, link.Seen, link.Twin)
+		}
 	}
 	if _, outdated := dialProblems(s, links); len(outdated) > 0 {
 		advice = "run one version of Bodyline here and on " + english.WordSeries(outdated, "and")

@@ -55,8 +55,10 @@ func margin(s body.Status) (survives int, advice string) {
 		}
 	}
 	switch {
-	case s.Removed || s.Forked:
+	case s.Removed:
 		return 0, ""
+	case s.Forked:
+		return 0, "choose the history to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
 	case t.spare > 0 && dialable == 1:
 		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
 	case t.spare > 0 && dialable > 1:
@@ -65,6 +67,11 @@ func margin(s body.Status) (survives int, advice string) {
 		return t.spare, ""
 	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
 		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
+	case s.Vouchable && s.Disk == "" && len(t.away) > 0:
+		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
+	case t.voting < 0 && len(t.unfit) > 0 && len(t.away) == 0 && !s.Majority:
+		return 0, fmt.Sprintf("see `bodyline status` on %s; if the data there is old or lost, no majority is left to refill it, "+
+			"and `bodyline recover` founds a new Body from a sound holder", english.WordSeries(t.unfit, "and"))
 	case len(t.unfit) > 0 && (len(t.away) == 0 || s.Majority):
 		return 0, fmt.Sprintf("wait until the state is whole and working on %s; `bodyline status` there says more", english.WordSeries(t.unfit, "and"))
 	case t.voting < 0 && len(t.away) > 0:

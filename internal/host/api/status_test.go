@@ -53,3 +53,19 @@ func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
 	}
 }
+
+func TestTheAdviceAfterAStartNamesAWayOut(t *testing.T) {
+	for want, arrange := range map[string]func(*body.Status, *transport.Link){
+		"choose the history":          func(s *body.Status, _ *transport.Link) { s.Forked = true },
+		"or run `bodyline vouch`":     func(s *body.Status, _ *transport.Link) { s.Up, s.Unfit, s.Vouchable = s.Up[:3], s.Up[:3], true },
+		"no majority is left":         func(s *body.Status, _ *transport.Link) { s.Unfit = s.Up[:3] },
+		"at 10.0.0.1 and 10.0.0.2; s": func(s *body.Status, l *transport.Link) { s.Unfit, l.Twin = s.Up[:2], "10.0.0.2" },
+	} {
+		s, link := household(), transport.Link{Seen: "10.0.0.1"}
+		s.Up = []ledger.MemberID{1, 2, 3, 4, 5}
+		arrange(&s, &link)
+		if _, advice := advise(s, func() []transport.Link { return []transport.Link{link} }); !strings.Contains(advice, want) {
+			t.Errorf("the advice is %q, and lacks %q", advice, want)
+		}
+	}
+}

@@ -94,8 +94,21 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 			return errDuplicate
 		} else if alive {
 			t.config.Logger.Warn("refused a clone of a running peer", "peer", key.Short(), "from", socket.RemoteAddr())
+			t.noteTwin(key, socket)
 			return errClone
 		}
+	}
+}
+
+// twinMemory is longer than any pause between a refused process's dials.
+const twinMemory = 15 * time.Second
+
+func (t *Transport) noteTwin(key ident.Key, socket *socket) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[key]; p != nil {
+		p.twin, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+		p.twinAt = now()
 	}
 }
 

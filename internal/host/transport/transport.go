@@ -99,6 +99,9 @@ type peer struct {
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.
 	problem string
+	// twin is the IP address of another process with the peer's key, which was last refused at twinAt.
+	twin   string
+	twinAt time.Duration
 }
 
 // shares reports whether some Body has both this peer and another.
@@ -195,6 +198,8 @@ type Link struct {
 	Datagrams bool
 	// Problem is why the last attempt to connect failed, if the link is down.
 	Problem string
+	// Twin is the IP address of a second process with the peer's key, while that keeps calling.
+	Twin string
 }
 
 // Links describes every wanted peer, in no particular order.
@@ -207,6 +212,9 @@ func (t *Transport) Links() []Link {
 		if p.session != nil {
 			link.Up, link.Tolerance = true, p.session.tolerance()
 			link.Datagrams = p.session.reaches()
+			if now()-p.twinAt < twinMemory {
+				link.Twin = p.twin
+			}
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

@@ -179,6 +179,7 @@ func TestACloneIsRefusedWhileTheOriginalRuns(t *testing.T) {
 		clone := startAs(t, keys[1], nil)
 		onClone := clone.run(t, kitchen, true, a)
 		eventually(t, "the clone is refused", func() bool { return clone.Links()[0].Problem != "" })
+		eventually(t, "the clone is known of", func() bool { return a.Links()[0].Twin != "" })
 		onClone.expectNothing(100 * time.Millisecond)
 		send(toA, "original")
 		onA.expectText("original")

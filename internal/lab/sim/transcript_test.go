@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 var rewrite = flag.Bool("rewrite", false, "put what happens in place of what the transcripts expect")
@@ -54,7 +56,7 @@ type recital struct {
 func (w *world) recite(transcript string) string {
 	w.await("all to hold", settleLimit, func() bool { return w.settled() && len(w.holders()) == len(w.machines) })
 	w.wait(3 * time.Second) // for any hand-over of the lead
-	r := recital{w, append([]*machine{w.leader()}, without(w.machines, w.leader())...), map[string]heal{}}
+	r := &recital{w, append([]*machine{w.leader()}, without(w.machines, w.leader())...), map[string]heal{}}
 	var out strings.Builder
 	for line := range strings.Lines(transcript) {
 		if command, is := strings.CutPrefix(line, "> "); is {
@@ -66,7 +68,7 @@ func (w *world) recite(transcript string) string {
 	return out.String()
 }
 
-func (r recital) do(command string) string {
+func (r *recital) do(command string) string {
 	verb, rest, _ := strings.Cut(command, " ")
 	var hosts []*machine
 	for i, m := range r.cast {
@@ -78,6 +80,9 @@ func (r recital) do(command string) string {
 		for _, m := range hosts {
 			r.heals[verb+" "+role(slices.Index(r.cast, m))] = fault(m)
 		}
+	}
+	if (verb == "wipe" || strings.HasPrefix(verb, "put-back")) && !r.mayHarm(hosts[0]) {
+		r.fail("no disk may be harmed just now, so %q would only kill its host", command)
 	}
 	switch verb {
 	case "hosts":
@@ -91,6 +96,34 @@ func (r recital) do(command string) string {
 		each(r.stallDisk)
 	case "put-back-image":
 		each(r.reimage)
+	case "wipe":
+		each(r.emptyDisk)
+	case "put-back-files":
+		each(r.copyBack)
+	case "cut":
+		r.heals["cut "+rest[:1]] = r.cutLink(hosts[0], hosts[1])
+	case "decline":
+		r.decline(hosts...)
+	case "replace":
+		r.cast = append(r.cast, r.replace(hosts[0]))
+	case "join":
+		r.cast = append(r.cast, r.join(r.cast[0].offers, func() {}))
+	case "settle":
+		r.settle()
+	case "rest":
+		r.rest(15 * time.Second)
+	case "await":
+		moment := map[string]func() bool{"joint": r.joint, "end-of-joint": func() bool { return !r.joint() }}[rest]
+		if !r.watchFor(settleLimit, moment) {
+			r.fail("stuck: waited for %s", rest)
+		}
+	case "slow-disk":
+		for _, m := range hosts {
+			m.drive.typical = 8 * ms
+		}
+	case "holders":
+		r.wait(6 * time.Second)
+		return r.holderRoles()
 	case "take-images":
 		r.takeBackups()
 	case "undo":
@@ -113,13 +146,28 @@ func (r recital) do(command string) string {
 
 func role(i int) string { return string(rune('A' + i)) }
 
-func (r recital) status() (lines string) {
+// holderRoles names the holders in the newest saved record, and any that are on their way out.
+func (r *recital) holderRoles() string {
+	roles := func(holders []ledger.Holder) (list []string) {
+		for _, h := range holders {
+			list = append(list, role(slices.Index(r.cast, r.machine(h.Name))))
+		}
+		return slices.Sorted(slices.Values(list))
+	}
+	roster := r.newest.Roster()
+	if len(roster.Outgoing) > 0 {
+		return fmt.Sprintln("from", roles(roster.Outgoing), "to", roles(roster.Holders))
+	}
+	return fmt.Sprintln(roles(roster.Holders))
+}
+
+func (r *recital) status() (lines string) {
 	var names []string
 	for i, m := range r.cast {
 		names = append(names, m.name, role(i))
 	}
 	for i, m := range r.cast {
-		if m.running() {
+		if m.running() && !m.gone {
 			reason := strings.NewReplacer(names...).Replace(cmp.Or(m.process.member.Status().Reason, "has a leader"))
 			lines += role(i) + ": " + roleList.ReplaceAllStringFunc(firstClause.FindString(reason), sortRoles) + "\n"
 		}
@@ -127,7 +175,7 @@ func (r recital) status() (lines string) {
 	return lines
 }
 
-var firstClause, roleList = regexp.MustCompile(`^[^:;]*`), regexp.MustCompile(`\b[A-E]( (and|or) [A-E])+\b`)
+var firstClause, roleList = regexp.MustCompile(`^[^:;]*`), regexp.MustCompile(`\b[A-H]( (and|or) [A-H])+\b`)
 
 // sortRoles hides the order of the hosts' true names, which the seed decides.
 func sortRoles(list string) string {
