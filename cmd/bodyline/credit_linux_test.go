@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
@@ -142,20 +143,31 @@ func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && name == "window" {
-				t.Skip("under the race detector, 5 s may not save the 10,000 values that it reads")
+				t.Skip("under the race detector, making ten million items takes most of a command's minute")
 			}
 			t.Parallel()
 			const limit = 16 << 20
 			d := newDevice(t, "one").found("storage")
 			d.do("set", "limit", "16MiB")
 			d.deploy("input \"in\" { type = int }\n" + c.maker + "output \"out\" { from = more }\n")
-			attempt(t, c.values, "send", "in", "--timeout", "5s", "--dir", d.dir)
+			send := func() { attempt(t, c.values, "send", "in", "--sender", "s", "--dir", d.dir) }
+			send()
 			eventually(t, "a pause", func() bool { return strings.Contains(attempt(t, "", "status", "--dir", d.dir).stdout, "is paused") })
 			time.Sleep(2 * time.Second)
 			if stored := d.traffic().StoredBytes; stored < limit || stored > limit*5/4 {
 				t.Errorf("it stores %d bytes", stored)
 			}
 			count := map[string]string{"window": "10000", "script": "6000000"}[name] // more than fits at once
+			// How many were saved before the first refusal is up to the Body, so the rest are offered again.
+			reading, stop := context.WithCancel(t.Context())
+			var sender sync.WaitGroup
+			defer sender.Wait()
+			defer stop()
+			sender.Go(func() {
+				for ; reading.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					send()
+				}
+			})
 			d.do("recv", "out", "--count", count)
 		})
 	}
