@@ -5,7 +5,8 @@
 - Beats are sealed UDP datagrams beside the stream, and fall back to it. Greetings and votes go both ways at once, and overtake every queue.
 - Work is the probe: a write after a quiet spell asks for an answer, a busy link pledges 20 ms, and an idle one beats once a second.
 - A late host is probed, and the others are asked. It is lost when one host suspects it, another finds it silent, and none has heard it.
-- A client's mistake is cheap, so it needs no witness. An idle reader cannot probe, so a second member keeps a vigil for it.
+- A client's mistake is cheap, so it needs no witness. An idle reader cannot probe, so its [standby](recovery.md#a-kill-on-loopback) tells it of a plan without its host.
+- One pause of a punctual host teaches nothing. A second within 5 s does.
 
 ## The problem
 
@@ -75,6 +76,28 @@ datagrams a second in the whole mesh, which stand for wake-ups. At 3 inputs a se
 | Every host stalls for 50 ms on average, five times a second | 1,132; **1** | 1,129; **1** | 1,282; **2** |
 
 Those mistakes are the price of the speed. The ones that were traced came mostly in a link's first minute. No real radio was measured, nor 1,000 processes.
+
+## Whose pause was it?
+
+An effect took 490 ms to recover from a pause, and up to 1,380 as the pauses went on. We first blamed its lease, which is only 210 ms. That scenario wakes the
+host as soon as the effect has moved, so it is away for 300 ms: too short to count as an absence, and so learnt from, three times over.
+
+| Who | Learnt | Now (`c09e586`) |
+|---|---|---|
+| The host | To ask for six times the stall, 1.8 s, fading over 10 s | A sudden stop that cost its sessions is forgotten, unless another came in the 5 s before |
+| Its peers | That the link can be 300 ms late, or on an idle link, as late as the last beat was old | Its beats say that it has just stopped, and they take the charge back |
+| The host, of its idle links | That the probes which had waited for it were late. A young link then went on probation, and told the other end. | If the peer ended the session, the last second's charges are taken back. A debt is told only once it is a second old. |
+
+We found the third only when the model's test still failed, and it also follows longer pauses. It is the likely cause of an idle reader's 440 ms, which came at a run's third loss.
+
+| Real processes, ms | Before | After |
+|---|---|---|
+| An effect's host is paused, in order | 290 990 490 1,340 and 80 520 1,380 400 | 290 290 290 and 290 290 80 |
+| An idle reader's slowest delivery, the leader paused | 79 to 444, and over 250 in 4 of 12 | 216 to 292, and over 250 in 1 of 6 |
+
+The 290 is 80 to notice and replan, and the lease; 80 is a pause with no claim open. The idle reader's 220 is 67 for the sender to leave the host, 135 for the next host
+to believe it, and the election. The model's mistakes, in 20 runs of ten minutes for each load on Wi-Fi, hiccups and stalls, are the same before and after.
+It stops at a run's first mistake, though, and the cost comes after one: a flawless host that begins to stall, over 5 s apart, is given up each time.
 
 ## Why datagrams
 
