@@ -57,7 +57,8 @@ nothing downstream under the old program. Otherwise it fills slots only, and a c
 ### Keys
 
 A keyed component stands at one value for each key, and the picture holds them all, up to 1 MiB of state in one deploy. Past that the deploy is refused
-unless the owner confirms it, like any other loss. The verdict needs only the sizes in the metadata. A test hands over 20,000 keys and a blob on three hosts.
+unless the owner confirms it, like any other loss. The verdict needs only the sizes in the metadata. On three host processes, one of them killed just after the deploy,
+a threshold with 140,000 keys (985 KiB) gave each key once to a new output and a new `held`, and none to its old reader.
 
 The harder half was that state is not the value. A threshold for each room saves a bool, and emits `{ room = value.room, on = state }`.
 
