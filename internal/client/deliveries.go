@@ -3,7 +3,6 @@ package client
 import (
 	"encoding/json"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -28,23 +27,30 @@ type Deliveries struct {
 func Decode[T any](dst []T, d Deliveries) ([]T, error) {
 	start := len(dst)
 	dst = slices.Grow(dst, int(d.Last+1-d.First))
+	var bound value.Bound[T]
+	if d.typ != nil {
+		bound = value.Bind[T](d.typ)
+	}
 	for rows := wire.NewReader(d.rows); rows.More(); {
 		dst = dst[:len(dst)+1]
-		if err := d.decode(reflect.ValueOf(&dst[len(dst)-1]).Elem(), rows.Bytes()); err != nil {
+		var err error
+		if d.typ != nil {
+			err = bound.To(&dst[len(dst)-1], rows.Bytes())
+		} else {
+			err = decodeFailure(&dst[len(dst)-1], rows.Bytes())
+		}
+		if err != nil {
 			return dst[:len(dst)-1], fmt.Errorf("value %d: %w", d.First+uint64(len(dst)-1-start), err)
 		}
 	}
 	return dst, nil
 }
 
-func (d Deliveries) decode(v reflect.Value, row []byte) error {
-	if d.typ != nil {
-		return d.typ.ToGo(v, row)
-	}
+func decodeFailure[T any](v *T, row []byte) error {
 	text, err := unpackFailure(nil, row)
 	if err != nil {
 		return err
 	}
-	v.SetZero()
-	return json.Unmarshal(text, v.Addr().Interface())
+	*v = *new(T)
+	return json.Unmarshal(text, v)
 }

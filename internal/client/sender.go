@@ -152,7 +152,7 @@ func (s *Sender) SendJSON(text []byte) uint64 {
 // next Dispatch, or after a tenth of a second without one.
 func Queue[T any](s *Sender, values []T) uint64 {
 	return s.send(len(values), false, func(typ *value.Type, dst []byte, i int) ([]byte, error) {
-		return typ.FromGo(dst, reflect.ValueOf(&values[i]).Elem())
+		return value.Bind[T](typ).From(dst, &values[i])
 	})
 }
 

@@ -35,13 +35,25 @@ func TestGoValuesFareAsTheirJSON(t *testing.T) {
 		Key  string  `json:"key"`
 		Size float64 `json:"size,string"`
 	}
+	type sized struct {
+		Key   string  `json:"key"`
+		N     int16   `json:"n"`
+		Size  float64 `json:"size"`
+		other uint8
+	}
+	type inner struct {
+		A int8      `json:"a"`
+		B plainItem `json:"b"`
+		C uint16    `json:"c"`
+		D int32     `json:"d"`
+	}
 	values := []any{
 		nil, true, int8(-3), 300, uint64(math.MaxUint64), 1.5, math.Copysign(0, -1), math.NaN(), float32(0.1), "a\xffb", json.Number("7"), shouted("a"),
 		[]byte(nil), []byte{}, []int(nil), []int{}, []uint8{1}, (*int)(nil), new(new(4)), time.Unix(5, 6).UTC(), omitting{}, struct{}{},
-		struct{ plainItem }{}, map[string]int{"b": 1, "a": 2}, make([]bool, MaxItems+1), new([]int(nil)),
+		struct{ plainItem }{}, map[string]int{"b": 1, "a": 2}, make([]bool, MaxItems+1), new([]int(nil)), sized{N: -300, other: 1},
 	}
 	random := rand.New(rand.NewSource(1))
-	for _, like := range []any{plainItem{}, &plainItem{}, nested{}, &nested{}, []*string{}, [][]byte{}, uint32(0)} {
+	for _, like := range []any{plainItem{}, &plainItem{}, nested{}, &nested{}, []*string{}, [][]byte{}, uint32(0), inner{}} {
 		for range 20 {
 			v, _ := quick.Value(reflect.TypeOf(like), random)
 			values = append(values, v.Interface())
@@ -51,6 +63,7 @@ func TestGoValuesFareAsTheirJSON(t *testing.T) {
 	for _, text := range []string{
 		"bool", "int", "float", "string", "bytes", "time", "null", "{}", "optional(int)", "optional(list(int))", "list(int)", "list(bool)", "map(int)",
 		"list(optional(string))", "list(bytes)", item, "optional(" + item + ")", "{items = list(" + item + "), loud = string, maybe = optional(int)}",
+		"{a = int, b = " + item + ", c = int, d = int}",
 	} {
 		typ, err := ParseType(text)
 		if err != nil {
