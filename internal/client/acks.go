@@ -57,5 +57,4 @@ func (a *acks) send(l *link) {
 		}
 	}), a.record)
 	a.record, a.offered = nil, nil
-	l.wake.raise()
 }

@@ -102,6 +102,7 @@ type stream interface {
 	tend(now time.Time) bool
 	// announce makes the callbacks that are owed.
 	announce()
+	owesCallbacks() bool
 	mark() *bool
 }
 
@@ -209,19 +210,16 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 
 // schedule has the link's writer ask s for what it has to send.
 func (c *Client) schedule(s stream) {
-	if c.enlist(s) && c.link != nil {
+	if c.enlist(s); c.link != nil {
 		c.link.wake.raise()
 	}
 }
 
-// enlist puts s in the next wave, and reports false if it already was.
-func (c *Client) enlist(s stream) bool {
-	c.rouse()
-	if *s.mark() {
-		return false
+// enlist puts s in the next wave.
+func (c *Client) enlist(s stream) {
+	if c.rouse(); !*s.mark() {
+		*s.mark(), c.due = true, append(c.due, s)
 	}
-	*s.mark(), c.due = true, append(c.due, s)
-	return true
 }
 
 // parseType needs c.mu.

@@ -40,12 +40,19 @@ func (c *Client) rouse() {
 func (c *Client) housekeep(ticked bool) (again bool) {
 	now := time.Now()
 	c.mu.Lock()
-	streams := make([]stream, 0, len(c.streams))
+	var streams []stream
 	for s := range c.streams {
-		again = s.tend(now) || again
-		streams = append(streams, s)
+		if again = s.tend(now) || again; s.owesCallbacks() {
+			streams = append(streams, s)
+		}
 	}
-	if c.acks.send(c.link); again {
+	if l := c.link; l.usable() {
+		if c.acks.send(l); len(c.due)+l.out.Len() > 0 {
+			again = true
+			l.nudge()
+		}
+	}
+	if again {
 		c.rouse()
 	} else if ticked {
 		c.dozing = true

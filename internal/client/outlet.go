@@ -78,4 +78,8 @@ func (s *Sender) tend(time.Time) bool {
 	return again
 }
 
+func (s *Sender) owesCallbacks() bool {
+	return s.pipeline.Decided() || s.options.OnHeldBack != nil && !s.pipeline.Empty()
+}
+
 func (s *Sender) mark() *bool { return &s.marked }

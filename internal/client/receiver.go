@@ -48,19 +48,14 @@ const creditBytes = 32 << 10
 
 // Receiver follows an output or a connection, and gives each value once and in order.
 type Receiver struct {
-	client     *Client
-	connection string
-	body       string
-	typ        *value.Type
-	// consume passes on the next chunk, if there is a callback to take it.
-	consume func(arrival)
-	arrived signal
-	over    chan struct{}
+	client *Client
+	typ    *value.Type
+	// At most one of the two is set.
+	handleAll func(Deliveries)
+	handle    func(Delivery)
 
 	// taking orders the consumers, and guards the fields up to the next gap.
 	taking sync.Mutex
-	ready  []Delivery
-	taken  int
 	// expected is the next sequence number.
 	expected uint64
 	// last is the chunk that the consumer has. Its credit goes back when it comes for the next.
@@ -68,21 +63,25 @@ type Receiver struct {
 		id   uint64
 		size int
 	}
+	ready []Delivery
+	taken int
 
-	// Client.mu guards the rest.
-	marked bool
-	// follow.Next is the first value that has not arrived. id is 0 while there is no subscription.
+	// Client.mu guards those up to the next gap. id is 0 while there is no subscription.
+	marked, paused, acking bool
+	id                     uint64
+	// queue starts out in near.
+	queue                 []arrival
+	near                  [1]arrival
+	host                  string
+	credit, takenSinceAck int
+	acked, ackSaved       uint64
+	err                   error
+	// follow.Next is the first value that has not arrived.
 	follow body.Follow
-	id     uint64
-	paused bool
-	queue  []arrival
-	host   string
-	credit int
-	err    error
 
-	acked, ackSaved uint64
-	takenSinceAck   int
-	acking          bool
+	connection, body string
+	arrived          signal
+	over             chan struct{}
 }
 
 // arrival is a chunk that the subscription id delivered.
@@ -119,16 +118,9 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 	}
 	r := &Receiver{
 		client: c, connection: connection, follow: *reply.Follow,
-		arrived: newSignal(), over: make(chan struct{}),
+		arrived: newSignal(), over: make(chan struct{}), handleAll: options.HandleAll, handle: options.Handle,
 	}
-	if options.HandleAll != nil {
-		r.consume = func(a arrival) {
-			options.HandleAll(Deliveries{a.First, a.Last(), a.Epoch, a.host, a.First - r.expected, a.Values, r.typ})
-			r.expected = a.Last() + 1
-		}
-	} else if options.Handle != nil {
-		r.consume = func(a arrival) { r.unpack(a, options.Handle) }
-	}
+	r.queue = r.near[:0]
 	if options.After != nil {
 		r.follow.Next = *options.After + 1
 	}
@@ -154,7 +146,7 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 // With Handle set, Next only waits for that end.
 func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 	arrived := r.arrived
-	if r.consume != nil {
+	if r.callsBack() {
 		arrived = nil
 	}
 	for {
@@ -163,7 +155,7 @@ func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 			return Delivery{}, r.err
 		default:
 		}
-		if r.consume == nil {
+		if !r.callsBack() {
 			if delivery, ok := r.take(); ok {
 				return delivery, nil
 			}
@@ -241,12 +233,13 @@ func (r *Receiver) dequeue() (arrival, bool) {
 	c := r.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r.last.size > 0 && r.consume != nil {
+	if r.last.size > 0 && r.callsBack() {
 		r.acknowledge(r.expected - 1)
 	}
 	if r.last.size > 0 && r.last.id == r.id {
 		if r.credit += r.last.size; r.credit >= creditBytes {
-			c.schedule(r)
+			c.enlist(r)
+			c.link.nudge()
 		}
 		c.rouse()
 	}
@@ -257,7 +250,7 @@ func (r *Receiver) dequeue() (arrival, bool) {
 	chunk := r.queue[0]
 	r.queue[0] = arrival{}
 	if len(r.queue) == 1 {
-		r.queue = r.queue[:0]
+		r.queue = r.near[:0]
 	} else {
 		r.queue = r.queue[1:]
 	}
@@ -269,15 +262,24 @@ func (r *Receiver) dequeue() (arrival, bool) {
 }
 
 func (r *Receiver) announce() {
-	if r.consume == nil {
+	if !r.callsBack() {
 		return
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
 	for chunk, ok := r.dequeue(); ok; chunk, ok = r.dequeue() {
-		r.consume(chunk)
+		if r.handleAll == nil {
+			r.unpack(chunk, r.handle)
+			continue
+		}
+		r.handleAll(Deliveries{chunk.First, chunk.Last(), chunk.Epoch, chunk.host, chunk.First - r.expected, chunk.Values, r.typ})
+		r.expected = chunk.Last() + 1
 	}
 }
+
+func (r *Receiver) callsBack() bool { return r.handleAll != nil || r.handle != nil }
+
+func (r *Receiver) owesCallbacks() bool { return len(r.queue) > 0 && r.callsBack() }
 
 // Ack says that everything up to seq has been dealt with. It is saved a little later.
 func (r *Receiver) Ack(seq uint64) {
@@ -339,7 +341,7 @@ func (r *Receiver) arrive(host []byte, chunk ledger.Chunk) {
 	}
 	r.follow.Next = chunk.Last() + 1
 	r.queue = append(r.queue, arrival{Chunk: chunk, host: r.host, id: r.id, size: size})
-	if r.consume == nil {
+	if !r.callsBack() {
 		r.arrived.raise()
 	}
 }
@@ -381,8 +383,10 @@ func (r *Receiver) tend(now time.Time) bool {
 		return false
 	}
 	r.paused = false
-	if r.id == 0 || r.credit >= creditBytes/4 {
+	if r.id == 0 {
 		c.schedule(r)
+	} else if r.credit >= creditBytes/4 {
+		c.enlist(r)
 	}
 	if r.acked > r.ackSaved && !r.acking {
 		c.acks.offer(r, now)

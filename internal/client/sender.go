@@ -83,20 +83,20 @@ type Sender struct {
 	// sending orders calls of Send, and guards encodeAs, which is the pipeline's type as of the last.
 	sending  sync.Mutex
 	encodeAs *value.Type
-	// announcing orders callbacks, and guards runs.
+	// announcing orders callbacks, and guards runs, which start out in run.
 	announcing sync.Mutex
 	runs       []Outcomes
+	run        [1]Outcomes
+	options    SenderOptions
 
-	// Client.mu guards the rest. marked and queued are set while it is in Client.due and Client.queued.
-	marked, queued, closed, tended bool
-	pipeline                       *pipeline.Pipeline
+	// Client.mu guards the rest. marked and queued are set while it is in Client.due and Client.queued,
+	// and named once this link's host has been told its type.
+	marked, queued, named, closed, tended bool
 	// announced is the newest value whose outcome was given. room is signalled when that moves.
 	announced uint64
 	room      sync.Cond
-	// named is set once this link's host has been told its type.
-	named   bool
-	options SenderOptions
-	input   string
+	pipeline  pipeline.Pipeline
+	input     string
 	// replays is the number of values that earlier runs have sent.
 	replays uint64
 }
@@ -118,7 +118,8 @@ func (c *Client) senderAfter(ctx context.Context, input string, options SenderOp
 	if s.encodeAs, err = c.senderType(reply); err != nil {
 		return nil, err
 	}
-	s.replays, s.pipeline = reply.Sender.Cursor, pipeline.New(pipeline.Options{
+	s.replays, s.runs = reply.Sender.Cursor, s.run[:0]
+	s.pipeline.Start(pipeline.Options{
 		Input: input, Name: options.Name, Timeout: cmp.Or(options.Timeout, DefaultTimeout), Window: cmp.Or(options.Window, DefaultWindow),
 		BatchBytes: protocol.MaxBatchBytes, RefuseWhenFull: options.RefuseWhenFull, Now: c.now,
 	}, *reply.Sender, s.encodeAs, last)
@@ -199,7 +200,7 @@ func (s *Sender) send(count int, soon bool, encode encoder) (first uint64) {
 // add takes the values that lie between ends, and returns how many. It stops short if a deploy has
 // changed their type. It needs Client.mu, and may wait for room.
 func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error) int {
-	p := s.pipeline
+	p := &s.pipeline
 	for i := range len(ends) - 1 {
 		for !s.options.RefuseWhenFull && p.Full() {
 			s.stir(true)

@@ -57,6 +57,14 @@ func (c *Client) Dispatch() time.Duration {
 	return max(until-c.now(), 0)
 }
 
+// nudge wakes the writer for something that could as well go with the next Dispatch, unless one has been
+// promised. If that never comes, the next tick does. It needs Client.mu.
+func (l *link) nudge() {
+	if l.client.now() >= l.dispatchFrom {
+		l.wake.raise()
+	}
+}
+
 // write sends the waves that Dispatch does not, and finishes those that it could only begin.
 func (l *link) write() {
 	var alarm nonblock.Alarm

@@ -25,7 +25,6 @@ const windowFull = "the sender's window is full: values come faster than the Bod
 
 // Options configure a Pipeline. All but Name and RefuseWhenFull must be set.
 type Options struct {
-	Input, Name string
 	// Timeout bounds the wait for an outcome, and Window the bytes of values without one.
 	Timeout time.Duration
 	Window  int
@@ -33,6 +32,7 @@ type Options struct {
 	BatchBytes     int
 	RefuseWhenFull bool
 	Now            func() time.Duration
+	Input, Name    string
 }
 
 // Link is the way to a host.
@@ -46,7 +46,6 @@ type Link interface {
 
 // Pipeline is one sender's undecided values. It is for one goroutine at a time.
 type Pipeline struct {
-	queue
 	id  uint64
 	typ *value.Type
 	tag uint32
@@ -62,16 +61,26 @@ type Pipeline struct {
 	notBefore time.Duration
 	credit    allowance
 	// ended is set once nothing more can be sent.
-	ended   *verdict
+	ended *verdict
+	// replays is the number of values that earlier runs have sent.
+	replays uint64
 	options Options
+	queue
 	replay
 }
 
-// New starts on a sender that the log has opened. Its first value has the number after last.
+// New returns a Pipeline that has been started.
 func New(options Options, opened ledger.Sender, typ *value.Type, last uint64) *Pipeline {
-	p := &Pipeline{options: options, id: opened.ID, typ: typ, tag: ledger.TypeTag(typ.String()), last: last}
-	p.beginReplay(opened)
+	p := new(Pipeline)
+	p.Start(options, opened, typ, last)
 	return p
+}
+
+// Start begins on a sender that the log has opened. Its first value has the number after last. p must not move afterwards.
+func (p *Pipeline) Start(options Options, opened ledger.Sender, typ *value.Type, last uint64) {
+	*p = Pipeline{options: options, id: opened.ID, typ: typ, tag: ledger.TypeTag(typ.String()), last: last, replays: opened.Cursor}
+	p.start()
+	p.beginReplay(opened)
 }
 
 // ID is the sender's id in the log, or 0 if it has none or has ended.
@@ -99,7 +108,7 @@ func (p *Pipeline) Full() bool {
 // host can take work.
 func (p *Pipeline) Add(encoded []byte, flaw error, refusal *msg.Error) {
 	switch p.last++; {
-	case p.last <= p.earlier.Cursor:
+	case p.last <= p.replays:
 		p.replayed(encoded, flaw)
 	case flaw != nil:
 		p.addDecided(p.last, 1, refused(flaw.Error()))

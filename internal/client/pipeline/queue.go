@@ -26,6 +26,17 @@ type queue struct {
 	weight          int
 	// lastBytes is the size of the newest batch, and so a guess at that of the next.
 	lastBytes int
+	// near is what a sender needs while it keeps up. A wave finds it in no cache, so it lies together.
+	near struct {
+		batches, spares [2]*batch
+		batch           [2]batch
+	}
+}
+
+func (q *queue) start() {
+	near := &q.near
+	near.spares = [...]*batch{&near.batch[1], &near.batch[0]}
+	q.batches, q.spares = near.batches[:0], near.spares[:]
 }
 
 // batch is consecutive values that are sent and decided together.
