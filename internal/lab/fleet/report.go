@@ -22,9 +22,9 @@ type Report struct {
 	// Vouches counts the times that an owner ended a wait for a holder that had been replaced.
 	Vouches int64 `json:"vouches"`
 	// UntouchedPlans counts the plans of the calm, and those of Bodies that lost nothing in the first scenario.
-	// Plans has them by phase and cause, with those of the warm-up.
+	// PlanCauses has them by phase and cause, with those of the warm-up.
 	UntouchedPlans int64            `json:"untouched_plans"`
-	Plans          map[string]int64 `json:"plans"`
+	PlanCauses     map[string]int64 `json:"plan_causes"`
 	// LongWaits counts the times that a sender waited for a majority past its usual timeout.
 	LongWaits int64 `json:"long_waits"`
 	// Figures holds each distribution that has samples, under its name and unit.
@@ -129,7 +129,7 @@ func (d *Digest) Report() *Report {
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
 		Vouches: d.Counts[vouches], LongWaits: d.Counts[longWaits],
 		LostMajority: d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
-		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), Plans: d.counted(unpromptedPlans),
+		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), PlanCauses: d.counted(unpromptedPlans),
 		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
 	for _, s := range d.Config.Scenarios {
@@ -202,8 +202,8 @@ func (r *Report) String() string {
 		}
 	}
 	t.Row("plans of untouched Bodies", "%d", r.UntouchedPlans)
-	for _, cause := range slices.Sorted(maps.Keys(r.Plans)) {
-		t.Row("  plans", "%d in the %s", r.Plans[cause], cause)
+	for _, cause := range slices.Sorted(maps.Keys(r.PlanCauses)) {
+		t.Row("  plans", "%d in the %s", r.PlanCauses[cause], cause)
 	}
 	t.Row("waits for a majority past the usual timeout", "%d", r.LongWaits)
 	t.Row("disk", "%.2f MiB a Body", r.Disk)
