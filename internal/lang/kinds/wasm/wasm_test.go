@@ -6,18 +6,35 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/hearthnet/bodyline/component/kindtest"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
 
 func TestLimits(t *testing.T) {
-	if testing.Short() {
-		t.Skip("under the race detector, a guest may reach its timeout before its stack overflows")
-	}
 	kindtest.Run(t, "testdata/unruly.hcl")
+}
+
+// The clock stands still, or on a busy machine the guest would reach its timeout before its stack overflows.
+func TestAFailedCallEmitsNothingAndTheNextOneWorks(t *testing.T) {
+	p, err := program.CompileFile("testdata/unruly.hcl", kinds.Builtin())
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		results, err := trial.Run(p, kinds.Builtin(), "cases", []byte(`case "failures" {
+		  send "n" { values = [2, 0, 3, 4, 5, 6] }
+		  expect "guest" { values = [0, 6] }
+		  expect "errors" { values = ["unreachable", "outside the module's memory", "emit: expected int, found true", "stack overflow"] }
+		}`))
+		if err != nil || !results[0].Passed {
+			t.Error(results, err)
+		}
+	})
 }
 
 func TestABadModuleIsAMistake(t *testing.T) {

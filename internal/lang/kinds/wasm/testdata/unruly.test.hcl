@@ -4,12 +4,6 @@ case "a guest that spins is stopped" {
   expect "errors" { values = ["past its timeout of 10ms", "past its timeout of 10ms"] }
 }
 
-case "a failed call emits nothing, and the next one works" {
-  send "n" { values = [2, 0, 3, 4, 5, 6] }
-  expect "guest" { values = [0, 6] }
-  expect "errors" { values = ["unreachable", "outside the module's memory", "emit: expected int, found true", "stack overflow"] }
-}
-
 case "tables grow only so far" {
   send "n" { values = [7, 7, 8, 0] }
   expect "guest" { values = [7, 0] }
