@@ -29,6 +29,8 @@ const (
 	nothingCanFlow    figure = ": nothing can flow"
 	overtaken         figure = ": overtaken"
 	holdersHadChanged figure = ": holders had changed"
+	// pastDeadline counts the replacements that took longer than the schedule allows for.
+	pastDeadline figure = ": late"
 
 	lostMajority     figure = "lost majority"
 	rebootWaitTime   figure = "reboot wait"
@@ -222,9 +224,7 @@ func (d *Digest) merge(other *Digest) {
 		d.spread(f).Merge(other.spread(f))
 	}
 	for class, t := range other.Tracks {
-		for i := range *t {
-			(*d.track(class))[i].merge(&(*t)[i])
-		}
+		d.track(class).merge(t)
 	}
 }
 
@@ -255,6 +255,23 @@ func (d *Digest) track(class string) *track {
 		d.Tracks[class] = newTrack(d.Phases)
 	}
 	return d.Tracks[class]
+}
+
+// whileUp adds up the tracks of all the classes that have a majority up.
+func (d *Digest) whileUp() *track {
+	sum := newTrack(d.Phases)
+	for class, t := range d.Tracks {
+		if strings.HasPrefix(class, majorityUp) {
+			sum.merge(t)
+		}
+	}
+	return sum
+}
+
+func (t track) merge(other *track) {
+	for i := range t {
+		t[i].merge(&(*other)[i])
+	}
 }
 
 func (h *home) untouched(a act) bool {

@@ -54,10 +54,13 @@ func (d *Digest) plotLatency(p *panel) {
 		p.path("#ddd", [][2]float64{{x(phase.From), 0}, {x(phase.From), 1}})
 		p.label(x(phase.From), -0.1-0.08*float64(i%2), "start", fmt.Sprintf("%s, %v", phase.Name, phase.To-phase.From))
 	}
-	for _, class := range slices.Sorted(maps.Keys(d.Tracks)) {
+	tracks := maps.Clone(d.Tracks)
+	maps.DeleteFunc(tracks, func(class string, _ *track) bool { return strings.HasPrefix(class, majorityUp) })
+	tracks[majorityUp] = d.whileUp()
+	for _, class := range slices.Sorted(maps.Keys(tracks)) {
 		var points [][2]float64
-		for i := range *d.Tracks[class] {
-			if b := &(*d.Tracks[class])[i]; b.From >= from && b.Latency.Total() > 0 {
+		for i := range *tracks[class] {
+			if b := &(*tracks[class])[i]; b.From >= from && b.Latency.Total() > 0 {
 				points = append(points, [2]float64{x(b.From), logScale(b.Latency.Quantile(0.99, b.Latency.Total()))})
 			}
 		}

@@ -169,17 +169,13 @@ func (d *Digest) describe(p phaseCost) Phase {
 		HostCores: cores(p.Cost.Hosts), LabCores: cores(p.Cost.Lab), MachineCores: cores(p.Cost.Machine),
 		Written: float64(p.Cost.Written) / seconds / float64(d.Config.Bodies),
 	}
-	var up bin
 	for class, t := range d.Tracks {
 		if sum := t.between(p.From, p.To); sum.Inputs.Load() > 0 {
 			described.Rate += float64(sum.Inputs.Load()) / seconds
 			described.Latency[class] = sum.latency()
-			if strings.HasPrefix(class, majorityUp) {
-				up.merge(sum)
-			}
 		}
 	}
-	if up.Inputs.Load() > 0 {
+	if up := d.whileUp().between(p.From, p.To); up.Inputs.Load() > 0 {
 		described.Latency[majorityUp] = up.latency()
 	}
 	return described
@@ -223,6 +219,9 @@ func (r *Report) unmeasured(f figure) (text string) {
 	}
 	if n := r.digest.Counts[f+holdersHadChanged]; n > 0 {
 		text += fmt.Sprintf("; %d had no majority after all", n)
+	}
+	if n := r.digest.Counts[f+pastDeadline]; n > 0 {
+		text += fmt.Sprintf("; %d took over %v with every holder up", n, mendTime)
 	}
 	return text
 }

@@ -173,8 +173,8 @@ func (h *household) repair(ctx context.Context, at time.Duration, tasks *sync.Wa
 					return
 				}
 				h.run.digest.sampleTime(replaceTime, h.run.now()-at)
-				if deadline := h.mendDeadline(at); h.run.now() > deadline {
-					h.checker.Report(history.Stuck, "host %d, due at %v, was replaced %v late", o.site.number, at, (h.run.now() - deadline).Round(time.Millisecond))
+				if h.run.now() > h.mendDeadline(at) {
+					h.run.digest.count(replaceTime+pastDeadline, 1)
 				}
 			})
 		}
