@@ -24,6 +24,11 @@ type sessions struct{ *Member }
 
 func (m sessions) Up(key ident.Key, opening peers.Opening) { m.peers.Up(key, opening) }
 
+func (m sessions) Uses(key ident.Key) bool {
+	p := m.peers.ByKey(key)
+	return p != nil && p.Greeted
+}
+
 func (m sessions) Down(key ident.Key) {
 	if p := m.peers.ByKey(key); p != nil && p.Up && !m.local.Stopped {
 		m.local.Now, p.Up = m.local.Env.Now(), false

@@ -33,7 +33,9 @@ func (m *Member) pollElection() {
 		m.election.Reset()
 		return
 	}
-	m.election.Poll()
+	if m.election.Poll() {
+		m.announce() // ahead of the request for votes, or a voter would take itself for free in the new term
+	}
 	m.advance()
 }
 

@@ -110,12 +110,12 @@ func (e *Election) patience(failed int) time.Duration {
 	return timing.Campaign(min(backoff, timing.MaxBackoff), e.peers.LongestTrip(e.member.View().Holders))
 }
 
-// Poll campaigns if that is due. It is for a started replica that is not Led.
-func (e *Election) Poll() {
+// Poll campaigns if that is due, and reports whether it did. It is for a started replica that is not Led.
+func (e *Election) Poll() (stood bool) {
 	m, r := e.member, e.member.Replica
 	if r.LearnJoint(m.View()); !e.eligible() || !m.Saved().View.Holders.Majority(e.peers.Ready) {
 		e.standing, e.waiting = 0, false
-		return
+		return false
 	}
 	holders := m.Saved().View.Holders
 	switch {
@@ -127,19 +127,20 @@ func (e *Election) Poll() {
 	}
 	if !e.free() {
 		e.waiting = false
-		return
+		return false
 	}
 	if !holders.Majority(e.wouldVote) {
 		e.waiting = false
 		e.askCommitted()
-		return
+		return false
 	}
 	if !e.waiting {
 		e.waiting, e.freeAt = true, m.Now
 	}
-	if m.Due(e.freeAt + e.turn(holders)) {
+	if stood = m.Due(e.freeAt + e.turn(holders)); stood {
 		e.stand()
 	}
+	return stood
 }
 
 func (e *Election) stand() {

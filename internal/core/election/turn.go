@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -18,12 +19,17 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 	m, priority, load := e.member, e.Priority(), e.Load(e.member.Key)
 	keener, ahead := 0, 0
 	for _, p := range e.peers.All {
-		g, theirs := &p.Greeting, p.Greeting.Load
-		if g.End.Index == 0 { // it has yet to miss the leader
+		g, theirs, end := &p.Greeting, p.Greeting.Load, p.Greeting.End
+		if end.Index == 0 { // it has yet to miss the leader, or to start
 			theirs = e.Load(p.Key)
 		}
+		// A rebooted holder is about to start, and may not yet have heard that this one has.
+		starting := g.Rebooted && !g.Started && !m.Due(p.GreetedAt+2*p.RoundTrip(m.Now))
+		if starting {
+			end = g.Last
+		}
 		switch {
-		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !g.Ready || g.End.Index != 0 && !e.mayWin(holders, g.End):
+		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !g.Ready && !starting || end.Index != 0 && !e.mayWin(holders, end, p):
 		case g.Abstains && m.Due(p.GreetedAt+p.RoundTrip(m.Now)): // a new contact may only not have been greeted yet
 		case g.Failed > e.failed:
 		case g.Failed == e.failed && g.Priority > priority:
@@ -35,13 +41,13 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 	return timing.Turn(keener, ahead, e.peers.LongestTrip(holders))
 }
 
-// mayWin reports whether a majority might vote for a log that ends here.
-func (e *Election) mayWin(holders ledger.Holders, end replica.Position) bool {
+// mayWin reports whether a majority might vote for a peer whose log ends here.
+func (e *Election) mayWin(holders ledger.Holders, end replica.Position, p *peers.Peer) bool {
 	return holders.Majority(func(replicaID uint64) bool {
 		if replicaID == e.member.Replica.ReplicaID() {
 			return !end.Before(e.member.Replica.End())
 		}
-		return e.peers.Ready(replicaID) && accepts(e.peers.WithReplica(replicaID), end)
+		return replicaID == p.ReplicaID || e.peers.Ready(replicaID) && accepts(e.peers.WithReplica(replicaID), end)
 	})
 }
 

@@ -45,7 +45,7 @@ func (l *Leader) pollAway() {
 // reviewAway asks for a plan if the last one is wrong about whether a peer is away. Most such changes
 // bring a plan anyway, but not those of a disk alone.
 func (l *Leader) reviewAway(p *peers.Peer) {
-	if l.speculative == nil || l.planDue != timing.Never {
+	if l.speculative == nil {
 		return
 	}
 	view := l.speculative.View
@@ -55,9 +55,9 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	}
 	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
-		l.Replan(member.Name+" is up", returnDelay(p))
-	case !ready && !away:
-		l.Replan(member.Name+" cannot save", 0)
+		l.Replan(member.Name+" is up", returnDelay(p)) // not at leisure: a reboot does not wait for it until then
+	case !ready && !away && l.planDue == timing.Never:
+		l.replanAtLeisure(member.Name+" cannot save", 0)
 	}
 }
 

@@ -228,7 +228,7 @@ func (l *Leader) confirmSwap() {
 
 // mayOpenEpoch is mayPlan for a change of holders, which is reviewed again if it must wait.
 func (l *Leader) mayOpenEpoch() bool {
-	may := l.mayPlan()
+	may := l.mayPlan() && l.rest() == 0
 	if !may {
 		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
 	}

@@ -47,12 +47,6 @@ func (l *Leader) ShouldResign() bool {
 	})
 }
 
-// rested reports whether the Body has got over its last plan. At a distance, a hand-over on top of a recovery would make two.
-func (l *Leader) rested() bool {
-	trip := l.peers.Distance()
-	return trip < timing.Stagger || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+timing.Rest(trip))
-}
-
 // hasSuccessor reports whether a suitable holder could lead now. One that lacks entries of an
 // earlier term could not: it would lose to this member, which would win and resign again and again.
 func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {

@@ -13,6 +13,7 @@ const (
 	opData
 	opMoved // the last in its lane: the rest goes directly
 	opClose
+	opAfresh // first on a direct session: its sender has ended the tunnel, and hands nothing over
 )
 
 // An envelope goes outward from an end to the relay, and inward from there.
@@ -48,6 +49,10 @@ func (r *Router) open(from *path, data []byte) {
 	case e.op == opReaches:
 		for from.reaches, r.due = nil, 0; in.More() && in.Err() == nil; {
 			from.reaches = append(from.reaches, ledger.MemberID(in.Uint()))
+		}
+	case e.op == opAfresh:
+		if from.tunnel != nil && from.tunnel.id == e.tunnel {
+			r.endTunnel(from)
 		}
 	case e.inward && r.take(from, e), !e.inward && r.forward(from, e):
 	case e.op != opClose && r.idOf(from) != 0:

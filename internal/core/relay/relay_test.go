@@ -76,6 +76,8 @@ func (n *node) Up(peer ident.Key, _ peers.Opening) {
 	n.sessions[peer[0]]++
 }
 
+func (n *node) Uses(peer ident.Key) bool { return n.got[peer[0]] != [wire.Lanes]uint64{} }
+
 func (n *node) Down(peer ident.Key) { n.up[peer[0]], n.downs = false, n.downs+1 }
 
 // Receive allows a gap only if one end or the other has had a Down since the last message.

@@ -22,6 +22,8 @@ import (
 type Owner interface {
 	Up(peer ident.Key, opening peers.Opening)
 	Down(peer ident.Key)
+	// Uses reports whether anything rests on the session yet.
+	Uses(peer ident.Key) bool
 	Receive(from ident.Key, message []byte)
 }
 
@@ -128,12 +130,17 @@ func (r *Router) PeerUp(key ident.Key, nonce uint64) {
 	}
 	r.paths = append(slices.DeleteFunc(r.paths, func(other *path) bool { return other == p }), p)
 	p.direct, p.opening, r.due = true, peers.Opening{Ours: nonce, Theirs: nonce}, 0
-	if p.tunnel != nil && p.tunnel.up {
+	t := p.tunnel
+	if t != nil && t.up && r.owner.Uses(key) {
 		r.beginHandover(p)
 		return
 	}
-	r.closeTunnel(p)
-	r.owner.Up(key, p.opening)
+	if t != nil { // a handover would only make the first greetings wait for the relay
+		r.post(p, envelope{op: opAfresh, tunnel: t.id})
+	}
+	if r.closeTunnel(p); t == nil || !t.up {
+		r.owner.Up(key, p.opening)
+	}
 }
 
 // PeerDown says that a direct session is over.

@@ -29,6 +29,8 @@ type consensus struct {
 	// leading is the term in which this replica leads, or 0.
 	leading   uint64
 	voteGuard Position
+	// request is the last for a vote, unless that campaign was given up.
+	request *pb.Message
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
 	// commits holds, for each follower, an append that says only how far the log is committed.
@@ -127,6 +129,9 @@ func (r *Replica) Reconnected(replicaID uint64) {
 		r.thrift.reset(r.transmit)
 		r.node.ReportUnreachable(replicaID)
 		r.node.Tick()
+	} else if ask := r.request; ask != nil && r.node.BasicStatus().RaftState == raft.StateCandidate && ask.GetTerm() == r.meta.term {
+		// Raft asks only once, and the replica may have started since.
+		r.transmit(&pb.Message{Type: ask.Type, To: &replicaID, Term: ask.Term, Index: ask.Index, LogTerm: ask.LogTerm})
 	}
 }
 
@@ -217,6 +222,8 @@ func (r *Replica) send(message *pb.Message) {
 		return
 	case pb.MsgPreVote:
 		return
+	case pb.MsgVote:
+		r.request = message
 	case pb.MsgApp:
 		r.commits = slices.DeleteFunc(r.commits, func(held *pb.Message) bool { return held.GetTo() == to })
 		if len(message.Entries) == 0 && r.leading != 0 {

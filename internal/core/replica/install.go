@@ -37,7 +37,9 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 	case number == 0 && !r.installing && term >= r.meta.term && r.offered.Before(offer):
 		r.offered = offer
 		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: int64(in.Uint())}
-		r.survey(r.incoming, nil, nil, answer)
+		if follows := in.Bool(); !follows {
+			r.survey(r.incoming, nil, nil, answer)
+		}
 	case current == nil || current.term != term || current.id != id || number > current.next:
 		answer(false)
 	case number == current.next:

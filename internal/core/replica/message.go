@@ -24,8 +24,7 @@ func IsBallot(message []byte) bool {
 }
 
 func (r *Replica) transmit(message *pb.Message) {
-	// A candidate has started, even if the greeting that says so is still on its way.
-	if !r.Owner.Reaches(message.GetTo()) && message.GetType() != pb.MsgVoteResp {
+	if !r.Owner.Reaches(message.GetTo()) {
 		if r.leading != 0 {
 			r.node.ReportUnreachable(message.GetTo())
 		}

@@ -16,6 +16,7 @@ import (
 
 // AskCommitted has another replica say how much of this one's log is.
 func (r *Replica) AskCommitted(replicaID uint64) {
+	r.request = nil
 	r.Owner.SendTo(replicaID, wire.AppendUints(r.Owner.Message(16), kindAskCommitted, r.log.last()), false)
 }
 
@@ -29,8 +30,9 @@ func (r *Replica) tellCommitted(to, last uint64) {
 	}
 }
 
+// receiveCommitted ignores an answer that a campaign has overtaken, since Raft would end that.
 func (r *Replica) receiveCommitted(from uint64, in *wire.Reader) {
-	if index, term := in.Uint(), in.Uint(); in.Err() == nil && r.atRest() {
+	if index, term := in.Uint(), in.Uint(); in.Err() == nil && r.request == nil && r.atRest() {
 		r.commitThrough(from, index, term)
 	}
 }

@@ -43,6 +43,8 @@ type outgoing struct {
 	index uint64
 	// reading is set while the image is in use off the loop.
 	reading, closed bool
+	// small is known once the image is measured.
+	measured, small bool
 	// attempt is nil once the connection has broken, which it did at brokeAt.
 	attempt *attempt
 	brokeAt time.Duration
@@ -88,13 +90,47 @@ func (r *Replica) beginSnapshot(replicaID uint64) {
 	r.afterCheckpoint(r.snapshotAwaits(replicaID, func() {
 		if !out.closed {
 			out.image, out.index = r.image(), r.checkpoint.Index
-			r.offer(out)
+			r.measureSnapshot(out)
 		}
 	}))
 }
 
+// measureSnapshot finds out whether the least chunk would hold all of a new image, and then offers it.
+func (r *Replica) measureSnapshot(out *outgoing) {
+	var beyond []byte
+	r.readImage(out, func() (err error) {
+		_, beyond, err = out.image.chunk(span{}, max(r.ChunkBytes/chunkUnits, 1))
+		return err
+	}, func() {
+		out.measured, out.small = true, beyond == nil
+		r.offer(out)
+	})
+}
+
+// readImage uses an image off the loop, and goes on unless its snapshot has been closed meanwhile.
+func (r *Replica) readImage(out *outgoing, read func() error, then func()) {
+	var err error
+	out.reading = true
+	r.Owner.Go(func() { err = read() }, r.snapshotAwaits(out.replicaID, func() {
+		if out.reading = false; out.closed {
+			out.image.Close()
+		} else if r.fail(err); err == nil {
+			then()
+		}
+	}))
+}
+
+// offer begins an attempt. A small state is not worth the answer's round trip, and follows at once in place of whatever is there.
 func (r *Replica) offer(out *outgoing) {
-	r.Owner.SendTo(out.replicaID, wire.AppendUints(r.beginPage(out.attempt, 0), uint64(r.ledger.StoredBytes())), false)
+	a := out.attempt
+	if a == nil || !out.measured {
+		return
+	}
+	r.Owner.SendTo(out.replicaID, wire.AppendBool(wire.AppendUints(r.beginPage(a, 0), uint64(r.ledger.StoredBytes())), out.small), out.small)
+	if out.small {
+		a.acked, a.rest = 1, []span{{digest: []byte{0}}}
+		r.sendPages(out)
+	}
 }
 
 func (r *Replica) beginPage(a *attempt, size int) []byte {
@@ -113,16 +149,10 @@ func (r *Replica) sendPages(out *outgoing) {
 	size := unit * min(a.window.Size()/2, chunkUnits)
 	var p chunk
 	var rest []span
-	var err error
-	out.reading = true
-	r.Owner.Go(func() { p, rest, err = out.image.next(a.rest, size, r.ChunkBytes) }, r.snapshotAwaits(out.replicaID, func() {
-		if out.reading = false; out.closed {
-			out.image.Close()
-			return
-		}
-		if r.fail(err); err != nil {
-			return
-		}
+	r.readImage(out, func() (err error) {
+		p, rest, err = out.image.next(a.rest, size, r.ChunkBytes)
+		return err
+	}, func() {
 		a.rest, a.skipped = rest, a.skipped+p.skipped
 		if out.attempt == a && !p.idle() {
 			p.skipped, a.skipped = a.skipped, 0
@@ -130,7 +160,7 @@ func (r *Replica) sendPages(out *outgoing) {
 			a.window.Sent(r.Owner.Now(), min(max(len(p.pairs)/unit, 1), chunkUnits)) // one long row must not fill the window
 		}
 		r.sendPages(out)
-	}))
+	})
 }
 
 func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {

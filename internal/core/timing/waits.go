@@ -26,8 +26,13 @@ func StreamWait(trip time.Duration) time.Duration { return Slack + trip }
 // A session that has come back needs a trip to greet, and one to catch up.
 func Wedge(trip time.Duration) time.Duration { return WedgeTime + 2*trip }
 
-// Rest is how long work flows after a plan before the lead is handed to a better holder: about as long as that will stop it.
-func Rest(trip time.Duration) time.Duration { return 8 * trip }
+// Rest is how long work flows after a plan before a needless change interrupts it: time for a value to cross several hosts.
+func Rest(trip time.Duration) time.Duration {
+	if trip < Stagger {
+		return 0
+	}
+	return 8 * trip
+}
 
 // Minority is how long work is held without a majority in touch. A holder that is, a trip away, may be opening tunnels to the others.
 func Minority(trip time.Duration) time.Duration { return MinorityPatience + 4*trip }

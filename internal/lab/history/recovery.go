@@ -47,7 +47,7 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -121,12 +121,11 @@ func (r *Recovery) Lasted(now time.Duration) time.Duration {
 }
 
 // Travel allows for links so slow that a value needs more than probeWindow with no fault at all, and for the values
-// from before the disturbance that its output must deliver first. The caller gives that time at RecoveryLimit,
-// for each route whose components all run by then, and 0 for the others.
+// from before the disturbance that its output must deliver first. The caller gives that time no later than RecoveryLimit,
+// for each route whose components all run then, and 0 for the others.
 func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Duration) {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
-	r.grace = map[*output]time.Duration{}
 	var lanes []*lane
 	older := maps.Clone(r.drained)
 	for _, s := range r.checker.senders {

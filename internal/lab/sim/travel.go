@@ -13,21 +13,28 @@ import (
 // A new value must then arrive as soon as its way and the backlog allow, which have no bound.
 func (w *world) allowForTravel() {
 	recovery, before := w.recovery, w.newest.Plan.Epoch
-	w.after(history.RecoveryLimit, func() {
-		if w.recovery == recovery {
-			recovery.Travel(func(route *workload.Route, older int) time.Duration { return w.way(route, older, before) })
-		}
-	})
+	// Components that have run in time may be between plans at the limit, as after a deploy. So it looks earlier too.
+	for _, early := range []time.Duration{time.Second, time.Second / 2, 0} {
+		w.after(history.RecoveryLimit-early, func() {
+			least := before + 1
+			if early == 0 {
+				least = min(least, w.newest.Plan.Epoch)
+			}
+			if w.recovery == recovery {
+				recovery.Travel(func(route *workload.Route, older int) time.Duration { return w.way(route, older, least) })
+			}
+		})
+	}
 }
 
 // way is what the links alone cost a value: to the leader, to each further host on its route and back, a commit,
 // and to the reader, behind the older values.
-// It is 0 unless each component runs now, under the newest plan or one made since an epoch.
-func (w *world) way(route *workload.Route, older int, before uint64) (total time.Duration) {
+// It is 0 unless each component runs now, in an epoch no older than least.
+func (w *world) way(route *workload.Route, older int, least uint64) (total time.Duration) {
 	var leader, last *machine
 	hosts := 0
 	for _, stage := range route.Stages {
-		host, plan := w.runs(w.workload.Components[stage.Component].Name, min(w.newest.Plan.Epoch, before+1))
+		host, plan := w.runs(w.workload.Components[stage.Component].Name, least)
 		if host == nil {
 			w.trace("the Body", "does not run", w.workload.Components[stage.Component].Name)
 			return 0

@@ -1,0 +1,29 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Each plan throws away the work under way, and at a distance that is seconds of it. So whatever
+// only improves a Body that works waits until the last plan has had its time.
+
+// rest is how long that has yet to be. It is 0 on a near network.
+func (l *Leader) rest() time.Duration {
+	return max(l.plannedAt+timing.Rest(l.peers.Distance())-l.member.Now, 0)
+}
+
+// rested reports whether the lead may be handed on.
+func (l *Leader) rested() bool {
+	rest := timing.Rest(l.peers.Distance())
+	return rest == 0 || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+rest)
+}
+
+// replanAtLeisure is Replan for a change that no component is waiting for, unless one is not placed.
+func (l *Leader) replanAtLeisure(cause string, delay time.Duration) {
+	if plan := &l.speculative.View.Plan; len(plan.Refusals) == 0 && plan.Term == l.term {
+		delay = max(delay, l.rest())
+	}
+	l.Replan(cause, delay)
+}
