@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"sync/atomic"
+	"time"
 )
 
 // Histogram counts numbers for any goroutine, and machines can exchange and merge it. Its buckets
@@ -25,6 +26,24 @@ func (h *Histogram) Add(value int64) {
 	value = max(value, 0)
 	h.counts[bucket(value)].Add(1)
 	Raise(&h.max, value)
+}
+
+// AddSince counts the microseconds from each time until now. Neighbours that share a bucket take one write.
+func (h *Histogram) AddSince(times []time.Duration, now time.Duration) {
+	var at int
+	var run, most int64
+	for _, since := range times {
+		value := max((now - since).Microseconds(), 0)
+		if next := bucket(value); next != at {
+			if run > 0 {
+				h.counts[at].Add(run)
+			}
+			at, run = next, 0
+		}
+		run, most = run+1, max(most, value)
+	}
+	h.counts[at].Add(run)
+	Raise(&h.max, most)
 }
 
 func bucket(value int64) int {

@@ -56,21 +56,32 @@ type windows struct{ *Load }
 
 func (windows) Now() time.Duration                  { return Now() }
 func (windows) Told(int64, history.Outcome, string) {}
-func (w windows) Delivered(due, now time.Duration)  { w.windowAt(due).delivered(due, now-due) }
 
-func (w windows) Sent(due, now time.Duration, deliveries int) {
-	w.windowAt(due).sent(deliveries, now-due)
+func (w windows) Sent(due []time.Duration, deliveries []int, now time.Duration) {
+	for len(due) > 0 {
+		window, n := w.windowOf(due)
+		window.sent(due[:n], deliveries[:n], now)
+		due, deliveries = due[n:], deliveries[n:]
+	}
+}
+
+func (w windows) Delivered(due []time.Duration, now time.Duration) {
+	for len(due) > 0 {
+		window, n := w.windowOf(due)
+		window.delivered(due[:n], now)
+		due = due[n:]
+	}
 }
 
 // schedule is when one Body's inputs are due, and which gets each. Several workers may draw the
 // same, and then each sends to one input in every few.
 type schedule struct {
 	*Traffic
-	start, wake time.Duration
-	gap         float64
-	next        int
-	random      rand.PCG
-	mine        []bool // by position in the program
+	start, wake   time.Duration
+	gap           float64
+	next          int
+	random        rand.PCG
+	share, shares int
 }
 
 func (s *schedule) due() time.Duration { return s.start + time.Duration(float64(s.next)*s.gap) }
@@ -92,11 +103,8 @@ func (l *Load) SetRate(rate float64) {
 	start, gap, seed, shares := Now(), float64(time.Second)/rate, l.seeds.Uint64(), int(math.Ceil(rate/perWorker))
 	for i, body := range l.bodies {
 		for share := range shares {
-			s := &schedule{Traffic: body, gap: gap, random: *rand.NewPCG(seed, uint64(i)), mine: make([]bool, len(body.feeds))}
+			s := &schedule{Traffic: body, gap: gap, random: *rand.NewPCG(seed, uint64(i)), share: share, shares: shares}
 			s.start = start + time.Duration(gap*float64(i)/float64(len(l.bodies)))
-			for ordinal, at := range body.program.Inputs {
-				s.mine[at] = ordinal%shares == share
-			}
 			worker := (i*shares + share) % len(workers)
 			workers[worker] = append(workers[worker], s)
 		}
@@ -118,8 +126,8 @@ func (l *Load) generate(schedules []*schedule) {
 		for _, s := range schedules {
 			if now := Now(); s.wake <= now && s.due() <= now {
 				for end := s.next + largestBurst; s.next < end && s.due() <= now; s.next++ {
-					if at := s.program.Pick(s.random.Uint64()); s.mine[at] {
-						burst.Add(s.Traffic, at, s.due())
+					if input := s.program.PickInput(s.random.Uint64()); s.shares == 1 || input%s.shares == s.share {
+						burst.Add(input, s.due())
 					}
 				}
 				// The rest is bounded, so that no client can slow the schedule.
@@ -163,15 +171,19 @@ func (l *Load) Measure(ctx context.Context, length time.Duration) (*Window, erro
 	return w, err
 }
 
-func (l *Load) windowAt(due time.Duration) *Window {
-	w := l.window.Load()
+// windowOf returns the window of the first time, and how many times in a row are in it.
+func (l *Load) windowOf(due []time.Duration) (w *Window, count int) {
+	w, end := l.window.Load(), time.Duration(math.MaxInt64)
 	for w.opening.Load() {
 		runtime.Gosched()
 	}
-	for w.start > due {
-		w = w.before
+	for w.start > due[0] {
+		w, end = w.before, w.start
 	}
-	return w
+	for count < len(due) && w.start <= due[count] && due[count] < end {
+		count++
+	}
+	return w, count
 }
 
 // Drain stops the load and waits until every outcome is told and every saved value delivered.

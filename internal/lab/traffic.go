@@ -2,6 +2,8 @@ package lab
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
@@ -53,10 +55,10 @@ func (oneByOne) Dispatch() time.Duration { return 0 }
 // Tally takes the figures of a Traffic. Times of values are their places in the schedule.
 type Tally interface {
 	Now() time.Duration
-	// Sent is told how many deliveries a value should lead to.
-	Sent(due, now time.Duration, deliveries int)
+	// Sent is told how many deliveries each value should lead to.
+	Sent(due []time.Duration, deliveries []int, now time.Duration)
 	Told(count int64, outcome history.Outcome, reason string)
-	Delivered(due, now time.Duration)
+	Delivered(due []time.Duration, now time.Duration)
 }
 
 // Traffic sends one program's inputs, and has everything that comes back checked.
@@ -65,22 +67,20 @@ type Traffic struct {
 	checker *history.Checker
 	tally   Tally
 	client  Waves
-	feeds   []*feed // by position in the program
+	feeds   []feed // as Program.Inputs
 }
 
 // feed is one input's sender. Only one Burst uses it, so the checker and the system number its values alike.
 type feed struct {
 	sender *history.Sender
 	send   func([]workload.Value)
-	due    []time.Duration
 }
 
 // NewTraffic returns a Traffic on which every input and output has yet to be opened.
 func NewTraffic(program *workload.Program, checker *history.Checker, client Waves, tally Tally) *Traffic {
-	t := &Traffic{program, checker, tally, client, make([]*feed, len(program.Components))}
-	feeds := make([]feed, len(program.Inputs))
+	t := &Traffic{program, checker, tally, client, make([]feed, len(program.Inputs))}
 	for i, at := range program.Inputs {
-		feeds[i].sender, t.feeds[at] = checker.Sender(program.Components[at].Name, ""), &feeds[i]
+		t.feeds[i].sender = checker.Sender(program.Components[at].Name, "")
 	}
 	return t
 }
@@ -88,51 +88,62 @@ func NewTraffic(program *workload.Program, checker *history.Checker, client Wave
 // Open opens the input or output at this position in the program.
 func (t *Traffic) Open(ctx context.Context, at int) (err error) {
 	name := t.program.Components[at].Name
-	if f := t.feeds[at]; f != nil {
-		f.send, err = t.client.Sender(ctx, name, func(first, last int64, outcome history.Outcome, reason string) {
-			f.sender.Told(first, last, outcome)
+	if input := slices.Index(t.program.Inputs, at); input >= 0 {
+		sender := t.feeds[input].sender
+		t.feeds[input].send, err = t.client.Sender(ctx, name, func(first, last int64, outcome history.Outcome, reason string) {
+			sender.Told(first, last, outcome)
 			t.tally.Told(last-first+1, outcome, reason)
 		})
 		return err
 	}
-	reader, timed := t.checker.Reader(name), t.tally.Delivered
+	reader := t.checker.Reader(name)
 	return t.client.Receive(ctx, name, func(d history.Deliveries, garbled error) {
 		if garbled != nil {
 			t.checker.Report(history.WrongResult, "from number %d on, %s delivered %v", d.First, name, garbled)
-		} else {
-			reader.Delivered(d, t.tally.Now(), timed)
+			return
 		}
+		due, now := times.Get().(*[]time.Duration), t.tally.Now()
+		*due = reader.Delivered(d, now, (*due)[:0])
+		t.tally.Delivered(*due, now)
+		times.Put(due)
 	})
 }
 
-// Burst gathers the inputs that are due, by feed. It is for one goroutine.
+var times = sync.Pool{New: func() any { return new([]time.Duration) }}
+
+// Burst gathers the values that are due for one Traffic after another. It is for one goroutine.
 type Burst struct {
-	feeds  []*feed
-	values []workload.Value
+	// due is by input, and inputs lists those that have any.
+	due        [][]time.Duration
+	inputs     []int
+	values     []workload.Value
+	deliveries []int
 }
 
-// Add schedules a value for the input at this position.
-func (b *Burst) Add(t *Traffic, at int, due time.Duration) {
-	f := t.feeds[at]
-	if f.due = append(f.due, due); len(f.due) == 1 {
-		b.feeds = append(b.feeds, f)
+// Add schedules a value for the input at this place in Program.Inputs.
+func (b *Burst) Add(input int, due time.Duration) {
+	if input >= len(b.due) {
+		b.due = append(b.due, make([][]time.Duration, input+1-len(b.due))...)
+	}
+	if b.due[input] = append(b.due[input], due); len(b.due[input]) == 1 {
+		b.inputs = append(b.inputs, input)
 	}
 }
 
 // Send sends all that was added, and returns how long the client would now hold further values.
 func (b *Burst) Send(t *Traffic) time.Duration {
 	now := t.tally.Now()
-	for _, f := range b.feeds {
-		n := f.sender.Sending(f.due...)
-		b.values = b.values[:0]
-		for _, due := range f.due {
-			b.values = append(b.values, f.sender.Value(n))
-			t.tally.Sent(due, now, f.sender.Reach(n))
-			n++
+	for _, input := range b.inputs {
+		f, due := t.feeds[input], b.due[input]
+		first := f.sender.Sending(due...)
+		b.values, b.deliveries = b.values[:0], b.deliveries[:0]
+		for n := first; n < first+int64(len(due)); n++ {
+			b.values, b.deliveries = append(b.values, f.sender.Value(n)), append(b.deliveries, f.sender.Reach(n))
 		}
+		t.tally.Sent(due, b.deliveries, now)
 		f.send(b.values)
-		f.due = f.due[:0]
+		b.due[input] = due[:0]
 	}
-	b.feeds = b.feeds[:0]
+	b.inputs = b.inputs[:0]
 	return t.client.Dispatch()
 }

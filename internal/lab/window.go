@@ -51,21 +51,29 @@ type Window struct {
 	start, end time.Duration
 	before     *Window
 
-	expected atomic.Int64
+	trace []atomic.Int64
+
 	// These are in microseconds. lateness is of the generator itself.
 	latency, lateness Histogram
-	trace             []atomic.Int64
+	// expected lies apart from what readers look at.
+	expected atomic.Int64
 }
 
-func (w *Window) sent(deliveries int, late time.Duration) {
-	w.expected.Add(int64(deliveries))
-	w.lateness.Add(late.Microseconds())
+func (w *Window) sent(due []time.Duration, deliveries []int, now time.Duration) {
+	total := 0
+	for _, n := range deliveries {
+		total += n
+	}
+	w.expected.Add(int64(total))
+	w.lateness.AddSince(due, now)
 }
 
-func (w *Window) delivered(due, latency time.Duration) {
-	w.latency.Add(latency.Microseconds())
-	if bin := int((due - w.start) / traceBin); bin < len(w.trace) {
-		Raise(&w.trace[bin], int64(latency))
+func (w *Window) delivered(due []time.Duration, now time.Duration) {
+	w.latency.AddSince(due, now)
+	for i := 0; i < len(due) && w.trace != nil; i++ {
+		if bin := int((due[i] - w.start) / traceBin); bin < len(w.trace) {
+			Raise(&w.trace[bin], int64(now-due[i]))
+		}
 	}
 }
 

@@ -22,8 +22,8 @@ func TestQuantilesAreCloseAndNeverFlatter(t *testing.T) {
 func TestUndeliveredInputsAreInfinitelyLate(t *testing.T) {
 	var w Window
 	for i := range 1000 {
-		if w.sent(1, 0); i >= 5 {
-			w.delivered(0, time.Millisecond)
+		if w.sent([]time.Duration{0}, []int{1}, 0); i >= 5 {
+			w.delivered([]time.Duration{0}, time.Millisecond)
 		}
 	}
 	got := w.Latency()

@@ -41,16 +41,20 @@ type refusal struct {
 
 func (t *tally) Now() time.Duration { return t.run.now() }
 
-func (t *tally) Sent(due, _ time.Duration, deliveries int) {
-	b := t.slotAt(due)
-	b.Inputs.Add(1)
-	b.Expected.Add(int64(deliveries))
+func (t *tally) Sent(due []time.Duration, deliveries []int, _ time.Duration) {
+	for i, at := range due {
+		b := t.slotAt(at)
+		b.Inputs.Add(1)
+		b.Expected.Add(int64(deliveries[i]))
+	}
 }
 
-func (t *tally) Delivered(due, now time.Duration) {
-	t.slotAt(due).Latency.Add((now - due).Microseconds())
-	if t.run.phases[calmPhase].from <= due && due < t.run.acts[0].to {
-		lab.Raise(&t.slowest, int64(now-due))
+func (t *tally) Delivered(due []time.Duration, now time.Duration) {
+	for _, at := range due {
+		t.slotAt(at).Latency.Add((now - at).Microseconds())
+		if t.run.phases[calmPhase].from <= at && at < t.run.acts[0].to {
+			lab.Raise(&t.slowest, int64(now-at))
+		}
 	}
 }
 
@@ -97,7 +101,7 @@ func (h *household) load(ctx context.Context) {
 		}
 		h.sending.Lock()
 		for n := 0; n < largestBurst && next <= now; n, next = n+1, after(next) {
-			h.burst.Add(h.traffic, h.program.Pick(random.Uint64()), next)
+			h.burst.Add(h.program.PickInput(random.Uint64()), next)
 		}
 		h.burst.Send(h.traffic)
 		h.sending.Unlock()
@@ -117,9 +121,9 @@ func (h *household) sweep() {
 	if h.shape == workload.Reference {
 		count = 1
 	}
-	for _, at := range h.program.Inputs {
+	for input := range h.program.Inputs {
 		for range count {
-			h.burst.Add(h.traffic, at, now)
+			h.burst.Add(input, now)
 		}
 	}
 	h.burst.Send(h.traffic)

@@ -32,31 +32,33 @@ type Reader struct {
 // Reader returns the reader of the output with this name.
 func (c *Checker) Reader(name string) Reader { return Reader{c, c.outputAt[c.position(name)]} }
 
-// Delivered is Checker.Delivered for each value. It calls timed for those that should have come.
-func (r Reader) Delivered(all Deliveries, now time.Duration, timed func(sent, now time.Duration)) {
+// Delivered is Checker.Delivered for each value. It appends when those that should have come were sent.
+func (r Reader) Delivered(all Deliveries, now time.Duration, sent []time.Duration) []time.Duration {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
-	d := Delivery{Seq: all.First, Epoch: all.Epoch, Host: all.Host}
-	for _, d.Value = range all.Values {
-		if sent, ok := r.checker.delivered(r.output, &d, now); ok {
-			timed(sent, now)
+	r.checker.number(r.output, all.First, len(all.Values), all.Epoch, all.Host)
+	for i := range all.Values {
+		if at, ok := r.checker.delivered(r.output, all.First+uint64(i), &all.Values[i], now); ok {
+			sent = append(sent, at)
 		}
-		d.Seq++
 	}
+	return sent
 }
 
+// output has first what each delivery needs, since a wave finds it in no cache.
 type output struct {
-	at     int
-	name   string
-	oracle *workload.Oracle
-	lanes  map[laneKey]*lane
-	// latest is the lane of the last value, which came by latestRoute.
-	latest      *lane
-	latestRoute int64
-
 	seq, epoch uint64
 	host       string
-	stalled    bool
+	// latest is the lane of the last value, which came from latestSender by latestRoute.
+	latest                    *lane
+	latestSender, latestRoute int64
+	first                     lane
+
+	name    string
+	at      int
+	oracle  *workload.Oracle
+	lanes   map[laneKey]*lane
+	stalled bool
 }
 
 type laneKey struct {
@@ -70,53 +72,54 @@ type laneKey struct {
 func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent time.Duration, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.delivered(c.outputAt[c.position(name)], &d, now)
+	o := c.outputAt[c.position(name)]
+	c.number(o, d.Seq, 1, d.Epoch, d.Host)
+	return c.delivered(o, d.Seq, &d.Value, now)
 }
 
-func (c *Checker) delivered(o *output, d *Delivery, now time.Duration) (sent time.Duration, ok bool) {
-	name := o.name
-	c.summary.Delivered++
-	if d.Seq != o.seq+1 {
-		c.violate(Sequence, "%s delivered number %d after %d", name, d.Seq, o.seq)
+// number checks what consecutive deliveries have in common.
+func (c *Checker) number(o *output, first uint64, count int, epoch uint64, host string) {
+	if count == 0 {
+		return
 	}
-	o.seq = d.Seq
-	if d.Epoch != o.epoch || d.Host != o.host {
-		c.changedWriter(o, d)
+	c.summary.Delivered += int64(count)
+	if first != o.seq+1 {
+		c.violate(Sequence, "%s delivered number %d after %d", o.name, first, o.seq)
 	}
-	got := &d.Value
-	l := o.laneOf(got)
-	switch {
+	if o.seq = first + uint64(count) - 1; epoch == o.epoch && host == o.host {
+		return
+	}
+	if epoch < o.epoch {
+		c.violate(EpochBack, "%s delivered number %d in epoch %d, after epoch %d", o.name, first, epoch, o.epoch)
+	}
+	if o.epoch, o.host = epoch, host; host != "" {
+		c.wrote(epoch, o.at, host)
+	}
+}
+
+func (c *Checker) delivered(o *output, seq uint64, got *workload.Value, now time.Duration) (sent time.Duration, ok bool) {
+	switch l := o.laneOf(got); {
 	case l == nil || got.N < 1 || got.N > l.sender.sent() || !l.route.Passes(got.N):
-		c.violate(Phantom, "%s delivered %s at %d, which nobody sent that way", name, describe(got), d.Seq)
+		c.violate(Phantom, "%s delivered %s at %d, which nobody sent that way", o.name, describe(got), seq)
 	case got.N <= l.last:
 		c.violate(Repeated, "%s delivered value %d of %s at %d, in epoch %d, after value %d",
-			name, got.N, l.sender, d.Seq, d.Epoch, l.last)
+			o.name, got.N, l.sender, seq, o.epoch, l.last)
 	default:
 		l.advance(got.N)
 		if want := c.replay(l, got.N); *got != want {
-			c.violate(WrongResult, "%s delivered %s at %d, in epoch %d, not %s", name, describe(got), d.Seq, d.Epoch, describe(&want))
+			c.violate(WrongResult, "%s delivered %s at %d, in epoch %d, not %s", o.name, describe(got), seq, o.epoch, describe(&want))
 		}
 		c.watch.delivered(l, got.N, now)
-		return l.sender.times[got.N-l.sender.base-1], true
+		return l.sender.notes[got.N-l.sender.base-1].sent(), true
 	}
 	return 0, false
 }
 
 func (o *output) laneOf(v *workload.Value) *lane {
-	if o.latest == nil || o.latestRoute != v.Route || o.latest.sender.ID != v.Sender {
-		o.latest, o.latestRoute = o.lanes[laneKey{o.oracle.Route(v.Route), v.Sender}], v.Route
+	if o.latest == nil || o.latestRoute != v.Route || o.latestSender != v.Sender {
+		o.latest, o.latestSender, o.latestRoute = o.lanes[laneKey{o.oracle.Route(v.Route), v.Sender}], v.Sender, v.Route
 	}
 	return o.latest
-}
-
-func (c *Checker) changedWriter(o *output, d *Delivery) {
-	if d.Epoch < o.epoch {
-		c.violate(EpochBack, "%s delivered number %d in epoch %d, after epoch %d", o.name, d.Seq, d.Epoch, o.epoch)
-	}
-	o.epoch, o.host = d.Epoch, d.Host
-	if d.Host != "" {
-		c.wrote(d.Epoch, o.at, d.Host)
-	}
 }
 
 func (l *lane) advance(n int64) {

@@ -136,7 +136,7 @@ func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Durati
 		}
 	}
 	for _, l := range lanes {
-		r.grace[l.output] = max(r.grace[l.output], way(l.route, older[l.output])-probeWindow)
+		r.grace[l.output] = max(r.grace[l.output], way(&l.route, older[l.output])-probeWindow)
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Durati
 func (l *lane) older() (count int) {
 	s := l.sender
 	for n := l.last + 1; n < s.afterLoss; n++ {
-		if s.fates[n-s.base-1]&toldNever == 0 {
+		if s.notes[n-s.base-1].fate()&toldNever == 0 {
 			count++
 		}
 	}

@@ -42,27 +42,35 @@ type Sender struct {
 	ID int64
 
 	checker *Checker
-	input   int
-	via     string
-	lanes   []*lane
-
-	// fates[i] and times[i] are for number base+i+1. Earlier ones were told and passed by every lane.
-	base      int64
-	fates     []fate
-	times     []time.Duration
-	trimAt    int
-	unsettled map[int64]fate
+	// notes[i] is for number base+i+1. Earlier ones were told and passed by every lane.
+	base   int64
+	notes  []note
+	trimAt int
+	// sieved holds the lanes that only some values take. All take the others, of which there are whole.
+	sieved []*lane
+	whole  int
+	input  int
 
 	barredFrom int64 // if not zero, values from here on were sent on a side without a majority
 	afterLoss  int64 // the first value sent after the latest disturbance
+
+	via       string
+	lanes     []*lane
+	unsettled map[int64]fate
 }
+
+// note is when a value was sent, with its fate in the lowest byte.
+type note int64
+
+func (n note) sent() time.Duration { return time.Duration(n >> 8) }
+func (n note) fate() fate          { return fate(n & 0xff) }
 
 // lane is how far one sender's values have come along one route.
 type lane struct {
 	sender *Sender
-	output *output
-	route  *workload.Route
 	last   int64
+	route  workload.Route
+	output *output
 }
 
 // Sender starts a series of values for an input. If they only ever go through one host, via
@@ -74,8 +82,16 @@ func (c *Checker) Sender(input, via string) *Sender {
 	for _, o := range c.outputs {
 		for _, route := range o.oracle.Routes {
 			if route.Input() == s.input {
-				l := &lane{sender: s, output: o, route: route}
-				s.lanes, o.lanes[laneKey{route, s.ID}] = append(s.lanes, l), l
+				l := &o.first
+				if l.sender != nil {
+					l = new(lane)
+				}
+				*l = lane{sender: s, output: o, route: *route}
+				if s.lanes, o.lanes[laneKey{route, s.ID}] = append(s.lanes, l), l; route.Sieved() {
+					s.sieved = append(s.sieved, l)
+				} else {
+					s.whole++
+				}
 			}
 		}
 	}
@@ -92,12 +108,12 @@ func (s *Sender) Sending(times ...time.Duration) (first int64) {
 	c := s.checker
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(s.fates) >= s.trimAt {
+	if len(s.notes) >= s.trimAt {
 		s.trim()
 	}
 	first = s.sent() + 1
 	for _, at := range times {
-		s.fates, s.times = append(s.fates, 0), append(s.times, at)
+		s.notes = append(s.notes, note(at)<<8)
 		c.watch.offered(s, s.sent(), at)
 	}
 	c.summary.Sent += int64(len(times))
@@ -109,8 +125,8 @@ func (s *Sender) Value(n int64) workload.Value { return s.checker.program.Value(
 
 // Reach counts the deliveries that value n leads to if it is saved.
 func (s *Sender) Reach(n int64) int {
-	count := 0
-	for _, l := range s.lanes {
+	count := s.whole
+	for _, l := range s.sieved {
 		if l.route.Passes(n) {
 			count++
 		}
@@ -157,21 +173,21 @@ func (s *Sender) Told(first, last int64, outcome Outcome) {
 func (s *Sender) WasSaved(n int64) bool {
 	s.checker.mutex.Lock()
 	defer s.checker.mutex.Unlock()
-	return n > s.base && n <= s.sent() && s.fates[n-s.base-1]&toldSaved != 0
+	return n > s.base && n <= s.sent() && s.notes[n-s.base-1].fate()&toldSaved != 0
 }
 
 func (s *Sender) String() string {
 	return fmt.Sprintf("sender %d (%s)", s.ID, s.checker.program.Components[s.input].Name)
 }
 
-func (s *Sender) sent() int64 { return s.base + int64(len(s.fates)) }
+func (s *Sender) sent() int64 { return s.base + int64(len(s.notes)) }
 
 // learn adds evidence about value n, which comes from witness, and returns what was known before.
 func (s *Sender) learn(n int64, evidence fate, witness string) fate {
 	var before fate
 	if n > s.base {
-		before = s.fates[n-s.base-1]
-		s.fates[n-s.base-1] |= evidence
+		before = s.notes[n-s.base-1].fate()
+		s.notes[n-s.base-1] |= note(evidence)
 	} else if known, ok := s.unsettled[n]; ok {
 		before = known
 		s.unsettled[n] |= evidence
@@ -206,25 +222,24 @@ func (s *Sender) trim() {
 		passed = min(passed, l.last)
 	}
 	done := 0
-	for ; s.base < passed && s.fates[done]&told != 0; done++ {
+	for ; s.base < passed && s.notes[done].fate()&told != 0; done++ {
 		s.base++
-		if f := s.fates[done]; f&told == toldUnknown && len(s.unsettled) < maxUnsettled {
+		if f := s.notes[done].fate(); f&told == toldUnknown && len(s.unsettled) < maxUnsettled {
 			if s.unsettled == nil {
 				s.unsettled = map[int64]fate{}
 			}
 			s.unsettled[s.base] = f
 		}
 	}
-	s.fates = s.fates[:copy(s.fates, s.fates[done:])]
-	s.times = s.times[:copy(s.times, s.times[done:])]
-	s.trimAt = 2*len(s.fates) + 64
+	s.notes = s.notes[:copy(s.notes, s.notes[done:])]
+	s.trimAt = 2*len(s.notes) + 64
 }
 
 // owed counts the values that are known to be in the Body and have yet to come along the lane.
 func (l *lane) owed() (count, first int64) {
 	s := l.sender
 	for n := s.sent(); n > l.last; n-- {
-		if s.fates[n-s.base-1]&present != 0 && l.route.Passes(n) {
+		if s.notes[n-s.base-1].fate()&present != 0 && l.route.Passes(n) {
 			count, first = count+1, n
 		}
 	}

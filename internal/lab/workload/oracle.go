@@ -99,6 +99,9 @@ func (o *Oracle) Route(id int64) *Route { return o.byID[id] }
 // Input is the position of the input where the route starts.
 func (r *Route) Input() int { return r.Stages[0].Component }
 
+// Sieved reports whether the route has a filter that drops anything.
+func (r *Route) Sieved() bool { return len(r.filters) > 0 }
+
 // Passes reports whether a sender's nth value gets through the route's filters.
 func (r *Route) Passes(n int64) bool {
 	for _, f := range r.filters {

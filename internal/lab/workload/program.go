@@ -89,7 +89,10 @@ func (p *Program) Capabilities() []string {
 }
 
 // Pick turns a uniformly random number into the position of the input that gets the next value.
-func (p *Program) Pick(random uint64) int { return p.Inputs[p.inputs.pick(random)] }
+func (p *Program) Pick(random uint64) int { return p.Inputs[p.PickInput(random)] }
+
+// PickInput is Pick, but gives the place in Inputs.
+func (p *Program) PickInput(random uint64) int { return p.inputs.pick(random) }
 
 // Source returns the program in HCL.
 func (p *Program) Source() string {
