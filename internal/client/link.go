@@ -46,6 +46,8 @@ type link struct {
 	writing bool
 	// restUntil is when the writer's next wave may leave, and dispatchFrom when Dispatch's may.
 	restUntil, dispatchFrom time.Duration
+	// floodUntil is when the last large wave stops counting.
+	floodUntil time.Duration
 	lastID                  uint64
 	calls                   map[uint64]func(protocol.Reply)
 	flights                 flights

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
@@ -119,6 +120,9 @@ func (l *link) wrote() {
 	}
 }
 
+// A wave of floodBytes is worth its cost. A longer gap than floodGap would then only stall the flood's credit, and small values beside it.
+const floodBytes, floodGap = 64 << 10, time.Millisecond
+
 // gather moves everything that is due to l.wave. It needs Client.mu.
 func (l *link) gather() {
 	c, before := l.client, l.flights.count
@@ -140,6 +144,11 @@ func (l *link) gather() {
 	// the waves of many clients together, and a process with many clients wakes once for all.
 	if gap := l.hello.Gap; gap > 0 && l.flights.count > max(before, 1) {
 		at := time.Now()
+		if now := at.Sub(c.origin); l.wave.Len() >= floodBytes {
+			l.floodUntil, gap = now+timing.QueueTime, floodGap
+		} else if now < l.floodUntil {
+			gap = floodGap
+		}
 		l.restUntil = at.Sub(c.origin) + gap - time.Duration(at.UnixNano())%gap
 	}
 }
