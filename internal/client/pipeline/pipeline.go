@@ -169,6 +169,7 @@ func (p *Pipeline) launch(link Link, b *batch) {
 	b.sealed, b.attempt, b.under = true, p.attempts, p.id
 	p.flying++
 	p.credit.flying += b.cost
+	b.ahead, b.launched = p.credit.flying, p.options.Now()
 	link.Launch(b.attempt, ledger.Send{Sender: p.id, TypeTag: p.tag, After: p.lastUndecided(), First: b.first, Count: b.count, Values: b.values}, b.doubt)
 }
 
@@ -209,7 +210,7 @@ func (p *Pipeline) Answer(attempt uint64, receipt *msg.Receipt) {
 		return
 	}
 	b := p.batches[at]
-	p.credit.grant(receipt.Credit.For(b.cost), p.options.Now())
+	p.credit.grant(receipt.Credit, b, p.options.Now())
 	if p.land(b); receipt.Err == nil {
 		p.decide(b, verdict{epoch: receipt.Epoch, lost: receipt.Lost, forgotten: receipt.Forgotten})
 	} else {
@@ -293,7 +294,11 @@ func (p *Pipeline) Detach() {
 		p.abandon(b)
 	}
 	p.rewind = true
+	p.credit.granted.Move()
 }
+
+// Credit is the weight that may be unanswered.
+func (p *Pipeline) Credit() int { return p.credit.size() }
 
 // Tend applies timeouts, and the refusal if there is one. It reports whether it needs another Tick.
 func (p *Pipeline) Tend(refusal *msg.Error) bool {

@@ -48,6 +48,9 @@ type batch struct {
 	// weight is its share of the window, and cost the credit that it takes.
 	weight, cost int
 	began        time.Duration
+	// ahead is the credit that was in use once it was last launched.
+	ahead    int
+	launched time.Duration
 	// attempt is the one that awaits a receipt, or 0; under is the sender id last used.
 	attempt, under uint64
 	// A sealed batch takes no more values.

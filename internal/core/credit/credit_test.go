@@ -29,7 +29,8 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 		tickets         []*Ticket[int]
 		flying          []flight
 		now, free       time.Duration
-		grants, holding = slices.Repeat([]int{Initial}, senders), make([]int, senders)
+		grants, holding = make([]Granted, senders), make([]int, senders)
+		ahead           []int
 	)
 	passed = make([]int, senders)
 	gate.SetPath(Path{Distance: p.delay})
@@ -40,7 +41,8 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 	for ; now < span; now += tick {
 		for ; len(flying) > 0 && flying[0].due <= now; flying = flying[1:] {
 			t := flying[0].ticket
-			grants[t.Sender], holding[t.Sender] = gate.Answered(t, now, most).For(t.Weight), holding[t.Sender]-t.Weight
+			grants[t.Sender].Take(gate.Answered(t, now, most), ahead[t.Item], now-t.enteredAt)
+			holding[t.Sender] -= t.Weight
 			if now > span/2 {
 				passed[t.Sender] += t.Weight / int(span/2/time.Second)
 				onPath, inAll = max(onPath, now-t.passedAt), max(inAll, now-t.enteredAt)
@@ -49,15 +51,17 @@ func (p path) flood(senders int) (passed []int, onPath, inAll time.Duration) {
 		for gate.Deadline() <= now {
 			for _, i := range gate.Expire() {
 				t := tickets[i]
-				grants[t.Sender], holding[t.Sender] = LeastGrant, holding[t.Sender]-t.Weight
+				grants[t.Sender].Take(Exactly(LeastGrant), 0, 0)
+				holding[t.Sender] -= t.Weight
 			}
 		}
 		for gate.Ready() {
 			launch(tickets[gate.Next(now)])
 		}
 		for s := range senders {
-			for holding[s] < grants[s] {
-				t := &Ticket[int]{Item: len(tickets), Sender: uint64(s), Weight: min(grants[s]/2+1, 256<<10)}
+			for holding[s] < grants[s].Size() {
+				t := &Ticket[int]{Item: len(tickets), Sender: uint64(s), Weight: min(grants[s].Size()/2+1, 256<<10)}
+				ahead = append(ahead, holding[s]+t.Weight)
 				if tickets, holding[s] = append(tickets, t), holding[s]+t.Weight; gate.Enter(t, now) {
 					launch(t)
 				}
@@ -87,6 +91,36 @@ func TestAFastPathQueuesLittleOfAFlood(t *testing.T) {
 	p := path{30 << 20, 2 * time.Millisecond}
 	if passed, onPath, _ := p.flood(1); passed[0] < p.rate*9/10 || onPath > timing.QueueTime/2 {
 		t.Errorf("%d a second pass, after up to %v on the path", passed[0], onPath)
+	}
+}
+
+func TestAGrantFillsAFarSendersOwnLinkButDoesNotSwampANarrowOne(t *testing.T) {
+	var near Window
+	near.Answered(time.Millisecond, 1<<20, most)
+	for _, own := range []path{{1 << 20, 500 * time.Millisecond}, {100 << 10, time.Millisecond}} {
+		var granted Granted
+		var took time.Duration
+		for range 20 {
+			took = max(own.delay, time.Duration(granted.Size())*time.Second/time.Duration(own.rate))
+			granted.Take(near.Grant(time.Millisecond), granted.Size(), took)
+		}
+		if took <= own.delay || took > 2*(own.delay+timing.QueueTime) {
+			t.Errorf("%+v: an answer takes %v, with a credit of %d", own, took, granted.Size())
+		}
+	}
+}
+
+func TestAFloodIsAloneUntilAnotherSendsALittle(t *testing.T) {
+	var c Company
+	for i, step := range []struct {
+		sender uint64
+		weight int
+		at     time.Duration
+		alone  bool
+	}{{1, 200, 0, false}, {1, 1 << 20, 0, true}, {2, 200, 0, false}, {1, 200, 0, false}, {1, 1 << 20, 0, false}, {1, 1 << 20, time.Minute, true}} {
+		if c.Note(step.sender, step.weight, true, step.at); c.Alone != step.alone {
+			t.Errorf("after step %d, alone is %v", i, c.Alone)
+		}
 	}
 }
 

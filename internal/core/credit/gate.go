@@ -43,9 +43,9 @@ type Ticket[T any] struct {
 	Owed bool
 
 	enteredAt, passedAt, moved time.Duration
-	// own is its sender's weight when it entered, and ahead what was unanswered when it passed.
-	own, ahead int
-	light      bool
+	// ahead is what was unanswered when it passed.
+	ahead int
+	light bool
 }
 
 // Light reports whether a weight is no more than a trickle's.
@@ -59,7 +59,7 @@ func (g *Gate[T]) Fits(weight int) bool {
 // Divide gives part its share of whole, an item that has passed. The last part leaves nothing of it.
 func (g *Gate[T]) Divide(whole, part *Ticket[T]) {
 	part.enteredAt, part.passedAt, part.ahead, part.light = whole.enteredAt, whole.passedAt, whole.ahead, whole.light
-	part.own = g.join(part).held
+	g.join(part)
 	g.leave(&Ticket[T]{Sender: whole.Sender, Weight: part.Weight})
 }
 
@@ -79,7 +79,7 @@ func (g *Gate[T]) join(t *Ticket[T]) *sender[T] {
 // Enter reports whether an item passes at once. Otherwise it waits for Next or Expire.
 func (g *Gate[T]) Enter(t *Ticket[T], now time.Duration) bool {
 	s := g.join(t)
-	t.enteredAt, t.moved, t.own = now, g.moved, s.held
+	t.enteredAt, t.moved = now, g.moved
 	t.light = len(s.waiting) == 0 && Light(s.held) && g.light < g.window.Size()/2
 	if t.light || len(g.turns) == 0 && g.flying < g.window.Size() {
 		g.pass(t, now)
@@ -135,7 +135,7 @@ func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) Grant {
 	g.Release(t)
 	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
-	return g.window.Grant(now-t.enteredAt, t.Weight, t.own, 2*g.window.Size())
+	return g.window.Grant(now - t.enteredAt)
 }
 
 func (g *Gate[T]) leave(t *Ticket[T]) {

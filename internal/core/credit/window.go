@@ -14,10 +14,6 @@ const (
 	floor   = 8 << 10
 	// ample is a window whose batches are so large that a wider one saves no work, and brisk one that small values hardly notice.
 	ample, brisk = 2 << 20, 192 << 10
-	// FirstGrant is a new sender's credit. Its first answer shows what more it can have.
-	FirstGrant = 2 << 10
-	// LeastGrant keeps a batch worth its record, however many senders there are.
-	LeastGrant = 1 << 10
 	// An answer takes at most farTrips round trips: two to a leader beyond a relay, and two for its commit.
 	farTrips = 4
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
@@ -86,31 +82,6 @@ func adjust(size, fits int, timely bool) int {
 		return max(size, fits)
 	}
 	return min(size, fits)
-}
-
-// Grant is the weight that a sender may have unanswered, in terms of the batch that was answered.
-// One thus serves all the senders of a wave.
-type Grant struct {
-	// The batch's weight counts Times/whole times, Plus comes on top, and Most bounds the sum.
-	Times, Plus, Most int
-}
-
-const whole = 1 << 10
-
-// Exactly grants this weight, whatever was answered.
-func Exactly(weight int) Grant { return Grant{Plus: weight, Most: weight} }
-
-// For returns the credit of a sender whose batch had this weight. It is 0 for a zero Grant.
-func (g Grant) For(weight int) int {
-	return int(min(int64(weight)*int64(g.Times)/whole+int64(g.Plus), int64(g.Most)))
-}
-
-// Grant returns a sender's credit, given an answer to weight out of the ahead that it had unanswered. That is enough for its
-// next values to be at hand. Saving may be far quicker than the work that follows, so only a very quick answer
-// more than doubles it. An equal part comes on top, or one that had little in a queue that all share would never get more.
-func (w *Window) Grant(took time.Duration, weight, ahead, most int) Grant {
-	own := int(min(int64(ahead)*whole/int64(weight), 1<<29))
-	return Grant{min(within(w.horizon()*3/2, took, own), max(2*own, within(timing.QueueTime/8, took, own))), LeastGrant, most + LeastGrant}
 }
 
 // within is the weight that passes in a horizon, at the pace of this weight in the time that it took.

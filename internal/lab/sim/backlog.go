@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -35,10 +36,24 @@ func (w *world) drainTime(route *workload.Route, hosts, older int) time.Duration
 	}
 	trip := max(2*w.latency, w.farthest) + 2*w.batching + sync
 	took := time.Duration(fed) * windowTrips * trip / time.Duration(window)
+	if slices.ContainsFunc(route.Stages, w.hadNoHost) {
+		// Nothing slows a flood whose values wait on disk. They then need the processor, which the other Bodies share.
+		took += time.Duration(older*len(w.workload.Components)*len(w.machines[0].household())*w.slowness) * callCost
+	}
 	if w.slowestUplink > 0 {
 		// What each host emits, and the state that it writes, leave the leader for each member that keeps, runs or reads it.
 		copies := 2 * hosts * len(w.members())
 		took += time.Duration(copies*carried) * time.Second / time.Duration(w.slowestUplink)
 	}
 	return took
+}
+
+// refusalRecord has the components without a host: in the newest plan that has been shown, and when the Body was last disturbed.
+type refusalRecord struct {
+	refusedEpoch              uint64
+	refusedNow, refusedBefore map[string]string
+}
+
+func (w *world) hadNoHost(stage *workload.Stage) bool {
+	return w.refusedBefore[w.workload.Components[stage.Component].Name] != ""
 }

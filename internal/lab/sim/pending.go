@@ -6,8 +6,4 @@ var pending = map[string]string{
 	"far-hosts":    "6 of 2000: a host that is needed has to dial and greet first, or the path is long",
 	"harsh-far":    "31 of 1692: as far-hosts, or every host starts at once, or a new leader hands over at once",
 	"harsh-narrow": "4 of 1122: values of 4 KiB keep a link of 2 Mbit/s full, and a new one waits behind the backlog",
-
-	"strained-hosts": "19 of 100: each hop waits about a second for a saturated host, and each plan throws away the work under way",
-	"overload-10":    "6 of 100: as strained-hosts",
-	"overload-2":     "4 of 100: under 90% of the deliveries at capacity, or as strained-hosts",
 }

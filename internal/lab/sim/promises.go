@@ -63,6 +63,9 @@ func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *led
 			claim.Refused[component.Name] = plan.Reason(c)
 		}
 	}
+	if plan.Epoch > w.refusedEpoch {
+		w.refusedEpoch, w.refusedNow = plan.Epoch, claim.Refused
+	}
 }
 
 // advance notes the newest view that any host has.
@@ -90,6 +93,7 @@ func (m *machine) leave() {
 func (w *world) review() {
 	w.timeRecovery()
 	w.checker.Heal()
+	w.refusedBefore = w.refusedNow
 	if outcasts := w.outcasts(); len(outcasts) > 0 {
 		w.checker.Cut(w.now, outcasts...)
 	}

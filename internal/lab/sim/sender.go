@@ -154,8 +154,7 @@ func (l senderLink) Reopen() { l.fail("%v was evicted", l.record) }
 func (l senderLink) judge(batch ledger.Send, receipt body.Receipt) {
 	first, last := int64(batch.First), int64(batch.First)+int64(batch.Count)-1
 	l.trace(l.host.name, "answers", l.record, first, last, receipt.Err, receipt.Lost)
-	granted := receipt.Credit.For(credit.Weight(batch.Count, len(batch.Values)))
-	if waiting := int(l.last - l.told); granted > 0 && granted < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {
+	if waiting := int(l.last - l.told); receipt.Credit.Most > 0 && l.pipeline.Credit() < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {
 		l.shed++
 	}
 	switch err := receipt.Err; {

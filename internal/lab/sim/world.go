@@ -76,6 +76,7 @@ type world struct {
 	// askedAt is when the loop asked for that work, and so is what its calls take for now.
 	askedAt time.Duration
 	timekeeping
+	refusalRecord
 	recovery *history.Recovery
 	// disturbed is when the promises were last reviewed.
 	disturbed time.Duration
