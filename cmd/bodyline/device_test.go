@@ -26,12 +26,17 @@ type device struct {
 // newDevice runs all of a device's commands through a wrapper, such as env or nsenter.
 func newDevice(t *testing.T, name string, wrapper ...string) *device {
 	// A host that has lost its address and knows no live member is not found.
+	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: vacantAddr(t)}
+	launchers.Store(d.dir, append(wrapper, os.Args[0]))
+	return d
+}
+
+// vacantAddr is an address that no other test takes until this one ends.
+func vacantAddr(t *testing.T) string {
 	addr, reservation, err := lab.ReserveAddr()
 	must(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
-	d := &device{t: t, name: name, dir: filepath.Join(t.TempDir(), name), listen: addr}
-	launchers.Store(d.dir, append(wrapper, os.Args[0]))
-	return d
+	return addr
 }
 
 // labDevice is a device whose clock and disk the test controls. Its clock starts at offset.

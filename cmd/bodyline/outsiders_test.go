@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -48,13 +47,6 @@ func TestTheExampleClientsOutliveTheirMember(t *testing.T) {
 			}
 		})
 	}
-}
-
-func vacantAddr(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func TestWebhooksAndPagesFromElsewhere(t *testing.T) {

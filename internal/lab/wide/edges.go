@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -150,17 +150,18 @@ func echoed(ctx context.Context, v values, heard <-chan []byte) error {
 
 // startBroker runs Mosquitto on loopback until ctx ends.
 func startBroker(ctx context.Context, dir string) (addr string, err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, reservation, err := lab.ReserveAddr()
 	if err != nil {
 		return "", err
 	}
-	free, path := listener.Addr().(*net.TCPAddr), filepath.Join(dir, "mosquitto.conf")
-	settings := fmt.Sprintf("listener %d 127.0.0.1\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\n", free.Port)
+	context.AfterFunc(ctx, func() { _ = reservation.Close() })
+	path := filepath.Join(dir, "mosquitto.conf")
+	settings := fmt.Sprintf("listener %d 127.0.0.1\nallow_anonymous true\nmax_queued_messages 0\nset_tcp_nodelay true\n", netip.MustParseAddrPort(addr).Port())
 	broker := exec.CommandContext(ctx, "mosquitto", "-c", path)
 	broker.SysProcAttr = lab.Child()
-	if err := errors.Join(listener.Close(), os.WriteFile(path, []byte(settings), 0o600), broker.Start()); err != nil {
+	if err := errors.Join(os.WriteFile(path, []byte(settings), 0o600), broker.Start()); err != nil {
 		return "", err
 	}
 	go func() { _ = broker.Wait() }()
-	return free.String(), nil
+	return addr, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	paho "github.com/eclipse/paho.mqtt.golang"
+
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 const patience = 20 * time.Second
@@ -40,13 +43,13 @@ func Start(t testing.TB, settings ...string) *Broker {
 	if err != nil {
 		t.Skip("this test needs the Mosquitto broker: apt-get install mosquitto")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, reservation, err := lab.ReserveAddr()
 	if err != nil {
 		t.Fatal(err)
 	}
-	port := listener.Addr().(*net.TCPAddr).Port
-	_ = listener.Close()
-	b := &Broker{URL: fmt.Sprint("mqtt://127.0.0.1:", port), t: t, program: program, config: filepath.Join(t.TempDir(), "mosquitto.conf")}
+	t.Cleanup(func() { _ = reservation.Close() })
+	port := netip.MustParseAddrPort(addr).Port()
+	b := &Broker{URL: "mqtt://" + addr, t: t, program: program, config: filepath.Join(t.TempDir(), "mosquitto.conf")}
 	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\nuser root\n%s\n", port, strings.Join(settings, "\n"))
 	if err := os.WriteFile(b.config, config, 0o600); err != nil {
 		t.Fatal(err)
