@@ -53,7 +53,7 @@ type MemberRun struct {
 	leaving  bool
 }
 
-func newMemberRun(b *Body, m *mount) *MemberRun {
+func newMemberRun(b *Body, m *mount, begun func()) *MemberRun {
 	l := &MemberRun{
 		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
@@ -61,7 +61,7 @@ func newMemberRun(b *Body, m *mount) *MemberRun {
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l
-	l.task.Start(schedule.Event{Call: l.begin})
+	l.task.Start(schedule.Event{Call: func() { l.begin(); begun() }})
 	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
 	return l
 }

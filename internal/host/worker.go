@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type worker struct {
 
 	host *Host
 	job  *loop.Job
+	// starting has room for the one member that is about to begin.
+	starting chan struct{}
 
 	// The rest is used only by the job. armed is when its timer will fire.
 	armed  time.Duration
@@ -37,7 +40,7 @@ type worker struct {
 }
 
 func newWorker(h *Host) *worker {
-	w := &worker{host: h, armed: schedule.Never, scheduler: schedule.New(&h.busy)}
+	w := &worker{host: h, starting: make(chan struct{}, 1), armed: schedule.Never, scheduler: schedule.New(&h.busy)}
 	w.job = h.loop.NewJob(w.round, w.sends.Flush)
 	return w
 }
@@ -53,6 +56,23 @@ func (h *Host) WaveGap() time.Duration {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	return h.waves.Gap(now(), h.loop.Worked())
+}
+
+// awaitStart lets members begin one after another. Each replays its log on the loop, so if all sixty queued
+// at once, the first would get no answer out until the last had begun. One that never does holds up the next only briefly.
+func (w *worker) awaitStart(ctx context.Context) (begun func()) {
+	const patience = 100 * time.Millisecond
+	select {
+	case w.starting <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	timer := time.AfterFunc(patience, func() { <-w.starting })
+	return func() {
+		if timer.Stop() {
+			<-w.starting
+		}
+	}
 }
 
 func (w *worker) post(l *MemberRun, e schedule.Event) {
