@@ -1,12 +1,15 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -105,7 +108,7 @@ func (b *Bench) Run(ctx context.Context, system System) (*Report, error) {
 }
 
 func (r *benchRun) deploy(ctx context.Context) error {
-	for i := range r.Bodies {
+	start := func(i int) error {
 		program, err := workload.Generate(r.Shape, r.Seed+uint64(i), r.Size)
 		if err != nil {
 			return err
@@ -118,9 +121,24 @@ func (r *benchRun) deploy(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("starting Body %d: %w", i+1, err)
 		}
-		r.report.Components = len(program.Components)
+		if i == 0 {
+			r.report.Components = len(program.Components)
+		}
+		return nil
 	}
-	return nil
+	// The first starts the servers. Hundreds of idle ones would take minutes one by one.
+	if err := start(0); err != nil {
+		return err
+	}
+	rest, failed := errgroup.WithContext(ctx)
+	rest.SetLimit(1)
+	if able, ok := r.system.(interface{ DeploysAtOnce() int }); ok && r.Idle > 0 {
+		rest.SetLimit(able.DeploysAtOnce())
+	}
+	for i := 1; i < r.Bodies && failed.Err() == nil; i++ {
+		rest.Go(func() error { return start(i) })
+	}
+	return cmp.Or(rest.Wait(), context.Cause(ctx))
 }
 
 func (r *benchRun) drain(ctx context.Context) error {

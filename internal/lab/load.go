@@ -17,8 +17,9 @@ import (
 )
 
 // Load sends inputs on a schedule that nothing the system does can slow, and times each delivery
-// from its input's place in that schedule. Its methods are for one goroutine.
+// from its input's place in that schedule. Its methods, apart from Add, are for one goroutine.
 type Load struct {
+	adding sync.Mutex
 	bodies []*Traffic
 	seeds  *rand.Rand
 	tick   time.Duration
@@ -47,6 +48,8 @@ func (l *Load) Add(ctx context.Context, program *workload.Program, checker *hist
 			return fmt.Errorf("opening %s: %w", program.Components[at].Name, err)
 		}
 	}
+	l.adding.Lock()
+	defer l.adding.Unlock()
 	l.bodies = append(l.bodies, body)
 	return nil
 }

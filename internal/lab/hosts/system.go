@@ -7,7 +7,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,8 +23,9 @@ import (
 type System struct {
 	*Cluster
 	// via names the host that clients start at, or is empty if they follow the leader.
-	via    string
-	random *rand.Rand
+	via     string
+	random  *rand.Rand
+	deploys atomic.Int64
 	// ReadersApart gives the receivers a client of their own, which no send keeps busy.
 	ReadersApart bool
 	// AsJSON has values sent and received one at a time, as text.
@@ -56,11 +59,14 @@ func (s *System) host(name string) *Host {
 	return nil
 }
 
+// DeploysAtOnce is how many calls of Deploy may overlap, once the first has returned.
+func (s *System) DeploysAtOnce() int { return runtime.GOMAXPROCS(0) }
+
 // Deploy implements lab.System.
 func (s *System) Deploy(ctx context.Context, program *workload.Program, checker *history.Checker) (lab.Session, error) {
 	// Founders take turns, so that the first leaders are not all on one host.
 	members := s.Hosts()
-	founder := len(s.Bodies()) % 3
+	founder := (s.deploys.Add(1) - 1) % 3
 	members[0], members[founder] = members[founder], members[0]
 	body, err := s.Found(ctx, members, checker)
 	if err != nil {
