@@ -38,6 +38,13 @@ func (e *env) Unsent(to ident.Key, lane wire.Lane) int {
 	return 0
 }
 
+func (e *env) RoundTrip(to ident.Key) time.Duration {
+	if c := e.channels[to]; c != nil {
+		return c.RoundTrip()
+	}
+	return 0
+}
+
 func (e *env) Go(work, then func()) {
 	e.background.Go(func() {
 		defer (*MemberRun)(e).contain()

@@ -20,6 +20,8 @@ type Env interface {
 	Send(to ident.Key, message []byte, lane wire.Lane)
 	// Unsent returns the bytes in a lane that the link to a peer has yet to take.
 	Unsent(to ident.Key, lane wire.Lane) int
+	// RoundTrip is that of the direct link to a peer, however busy either host is, or 0 if there is none.
+	RoundTrip(to ident.Key) time.Duration
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
 	// Apart is Go for a component's work, which may never end. Nothing waits for it, and it gets

@@ -46,14 +46,17 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 	return min(trip, timing.MaxRoundTrip)
 }
 
-// Distance is the quickest round trip of the farthest peer, which tells distant hosts from busy ones.
-func (s *Set) Distance() (trip time.Duration) {
-	for _, p := range s.All {
-		if p.Greeted {
-			trip = max(trip, p.probe.quickest)
+// Distance is the round trip to the farthest peer, less the waits for busy hosts as far as those can be told.
+func (s *Set) Distance() time.Duration {
+	if s.member.Now >= s.distanceDue {
+		s.distance, s.distanceDue = 0, s.member.Now+timing.QueueTime
+		for _, p := range s.All {
+			if p.Greeted {
+				s.distance = max(s.distance, min(cmp.Or(s.member.Env.RoundTrip(p.Key), p.probe.quickest), timing.MaxRoundTrip))
+			}
 		}
 	}
-	return min(trip, timing.MaxRoundTrip)
+	return s.distance
 }
 
 // LongestTrip is the round trip to the farthest holder that can vote.

@@ -24,6 +24,8 @@ type Set struct {
 
 	member   *local.Member
 	loopback [][]byte
+	// distance holds until distanceDue.
+	distance, distanceDue time.Duration
 }
 
 // NewSet returns an empty set.

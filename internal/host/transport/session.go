@@ -204,3 +204,10 @@ func (s *session) tolerance() time.Duration {
 	defer s.mu.Unlock()
 	return s.link.Tolerance()
 }
+
+// RoundTrip is that of the channel's link, or 0 until it has been measured.
+func (c *Channel) RoundTrip() time.Duration {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	return c.session.link.RoundTrip()
+}

@@ -41,6 +41,7 @@ func (e *Env) Wall() time.Time                          { return time.Unix(1_800
 func (*Env) Random() uint64                             { return 1 << 20 }
 func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane) { e.SentTo[to]++ }
 func (*Env) Turn() (spent, slice time.Duration)         { return 0, time.Second }
+func (*Env) RoundTrip(ident.Key) time.Duration          { return 0 }
 func (*Env) Called(int)                                 {}
 func (*Env) Apart(_, _ func())                          {}
 func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }

@@ -229,6 +229,14 @@ func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
 	}
 }
 
+// RoundTrip implements body.Env.
+func (p *process) RoundTrip(to ident.Key) time.Duration {
+	if e := p.endTo(to); e != nil {
+		return e.RoundTrip()
+	}
+	return 0
+}
+
 // Unsent implements body.Env. Only pieces wait for room in a socket.
 func (p *process) Unsent(to ident.Key, lane wire.Lane) int {
 	if e := p.endTo(to); e != nil && lane == wire.Pieces {
