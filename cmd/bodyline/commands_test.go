@@ -237,7 +237,8 @@ func TestTheLargestValuePassesAndALargerOneIsRefused(t *testing.T) {
 	succeed(t, "deploy", write(t, "texts.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n"), "--dir", dir, "--yes")
 	text := func(size int) string { return `"` + strings.Repeat("x", size) + "\"\n" }
 	largest := text(16 << 20)
-	expect(t, 1, "1 refused: a value may be at most 16 MiB\n2 saved\n3 saved\n", text(16<<20+1)+largest+text(1), "send", "in", "--dir", dir)
+	expect(t, 1, "1 refused: a value may be at most 16 MiB\n2 saved\n3 saved\n", text(16<<20+1)+largest+text(1),
+		"send", "in", "--timeout", patience.String(), "--dir", dir)
 	if got := succeed(t, "recv", "out", "--dir", dir, "--count", "2"); got != largest+text(1) {
 		t.Fatalf("received %d bytes", len(got))
 	}

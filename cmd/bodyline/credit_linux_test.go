@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
@@ -10,8 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -48,12 +45,6 @@ func cramped(t *testing.T, name string, mib int) *device {
 	launchers.Store(d.dir, launcher)
 	return d
 }
-
-// raced is set if the race detector multiplies the memory that hosts take.
-var raced = func() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}()
 
 // peakMiB is the most memory that the device's host has had resident, without its own code.
 func (d *device) peakMiB() int {
@@ -138,36 +129,27 @@ func TestABodyThatFillsItsDisksHarmsNoOtherAndCanBeEmptied(t *testing.T) {
 func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ maker, values string }{
-		"window": {"window \"more\" {\nfrom = in\ncount = 1000\nsliding = true\n}\n", numbers(1_000_000, 1_030_000)},
-		"script": {"script \"more\" {\nfrom = in\nstart = 0\nnext = 0\nsend = range(value)\n}\n", strings.Repeat("100000\n", 1000)},
+		"window": {"window \"more\" {\nfrom = in\nneeds = [\"maker\"]\ncount = 1000\nsliding = true\n}\n", numbers(1_000_000, 1_030_000)},
+		"script": {"script \"more\" {\nfrom = in\nneeds = [\"maker\"]\nstart = 0\nnext = 0\nsend = range(value)\n}\n", strings.Repeat("100000\n", 1000)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && name == "window" {
-				t.Skip("under the race detector, making ten million items takes most of a command's minute")
+				t.Skip("under the race detector, making ten million items takes a minute")
 			}
 			t.Parallel()
 			const limit = 16 << 20
 			d := newDevice(t, "one").found("storage")
 			d.do("set", "limit", "16MiB")
 			d.deploy("input \"in\" { type = int }\n" + c.maker + "output \"out\" { from = more }\n")
-			send := func() { attempt(t, c.values, "send", "in", "--sender", "s", "--dir", d.dir) }
-			send()
+			// All wait before the maker starts. One that kept up with its sender would have nothing to pause over.
+			d.send("in", c.values)
+			d.do("offer", "--add", "maker")
 			eventually(t, "a pause", func() bool { return strings.Contains(attempt(t, "", "status", "--dir", d.dir).stdout, "is paused") })
 			time.Sleep(2 * time.Second)
 			if stored := d.traffic().StoredBytes; stored < limit || stored > limit*5/4 {
 				t.Errorf("it stores %d bytes", stored)
 			}
 			count := map[string]string{"window": "10000", "script": "6000000"}[name] // more than fits at once
-			// How many were saved before the first refusal is up to the Body, so the rest are offered again.
-			reading, stop := context.WithCancel(t.Context())
-			var sender sync.WaitGroup
-			defer sender.Wait()
-			defer stop()
-			sender.Go(func() {
-				for ; reading.Err() == nil; time.Sleep(100 * time.Millisecond) {
-					send()
-				}
-			})
 			d.do("recv", "out", "--count", count)
 		})
 	}
@@ -175,7 +157,10 @@ func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
 
 func TestAHostStaysSmallWhateverWaitsForIt(t *testing.T) {
 	t.Parallel()
-	const inputs, each = 16, 150_000
+	inputs, each := 16, 150_000
+	if raced {
+		each /= 10 // its memory is not judged
+	}
 	server := newDevice(t, "server").found("storage")
 	board := newDevice(t, "board").join(server, "sensor")
 	var program, values strings.Builder

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -31,11 +32,16 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-const (
-	sums = "testdata/sums.hcl"
-	// patience bounds waits that a loaded machine may stretch. It tests no speed.
-	patience = time.Minute
-)
+const sums = "testdata/sums.hcl"
+
+// raced is set if the race detector multiplies the time and memory that hosts take.
+var raced = func() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}()
+
+// patience bounds waits that a loaded machine may stretch. It tests no speed.
+var patience = map[bool]time.Duration{false: time.Minute, true: 4 * time.Minute}[raced]
 
 // launchers gives, for the folder of a device, the command line that stands for bodyline there.
 var launchers sync.Map

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -21,9 +23,14 @@ type caller struct {
 	certificate *tls.Certificate
 }
 
+// issue returns a caller of the host that issued its token.
 func issue(t *testing.T, dir, role string) caller {
 	token := fetch[bodyline.Token](t, "token", "issue", role, "--role", role, "--dir", dir)
-	return caller{t: t, host: token.Hosts[0], token: token.Token}
+	bearer, err := protocol.ParseBearer(token.Token)
+	must(t, err)
+	// Another host may not have heard of the token yet.
+	issuer := slices.IndexFunc(token.Hosts, func(h protocol.Contact) bool { return h.Key == bearer.Issuer })
+	return caller{t: t, host: token.Hosts[issuer], token: token.Token}
 }
 
 func (c caller) open(route, content string) *http.Response {
