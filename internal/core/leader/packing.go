@@ -26,14 +26,14 @@ func (l *Leader) close() {
 	}
 	l.closed = append(l.closed, c)
 	if len(c.entry) <= min(packedHere, l.member.Tuning.WindowBytes) {
-		c.packed = ledger.PackEntry(wire.Borrow(), c.entry)
+		c.packed = ledger.PackEntry(c.entry)
 		wire.GiveBack(c.entry)
 		l.proposePacked()
 		return
 	}
 	// Only a round of this Leader proposes it, since the term may be over by then.
 	var packed []byte
-	l.member.Env.Go(func() { packed = ledger.PackEntry(wire.Borrow(), c.entry) }, func() {
+	l.member.Env.Go(func() { packed = ledger.PackEntry(c.entry) }, func() {
 		c.packed = packed
 		wire.GiveBack(c.entry)
 	})
@@ -54,7 +54,7 @@ func (l *Leader) proposePacked() {
 func (l *Leader) proposeClosed() {
 	for _, c := range l.closed {
 		if c.packed == nil {
-			c.packed = ledger.PackEntry(wire.Borrow(), c.entry)
+			c.packed = ledger.PackEntry(c.entry)
 		}
 	}
 	l.proposePacked()

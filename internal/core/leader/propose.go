@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.entry = ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
 		l.entryBegan = m.Now
 	}
-	l.entry = wire.AppendBytes(l.entry, record)
+	l.entry = wire.AppendBytes(wire.Grow(l.entry, binary.MaxVarintLen32+len(record)), record)
 	if len(l.waiters) == 0 {
 		l.progressAt = m.Now
 	}

@@ -5,6 +5,7 @@ package leaderstream
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -69,7 +70,7 @@ func (l *Stream) begin(kind, number uint64, size int) {
 		l.sent++
 		l.out = wire.AppendUints(l.peers.BeginMessage(wire.Borrow(), l.kind), l.Term, l.ID, l.sent)
 	}
-	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
+	l.out = wire.AppendUints(wire.Grow(l.out, 3*binary.MaxVarintLen64+size), kind, number, uint64(size))
 }
 
 // PutUints adds an item of numbers.
@@ -97,7 +98,7 @@ func (l *Stream) Flush() {
 		return
 	}
 	// The receiver keeps the message, so it gets a copy of just the right size unless that is dear.
-	if len(message) <= 2*MessageBytes {
+	if len(message) <= 16*MessageBytes {
 		message = bytes.Clone(l.out)
 		wire.GiveBack(l.out)
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -27,19 +26,20 @@ func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
 	return wire.AppendUints(wire.AppendBool(dst, false), uint64(time), keepFrom)
 }
 
-// PackEntry appends a finished entry to dst, compressed if that is worthwhile. An entry holds each
+// PackEntry copies a finished entry to a borrowed buffer, compressed if that is worthwhile. An entry holds each
 // value once for every host on its path, mostly unchanged, and every replica would be sent those
 // repeats and write them.
-func PackEntry(dst, entry []byte) []byte {
+func PackEntry(entry []byte) []byte {
+	dst := wire.Borrow()
 	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes {
-		return append(dst, entry...)
+		return append(wire.Grow(dst, len(entry)), entry...)
 	}
-	block := s2.Encode(slices.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)
+	block := s2.Encode(wire.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)
 	defer wire.GiveBack(block)
 	if len(block) > len(entry)-len(entry)/8 {
-		return append(dst, entry...)
+		return append(wire.Grow(dst, len(entry)), entry...)
 	}
-	dst = wire.AppendBytes(wire.AppendBool(dst, true), block)
+	dst = wire.AppendBytes(wire.AppendBool(wire.Grow(dst, len(block)+16), true), block)
 	return append(dst, make([]byte, max(0, len(entry)/mostShrinking-len(block)))...)
 }
 
@@ -54,7 +54,7 @@ func unpack(data []byte) ([]byte, error) {
 	if err != nil || size > mostPackedBytes {
 		return nil, fmt.Errorf("%w: a compressed entry has no likely size", disk.ErrDamaged)
 	}
-	entry, err := s2.Decode(slices.Grow(wire.Borrow(), size), block)
+	entry, err := s2.Decode(wire.Grow(wire.Borrow(), size), block)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	}

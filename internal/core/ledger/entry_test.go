@@ -22,7 +22,7 @@ func (r *rig) applyPacked(records ...[]byte) {
 		entry = wire.AppendBytes(entry, record)
 	}
 	var buffer []byte
-	r.Apply(r.Index+1, r.term, PackEntry(nil, entry), func(_ Result, rejection *Rejection) {
+	r.Apply(r.Index+1, r.term, PackEntry(entry), func(_ Result, rejection *Rejection) {
 		if buffer = r.arrivals.lent; rejection != nil || buffer == nil {
 			r.Fatalf("the verdict is %v, with %d bytes unpacked", rejection, len(buffer))
 		}
@@ -56,7 +56,7 @@ func TestValuesOutliveTheBufferOfTheirPackedEntry(t *testing.T) {
 func TestPackingHidesNoBytesFromTheCheckpoints(t *testing.T) {
 	r := newRig(t)
 	record := sendRecord(r.open("", 1), 1, strings.Repeat("a", 80_000))
-	packed := PackEntry(nil, wire.AppendBytes(BeginEntry(nil, 1, 0), record))
+	packed := PackEntry(wire.AppendBytes(BeginEntry(nil, 1, 0), record))
 	if len(packed) < 10_000 || len(packed) > 11_000 {
 		t.Errorf("80,000 equal bytes were packed into %d", len(packed))
 	}

@@ -56,6 +56,19 @@ func (c *counted) read(r *wire.Reader) (isCarrying bool) {
 	return flags&carries != 0
 }
 
+// Size is about that of the step's record.
+func (s *Step) Size() int {
+	const itemBytes = 8
+	size := len(s.Failures) + itemBytes*(8+len(s.Takes)+len(s.Passes)+len(s.Emissions)+len(s.Parts))
+	for i := range s.Emissions {
+		size += len(s.Emissions[i].Values)
+	}
+	for i := range s.Parts {
+		size += len(s.Parts[i].StateWrites) + len(s.Parts[i].TimerWrites)
+	}
+	return size
+}
+
 // Append encodes the step as a record.
 func (s *Step) Append(dst []byte) []byte {
 	dst = wire.AppendBool(wire.AppendUints(dst, kindStep, s.Epoch, uint64(s.Host.Member), s.Host.Boot, s.Version), s.Shipped)

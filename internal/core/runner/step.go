@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// keptBufferBytes is the most scratch space that is kept between steps, unless they are using it.
+// keptBufferBytes is the most scratch space that a Runner keeps between steps.
 const keptBufferBytes = 1 << 20
 
 // draft is the step that the current round is making. Takes, passes and a chain's emissions join it
@@ -27,7 +27,7 @@ type draft struct {
 var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
 
 func (d *draft) giveBack() {
-	if cap(d.buffer) > max(keptBufferBytes, min(4*len(d.buffer), 2*stepBytes)) {
+	if cap(d.buffer) > 2*stepBytes {
 		d.buffer, d.wave.rows = nil, nil
 	}
 	d.step.Reset()

@@ -224,6 +224,9 @@ func (r *Runner) emitWave(l *link, count int, rows []byte) {
 }
 
 func (d *draft) keep(rows []byte) []byte {
+	if len(rows) > cap(d.buffer)-len(d.buffer) { // what it holds stays where it is
+		d.buffer = make([]byte, 0, 2*max(cap(d.buffer), len(rows)))
+	}
 	d.buffer = append(d.buffer, rows...)
 	return d.buffer[len(d.buffer)-len(rows):]
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "sync"
+import (
+	"math/bits"
+	"slices"
+	"sync"
+)
 
 // keptBytes is the size of the largest buffer that is worth keeping.
 const keptBytes = 1 << 20
@@ -9,11 +13,30 @@ const keptBytes = 1 << 20
 // cache, and a thousand quiet connections hold none. Boxes are reused so that nothing is allocated.
 var buffers, boxes sync.Pool
 
+// Large buffers are kept by size, or a flood would keep borrowing small ones and growing them. Each
+// holds a byte less than a power of two, which no buffer that append has grown does.
+const leastLargeBits, mostLargeBits = 17, 22
+
+var large [mostLargeBits + 1]sync.Pool
+
 // Borrow returns an empty buffer.
-func Borrow() []byte {
-	box, _ := buffers.Get().(*[]byte)
+func Borrow() []byte { return take(&buffers, 4<<10) }
+
+// Grow makes room for n more bytes in a borrowed buffer, and may give that back for another.
+func Grow(buffer []byte, n int) []byte {
+	need := len(buffer) + n
+	if class := bits.Len(uint(need)); need > cap(buffer) && class >= leastLargeBits && class <= mostLargeBits {
+		grown := append(take(&large[class], 1<<class-1), buffer...)
+		GiveBack(buffer)
+		return grown
+	}
+	return slices.Grow(buffer, n)
+}
+
+func take(pool *sync.Pool, size int) []byte {
+	box, _ := pool.Get().(*[]byte)
 	if box == nil {
-		return make([]byte, 0, 4<<10)
+		return make([]byte, 0, size)
 	}
 	buffer := *box
 	*box = nil
@@ -23,7 +46,10 @@ func Borrow() []byte {
 
 // GiveBack takes a buffer that nothing refers to any more.
 func GiveBack(buffer []byte) {
-	if cap(buffer) == 0 || cap(buffer) > keptBytes {
+	pool := &buffers
+	if class := bits.Len(uint(cap(buffer))); cap(buffer) == 1<<class-1 && class >= leastLargeBits && class <= mostLargeBits {
+		pool = &large[class]
+	} else if cap(buffer) == 0 || cap(buffer) > keptBytes {
 		return
 	}
 	box, _ := boxes.Get().(*[]byte)
@@ -31,5 +57,5 @@ func GiveBack(buffer []byte) {
 		box = new([]byte)
 	}
 	*box = buffer[:0]
-	buffers.Put(box)
+	pool.Put(box)
 }

@@ -38,7 +38,7 @@ func (l runnerLink) Close(feed uint64) {
 }
 
 func (l runnerLink) Step(step *ledger.Step) int {
-	record := step.Append(wire.Borrow())
+	record := step.Append(wire.Grow(wire.Borrow(), step.Size()))
 	defer wire.GiveBack(record)
 	l.leaderStream.Put(msg.UpStep, step.Epoch, record)
 	l.steps.add(len(record), l.member.Now)
