@@ -19,7 +19,9 @@ const (
 	lightStretch = 4
 	// In a flood, checkpoints come floodGap apart, or after floodStretch times as much log.
 	floodGap     = time.Second
-	floodStretch = 6
+	floodStretch = 12
+	// While little is stored, passingStretch times as much may wait in memory, since it is likely to be on its way out.
+	passingStretch = 3
 	// A checkpoint may hold 1/storedShare of what is stored, up to that same stretch.
 	storedShare = 16
 	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
@@ -112,7 +114,11 @@ func (r *Replica) outgrown() bool {
 // flooded reports whether a checkpoint would follow the last too soon. Each stores the hot keys, and
 // the values that are on their way to readers, which the next deletes. A backlog does not wait.
 func (r *Replica) flooded(now time.Duration) bool {
-	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < r.CheckpointBytes
+	held := r.CheckpointBytes
+	if r.storedBytes < int64(passingStretch*held) {
+		held *= passingStretch
+	}
+	return now < r.floodUntil && r.unwritten()+r.ledger.UnusedBlobBytes() < floodStretch*r.CheckpointBytes && r.ledger.Held() < held
 }
 
 // trickling reports whether a checkpoint would free next to nothing. Even then it writes tens of
