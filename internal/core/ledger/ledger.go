@@ -52,6 +52,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 		l.implied += len(unpacked) - len(data)
 		data = unpacked
 	}
+	l.prefetch(len(data))
 	l.beginEntry(unpacked)
 	defer l.endEntry()
 	time, keepFrom, records := readEntry(data)

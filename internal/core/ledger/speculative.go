@@ -19,7 +19,10 @@ type Speculative struct {
 	term    uint64
 	tidied  uint64
 	unsaved tail
-	touched touched
+	// entryBytes have been applied at entryTime.
+	entryTime  int64
+	entryBytes int
+	touched    touched
 }
 
 // NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
@@ -31,7 +34,14 @@ func NewSpeculative(saved *Ledger, term uint64) *Speculative {
 
 // Apply judges a record for the entry being built, whose time is Time, and advances by it if it
 // is accepted. Only accepted records may be proposed, and the record must not change afterwards.
-func (t *Speculative) Apply(record []byte) (Result, *Rejection) { return t.apply(t.term, record) }
+func (t *Speculative) Apply(record []byte) (Result, *Rejection) {
+	if t.Time != t.entryTime { // an entry is likely to be as large as the one before
+		t.prefetch(t.entryBytes)
+		t.entryTime, t.entryBytes = t.Time, 0
+	}
+	t.entryBytes += len(record)
+	return t.apply(t.term, record)
+}
 
 // Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.
 // It needs the speculative state and the saved ledger to have the same program.
