@@ -237,6 +237,15 @@ func (b *Metadata) append(stream int, values []byte) {
 	}
 }
 
+// appendCounted is append for values that the judge has walked already, and may have found to be plain.
+func (b *Metadata) appendCounted(stream, count int, values []byte, plain bool) {
+	if plain {
+		b.shelf.addChunk(stream, b.nextChunk(stream, count, values))
+	} else {
+		b.append(stream, values)
+	}
+}
+
 func (b *Metadata) nextChunk(stream, count int, values []byte) Chunk {
 	flow := &b.Flows[stream]
 	chunk := Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.Time, Values: values}

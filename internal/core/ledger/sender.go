@@ -99,7 +99,8 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if gap := send.Gap(sender.Cursor); gap != nil {
 		return gap
 	}
-	if !blob.Holds(send.Values, send.Count, shape.MaxValueBytes, false) {
+	short, rest := wire.SkipShort(send.Values, len(send.Values))
+	if !blob.Holds(rest, send.Count-short, shape.MaxValueBytes, false) {
 		return reject(Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
 	if send.First > sender.Cursor+1 {
@@ -107,7 +108,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	}
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
-	b.append(in.inbox, values)
+	b.appendCounted(in.inbox, send.Count-known, values, len(rest) == 0)
 	sender.digest(send.TypeTag, values)
 	sender.Cursor = send.Last()
 	b.use(sender)

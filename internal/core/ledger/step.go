@@ -248,12 +248,8 @@ func (b *Metadata) shelveEmissions(emissions []Emission) {
 	}
 	for i := range emissions {
 		e := &emissions[i]
-		switch b.Flows[e.Stream].Head += uint64(e.Count - e.Written); {
-		case e.Written == 0:
-		case e.plain:
-			b.shelf.addChunk(e.Stream, b.nextChunk(e.Stream, e.Written, e.Values))
-		default:
-			b.append(e.Stream, e.Values)
+		if b.Flows[e.Stream].Head += uint64(e.Count - e.Written); e.Written > 0 {
+			b.appendCounted(e.Stream, e.Written, e.Values, e.plain)
 		}
 	}
 }
