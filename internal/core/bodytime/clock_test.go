@@ -54,6 +54,20 @@ func TestTheTimeOfADeposedLeaderIsNotTaken(t *testing.T) {
 	}
 }
 
+func TestOneCalendarThatHasStoppedDoesNotMoveTheTime(t *testing.T) {
+	for others := 1; others <= 4; others++ {
+		clock := newClock()
+		right := time.Duration(earliestWall) + time.Hour
+		clock.earliest, clock.wallOffset = right, right-timing.ClockTolerance-time.Millisecond
+		for range others { // their readings are as old as their way here
+			clock.peers.All = append(clock.peers.All, &peers.Peer{Greeted: true, WallOffset: right - 5*time.Millisecond})
+		}
+		if r := clock.Retiming(ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{}}}, 1)); r.Moves() {
+			t.Errorf("beside %d true ones it gave %+v", others, r)
+		}
+	}
+}
+
 func newClock() *Clock {
 	m, set, _ := coretest.Member()
 	return New(m, set)

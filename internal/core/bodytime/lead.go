@@ -83,8 +83,10 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 	}
 	walls = slices.DeleteFunc(walls, func(wall int64) bool { return wall < earliestWall })
 	slices.Sort(walls)
-	if wall, ok := agreed(walls); ok {
-		return wall, true
+	if early, late, ok := agreed(walls); ok && guess {
+		return early, true
+	} else if ok { // a calendar that has only begun to stray must not move the time
+		return min(max(c.Steady(m.Now)+speculative.View.Clock.Skew, early), late), true
 	}
 	alone := len(m.View().Members) == 1 && m.Now-c.jumpedAt >= timing.LoneJumpDelay
 	for _, wall := range walls {
@@ -113,15 +115,15 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	return r
 }
 
-// agreed returns the reading that most of the sorted clocks, and at least two, are close to.
-func agreed(walls []int64) (wall int64, ok bool) {
+// agreed returns the middle readings of the sorted clocks, if most of them, and at least two, are close together.
+func agreed(walls []int64) (early, late int64, ok bool) {
 	most := max(2, len(walls)/2+1)
 	for i := 0; i+most <= len(walls); i++ {
 		if walls[i+most-1]-walls[i] <= int64(timing.ClockTolerance) {
-			return walls[i+(most-1)/2], true
+			return walls[(len(walls)-1)/2], walls[len(walls)/2], true
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // BodyTime is the Body's time at the speculative end of the log, in this round.
