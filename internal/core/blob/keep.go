@@ -2,6 +2,7 @@ package blob
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -25,8 +26,12 @@ func (s *Store) advance(e *entry) {
 // useFile runs work off the loop, with the entry's file to itself.
 func (s *Store) useFile(e *entry, work func() error, then func()) {
 	e.busy, e.busySince = true, s.Owner.Now()
+	if s.filesBusy++; s.filesBusy == 1 {
+		s.filesMovedAt = e.busySince
+	}
 	var err error
 	s.Owner.Go(func() { err = work() }, func() {
+		s.filesBusy, s.filesMovedAt = s.filesBusy-1, s.Owner.Now()
 		if err != nil {
 			s.Owner.DiskFailed(err)
 			return
@@ -36,6 +41,9 @@ func (s *Store) useFile(e *entry, work func() error, then func()) {
 		s.Owner.WakeAt(s.Owner.Now())
 	})
 }
+
+// Waiting returns since when the disk has had work and finished none, if it has any.
+func (s *Store) Waiting() (since time.Duration, waits bool) { return s.filesMovedAt, s.filesBusy > 0 }
 
 // awaitsDisk reports whether the file may have pieces that need not travel. A stalled disk is not waited for.
 func (s *Store) awaitsDisk(e *entry) bool {

@@ -60,6 +60,9 @@ type Store struct {
 	turn, turns int
 	// lateReads counts those that the disk has been given up on.
 	lateReads int
+	// filesBusy counts the files in use off the loop, none of which has been done since filesMovedAt.
+	filesBusy    int
+	filesMovedAt time.Duration
 	// sweeping is set once files may be removed, and unswept while some may be ready to be.
 	sweeping, unswept bool
 }

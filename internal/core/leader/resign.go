@@ -15,7 +15,7 @@ const successorLag = 64
 // ShouldResign reports whether the Body is better off with another leader, or with none.
 func (l *Leader) ShouldResign() bool {
 	m := l.member
-	if l.wedged() {
+	if l.wedged() || l.withholdsBlobs() {
 		l.election.Wedged()
 		return true
 	}
@@ -77,6 +77,16 @@ func (l *Leader) wedged() bool {
 		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up || !m.Replica.SendingSnapshot())
 		return broke && member != nil && l.saved.View.Holders.Votes(member.ReplicaID)
 	})
+}
+
+// withholdsBlobs reports whether this disk has stalled on blobs that no majority in reach can save without it.
+// Another leader may reach more holders.
+func (l *Leader) withholdsBlobs() bool {
+	m := l.member
+	since, waits := m.Blobs.Waiting()
+	other := func(replicaID uint64) bool { return replicaID != m.Replica.ReplicaID() && l.peers.Ready(replicaID) }
+	return waits && len(l.saved.Reserved) > 0 && len(l.saved.View.Holders.Voters) > 1 && !l.saved.View.Holders.Majority(other) &&
+		m.Due(max(since, l.electedAt)+timing.StallTime)
 }
 
 // Resign proposes what has been gathered, and steps down.
