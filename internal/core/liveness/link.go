@@ -22,6 +22,8 @@ type Beat struct {
 	Asks, Hears bool
 	// Stopped says that the sender has just come out of a stall of its own.
 	Stopped bool
+	// Misses says that the receiver's stream stands still.
+	Misses bool
 }
 
 // Link is one host's end of the link to another. Its owner calls Poll at Next, which any other call may move.
@@ -45,6 +47,8 @@ type Link struct {
 	// streamed is the Streamed of the last write to arrive. The stream has been behind the datagrams,
 	// and standing still, since stuckAt, or is not if that is 0.
 	streamed, stuckAt time.Duration
+	// refillAt is when it may next ask for full packets, and returnedAt when the peer last ended an absence.
+	refillAt, returnedAt time.Duration
 	// blackouts counts up for each long silence that no witness could vouch through, and down for the others.
 	blackouts int
 	// blameless is the detector as it was until blamedAt, when the link was charged with a silence that may have been a pause.
@@ -143,6 +147,7 @@ func (l *Link) speak(now time.Duration) Beat {
 		Sent: now, Streamed: l.wroteAt, Pledge: l.pledged, Slack: l.Self.Slack(),
 		Debt: l.detector.debt, Learning: l.detector.unproven > 0, Asks: l.detector.awaiting, Hears: l.hears, Stopped: l.Self.justStopped(now),
 	}
+	beat.Misses = now >= l.standstill()
 	if l.blamed(now) { // the peer could not take it back
 		beat.Debt = l.blameless.debt
 	}
@@ -257,8 +262,11 @@ func (l *Link) hear(now, late time.Duration) {
 	if late > timing.Margin {
 		l.blame(now)
 	}
+	if late -= max(l.Self.stall, paused); late >= absence {
+		l.returnedAt = now
+	}
 	l.heardAgain()
-	l.detector.hear(now, late-max(l.Self.stall, paused))
+	l.detector.hear(now, late)
 }
 
 func (l *Link) blamed(now time.Duration) bool {

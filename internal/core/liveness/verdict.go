@@ -27,6 +27,9 @@ const (
 // MaxWitnesses bounds those that are told.
 const MaxWitnesses = 8
 
+// FullPacket is more than an ordinary link carries in one.
+const FullPacket = 1500
+
 // Loss is why a peer was given up on.
 type Loss string
 
@@ -41,6 +44,9 @@ const (
 type Duty struct {
 	// Beat asks for a Datagram, and Stream for a Write as well.
 	Beat, Stream bool
+	// Fill asks for a Write of FullPacket bytes, to the peer and to the witnesses. A link that passes only small
+	// packets shows that at its first large one, so a host's links would otherwise be given up one after another.
+	Fill bool
 	// Tell is for the witnesses.
 	Tell Opinion
 	// Lost ends the session.
@@ -87,6 +93,10 @@ func (l *Link) Told(now time.Duration, opinion Opinion) {
 func (l *Link) Tolerance() time.Duration { return min(l.Patience()+l.loneMargin(), timing.MaxSilence) }
 
 func (l *Link) loneMargin() time.Duration {
+	// A peer that comes back only to go again would otherwise hold its work for ever, and do next to none.
+	if l.returnedAt != 0 && l.detector.heard-l.returnedAt < timing.SteadyTime {
+		return 0
+	}
 	if l.streamOnly() {
 		return timing.MaxSilence
 	}
@@ -130,7 +140,7 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 // Next returns when Poll is due.
 func (l *Link) Next(now time.Duration) time.Duration {
 	next, _ := l.end()
-	next = min(next, l.beatDue(), l.probeDue())
+	next = min(next, l.beatDue(), l.probeDue(), l.fillDue())
 	if l.told < Suspect {
 		next = min(next, l.reaches(max(l.told+1, Late)))
 	}
@@ -173,9 +183,28 @@ func (l *Link) Poll(now time.Duration, unread func() bool) (duty Duty) {
 	case opinion > l.told || now >= l.probeDue():
 		l.probe(now, opinion, &duty)
 	}
+	if now >= l.fillDue() {
+		duty.Fill, duty.Beat, l.refillAt = true, true, now+timing.MaxSilence
+	}
 	duty.Beat = duty.Beat || now >= l.beatDue()
 	duty.Stream = duty.Stream || duty.Beat && !l.newest.Hears
 	return duty
+}
+
+// standstill is when the peer's stream will have been held up for longer than one lost packet explains.
+func (l *Link) standstill() time.Duration {
+	if l.stuckAt == 0 && !l.streamOnly() {
+		return timing.Never
+	}
+	return cmp.Or(l.stuckAt, l.detector.after(0)) + timing.ResendMargin + timing.Margin + l.roundTrip
+}
+
+// fillDue follows a standstill in either direction.
+func (l *Link) fillDue() time.Duration {
+	if l.newest.Misses && l.newestAt > l.refillAt {
+		return l.newestAt
+	}
+	return max(l.standstill(), l.refillAt)
 }
 
 func (l *Link) excuseStream(now, paused time.Duration) {

@@ -49,6 +49,20 @@ func TestVotesPassAStreamThatIsHeldUpWhicheverHostDialled(t *testing.T) {
 	}
 }
 
+func TestOneLargeMessageShowsUpEveryLinkThatPassesOnlySmallPackets(t *testing.T) {
+	t.Parallel()
+	a, b, c := startImpaired(t), start(t), start(t)
+	onA, onB, onC := a.run(t, kitchen, true, b, c), b.run(t, kitchen, false, a), c.run(t, kitchen, false, a)
+	one := onA.expect("up").channel
+	onA.expect("up")
+	onB.expect("up")
+	onC.expect("up")
+	a.impair(impair.Rule{SmallPackets: true})
+	send(one, string(bytes.Repeat([]byte("large"), 1000)))
+	onB.expect("down")
+	onC.expect("down")
+}
+
 func TestWithoutUDPASessionStaysUpAndCarriesVotesInOrder(t *testing.T) {
 	t.Parallel()
 	a, b := startImpaired(t), startImpaired(t)
@@ -77,13 +91,17 @@ type meddler struct {
 
 func (m *meddler) Admits() bool { return true }
 
-func (m *meddler) TryWrite(p []byte) (int, error) {
+func (m *meddler) TryWrite(p []byte) (int, error) { return m.write(p, m.Wire.TryWrite) }
+
+func (m *meddler) Write(p []byte) (int, error) { return m.write(p, m.Wire.Write) }
+
+func (m *meddler) write(p []byte, how func([]byte) (int, error)) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.stopped {
 		return len(p), nil
 	}
-	return m.Wire.TryWrite(p)
+	return how(p)
 }
 
 func (m *meddler) Forward(datagram []byte, send func([]byte)) {

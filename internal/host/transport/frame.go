@@ -36,6 +36,7 @@ const (
 	frameIntroduction             // a port, the key of a third host, then its IP address in 16 bytes
 	frameOpinion                  // a liveness.Opinion, then the key of the host that it is of
 	frameControl                  // its number in the session, receiver's slot, sender's slot, size, then a message of wire.Control
+	framePadding                  // liveness.FullPacket bytes that mean nothing
 )
 
 // frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
@@ -69,6 +70,10 @@ func appendOpinion(dst []byte, of ident.Key, opinion liveness.Opinion) []byte {
 
 func appendControl(dst []byte, number, to, from uint64, message []byte) []byte {
 	return append(wire.AppendUints(append(dst, frameControl), number, to, from, uint64(len(message))), message...)
+}
+
+func appendPadding(dst []byte) []byte {
+	return append(append(dst, framePadding), make([]byte, liveness.FullPacket)...)
 }
 
 func appendOpen(dst []byte, slot uint64, body ident.Body) []byte {
@@ -108,6 +113,8 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		if f.from = number(); err == nil {
 			_, err = io.ReadFull(r, f.body[:])
 		}
+	case framePadding:
+		_, err = r.Discard(liveness.FullPacket)
 	case frameClose:
 		f.from = number()
 	case frameIntroduction:

@@ -19,6 +19,7 @@ func (s *session) receive(r *bufio.Reader) error {
 		switch f.kind {
 		case frameBeat:
 			s.arrive(f.beat, false)
+		case framePadding:
 		case frameOpinion:
 			s.told(f.key, f.opinion)
 		case frameControl:

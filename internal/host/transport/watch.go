@@ -135,16 +135,30 @@ func (s *session) poll() {
 	if duty.Tell != liveness.None {
 		s.host.tellWitnesses(s.peer, duty.Tell)
 	}
+	if duty.Fill {
+		s.fillPacket()
+		for witness := range s.host.witnesses(s.peer) {
+			witness.fillPacket()
+		}
+	}
+}
+
+func (s *session) fillPacket() {
+	s.mu.Lock()
+	s.ready = appendPadding(s.opened())
+	s.mu.Unlock()
+	s.flush()
 }
 
 func (s *session) unread() bool {
 	return s.socket.Unread() || s.socket.lastHeard() > s.progressAt || s.bypass.port != nil && s.bypass.port.Unread()
 }
 
-// tellWitnesses gives an opinion of a peer to other hosts that share a Body with it.
-func (t *Transport) tellWitnesses(of ident.Key, opinion liveness.Opinion) {
+// witnesses returns some of the other hosts that share a Body with a peer.
+func (t *Transport) witnesses(of ident.Key) map[*session]bool {
 	witnesses := map[*session]bool{}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if p := t.peers[of]; p != nil {
 		for e := range p.wanted {
 			for key := range e.peers {
@@ -154,9 +168,12 @@ func (t *Transport) tellWitnesses(of ident.Key, opinion liveness.Opinion) {
 			}
 		}
 	}
-	t.mu.Unlock()
+	return witnesses
+}
+
+func (t *Transport) tellWitnesses(of ident.Key, opinion liveness.Opinion) {
 	frame := appendOpinion(nil, of, opinion)
-	for s := range witnesses {
+	for s := range t.witnesses(of) {
 		s.mu.Lock()
 		if s.post(frame); opinion == liveness.Suspect || !s.link.Reaches() {
 			s.ready = append(s.opened(), frame...)

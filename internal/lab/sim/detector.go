@@ -27,6 +27,8 @@ type signal struct {
 	// opinion is of a third host.
 	opinion liveness.Opinion
 	of      ident.Key
+	// full is set for a write that is padded to a full packet.
+	full bool
 	// number is that of a message of wire.Control, and otherwise 0.
 	number uint64
 }
@@ -69,6 +71,9 @@ func (w *world) poll(e *end) {
 		w.arm(e)
 	}
 	for _, witness := range e.process.ends {
+		if duty.Fill {
+			w.sendSignal(witness, signal{full: true})
+		}
 		if s := (signal{opinion: duty.Tell, of: e.peer.process.key}); witness != e && duty.Tell != liveness.None && !w.patient {
 			if w.sendDatagram(witness, s, nil); duty.Tell == liveness.Suspect || !witness.Reaches() {
 				w.sendSignal(witness, s)

@@ -64,7 +64,7 @@ type lane struct {
 func (l *lane) stuck() bool { return len(l.packets) > 0 && !l.moving }
 
 func (l *lane) largeFirst() bool {
-	return len(l.packets) > 0 && len(l.packets[0].message) > smallPacket
+	return len(l.packets) > 0 && (len(l.packets[0].message) > smallPacket || l.packets[0].full)
 }
 
 type packet struct {
