@@ -117,8 +117,8 @@ func TestAFloodIsAloneUntilAnotherSendsALittle(t *testing.T) {
 		weight int
 		at     time.Duration
 		alone  bool
-	}{{1, 200, 0, false}, {1, 1 << 20, 0, true}, {2, 200, 0, false}, {1, 200, 0, false}, {1, 1 << 20, 0, false}, {1, 1 << 20, time.Minute, true}} {
-		if c.Note(step.sender, step.weight, true, step.at); c.Alone != step.alone {
+	}{{1, 200, 0, false}, {1, 1 << 20, 0, true}, {1, 200, 0, true}, {2, 200, 0, false}, {1, 200, 0, false}, {1, 1 << 20, 0, false}, {1, 1 << 20, time.Minute, true}} {
+		if c.Note(step.sender, step.weight, step.at); c.Alone != step.alone {
 			t.Errorf("after step %d, alone is %v", i, c.Alone)
 		}
 	}

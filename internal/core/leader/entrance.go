@@ -64,7 +64,7 @@ func (l *Leader) enter(w *waitingSend) bool {
 			switch shortage := l.shortage(w.send, input); {
 			case shortage == "":
 				l.admit(input, w.send.Count)
-				l.noteCompany(sender, w.send)
+				l.company.Note(w.send.Sender, credit.Weight(w.send.Count, len(w.send.Values)), l.member.Now)
 				l.spared -= w.send.Count
 				// The log would reject a gap too, but only after a large value had travelled.
 				if gap := w.send.Gap(max(sender.Cursor, w.link.lastPending(w.send.Sender))); gap != nil {
@@ -83,12 +83,6 @@ func (l *Leader) enter(w *waitingSend) bool {
 	}
 	w.link.awaitSend(w.send, w.record, w.operation)
 	return true
-}
-
-func (l *Leader) noteCompany(sender *ledger.Sender, send ledger.Send) {
-	weight := credit.Weight(send.Count, len(send.Values))
-	idle := credit.Light(weight) && l.saved.Senders[send.Sender] != nil && l.saved.Senders[send.Sender].Cursor+trickle >= sender.Cursor
-	l.company.Note(send.Sender, weight, idle, l.member.Now)
 }
 
 // pollEntrance lets in what has room now, in order of arrival.

@@ -194,7 +194,7 @@ func (s *Scheduler) Take(t *Task, spare []Event) []Event {
 
 // Slice is how long a piece of work may take, so that everything else soon has its turn.
 // On a host so slow that an empty turn takes a good part of that, it is longer.
-func (s *Scheduler) Slice() time.Duration { return min(max(roundTime/5, 10*s.quickest), 2*roundTime) }
+func (s *Scheduler) Slice() time.Duration { return min(max(roundTime/5, 5*s.quickest), roundTime) }
 
 // Charge notes how long t's turn took.
 func (s *Scheduler) Charge(t *Task, began, ended time.Duration) {

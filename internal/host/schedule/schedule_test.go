@@ -68,7 +68,7 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 }
 
 func TestASliceIsShortButWorthATurn(t *testing.T) {
-	for empty, want := range map[time.Duration]time.Duration{20 * time.Microsecond: 2 * time.Millisecond, time.Millisecond: 10 * time.Millisecond} {
+	for empty, want := range map[time.Duration]time.Duration{20 * time.Microsecond: 2 * time.Millisecond, time.Millisecond: 5 * time.Millisecond} {
 		s, task := New(new(atomic.Int64)), new(Task)
 		s.Charge(task, 0, time.Microsecond) // it was skipped
 		for _, took := range []time.Duration{50 * empty, empty, 100 * empty} {
