@@ -41,6 +41,14 @@ there everything is as usual: S lists X, dials it, and checks for a fork in the 
 An HTTP route would have done too, but only the transport knows that a peer is running and shuts a Body out, and the lab's
 partitions would not have applied to it.
 
+## A sleeper that only dials out
+
+Nobody can knock at it. So when it meets nobody of its Body, and another key answers at a member's address, it dials that key and invites the knock.
+A replacement usually inherits the name, the lease or the forwarded port, and `locate` gives any other address. The stranger is told only a hash of the Body's id and its own key.
+
+If the sleeper knows no address at which any member listens, neither side can send the other a packet. No design helps then, short of a directory outside the Body,
+and promise 4 does not apply: the two do not reach each other.
+
 ## The wait for the next dial
 
 Redials slowed to 4 s because "a host that returns dials everyone itself". S does not dial X. A peer that has not been met since

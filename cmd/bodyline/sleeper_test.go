@@ -72,3 +72,35 @@ func TestAMemberThatSleptWhileAllOthersWereReplacedIsFound(t *testing.T) {
 	sendNumbers(t, current.dir, 1, 3)
 	receiveSums(t, sleeper.dir, 1, 3)
 }
+
+// Nobody can dial the sleeper, and it knows only the address of a host that is gone.
+func TestADialOutMemberThatMissedEveryJoinFindsTheNewcomer(t *testing.T) {
+	t.Parallel()
+	for _, inherits := range []bool{true, false} {
+		first := newDevice(t, "first").found("storage")
+		sleeper := newDevice(t, "sleeper")
+		sleeper.listen = "none"
+		sleeper.join(first, "sensor,display")
+		first.do("deploy", sums)
+		first.awaitUp("sleeper")
+		sleeper.kill()
+
+		second := newDevice(t, "second").join(first, "storage")
+		second.await("a replica", func(s bodyline.Status) bool {
+			return slices.Contains(s.Standbys, "second") || slices.Contains(s.Holders, "second")
+		})
+		second.do("remove", "first")
+		first.kill()
+		if inherits {
+			second.kill()
+			second.listen = first.listen
+			second.run("--listen", first.listen)
+		}
+		if sleeper.run(); !inherits {
+			sleeper.do("locate", "first", second.listen)
+		}
+		sleeper.awaitUp("second")
+		sendNumbers(t, second.dir, 1, 3)
+		receiveSums(t, sleeper.dir, 1, 3)
+	}
+}

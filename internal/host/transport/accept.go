@@ -78,13 +78,18 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config) error {
 	}
 	shaken()
 	state := secure.ConnectionState()
-	if state.NegotiatedProtocol == proofProtocol {
+	if protocol := state.NegotiatedProtocol; protocol == proofProtocol || protocol == inquiryProtocol {
 		caller, proved := KeyOf(&state)
 		if !proved || t.config.Prover == nil {
 			return errUnwanted
 		}
 		defer t.visit(ctx, caller, socket)()
-		if err := answer(ctx, t.config.Prover, secure, caller); err != nil {
+		if protocol == inquiryProtocol {
+			err = t.oblige(secure, caller)
+		} else {
+			err = answer(ctx, t.config.Prover, secure, caller)
+		}
+		if err != nil {
 			t.config.Logger.Debug("knock declined", "from", conn.RemoteAddr(), "error", err)
 		}
 		return nil

@@ -144,6 +144,9 @@ func (t *Transport) dialAll(p *peer) bool {
 			case <-time.After(time.Duration(i) * stagger):
 				if reached, err := t.dial(ctx, p.key, addr); err != nil {
 					t.noteFailure(p, addr, reached, err)
+					if stranger, met := errors.AsType[wrongKey](err); met {
+						t.inquire(ctx, p, addr, stranger.key)
+					}
 				}
 			}
 		})

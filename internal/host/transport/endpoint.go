@@ -54,11 +54,16 @@ func (e *Endpoint) update(change func()) {
 		}
 	}
 	for key, addrs := range e.peers {
-		if t.peers[key] == nil {
-			t.peers[key] = &peer{key: key, lostAt: now(), wanted: map[*Endpoint][]string{}, nudge: make(chan struct{}, 1), hangUp: func() {}}
-		}
-		e.want(t.peers[key], addrs, &round)
+		e.want(t.peer(key), addrs, &round)
 	}
+}
+
+// peer returns what is known of a host, which is forgotten unless something wants it soon. The caller holds t.mu.
+func (t *Transport) peer(key ident.Key) *peer {
+	if t.peers[key] == nil {
+		t.peers[key] = &peer{key: key, lostAt: now(), unwantedAt: now(), wanted: map[*Endpoint][]string{}, nudge: make(chan struct{}, 1), hangUp: func() {}}
+	}
+	return t.peers[key]
 }
 
 func (e *Endpoint) want(p *peer, addrs []string, round *Round) {

@@ -98,7 +98,7 @@ func ClientConfig(certificate *tls.Certificate, trust func(ident.Key) bool) *tls
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if key, ok := KeyOf(&state); !ok || !trust(key) {
-				return fmt.Errorf("the host at this address has key %s, which is %w", key.Short(), ErrWrongKey)
+				return wrongKey{key}
 			}
 			return nil
 		},
@@ -116,7 +116,7 @@ func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls
 		SessionTicketsDisabled:      true,
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequestClientCert,
-		NextProtos:                  []string{Protocol, proofProtocol, "http/1.1"},
+		NextProtos:                  []string{Protocol, proofProtocol, inquiryProtocol, "http/1.1"},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if key, ok := KeyOf(&state); state.NegotiatedProtocol == Protocol && (!ok || !wanted(key)) {
 				return fmt.Errorf("key %s shares no Body with this host", key.Short())
@@ -128,3 +128,12 @@ func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls
 
 // ErrWrongKey means that a host other than the trusted one answered.
 var ErrWrongKey = errors.New("not the one expected")
+
+// wrongKey is ErrWrongKey, with the key that the host showed.
+type wrongKey struct{ key ident.Key }
+
+func (w wrongKey) Error() string {
+	return fmt.Sprintf("the host at this address has key %s, which is %v", w.key.Short(), ErrWrongKey)
+}
+
+func (wrongKey) Unwrap() error { return ErrWrongKey }

@@ -176,11 +176,11 @@ func (t *Transport) wants(key ident.Key) bool {
 	return p != nil && len(p.wanted) > 0
 }
 
-// Suggest gives more addresses at which a wanted peer may be found.
+// Suggest gives more addresses at which a peer may be found, which is wanted or about to be.
 func (t *Transport) Suggest(key ident.Key, addrs []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := t.peers[key]; p != nil && !slices.Equal(p.suggested, addrs) {
+	if p := t.peer(key); !slices.Equal(p.suggested, addrs) {
 		p.suggested = slices.Clone(addrs)
 		t.dialSoon(p)
 	}
