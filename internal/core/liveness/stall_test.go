@@ -58,3 +58,17 @@ func TestTheLastOfTwoWritesInOneInstantIsMissedIfItSticks(t *testing.T) {
 	}
 	t.Error("the session goes on")
 }
+
+func TestAPeerThatComesBackOnlyToGoAgainIsNotWaitedForTwice(t *testing.T) {
+	for back, most := range map[time.Duration]time.Duration{100 * ms: 1200 * ms, 2 * timing.SteadyTime: timing.MaxSilence} {
+		a, b, now := openPair()
+		for until := now + 1500*ms; now < until; now += 5 * ms {
+			a.Next(now)
+			a.Poll(now, func() bool { return false })
+		}
+		now = exchange(a, b, now, now+back, 2*ms)
+		if noticed := pollUntilLost(a, now, 0, false) - now; noticed > most || noticed < most/8 {
+			t.Errorf("back for %v, it was given up after %v", back, noticed)
+		}
+	}
+}

@@ -5,8 +5,7 @@ import "time"
 // tailStories each aim at something that once made one recovery in many thousands late.
 var tailStories = []story{
 	{"hand-over-fails", 5, 3, (*world).handOverFails},
-	{"small-packets-alone", 0, 3, withoutWitnesses((*world).smallPackets)},
-	{"flapping-alone", 0, 3, withoutWitnesses((*world).flapTwice)},
+	{"small-packets-alone", 0, 3, func(w *world) { w.outlast(w.smallPackets(pick(&w.timeline, w.leader(), w.leader(), w.follower()))) }},
 	{"stalled-blobs", 4, 3, (*world).stalledBlobs},
 	{"stranded-values", 0, 3, (*world).strandValues},
 	{"stranded-blobs", 0, 3, (*world).strandValues},
@@ -37,16 +36,11 @@ func (w *world) strandValues() {
 	w.endure(15*time.Second, all(heals...))
 }
 
-// withoutWitnesses leaves a fault of the leader's links, or another holder's, to be noticed on each link alone.
-func withoutWitnesses(fault maker) func(*world) {
-	return func(w *world) { w.outlast(fault(w, pick(&w.timeline, w.leader(), w.leader(), w.follower()))) }
-}
-
-func (w *world) flapTwice(m *machine) heal { return all(w.flap(m), w.flap(m)) }
-
 // stalledBlobs stalls the disk that the leader keeps blobs on, and puts one holder out of its reach but not of the other's.
 func (w *world) stalledBlobs() {
 	leader, far, between := w.leader(), w.follower(), without(w.members(), w.holders()...)
+	wake := w.stallState(leader)
+	w.wait(w.between(time.Second, 2*time.Second))
 	mend := all(w.impairBothWays([]*machine{far}, w.holders(), cutting), w.impairBothWays([]*machine{leader}, between, cutting))
-	w.outlast(all(w.stallState(leader), w.bring("chain", mend, leader, far)))
+	w.outlast(all(wake, w.bring("chain", mend, leader, far)))
 }
