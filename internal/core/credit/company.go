@@ -38,14 +38,20 @@ func (c *Company) Note(sender uint64, weight int, now time.Duration) {
 		if c.heavy[0] == nil {
 			c.heavy[0] = map[uint64]bool{}
 		}
-		if c.heavy[0][sender] = true; weight > floodWeight {
-			gone := func(s smallSender) bool { return now >= s.until || c.heavy[0][s.id] } // a flood begins small
-			c.Alone = gone(c.small[0]) && gone(c.small[1])
-		}
+		c.heavy[0][sender] = true
+		c.Pass(weight, now)
 	} else if !c.heavy[0][sender] && !c.heavy[1][sender] {
 		if c.Alone = false; c.small[0].id != sender {
 			c.small[1] = c.small[0]
 		}
 		c.small[0] = smallSender{sender, now + memory}
+	}
+}
+
+// Pass takes a record of any kind, since a backlog that drains is a flood too.
+func (c *Company) Pass(weight int, now time.Duration) {
+	if weight > floodWeight {
+		gone := func(s smallSender) bool { return now >= s.until || c.heavy[0][s.id] } // a flood begins small
+		c.Alone = gone(c.small[0]) && gone(c.small[1])
 	}
 }

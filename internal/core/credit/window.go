@@ -68,6 +68,8 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 	enough, queue := brisk, timing.BriskQueueTime
 	if w.Alone {
 		enough, queue = ample, timing.QueueTime/4+w.Precedence
+	} else if w.Precedence > 0 {
+		enough *= 3
 	}
 	size, filling := w.Size(), min(queue+3*w.base, w.horizon())
 	long := adjust(size, floor+within(w.horizon(), took, ahead), w.Timely(took))

@@ -172,6 +172,7 @@ func (link *streamServer) appendStep(record []byte, w waiter) bool {
 	if host, ok := ledger.StepHost(record); !ok || host != link.host {
 		return false
 	}
+	l.company.Pass(len(record), l.member.Now)
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
 	if _, rejection := l.append(record, w); rejection != nil && rejection.Kind != ledger.Superseded {
 		l.member.Env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)
