@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/liveness"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
@@ -22,6 +23,7 @@ type link struct {
 	*path
 	// dialled is when a dial that is under way will be through, or 0.
 	dialled time.Duration
+	wasCut  bool
 	// overheard holds some of the messages that have passed, for replaying.
 	overheard [][]byte
 	// evidence is what the receiving process, knownBy, had learnt of the link when its last session ended.
@@ -52,6 +54,8 @@ type end struct {
 	open bool
 	watcher
 	control, bulk, pieces lane
+	// Nothing of the stream arrives before resendAt.
+	resendAt, resendPause time.Duration
 	socket
 }
 
@@ -125,16 +129,31 @@ func (w *world) tendNetwork() {
 func (w *world) dial(a, b *machine) {
 	switch l := w.link(a, b); {
 	case !w.mayConnect(a, b):
-		l.dialled = 0
+		l.dialled, l.wasCut = 0, !l.passes() || !w.link(b, a).passes()
 	case l.dialled == 0 && l.span() > 0:
-		l.dialled = w.now + 2*dialTrips*l.span()
+		if l.dialled = w.now + 2*dialTrips*l.span(); l.wasCut { // neither knows of the mending until one of them dials
+			l.dialled += min(w.between(0, timing.DialBeat), w.between(0, timing.DialBeat))
+		}
 	case w.now >= l.dialled && w.oneIn(2):
 		l.dialled = 0
 		w.connect(a.process, b.process)
 	}
 }
 
+// backOff stands for TCP, which repeats what a cut has lost at ever longer pauses. That is felt only at a distance.
+func (w *world) backOff(e *end) {
+	switch span := e.link.span(); {
+	case span == 0 || w.now < e.resendAt:
+	case !e.link.passes() && (e.control.stuck() || e.bulk.stuck() || e.pieces.stuck()):
+		e.resendPause = max(2*e.resendPause, timing.ResendMargin+2*span)
+		e.resendAt = w.now + e.resendPause
+	default:
+		e.resendPause = 0
+	}
+}
+
 func (w *world) watch(e *end) {
+	w.backOff(e)
 	w.move(e, &e.control)
 	w.move(e, &e.bulk)
 	w.move(e, &e.pieces)
@@ -159,7 +178,7 @@ func (w *world) mayConnect(a, b *machine) bool {
 	}
 	// A machine and its clone take each other's sessions, though not without pause.
 	displaces := func(e *end, other *machine) bool { return e != nil && e.peer.process.machine != other }
-	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || !w.oneIn(10)) {
+	if (displaces(ours, b) || displaces(theirs, a)) && (w.refusesClones || w.link(a, b).dialled == 0 && !w.oneIn(10)) {
 		return false
 	}
 	return a.process.wants(b.key) && b.process.wants(a.key)
@@ -268,7 +287,7 @@ func (w *world) move(to *end, l *lane) {
 func (e *end) admits(message []byte) bool {
 	// The lanes share a socket, so a large message that cannot pass holds up the others too.
 	large := len(message) > smallPacket || e.control.largeFirst() || e.bulk.largeFirst() || e.pieces.largeFirst()
-	return e.open && !e.process.paused && e.link.passes() && (e.link.smallOnly == 0 || !large)
+	return e.open && !e.process.paused && e.link.passes() && e.process.now >= e.resendAt && (e.link.smallOnly == 0 || !large)
 }
 
 func (w *world) overhear(to *end, message []byte) {
