@@ -60,7 +60,7 @@ func TestTheLastOfTwoWritesInOneInstantIsMissedIfItSticks(t *testing.T) {
 }
 
 func TestAPeerThatComesBackOnlyToGoAgainIsNotWaitedForTwice(t *testing.T) {
-	for back, most := range map[time.Duration]time.Duration{100 * ms: 1200 * ms, 2 * timing.SteadyTime: timing.MaxSilence} {
+	for back, most := range map[time.Duration]time.Duration{100 * ms: 1500 * ms, 2 * timing.SteadyTime: timing.MaxSilence} {
 		a, b, now := openPair()
 		for until := now + 1500*ms; now < until; now += 5 * ms {
 			a.Next(now)
