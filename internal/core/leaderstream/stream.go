@@ -5,7 +5,7 @@ package leaderstream
 
 import (
 	"bytes"
-	"encoding/binary"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -16,6 +16,9 @@ import (
 
 // MessageBytes is the size past which a leader stream starts another message.
 const MessageBytes = 256 << 10
+
+// bulkBytes cost more to copy than a message does to send.
+const bulkBytes = 32 << 10
 
 // Stream is one end of an ordered channel between a member and the leader of one term. It gathers
 // a round's items into one message. Messages are numbered from 1, and number 0 hangs up.
@@ -58,10 +61,10 @@ type numbering struct{ sent, received uint64 }
 // Put adds an item.
 func (l *Stream) Put(kind, number uint64, payload []byte) {
 	l.begin(kind, number, len(payload))
-	l.out = append(l.out, payload...)
+	l.end(payload)
 }
 
-// begin starts an item whose payload, of this size, the caller appends to out.
+// begin starts an item whose payload, of this size, the caller passes to end.
 func (l *Stream) begin(kind, number uint64, size int) {
 	if len(l.out) >= MessageBytes {
 		l.Flush()
@@ -70,7 +73,19 @@ func (l *Stream) begin(kind, number uint64, size int) {
 		l.sent++
 		l.out = wire.AppendUints(l.peers.BeginMessage(wire.Borrow(), l.kind), l.Term, l.ID, l.sent)
 	}
-	l.out = wire.AppendUints(wire.Grow(l.out, 3*binary.MaxVarintLen64+size), kind, number, uint64(size))
+	l.out = wire.AppendUints(l.out, kind, number, uint64(size))
+}
+
+// end completes an item. Bulk ends its message too, and so is copied once instead of twice.
+func (l *Stream) end(rest []byte) {
+	if len(rest) < bulkBytes || len(rest) < len(l.out) {
+		l.out = append(wire.Grow(l.out, len(rest)), rest...)
+		return
+	}
+	message := append(slices.Clip(l.out), rest...)
+	wire.GiveBack(l.out)
+	l.out = nil
+	l.peers.Send(l.Peer, message, wire.Ordinary)
 }
 
 // PutUints adds an item of numbers.
@@ -87,21 +102,19 @@ func (l *Stream) PutJSON(kind, number uint64, v any) { l.Put(kind, number, wire.
 func (l *Stream) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
 	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
 	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
-	l.out = append(append(l.out, l.scratch...), chunk.Values...)
+	l.out = append(l.out, l.scratch...)
+	l.end(chunk.Values)
 	return len(l.scratch) + len(chunk.Values)
 }
 
 // Flush sends what has been added.
 func (l *Stream) Flush() {
-	message := l.out
-	if message == nil {
+	if l.out == nil {
 		return
 	}
-	// The receiver keeps the message, so it gets a copy of just the right size unless that is dear.
-	if len(message) <= 16*MessageBytes {
-		message = bytes.Clone(l.out)
-		wire.GiveBack(l.out)
-	}
+	// The receiver keeps the message, so it gets a copy of just the right size.
+	message := bytes.Clone(l.out)
+	wire.GiveBack(l.out)
 	l.out = nil
 	l.peers.Send(l.Peer, message, wire.Ordinary)
 }

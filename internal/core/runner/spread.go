@@ -18,7 +18,7 @@ const (
 	// Waves of fewer than spreadValues together are not worth waking a thread for.
 	spreadValues = 2048
 	// More than maxHands gain little beside the rest of the loop's work.
-	maxHands = 4
+	maxHands = 6
 	// A round spreads up to maxWaves, which share spreadSteps and half of its room. The rest is for ordinary turns.
 	maxWaves, spreadSteps = 64, 16 * turnSteps
 )

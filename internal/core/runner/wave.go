@@ -188,7 +188,11 @@ func (w *wave) deliver() {
 	w.chain.ranIn, r.work, r.produced = r.rounds, r.work+w.work, r.produced+w.produced
 	for i := range w.links {
 		if l := &w.links[i]; w.sites[l.site].passes > 0 {
-			r.emitWave(l, w.sites[l.site].passes, w.rows[i])
+			rows := w.rows[i]
+			if !w.apart { // its memory is used again within the round
+				rows = r.keep(rows)
+			}
+			r.emitWave(l, w.sites[l.site].passes, rows)
 			w.rows[i] = w.rows[i][:0]
 		}
 	}
@@ -208,11 +212,11 @@ func (r *Runner) emitWave(l *link, count int, rows []byte) {
 		r.step.Passes = append(r.step.Passes, ledger.Pass{Stream: int(l.stream), Count: count})
 		l.unnoted, r.calls, r.produced = l.unnoted+uint64(count), r.calls+count*len(l.joined), r.produced+1
 	case leaves:
-		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: r.keep(rows)})
+		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: rows})
 	case waits:
 		out := l.window
 		r.buffer = out.seal(out.sealed, r.buffer)
-		out.add(r.keep(rows), count)
+		out.add(rows, count)
 		out.borrowed, out.fresh, out.writer.emitted = out.borrowed+1, out.fresh+count, true
 		out.writer.touch()
 		for _, in := range l.joined {
