@@ -139,18 +139,19 @@ func (r *Runner) joinChains() {
 // linker assembles a chain. It is the expr.Effects of the unit whose code it is writing.
 type linker struct {
 	*chainCode
-	coder expr.Coder
-	unit  *unit
-	load  int
+	runner *Runner
+	coder  expr.Coder
+	unit   *unit
+	load   int
 }
 
 func (c *chain) assemble() *chainCode {
 	head := c.units[0]
-	l := &linker{chainCode: &chainCode{small: min(smallBytes, head.runner.LargeBytes)}}
+	l := &linker{runner: c.runner, chainCode: &chainCode{small: min(smallBytes, head.runner.LargeBytes)}}
 	l.coder.Effects = l
 	t := head.inlets[0].window.valueType
 	l.value = l.coder.Allocate(t)
-	l.layout = l.coder.Layout(l.value, t)
+	l.layout = l.layOut(l.value, t)
 	l.coder.Trust(l.value)
 	l.join(head, l.value)
 	l.Program = l.coder.Finish()
@@ -165,6 +166,18 @@ func (l *linker) join(u *unit, v vm.Place) {
 	} else {
 		l.Emit(0, v) // its only outlet
 	}
+}
+
+// sharedLayouts are remembered. Paths are often alike, and a layout that they share stays in the cache.
+const sharedLayouts = 32
+
+func (l *linker) layOut(p vm.Place, t *value.Type) vm.Layout {
+	r, layout := l.runner, l.coder.Layout(p, t)
+	if i := slices.IndexFunc(r.layouts, func(known vm.Layout) bool { return slices.Equal(known, layout) }); i >= 0 {
+		return r.layouts[i]
+	}
+	r.layouts = append(r.layouts[max(0, len(r.layouts)+1-sharedLayouts):], layout)
+	return layout
 }
 
 func (l *linker) site() int {
@@ -188,7 +201,7 @@ func (l *linker) Emit(port int, v vm.Place) {
 		if out.way = waits; len(w.readers)+w.strays == 0 {
 			out.way = leaves
 		}
-		out.layout = l.coder.Layout(v, w.valueType)
+		out.layout = l.layOut(v, w.valueType)
 		out.unchanged = slices.Equal(out.layout, l.layout)
 		l.sites[out.site].writes = append(l.sites[out.site].writes, len(l.links))
 	}
@@ -200,7 +213,7 @@ func (l *linker) Emit(port int, v vm.Place) {
 
 func (l *linker) Load(key vm.Place, of *value.Type) (state, found vm.Place) {
 	state, found, l.load = l.coder.Allocate(of), l.coder.Allocate(value.BoolType), len(l.loads)
-	l.loads = append(l.loads, keyLoad{unit: l.unit, key: key, found: found, layout: l.coder.Layout(state, of), field: l.layout.Find(key)})
+	l.loads = append(l.loads, keyLoad{unit: l.unit, key: key, found: found, layout: l.layOut(state, of), field: l.layout.Find(key)})
 	l.coder.Request(l.load)
 	return state, found
 }
@@ -208,5 +221,5 @@ func (l *linker) Load(key vm.Place, of *value.Type) (state, found vm.Place) {
 func (l *linker) Store(state vm.Place) {
 	site := l.site()
 	l.coder.Bound(state, l.small)
-	l.sites[site].stores = append(l.sites[site].stores, keyStore{l.load, l.coder.Layout(state, l.unit.instance.State)})
+	l.sites[site].stores = append(l.sites[site].stores, keyStore{l.load, l.layOut(state, l.unit.instance.State)})
 }

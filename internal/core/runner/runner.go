@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // Link is a Runner's way to the leader and to saved state.
@@ -80,8 +81,9 @@ type Runner struct {
 	shared map[int]*window // by stream
 	feeds
 
-	timers timerHeap
-	cache  cache
+	layouts []vm.Layout
+	timers  timerHeap
+	cache   cache
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
