@@ -13,6 +13,7 @@ import (
 // It calls done once the frame's values need no more memory.
 func (s *session) take(frame protocol.Frame, done func()) error {
 	if frame.Kind == protocol.KindSend || frame.Kind == protocol.KindResend {
+		s.grant.Body.Uses(int64(len(frame.Payload)))
 		return s.takeWave(frame, done)
 	}
 	defer done()

@@ -199,6 +199,7 @@ var statusOf = map[body.Code]int{
 	body.Rejected:        http.StatusBadRequest,
 	body.Busy:            http.StatusTooManyRequests,
 	body.Overloaded:      http.StatusTooManyRequests,
+	body.Early:           http.StatusTooEarly,
 	body.Closed:          http.StatusGone,
 	body.Unavailable:     http.StatusServiceUnavailable,
 	protocol.Denied:      http.StatusUnauthorized,

@@ -26,7 +26,6 @@ type run struct {
 
 // takeWave checks each batch. One that is wrong is refused, and the others go on.
 func (s *session) takeWave(frame protocol.Frame, release func()) error {
-	s.grant.Body.Uses(int64(len(frame.Payload)))
 	next, good := &run{session: s, first: frame.ID}, frame.Payload
 	for r := wire.NewReader(good); r.More(); {
 		from := r.Rest()
