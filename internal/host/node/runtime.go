@@ -26,7 +26,6 @@ const (
 
 // OwnProcess sets up the Go runtime for a process that runs nothing but hosts.
 func OwnProcess() {
-	shortenSlices()
 	// Samples for a heap profile are kept for ever, in a table that slowly becomes resident.
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
 		runtime.MemProfileRate = 0
