@@ -16,7 +16,6 @@ import (
 // These follow linux/io_uring.h.
 const (
 	ringOpWrite        = 23
-	ringAsync          = 1 << 4
 	ringCoopTaskrun    = 1 << 8
 	ringEntriesAt      = 0x10000000
 	ringCompletionSize = 16
@@ -130,11 +129,11 @@ func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 
 func (r *ring) writeSome(t *loop.Task, sectors []byte, offset int64) (int32, error) {
 	*(*ringSubmission)(unsafe.Pointer(&r.entries[0])) = ringSubmission{
-		op: ringOpWrite, flags: ringAsync, fd: int32(r.file.Fd()), offset: uint64(offset),
+		op: ringOpWrite, fd: int32(r.file.Fd()), offset: uint64(offset),
 		address: uint64(uintptr(unsafe.Pointer(&sectors[0]))), length: uint32(len(sectors)),
 	}
 	r.word(r.params.submit.tail).Add(1)
-	// The filesystem may wait for its journal, so a kernel thread starts the write. This call then cannot block, and may be raw.
+	// The kernel starts the write here only if it need not wait, and otherwise on a thread of its own. So this call may be raw.
 	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0); errno != 0 {
 		return 0, errno
 	}
