@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const relayProgram = "input \"in\" { type = string }\noutput \"out\" { from = in }\n"
@@ -158,7 +159,7 @@ func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
 func TestAHostStaysSmallWhateverWaitsForIt(t *testing.T) {
 	t.Parallel()
 	inputs, each := 16, 150_000
-	if raced {
+	if testkit.Raced {
 		each /= 10 // its memory is not judged
 	}
 	server := newDevice(t, "server").found("storage")
@@ -182,7 +183,7 @@ func TestAHostStaysSmallWhateverWaitsForIt(t *testing.T) {
 		server.do("recv", fmt.Sprint("o", n), "--count", fmt.Sprint(each))
 	}
 	for _, d := range []*device{server, board} {
-		if peak := d.peakMiB(); peak > 128 && !raced {
+		if peak := d.peakMiB(); peak > 128 && !testkit.Raced {
 			t.Errorf("%s took %d MiB", d.name, peak)
 		} else {
 			t.Logf("%s took %d MiB", d.name, peak)
@@ -206,7 +207,7 @@ func TestClientsThatDoNotReadCostAHostLittle(t *testing.T) {
 	d.send("in", strings.Repeat(noise(16<<20-100), 3))
 	d.do("recv", "out", "--count", "3")
 	time.Sleep(3 * time.Second)
-	if peak := d.peakMiB(); peak > 600 && !raced {
+	if peak := d.peakMiB(); peak > 600 && !testkit.Raced {
 		t.Errorf("the host took %d MiB", peak)
 	} else {
 		t.Logf("the host took %d MiB", peak)

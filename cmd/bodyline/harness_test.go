@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -34,14 +33,8 @@ func TestMain(m *testing.M) {
 
 const sums = "testdata/sums.hcl"
 
-// raced is set if the race detector multiplies the time and memory that hosts take.
-var raced = func() bool {
-	info, _ := debug.ReadBuildInfo()
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}()
-
 // patience bounds waits that a loaded machine may stretch. It tests no speed.
-var patience = map[bool]time.Duration{false: time.Minute, true: 4 * time.Minute}[raced]
+var patience = map[bool]time.Duration{false: time.Minute, true: 4 * time.Minute}[testkit.Raced]
 
 // launchers gives, for the folder of a device, the command line that stands for bodyline there.
 var launchers sync.Map

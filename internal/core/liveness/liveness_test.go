@@ -23,7 +23,7 @@ func TestALossIsNoticedInTimeAndNoLiveHostIsGivenUp(t *testing.T) {
 	for _, s := range settings {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(10) {
+			for seed := range map[bool]uint64{false: 10, true: 1}[testing.Short()] {
 				for i, every := range []time.Duration{busy, 0} {
 					limit := limits[s.name][i]
 					// With hiccups, the limit holds only for most seeds: seed 3 takes 183 ms.

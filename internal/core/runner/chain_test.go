@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -115,7 +116,7 @@ func TestAChainAllocatesNothingForAValue(t *testing.T) {
 	for _, wave := range waves {
 		bodies[0].run(t, wave)
 	}
-	if each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) }); each > 20 {
+	if each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) }); each > 20 && !testkit.Raced {
 		t.Errorf("a wave of 1,000 values took %v allocations", each)
 	}
 	if slices.ContainsFunc(bodies[0].runner.units, func(u *unit) bool { return u.chain == nil || u.chain.code == nil }) {

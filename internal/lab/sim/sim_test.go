@@ -15,20 +15,32 @@ func play(t *testing.T, story string, seed uint64) Result {
 	return result
 }
 
+// unlessShort skips more of the same. A run uses one goroutine, so the race detector can find only
+// what runs share, and one seed of each kind of story shows that.
+func unlessShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the full run has it")
+	}
+}
+
 func TestStories(t *testing.T) {
 	for _, story := range Stories() {
 		t.Run(story, func(t *testing.T) {
 			if t.Parallel(); pending[story] != "" {
 				t.Skip(pending[story])
 			}
-			for seed := range uint64(2) {
-				play(t, story, seed)
+			if strings.HasPrefix(story, "large-values-") {
+				unlessShort(t)
+			}
+			if play(t, story, 0); !testing.Short() {
+				play(t, story, 1)
 			}
 		})
 	}
 }
 
 func TestChaos(t *testing.T) {
+	unlessShort(t)
 	t.Parallel()
 	faults := map[string]int{}
 	var saved, tapped, readings, effects int64
@@ -48,6 +60,7 @@ func TestChaos(t *testing.T) {
 // Each of these failed once. A seed changes its meaning as the code changes, so the bugs also have
 // stories that aim at them.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	unlessShort(t)
 	for _, kept := range []struct {
 		bug, story string
 		seeds      []uint64
@@ -105,7 +118,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
-	for seed := range uint64(8) {
+	for seed := range map[bool]uint64{false: 8, true: 1}[testing.Short()] {
 		var first, second strings.Builder
 		digest := Run(Config{Seed: seed}).Digest
 		a, b := Run(Config{Seed: seed, Trace: &first}), Run(Config{Seed: seed, Trace: &second})

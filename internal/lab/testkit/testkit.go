@@ -4,9 +4,17 @@
 package testkit
 
 import (
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 )
+
+// Raced is set under the race detector, which multiplies time and memory, and has pools forget at random.
+var Raced = func() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}()
 
 // Must ends a test if err is not nil.
 func Must(t testing.TB, err error) {

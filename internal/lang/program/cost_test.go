@@ -30,6 +30,9 @@ func filter(from, when string) string {
 }
 
 func TestAShortTextCannotAskForMuch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it uses one goroutine, and takes minutes under the race detector")
+	}
 	const memory, steps = "limit of 64 MiB in memory", "limit of 200 million steps"
 	const ints = "const { ints = range(100000) }\n"
 	for name, c := range map[string]struct{ text, refusal string }{
