@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -14,7 +15,7 @@ import (
 )
 
 // turn is how long this member lets others stand first. All rank the holders alike, by what each has announced:
-// those whose logs can win, by fewest failures, then by priority, then the most prompt, then the one with the most components.
+// those whose logs can win, by fewest failures, then by priority, then as prefers does.
 func (e *Election) turn(holders ledger.Holders) time.Duration {
 	m, priority, load := e.member, e.Priority(), e.Load(e.member.Key)
 	keener, ahead := 0, 0
@@ -34,11 +35,39 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 		case g.Failed > e.failed:
 		case g.Failed == e.failed && g.Priority > priority:
 			keener++
-		case cmp.Or(g.Failed-e.failed, int(priority-g.Priority), cmp.Compare(g.Lag, m.Lag.Announced(m.Now)), load-theirs, cmp.Compare(p.ReplicaID, m.Replica.ReplicaID())) < 0:
+		case cmp.Or(g.Failed-e.failed, int(priority-g.Priority), e.prefers(p, load-theirs)) < 0:
 			ahead++
 		}
 	}
 	return timing.Turn(keener, ahead, e.peers.LongestTrip(holders))
+}
+
+// prefers is negative if a peer should lead rather than this member, which has so many more components. A slow
+// host comes last. Otherwise the lead belongs where the work is or will be, since all values pass through it.
+func (e *Election) prefers(p *peers.Peer, moreLoad int) int {
+	m := e.member
+	mine, theirs := m.Lag.Announced(m.Now), p.Greeting.Lag
+	if (mine == lag.Slow) != (theirs == lag.Slow) {
+		return cmp.Compare(theirs, mine)
+	}
+	return cmp.Or(moreLoad, e.fit(m.Key)-e.fit(p.Key), cmp.Compare(theirs, mine), cmp.Compare(p.ReplicaID, m.Replica.ReplicaID()))
+}
+
+// fit counts the needs of the program that a member's offers meet.
+func (e *Election) fit(key ident.Key) (met int) {
+	member := e.member.View().MemberByKey(key)
+	if member == nil {
+		return 0
+	}
+	components := e.member.Saved().Graph.Components
+	for c := range components {
+		for _, need := range components[c].Needs {
+			if slices.Contains(member.Offers, need) {
+				met++
+			}
+		}
+	}
+	return met
 }
 
 // mayWin reports whether a majority might vote for a peer whose log ends here.

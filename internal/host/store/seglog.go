@@ -115,17 +115,15 @@ func (l *segmentLog) stageCopies(f *frame, ops []logOp) error {
 		budget = l.files.fullSize
 	}
 	f.records = l.index.pinning(f.oldest, budget)
-	for _, r := range f.records {
-		err := l.aside(func() error {
+	return l.aside(func() error {
+		for _, r := range f.records {
 			data, err := l.read(r.places)
-			l.data = append(l.data, data...)
-			return err
-		})
-		if err != nil {
-			return err
+			if l.data = append(l.data, data...); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (l *segmentLog) stage(f *frame, op logOp) (err error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 func openSegmentLog(files *watchedFS, dir string, opts Options) (*segmentLog, stamp, error) {
@@ -110,28 +111,41 @@ func (l *segmentLog) replay(last *frame) error {
 	logs := map[uint64]*replayedLog{}
 	var previous *frame
 	l.oldest, l.newest = last.oldest, last.newest
-	for len(l.used) == 0 || l.headNumber() < last.segment {
-		l.used, l.headFrames = append(l.used, 0), 0
-		err := l.visitFrames(l.headNumber(), func(f *frame) error {
+	frames, err := l.framesOf(last.oldest, last.segment)
+	if err != nil {
+		return err
+	}
+	for _, segment := range frames {
+		if l.used, l.headFrames = append(l.used, 0), int64(len(segment)); len(segment) == 0 {
+			return damaged("%s holds no whole frame", l.files.path(l.headNumber()))
+		}
+		for _, f := range segment {
 			if f.stamp.Store != last.stamp.Store {
-				return fmt.Errorf("frame %d is from another store", f.stamp.Log)
+				return damaged("%s: frame %d is from another store", l.files.path(f.segment), f.stamp.Log)
 			}
 			if previous != nil && f.stamp.Log != previous.stamp.Log+1 {
-				return fmt.Errorf("frame %d follows frame %d", f.stamp.Log, previous.stamp.Log)
+				return damaged("%s: frame %d follows frame %d", l.files.path(f.segment), f.stamp.Log, previous.stamp.Log)
 			}
 			previous = f
 			*l.headUsed() += f.size()
-			l.headFrames++
 			gather(logs, f)
-			return nil
-		})
-		if err != nil {
-			return err
-		} else if l.headFrames == 0 {
-			return damaged("%s holds no whole frame", l.files.path(l.headNumber()))
 		}
 	}
 	return l.indexAll(logs)
+}
+
+// framesOf reads and checks segments, several at a time. Sixty busy Bodies have hundreds, and none is in the kernel's cache.
+func (l *segmentLog) framesOf(first, last uint32) ([][]*frame, error) {
+	const atOnce = 8
+	frames := make([][]*frame, last-first+1)
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i := range frames {
+		group.Go(func() error {
+			return l.visitFrames(first+uint32(i), func(f *frame) error { frames[i] = append(frames[i], f); return nil })
+		})
+	}
+	return frames, group.Wait()
 }
 
 func gather(logs map[uint64]*replayedLog, f *frame) {

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -108,17 +107,16 @@ func (c cost) minus(other cost) cost {
 
 func (c cost) plus(other cost) cost { return c.minus(cost{}.minus(other)) }
 
-// machineCPU is the time for which the machine's cores have been busy, or zero if it does not say.
-func machineCPU() (busy time.Duration) {
+// machineCPU grows by the time for which the machine's cores are busy, or is zero if it does not say. That is all
+// but the idle time, which is measured. Busy time is only sampled, at ticks that a host's rests may keep in step with.
+func machineCPU() time.Duration {
 	text, _ := os.ReadFile("/proc/stat")
-	line, _, _ := strings.Cut(string(text), "\n")
-	for i, field := range strings.Fields(line) {
-		// These are user, nice, system, irq and softirq, in hundredths of a second.
-		if ticks, _ := strconv.ParseInt(field, 10, 64); slices.Contains([]int{1, 2, 3, 6, 7}, i) {
-			busy += time.Duration(ticks) * 10 * time.Millisecond
-		}
+	var user, nice, system, idle, iowait, irq, softirq, steal time.Duration // in hundredths of a second
+	if _, err := fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &iowait, &irq, &softirq, &steal); err != nil {
+		return 0
 	}
-	return busy
+	cores := time.Duration(strings.Count(string(text), "\ncpu"))
+	return cores*lab.Now() - (idle+iowait+steal)*10*time.Millisecond
 }
 
 func newDigest(l *layout, machine Machine) *Digest {
