@@ -12,7 +12,7 @@ import (
 )
 
 // With fewer peers than restingPeers, messages come in bunches anyway, and a rest would only delay them.
-const restingPeers = 32
+const restingPeers = 16
 
 // worker is a job of the host's loop. In each round it gives its Bodies the turns that its scheduler
 // says, and then writes once to each peer.

@@ -8,9 +8,9 @@ import (
 const (
 	// Each Body that is busy adds periodPerBody to a round, up to maxPeriod. A value waits for
 	// it at every hop, so a shorter one than minPeriod costs more than it saves.
-	periodPerBody = 50 * time.Microsecond
+	periodPerBody = 200 * time.Microsecond
 	minPeriod     = time.Millisecond
-	maxPeriod     = 2 * time.Millisecond
+	maxPeriod     = 4 * time.Millisecond
 	// A Body is busy if it had busyTurns turns in the last census.
 	censusTime = 100 * time.Millisecond
 	busyTurns  = 4
