@@ -29,6 +29,10 @@ func (m *Member) pollElection() {
 		m.advance()
 		m.local.WakeAt(m.local.Now)
 	}
+	// An election mostly waits for syncs, and the runners that follow it read state at once.
+	if saved := m.local.Saved(); saved != nil && !m.streamClient.welcomed && saved.PrepareReads() {
+		m.local.WakeAt(m.local.Now)
+	}
 	if m.election.Led() {
 		m.election.Reset()
 		return

@@ -24,6 +24,9 @@ type changedKeys map[uint64]map[string][]byte
 // Blocks grow with the overlay, so that a quiet Body's are small.
 const leastBlockBytes, mostBlockBytes = 256, 64 << 10
 
+// sliceBytes take about a tenth of a millisecond to index.
+const sliceBytes = 16 << 10
+
 func (f folder) number() uint64 { return f.id<<8 | uint64(f.kind) }
 
 func folderOf(number uint64) folder { return folder{byte(number), number >> 8} }
@@ -45,14 +48,32 @@ func (o *overlay) write(f folder, writes []byte) {
 
 // changed returns a folder's keys, which must not be modified.
 func (o *overlay) changed(f folder) map[string][]byte {
-	for ; f.takesSteps() && o.block < len(o.blocks); o.block, o.at = o.block+1, 0 {
-		o.latest.index(o.blocks[o.block][o.at:])
-		if o.at = len(o.blocks[o.block]); o.block == len(o.blocks)-1 {
-			break
-		}
+	for f.takesSteps() && o.indexSome() {
 	}
 	return o.latest[f.number()]
 }
+
+// indexSome takes about sliceBytes of runs into latest, and reports false if there were none.
+func (o *overlay) indexSome() bool {
+	if o.block+1 < len(o.blocks) && o.at == len(o.blocks[o.block]) {
+		o.block, o.at = o.block+1, 0
+	}
+	if len(o.blocks) == 0 || o.at == len(o.blocks[o.block]) {
+		return false
+	}
+	runs := o.blocks[o.block][o.at:]
+	r := wire.NewReader(runs)
+	for taken := 0; r.More() && taken < sliceBytes; taken += len(r.Bytes()) {
+		r.Uint()
+	}
+	runs = runs[:len(runs)-len(r.Rest())]
+	o.latest.index(runs)
+	o.at += len(runs)
+	return true
+}
+
+// PrepareReads does a little of the work that the first read of state would, and reports false once none is left.
+func (l *Ledger) PrepareReads() bool { return l.fresh.indexSome() || l.flushing.indexSome() }
 
 // all returns every folder's keys. It changes nothing in o.
 func (o *overlay) all() (latest changedKeys) {
