@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,6 +22,9 @@ const (
 	// bulkFrame is the mean frame size above which writing a segment twice
 	// costs more than syncing its length with each frame.
 	bulkFrame = 16 << 10
+	// Zeros go to the disk in pieces, fillPause apart, so that no commit waits behind many.
+	fillPiece = 64 << 10
+	fillPause = 5 * time.Millisecond
 )
 
 // segmentFiles makes, recycles and removes segments, away from the commits' path.
@@ -110,7 +114,8 @@ func (s *segmentFiles) take() (vfs.File, error) {
 	return file, nil
 }
 
-// build returns a segment whose blocks are reserved, but not written.
+// build returns a segment whose blocks are already written, so that syncing a frame
+// need not sync the filesystem's own records too.
 func (s *segmentFiles) build(segment, spare uint32, bulk bool) (vfs.File, error) {
 	if spare != 0 {
 		s.awaitReaders()
@@ -123,13 +128,32 @@ func (s *segmentFiles) build(segment, spare uint32, bulk bool) (vfs.File, error)
 		return nil, err
 	}
 	if !bulk {
-		err = file.Preallocate(0, s.capacity(segment))
+		err = s.extend(file, s.capacity(segment))
 	}
 	if err = errors.Join(err, file.Sync(), syncDir(s.fs, s.dir)); err != nil {
 		_ = file.Close()
 		return nil, err
 	}
 	return file, nil
+}
+
+func (s *segmentFiles) extend(file vfs.File, length int64) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() >= length {
+		return err
+	}
+	// A page at a time: Linux caches a larger write as one unit, and each frame then dirties all of it.
+	zeros := make([]byte, 4<<10)
+	for offset := info.Size(); offset < length && err == nil; offset += int64(len(zeros)) {
+		if offset > 0 && offset%fillPiece == 0 && !s.hurried.Load() {
+			if _, err := file.SyncTo(offset); err != nil {
+				return err
+			}
+			time.Sleep(fillPause)
+		}
+		_, err = file.WriteAt(zeros[:min(int64(len(zeros)), length-offset)], offset)
+	}
+	return err
 }
 
 // retire takes a segment that a durable frame says is no longer needed.
