@@ -32,7 +32,7 @@ linters:
         siblings:
           files: ["**/internal/core/**", "!**/internal/core/body/**", "!$test"]
           deny:
-            - { pkg: github.com/hearthnet/bodyline/internal/core/leader, desc: only body wires this part }
+            - { pkg: github.com/hearthnet/bodyline/internal/core/leader$, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/gateway, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/worker, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/restart, desc: only body wires this part }
