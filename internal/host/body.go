@@ -147,7 +147,7 @@ func (b *Body) live(m *mount) error {
 	if m != nil {
 		unmounted = m.gone
 	}
-	l := newMemberRun(b, m, b.worker.awaitStart(b.ctx))
+	l := newMemberRun(b, m)
 	b.memberRun.Store(l)
 	b.worker.schedule(l)
 	select {

@@ -17,12 +17,15 @@ const restPerBuild = 4
 type builder struct {
 	// places has room for each program that may be loading at once, which leaves a core free.
 	places chan struct{}
+	// replays does the same for the logs of members that are starting.
+	replays chan struct{}
 	// leisure has room for one of those that nobody is waiting for.
 	leisure chan struct{}
 }
 
 func newBuilder(cores int) builder {
-	return builder{places: make(chan struct{}, max(cores-1, 1)), leisure: make(chan struct{}, 1)}
+	spare := max(cores-1, 1)
+	return builder{places: make(chan struct{}, spare), replays: make(chan struct{}, spare), leisure: make(chan struct{}, 1)}
 }
 
 // Hurry says that someone is waiting for the Body's program to be built.

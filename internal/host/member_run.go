@@ -38,6 +38,8 @@ type MemberRun struct {
 	places chan struct{}
 
 	turns atomic.Uint64
+	// opening keeps the loop off it until its Member is made.
+	opening atomic.Bool
 
 	// task is used as package schedule says, with worker.mu for the lock.
 	task schedule.Task
@@ -53,7 +55,8 @@ type MemberRun struct {
 	leaving  bool
 }
 
-func newMemberRun(b *Body, m *mount, begun func()) *MemberRun {
+// newMemberRun may take long, and is not for the loop.
+func newMemberRun(b *Body, m *mount) *MemberRun {
 	l := &MemberRun{
 		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
@@ -61,7 +64,10 @@ func newMemberRun(b *Body, m *mount, begun func()) *MemberRun {
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l
-	l.task.Start(schedule.Event{Call: func() { l.begin(); begun() }})
+	l.task.Start(schedule.Event{Call: l.begin})
+	l.opening.Store(true)
+	defer l.opening.Store(false)
+	l.open()
 	l.endpoint = b.host.transport.Open(b.id, (*receiver)(l))
 	return l
 }
@@ -128,9 +134,19 @@ func (l *MemberRun) contain() {
 	}
 }
 
-// begin is a MemberRun's first event.
-func (l *MemberRun) begin() {
+// open makes the Member, which replays its log. That is kept off the loop, where the members that have
+// begun would wait for sixty others' replays at each step of their elections.
+func (l *MemberRun) open() {
+	defer l.contain()
 	h, env := l.body.host, (*env)(l)
+	if l.mount != nil {
+		h.builder.replays <- struct{}{}
+		defer func() { <-h.builder.replays }()
+	}
+	if l.body.ctx.Err() != nil {
+		l.end(ErrStopped)
+		return
+	}
 	var self ledger.Host
 	config := body.Config{
 		Key:  h.Key(),
@@ -143,7 +159,13 @@ func (l *MemberRun) begin() {
 		env.Restart(err)
 		return
 	}
-	l.member, self, l.leaving = member, member.Self(), h.leaving.Load()
+	l.member, self = member, member.Self()
+}
+
+// begin is a MemberRun's first event.
+func (l *MemberRun) begin() {
+	h, env, member := l.body.host, (*env)(l), l.member
+	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
 		Resources: l.body.Resources(), Extra: h.options.Registry.Offers(),

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,6 @@ type worker struct {
 
 	host *Host
 	job  *loop.Job
-	// starting has room for the one member that is about to begin.
-	starting chan struct{}
 
 	// The rest is used only by the job. armed is when its timer will fire.
 	armed  time.Duration
@@ -40,7 +37,7 @@ type worker struct {
 }
 
 func newWorker(h *Host) *worker {
-	w := &worker{host: h, starting: make(chan struct{}, 1), armed: schedule.Never, scheduler: schedule.New(&h.busy)}
+	w := &worker{host: h, armed: schedule.Never, scheduler: schedule.New(&h.busy)}
 	w.job = h.loop.NewJob(w.round, w.sends.Flush)
 	return w
 }
@@ -56,23 +53,6 @@ func (h *Host) WaveGap() time.Duration {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	return h.waves.Gap(now(), h.loop.Worked())
-}
-
-// awaitStart lets members begin one after another. Each replays its log on the loop, so if all sixty queued
-// at once, the first would get no answer out until the last had begun. One that never does holds up the next only briefly.
-func (w *worker) awaitStart(ctx context.Context) (begun func()) {
-	const patience = 100 * time.Millisecond
-	select {
-	case w.starting <- struct{}{}:
-	case <-ctx.Done():
-		return func() {}
-	}
-	timer := time.AfterFunc(patience, func() { <-w.starting })
-	return func() {
-		if timer.Stop() {
-			<-w.starting
-		}
-	}
 }
 
 func (w *worker) post(l *MemberRun, e schedule.Event) {
@@ -144,7 +124,7 @@ func (w *worker) turn(at *time.Duration) bool {
 		l.turn(w.events)
 		clear(w.events)
 	}
-	if l.ending() && w.retire(l) {
+	if !l.opening.Load() && l.ending() && w.retire(l) {
 		l.finish()
 	}
 	w.steps.Add(1)
@@ -162,7 +142,7 @@ func (w *worker) take(at time.Duration) (l *MemberRun, able bool) {
 	if task == nil {
 		return nil, false
 	}
-	if l = task.Owner.(*MemberRun); l.ending() || l.body.frozen.Load() {
+	if l = task.Owner.(*MemberRun); l.opening.Load() || l.ending() || l.body.frozen.Load() {
 		return l, false
 	}
 	w.events = w.scheduler.Take(task, w.events)
