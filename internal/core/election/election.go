@@ -122,6 +122,8 @@ func (e *Election) Poll() (stood bool) {
 	case e.standing == 0:
 	case r.Term() > e.standing || !holders.Majority(e.mayVote):
 		e.standing = 0
+	case slices.ContainsFunc(e.peers.All, e.rival) && m.Due(e.stoodAt+e.patience(e.failed)/2): // the vote is split
+		e.standing = 0
 	case m.Due(e.stoodAt + e.patience(e.failed)):
 		e.standing, e.failed = 0, e.failed+1
 	}
@@ -142,6 +144,8 @@ func (e *Election) Poll() (stood bool) {
 	}
 	return stood
 }
+
+func (e *Election) rival(p *peers.Peer) bool { return p.Greeting.Standing == e.standing }
 
 func (e *Election) stand() {
 	m, term := e.member, e.member.Replica.Term()

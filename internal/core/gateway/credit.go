@@ -21,6 +21,9 @@ func (g *Gateway) canHold(op *operation) bool {
 
 // launchQueued puts on the leader stream what it has credit for. Only sends need any.
 func (g *Gateway) launchQueued() {
+	if len(g.queued) > 0 && len(g.sent) == 0 {
+		g.gate.SetPath(g.leaderStream.Path())
+	}
 	g.launchWaiting()
 	var held orders
 	kept := 0

@@ -55,9 +55,9 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	}
 	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
-		l.Replan(member.Name+" is up", returnDelay(p)) // not at leisure: a reboot does not wait for it until then
+		l.replanAtLeisure(member.Name+" is up", returnDelay(p), timing.MaxReturnDelay) // until then, a reboot does not wait for it
 	case !ready && !away && l.planDue == timing.Never:
-		l.replanAtLeisure(member.Name+" cannot save", 0)
+		l.replanAtLeisure(member.Name+" cannot save", 0, timing.Never)
 	}
 }
 

@@ -59,7 +59,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	case !greeted && l.speculative.View.Plan.Term != l.term && slices.Contains(l.speculative.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.
 	case !greeted:
-		l.replanAtLeisure(link.name()+" is up", returnDelay(link.Peer))
+		l.replanAtLeisure(link.name()+" is up", returnDelay(link.Peer), timing.Never)
 	case h.Condition.Leaving && !before.Leaving:
 		l.Replan(link.name()+" is leaving", 0)
 	case !reflect.DeepEqual(link.abilities(member), before) && l.outdated():

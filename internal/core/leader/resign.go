@@ -40,7 +40,7 @@ func (l *Leader) ShouldResign() bool {
 		return true
 	}
 	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
-	deployed := l.deployed && l.running != 0
+	deployed := l.deployed && l.running != 0 && l.rested()
 	l.deployed = l.deployed && !deployed
 	return deployed && l.hasSuccessor(func(p *peers.Peer) bool {
 		return p.Greeting.Priority >= max(priority, msg.Modest) && l.election.Load(p.Key) > 2*l.election.Load(m.Key)

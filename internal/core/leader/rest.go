@@ -20,10 +20,10 @@ func (l *Leader) rested() bool {
 	return rest == 0 || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+rest)
 }
 
-// replanAtLeisure is Replan for a change that no component is waiting for, unless one is not placed.
-func (l *Leader) replanAtLeisure(cause string, delay time.Duration) {
+// replanAtLeisure is Replan for a change that no component is waiting for, unless one is not placed. It waits for at most so long.
+func (l *Leader) replanAtLeisure(cause string, delay, most time.Duration) {
 	if plan := &l.speculative.View.Plan; len(plan.Refusals) == 0 && plan.Term == l.term {
-		delay = max(delay, l.rest())
+		delay = max(delay, min(l.rest(), most))
 	}
 	l.Replan(cause, delay)
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// longestRoundTrip is the distance up to which recovery is promised in time.
 	longestRoundTrip = 500 * ms
+	// From farRoundTrip on, the way of a value takes about a second.
+	farRoundTrip = 200 * ms
 	// mbit is 1 Mbit/s, in bytes a second.
 	mbit = 1_000_000 / 8
 	// dialTrips is the round trips of a new session: TCP, TLS and the transport's hello.
