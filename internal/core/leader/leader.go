@@ -57,6 +57,7 @@ type Leader struct {
 	storage
 	troubleList
 	replanner
+	limp
 	reconfigurer
 }
 

@@ -15,7 +15,9 @@ type Peer struct {
 	Boot      uint64
 	Greeted   bool
 	GreetedAt time.Duration
-	Greeting  msg.Greeting
+	// Resumed is set if the last contact was with the same boot, so that only the link had failed.
+	Resumed  bool
+	Greeting msg.Greeting
 	// ReplicaID is the one whose Raft messages are accepted from this peer, or 0.
 	ReplicaID  uint64
 	WallOffset time.Duration
@@ -50,7 +52,7 @@ func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
-	if boot != p.lastBoot {
+	if p.Resumed = boot == p.lastBoot; !p.Resumed {
 		p.lastBoot, p.LastStream = boot, 0
 	}
 	p.Boot, p.Greeted, p.GreetedAt, p.ToldView = boot, true, now, false

@@ -39,6 +39,9 @@ var settings = map[string]func(*world){
 	"stranded-blobs":      func(w *world) { w.heavy, w.latency = true, 5*ms },
 	"far-hosts-100":       (*world).widenWindows,
 	"far-hosts-300":       (*world).widenWindows,
+	"far-flapping":        (*world).widenWindows,
+	"far-senders":         (*world).widenWindows,
+	"far-restart":         (*world).widenWindows,
 	"far-plans":           func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":           (*world).widenWindows,
 	"overload-2":          (*world).crowdSlowHosts,
@@ -74,6 +77,8 @@ type rigours struct {
 	// farthest is the longest round trip between two hosts, and slowestUplink is in bytes a second. Zero is no limit.
 	farthest      time.Duration
 	slowestUplink int
+	// clientTrip is the round trip between a sender and its host.
+	clientTrip time.Duration
 	// linkRate, unless 0, is what each link carries, in bytes a second.
 	linkRate int
 	// slowness multiplies the cost of a turn, and crowd counts the other Bodies on the hosts.

@@ -143,9 +143,22 @@ func (l senderLink) Launch(attempt uint64, batch ledger.Send, retry bool) {
 	link := l.link
 	l.host.send(batch, retry, func(receipt body.Receipt) {
 		if l.judge(batch, receipt); l.link == link {
-			l.received(attempt, receipt)
+			l.cross(func() {
+				if l.link == link {
+					l.received(attempt, receipt)
+				}
+			})
 		}
 	})
+}
+
+// cross charges the whole of the client's own round trip to a receipt, which keeps their order.
+func (l senderLink) cross(arrive func()) {
+	if l.clientTrip == 0 {
+		arrive()
+	} else {
+		l.after(l.clientTrip, arrive)
+	}
 }
 
 func (l senderLink) Reopen() { l.fail("%v was evicted", l.record) }

@@ -12,6 +12,9 @@ var reachStories = []story{
 	{"far-hosts-100", 0, 3, func(w *world) { w.farHosts(100 * ms) }},
 	{"far-hosts-300", 0, 3, func(w *world) { w.farHosts(300 * ms) }},
 	{"far-hosts", 0, 3, func(w *world) { w.farHosts(longestRoundTrip) }},
+	{"far-flapping", 0, 3, (*world).farFlapping},
+	{"far-senders", 0, 3, (*world).farSenders},
+	{"far-restart", 0, 3, (*world).farRestart},
 	{"far-plans", 5, 5, (*world).farPlans},
 	{"successor-behind", 3, 3, (*world).successorBehind},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
@@ -24,6 +27,42 @@ func (w *world) farHosts(roundTrip time.Duration) {
 	w.spreadOut(roundTrip)
 	w.wait(3 * time.Second)
 	w.outlast(w.powerCut(pick(&w.timeline, w.leader(), w.victim())))
+}
+
+// farFlapping leaves a far leader's links flapping for longer than the checker waits for its loss.
+func (w *world) farFlapping() {
+	w.spreadOut(pick(&w.timeline, farRoundTrip, longestRoundTrip))
+	w.wait(3 * time.Second)
+	w.endure(3*history.RecoveryLimit+time.Second, w.flap(w.leader()))
+}
+
+// farRestart starts every host at once, a long way apart.
+func (w *world) farRestart() {
+	on := w.powerCut(w.members()...)
+	w.spreadOut(longestRoundTrip)
+	w.endure(time.Second, on)
+}
+
+// farSenders has clients as far from their hosts as those are from each other. Their credit must cover that leg too.
+func (w *world) farSenders() {
+	const span = 10 * time.Second
+	perSecond := 60 * len(w.senders)
+	w.spreadOut(300 * ms)
+	w.kill(w.leader())() // contacts measure their distance as they begin
+	w.recover()
+	w.excused, w.clientTrip, w.doubleSends = true, 300*ms, 1<<30
+	w.review()
+	end := w.surge(perSecond)
+	w.wait(span)
+	before := w.checker.Summary().Saved
+	w.wait(span)
+	end()
+	if saved := w.checker.Summary().Saved - before; saved < int64(perSecond)*int64(span/time.Second)*9/10 {
+		w.fail("%d values were saved in %v, of %d a second", saved, span, perSecond)
+	}
+	w.excused, w.clientTrip = false, 0
+	w.wait(time.Second)
+	w.review()
 }
 
 // farPlans requires that no plan calls a live host lost, at a distance. How long recovery takes is for farHosts to judge.

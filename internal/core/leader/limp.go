@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// limp adds up the stalls of a far leader's commits. When its own links flap, TCP's backoff lets it save
+// something every second or two, which is never a wedge and yet too seldom for a value to cross the Body.
+type limp struct {
+	// overdueAt is when the commit that was awaited at the last look became overdue, or 0.
+	overdueAt time.Duration
+	// The stalls from firstStall to lastStall add up to stalled.
+	firstStall, lastStall, stalled time.Duration
+}
+
+// limping reports whether commits keep stalling while sessions break: with two members, or with one that was there all along.
+func (l *Leader) limping() bool {
+	now, trip := l.member.Now, l.peers.Distance()
+	if timing.Rest(trip) == 0 {
+		return false
+	}
+	if l.overdueAt != 0 && now > l.overdueAt {
+		if l.overdueAt > l.lastStall+timing.SteadyTime {
+			l.firstStall, l.stalled = l.overdueAt, 0
+		}
+		l.lastStall, l.stalled = now, l.stalled+now-l.overdueAt
+	}
+	if l.overdueAt = 0; len(l.waiters) > 0 {
+		l.overdueAt = max(now, l.progressAt+trip+trip/2+l.member.Replica.WriteTime(now))
+	}
+	if l.stalled <= timing.WedgeTime || now > l.lastStall+timing.SteadyTime {
+		return false
+	}
+	broken := 0
+	for _, p := range l.peers.All {
+		if p.Losses > 0 && p.LostAt > l.firstStall {
+			if broken++; broken > 1 || p.Greeted && p.Resumed {
+				return true
+			}
+		}
+	}
+	return false
+}
