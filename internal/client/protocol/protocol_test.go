@@ -15,7 +15,7 @@ import (
 
 var (
 	testBatch   = ledger.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3}, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
+	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
 func written(t testing.TB, chunk ledger.Chunk) []byte {

@@ -27,7 +27,7 @@ func (b *Buffer) Receipt(first uint64, count int, receipt body.Receipt) {
 	b.begin(KindReceipt, first)
 	grant := receipt.Credit
 	b.tail = wire.AppendUints(b.tail, uint64(count), receipt.Epoch, receipt.Forgotten,
-		uint64(grant.Times), uint64(grant.Plus), uint64(grant.Most), uint64(len(receipt.Lost)))
+		uint64(grant.Times), uint64(grant.Plus), uint64(grant.Most), uint64(grant.Quickest), uint64(len(receipt.Lost)))
 	for _, lost := range receipt.Lost {
 		b.tail = wire.AppendUints(b.tail, lost.First, lost.Last)
 	}
@@ -42,7 +42,7 @@ func (b *Buffer) Receipt(first uint64, count int, receipt body.Receipt) {
 func ReadReceipt(payload []byte) (count int, receipt body.Receipt, err error) {
 	r := wire.NewReader(payload)
 	count = r.Small()
-	receipt = body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: credit.Grant{Times: r.Small(), Plus: r.Small(), Most: r.Small()}}
+	receipt = body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: credit.Grant{Times: r.Small(), Plus: r.Small(), Most: r.Small(), Quickest: r.Small()}}
 	for range r.Count() {
 		receipt.Lost = append(receipt.Lost, ledger.Range{First: r.Uint(), Last: r.Uint()})
 	}

@@ -21,6 +21,8 @@ const (
 type Grant struct {
 	// That weight counts Times/whole times, Plus comes on top, and Most bounds the sum.
 	Times, Plus, Most int
+	// Quickest is the host's quickest answer under its present leader, in milliseconds.
+	Quickest int
 }
 
 // Exactly grants this weight, whatever was answered.
@@ -30,7 +32,7 @@ func Exactly(weight int) Grant { return Grant{Plus: weight, Most: weight} }
 // than the work that follows, so only a very quick answer more than doubles it. An equal part comes on top, or one that had
 // little in a queue that all share would never get more.
 func (w *Window) Grant(took time.Duration) Grant {
-	return Grant{min(w.stretch(took), max(2*whole, within(timing.QueueTime/8, took, whole))), LeastGrant, max(2*w.Size(), ample)}
+	return Grant{min(w.stretch(took), max(2*whole, within(timing.QueueTime/8, took, whole))), LeastGrant, max(2*w.Size(), ample), int(w.base.Milliseconds())}
 }
 
 // stretch is by how much, in wholes, a sender's queue may grow.
@@ -53,7 +55,8 @@ func (s *Granted) Take(g Grant, ahead int, took time.Duration) {
 		return
 	}
 	if g.Times > 0 { // a refusal may come far sooner than any receipt
-		s.own.base = min(cmp.Or(s.own.base, took), max(took, 1))
+		// The way grows longer when the lead moves away, which must not pass for a queue.
+		s.own.base = max(min(cmp.Or(s.own.base, took), took), time.Duration(g.Quickest)*time.Millisecond, 1)
 	}
 	times := min(g.Times, s.own.stretch(took))
 	size := int64(ahead)*int64(times)/whole + int64(g.Plus)
