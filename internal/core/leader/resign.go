@@ -61,7 +61,7 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 
 // wedged reports whether this leader's links keep coming back but carry nothing, as when they
 // pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
-// that a loss has made necessary, since the next leader could only carry it on.
+// that a loss has made necessary, since the next leader could only carry it on, unless a link breaks again.
 func (l *Leader) wedged() bool {
 	m, since := l.member, max(l.progressAt, l.laggedAt)
 	for _, p := range l.peers.All {
@@ -74,7 +74,7 @@ func (l *Leader) wedged() bool {
 	}
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
 		member := l.saved.View.MemberByKey(p.Key)
-		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up || !m.Replica.SendingSnapshot())
+		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up && p.Losses > 1 || !m.Replica.SendingSnapshot())
 		return broke && member != nil && l.saved.View.Holders.Votes(member.ReplicaID)
 	})
 }
