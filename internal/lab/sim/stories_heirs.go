@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // emptyHeir replaces a holder with one whose copy of the state is held back.
@@ -53,9 +55,18 @@ func (w *world) copyOutlastsLoss() {
 	if s := w.leader().process.member.Status(); !slices.Contains(s.Unfit, heir.process.member.Self().Member) {
 		w.fail("the leader counts on %s, which has no state", heir.name)
 	}
-	on := w.kill(without(w.holders(), heir, w.leader())[0])
-	w.wait(2500 * ms)
-	unchoke()
+	w.after(2500*ms, unchoke)
+	w.outlastCopy(func() heal { return w.kill(without(w.holders(), heir, w.leader())[0]) })
+}
+
+// outlastCopy brings a loss that leaves the majority waiting for a copy, which its link holds up for most of the limit.
+// The plan must be saved within the limit all the same. For values it counts from then, as promise 4 needs filled disks.
+func (w *world) outlastCopy(lose func() heal) {
+	epoch, on := w.newest.Plan.Epoch, lose()
+	if !w.watchFor(history.RecoveryLimit, func() bool { return w.newest.Plan.Epoch > epoch }) {
+		w.fail("no plan was saved within %v of the loss", history.RecoveryLimit)
+	}
+	w.review()
 	w.outlast(on)
 }
 
