@@ -13,7 +13,7 @@ const (
 	leastGCPercent = 50
 	mostGCPercent  = 400
 	// A heap may double up to cheapGarbage, however little a collection costs.
-	cheapGarbage = 64 << 20
+	cheapGarbage = 32 << 20
 	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
 	leastGCPeriod = 300 * time.Millisecond
 	// They are spaced further if they would scan over scanRate bytes a second, up to mostGarbage.
