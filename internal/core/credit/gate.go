@@ -24,6 +24,8 @@ type Gate[T any] struct {
 	turns []*sender[T]
 	// moved counts the time in which answers have been coming, up to the last at answeredAt.
 	moved, answeredAt time.Duration
+	// crowdedUntil is a while after the last late answer.
+	crowdedUntil time.Duration
 }
 
 type sender[T any] struct {
@@ -135,7 +137,14 @@ func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) Grant {
 	g.Release(t)
 	g.moved, g.answeredAt = g.moved+min(now-g.answeredAt, g.window.horizon()), now
 	g.window.Answered(now-t.passedAt, t.ahead, most)
-	return g.window.Grant(now - t.enteredAt)
+	if !g.window.Timely(now - t.enteredAt) {
+		g.crowdedUntil = now + memoryQueues*timing.QueueTime
+	}
+	grant := g.window.Grant(now - t.enteredAt)
+	if now < g.crowdedUntil { // one sender's lucky answers must not earn it a queue that takes seconds at its fair pace
+		grant.Most = LeastGrant + 2*g.window.Size()/(1+len(g.senders)/2)
+	}
+	return grant
 }
 
 func (g *Gate[T]) leave(t *Ticket[T]) {
