@@ -123,9 +123,12 @@ func (m *Member) SetCondition(condition Condition) {
 	}
 }
 
-// Mending reports whether the Body is waiting on this member for a leader, a plan or a holder.
-// Its host should then serve it ahead of Bodies that only have work to do.
+// Mending reports whether the Body is waiting on this member for a leader, a plan or a holder, or for its first
+// values after a loss. Its host should then serve it ahead of Bodies that only have work to do.
 func (m *Member) Mending() bool {
+	if m.local.Now < m.mendingUntil && !m.CatchingUp() {
+		return true
+	}
 	if l := m.leader; l != nil {
 		return l.Mending()
 	}

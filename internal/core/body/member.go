@@ -44,6 +44,8 @@ type Member struct {
 
 	streamClient streamClient
 	backups      []*backup
+	// mendingUntil is a while after the last plan that had lost a host.
+	mendingUntil time.Duration
 	// loading is the program that is being built.
 	loading      ident.Hash
 	stopLoading  func()

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -18,11 +19,17 @@ func (m *Member) Learn(view *ledger.View) {
 	}
 }
 
+// After a loss, a new value follows what had queued up in the sender, the gate, the entrance, the paths and the log.
+const mendingQueues = 5
+
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(view *ledger.View) {
 	known := m.View()
 	if view.Body != known.Body || view.Height <= known.Height || m.local.Forked {
 		return
+	}
+	if slices.ContainsFunc(known.Plan.Hosts, func(host ledger.Host) bool { return !slices.Contains(view.Plan.Hosts, host) }) {
+		m.mendingUntil = m.local.Now + mendingQueues*timing.QueueTime
 	}
 	m.local.SetView(view)
 	m.check.Witnesses.Prune(view)
