@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -156,8 +157,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		troubles, ok := msg.Decode[ledger.Troubles](payload)
 		m.streamClient.troubles = troubles
 		return ok
-	case msg.DownAlone:
-		m.streamClient.leaderStream.Alone = in.Bool()
+	case msg.DownPath:
+		m.streamClient.leaderStream.Told = credit.Path{Commit: time.Duration(number), Alone: in.Bool()}
 	case msg.DownHealth:
 		m.streamClient.health = string(payload)
 	case msg.DownReply:

@@ -87,6 +87,17 @@ func TestAFloodKeepsAnyPathBusyWithAShortQueue(t *testing.T) {
 	}
 }
 
+func TestASlowDiskIsNoQueue(t *testing.T) {
+	const sync = 600 * time.Millisecond
+	w := Window{Path: Path{Commit: sync}}
+	for range 20 {
+		w.Answered(sync, w.Size(), most)
+	}
+	if w.Size() < 10*Initial || w.Grant(sync).Times <= whole {
+		t.Errorf("the window is %d, and the grant %+v", w.Size(), w.Grant(sync))
+	}
+}
+
 func TestAFastPathQueuesLittleOfAFlood(t *testing.T) {
 	p := path{30 << 20, 2 * time.Millisecond}
 	if passed, onPath, _ := p.flood(1); passed[0] < p.rate*9/10 || onPath > timing.QueueTime/2 {

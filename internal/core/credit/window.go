@@ -34,6 +34,8 @@ func Weight(count, bytes int) int {
 type Path struct {
 	// Distance is the longest round trip between hosts that are not busy.
 	Distance time.Duration
+	// Commit is the quickest that the leader has saved anything, which tells slow disks from busy hosts.
+	Commit time.Duration
 	// Alone is set while a flood has the Body to itself. Otherwise small values wait behind all that is in a window.
 	Alone bool
 }
@@ -65,7 +67,7 @@ func (w *Window) Timely(took time.Duration) bool { return took <= w.horizon() }
 
 // Answered takes the time that an answer took, and the weight that was unanswered when it set out.
 func (w *Window) Answered(took time.Duration, ahead, most int) {
-	w.base = min(cmp.Or(w.base, took), max(took, 1), timing.QueueTime/2+farTrips*w.Distance)
+	w.base = min(cmp.Or(w.base, took), max(took, 1), timing.QueueTime/4+w.Commit+farTrips*w.Distance)
 	// Past enough, it grows only to keep the path full.
 	enough, queue := brisk, timing.BriskQueueTime
 	if w.Alone {

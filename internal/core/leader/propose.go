@@ -1,10 +1,12 @@
 package leader
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -28,6 +30,9 @@ type proposer struct {
 	applied      uint64
 	unsavedBytes int
 	progressAt   time.Duration
+	// quickest is the least time that a commit has taken, and timing is set while progressAt is when one began.
+	quickest time.Duration
+	timing   bool
 }
 
 // waiter says who is told when a record is saved. The sends of one entry whose operations are consecutive share one.
@@ -71,7 +76,7 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	}
 	l.entry = wire.AppendBytes(wire.Grow(l.entry, binary.MaxVarintLen32+len(record)), record)
 	if len(l.waiters) == 0 {
-		l.progressAt = m.Now
+		l.progressAt, l.timing = m.Now, true
 	}
 	if w.link != nil {
 		l.flowing, l.flowedAt = true, m.Now
@@ -164,6 +169,9 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	if l.applied++; l.applied < l.waiters[0].sends {
 		return
 	}
+	if took := max(l.member.Now-l.progressAt, 1); l.timing {
+		l.quickest, l.timing = min(cmp.Or(l.quickest, took), took), false
+	}
 	w := l.waiters[0]
 	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
 	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
@@ -182,4 +190,9 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	case w.link != nil:
 		w.link.tellSaved(w.operation, w.sends)
 	}
+}
+
+// path is what the members' credit needs from the leader. The commit's time is coarse, so that it is seldom news.
+func (l *Leader) path() credit.Path {
+	return credit.Path{Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone}
 }

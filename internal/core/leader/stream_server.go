@@ -146,9 +146,9 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 
 // flush lets news of saved steps ride with other items, unless the runner may be waiting for it.
 func (link *streamServer) flush() {
-	if alone := link.leader.company.Alone; alone != link.Alone {
-		link.Alone = alone
-		link.Put(msg.DownAlone, 0, wire.AppendBool(nil, alone))
+	if path := link.leader.path(); path != link.Told {
+		link.Told = path
+		link.Put(msg.DownPath, uint64(path.Commit), wire.AppendBool(nil, path.Alone))
 	}
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
 		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.room()))

@@ -25,8 +25,8 @@ const bulkBytes = 32 << 10
 type Stream struct {
 	Peer     *peers.Peer
 	Term, ID uint64
-	// Alone is the leader's word that a flood has the Body to itself.
-	Alone bool
+	// Told is what the leader has said of the path.
+	Told credit.Path
 
 	member *local.Member
 	peers  *peers.Set
@@ -47,7 +47,9 @@ func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64)
 func (l *Stream) Local() bool { return l.Peer == l.peers.Me }
 
 // Path is what credit needs to know of the stream.
-func (l *Stream) Path() credit.Path { return credit.Path{Distance: l.peers.Distance(), Alone: l.Alone} }
+func (l *Stream) Path() credit.Path {
+	return credit.Path{Distance: l.peers.Distance(), Commit: l.Told.Commit, Alone: l.Told.Alone}
+}
 
 // ArrivalBytes of values that have come down are reported to the leader at once.
 func (l *Stream) ArrivalBytes() int { return l.member.Tuning.WindowBytes / 64 }
