@@ -23,6 +23,9 @@ type Backlog struct {
 // Inherit excuses what the connection holds, given the last values that were written and read.
 func (b *Backlog) Inherit(head, cursor uint64) { b.cursor, b.inherited = cursor, 2*int64(head-cursor) }
 
+// Drains reports whether an inherited backlog is still well over what the connection would otherwise hold.
+func (b *Backlog) Drains() bool { return b.inherited > 8*(leastBacklog+int64(b.passed)) }
+
 // Stuck reports whether the reader has taken nothing for some horizons.
 func (b *Backlog) Stuck() bool { return b.passed < 0.1 }
 

@@ -27,7 +27,11 @@ type paths struct {
 }
 
 // pathRoom is how many values a component may pass on until the next review, and the edge that limits it.
-type pathRoom struct{ values, trickled, edge int }
+type pathRoom struct {
+	values, trickled, edge int
+	// drains is set while it works off an old backlog, which then only moves on to its readers, and drained if it was at the last review.
+	drains, drained bool
+}
 
 // slowed says why an input has no room for so many values now, or is empty.
 func (l *Leader) slowed(input, count int) string {
@@ -76,18 +80,22 @@ func (l *Leader) reviewPaths() {
 		l.trickledAt = now
 	}
 	for c := range l.rooms {
-		if l.rooms[c].values = math.MaxInt; renew {
-			l.rooms[c].trickled = 0
+		room := &l.rooms[c]
+		if room.values, room.drains, room.drained = math.MaxInt, false, room.drains; renew {
+			room.trickled = 0
 		}
 	}
 	behind, distance := false, l.peers.Distance()
 	for i, edge := range graph.Edges {
 		head, cursor, writer := speculative.Flows[edge.Stream].Head, speculative.Cursors[i], graph.Streams[edge.Stream].Owner
 		held, most := int64(head-cursor), l.backlogs[i].Review(cursor, elapsed, distance)
+		if l.rooms[writer].drains || held > 0 && l.backlogs[i].Drains() {
+			l.rooms[edge.Reader].drains = l.setsPace(edge.Reader)
+		}
 		// Further on, it is not known how many values one that enters will become.
 		switch inbox := graph.Nodes[writer].Inbox == edge.Stream; {
 		case !inbox && 2*held <= most:
-		case l.setsPace(edge.Reader):
+		case l.setsPace(edge.Reader) && (inbox || !l.rooms[writer].drained):
 			l.narrow(writer, int(min(most-held, math.MaxInt32)), i)
 			behind = behind || !inbox
 		default:

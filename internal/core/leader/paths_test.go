@@ -42,3 +42,30 @@ func TestOnlyInputsThatFeedAHostWithoutTimeAreSlowed(t *testing.T) {
 		t.Error("a lone value has to wait")
 	}
 }
+
+func TestAnOldBacklogThatMovesOnDoesNotShutTheInput(t *testing.T) {
+	l, _ := looped(coretest.LedgerWithValues(t))
+	ports := []shape.Port{{Type: "int"}}
+	program := &shape.Program{Components: []shape.Component{
+		{Name: "a", Kind: "input", Edge: shape.Input, Inbox: "int", Ports: ports},
+		{Name: "quick", Kind: "map", From: []shape.Link{{Component: 0}}, Ports: ports},
+		{Name: "slow", Kind: "map", From: []shape.Link{{Component: 1}}, Ports: ports},
+	}}
+	tip := l.speculative
+	if _, rejection := tip.Apply(tip.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
+		t.Fatal(rejection)
+	}
+	plan, nodes := &tip.View.Plan, tip.Graph.Nodes
+	plan.Hosts, plan.Placement, plan.Program = []ledger.Host{{Member: 1}}, []byte{1, 1, 1}, tip.Graph.Hash
+	tip.Flows[nodes[0].Out].Head += 100_000
+	for review := range 200 {
+		l.member.Now += timing.QueueTime / 2
+		if l.pollPaths(); review > 0 && l.slowed(0, 100) != "" {
+			t.Fatalf("the input is shut at review %d", review)
+		}
+		moved := min(1000, tip.Flows[nodes[0].Out].Head-tip.Cursors[nodes[1].In])
+		tip.Cursors[nodes[1].In] += moved
+		tip.Flows[nodes[1].Out].Head += moved
+		tip.Cursors[nodes[2].In] += 100
+	}
+}
