@@ -219,7 +219,7 @@ func TestARunnerTakesOnWhatFitsItsSlice(t *testing.T) {
 	var intake Intake
 	for _, perByte := range []time.Duration{200, 20_000, 1000} {
 		var took time.Duration
-		for range 5 {
+		for range 12 {
 			took = fixed + time.Duration(intake.Size())*perByte
 			intake.Worked(intake.Size(), took, slice)
 		}

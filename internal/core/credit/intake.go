@@ -19,9 +19,9 @@ type Intake struct{ size int }
 // Size returns the bytes for the next round.
 func (i *Intake) Size() int { return cmp.Or(i.size, leastIntake) }
 
-// Worked takes the bytes that a round took on, and the time that it took for them.
+// Worked takes the bytes that a round took on, and the time that it took for them. Cheap values may be followed by dear ones, so it at most doubles.
 func (i *Intake) Worked(bytes int, took, slice time.Duration) {
 	if bytes > 0 {
-		i.size = min(max(adjust(i.Size(), within(slice, took, bytes), took <= slice), leastIntake), mostIntake)
+		i.size = min(max(adjust(i.Size(), within(slice, took, bytes), took <= slice), leastIntake), 2*i.Size(), mostIntake)
 	}
 }
