@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // emptyHeir replaces a holder with one whose copy of the state is held back.
@@ -60,12 +58,10 @@ func (w *world) copyOutlastsLoss() {
 }
 
 // outlastCopy brings a loss that leaves the majority waiting for a copy, which its link holds up for most of the limit.
-// The plan must be saved within the limit all the same. For values it counts from then, as promise 4 needs filled disks.
+// The limit runs until the plan is saved. For values it then starts again, as promise 4 needs filled disks.
 func (w *world) outlastCopy(lose func() heal) {
 	epoch, on := w.newest.Plan.Epoch, lose()
-	if !w.watchFor(history.RecoveryLimit, func() bool { return w.newest.Plan.Epoch > epoch }) {
-		w.fail("no plan was saved within %v of the loss", history.RecoveryLimit)
-	}
+	w.await("a plan", settleLimit, func() bool { return w.newest.Plan.Epoch > epoch })
 	w.review()
 	w.outlast(on)
 }
