@@ -182,23 +182,7 @@ func (r *Replica) Advance() {
 	}
 }
 
-// gathers reports whether a follower leaves its committed entries for the next, which is on its way.
-// Applied together, they find the ledger in the cache.
-func (r *Replica) gathers() bool {
-	const mostEntries, leastBytes, mostBytes = 4, 2 << 10, 32 << 10
-	if r.leading != 0 || len(r.applies) == 0 || len(r.applies) >= mostEntries {
-		return false
-	}
-	entries := r.applies[len(r.applies)-1].Entries
-	last := entries[len(entries)-1]
-	return len(entries) == 1 && last.GetType() == pb.EntryNormal && len(last.Data) >= leastBytes && len(last.Data) <= mostBytes &&
-		r.End().Index > last.GetIndex() && r.End().Term == last.GetTerm()
-}
-
 func (r *Replica) applyWaiting() {
-	if r.gathers() {
-		return
-	}
 	for len(r.applies) > 0 && !r.Congested() && r.Err() == nil {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
