@@ -48,12 +48,15 @@ func (l *Ledger) endEntry() {
 	l.arrivals = nil
 }
 
-func (l *Ledger) addChunk(stream int, chunk Chunk) {
+func (l *Ledger) addChunk(stream int, chunk Chunk, last []byte) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.heard[stream] = nil
 	} else if port := &l.Graph.ports[stream]; port.inbox || port.outbox {
-		l.hear(stream, chunk)
+		if last == nil {
+			last = wire.Skip(chunk.Values, chunk.Count-1)
+		}
+		l.hear(stream, last)
 	}
 	if l.touched.add(stream); l.arrivals == nil {
 		l.tail.add(stream, chunk)

@@ -254,5 +254,5 @@ func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
 	if chunk.Values = l.doubtValue(stream, seq); len(chunk.Values) == 0 {
 		chunk.Values = wire.AppendBytes(nil, "")
 	}
-	l.addChunk(stream, chunk)
+	l.addChunk(stream, chunk, nil)
 }

@@ -113,8 +113,8 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 const maxHeardBytes = 1 << 10
 
 // hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
-func (l *Ledger) hear(stream int, chunk Chunk) {
-	r := wire.NewReader(wire.Skip(chunk.Values, chunk.Count-1))
+func (l *Ledger) hear(stream int, packed []byte) {
+	r := wire.NewReader(packed)
 	if last := r.Bytes(); len(last) <= maxHeardBytes {
 		l.heard[stream] = append(l.heard[stream][:0], last...)
 	} else {

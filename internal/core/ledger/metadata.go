@@ -98,7 +98,8 @@ type Flow struct {
 
 // shelf takes the bulk that accepted records carry.
 type shelf interface {
-	addChunk(stream int, chunk Chunk)
+	// last is the chunk's last value with its length, or nil if that has not been found.
+	addChunk(stream int, chunk Chunk, last []byte)
 	// value returns one that is waiting in a stream.
 	value(stream int, seq uint64) []byte
 	// put stores a value, or deletes it if it is empty.
@@ -233,14 +234,24 @@ func (b *Metadata) Live(term uint64) bool {
 // append adds values to the end of a stream. Each blob.Ref among them is a chunk of its own.
 func (b *Metadata) append(stream int, values []byte) {
 	for count, stretch := range blob.Stretches(values) {
-		b.shelf.addChunk(stream, b.nextChunk(stream, count, stretch))
+		b.shelf.addChunk(stream, b.nextChunk(stream, count, stretch), nil)
 	}
 }
 
-// appendCounted is append for values that the judge has walked already, and may have found to be plain.
-func (b *Metadata) appendCounted(stream, count int, values []byte, plain bool) {
-	if plain {
-		b.shelf.addChunk(stream, b.nextChunk(stream, count, values))
+// checkValues is blob.Holds, in the one walk that a replica takes over them. If all are short and
+// none is a blob.Ref, it also returns the last, with its length.
+func checkValues(values []byte, count, limit int, runs bool) (last []byte, ok bool) {
+	before, rest := wire.SkipShort(values, count-1)
+	if one, end := wire.SkipShort(rest, 1); before+one == count && len(end) == 0 && count > 0 {
+		return rest, true
+	}
+	return nil, blob.Holds(rest, count-before, limit, runs)
+}
+
+// appendChecked is append, given what checkValues has found.
+func (b *Metadata) appendChecked(stream, count int, values, last []byte) {
+	if last != nil {
+		b.shelf.addChunk(stream, b.nextChunk(stream, count, values), last)
 	} else {
 		b.append(stream, values)
 	}

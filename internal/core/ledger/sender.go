@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -99,8 +98,8 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if gap := send.Gap(sender.Cursor); gap != nil {
 		return gap
 	}
-	short, rest := wire.SkipShort(send.Values, len(send.Values))
-	if !blob.Holds(rest, send.Count-short, shape.MaxValueBytes, false) {
+	last, ok := checkValues(send.Values, send.Count, shape.MaxValueBytes, false)
+	if !ok {
 		return reject(Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
 	if send.First > sender.Cursor+1 {
@@ -108,7 +107,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	}
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
-	b.appendCounted(in.inbox, send.Count-known, values, len(rest) == 0)
+	b.appendChecked(in.inbox, send.Count-known, values, last)
 	sender.digest(send.TypeTag, values)
 	sender.Cursor = send.Last()
 	b.use(sender)

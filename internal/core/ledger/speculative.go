@@ -72,7 +72,7 @@ func (t *Speculative) Tidy() {
 	})
 }
 
-func (t *Speculative) addChunk(stream int, chunk Chunk) {
+func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
 	if t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return

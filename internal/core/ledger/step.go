@@ -52,8 +52,8 @@ type Pass struct{ Stream, Count int }
 type Emission struct {
 	Stream, Count, Written int
 	Values                 []byte
-	// plain is set by the judge if no blob.Ref is among them.
-	plain bool
+	// last is what checkValues found.
+	last []byte
 }
 
 // Reset empties the step and keeps its storage.
@@ -170,8 +170,8 @@ func (s *Step) isWellFormed() bool {
 	}
 	for i := range s.Emissions {
 		e := &s.Emissions[i]
-		short, rest := wire.SkipShort(e.Values, len(e.Values))
-		if e.plain = len(rest) == 0; e.Written > e.Count || !blob.Holds(rest, e.Written-short, maxEncodedBytes, true) {
+		last, ok := checkValues(e.Values, e.Written, maxEncodedBytes, true)
+		if e.last = last; !ok || e.Written > e.Count {
 			return false
 		}
 	}
@@ -249,7 +249,7 @@ func (b *Metadata) shelveEmissions(emissions []Emission) {
 	for i := range emissions {
 		e := &emissions[i]
 		if b.Flows[e.Stream].Head += uint64(e.Count - e.Written); e.Written > 0 {
-			b.appendCounted(e.Stream, e.Written, e.Values, e.plain)
+			b.appendChecked(e.Stream, e.Written, e.Values, e.last)
 		}
 	}
 }

@@ -30,3 +30,16 @@ func TestQuickReadersAgreeWithPlainOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowKeepsWhatABufferHolds(t *testing.T) {
+	var want []byte
+	buffer := Borrow()
+	for n := 1; n < 16<<20; n *= 3 {
+		if buffer = Grow(buffer, n); cap(buffer)-len(buffer) < n || !bytes.Equal(buffer, want) {
+			t.Fatalf("%d bytes with room for %d more became %d with room for %d", len(want), n, len(buffer), cap(buffer)-len(buffer))
+		}
+		more := bytes.Repeat([]byte{byte(n)}, n)
+		buffer, want = append(buffer, more...), append(want, more...)
+	}
+	GiveBack(buffer)
+}
