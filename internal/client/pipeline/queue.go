@@ -149,7 +149,9 @@ func (p *Pipeline) Take(runs []Run) []Run {
 		clear(p.batches[:n])
 		p.batches = p.batches[n:]
 	}
-	p.sent = max(p.sent-n, 0)
+	if p.sent = max(p.sent-n, 0); n > 0 && p.Empty() {
+		p.start()
+	}
 	return runs
 }
 

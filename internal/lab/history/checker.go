@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -79,6 +80,9 @@ type Checker struct {
 	outputAt []*output
 	ports    []*port
 	anyPorts bool
+
+	wave   []*output
+	waveAt time.Duration
 
 	claims claims
 	cut    *cut
