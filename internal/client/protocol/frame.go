@@ -145,7 +145,7 @@ func FrameWaiting(r *bufio.Reader) bool {
 
 // Buffer gathers frames for one write.
 type Buffer struct {
-	// The parts are written in order, then the tail. Large values are parts of their own, uncopied.
+	// The parts are written in order, then the tail. Every second part is large values, uncopied.
 	parts [][]byte
 	tail  []byte
 	size  int
@@ -165,9 +165,11 @@ func (b *Buffer) Flush(w io.Writer) error {
 	parts, tail := b.parts, b.tail
 	*b = Buffer{}
 	defer wire.GiveBack(tail)
-	for _, part := range parts {
+	for i, part := range parts {
 		if _, err := w.Write(part); err != nil {
 			return err
+		} else if i%2 == 0 {
+			wire.GiveBack(part)
 		}
 	}
 	if len(tail) == 0 {
@@ -194,7 +196,7 @@ func (b *Buffer) grows(kind Kind, more, limit int) bool {
 func (b *Buffer) end(rest []byte) {
 	binary.BigEndian.PutUint32(b.tail[b.start:], uint32(len(b.tail)-b.start-4+len(rest)))
 	if len(rest) <= copyLimit {
-		b.tail = append(b.tail, rest...)
+		b.tail = append(wire.Grow(b.tail, len(rest)), rest...)
 		return
 	}
 	b.parts = append(b.parts, b.tail, rest)

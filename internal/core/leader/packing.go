@@ -16,6 +16,8 @@ type closedEntry struct {
 	entry []byte
 	// packed is nil while that is under way.
 	packed []byte
+	// apart is set once it has been compressed off the loop.
+	apart bool
 }
 
 // close ends the entry that has been gathered, and proposes it soon.
@@ -34,19 +36,22 @@ func (l *Leader) close() {
 	// Only a round of this Leader proposes it, since the term may be over by then.
 	var packed []byte
 	l.member.Env.Go(func() { packed = ledger.PackEntry(c.entry) }, func() {
-		c.packed = packed
-		wire.GiveBack(c.entry)
+		c.packed, c.apart = packed, true
 	})
 }
 
 // proposePacked hands Raft the closed entries that are ready.
 func (l *Leader) proposePacked() {
 	for len(l.closed) > 0 && l.closed[0].packed != nil {
-		packed := l.closed[0].packed
-		if l.closed = slices.Delete(l.closed, 0, 1); !l.broken && !l.member.Replica.Propose(packed) {
+		c := l.closed[0]
+		if l.closed = slices.Delete(l.closed, 0, 1); !l.broken && !l.member.Replica.Propose(c.packed) {
 			l.fail("Raft dropped a proposal")
 		}
-		wire.GiveBack(packed)
+		if c.apart {
+			l.saved.Proposed(c.entry, c.packed)
+		} else {
+			wire.GiveBack(c.packed)
+		}
 	}
 }
 

@@ -18,8 +18,10 @@ const entryBytes = 512 << 10
 
 // proposer gathers records into log entries, and follows each until it is saved.
 type proposer struct {
-	closed     []*closedEntry
-	entry      []byte
+	closed []*closedEntry
+	entry  []byte
+	// lastBytes is the size of the last entry, and so a guess at that of the next.
+	lastBytes  int
 	flowedAt   time.Duration
 	entryBegan time.Duration
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
@@ -71,7 +73,7 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	}
 	opens := len(l.entry) == 0
 	if opens {
-		l.entry = ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
+		l.entry = ledger.BeginEntry(wire.Grow(wire.Borrow(), l.lastBytes), began, l.keepFrom)
 		l.entryBegan = m.Now
 	}
 	l.entry = wire.AppendBytes(wire.Grow(l.entry, binary.MaxVarintLen32+len(record)), record)
@@ -154,6 +156,7 @@ func (l *Leader) takeEntry() []byte {
 func (l *Leader) cutEntry() []byte {
 	entry := l.entry
 	if entry != nil {
+		l.lastBytes = len(entry)
 		l.entry, l.awaited, l.flowing, l.speculative.Handed = nil, false, false, false
 	}
 	return entry

@@ -26,12 +26,13 @@ type Ledger struct {
 	tail     tail
 	stocks   []stock // by stream
 	// heard has the last value of each inbox and outbox, unless that was large.
-	heard   [][]byte
-	touched touched
-	holding touched // the streams with values in memory
-	untidy  int
-	dropped []folder
-	stowed  map[uint64]int // by parcel: how much of it the checkpoints hold
+	heard    [][]byte
+	touched  touched
+	holding  touched // the streams with values in memory
+	proposed []proposal
+	untidy   int
+	dropped  []folder
+	stowed   map[uint64]int // by parcel: how much of it the checkpoints hold
 }
 
 // Apply applies one committed entry, and calls each with the verdict on each of its records.
@@ -39,12 +40,13 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 	invariant.Check(index == l.Index+1 && term >= l.Term, "entries are applied once each, in order")
 	if term != l.Term {
 		l.endTerm()
+		l.proposed = nil
 	}
 	l.Index, l.Term = index, term
 	if len(data) == 0 {
 		return
 	}
-	unpacked, err := unpack(data)
+	unpacked, err := l.unpackOwn(data)
 	if l.fail(err); err != nil {
 		return
 	}
