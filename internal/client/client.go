@@ -85,9 +85,7 @@ type Client struct {
 	// due holds the streams that the next wave asks, and queued the senders that wait for Dispatch.
 	due    []stream
 	queued []*Sender
-	// dispatched is what was last queued, and so a guess at what will be.
-	dispatched []*Sender
-	acks       acks
+	acks   acks
 	// types lets streams share a type, and with it what was worked out about it.
 	types map[string]*value.Type
 	// dozing is set while no stream needs tending.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -53,8 +52,6 @@ type link struct {
 	calls      map[uint64]func(protocol.Reply)
 	flights    flights
 	follows    map[uint64]*Receiver
-	// served had values in the last frame, and are likely to in the next.
-	served []*Receiver
 }
 
 // connect opens a link and waits for the host's hello.
@@ -213,7 +210,6 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []stream) ([]stream, er
 		return touched, wire.ErrMalformed
 	}
 	l.note(receipt.Err)
-	l.flights.fetch(frame.ID, count)
 	for i := range uint64(count) {
 		if f := l.flights.take(frame.ID + i); f.sender != nil {
 			f.sender.answer(f.attempt, &receipt)
@@ -224,11 +220,6 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []stream) ([]stream, er
 }
 
 func (l *link) takeChunks(frame protocol.Frame, touched []stream) ([]stream, error) {
-	for _, r := range l.served {
-		prefetch.Of(r)
-	}
-	clear(l.served)
-	l.served = l.served[:0]
 	for in := wire.NewReader(frame.Payload); in.More(); {
 		id, host, chunk, err := protocol.ReadChunk(&in)
 		if err != nil {
@@ -237,7 +228,7 @@ func (l *link) takeChunks(frame protocol.Frame, touched []stream) ([]stream, err
 		if r := l.follows[id]; r != nil {
 			l.client.carry(chunk.Values)
 			r.arrive(host, chunk)
-			touched, l.served = append(touched, r), append(l.served, r)
+			touched = append(touched, r)
 		}
 	}
 	return touched, nil

@@ -6,7 +6,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/prefetch"
 )
 
 // outlet joins a Sender's pipeline to the client's link. Everything here needs Client.mu.
@@ -47,11 +46,6 @@ func (s *Sender) stir(soon bool) {
 	case soon:
 		c.schedule(s)
 	case !s.queued:
-		if len(c.queued) == 0 {
-			for _, likely := range c.dispatched {
-				prefetch.Of(likely)
-			}
-		}
 		s.queued, c.queued = true, append(c.queued, s)
 	}
 }

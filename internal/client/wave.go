@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
@@ -26,8 +25,8 @@ func (c *Client) Dispatch() time.Duration {
 		s.queued = false
 		c.enlist(s)
 	}
-	clear(c.dispatched)
-	c.queued, c.dispatched = c.dispatched[:0], c.queued
+	clear(c.queued)
+	c.queued = c.queued[:0]
 	l := c.link
 	if l == nil {
 		c.mu.Unlock()
@@ -170,14 +169,6 @@ type flight struct {
 func (f *flights) add(s *Sender, attempt uint64) (id uint64) {
 	f.waiting, f.count = append(f.waiting, flight{s, attempt}), f.count+1
 	return f.settled + uint64(len(f.waiting))
-}
-
-func (f *flights) fetch(first uint64, count int) {
-	for i := first - f.settled - 1; i < uint64(len(f.waiting)) && count > 0; i, count = i+1, count-1 {
-		if s := f.waiting[i].sender; s != nil {
-			prefetch.Of(s)
-		}
-	}
 }
 
 // take returns a zero flight for a batch that awaits no receipt.

@@ -118,7 +118,6 @@ type Burst struct {
 	inputs     []int
 	values     []workload.Value
 	deliveries []int
-	senders    []*history.Sender
 }
 
 // Add schedules a value for the input at this place in Program.Inputs.
@@ -134,11 +133,6 @@ func (b *Burst) Add(input int, due time.Duration) {
 // Send sends all that was added, and returns how long the client would now hold further values.
 func (b *Burst) Send(t *Traffic) time.Duration {
 	now := t.tally.Now()
-	b.senders = b.senders[:0]
-	for _, input := range b.inputs {
-		b.senders = append(b.senders, t.feeds[input].sender)
-	}
-	t.checker.Expect(b.senders)
 	for _, input := range b.inputs {
 		f, due := t.feeds[input], b.due[input]
 		first := f.sender.Sending(due...)

@@ -149,9 +149,7 @@ func (p *Pipeline) Take(runs []Run) []Run {
 		clear(p.batches[:n])
 		p.batches = p.batches[n:]
 	}
-	if p.sent = max(p.sent-n, 0); n > 0 && p.Empty() {
-		p.start()
-	}
+	p.sent = max(p.sent-n, 0)
 	return runs
 }
 

@@ -9,17 +9,16 @@ import (
 
 // subscription carries one Follow across leader streams.
 type subscription struct {
-	// What each chunk needs comes first, and in one piece with the queue.
-	queue unpack.Queue
-	// located is set by Locate.
-	located func(next uint64)
-	// held bytes are with the follower, and freed ones have not been credited to the leader yet.
-	held, freed, window int
-	request             msg.Follow
-
 	gateway *Gateway
 	id      uint64
+	request msg.Follow
+	queue   *unpack.Queue
 	failed  func(*msg.Error)
+	// located is set by Locate.
+	located func(next uint64)
+
+	// held bytes are with the follower, and freed ones have not been credited to the leader yet.
+	held, freed, window int
 	// starvedAt is the last value whose blob the leader was told that nobody has.
 	starvedAt uint64
 	// open is set while the leader knows of the subscription.
@@ -30,7 +29,7 @@ type subscription struct {
 func (g *Gateway) Follow(request msg.Follow, deliver func(ledger.Chunk), failed func(*msg.Error)) msg.Subscription {
 	g.lastID++
 	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
-	s.queue = *g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0, Glances: request.Glance})
+	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0, Glances: request.Glance})
 	s.window = g.followWindow()
 	g.subscriptions[s.id] = s
 	s.stir()

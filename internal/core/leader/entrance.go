@@ -57,7 +57,7 @@ func (l *Leader) keep(w waitingSend) {
 
 // enter puts a send in the log or refuses it. It reports false if the send must wait.
 func (l *Leader) enter(w *waitingSend) bool {
-	sender := l.speculative.Sender(w.send.Sender)
+	sender := l.speculative.Senders[w.send.Sender]
 	if input, adds := l.inputOf(sender, w.send); adds {
 		refusal := l.obstacle(sender, input, w.again)
 		if refusal == nil {

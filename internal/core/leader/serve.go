@@ -139,7 +139,7 @@ func (link *streamServer) appendSend(send ledger.Send, record []byte, operation 
 	l := link.leader
 	w := waiter{link: link, operation: operation, sends: 1}
 	// Only values that come again can have been passed over.
-	if sender := l.speculative.Sender(send.Sender); sender != nil && send.First <= sender.Cursor {
+	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {
 		if lost := sender.LostAmong(send.First, send.Last()); len(lost) > 0 || send.First <= sender.Forgotten {
 			receipt := &msg.Receipt{Lost: lost, Forgotten: sender.Forgotten}
 			w = waiter{link: link, then: func(ledger.Result) {

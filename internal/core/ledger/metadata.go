@@ -57,8 +57,7 @@ type Metadata struct {
 	// implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
 	implied int
 
-	recent recentSenders
-	shelf  shelf
+	shelf shelf
 }
 
 // Account is one component's progress.
@@ -170,7 +169,6 @@ func (b *Metadata) apply(term uint64, record []byte) (Result, *Rejection) {
 	case kindUnwrap:
 		return Result{}, b.applyUnwrap(term, MemberID(r.Uint()))
 	case kindCommand:
-		b.recent.forget()
 		var command Command
 		text := r.Bytes()
 		if json.Unmarshal(text, &command) != nil {
@@ -299,7 +297,6 @@ func (b *Metadata) clone(shelf shelf) Metadata {
 	for i := range c.Parcels {
 		c.Parcels[i].Data = slices.Clip(c.Parcels[i].Data)
 	}
-	c.recent = recentSenders{}
 	c.Senders = make(map[uint64]*Sender, len(b.Senders))
 	for id, sender := range b.Senders {
 		c.Senders[id] = sender.clone()

@@ -84,7 +84,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	if r.Err() != nil || send.Count == 0 || send.First <= send.After || send.First > math.MaxInt64 {
 		return errMalformed
 	}
-	sender := b.Sender(send.Sender)
+	sender := b.Senders[send.Sender]
 	if sender == nil {
 		return reject(Superseded, "the sender was closed, evicted or opened again elsewhere")
 	}

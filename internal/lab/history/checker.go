@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -80,9 +79,6 @@ type Checker struct {
 	outputAt []*output
 	ports    []*port
 	anyPorts bool
-
-	wave   []*output
-	waveAt time.Duration
 
 	claims claims
 	cut    *cut

@@ -36,7 +36,6 @@ func (c *Checker) Reader(name string) Reader { return Reader{c, c.outputAt[c.pos
 func (r Reader) Delivered(all Deliveries, now time.Duration, sent []time.Duration) []time.Duration {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
-	r.checker.expectWave(r.output, now)
 	r.checker.number(r.output, all.First, len(all.Values), all.Epoch, all.Host)
 	for i := range all.Values {
 		if at, ok := r.checker.delivered(r.output, all.First+uint64(i), &all.Values[i], now); ok {

@@ -124,12 +124,9 @@ func cutNumber(text string) (n int64, rest string, ok bool) {
 // popularity draws a rank from a uniformly random number.
 type popularity struct {
 	count int
-	// If ends is set, Zipf's law with s = 1 gives each rank the slots before its end. guide has the rank
-	// of the first slot in each stretch of them. A table of all the slots would never be in the cache.
-	ends, guide []uint16
+	// ranks, if set, holds each rank as often as Zipf's law with s = 1 says.
+	ranks []uint16
 }
-
-const stretchSlots = 8
 
 func uniform(count int) popularity { return popularity{count: count} }
 
@@ -144,11 +141,9 @@ func zipf(count int) popularity {
 		total += 1 / float64(rank+1)
 	}
 	p := popularity{count: count}
-	slots := 0
 	for rank := range count {
-		slots += max(1, int(16384/total/float64(rank+1)+0.5))
-		for p.ends = append(p.ends, uint16(slots)); len(p.guide)*stretchSlots < slots; {
-			p.guide = append(p.guide, uint16(rank))
+		for range max(1, int(16384/total/float64(rank+1)+0.5)) {
+			p.ranks = append(p.ranks, uint16(rank))
 		}
 	}
 	zipfTables.Store(count, p)
@@ -156,16 +151,12 @@ func zipf(count int) popularity {
 }
 
 func (p popularity) pick(random uint64) int {
-	if p.ends == nil {
+	if p.ranks == nil {
 		rank, _ := bits.Mul64(random, uint64(p.count))
 		return int(rank)
 	}
-	slot, _ := bits.Mul64(random, uint64(p.ends[len(p.ends)-1]))
-	rank := int(p.guide[slot/stretchSlots])
-	for uint64(p.ends[rank]) <= slot {
-		rank++
-	}
-	return rank
+	slot, _ := bits.Mul64(random, uint64(len(p.ranks)))
+	return int(p.ranks[slot])
 }
 
 // scramble is the finaliser of SplitMix64.
