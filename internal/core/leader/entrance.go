@@ -135,7 +135,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
 func (l *Leader) obstacle(sender *ledger.Sender, input int, again bool) *msg.Error {
 	busy := func(reason string) *msg.Error {
-		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.AdmissionInterval}
+		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}
 	switch {
 	case l.health != "" && !again:

@@ -121,7 +121,7 @@ func (l *Leader) pollStorage() {
 	l.stored, l.headroom = stored, min(max(limit-stored, limit/64, 1), 64<<20)
 	if stored >= limit {
 		l.block(limit, stored)
-		l.admissionDue = l.member.Now + timing.AdmissionInterval
+		l.admissionDue = l.member.Now + timing.QueueTime
 		l.member.WakeAt(l.admissionDue)
 	}
 	l.hold(l.overfull(limit, stored))

@@ -9,8 +9,8 @@ const (
 	QueueTime = 200 * time.Millisecond
 	// BriskQueueTime takes its place on a fast path that small values share with a flood.
 	BriskQueueTime = 3 * time.Millisecond
-	// WatchTurn is how long a watcher that does not read its large values keeps others waiting.
-	WatchTurn = 10 * time.Second
+	// Values that are larger than any credit take turns. A client that neither sends nor reads its own keeps others waiting for LargeTurn.
+	LargeTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.
 	CreditPatience = 3 * time.Second
 )

@@ -101,10 +101,6 @@ const (
 const (
 	// StuckTime without a commit makes the leader refuse new values.
 	StuckTime = 2 * time.Second
-	// OverloadRetry is when to send again after an overload whose end cannot be foreseen.
-	OverloadRetry = 50 * time.Millisecond
-	// AdmissionInterval is how often a Body that is near its limit measures itself again.
-	AdmissionInterval = 250 * time.Millisecond
 	// Without a leader, the gateway holds work for ElectionPatience if a majority is in touch.
 	// Otherwise it gives up after MinorityPatience, or StartPatience while links are coming up.
 	ElectionPatience = 4 * time.Second

@@ -16,7 +16,7 @@ type turns struct {
 
 func (q *Queue) turns() (t *turns, room int, lasts time.Duration) {
 	if q.Watches {
-		return &q.set.watchers, 2 * q.set.FlightBytes, timing.WatchTurn
+		return &q.set.watchers, 2 * q.set.FlightBytes, timing.LargeTurn
 	}
 	return &q.set.readers, 3 * q.set.FlightBytes, timing.PiecePatience
 }

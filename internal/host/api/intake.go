@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 const (
@@ -23,10 +24,8 @@ const (
 	leastBodies = 2
 	// maxStreams of JSON lines may be open for one Body. Each has a client, with buffers of its own.
 	maxStreams = 256
-	// A client that has its turn loses its connection if it then sends nothing for stallTime.
-	stallTime = 10 * time.Second
-	// A turn lapses after turnTime, since a client that trickles, or reads no outcomes, might never end it.
-	turnTime = time.Minute
+	// A client that stalls in its turn loses its connection. One that trickles, or reads no outcomes, loses the turn after longestTurn times as long.
+	longestTurn = 6
 )
 
 // intake bounds the memory that a host gives to one Body's clients. Those with large values take turns
@@ -76,7 +75,7 @@ func takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}
 		room[0].Release(weight)
 		return nil, err
 	}
-	turn, done := context.WithTimeout(context.Background(), turnTime)
+	turn, done := context.WithTimeout(context.Background(), longestTurn*timing.LargeTurn)
 	go func() {
 		select {
 		case <-turn.Done():
@@ -97,7 +96,7 @@ type guardedReader struct {
 
 func (r *guardedReader) Read(p []byte) (int, error) {
 	if r.hasTurn {
-		defer time.AfterFunc(stallTime, r.cut).Stop()
+		defer time.AfterFunc(timing.LargeTurn, r.cut).Stop()
 	}
 	return r.Reader.Read(p)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -64,7 +65,7 @@ func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 			uploader(t, in, shape.MaxValueBytes, whole, read)
 		}
 		began := time.Now()
-		if (<-read)(); time.Since(began) != stallTime {
+		if (<-read)(); time.Since(began) != timing.LargeTurn {
 			t.Errorf("the third client waited %v", time.Since(began))
 		}
 	})
@@ -78,14 +79,14 @@ func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
 			go func() {
 				for err := error(nil); err == nil; _, err = far.Write([]byte{0}) {
 					select {
-					case <-time.After(stallTime / 2):
+					case <-time.After(timing.LargeTurn / 2):
 					case <-t.Context().Done():
 					}
 				}
 			}()
 		}
 		uploader(t, in, shape.MaxValueBytes, true, read)
-		time.Sleep(turnTime)
+		time.Sleep(longestTurn * timing.LargeTurn)
 		if synctest.Wait(); len(read) == 0 {
 			t.Fatal("the third client is still waiting")
 		}
@@ -105,7 +106,7 @@ func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		if first, later := turns.Load(), during(turnTime, &turns); first != largeLines || later != largeLines {
+		if first, later := turns.Load(), during(longestTurn*timing.LargeTurn, &turns); first != largeLines || later != largeLines {
 			t.Errorf("%d lines had a turn at once, and %d later", first, later)
 		}
 	})
@@ -121,6 +122,6 @@ func TestOneBodysUploadsKeepNoOtherWaiting(t *testing.T) {
 			t.Fatal("the other Body's client had to wait")
 		}
 		(<-read)()
-		time.Sleep(turnTime * 10)
+		time.Sleep(longestTurn * timing.LargeTurn * 10)
 	})
 }

@@ -16,12 +16,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // lastWords is how long a stream that was ended has to say why, and to acknowledge.
 const lastWords = 2 * time.Second
 
-// stallBytes of a large value must be read in each stallTime.
+// stallBytes of a large value must be read in each timing.LargeTurn.
 const stallBytes = 64 << 10
 
 // lineStream is a response of JSON lines. It is fed by the same client that programs use, joined
@@ -92,7 +93,7 @@ func (s *lineStream) Write(p []byte) (int, error) {
 		return n, cmp.Or(err, controller.Flush())
 	}
 	// A large value takes room that others wait for, so its client must keep reading.
-	stalled := time.AfterFunc(stallTime, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	stalled := time.AfterFunc(timing.LargeTurn, func() { _ = controller.SetWriteDeadline(time.Now()) })
 	defer stalled.Stop()
 	written := 0
 	for piece := range slices.Chunk(p, stallBytes) {
@@ -100,7 +101,7 @@ func (s *lineStream) Write(p []byte) (int, error) {
 		if written += n; err != nil {
 			return written, err
 		}
-		stalled.Reset(stallTime)
+		stalled.Reset(timing.LargeTurn)
 	}
 	return written, controller.Flush()
 }
