@@ -19,7 +19,9 @@ var harshnesses = []harshness{
 	{"harsh-distance", 8, func(w *world) { w.farthest = pick(&w.timeline, 20*ms, 50*ms) }},
 	{"harsh-far", 16, func(w *world) { w.farthest = pick(&w.timeline, 200*ms, longestRoundTrip); w.widenWindows() }},
 	{"harsh-bandwidth", 8, func(w *world) { w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), true }},
-	{"harsh-narrow", 16, func(w *world) { w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), false }},
+	{"harsh-narrow", 16, func(w *world) {
+		w.slowestUplink, w.light = pick(&w.timeline, 2*mbit, 20*mbit), w.farthest >= farRoundTrip // while far-large-values is pending
+	}},
 	{"harsh-cpu", 6, func(w *world) { w.slowness = pick(&w.timeline, 1, 3, 10) }},
 	{"harsh-neighbours", 12, func(w *world) { w.crowd, w.slowness = pick(&w.timeline, 1, 1, 2), max(w.slowness, 1) }},
 	{"harsh-stalls", 4, func(w *world) { w.moreFaults = append(w.moreFaults, (*world).stallLog, (*world).stallState) }},

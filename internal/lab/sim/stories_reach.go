@@ -11,6 +11,7 @@ import (
 var reachStories = []story{
 	{"far-hosts-100", 0, 3, func(w *world) { w.farHosts(100 * ms) }},
 	{"far-hosts-300", 0, 3, func(w *world) { w.farHosts(300 * ms) }},
+	{"far-large-values", 0, 3, func(w *world) { w.farHosts(300 * ms) }},
 	{"far-hosts", 0, 3, func(w *world) { w.farHosts(longestRoundTrip) }},
 	{"far-flapping", 0, 3, (*world).farFlapping},
 	{"far-senders", 0, 3, (*world).farSenders},
