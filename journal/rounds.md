@@ -64,12 +64,11 @@ that was in it, and makes no call that would wake the monitor, so a job that com
 **io_uring, not `io_submit`.** The prototype used the older interface. A killed process that has such a context closes its sockets 59 to 77 ms
 later, against 1.1 to 1.6 ms with io_uring or with neither (three runs each). Every recovery from a kill would have paid that.
 The price of io_uring is that a write can outlive its process, and land on its successor's. It keeps a lock on its file, for which `Open` waits.
-ext4 passed nearly every write to a kernel thread anyway, so we ask for that, and the call can then neither block nor need wake the monitor.
+The kernel starts a write in the call only if it need not wait, so the call can be raw, and does not wake the monitor.
 A process under a seccomp filter takes the plain path, since Android's kills for an unknown call. That includes most containers.
 
 **Sectors of 512 bytes**, where the filesystem says so. A drive with larger pages rewrites one for each, as it did before, so there the
-saving in wear is smaller than these counts. Segments are still filled with zeros, which doubles the bytes until they are recycled, after the first 12 MiB or so.
-Without that, each write would commit the filesystem's journal, which costs more and which `/proc` does not charge to us.
+saving in wear is smaller than these counts. Segments are [filled with zeros](#the-zeros), once.
 
 **The gap between waves follows the loop's load** (`schedule/waves.go`): 2, 4, 8 or 24 ms. Waiting once, in the client, is cheaper than
 resting at five hops. On two cores, 1 ms took 168 µs for a p50 of 1.5 ms, 2 ms took 109 for 2.2, and 3 ms about 76 for 2.9. p99 was 4.2 to 9 ms at all of them, with no trend.
@@ -81,6 +80,51 @@ where the second follower hides the first one's stalls. If a commit takes twice 
 **Large entries are compressed off the leader's loop** (`aeb87d4`). Offered a million inputs a second, a Body refused 23%, and none with
 compression of large entries left out. That would cost the disk and the network where they are busiest, so the work moved instead.
 Offered two million, it now refuses 23%, against 45% with compression on the loop.
+
+## The tail
+
+We timed every round, write, collection and checkpoint of all six processes on one clock, and looked at what ran during the slowest 2.5% of the deliveries.
+A wave at 5,000/s on two cores takes 1.0 to 1.3 ms:
+
+| From the client's write | ms |
+|---|---|
+| The leader takes the sends, and feeds them on | 0.2 |
+| The other host's components, and its step | 0.1 |
+| The entry reaches the prompt follower | 0.15 |
+| Both write and sync | 0.45 |
+| The answer, applying, and the client's read | 0.2 |
+
+An input first waits up to 2 ms for its wave, so p90 is 2.85 ms before anything goes wrong, and p99 about 3.1. The prototype with 2 ms waves has a p99 of 2.8.
+What lies beyond had three causes. Holds, lingers and batches for the third holder never showed.
+
+| Cause | How often | Inputs over 3.3 ms each time | Now |
+|---|---|---|---|
+| Filling a segment with zeros, on two or three holders at once | Every 4 s, while the store is young | 55 to 80 | In pieces of 64 KiB, 5 ms apart (`4f5e2f2`). p99 was 5.2, 4.0 and 5.2 ms, and then 4.5, 4.4 and 4.4. |
+| A collection, in any of the six | Three a second, half of them the leader's | 15 to 50 | As it was. Without any, p99 was 3.6 ms against 5.0, once, and a host had 109 MiB. |
+| A checkpoint, 10 to 15 ms of work | Every 10 s on each holder | 60 to 100 | As it was |
+
+Go's pauses are under 1 ms. The harm is that its workers fill both cores for 2 or 3 ms, and the kernel's thread that ends a write waits for one.
+
+Equal runs on one VM differed by half, so the following were switched every 500 ms within a run. Cells are two runs of a minute. The middle column is about p98.
+
+| Design | Hosts' CPU, µs | Slow inputs, ms | |
+|---|---|---|---|
+| A kernel thread starts each write | 86, 84 | 6.5, 3.2 | One stall of 78 ms fell in the first |
+| **The call starts it where it can** (`d6e3cc8`) | 81, 80 | 3.15, 3.15 | Linux 7.3 can, for some. Others still take the thread. |
+| The same, with time slices of 200 µs (`c4b5030`, reverted) | 92, 88 | 4.0, 3.3 | Meant to let a round push a collector aside. The kernel's thread keeps its long slice, and ours switch more. |
+| A write, and a sync linked to it (a trial edit) | 94, 96 | 3.25, 3.4 | Meant to keep that thread out of it |
+
+Closer waves do not help while collections set p99: 1.5 ms gave 4.0 ms at 154 µs, and 1 ms gave 4.0 at 185, on a VM where 2 ms took about 135.
+Huge pages for the heap (a trial edit, 30 runs each way with files in memory) saved 1% of the CPU, and cost 3 MiB.
+
+## The zeros
+
+A store fills each segment with zeros before it first uses it, and reuses it from then on. That is about 16 MiB for each holder: the log between two checkpoints,
+and a segment at each end. At 5,000/s it is over in 25 s, so a run of 4 s sees 840 to 1,230 bytes an input, and one that starts after 30 s sees 473. The prototype fills its 16 MiB before it is timed.
+
+Reserving the blocks instead (`c588a34`, reverted) brought the short run to 450, but only in `/proc`. Each commit then also writes the inode, for which no process
+is charged: the device took 52 MiB, against 40 to 55 with zeros, and context switches rose from 7,200 to 10,800 a second. This ext4 has no journal, which would cost more.
+Linux can also have a device write the zeros, but this one cannot. Filling 16 MiB when the store is made would only move them out of sight.
 
 ## What failed
 
