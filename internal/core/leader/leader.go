@@ -153,7 +153,7 @@ func (l *Leader) Flush() {
 	}
 	if l.broken || l.awaited {
 		l.member.WakeAt(l.member.Now)
-	} else if len(l.entry) > 0 {
+	} else if l.entry.size > 0 {
 		l.member.WakeAt(l.ripeAt())
 	}
 }

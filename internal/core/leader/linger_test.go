@@ -19,7 +19,7 @@ func TestAnUnhurriedAcknowledgementWaitsForAnotherRecordOrItsTime(t *testing.T) 
 		l.member.Now = time.Minute
 		l.speculative.Flows[ledger.ErrorStream] = ledger.Flow{Head: 5, Reader: 9}
 		l.linger(link, 1, ledger.Acks{}.Add(shape.Errors, 9, 3))
-		if l.pollLingering(); len(l.entry) > 0 {
+		if l.pollLingering(); l.entry.size > 0 {
 			t.Fatalf("%s: it began an entry", name)
 		}
 		if end(l); l.speculative.Flows[ledger.ErrorStream].Acked != 3 || l.awaited {

@@ -13,30 +13,34 @@ const packedHere = 64 << 10
 
 // closedEntry waits to be proposed, until it is compressed and those before it have been.
 type closedEntry struct {
-	entry []byte
-	// packed is nil while that is under way.
-	packed []byte
-	// apart is set once it has been compressed off the loop.
-	apart bool
+	draft
+	// packed is nil while that is under way, and entry is kept if it was done off the loop.
+	packed, entry []byte
 }
 
 // close ends the entry that has been gathered, and proposes it soon.
 func (l *Leader) close() {
-	c := &closedEntry{entry: l.cutEntry()}
-	if c.entry == nil {
+	c := &closedEntry{draft: l.cutEntry()}
+	if c.size == 0 {
 		return
 	}
 	l.closed = append(l.closed, c)
-	if len(c.entry) <= min(packedHere, l.member.Tuning.WindowBytes) {
-		c.packed = ledger.PackEntry(c.entry)
-		wire.GiveBack(c.entry)
+	if c.size <= min(packedHere, l.member.Tuning.WindowBytes) {
+		entry := c.join()
+		c.packed = ledger.PackEntry(entry)
+		wire.GiveBack(entry)
+		c.release()
 		l.proposePacked()
 		return
 	}
 	// Only a round of this Leader proposes it, since the term may be over by then.
-	var packed []byte
-	l.member.Env.Go(func() { packed = ledger.PackEntry(c.entry) }, func() {
-		c.packed, c.apart = packed, true
+	var entry, packed []byte
+	l.member.Env.Go(func() {
+		entry = c.join()
+		packed = ledger.PackEntry(entry)
+	}, func() {
+		c.entry, c.packed = entry, packed
+		c.release()
 	})
 }
 
@@ -47,7 +51,7 @@ func (l *Leader) proposePacked() {
 		if l.closed = slices.Delete(l.closed, 0, 1); !l.broken && !l.member.Replica.Propose(c.packed) {
 			l.fail("Raft dropped a proposal")
 		}
-		if c.apart {
+		if c.entry != nil {
 			l.saved.Proposed(c.entry, c.packed)
 		} else {
 			wire.GiveBack(c.packed)
@@ -59,7 +63,7 @@ func (l *Leader) proposePacked() {
 func (l *Leader) proposeClosed() {
 	for _, c := range l.closed {
 		if c.packed == nil {
-			c.packed = ledger.PackEntry(c.entry)
+			c.packed = ledger.PackEntry(c.join())
 		}
 	}
 	l.proposePacked()

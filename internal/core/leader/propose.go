@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -18,10 +17,8 @@ const entryBytes = 512 << 10
 
 // proposer gathers records into log entries, and follows each until it is saved.
 type proposer struct {
-	closed []*closedEntry
-	entry  []byte
-	// lastBytes is the size of the last entry, and so a guess at that of the next.
-	lastBytes  int
+	closed     []*closedEntry
+	entry      draft
 	flowedAt   time.Duration
 	entryBegan time.Duration
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
@@ -60,10 +57,10 @@ func (w *waiter) absorb(next *waiter) bool {
 func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
 	m := l.member
 	l.endLingering()
-	if len(l.entry) >= entryBytes {
+	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(record) >= ledger.MostPackedBytes {
 		l.close()
 	}
-	if len(l.entry) == 0 {
+	if l.entry.size == 0 {
 		l.speculative.Time = l.clock.BodyTime(l.speculative)
 	}
 	began := l.speculative.Time // a plan may correct it
@@ -71,12 +68,13 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 	if rejection != nil {
 		return result, rejection
 	}
-	opens := len(l.entry) == 0
+	opens := l.entry.size == 0
 	if opens {
-		l.entry = ledger.BeginEntry(wire.Grow(wire.Borrow(), l.lastBytes), began, l.keepFrom)
+		head := ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
+		l.entry = draft{small: head, size: len(head)}
 		l.entryBegan = m.Now
 	}
-	l.entry = wire.AppendBytes(wire.Grow(l.entry, binary.MaxVarintLen32+len(record)), record)
+	l.entry.add(record)
 	if len(l.waiters) == 0 {
 		l.progressAt, l.timing = m.Now, true
 	}
@@ -117,7 +115,7 @@ func (l *Leader) confirm(then func()) {
 // ProposeIfRipe keeps the entry open while runners are working on values that it holds. Their
 // steps then share its commit, and nothing that anyone waits to see is in it yet.
 func (l *Leader) ProposeIfRipe() {
-	if l.proposePacked(); len(l.entry) == 0 {
+	if l.proposePacked(); l.entry.size == 0 {
 		return
 	}
 	overdue := l.member.Now >= l.ripeAt()
@@ -141,8 +139,8 @@ func (l *Leader) ripeAt() time.Duration {
 
 // propose hands Raft all that has been gathered, now.
 func (l *Leader) propose() {
-	if entry := l.cutEntry(); entry != nil {
-		l.closed = append(l.closed, &closedEntry{entry: entry})
+	if entry := l.cutEntry(); entry.size > 0 {
+		l.closed = append(l.closed, &closedEntry{draft: entry})
 	}
 	l.proposeClosed()
 }
@@ -150,14 +148,14 @@ func (l *Leader) propose() {
 // takeEntry leaves it to the caller to propose the entry that has been gathered.
 func (l *Leader) takeEntry() []byte {
 	l.proposeClosed()
-	return l.cutEntry()
+	entry := l.cutEntry()
+	return entry.join()
 }
 
-func (l *Leader) cutEntry() []byte {
+func (l *Leader) cutEntry() draft {
 	entry := l.entry
-	if entry != nil {
-		l.lastBytes = len(entry)
-		l.entry, l.awaited, l.flowing, l.speculative.Handed = nil, false, false, false
+	if entry.size > 0 {
+		l.entry, l.awaited, l.flowing, l.speculative.Handed = draft{}, false, false, false
 	}
 	return entry
 }

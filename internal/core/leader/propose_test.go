@@ -15,7 +15,7 @@ func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
 	waits := func() bool {
 		_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{link: silent})
 		l.ProposeIfRipe()
-		return len(l.entry) > 0
+		return l.entry.size > 0
 	}
 	if !waits() {
 		t.Fatal("the first entry did not wait for the step")
@@ -31,7 +31,7 @@ func TestEntriesKeepTheirOrderWhileOneIsCompressedApart(t *testing.T) {
 	l.member.Replica.Campaign(0)
 	l.member.Replica.Advance()
 	closeOne := func(size int) {
-		l.entry = make([]byte, size)
+		l.entry = draft{small: make([]byte, size), size: size}
 		l.close()
 	}
 	if closeOne(1); len(l.closed) != 0 {

@@ -76,7 +76,7 @@ func (link *streamServer) takeFromRunner(kind uint64, in *wire.Reader) bool {
 	case msg.UpRefill:
 		l.credit(link.runnerFeeds[in.Uint()], in.Small())
 	case msg.UpAwaitSteps:
-		link.awaitedSteps, l.awaited = in.Uint(), l.awaited || len(l.entry) > 0
+		link.awaitedSteps, l.awaited = in.Uint(), l.awaited || l.entry.size > 0
 	case msg.UpClose:
 		l.closeFeed(link.runnerFeeds[in.Uint()])
 	case msg.UpFetch:

@@ -14,7 +14,7 @@ const (
 	// Only entries between these sizes are compressed. Smaller ones have no repeats, and larger
 	// ones are a single value, which the replicas would then have to copy.
 	leastPackedBytes = 256
-	mostPackedBytes  = 1 << 20
+	MostPackedBytes  = 1 << 20
 	// An entry is padded to 1/mostShrinking of its size, so that a bound on bytes of log still
 	// bounds the memory that applying them takes.
 	mostShrinking = 8
@@ -31,7 +31,7 @@ func BeginEntry(dst []byte, time int64, keepFrom uint64) []byte {
 // repeats and write them.
 func PackEntry(entry []byte) []byte {
 	dst := wire.Borrow()
-	if len(entry) < leastPackedBytes || len(entry) > mostPackedBytes {
+	if len(entry) < leastPackedBytes || len(entry) > MostPackedBytes {
 		return append(wire.Grow(dst, len(entry)), entry...)
 	}
 	block := s2.Encode(wire.Grow(wire.Borrow(), s2.MaxEncodedLen(len(entry))), entry)
@@ -51,7 +51,7 @@ func unpack(data []byte) ([]byte, error) {
 	}
 	block := r.Bytes()
 	size, err := s2.DecodedLen(block)
-	if err != nil || size > mostPackedBytes {
+	if err != nil || size > MostPackedBytes {
 		return nil, fmt.Errorf("%w: a compressed entry has no likely size", disk.ErrDamaged)
 	}
 	entry, err := s2.Decode(wire.Grow(wire.Borrow(), size), block)
