@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// inflightBytes of entries at most are on their way to one follower.
+	inflightBytes = 8 << 20
 	// probeInterval paces heartbeats, which are sent only while a reachable follower is behind.
 	probeInterval = 100 * time.Millisecond
 	// commitDelay is how long news of a commit waits for an entry to travel with. Nobody waits
@@ -40,6 +42,7 @@ type consensus struct {
 	urgent   bool
 	probeDue time.Duration
 	thrift   thrift
+	replays  []*catchUp
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -53,7 +56,7 @@ func (r *Replica) Start() {
 		ID: r.meta.replicaID, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20, MaxCommittedSizePerReady: 16 << 20,
+		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: inflightBytes, MaxCommittedSizePerReady: 16 << 20,
 	})
 	r.node = node
 	r.fail(err)
@@ -125,6 +128,7 @@ func (r *Replica) Propose(entry []byte) (ok bool) {
 func (r *Replica) Reconnected(replicaID uint64) {
 	defer r.guard()
 	r.abortSnapshot(replicaID)
+	r.endReplay(replicaID)
 	if r.leading != 0 {
 		r.thrift.reset(r.transmit)
 		r.node.ReportUnreachable(replicaID)
@@ -140,6 +144,7 @@ func (r *Replica) step(message *pb.Message) {
 		return
 	}
 	if from := message.GetFrom(); message.GetType() == pb.MsgAppResp && !message.GetReject() && r.leading == message.GetTerm() && from != r.meta.replicaID {
+		r.replayed(message)
 		if holders := r.ledger.View.Holders; len(holders.Outgoing) == 0 && holders.Votes(from) {
 			r.thrift.acknowledged(from, message.GetIndex(), len(holders.Voters)/2, r.Owner.Now())
 		}
@@ -160,7 +165,7 @@ func (r *Replica) noteRole() {
 	}
 	if leading != r.leading {
 		r.leading, r.commits = leading, nil
-		r.thrift = thrift{}
+		r.thrift, r.replays = thrift{}, nil
 		r.closeOutgoing()
 	}
 }
@@ -218,6 +223,7 @@ func (r *Replica) send(message *pb.Message) {
 	to := message.GetTo()
 	switch message.GetType() {
 	case pb.MsgSnap:
+		r.endReplay(to)
 		r.beginSnapshot(to)
 		return
 	case pb.MsgPreVote:
@@ -226,6 +232,9 @@ func (r *Replica) send(message *pb.Message) {
 		r.request = message
 	case pb.MsgApp:
 		r.commits = slices.DeleteFunc(r.commits, func(held *pb.Message) bool { return held.GetTo() == to })
+		if r.leading == message.GetTerm() && r.holdReplay(message) {
+			return
+		}
 		if len(message.Entries) == 0 && r.leading != 0 {
 			r.commits = append(r.commits, message)
 			return
@@ -255,6 +264,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 		r.log.release(r.ledger.Index, r.ledger.Index)
 		return never
 	}
+	r.sendReplays()
 	needed, behind, probing := r.ledger.Index, false, false
 	r.Progress(func(replicaID, match uint64, flowing bool) {
 		if replicaID != r.meta.replicaID && r.Owner.Reaches(replicaID) {

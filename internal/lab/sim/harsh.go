@@ -33,26 +33,27 @@ var harshnesses = []harshness{
 
 // settings holds what some scripts need of their world before the Body is founded.
 var settings = map[string]func(*world){
-	"work-returns":        func(w *world) { w.phone = true },
-	"successor-behind":    func(w *world) { w.heavy = true },
-	"hand-over-fails":     func(w *world) { w.light = true },
-	"small-packets-alone": func(w *world) { w.patient = true },
-	"stalled-blobs":       func(w *world) { w.heavy, w.relayed = true, true },
-	"stranded-blobs":      func(w *world) { w.heavy, w.latency = true, 5*ms },
-	"far-hosts-100":       (*world).widenWindows,
-	"far-hosts-300":       (*world).widenWindows,
-	"far-flapping":        (*world).widenWindows,
-	"far-senders":         (*world).widenWindows,
-	"far-restart":         (*world).widenWindows,
-	"far-plans":           func(w *world) { w.widenWindows(); w.light = false },
-	"far-hosts":           (*world).widenWindows,
-	"overload-2":          (*world).crowdSlowHosts,
-	"overload-10":         (*world).crowdSlowHosts,
-	"strained-hosts":      (*world).crowdSlowHosts,
-	"many-senders":        func(w *world) { w.tuning, w.light = body.Tuning{}, true },
-	"flooded-neighbour":   (*world).slowDown,
-	"disks-fill-read":     (*world).scaleDisks,
-	"disks-fill-deploy":   (*world).scaleDisks,
+	"work-returns":            func(w *world) { w.phone = true },
+	"successor-behind":        func(w *world) { w.heavy = true },
+	"return-to-a-narrow-link": func(w *world) { w.tuning, w.largeState = body.Tuning{}, true },
+	"hand-over-fails":         func(w *world) { w.light = true },
+	"small-packets-alone":     func(w *world) { w.patient = true },
+	"stalled-blobs":           func(w *world) { w.heavy, w.relayed = true, true },
+	"stranded-blobs":          func(w *world) { w.heavy, w.latency = true, 5*ms },
+	"far-hosts-100":           (*world).widenWindows,
+	"far-hosts-300":           (*world).widenWindows,
+	"far-flapping":            (*world).widenWindows,
+	"far-senders":             (*world).widenWindows,
+	"far-restart":             (*world).widenWindows,
+	"far-plans":               func(w *world) { w.widenWindows(); w.light = false },
+	"far-hosts":               (*world).widenWindows,
+	"overload-2":              (*world).crowdSlowHosts,
+	"overload-10":             (*world).crowdSlowHosts,
+	"strained-hosts":          (*world).crowdSlowHosts,
+	"many-senders":            func(w *world) { w.tuning, w.light = body.Tuning{}, true },
+	"flooded-neighbour":       (*world).slowDown,
+	"disks-fill-read":         (*world).scaleDisks,
+	"disks-fill-deploy":       (*world).scaleDisks,
 }
 
 // slowDown leaves the processors as the only thing that limits a Body.
@@ -93,6 +94,8 @@ type rigours struct {
 	relayed bool
 	// heavy has one value in eight large, and pieces so small that the others are too. light has none large.
 	heavy, light bool
+	// largeState has the program whose values and keys have 4 KiB each.
+	largeState bool
 	// remarks are added to each revision of the program, to make it large.
 	remarks string
 }

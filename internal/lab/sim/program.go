@@ -52,7 +52,7 @@ func (w *world) drawProgram(withStorage bool) {
 
 func (w *world) drawWorkload() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
-	if w.oneIn(50) && !w.light {
+	if w.oneIn(50) && !w.light || w.largeState {
 		form = workload.LargeState
 	}
 	var err error

@@ -1,12 +1,18 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
 
 // tailStories each aim at something that once made one recovery in many thousands late.
 var tailStories = []story{
 	{"hand-over-fails", 5, 3, (*world).handOverFails},
 	{"small-packets-alone", 0, 3, func(w *world) { w.outlast(w.smallPackets(pick(&w.timeline, w.leader(), w.leader(), w.follower()))) }},
 	{"stalled-blobs", 4, 3, (*world).stalledBlobs},
+	{"return-to-a-narrow-link", 3, 3, (*world).returnToANarrowLink},
 	{"stranded-values", 0, 3, (*world).strandValues},
 	{"stranded-blobs", 0, 3, (*world).strandValues},
 }
@@ -25,6 +31,29 @@ func (w *world) handOverFails() {
 	w.wait(w.between(0, 50*ms))
 	w.outlast(all(w.powerCut(others[1]), part))
 	w.wait(time.Second)
+}
+
+// returnToANarrowLink brings back a holder that has missed more log than its link carries in twice the limit.
+// What else the leader has for it, such as its part in a plan, must not wait for that.
+func (w *world) returnToANarrowLink() {
+	away := w.follower()
+	on := w.kill(away)
+	end := w.surge(50)
+	w.wait(8 * time.Second)
+	end()
+	w.draining = true
+	w.review()
+	w.wait(time.Second)
+	w.linkRate = 2 * mbit
+	on()
+	w.wait(time.Second)
+	saved := false
+	away.process.do(func() {
+		away.process.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(_ ledger.Result, err *body.Error) { saved = err == nil })
+	})
+	w.await("an answer through the holder", 4*time.Second, func() bool { return saved })
+	w.linkRate, w.draining = 0, false
+	w.review()
 }
 
 // strandValues leaves some components without a host while their inputs go on taking values.
