@@ -17,23 +17,37 @@ const restPerBuild = 4
 type builder struct {
 	// places has room for each program that may be loading at once, which leaves a core free.
 	places chan struct{}
-	// replays does the same for the logs of members that are starting.
-	replays chan struct{}
+	// replays does the same for the logs of members that are starting, and hurried for those that a client waits for.
+	replays, hurried chan struct{}
 	// leisure has room for one of those that nobody is waiting for.
 	leisure chan struct{}
 }
 
 func newBuilder(cores int) builder {
 	spare := max(cores-1, 1)
-	return builder{places: make(chan struct{}, spare), replays: make(chan struct{}, spare), leisure: make(chan struct{}, 1)}
+	return builder{places: make(chan struct{}, spare), replays: make(chan struct{}, spare), hurried: make(chan struct{}, spare), leisure: make(chan struct{}, 1)}
 }
 
-// Hurry says that someone is waiting for the Body's program to be built.
+// Hurry says that someone is waiting for the Body's member to start, or for its program to be built.
 func (b *Body) Hurry() {
 	select {
 	case b.hurry <- struct{}{}:
 	default:
 	}
+}
+
+// awaitReplay waits for the Body's turn to replay its log, and returns the end of that. Clients dial a
+// starting host only if they have found no better, so their Bodies do not queue behind the others.
+func (b *Body) awaitReplay() (done func()) {
+	places := b.host.builder.replays
+	select {
+	case places <- struct{}{}:
+	case <-b.hurry:
+		b.Hurry() // for the program too
+		places = b.host.builder.hurried
+		places <- struct{}{}
+	}
+	return func() { <-places }
 }
 
 // build loads a program for the member that is self. It returns nil if the MemberRun ends first.

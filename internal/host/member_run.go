@@ -140,8 +140,7 @@ func (l *MemberRun) open() {
 	defer l.contain()
 	h, env := l.body.host, (*env)(l)
 	if l.mount != nil {
-		h.builder.replays <- struct{}{}
-		defer func() { <-h.builder.replays }()
+		defer l.body.awaitReplay()()
 	}
 	if l.body.ctx.Err() != nil {
 		l.end(ErrStopped)

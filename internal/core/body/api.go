@@ -126,13 +126,19 @@ func (m *Member) SetCondition(condition Condition) {
 // Mending reports whether the Body is waiting on this member for a leader, a plan or a holder, or for its first
 // values after a loss. Its host should then serve it ahead of Bodies that only have work to do.
 func (m *Member) Mending() bool {
-	if m.local.Now < m.mendingUntil && !m.CatchingUp() {
+	if behind := m.CatchingUp(); m.local.Now < m.mendingUntil && !behind || behind && m.awaited() {
 		return true
 	}
 	if l := m.leader; l != nil {
 		return l.Mending()
 	}
 	return m.local.Active() && !m.streamClient.welcomed
+}
+
+// awaited reports whether nothing can be saved without this member's replica.
+func (m *Member) awaited() bool {
+	own, holders := m.local.Replica.ReplicaID(), m.View().Holders
+	return holders.Votes(own) && !holders.Majority(func(replicaID uint64) bool { return replicaID != own && m.peers.Ready(replicaID) })
 }
 
 // CatchingUp reports whether the member is still fetching what the leader had when they met.

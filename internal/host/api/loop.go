@@ -18,6 +18,7 @@ func alive(ctx context.Context, b *host.Body) (*host.MemberRun, error) {
 	if memberRun := b.Current(); memberRun != nil {
 		return memberRun, nil
 	}
+	b.Hurry()
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
 	memberRun, err := b.Await(ctx)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,14 +12,19 @@ import (
 const (
 	// groupBytes ends a group early, so that one sync holds a bounded amount of bulk.
 	groupBytes = 4 << 20
+	// A share with over lightBytes queued, as when it catches up, lets the others' work pass. While there
+	// is such work, a group takes only bulkBytes of the rest.
+	lightBytes, bulkBytes = 128 << 10, 512 << 10
 	// patience is how long work that nobody waits for hopes to share another's sync.
 	patience = time.Second
 )
 
-// committer commits queued work in order, as much at once as gathered during the commit
+// committer commits each share's queued work in order, as much at once as gathered during the commit
 // before. Unless it is on a loop, it has a goroutine while there is work.
 type committer[T any] struct {
 	commit func([]T) error
+	// shareOf may be nil, and all work then keeps its order.
+	shareOf func(T) uint64
 
 	mu      sync.Mutex
 	queue   []job[T]
@@ -30,6 +36,8 @@ type committer[T any] struct {
 	// Scratch space of the running goroutine.
 	group []job[T]
 	work  []T
+	// queued has the bytes of each share, and is negative for one that has had to leave a job.
+	queued map[uint64]int
 }
 
 type job[T any] struct {
@@ -151,19 +159,47 @@ func (c *committer[T]) takeGroup() bool {
 		c.scheduleLocked()
 		return false
 	}
-	size := 0
+	size, bulk, left, contended := 0, 0, 0, c.contended()
+	closed := false
 	for _, j := range c.queue {
-		if size > 0 && size+j.size > groupBytes {
-			break
+		closed = closed || size > 0 && size+j.size > groupBytes || j.barrier && left > 0
+		passed := false
+		if contended && !j.barrier {
+			share := c.shareOf(j.work)
+			queued := c.queued[share]
+			if passed = queued < 0 || queued > lightBytes && bulk > 0 && bulk+j.size > bulkBytes; passed {
+				c.queued[share] = -1
+			} else if queued > lightBytes {
+				bulk += j.size
+			}
 		}
-		c.group = append(c.group, j)
-		size += j.size
-		if j.done != nil {
+		if closed || passed {
+			c.queue[left], left = j, left+1
+			continue
+		}
+		if c.group, size = append(c.group, j), size+j.size; j.done != nil {
 			c.awaited--
 		}
 	}
-	left := copy(c.queue, c.queue[len(c.group):])
 	clear(c.queue[left:])
 	c.queue = c.queue[:left]
 	return true
+}
+
+// contended reports whether the queue has bulk, and a share with only a little that is awaited.
+func (c *committer[T]) contended() bool {
+	size := 0
+	for i := range c.queue {
+		size += c.queue[i].size
+	}
+	if c.shareOf == nil || size <= bulkBytes {
+		return false
+	}
+	if clear(c.queued); c.queued == nil {
+		c.queued = map[uint64]int{}
+	}
+	for i := range c.queue {
+		c.queued[c.shareOf(c.queue[i].work)] += c.queue[i].size
+	}
+	return slices.ContainsFunc(c.queue, func(j job[T]) bool { return j.done != nil && !j.barrier && c.queued[c.shareOf(j.work)] <= lightBytes })
 }

@@ -58,6 +58,7 @@ func open(dir string, opts Options) (*Store, error) {
 func load(dir string, opts Options, notices ...string) (*Store, error) {
 	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
 	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
+	s.appends.shareOf = func(op logOp) uint64 { return op.id }
 	s.tendReserve()
 	err := s.attempt(s.createIfAbsent)
 	if err == nil {

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// numbered is the work of a share, in the order of all.
+type numbered struct{ share, n uint64 }
+
+// groupsOf queues jobs on a committer that is busy, and returns the groups that it then takes.
+func groupsOf(jobs []job[numbered]) (groups [][]job[numbered]) {
+	c := &committer[numbered]{running: true, shareOf: func(w numbered) uint64 { return w.share }}
+	for n, j := range jobs {
+		j.work.n, j.done = uint64(n), func(error) {}
+		c.enqueue(j)
+	}
+	for c.takeGroup() {
+		groups, c.group = append(groups, c.group), nil
+	}
+	return groups
+}
+
+func TestALightSharePassesOthersThatCatchUp(t *testing.T) {
+	var jobs []job[numbered]
+	for n := range uint64(200) {
+		jobs = append(jobs, job[numbered]{work: numbered{share: 1 + n%20}, size: 256 << 10})
+	}
+	if first := groupsOf(jobs)[0]; len(first) != groupBytes/(256<<10) {
+		t.Errorf("bulk alone goes %d jobs at a time", len(first))
+	}
+	first := groupsOf(append(jobs, job[numbered]{size: 30 << 10}))[0]
+	if len(first) != 3 || first[2].work.share != 0 {
+		t.Errorf("the first group has %d jobs, and ends with %v", len(first), first[len(first)-1].work)
+	}
+}
+
+func TestEachShareKeepsItsOrderAndNothingPassesABarrier(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		jobs := make([]job[numbered], 60)
+		for i := range jobs {
+			if jobs[i].barrier = random.IntN(20) == 0; !jobs[i].barrier {
+				jobs[i].work.share, jobs[i].size = random.Uint64N(15), 1<<random.IntN(23)
+			}
+		}
+		taken := slices.Concat(groupsOf(jobs)...)
+		for i, j := range taken {
+			if slices.ContainsFunc(taken[i:], func(later job[numbered]) bool {
+				return later.work.n < j.work.n && (j.barrier || !later.barrier && later.work.share == j.work.share)
+			}) {
+				t.Fatalf("seed %d: job %d is early", seed, j.work.n)
+			}
+		}
+		if len(taken) != len(jobs) {
+			t.Fatalf("seed %d: %d jobs are taken", seed, len(taken))
+		}
+	}
+}
