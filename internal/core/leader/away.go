@@ -30,7 +30,7 @@ func (l *Leader) atWork(replicaID uint64) bool {
 // and goes would otherwise cost two plans each time.
 func (l *Leader) stallsBriefly(p *peers.Peer) bool {
 	since, absent := l.absent[p.ReplicaID]
-	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && !(absent && l.member.Due(since+timing.StallTime))
+	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && (!absent || !l.member.Due(since+timing.StallTime))
 }
 
 // pollAway follows the stalls that last.

@@ -85,7 +85,7 @@ func (h *household) judgeRecoveries(plans []datedPlan) {
 func lackedMajority(plans []datedPlan, late lateRecovery) bool {
 	for i, plan := range plans {
 		inForce := plan.at < late.since+history.RecoveryLimit && (i+1 == len(plans) || plans[i+1].at > late.since)
-		if inForce && !(isMajority(late.live, ledger.Names(plan.Roster.Holders)) && isMajority(late.live, ledger.Names(plan.Roster.Outgoing))) {
+		if inForce && (!isMajority(late.live, ledger.Names(plan.Roster.Holders)) || !isMajority(late.live, ledger.Names(plan.Roster.Outgoing))) {
 			return true
 		}
 	}
