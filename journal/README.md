@@ -41,6 +41,7 @@ today's are in [performance](../docs/performance.md).
 | [The log's path](log-path.md) | Compressed entries, and acknowledgements that linger. |
 | [The client's path](client-path.md) | The wave is the unit. |
 | [Waves](waves.md) | A step's counters are distances. What a wave still costs, and the design that would cut it. |
+| [The two ends of a wave](sends.md) | One operation and one receipt, and why that gained little. |
 | [A quiet host](idle.md) | Rare beats, and memory given back. |
 | [The figures](figures.md) | One script takes them. Every run, beside the released commit. |
 | [The baseline](baseline.md) | The first version's figures. |

@@ -48,7 +48,7 @@ would win every later race, so each wave would wait twice. `Dispatch` now keeps 
 On two cores a wave is two wake-ups and about nine system calls: a timer, a write, a read, a read that finds nothing, and the polls between.
 A small fleet on a loaded machine cost the lab 2.4 µs an input. With 12 Bodies, `perf` gives the kernel 22%. The largest functions are making a value (4.7%), the checker's fold (4.0%), finding a receipt's
 batch (3.5%) and the checker's lane (3.4%). Each is a cache miss: a wave brings about five values to each of 25 paths. So the cost follows
-batches, and falls to 0.9 µs once they are long. Removing it needs one frame and one receipt for all of a wave's senders, down to the log.
+batches, and falls to 0.9 µs once they are long. One frame and one receipt for all of a wave's senders [removed little of it](sends.md).
 
 ## The real pipeline in the simulator
 
