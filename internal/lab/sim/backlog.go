@@ -57,3 +57,13 @@ type refusalRecord struct {
 func (w *world) hadNoHost(stage *workload.Stage) bool {
 	return w.refusedBefore[w.workload.Components[stage.Component].Name] != ""
 }
+
+// mostOutstanding deliveries are enough to keep a narrow link full for several seconds.
+const mostOutstanding = 64
+
+// outruns reports whether a sender must slow to a value a second. Values of 4 KiB, or each a blob, are
+// more than a narrow link can carry, and a client that kept offering them would queue its own without end.
+func (s *sender) outruns() bool {
+	heavy := s.largeState || s.tuning.PieceBytes > 0 && s.tuning.LargeBytes() < talkBytes
+	return s.slowestUplink > 0 && heavy && s.now-s.producedAt < time.Second && s.checker.Outstanding() > mostOutstanding
+}

@@ -36,6 +36,7 @@ var settings = map[string]func(*world){
 	"work-returns":            func(w *world) { w.phone = true },
 	"successor-behind":        func(w *world) { w.heavy = true },
 	"return-to-a-narrow-link": func(w *world) { w.tuning, w.largeState = body.Tuning{}, true },
+	"narrow-large-state":      func(w *world) { w.slowestUplink, w.largeState = 2*mbit, true },
 	"hand-over-fails":         func(w *world) { w.light = true },
 	"small-packets-alone":     func(w *world) { w.patient = true },
 	"stalled-blobs":           func(w *world) { w.heavy, w.relayed = true, true },

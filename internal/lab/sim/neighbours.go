@@ -21,7 +21,7 @@ type tenancy struct {
 func (w *world) addNeighbour() *world {
 	n := newWorld(w.timeline, Config{Story: "calm", Trace: w.tracer})
 	n.main, n.habits, n.rigours = w, w.habits, w.rigours
-	n.withDevices, n.remarks = false, ""
+	n.withDevices, n.largeState, n.remarks = false, false, ""
 	n.found(n.drawOffers(min(len(w.machines), 3+w.random.IntN(3)), pick(&w.timeline, 3, 0)))
 	n.startClients()
 	w.neighbours = append(w.neighbours, n)

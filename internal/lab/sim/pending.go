@@ -3,6 +3,6 @@ package sim
 // pending names the stories that the product cannot pass yet, with the seeds that fail and the cause.
 // No seed draws them and no test plays them, but --story does. Fix the cause, and delete the line.
 var pending = map[string]string{
-	"far-large-values": "14 of 300: a large value takes four more round trips at each host, and outputs fall behind with no fault",
-	"harsh-narrow":     "4 of 1122: values of 4 KiB keep a link of 2 Mbit/s full, and a new one waits behind the backlog",
+	"far-large-values":   "14 of 300: a large value takes four more round trips at each host, and outputs fall behind with no fault",
+	"narrow-large-state": "3 of 150: values of 4 KiB are three times what links of 2 Mbit/s carry, and a copy of the state gets too little of them",
 }

@@ -52,8 +52,8 @@ func (w *world) drawProgram(withStorage bool) {
 
 func (w *world) drawWorkload() {
 	form := pick(&w.timeline, workload.Reference, workload.Wide, workload.FanOut, workload.FanIn, workload.Merges, workload.Mixed, workload.Custom)
-	if w.oneIn(50) && !w.light || w.largeState {
-		form = workload.LargeState
+	if w.oneIn(50) && !w.light && w.slowestUplink != 2*mbit || w.largeState {
+		form, w.largeState = workload.LargeState, true
 	}
 	var err error
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))

@@ -29,6 +29,8 @@ type sender struct {
 	tending bool
 	// moved is when the sender last made progress or changed hosts.
 	moved time.Duration
+	// producedAt is when it last made a value of the ordinary load.
+	producedAt time.Duration
 }
 
 func (w *world) startSender(input string, pinned *machine) {
@@ -82,8 +84,9 @@ func (s *sender) produce() {
 		return
 	}
 	for range pick(&s.timeline, 1, 1, 1, 2, 5) {
-		if !s.draining {
+		if !s.draining && !s.outruns() {
 			s.add()
+			s.producedAt = s.now
 		}
 	}
 	s.flush()

@@ -13,6 +13,7 @@ var tailStories = []story{
 	{"small-packets-alone", 0, 3, func(w *world) { w.outlast(w.smallPackets(pick(&w.timeline, w.leader(), w.leader(), w.follower()))) }},
 	{"stalled-blobs", 4, 3, (*world).stalledBlobs},
 	{"return-to-a-narrow-link", 3, 3, (*world).returnToANarrowLink},
+	{"narrow-large-state", 0, 0, (*world).chaos},
 	{"stranded-values", 0, 3, (*world).strandValues},
 	{"stranded-blobs", 0, 3, (*world).strandValues},
 }
