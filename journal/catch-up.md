@@ -94,3 +94,16 @@ its first at a random part of the way (`d480bc9`). The p99 fell to 0.28 s, again
 - At 80 quiet Bodies a core, one churn run had 5 of 1,252 recoveries take 5.2 to 5.9 s. The one that was traced waited on a
   new leader that was busy all the time. The planner does not know how busy a host is, nor whether it has loaded the program.
 - Three times as many workers as threads made no difference.
+
+## A host that restarts with sixty busy Bodies
+
+Under churn, the slow recoveries that were traced all needed a holder that had only just come back. Figures are from [slices on four VMs](fleet.md#slices), one run each, and VMs differ.
+
+| Found | Done | Before | After |
+|---|---|---|---|
+| Opening the store read some 100 segments in turn, none of them cached | Eight at a time | The first member began up to 2.0 s after the start | Up to 0.7 s |
+| Members replayed their logs on the loop, so those that had begun waited 0.5 to 1 s at each step of an election | First one at a time for each worker (`a3e58cd`), which gained a tenth. Then off the loop, and first for a Body whose client is waiting | Resuming with a majority: p50 3.3 s at 85 Bodies a VM | 2.2 s at 62; not measured alone |
+| The log's queue was first come, first served. Catching up filled it with commits of 4 MiB and 200 to 400 ms, and a vote waited up to 2 s, which counts as a stalled disk | A Body with under 128 KiB queued passes the others, which then get 512 KiB of a commit | Undisturbed inputs unserved 1.1%; slowest recovery 5.5 s | 0.34%; 3.1 s, on quieter VMs and with the next row |
+| A holder that was catching up yielded its turns even when no commit could do without it | It then counts as recovering | | Not measured alone |
+
+Skipping the replay after a mere crash was dropped unbuilt: Raft would apply the same entries in the first turn, on the loop.

@@ -1,7 +1,7 @@
 # Locality or spreading, and where the leader goes
 
 **Work is packed onto few hosts of the best rank, and comes back from a last resort.** The lead follows the work at a deploy, and leaves
-a disk that holds the Body up.
+a disk that holds the Body up. Both leave [a starved host](#a-slow-host), and do not go back.
 
 ## The problem
 
@@ -70,3 +70,31 @@ sent the lead back to it, to be found slow once more.
 A state store that stalls stops applying but not the log, so the leader looked healthy and saved nothing. After 2 s of that it now
 hands over: 5 of 5 seeds of `large-values-state-stall` fail without. It still counts toward a majority, because it can still save the
 log. Counting it as absent would unseat a healthy leader whenever two followers were slow over a checkpoint.
+
+## A slow host
+
+In [the fleet](fleet.md), Bodies refused beside VMs that lost up to half of their time, while their other members idled. `bodylab fleet --slow 1` reproduces that:
+one process is stopped for half of the time, in spells of about 60 ms, and its disk stalls for 2.5 s every 15 s or so. With 100 Bodies on ten processes of a shared machine,
+the first 45 s had 357 plans before and 29 after, all in the first 25 s. The calm's p99 fell from 459 to 262 ms, and a Body's plans in all, with 90 s of churn, from 20 to 7.
+
+**The measure** (`core/lag`) is how late a member's own alarm rings, four times a second while values flow. It runs unchanged in
+the simulator, and covers stops, a crowded machine and a crowded loop alike. The stuttering process showed about 30 ms, and the others 0 to 7.
+A scheduler's own count of waits would miss a stop, during which messages wait in the kernel. A round trip does not say which end is slow.
+
+| Rule | Without it |
+|---|---|
+| The lead leaves after 10 s at over 20 ms, for a holder under 8 ms. Work leaves likewise, for a prompt leader | `lead-leaves-slow-host` fails 25 of 25 seeds, and `work-leaves-slow-host` 17 of 30; with it, none of 60 and of 100 |
+| The time counts only while both hold | Reasoned: after an overload, the host whose mean fell first would get the lead |
+| Each Body adds up to 10 s of its own | Reasoned: all of a host's Bodies would leave at once, and swamp the next |
+| The process must also get less CPU than its jobs take by the clock (`5ab25f3`) | 25 of 30 seeds of `overload-2` and `overload-10` moved the lead to a follower that only had less to do. `4f2dd06` is that design |
+
+The last rule has a price: a small processor that is not starved, only full, keeps the lead until the next election. A quiet Body measures nothing, and stays.
+
+**Elections** put a slow holder last, then go by the work that each has, then by the needs that it can meet. At first any lag came before the work, and
+nothing looked at needs. The planner packs the program onto the holder with the devices whoever leads, so every value could then make an extra trip.
+In churn the share of Bodies with all their work on the leader still falls from about 50% to 40% at times, since neither returns to a host that was lost.
+
+**A flapping disk** cost three plans for each stall: the offer of `storage` went, the holder was listed as away, and both came back. A timer that keeps the offer
+withdrawn would hurt a Body with one storing member. Instead a change of offers brings a plan only if a component must move or a refusal changes, and a
+holder in touch is listed as away after 4 s, not 2. Twelve would be quieter, but a reboot meanwhile would wait for that holder, and `reboot-while-asleep` failed.
+A second stall within five minutes makes the member count as slow. Six stalls in `flapping-disk` cost up to 18 plans before, and at most 2 now.

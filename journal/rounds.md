@@ -72,7 +72,7 @@ saving in wear is smaller than these counts. Segments are [filled with zeros](#t
 
 **The gap between waves follows the loop's load** (`schedule/waves.go`): 2, 4, 8 or 24 ms. Waiting once, in the client, is cheaper than
 resting at five hops. On two cores, 1 ms took 168 µs for a p50 of 1.5 ms, 2 ms took 109 for 2.2, and 3 ms about 76 for 2.9. p99 was 4.2 to 9 ms at all of them, with no trend.
-A host with 32 peers or more still rests for up to 2 ms, since their messages do not come together.
+A host with 16 peers or more still rests for up to 4 ms, since their messages do not come together ([measured](fleet.md#the-cost-of-an-input)).
 
 **Batches only where commits are quick.** In home conditions they saved 14% of the CPU, and p99 went from 17.7 to 18.2 ms. There they are off, as on bad Wi-Fi,
 where the second follower hides the first one's stalls. If a commit takes twice its usual time, everything withheld is sent at once.
