@@ -1,17 +1,92 @@
 # Credit
 
-**Decision.** Whoever sends may have unanswered what was lately answered in about 200 ms, on top of the path's quickest answer
-(`core/credit`). That one rule sizes a line's sends, a runner's steps and each client's grant. An input also slows down while a
-connection that it feeds holds more than half a second of work. Memory and disk room are shares that the host hands to each Body.
-Past 1 MiB, a window grows [only to keep its path full](going-wide.md#slower-than-before).
+**Decision.** Every queue is bounded by time, measured where the work is done (`core/credit`).
 
-Every figure is from one run on a shared VM with 20 to 30 of its 32 cores busy, and is rough. *The fleet* is
+| Queue | May hold |
+|---|---|
+| A leader stream's sends and feeds, and a runner's steps | What was answered in 200 ms beyond the quickest answer. On a fast path that is 3 ms while small values share the Body, and 50 ms for a flood alone. |
+| A client | One grant: what it had under way, scaled by the answer's time, and at most doubled unless the answer was very quick |
+| A connection | 16 values, and what its reader took in the last 100 ms. It starts small, so a flood cannot get ahead of a reader whose pace is not known. |
+| A runner's round | What it works through in 2 ms, or in five empty turns of a very slow host |
 
-    bodylab fleet --seed 1 --bodies 40 --full 40 --hit 20 --rate R --processes 7 --tick 100ms --threads 2 --duration 10s
+Memory and disk room are shares that the host hands to each Body.
 
-with the hosts on three cores and the lab on three others. It can do about 12,000 inputs a second for each Body.
+## Why overload broke promise 4
 
-## The collapse
+A tenth to a fifth of the simulator's runs on saturated hosts recovered late, and shorter horizons had not cured it. Printing each Body's saved, delivered and
+waiting values every 250 ms showed three causes, and none was the horizon.
+
+1. **A round took all that had been fed**, up to a second's work, and every other Body waited for that at each hop.
+2. **Credit measured saving, which is cheap.** A backlog was noticed only afterwards. By then a flood had put seconds of work in the log and in its senders, and promise 3 makes a new value follow it.
+3. **A Body that had lost a peer had eight times the others' share for 4 s.** One that had lost nothing then got a turn every 450 ms.
+
+Each row adds to the one above. Times are each run's longest recovery in `strained-hosts`, over 36 to 100 seeds, so the worst is rough.
+
+| Change | Runs that fail | Median, s | p90, s | Worst, s |
+|---|---|---|---|---|
+| Before | 9 of 60 | 3.6 | 5.0 | 6.0 |
+| A round takes on only a slice's work | 33 of 60 | 5.0 | 5.5 | 6.1 |
+| Connections start small at 64 values and 200 ms; grants at most double | 2 of 40 | 3.4 | 4.6 | 5.3 |
+| 32 values and 100 ms; a waiting sender holds one grant, not two | 0 of 36 | 1.8 | 2.9 | 4.3 |
+| 16 values, and an equal part of 1 KiB | 0 of 80 | 1.7 | 2.9 | 4.5 |
+| No precedence after a loss (`626566a`) | 0 of 100 | 1.7 | 2.3 | 3.3 |
+| The same, but grants may grow four times | 0 of 100 | 2.1 | 3.2 | 4.3 |
+
+Slices alone made it worse: quick saves let the whole flood in. They did end the misses of `overload-2`, whose least share of capacity rose from 82% to 98%.
+Later sweeps found four more faults, all in the new rules.
+
+| Fault | Fix |
+|---|---|
+| A flood at the least grant came in batches small enough to pass as a trickle, and its backlog grew for ever. | Only a stuck reader lets a trickle by (`d99c459`). |
+| A host that returned during an overload was timed once, through two busy loops, and passed for a distant one. Its Body's backlog went from 900 to 7,000. | Distance is that of the links' beats (`e9a9b1c`), and a disk's time that of the quickest commit (`ad708d2`). |
+| A client 250 ms from its host got 20 of 100 values a second, because its grant was twice what the *host* held. | The client applies a factor to what it has under way itself (`ed0374a`). |
+| An old backlog moved on to a slower component, and shut the input for 17 s. | It stays excused as it moves (`3fd7875`). |
+
+**What no design can remove.** While a component has no host, its values wait on disk and nothing slows them. A flood of 6 s then takes longer than that to work off, ahead of any new value.
+The simulator gives that one backlog the processor's time, and still requires the components to run within 5 s. Such runs were all 5 failures of 500 before it did.
+
+**On real processes** the measure is
+
+    bodylab fleet --seed 1 --bodies 40 --full 40 --hit 20 --rate 120000 --processes 7 --tick 100ms --threads 2 --duration 8s
+
+On eight cores that others also used, its slowest recovery was 5.3 to 5.9 s after the changes above, of which 2 s is the wait to believe a starved host's silence. A few lucky answers had
+earned single senders seconds of credit. Keeping grants near a fair share while answers are late (`f19db82`) took the slowest untouched value from 3.4 to 2.5 s. Precedence for 1 s after the
+*plan*, where it had been 4 s after the loss, then took the recovery to 4.5 and 4.6 s, and cost the simulator nothing.
+
+## Small values beside a flood
+
+Timing each stage showed the wait where the design had put it: 5 to 7 MB of unsaved log, which is 30 ms, and turns of 13 ms, each met several times on the way.
+Single runs of `bodylab scale` on a busy VM; each cell is the flood's rate, and the median and slowest small value in ms.
+
+| | Values of 1 KiB | Updates of state |
+|---|---|---|
+| Before | 54 MiB/s; 59, 159 | 14,200 keys/s; 153, 203 |
+| Slices of 2 ms, not 20 | 64; 50, 100 | 13,400; 40, 78 |
+| Also windows of 256 KiB and 4 ms, not 1 MiB and 30 ms | 37; 18, 59 | 12,800; 27, 51 |
+| Windows of 192 KiB and 3 ms, for feeds too | 24; 16, 38 | 9,600; 23, 42 |
+| Also no 24 ms between a flooding client's waves | 34; 15, 41 | 8,500; 22, 43 |
+
+So short queues cost two fifths of the rate, and no one size serves both. The leader therefore says whether a flood has company, and all windows follow that (`c9f09d9`).
+Our first test for company was any small batch. The least of a flood's own 25 senders met it, and the peak fell to 400,000 a second. A sender now counts only if it has sent nothing larger for a second (`501595c`).
+Letting small values overtake was not built: the log has one order, so its unsaved part must be short either way.
+
+## Choices
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A sender that cannot wait refuses once its queue has grown for 400 ms of receipts | Dropping each value at an age | Built, not committed. The queue then holds that age of the *offered* rate, and a backlog from a stall of 2 s was refused. |
+| Slices of five empty turns on very slow hosts | Ten or twenty | The simulator's capacity is 12% lower, but steadier: the worst of 220 runs kept 94% of it, against 91%. |
+| 32 MiB of garbage for a small heap | 64 | Only 30 to 50 MiB of a host under a backlog was live. |
+| Floods wait for the slowest holder that is in touch | The majority's pace | With three holders the next loss makes it part of the majority, and all that it lags by is then added to the recovery. |
+| Large values take turns in `api/intake.go` | Credit for them | One value can be larger than any grant, and plain HTTP has no grants. Folding that in needs values that arrive in pieces. |
+| A channel that queues 256 MiB is closed | Trusting credit | It slows nobody. It is what keeps a member that ignores its credit from taking a shared host's memory. |
+
+Nine named durations went (`MostQueueTime`, `BulkQueueTime`, `BacklogTime`, `BacklogInterval`, `LocalTime`, `OverloadRetry`, `AdmissionInterval`, `WatchTurn`, and the scheduler's `recoveryTime`), with two
+of the intake's, and two came (`BriskQueueTime`, `LargeTurn`). Several of those that went live on as multiples of `QueueTime`.
+
+## The first collapse
+
+*The fleet* here is that of the command above, at R inputs a second, with the hosts on three cores and the lab on three others. It could do about 12,000.
 
 With 100 Bodies, and the lab on the hosts' six cores, [refusing by strain](overload.md) at 30,000 a second saved 17 million inputs
 and left 12 million unknown. Processes grew to 3.3 GiB, untouched Bodies had 30 plans, and hosts no longer accepted connections.
@@ -35,7 +110,7 @@ Timing each stage then showed a line taking 0.3 s, and the gate before it up to 
 | A refusal narrows the sender's own queue | 100,000 | 18.2 | 7.3 s | 9.9 s |
 | It stays narrow for 3 s | 100,000 | 16.7 | 4.7 s | 9.9 s |
 | An equal part in each grant; horizon 150 ms | 100,000 | 14.6 | 5.3 s | 6.6 s |
-| **As it stands**: horizon 200 ms | 25,000 | 18.0 | 2.7 s | 3.5 s |
+| Horizon 200 ms | 25,000 | 18.0 | 2.7 s | 3.5 s |
 | | 120,000 | 18.6 | 4.7 s | 6.4 s |
 | | 10,000 | 14.4 of 15.5 | 1.9 s | 1.2 s |
 
@@ -43,7 +118,7 @@ No run of the second table left a value unknown or gave an untouched Body a plan
 twice its peak of 875,000 a second, saved 105% of it. At 2 million it was bound by the runner's CPU with credit and without; without,
 values took 7.9 s, and with it 1.9 s. The window itself passes 200 MiB a second in `credit_test.go`, which is over 2 million small values.
 
-## Choices
+## Earlier choices
 
 | Choice | Instead of | Why |
 |---|---|---|
@@ -57,13 +132,9 @@ values took 7.9 s, and with it 1.9 s. The window itself passes 200 MiB a second 
 | A cushion of 40 MiB | 16 MiB | On disks of 160 MiB, the filler's log and checkpoint left a neighbour only 2 MiB. |
 | Watchers take turns with large values | Cutting off those that do not read, alone | Forty of them took 893 MiB with only the turns, and 220 to 270 MiB once a watcher also kept its credit until it asked for more. |
 
-The horizon trades rate for recovery. Of 40 seeds of `overload-10`, 8 to 12 failed at 300 ms, 3 at 200 ms and 1 at 120 ms. The least backlog,
-the backlog's time and the age at which the gate refuses made no difference there. Those were the wrong guesses: the waits were in long turns.
-
 ## What is left
 
-- A saturated simulated host takes up to a second for a turn, so `strained-hosts`, `overload-2` and `overload-10` still fail a few seeds.
-- Credit follows the majority, so a holder outside it could fall behind without bound. [The leader now waits for it](simulator.md#sweeps-of-the-rebuilt-core).
-- Raft's 8 MiB in flight to each follower does not follow the share of memory. A feed's window does, but not the time.
-- At 10,000 a second, which the fleet can do on average, 5% of the values were refused for want of time.
-- The share bounds buffers, not the heap. One Body at 800,000 values a second had hosts of 290 to 460 MiB.
+- Each input of a merge has its own window, so a flood that begins at all of them overshoots by a few batches each. That is the tail of `strained-hosts`.
+- Raft's 8 MiB in flight to each follower follows neither the share of memory nor the time.
+- Company is found in each Body. A flood alone in one has wide windows, and delays the small values of others on its hosts.
+- The share bounds buffers, not the heap.
