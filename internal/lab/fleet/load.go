@@ -52,8 +52,8 @@ func (t *tally) Sent(due []time.Duration, deliveries []int, _ time.Duration) {
 func (t *tally) Delivered(due []time.Duration, now time.Duration) {
 	for _, at := range due {
 		t.slotAt(at).Latency.Add((now - at).Microseconds())
-		if t.run.phases[calmPhase].from <= at && at < t.run.acts[0].to {
-			lab.Raise(&t.slowest, int64(now-at))
+		if end := t.run.acts[0].to; t.run.phases[calmPhase].from <= at && at < end {
+			lab.Raise(&t.slowest, int64(min(now, end)-at)) // the next act may take its majority
 		}
 	}
 }
