@@ -1,9 +1,11 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -39,6 +41,9 @@ func (b *Body) Hurry() {
 // awaitReplay waits for the Body's turn to replay its log, and returns the end of that. Clients dial a
 // starting host only if they have found no better, so their Bodies do not queue behind the others.
 func (b *Body) awaitReplay() (done func()) {
+	if aloneOffers(b.View(), b.host.Key()) {
+		b.Hurry()
+	}
 	places := b.host.builder.replays
 	select {
 	case places <- struct{}{}:
@@ -48,6 +53,13 @@ func (b *Body) awaitReplay() (done func()) {
 		places <- struct{}{}
 	}
 	return func() { <-places }
+}
+
+// aloneOffers reports whether a member offers something that no other does, so that components may be waiting for it.
+func aloneOffers(view *ledger.View, self ident.Key) bool {
+	return slices.ContainsFunc(offersOf(view, self), func(offer string) bool {
+		return !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Key != self && slices.Contains(m.Offers, offer) })
+	})
 }
 
 // build loads a program for the member that is self. It returns nil if the MemberRun ends first.
