@@ -27,6 +27,7 @@ Counted as the constants of type `time.Duration` that `go/types` finds in the co
 |---|---|---|
 | `1453994` | 58 | `body` 47, `replica` 7, `runner` 4 |
 | `1fb123c` | 102 | `timing` 79, `replica` 11, `liveness` 9, `runner` 3 |
+| `43e5de9` | 104 | `timing` 79, `replica` 10, `liveness` 10, `runner` 3, `credit` 1, `lag` 1 |
 
 So the durations were gathered, not reduced, and 23 are still outside `timing`. Part of the rise is a move: the detector's were in the transport and the client,
 and an effect's lease in `edge`, which the first count leaves out. Relays, credit and blobs brought new ones. `timing/recovery_test.go` adds up those of a recovery.

@@ -40,6 +40,8 @@ trip apart if repeatable (0.28 s), and two if not (0.57 s, with a connection eac
 | Overlap by default | "Off" could pass "on". |
 | **`parallel = N`** | Chosen. Only the owner knows that order does not matter. |
 
+With `parallel = 32` both kinds kept up with 30 a second, through four cuts.
+
 The ledger did not change. An action that passes a refused one keeps its outcome in memory and stays claimed, so it is never repeated, and is in doubt if the host is lost.
 
 ## The lease

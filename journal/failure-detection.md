@@ -274,4 +274,4 @@ not, against 10. At first it was always 50, for a minute after any busy spell, w
 
 No silence is waited out for more than 2 s. A host does not count its own pauses against its peers.
 A lost peer is dialled again at once, then at pauses that grow to 1 s, and after about a
-minute to 4 s. A host that starts dials everyone at once, and keeps to 1 s for each peer until it has met it.
+minute to 4 s. For 5 minutes, a dial that gets no answer opens a further socket every 400 ms. A host that starts dials everyone at once, and keeps to 1 s for each peer until it has met it.

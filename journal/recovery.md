@@ -1,7 +1,8 @@
 # The round trips of a recovery
 
-**Decision.** Holders that lose their leader announce where their logs end, and all pick the same successor from that. Lines open while its first
+**Decision.** Holders that lose their leader announce a ballot, which stands until it is withdrawn, and all pick the same successor from those. Lines open while its first
 entry is saved, and runners start, with their first values, before the plan is saved. Every wait adds a round trip that is timed when the wait begins.
+At a distance, whatever only improves a working Body waits until the last plan has had its time.
 
 ## Counting
 
@@ -61,11 +62,65 @@ stretches by itself if the link has got slower, and a Body at rest sends nothing
 - **That the leader's own list shows every unsaved step.** It missed one that came in pieces, and in 1 seed of 5,000 a runner started from before that step and stuck. The ledger's versions now decide.
 - Two more faults showed only at a distance. A standby had 100 ms to acknowledge, so a busy Body kept one holder for ever. And a returning host waited 3 s for a quick answer about the time.
 
-## What is left at 500 ms
+## The tail at 500 ms
 
-About 3 of 1,000 seeds of `far-hosts` and 1 to 3 in 100 of `harsh-far` still miss 5 s. Either the loss took 2 s to
-believe and the path is long, or hosts had to start first: dialling takes three round trips, and greeting and clearing a reboot two more.
-Making the plan at the election would save one more trip, but needs lines to a candidate, and a tip over entries that are not yet applied. It was not built.
+After the above, 5 of 1,500 seeds of `far-hosts` and 22 of 1,000 of `harsh-far` missed 5 s. One mishap costs a trip or two, and a miss was two or three of them together.
+So the limit was lowered to 4.4 s while tracing, which showed each kind by itself.
+
+| Kind | Cost | Remedy | Commit |
+|---|---|---|---|
+| A greeting waited for the other side's challenge | Half a trip for each session | The session's own nonce is the challenge | `83c0702` |
+| A runner waited for a quick answer about the time | Up to 3 s, always through a relay | It starts on the first answer; timers go by the bounds | `83c0702` |
+| A rebooted holder was planned out, and then in | A plan | It is not away while it is in touch | `83c0702` |
+| A pre-vote was lost, crossed or held back | 2 or 3 trips of timer | Ballots: state, not messages, so there is nothing to lose. No random backoff | `c3fa6b2` |
+| A vote was asked for before the greeting, or of a holder yet to start | A campaign | Greet first, and ask each new contact | `475fc5b` |
+| A small snapshot waited for its offer's answer | A trip | It follows at once | `475fc5b` |
+| A plan or hand-over that nothing waited for threw away the work under way | 4 to 8 trips | It waits 8 trips after a plan, and a hand-over 16 | `475fc5b` |
+| The kernel repeats a SYN after 1 s, and a dial lasted 2.5 s | Up to 2.5 s after a heal | A further socket every 400 ms, for 5 minutes after a loss | `9f10b9d` |
+| A flapping leader saved a little every second, so was never wedged | Unbounded | Its stalls add up, and it resigns | `0ffbe43` |
+| A client took the way to a farther leader for a queue | Its least credit, for good | A grant carries the host's quickest answer | `0ffbe43` |
+
+| Failed seeds | Before | `83c0702` | `c3fa6b2`, limit 4.4 s | With TCP's backoff and every other harshness | `0ffbe43` |
+|---|---|---|---|---|---|
+| `harsh-far` | 22 of 1,000 | 11 of 1,000 | 6 of 1,800 | 12 of 4,500 | 2 of 3,500 |
+
+The second and last columns include the changes to the check, below. In the last, the median recovery is 0.3 s, the 99th percentile 3.1 s and the 99.9th 4.5 s.
+The slowest have every host starting cold: dialling takes three trips, the greeting and clearing the reboot two, and the recovery itself 3.5.
+
+### What the check asks
+
+It asked for a new value at every output within 5 s. The promise is that components *run*. A value that visits three hosts at 500 ms, one through a relay, is on its way for over 3 s with no fault at all.
+
+- Where the links alone cost a value over 1 s, every component on its route must run within 5 s, for a leader with a majority, and the value is allowed the excess (`sim/travel.go`). Other routes are judged as before.
+- At 200 ms and over, each cut of a flapping host that still leads counts as a new loss, for the first 10 s. Until it has failed again, nobody can tell it from one that has recovered.
+
+### On real processes
+
+Five hosts in network namespaces, 200 to 300 ms apart, 300 values a second, cuts of 8 s, on a busy machine. Each figure is one cut: the longest wait of a new value, in seconds.
+
+| | Before | Eager dials, ballots | Credit by distance | Hand-over after 16 trips |
+|---|---|---|---|---|
+| A majority only through one member | 4.9, 4.9 | 3.7, 4.4 | 4.1, 3.7 | R4HUB |
+| A split with no majority heals | 5.3, 5.9 | 5.6, 3.7 | 6.1, 4.9 | R4HEAL |
+
+After a heal the plan is live in 1.9 s, where it took 3.1. The rest is the 8 s of values that senders have queued, which go first. In the 6.1 s, the winner thought itself shaky and handed over as they drained.
+
+The simulator had hidden this. Its links came back the moment that a cut healed, where TCP backs off and a dial may have just failed; far links now do both (`d62c1fa`).
+Its clients sat beside their host, so credit never met a distance; they now have a trip of their own (`far-senders`). Its readers and its clients' search are still stand-ins, since the real ones are goroutines.
+
+## What is left
+
+- **Large values.** One costs about four more trips at each host: to reserve, for holders to pull, to say so, and for the reader to pull. Its component stands still meanwhile, so outputs
+  fall behind with no fault, though plans are live in 1.4 to 2.3 s. `far-large-values` fails 14 of 300, and `far-hosts-100` and `-300` keep real windows and light values; without that, the first fails 5 of 3,500.
+  An allowance in the check left 25 of 1,000, and was dropped. The cure is to let a component go on while its large step lands.
+- **Not built:** committing the first entry by the ballots, and the first greeting inside the TLS handshake. Each would save a trip.
+
+## Why a change of holders needs both majorities
+
+Take old holders A, B, C and new ones C, D, E. The groups {A, B} and {D, E} share no member. No state may let both go on, since they could be cut from each other and fork.
+At first {A, B} may go on, and in the end {D, E}. A step of any protocol happens at one host, and a group that is cut off cannot tell that a step happened outside it. So {A, B} must have given up its right
+by a step of its own before {D, E} takes it up by another, and between the two steps neither may go on, though each is a majority of one set. Designs only move or shorten that time. Here it lasts for two commits,
+after the new holders have their copies.
 
 ## A kill on loopback
 

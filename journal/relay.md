@@ -41,6 +41,16 @@ the sender against their own list of members, so either one's knowing of a remov
 The first version answered every stray envelope with a close. The simulator's intruder rule failed 20 of 662 seeds, since that spoke to strangers.
 Silence then left an opening unanswered for ever, so an opening has a time limit, after which the next neighbour is tried.
 
+## At a distance
+
+A trip through a relay is two, so whatever cost one trip too many showed here first. Catching up took about 3 s because a runner waited for an answer about the time within 0.4 s, which a tunnel never gave.
+
+- The tunnel's id is the opener's challenge, so its greeting goes with the opening.
+- A tunnel that nothing has used is dropped when the direct session comes. Handing it over held that session for a trip through the relay, at each start.
+- A holder with no majority yet says that it abstains, so others do not wait for its turn. Work is held four trips longer before it is refused, since tunnels may be opening.
+
+[The figures](recovery.md#on-real-processes) are with those of other recoveries.
+
 ## What it did and did not replace
 
 The rule that a holder without an address never leads while one with an address could is gone. Such a holder now only ranks lower, since its

@@ -14,9 +14,10 @@ func (l *Leader) rest() time.Duration {
 	return max(l.plannedAt+timing.Rest(l.peers.Distance())-l.member.Now, 0)
 }
 
-// rested reports whether the lead may be handed on.
+// rested reports whether the lead may be handed on. That costs twice what a plan does, and must not hit
+// the values that piled up before the last one.
 func (l *Leader) rested() bool {
-	rest := timing.Rest(l.peers.Distance())
+	rest := 2 * timing.Rest(l.peers.Distance())
 	return rest == 0 || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+rest)
 }
 

@@ -25,8 +25,7 @@ const (
 const (
 	// KeeperWait is how long a new leader without the Body's time waits for a member that may have kept it.
 	KeeperWait = time.Second
-	// Holders campaign Stagger apart, so that votes rarely split. The busiest goes first, because
-	// values cross to and from a leader's own components for free.
+	// A holder gives each one that ranks before it a round trip and Stagger to stand.
 	Stagger = 30 * time.Millisecond
 	// A holder that would rather not lead gives the others this long first.
 	Reluctance = 300 * time.Millisecond
