@@ -255,3 +255,17 @@ func TestAShareIsFairAndWithinTheAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarTrickleHasCreditToCatchUpAfterAPause(t *testing.T) {
+	for trip, far := range map[time.Duration]bool{time.Millisecond: false, 250 * time.Millisecond: true} {
+		var gate Gate[int]
+		var granted Granted
+		gate.SetPath(Path{Distance: trip})
+		ticket := &Ticket[int]{Weight: Weight(1, 8)}
+		gate.Enter(ticket, 0)
+		granted.Take(gate.Answered(ticket, 2*trip, most), ticket.Weight, 3*trip)
+		if got := granted.Size(); got > Initial/2 != far {
+			t.Errorf("at %v, the credit is %d", trip, got)
+		}
+	}
+}

@@ -143,6 +143,8 @@ func (g *Gate[T]) Answered(t *Ticket[T], now time.Duration, most int) Grant {
 	grant := g.window.Grant(now - t.enteredAt)
 	if now < g.crowdedUntil { // one sender's lucky answers must not earn it a queue that takes seconds at its fair pace
 		grant.Most = LeastGrant + 2*g.window.Size()/(1+len(g.senders)/2)
+	} else { // far away, doubling takes too long to catch up after a pause
+		grant.Plus += min(g.window.head(), g.window.Size()) / (2 + len(g.senders))
 	}
 	return grant
 }

@@ -59,9 +59,14 @@ func (s *Granted) Take(g Grant, ahead int, took time.Duration) {
 		s.own.base = max(min(cmp.Or(s.own.base, took), took), time.Duration(g.Quickest)*time.Millisecond, 1)
 	}
 	times := min(g.Times, s.own.stretch(took))
-	size := int64(ahead)*int64(times)/whole + int64(g.Plus)
-	if times >= whole*3/2 {
-		size = max(size, int64(s.size-s.size/16))
+	size := int64(ahead) * int64(times) / whole
+	switch {
+	case times >= whole*3/2:
+		size = max(size+int64(g.Plus), int64(s.size-s.size/16))
+	case g.Times > 0: // a queue has begun, perhaps on the sender's own link
+		size += int64(min(g.Plus, LeastGrant))
+	default:
+		size += int64(g.Plus)
 	}
 	s.size = int(min(size, int64(g.Most)))
 }

@@ -53,9 +53,10 @@ type Window struct {
 }
 
 // Size returns the weight that may be unanswered. It starts at the same rate at any distance, where each widening costs two trips.
-func (w *Window) Size() int {
-	return cmp.Or(w.size, Initial+within(w.Distance, timing.QueueTime/2, Initial))
-}
+func (w *Window) Size() int { return cmp.Or(w.size, Initial+w.head()) }
+
+// head is what distance adds to the first size.
+func (w *Window) head() int { return within(w.Distance, timing.QueueTime/2, Initial) }
 
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
