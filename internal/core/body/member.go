@@ -63,7 +63,7 @@ func New(config Config, env Env) (*Member, error) {
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
 	m.router = relay.New(self, env, sessions{m})
 	self.Env = m.router
-	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers)
+	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers, m.router)
 	m.check = restart.New(self, m.peers, owner{m})
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
 	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -22,6 +23,7 @@ import (
 type Election struct {
 	member *local.Member
 	peers  *peers.Set
+	router *relay.Router
 	campaign
 }
 
@@ -40,7 +42,9 @@ type campaign struct {
 }
 
 // New returns an Election that is not campaigning.
-func New(m *local.Member, set *peers.Set) *Election { return &Election{member: m, peers: set} }
+func New(m *local.Member, set *peers.Set, router *relay.Router) *Election {
+	return &Election{member: m, peers: set, router: router}
+}
 
 // Reset forgets the campaigns so far.
 func (e *Election) Reset() { e.campaign = campaign{} }
@@ -82,9 +86,21 @@ func (e *Election) Ballot() msg.Ballot {
 		return msg.Ballot{}
 	}
 	return msg.Ballot{
-		End: r.End(), Guard: r.VoteGuard(), Vote: r.Vote(), Standing: e.standing, Free: e.free(),
+		End: r.End(), Guard: r.VoteGuard(), Vote: r.Vote(), Standing: e.standing, Free: e.free(), Relayed: e.relayed(),
 		Abstains: !e.eligible() || !e.peers.SoundMajority(e.member.Saved().View.Holders), Failed: e.failed, Load: e.Load(e.member.Key),
 	}
+}
+
+// relayed reports whether this member would need another to pass on its messages to any majority.
+func (e *Election) relayed() bool {
+	return !e.member.View().Holders.Majority(func(replicaID uint64) bool {
+		p := e.peers.WithReplica(replicaID)
+		if p == nil {
+			return replicaID == e.member.Replica.ReplicaID()
+		}
+		_, relayed := e.router.Via(p.Key)
+		return !relayed
+	})
 }
 
 // eligible reports whether this member may stand. An outgoing holder does even if it has heard

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -14,7 +15,7 @@ import (
 func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 	const replicaID = 99
 	m, set := coretest.Holder(t)
-	e := New(m, set)
+	e := New(m, set, relay.New(m, nil, nil))
 	holders := ledger.Holders{Voters: []uint64{m.Replica.ReplicaID(), replicaID}}
 	// turn returns this member's wait beside another holder, given how long ago each was wedged.
 	turn := func(own, other time.Duration) time.Duration {
@@ -26,6 +27,19 @@ func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 	for _, ago := range [][2]time.Duration{{0, timing.FreshDoubt}, {timing.FreshDoubt, timing.UnsteadyFor}} {
 		if latest, earlier := turn(ago[0], ago[1]), turn(ago[1], ago[0]); latest != timing.Reluctance || earlier != 0 {
 			t.Errorf("holders that were wedged %v ago wait %v and %v", ago, latest, earlier)
+		}
+	}
+}
+
+func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
+	m, set := coretest.Holder(t)
+	e := New(m, set, relay.New(m, nil, nil))
+	holders := ledger.Holders{Voters: []uint64{m.Replica.ReplicaID(), 99}}
+	for _, relayed := range []bool{false, true} {
+		ballot := msg.Ballot{End: m.Replica.End(), Load: 100, Relayed: relayed}
+		set.All = []*peers.Peer{{ReplicaID: 99, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority(), Ballot: ballot}}}}
+		if wait := e.turn(holders); wait == 0 != relayed {
+			t.Errorf("beside a busier holder with relayed %v, it waits %v", relayed, wait)
 		}
 	}
 }

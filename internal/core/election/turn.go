@@ -43,12 +43,18 @@ func (e *Election) turn(holders ledger.Holders) time.Duration {
 }
 
 // prefers is negative if a peer should lead rather than this member, which has so many more components. A slow
-// host comes last. Otherwise the lead belongs where the work is or will be, since all values pass through it.
+// host comes last, and before it one whose commits would take a relay.
+// Otherwise the lead belongs where the work is or will be, since all values pass through it.
 func (e *Election) prefers(p *peers.Peer, moreLoad int) int {
 	m := e.member
 	mine, theirs := m.Lag.Announced(m.Now), p.Greeting.Lag
 	if (mine == lag.Slow) != (theirs == lag.Slow) {
 		return cmp.Compare(theirs, mine)
+	}
+	if relayed := e.relayed(); relayed && !p.Greeting.Relayed {
+		return -1
+	} else if !relayed && p.Greeting.Relayed {
+		return 1
 	}
 	return cmp.Or(moreLoad, e.fit(m.Key)-e.fit(p.Key), cmp.Compare(theirs, mine), cmp.Compare(p.ReplicaID, m.Replica.ReplicaID()))
 }

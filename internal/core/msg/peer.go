@@ -67,6 +67,8 @@ type Ballot struct {
 	// Free says that it knows of no candidate, and Abstains that it cannot be one.
 	Free     bool `json:"free,omitempty"`
 	Abstains bool `json:"abstains,omitempty"`
+	// Relayed says that it reaches no majority directly.
+	Relayed bool `json:"relayed,omitempty"`
 	// Failed counts its campaigns that ran out of time, and Load its components.
 	Failed int `json:"failed,omitempty"`
 	Load   int `json:"load,omitempty"`

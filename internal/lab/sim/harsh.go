@@ -46,6 +46,7 @@ var settings = map[string]func(*world){
 	"far-flapping":            (*world).widenWindows,
 	"far-senders":             (*world).widenWindows,
 	"far-restart":             (*world).widenWindows,
+	"far-hub":                 (*world).widenWindows,
 	"far-plans":               func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":               (*world).widenWindows,
 	"overload-2":              (*world).crowdSlowHosts,

@@ -18,6 +18,7 @@ var reachStories = []story{
 	{"far-restart", 0, 3, (*world).farRestart},
 	{"far-plans", 5, 5, (*world).farPlans},
 	{"successor-behind", 3, 3, (*world).successorBehind},
+	{"far-hub", 5, 5, (*world).farHub},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
 	{"hub-dial-out", 5, 5, func(w *world) { w.throughAHub(true) }},
 	{"hub-without-seat", 5, 3, (*world).hubWithoutReplica},
@@ -35,6 +36,16 @@ func (w *world) farFlapping() {
 	w.spreadOut(pick(&w.timeline, farRoundTrip, longestRoundTrip))
 	w.wait(3 * time.Second)
 	w.endure(3*history.RecoveryLimit+time.Second, w.flap(w.leader()))
+}
+
+// farHub leaves far holders joined only through one of them.
+func (w *world) farHub() {
+	w.awaitFiveHolders()
+	w.spreadOut(300 * ms)
+	w.wait(3 * time.Second)
+	w.relayed = true
+	spokes := without(w.members(), w.follower())
+	w.outlast(w.bring("one link cut", w.impair(spokes, spokes, cutting), spokes...))
 }
 
 // farRestart starts every host at once, a long way apart.
