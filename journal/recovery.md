@@ -98,12 +98,17 @@ It asked for a new value at every output within 5 s. The promise is that compone
 
 Five hosts in network namespaces, 200 to 300 ms apart, 300 values a second, cuts of 8 s, on a busy machine. Each figure is one cut: the longest wait of a new value, in seconds.
 
-| | Before | Eager dials, ballots | Credit by distance | Hand-over after 16 trips |
-|---|---|---|---|---|
-| A majority only through one member | 4.9, 4.9 | 3.7, 4.4 | 4.1, 3.7 | R4HUB |
-| A split with no majority heals | 5.3, 5.9 | 5.6, 3.7 | 6.1, 4.9 | R4HEAL |
+| | Before | Eager dials, ballots | A wider first window | Hand-over after 16 trips | Credit in hand | The hub first |
+|---|---|---|---|---|---|---|
+| A majority only through one member | 4.9, 4.9 | 3.7, 4.4 | 4.1, 3.7 | 5.5, 4.2 | 6.2, 4.1 | 3.6, 4.2 |
+| A split with no majority heals | 5.3, 5.9 | 5.6, 3.7 | 6.1, 4.9 | 5.4, 4.8 | 5.7, 4.1 | 4.0, 3.4 |
 
-After a heal the plan is live in 1.9 s, where it took 3.1. The rest is the 8 s of values that senders have queued, which go first. In the 6.1 s, the winner thought itself shaky and handed over as they drained.
+Two cuts say little of a tail, and each column is better read as the next mishap found. After a heal the plan is live in 1.9 s, where it took 3.1. The rest is the 8 s of values that senders have queued, which go first.
+
+- 6.1: the winner thought itself shaky, and handed over as they drained.
+- 5.4 and 5.5: a sender's credit only doubled with each answer, so its queue took three rounds. A far sender now has credit in hand.
+- 6.2: a spoke had a tunnel in time and won, so every commit took a relay. One that reaches a majority directly now goes first. In `far-hub` the spokes notice together, and this changes nothing.
+- 5.7: three holders stood within 130 ms, each knowing only some of the others. That cost 0.6 s, and remains.
 
 The simulator had hidden this. Its links came back the moment that a cut healed, where TCP backs off and a dial may have just failed; far links now do both (`d62c1fa`).
 Its clients sat beside their host, so credit never met a distance; they now have a trip of their own (`far-senders`). Its readers and its clients' search are still stand-ins, since the real ones are goroutines.
@@ -111,7 +116,7 @@ Its clients sat beside their host, so credit never met a distance; they now have
 ## What is left
 
 - **Large values.** One costs about four more trips at each host: to reserve, for holders to pull, to say so, and for the reader to pull. Its component stands still meanwhile, so outputs
-  fall behind with no fault, though plans are live in 1.4 to 2.3 s. `far-large-values` fails 14 of 300, and `far-hosts-100` and `-300` keep real windows and light values; without that, the first fails 5 of 3,500.
+  fall behind with no fault, though plans are live in 1.4 to 2.3 s. `far-large-values` fails 14 of 300, and the other far stories keep real windows and light values. Without that, `far-hosts-100` fails 5 of 3,500 and `far-hub` 15 of 300.
   An allowance in the check left 25 of 1,000, and was dropped. The cure is to let a component go on while its large step lands.
 - **Not built:** committing the first entry by the ballots, and the first greeting inside the TLS handshake. Each would save a trip.
 
