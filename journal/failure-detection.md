@@ -93,7 +93,8 @@ We found the third only when the model's test still failed, and it also follows 
 | Real processes, ms | Before | After |
 |---|---|---|
 | An effect's host is paused, in order | 290 990 490 1,340 and 80 520 1,380 400 | 290 290 290 and 290 290 80 |
-| An idle reader's slowest delivery, the leader paused | 79 to 444, and over 250 in 4 of 12 | 216 to 292, and over 250 in 1 of 6 |
+| An idle reader's slowest delivery, the leader paused | 79 to 444, and over 250 in 4 of 12 | 215 to 292, and over 250 in 1 of 10 |
+| The same through one client, so an idle sender | | 215 to 250, of 4 |
 
 The 290 is 80 to notice and replan, and the lease; 80 is a pause with no claim open. The idle reader's 220 is 67 for the sender to leave the host, 135 for the next host
 to believe it, and the election. The model's mistakes, in 20 runs of ten minutes for each load on Wi-Fi, hiccups and stalls, are the same before and after.

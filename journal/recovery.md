@@ -129,16 +129,38 @@ after the new holders have their copies.
 
 ## A kill on loopback
 
-Over half of the old figure was no recovery at all: the rarest path of the reference load gets an input only every 20 ms or so. `bench` now gives
-that wait apart. The rest goes, in order, to:
+Over half of the whole time is no recovery at all: the rarest path of the reference load gets an input only every 20 ms or so, and in 24 losses may wait 100.
+`bench` gives that wait apart. For the rest we timed the steps of all six processes on one clock, on three cores of an idle VM, for three kills of the leader before and three after.
 
-| For | Needs |
-|---|---|
-| The kernel, which frees a killed process's memory before it closes its sockets | The largest part of a follower's loss, and none of it ours |
-| The vote, then the first entry | A sync each, and only if the leader was lost |
-| Placing, and making the runners | About 1 ms for 200 components |
-| The first value's commit | A sync, shared with the plan |
-| A client of the lost host | Handshakes with the other members, and again if it prefers the leader and chose before there was one |
+| Milliseconds for | Before | Now | Least | |
+|---|---|---|---|---|
+| The kernel, which frees the memory before it closes the sockets | 3.3 to 4.1 | 4.3 to 6.3 | 1 | It grows with the heap: a bare process takes 1 ms, one with 25 MiB 4, and one with 100 MiB 11 |
+| Until the vote is won | 4.4 to 8.8 | 3.7 to 4.3 | 1 | A sync. Before, the client's handshakes took the cores. |
+| The term's first entry | 1.9 to 2.6 | 2.7 to 3.4 | 1 | A sync, with the entries that the other holder was yet to get |
+| Opening, placing and starting | 1.1 to 1.6 | 1.6 to 2.9 | 0.5 | |
+| The runners' first round | 1.7 to 2.3 | 2.8 to 4.6 | 0.5 | Cold tables, and the state's index. The later kills came after longer runs, with more of both. |
+| Until the last output has a value | 2.3 to 4.4 | 2.6 to 5 | 1 | One or two commits |
+| Beside those, a client of the lost host is away | 6.7 to 9.6 | 0.7 to 4.1 | 0.2 | |
 
-Traces on a loaded machine put the client last in every loss of the leader. A spare connection to the likely successor would take it off the path.
-Putting off its second move by 100 ms made no difference beyond the noise, in two alternating pairs of runs, and was dropped.
+Without the wait for an input, a killed follower now takes 7 to 12 ms, and a killed leader 14 to 25, against 8 to 18 and 19 to 36. The quick leaders were a run's first.
+The target of 15 ms is **missed for leaders**. No step is over a quarter of it any more.
+
+**A client keeps a second, idle connection** (`89c4b75`). On losing its host it asks that one for a hello, and dials everyone only if none comes in 10 ms. It puts off a further move, to the leader,
+for 100 ms. The same connection hears of each plan, so it replaced the request with which an idle reader watched its host. It costs a session on one more host, and a beat a minute.
+It gained less than we hoped: the client had come last in every trace on a loaded machine, but on an idle one the hosts were hardly sooner.
+
+**State is indexed during the election** (`90e9b60`). Replicas only append changes, so the first read after a loss indexed up to 10 s of them, in 4 to 6 ms. A holder without a leader now does that in
+slices between its messages, which took 3.6 and about 4 of those ms out of the runners' first round in two traces. The slices delay its votes a little, and no gain in the whole was shown.
+Indexing as changes come would remove it all, for about 0.3 µs on every input, and was not built.
+
+| Not kept | Gain | Why not |
+|---|---|---|
+| Huge pages for the heap (a trial edit) | Sockets closed after 2.5 to 3.6 ms, against 3.6 to 6.8 | 3 MiB of the 50, and it helps only a killed process, not a host that loses power |
+| Short time slices (`c4b5030`) | None: 16 to 30 ms for a leader | [They cost CPU](rounds.md#the-tail) |
+| Starting runners before the first entry is saved | At most 3 ms | Not built. They start from applied state, and entries of the last term cannot be applied sooner. |
+
+## Leaving and returning with much state
+
+`scripts/figures . big-term` adds 4 KiB of state with each of 4,000 inputs a second, and after 1 GiB stops a host. In one run, with files in memory on a busy VM, the slowest
+delivery was 35 to 131 ms as a host left, and 35 to 277 as it returned: the target of 50 is **missed**, for holders. That load has a p99 of 36 ms without any loss.
+A trace on another machine showed no step that grows with the state. The hand-over took 23 ms, and a returning holder applied what it had missed in turns of 20 to 30 ms, beside its checkpoints.

@@ -136,6 +136,12 @@ Linux can also have a device write the zeros, but this one cannot. Filling 16 Mi
 
 ## What is left
 
+With those changes, and those to [waves](waves.md), three runs at `61d2e7a` or just after gave a p99 of 3.2, 3.3 and 3.6 ms, at 85, 91 and 99 µs. Home conditions gave 15.6 ms twice.
+Both targets together would need waves 1.5 ms apart that cost a quarter less. In a profile that counts the kernel, on a loaded machine, members' rounds are 31% of the hosts' time,
+writing to sockets 14%, the kernel's threads for the log 14%, Go's scheduler 11%, the rest of the log's write 5%, and reading 5%. A wave wakes a thread 12 times.
+
+### Before the waves were rebuilt
+
 The hosts' profile at 5,000/s on two cores, at `ebcf1b2`, in µs for an input (114 in all):
 
 | Part | µs | |
