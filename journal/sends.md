@@ -3,6 +3,7 @@
 **A connection's wave is one frame, one operation, one waiter and one receipt, and is cut into its batches only when they fare differently.**
 The client writes the send records as an entry holds them, so no rule of the log changed. Deliveries share a frame, and all of a connection's
 acknowledgements are one binary record. It gained only about 3%. With 60 Bodies the target of 6 µs is **missed**, and the client alone takes 2.2.
+One Body's peak is 1.8 million a second, which **misses** 2 million.
 
 ## The problem
 
@@ -70,6 +71,23 @@ The search is the same with `--duration 0 --peak --peak-step 1s --rate 1100000`.
 | The leader keeps its large entries, and does not unpack them (`ffeb47b`), with the three trials below | 10.9, 11.1, 11.4 | 1.65, 1.65, 1.79 |
 
 Unpacking was 11% of the loop. The leader now holds each large entry twice until it is saved, which credit bounds.
+
+Large records are also joined into their entry off the loop, and an entry closes before it grows too large to compress (`571e3a3`). At `9a33407`, of 14.5 million offered:
+
+| | Millions saved | Peak |
+|---|---|---|
+| Without | 9.7, 10.7, 9.6 | 1.51, 1.93, 1.79 |
+| With | 10.5, 10.9, 10.5 | 1.79, 1.79, 1.93 |
+
+That is within the noise, though each pair favours it in values saved. These steps last one second, which flatters a peak.
+
+## Other shapes
+
+`bodylab wide --only cli,http,go --factor 0.5` compared `361a1c0` with the first four changes, three times, beside a flood. The ranges overlapped in 16 rows of 17,
+though most medians were a little higher afterwards. `recv` of 16 KiB values took 184 to 232 ms against 141 to 162. Eight more alternating runs of the commands, on a loaded machine,
+did not repeat that: 191 to 302 ms against 193 to 296. These jobs have one sender, so they had nothing to gain.
+
+A test of the new session found an old fault. A host that had forgotten a type refused the values, where it meant to have the type named again.
 
 ## What failed
 
