@@ -15,6 +15,8 @@ const (
 	// A window is free again once its values have been fed, their state or blobs fetched, their
 	// step saved and their credit returned.
 	windowTrips = 4
+	// A step with blobs takes as many again: they are reserved, asked for, synced and reported.
+	blobTrips = 2 * windowTrips
 )
 
 // drainTime is what the drawn windows and links need for the older values that promise 3 puts ahead of a
@@ -36,6 +38,9 @@ func (w *world) drainTime(route *workload.Route, hosts, older int) time.Duration
 	}
 	trip := max(2*w.latency, w.farthest) + 2*w.batching + sync
 	took := time.Duration(fed) * windowTrips * trip / time.Duration(window)
+	if w.allBlobs() { // each host has one such step under way at a time, so the value waits for one and goes in the next
+		took = time.Duration(fed+2*hosts*window) * blobTrips * trip / time.Duration(window)
+	}
 	if slices.ContainsFunc(route.Stages, w.hadNoHost) {
 		// Nothing slows a flood whose values wait on disk. They then need the processor, which the other Bodies share.
 		took += time.Duration(older*len(w.workload.Components)*len(w.machines[0].household())*w.slowness) * callCost
@@ -58,12 +63,14 @@ func (w *world) hadNoHost(stage *workload.Stage) bool {
 	return w.refusedBefore[w.workload.Components[stage.Component].Name] != ""
 }
 
+// allBlobs reports whether pieces are so small that a few ordinary values make a blob.
+func (w *world) allBlobs() bool { return w.tuning.PieceBytes > 0 && w.tuning.LargeBytes() < talkBytes }
+
 // mostOutstanding deliveries are enough to keep a narrow link full for several seconds.
 const mostOutstanding = 64
 
 // outruns reports whether a sender must slow to a value a second. Values of 4 KiB, or each a blob, are
 // more than a narrow link can carry, and a client that kept offering them would queue its own without end.
 func (s *sender) outruns() bool {
-	heavy := s.largeState || s.tuning.PieceBytes > 0 && s.tuning.LargeBytes() < talkBytes
-	return s.slowestUplink > 0 && heavy && s.now-s.producedAt < time.Second && s.checker.Outstanding() > mostOutstanding
+	return s.slowestUplink > 0 && (s.largeState || s.allBlobs()) && s.now-s.producedAt < time.Second && s.checker.Outstanding() > mostOutstanding
 }
