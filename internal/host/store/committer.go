@@ -13,7 +13,8 @@ const (
 	// groupBytes ends a group early, so that one sync holds a bounded amount of bulk.
 	groupBytes = 4 << 20
 	// A share with over lightBytes queued, as when it catches up, lets the others' work pass. While there
-	// is such work, a group takes only bulkBytes of the rest.
+	// is such work, a group takes only bulkBytes of the rest, or more as the queue grows: small groups
+	// have a lower rate, and a log that falls 2 s behind counts as stalled.
 	lightBytes, bulkBytes = 128 << 10, 512 << 10
 	// patience is how long work that nobody waits for hopes to share another's sync.
 	patience = time.Second
@@ -159,7 +160,12 @@ func (c *committer[T]) takeGroup() bool {
 		c.scheduleLocked()
 		return false
 	}
-	size, bulk, left, contended := 0, 0, 0, c.contended()
+	waiting := 0
+	for i := range c.queue {
+		waiting += c.queue[i].size
+	}
+	size, bulk, left, contended := 0, 0, 0, waiting > bulkBytes && c.contended()
+	mostBulk := min(max(waiting/2, bulkBytes), groupBytes-bulkBytes)
 	closed := false
 	for _, j := range c.queue {
 		closed = closed || size > 0 && size+j.size > groupBytes || j.barrier && left > 0
@@ -167,7 +173,7 @@ func (c *committer[T]) takeGroup() bool {
 		if contended && !j.barrier {
 			share := c.shareOf(j.work)
 			queued := c.queued[share]
-			if passed = queued < 0 || queued > lightBytes && bulk > 0 && bulk+j.size > bulkBytes; passed {
+			if passed = queued < 0 || queued > lightBytes && bulk > 0 && bulk+j.size > mostBulk; passed {
 				c.queued[share] = -1
 			} else if queued > lightBytes {
 				bulk += j.size
@@ -186,13 +192,9 @@ func (c *committer[T]) takeGroup() bool {
 	return true
 }
 
-// contended reports whether the queue has bulk, and a share with only a little that is awaited.
+// contended reports whether the queue has a share with only a little that is awaited.
 func (c *committer[T]) contended() bool {
-	size := 0
-	for i := range c.queue {
-		size += c.queue[i].size
-	}
-	if c.shareOf == nil || size <= bulkBytes {
+	if c.shareOf == nil {
 		return false
 	}
 	if clear(c.queued); c.queued == nil {

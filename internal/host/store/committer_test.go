@@ -30,9 +30,12 @@ func TestALightSharePassesOthersThatCatchUp(t *testing.T) {
 	if first := groupsOf(jobs)[0]; len(first) != groupBytes/(256<<10) {
 		t.Errorf("bulk alone goes %d jobs at a time", len(first))
 	}
-	first := groupsOf(append(jobs, job[numbered]{size: 30 << 10}))[0]
-	if len(first) != 3 || first[2].work.share != 0 {
-		t.Errorf("the first group has %d jobs, and ends with %v", len(first), first[len(first)-1].work)
+	// The longer the queue, the more of it goes with the light job.
+	for queued, taken := range map[int]int{4: 2, 12: 6, 200: 14} {
+		first := groupsOf(append(jobs[:queued:queued], job[numbered]{size: 30 << 10}))[0]
+		if last := first[len(first)-1]; len(first) != taken+1 || last.work.share != 0 {
+			t.Errorf("behind %d jobs, the first group has %d, and ends with %v", queued, len(first), last.work)
+		}
 	}
 }
 
