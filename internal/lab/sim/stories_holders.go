@@ -162,15 +162,18 @@ func (w *world) longAbsence() {
 	w.powerCut(w.members()...)()
 	w.settle()
 	on := w.kill(w.follower())
-	for began := w.now; w.now < began+20*time.Second; w.wait(100 * ms) {
-		w.flurry()
+	var lately int64 // the state's largest size in the last two seconds, since readers empty it by fits
+	for end := w.now + 20*time.Second; w.now < end; w.wait(100 * ms) {
+		if w.flurry(); w.now > end-2*time.Second {
+			lately = max(lately, w.ask(body.Question{Traffic: true}).StoredBytes)
+		}
 	}
 	d, kept := w.leader().drive, int64(0)
 	for _, e := range d.entries[d.position(d.trimmed+1):] {
 		kept += int64(len(e.Data))
 	}
 	// What the leader wants kept reaches the log a second late.
-	if stored := w.ask(body.Question{Traffic: true}).StoredBytes; kept > 2*stored+16<<10 && d.position(d.trimmed+1) < len(d.entries)/2 {
+	if stored := w.ask(body.Question{Traffic: true}).StoredBytes; kept > max(2*stored, lately)+16<<10 && d.position(d.trimmed+1) < len(d.entries)/2 {
 		w.fail("the leader keeps %d bytes of log for a state of %d", kept, stored)
 	}
 	// New values queue behind the backlog of whatever only that host could run. All else must flow on.
