@@ -87,6 +87,8 @@ So the limit was lowered to 4.4 s while tracing, which showed each kind by itsel
 The second and last columns include the changes to the check, below. In the last, the median recovery is 0.3 s, the 99th percentile 3.1 s and the 99.9th 4.5 s.
 The slowest have every host starting cold: dialling takes three trips, the greeting and clearing the reboot two, and the recovery itself 3.5.
 
+One remedy brought a fault, in 1 seed of 2,500. A small snapshot could pass its sender's greeting and be dropped, and that replica then never caught up. The receiver now says that it missed a page.
+
 ### What the check asks
 
 It asked for a new value at every output within 5 s. The promise is that components *run*. A value that visits three hosts at 500 ms, one through a relay, is on its way for over 3 s with no fault at all.
@@ -100,8 +102,8 @@ Five hosts in network namespaces, 200 to 300 ms apart, 300 values a second, cuts
 
 | | Before | Eager dials, ballots | A wider first window | Hand-over after 16 trips | Credit in hand | The hub first |
 |---|---|---|---|---|---|---|
-| A majority only through one member | 4.9, 4.9 | 3.7, 4.4 | 4.1, 3.7 | 5.5, 4.2 | 6.2, 4.1 | 3.6, 4.2 |
-| A split with no majority heals | 5.3, 5.9 | 5.6, 3.7 | 6.1, 4.9 | 5.4, 4.8 | 5.7, 4.1 | 4.0, 3.4 |
+| A majority only through one member | 4.9, 4.9 | 3.7, 4.4 | 4.1, 3.7 | 5.5, 4.2 | 6.2, 4.1 | 3.6, 4.2, 3.6, 3.9 |
+| A split with no majority heals | 5.3, 5.9 | 5.6, 3.7 | 6.1, 4.9 | 5.4, 4.8 | 5.7, 4.1 | 4.0, 3.4, 4.4, 6.3 |
 
 Two cuts say little of a tail, and each column is better read as the next mishap found. After a heal the plan is live in 1.9 s, where it took 3.1. The rest is the 8 s of values that senders have queued, which go first.
 
@@ -109,6 +111,7 @@ Two cuts say little of a tail, and each column is better read as the next mishap
 - 5.4 and 5.5: a sender's credit only doubled with each answer, so its queue took three rounds. A far sender now has credit in hand.
 - 6.2: a spoke had a tunnel in time and won, so every commit took a relay. One that reaches a majority directly now goes first. In `far-hub` the spokes notice together, and this changes nothing.
 - 5.7: three holders stood within 130 ms, each knowing only some of the others. That cost 0.6 s, and remains.
+- 6.3: the plan was live after 2 s. One sender's first large batch was answered late, which cut its credit, so its queue took four more rounds. That remains.
 
 The simulator had hidden this. Its links came back the moment that a cut healed, where TCP backs off and a dial may have just failed; far links now do both (`d62c1fa`).
 Its clients sat beside their host, so credit never met a distance; they now have a trip of their own (`far-senders`). Its readers and its clients' search are still stand-ins, since the real ones are goroutines.

@@ -47,6 +47,10 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 		m.local.Replica.Reconnected(p.ReplicaID)
 		m.local.Replica.PresumeAwake(p.ReplicaID, g.Last)
 	}
+	if p.MissedPage && p.ReplicaID != 0 && m.local.Replica != nil {
+		p.MissedPage = false
+		m.local.Replica.MissedPage(p.ReplicaID)
+	}
 	if m.leader != nil {
 		m.leader.Noticed(p)
 	}

@@ -84,6 +84,10 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case kind == msg.KindProbe || kind == msg.KindEcho:
 		m.peers.TakeProbe(p, kind, in.Uint())
 		return
+	case kind == msg.KindReplica && p.ReplicaID == 0:
+		in.Uint()
+		p.MissedPage = p.MissedPage || replica.IsPage(in.Rest())
+		return
 	case !p.Greeted || boot != p.Boot || p.Diverges || !m.local.Active():
 		return
 	}
@@ -93,7 +97,7 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	switch kind {
 	case msg.KindReplica:
 		// The greeting from a new replica id can overtake what the old one acknowledged, which must not count for it.
-		if in.Uint() == p.ReplicaID && p.ReplicaID != 0 && m.local.Replica != nil {
+		if in.Uint() == p.ReplicaID && m.local.Replica != nil {
 			m.local.Replica.Receive(p.ReplicaID, in.Rest())
 		}
 	case msg.KindToLeader:

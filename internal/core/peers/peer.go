@@ -24,6 +24,8 @@ type Peer struct {
 	Diverges   bool
 	// MustGreet and ToldView are per session. ToldLeading is set from a greeting that claims the lead until there is another leader.
 	MustGreet, ToldView, ToldLeading bool
+	// MissedPage is set from the dropping of a snapshot's page until its sender has been told.
+	MissedPage bool
 
 	// Heard is the last challenge that came from the peer, and ended counts the contacts that are over.
 	Heard, ended uint64

@@ -27,6 +27,17 @@ func (r *Replica) Copying() (bytes, total int64) {
 	return r.incoming.bytes, max(r.incoming.total, r.incoming.bytes)
 }
 
+// IsPage reports whether a message is part of a snapshot.
+func IsPage(message []byte) bool {
+	in := wire.NewReader(message)
+	return in.Uint() == kindPage
+}
+
+// MissedPage tells a replica that a page came before its greeting, as a small snapshot can. It would wait for the answer for ever.
+func (r *Replica) MissedPage(from uint64) {
+	r.Owner.SendTo(from, wire.AppendUints(r.Owner.Message(1), kindMissedPage), false)
+}
+
 func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 	term, id, number := in.Uint(), in.Uint(), in.Uint()
 	answer := func(ok bool, held ...byte) {

@@ -205,3 +205,25 @@ func TestACopyIsExactWhateverEarlierOnesLeft(t *testing.T) {
 		c.finish(keysIn(c.source, 0), 2*tableBytes)
 	}
 }
+
+// lastMessage keeps what its replica sent last.
+type lastMessage struct {
+	*snapshotRig
+	sent []byte
+}
+
+func (l *lastMessage) SendTo(_ uint64, message []byte, _ bool) { l.sent = message }
+
+func TestAMissedPageEndsTheWaitForItsAnswer(t *testing.T) {
+	c := newSnapshotRig(t, 1)
+	link := &lastMessage{snapshotRig: c}
+	c.sender.Owner, c.receiver.Owner = link, link
+	c.sender.outgoing = []*outgoing{{replicaID: receiverID, attempt: &attempt{}, measured: true}}
+	if c.sender.offer(c.sender.outgoing[0]); !IsPage(link.sent) || !c.sender.SendingSnapshot() {
+		t.Fatal("no snapshot was offered")
+	}
+	c.receiver.MissedPage(senderID)
+	if c.sender.Receive(receiverID, link.sent); c.sender.SendingSnapshot() || c.sender.Err() != nil {
+		t.Errorf("the sender still waits, or has failed: %v", c.sender.Err())
+	}
+}

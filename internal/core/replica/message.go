@@ -14,6 +14,7 @@ const (
 	kindPage
 	kindPageAck
 	kindCommitted
+	kindMissedPage
 )
 
 // IsBallot reports whether a message asks for a vote, or answers that.
@@ -85,6 +86,8 @@ func (r *Replica) Receive(from uint64, data []byte) {
 		r.receiveCommitted(from, &in)
 	case kindPage:
 		r.receivePage(from, &in)
+	case kindMissedPage:
+		r.Reconnected(from)
 	case kindPageAck:
 		r.receivePageAck(from, &in)
 	}
