@@ -8,6 +8,9 @@ The beats here were replaced by [the one detector's](failure-detection.md), and 
 Five hosts with 500 idle Bodies and their clients take 0.030 cores and write nothing, against 0.50 cores and 250 kB/s for NATS with 500 streams (`scripts/figures .,nats idle`, one run on a
 busy VM). That is a seventeenth, and the target a twentieth. A third of it is beats to idle readers, and a third each member's look at its clocks every 10 s.
 
+Five hosts at 3 inputs a second took 1.9 to 3.1% of a core and 153 to 177 switches a second, in six runs of the row `quiet` on busy VMs. That row starts 2.5 s after the load.
+One run that started after 15 s took 1.5% and 98. A frame is 1,536 bytes for all holders, but a young store's [zeros](rounds.md#the-zeros) made that 11,200 an input over those 40 s.
+
 Hosts now beat once a second: see [failure detection](failure-detection.md) for today's figures. This is what came before.
 
 Five hosts with 500 idle Bodies, each with a connected client, took 0.26 cores. The target is about 0.05. A profile with 200

@@ -146,6 +146,7 @@ Over half of the whole time is no recovery at all: the rarest path of the refere
 | Beside those, a client of the lost host is away | 6.7 to 9.6 | 0.7 to 4.1 | 0.2 | |
 
 Without the wait for an input, a killed follower now takes 7 to 12 ms, and a killed leader 14 to 25, against 8 to 18 and 19 to 36. The quick leaders were a run's first.
+That is six leaders and four followers. Four of each on a VM that had just been starved by other tenants, two runs at once, took 34 to 105 and 11 to 28; we did not trace those.
 The target of 15 ms is **missed for leaders**. No step is over a quarter of it any more.
 
 **A client keeps a second, idle connection** (`89c4b75`). On losing its host it asks that one for a hello, and dials everyone only if none comes in 10 ms. It puts off a further move, to the leader,
