@@ -75,6 +75,8 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 	k.signal(syscall.SIGKILL, "host2")
 	awaitHealth(t, dir, 1, "1 refused: no live member offers display")
 	eventually(t, "the metrics name the Body", func() bool { return scrape(t, dir)["bodyline_trouble "+k.Body+" refused sums"] == 1 })
+	// The leader's plan can come before this host's own connection closes.
+	eventually(t, "the metrics miss the peer", func() bool { return scrape(t, dir)["bodyline_peers_up"] == 1 })
 	if m := scrape(t, dir); m["bodyline_bodies_with_refusals"] != 1 || m["bodyline_components_refused"] != 1 || m["bodyline_peers_up"] != 1 {
 		t.Errorf("with a refusal: %v", m)
 	}
