@@ -70,6 +70,28 @@ So short queues cost two fifths of the rate, and no one size serves both. The le
 Our first test for company was any small batch. The least of a flood's own 25 senders met it, and the peak fell to 400,000 a second. A sender now counts only if it has sent nothing larger for a second (`501595c`).
 Letting small values overtake was not built: the log has one order, so its unsaved part must be short either way.
 
+## On a quiet machine
+
+Three alternating runs of `89c4b75` and `671a302`, with all rows at once on cores of their own. Each lab shares its row's cores with its hosts. The second commit also has cheaper sends and steps.
+No run left a value unknown, or gave an undisturbed Body a plan.
+
+| | Before | After |
+|---|---|---|
+| The fleet on 6 cores at 25,000, a little over its capacity: millions saved | 13.8 to 15.5 | 15.4 to 16.3 |
+| Its slowest recovery, s | 2.8 to 3.1 | 3.5 to 3.9 |
+| At 120,000, six times its capacity: millions saved | 10.8 to 12.7 | 11.4 to 13.4 |
+| Its slowest recovery, s | 6.6, 6.6, 7.9 | **5.5, 5.4**, 3.8 |
+| Its slowest untouched value, s | 3.6 to 4.5 | 2.0 to 2.4 |
+| One `fan-out` Body on 4 cores, offered 100,000 and 600,000: thousands saved a second | 31 to 43; 46 to 51 | 53 to 62; 46 to 50 |
+| The reference Body on 10 cores, offered 1.5 and 3 million: thousands saved a second | 940 to 1,050; 790 to 960 | 1,290 to 1,370; 1,020 to 1,140 |
+| Values of 1 KiB: MiB/s; median and slowest small value, ms | 38; 60 to 75, 100 to 133 | 38; 11, 23 to 39 |
+| Queuing 256 MiB: seconds; largest host, MiB; slowest small value, ms | 3.4 to 4.3; 195 to 234; 116 to 452 | 4.8 to 5.3; 115 to 126; 37 to 42 |
+| Draining it, likewise | 4.5 to 4.9; 213 to 223; 145 to 197 | 4.1 to 4.4; **156 to 167**; 64 to 70 |
+
+So a deep overload keeps only 75 to 90% of what a mild one saves. Making the refused values takes cores from the hosts in these runs, and how much of the fall that explains was not measured.
+In the simulator, seeds 2,001 to 2,500 of each of the three stories passed. The slowest recoveries were 1.9 s in `overload-2`, 1.6 s in `overload-10`, and 4.5 s in `strained-hosts`,
+apart from eight of 5 to 16 s there that followed a host's return.
+
 ## Choices
 
 | Choice | Instead of | Why |
@@ -134,6 +156,8 @@ values took 7.9 s, and with it 1.9 s. The window itself passes 200 MiB a second 
 
 ## What is left
 
+- A fleet at six times its capacity can still take 5.5 s to recover, and 7 s on cores that other programs fill. In the runs that were traced, 2 s went on noticing a silent leader, and 2.5 s or more after the plan.
+- A host that drains a backlog has 160 MiB, of which the state store's cache is 32, and twice that with garbage.
 - Each input of a merge has its own window, so a flood that begins at all of them overshoots by a few batches each. That is the tail of `strained-hosts`.
 - Raft's 8 MiB in flight to each follower follows neither the share of memory nor the time.
 - Company is found in each Body. A flood alone in one has wide windows, and delays the small values of others on its hosts.
