@@ -40,7 +40,7 @@ today's are in [performance](../docs/performance.md).
 | [The evaluator](evaluator.md) | Chains of components on a register machine. It replaced [closures](values.md). |
 | [The log's path](log-path.md) | Compressed entries, and acknowledgements that linger. |
 | [The client's path](client-path.md) | The wave is the unit. |
-| [Waves](waves.md) | A step's counters are distances. What a wave still costs, and the design that would cut it. |
+| [Waves](waves.md) | A wave is booked as a whole: one version for a host, one ring for all streams. What it still costs. |
 | [The two ends of a wave](sends.md) | One operation and one receipt, and why that gained little. |
 | [A quiet host](idle.md) | Rare beats, and memory given back. |
 | [The figures](figures.md) | One script takes them. Every run, beside the released commit. |
