@@ -68,6 +68,7 @@ func (m sessions) Receive(from ident.Key, message []byte) {
 
 func (m *Member) receive(p *peers.Peer, message []byte) {
 	m.local.Lag.Hear(len(message), m.local.Now)
+	p.Spoke = true
 	in := wire.NewReader(message)
 	kind, boot, count := in.Uint(), in.Uint(), in.Uint()
 	switch {

@@ -6,6 +6,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
+// slowLink is 1 Mbit/s, in bytes a second.
+const slowLink = 125_000
+
 // limp adds up the stalls of a far leader's commits. When its own links flap, TCP's backoff lets it save
 // something every second or two, which is never a wedge and yet too seldom for a value to cross the Body.
 type limp struct {
@@ -13,6 +16,8 @@ type limp struct {
 	overdueAt time.Duration
 	// The stalls from firstStall to lastStall add up to stalled.
 	firstStall, lastStall, stalled time.Duration
+	// unheard is how long it had listened in vain to every other holder when it last looked, at listenedAt.
+	unheard, listenedAt time.Duration
 }
 
 // limping reports whether commits keep stalling while sessions break: with two members, or with one that was there all along.
@@ -42,4 +47,23 @@ func (l *Leader) limping() bool {
 		}
 	}
 	return false
+}
+
+// deaf reports whether a commit has been awaited for a whole wedge without a word from any of several holders. A slow
+// disk or a full link still lets answers through, so its own links are at fault, even if no session has ended yet.
+func (l *Leader) deaf() bool {
+	now, holders, silent := l.member.Now, l.saved.View.Holders, 0
+	for _, p := range l.peers.All {
+		if p.ReplicaID != 0 && holders.Votes(p.ReplicaID) {
+			if silent++; p.Spoke {
+				l.unheard, l.listenedAt, p.Spoke = 0, now, false
+			}
+		}
+	}
+	// Its own stalls do not count: while a commit is awaited, Raft's probes have it look more often than this.
+	if l.unheard, l.listenedAt = l.unheard+min(now-l.listenedAt, timing.Slack), now; len(l.waiters) == 0 || silent < 2 {
+		l.unheard = 0
+	}
+	carrying := time.Duration(silent*l.unsavedBytes) * time.Second / slowLink // the probes wait behind the entries
+	return l.unheard > timing.WedgeTime && l.unheard > timing.Wedge(l.peers.LongestTrip(holders))+carrying
 }

@@ -15,7 +15,7 @@ const successorLag = 64
 // ShouldResign reports whether the Body is better off with another leader, or with none.
 func (l *Leader) ShouldResign() bool {
 	m := l.member
-	if l.wedged() || l.withholdsBlobs() || l.limping() && l.hasSuccessor(func(*peers.Peer) bool { return true }) {
+	if l.deaf() || l.wedged() || l.withholdsBlobs() || l.limping() && l.hasSuccessor(func(*peers.Peer) bool { return true }) {
 		l.election.Wedged()
 		return true
 	}

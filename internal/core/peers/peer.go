@@ -15,6 +15,8 @@ type Peer struct {
 	Boot      uint64
 	Greeted   bool
 	GreetedAt time.Duration
+	// Spoke is set by each of its messages, for the leader to clear.
+	Spoke bool
 	// Resumed is set if the last contact was with the same boot, so that only the link had failed.
 	Resumed  bool
 	Greeting msg.Greeting

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // tailStories each aim at something that once made one recovery in many thousands late.
@@ -15,6 +16,8 @@ var tailStories = []story{
 	{"return-to-a-narrow-link", 3, 3, (*world).returnToANarrowLink},
 	{"narrow-large-state", 0, 0, (*world).chaos},
 	{"stranded-values", 0, 3, (*world).strandValues},
+	{"unheard-leader", 3, 3, (*world).unheardLeader},
+	{"near-flapping", 0, 3, (*world).nearFlapping},
 	{"stranded-blobs", 0, 3, (*world).strandValues},
 }
 
@@ -73,4 +76,21 @@ func (w *world) stalledBlobs() {
 	w.wait(w.between(time.Second, 2*time.Second))
 	mend := all(w.impairBothWays([]*machine{far}, w.holders(), cutting), w.impairBothWays([]*machine{leader}, between, cutting))
 	w.outlast(all(wake, w.bring("chain", mend, leader, far)))
+}
+
+// nearFlapping has the leader's links flap, near enough that it saves something in each gap.
+func (w *world) nearFlapping() {
+	w.spreadOut(pick(&w.timeline, 0, 20*ms, 50*ms))
+	w.outlast(w.flap(w.leader()))
+}
+
+// unheardLeader holds up all the leader's links for less than it takes to lose a session. It must not wait for that.
+func (w *world) unheardLeader() {
+	leader, term := w.leader(), w.newest.Plan.Term
+	mend := w.bring("held links", leader.unreliable(w.impairBothWays([]*machine{leader}, w.machines, flickering)), leader)
+	p := leader.process
+	p.do(func() { p.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result, *body.Error) {}) })
+	w.wait(1600 * ms)
+	mend()
+	w.await("another term", history.RecoveryLimit, func() bool { return w.newest.Plan.Term > term })
 }
