@@ -26,8 +26,7 @@ func TestALossIsNoticedInTimeAndNoLiveHostIsGivenUp(t *testing.T) {
 			for seed := range map[bool]uint64{false: 10, true: 1}[testing.Short()] {
 				for i, every := range []time.Duration{busy, 0} {
 					limit := limits[s.name][i]
-					// With hiccups, the limit holds only for most seeds: seed 3 takes 183 ms.
-					if limit == 0 || s.name == "wire with hiccups" && seed == 3 && every == busy {
+					if limit == 0 {
 						limit = timing.MaxSilence + 500*ms
 					}
 					if mistaken, noticed, _ := trial(s, design{}, every, time.Minute, seed); mistaken || noticed > limit {
