@@ -74,5 +74,6 @@ today's are in [performance](../docs/performance.md).
 |---|---|
 | [The checker](checker.md) | Replay in the order delivered. |
 | [The simulator](simulator.md) | The product's own code, in a harsh world. |
+| [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |

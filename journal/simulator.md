@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 **The simulator runs the product's own code wherever it can, in a world as harsh as the promises, and keeps the stories that the
-product fails in one list, `sim/pending.go`, in place of easing them.** [A harsher world](#a-harsher-world) has the latest part.
+product fails in one list, `sim/pending.go`, in place of easing them.** [The tail of recoveries](tails.md) has the latest part.
 
 ## Choices
 

@@ -19,5 +19,6 @@
 //
 // It leaves out the real store, transport and API, the cost of memory, backup and recover, and faults
 // outside the promises. It excuses a timer that is early after the time was taken from calendars alone,
-// or by as long as a steady clock was frozen.
+// or by as long as a steady clock was frozen. Once components run, a new value gets the time that distance
+// and the older values need (travel.go, backlog.go).
 package sim
