@@ -269,3 +269,16 @@ func TestAFarTrickleHasCreditToCatchUpAfterAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarSenderCatchesUpWhenItsHostsWayGrows(t *testing.T) {
+	const leg = 300 * time.Millisecond
+	var granted Granted
+	answer := func(beyond time.Duration) {
+		granted.Take(Grant{Times: 2 * whole, Plus: LeastGrant, Most: most, Quickest: int(beyond.Milliseconds())}, granted.Size(), (leg+beyond)*5/4)
+	}
+	answer(250 * time.Millisecond)
+	before := granted.Size()
+	if answer(800 * time.Millisecond); granted.Size() < before*3/2+LeastGrant {
+		t.Errorf("the credit went from %d to %d", before, granted.Size())
+	}
+}

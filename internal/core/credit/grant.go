@@ -43,6 +43,8 @@ type Granted struct {
 	size int
 	// own times the whole way, since the host sees nothing of a queue in front of it.
 	own Window
+	// leg is the quickest way to the host and back.
+	leg time.Duration
 }
 
 // Size returns the weight that may be unanswered.
@@ -56,7 +58,10 @@ func (s *Granted) Take(g Grant, ahead int, took time.Duration) {
 	}
 	if g.Times > 0 { // a refusal may come far sooner than any receipt
 		// The way grows longer when the lead moves away, which must not pass for a queue.
-		s.own.base = max(min(cmp.Or(s.own.base, took), took), time.Duration(g.Quickest)*time.Millisecond, 1)
+		beyond := time.Duration(g.Quickest) * time.Millisecond
+		leg := max(took-beyond, 1)
+		s.leg = min(cmp.Or(s.leg, leg), leg)
+		s.own.base = s.leg + beyond
 	}
 	times := min(g.Times, s.own.stretch(took))
 	size := int64(ahead) * int64(times) / whole
@@ -72,4 +77,4 @@ func (s *Granted) Take(g Grant, ahead int, took time.Duration) {
 }
 
 // Move forgets how near the last host was.
-func (s *Granted) Move() { s.own = Window{} }
+func (s *Granted) Move() { s.own, s.leg = Window{}, 0 }
