@@ -162,3 +162,13 @@ values took 7.9 s, and with it 1.9 s. The window itself passes 200 MiB a second 
 - Raft's 8 MiB in flight to each follower follows neither the share of memory nor the time.
 - Company is found in each Body. A flood alone in one has wide windows, and delays the small values of others on its hosts.
 - The share bounds buffers, not the heap.
+
+## A far sender that never caught up
+
+An outside check at round trips of 200 to 300 ms cut one link, and a sender of 100 values a second then fell behind for good: one batch every 1.4 s, and new values
+8.2 and 10.7 s late. A sender judged its answers against the quicker of its own best and its host's best. When its host's way to the leader grew, through a relay,
+the sender's own leg to that host fell out of the sum and passed for a queue, so credit grew by a fifth at most in each answer.
+
+It now keeps that leg apart, as its best answer less the host's, and adds the host's present best. While the host's way stays the same, nothing differs.
+The same two runs then had at most 5.3 and 4.6 s. In the first of those, components ran after 2.3 s, and the rest was three round trips of a 10 s backlog.
+The simulator had far senders, but never moved one's host behind a relay.
