@@ -345,9 +345,9 @@ func TestRecoveryEndsWithTheLastOutput(t *testing.T) {
 
 func TestOnlyTheOlderValuesThatAnOutputOwesEarnItTime(t *testing.T) {
 	for _, test := range []struct {
-		older int
-		late  bool
-	}{{0, true}, {2, true}, {3, false}} {
+		older         int
+		stalled, late bool
+	}{{0, false, true}, {2, false, true}, {3, false, false}, {3, true, true}} {
 		s := newStory(t, workload.LargeState, 1, 4)
 		s.flow(s.send(0, saved))
 		s.send(0, history.Refused)
@@ -363,9 +363,12 @@ func TestOnlyTheOlderValuesThatAnOutputOwesEarnItTime(t *testing.T) {
 		s.flow(values[:min(test.older, 1)]...)
 		s.flow(values[test.older+1:]...)
 		recovery.Travel(func(_ *workload.Route, older int) time.Duration { return time.Duration(older) * time.Second })
+		if s.now = history.RecoveryLimit + time.Second; test.older > 1 && !test.stalled {
+			s.flow(values[1])
+		}
 		s.Tick(history.RecoveryLimit + 1500*time.Millisecond)
 		if late := s.Summary().Violations > 0; late != test.late {
-			t.Errorf("with %d older values, late is %v", test.older, late)
+			t.Errorf("with %+v, late is %v", test, late)
 		}
 	}
 }

@@ -23,10 +23,11 @@ type Recovery struct {
 	limited bool
 	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
 	waiting map[*output]time.Duration
-	// grace holds what Travel has added to those.
-	grace map[*output]time.Duration
-	// drained counts the older values that each has delivered meanwhile.
-	drained map[*output]int
+	// grace holds what Travel has added to those, and way the part of it that a value needs with none ahead of it.
+	grace, way map[*output]time.Duration
+	// drained counts the older values that each has delivered meanwhile, the last of all at drainedAt.
+	drained   map[*output]int
+	drainedAt time.Duration
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
@@ -47,7 +48,7 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
+	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, way: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -122,7 +123,7 @@ func (r *Recovery) Lasted(now time.Duration) time.Duration {
 
 // Travel allows for links so slow that a value needs more than probeWindow with no fault at all, and for the values
 // from before the disturbance that its output must deliver first. The caller gives that time no later than RecoveryLimit,
-// for each route whose components all run then, and 0 for the others.
+// for each route whose components all run then, and 0 for the others. Older values count only while they keep coming.
 func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Duration) {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
@@ -137,6 +138,7 @@ func (r *Recovery) Travel(way func(route *workload.Route, older int) time.Durati
 	}
 	for _, l := range lanes {
 		r.grace[l.output] = max(r.grace[l.output], way(&l.route, older[l.output])-probeWindow)
+		r.way[l.output] = max(r.way[l.output], way(&l.route, 0)-probeWindow)
 	}
 }
 
@@ -155,7 +157,7 @@ func (l *lane) older() (count int) {
 const judged = -1
 
 func (r *Recovery) judge(o *output, now time.Duration) {
-	if due := r.waiting[o]; due > 0 && now > due+r.grace[o] {
+	if due := r.waiting[o]; due > 0 && now > min(due+r.grace[o], max(due, r.drainedAt+probeWindow)+r.way[o]) {
 		r.waiting[o] = judged
 		r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
 			o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))
@@ -185,6 +187,7 @@ func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
 		return
 	}
 	if _, waiting := r.waiting[l.output]; waiting && n < l.sender.afterLoss {
+		r.drainedAt = now
 		r.drained[l.output]++
 	} else if waiting {
 		r.judge(l.output, now)
