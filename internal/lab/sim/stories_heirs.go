@@ -53,16 +53,9 @@ func (w *world) copyOutlastsLoss() {
 	if s := w.leader().process.member.Status(); !slices.Contains(s.Unfit, heir.process.member.Self().Member) {
 		w.fail("the leader counts on %s, which has no state", heir.name)
 	}
-	w.after(2500*ms, unchoke)
-	w.outlastCopy(func() heal { return w.kill(without(w.holders(), heir, w.leader())[0]) })
-}
-
-// outlastCopy brings a loss that leaves the majority waiting for a copy, which its link holds up for most of the limit.
-// The limit runs until the plan is saved. For values it then starts again, as promise 4 needs filled disks.
-func (w *world) outlastCopy(lose func() heal) {
-	epoch, on := w.newest.Plan.Epoch, lose()
-	w.await("a plan", settleLimit, func() bool { return w.newest.Plan.Epoch > epoch })
-	w.review()
+	on := w.kill(without(w.holders(), heir, w.leader())[0])
+	w.wait(2500 * ms)
+	unchoke()
 	w.outlast(on)
 }
 

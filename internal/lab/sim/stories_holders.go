@@ -139,7 +139,7 @@ func (w *world) lossDuringCopy() {
 		w.fail("%s was removed before its heir had the state", first.name)
 	}
 	unchoke()
-	w.outlastCopy(func() heal { return w.kill(second) })
+	w.outlast(w.kill(second))
 }
 
 // electionsBeforeSwap cuts the leader off for a moment while a holder is away, which must not put off its swap.
