@@ -49,14 +49,15 @@ a backlog of 15 s needs longer than that with every component running: in `stran
 | **Components must run at 5 s. The new value gets what the drawn window and link need for the older ones** | Chosen (`sim/backlog.go`). With the product's sizes and links without limit, that is microseconds. |
 
 The price is an upper bound: four trips for a window's turn, eight where every value is a blob, and a copy of each value to every member. In such runs a drain that is two or three times too slow passes.
-We first priced only what was left at 5 s, which failed runs that had nearly finished.
+We first priced only what was left at 5 s, which failed runs that had nearly finished. A review then found that a Body which delivered nothing could have the whole allowance, so it now lasts only while older values keep coming.
 
-Four stories were wrong in themselves:
+Two stories hold a copy that the majority needs for 4 s, and so leave values one. We started their limit again at the plan, since the promise needs filled disks. The review undid that: it gave 5 s more, of which 1 run in 5,000 needed 62 ms.
+
+Three stories were wrong in themselves:
 
 | Story | Mistake | Now |
 |---|---|---|
 | `disks-fill-*` | The 60 s for a refusal included filling the disks, which one program did in 61. | They start when the disks stop filling. |
-| `loss-during-copy`, `copy-outlasts-loss` | The story holds the majority's copy for 4 s, and left values the rest. The promise needs filled disks. | The limit runs until the plan is saved, and then starts again. |
 | `long-absence` | It held the log against the state of one instant, which readers had just cut to a third. | Also against the largest of the last 2 s. |
 | `harsh-narrow` | Senders offered three times what the link carries, into a queue without end. | Those loads slow down once 64 deliveries are owed. |
 
