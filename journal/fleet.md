@@ -1,93 +1,100 @@
 # Running a fleet
 
-**Decision.** Every machine works the whole run out from a seed, and harms and checks only its own share. The full fleet is started
-only at a crowding that a slice has held: 15 machines, with the full fleet's 60 members and 24 peers for each process.
-Current figures are in [docs/fleet.md](../docs/fleet.md). Figures here marked *shared* come from a 32-core VM with a load
-average of 30 to 100 from other work, and are rough. All others are from one run each on 8-core VMs, whose tunnels use the same cores.
+**Decision.** Every machine works the whole run out from a seed, and harms and checks only its own share. A large fleet is started only at a crowding that a slice has held.
+Current figures are in [docs/fleet.md](../docs/fleet.md). Figures here are from one run each on 8-core VMs, whose tunnels use the same cores. Those VMs lose anything from 0 to 30% of
+their time to others (*steal*), so equal runs differ by a fifth in CPU. Figures marked *shared* come from a 32-core VM with a load average of 30 to 100, and are rough.
 
-## Sizing by slices
+## Slices
 
-Each slice is 15 machines with every Body at 5,000 inputs a second, `--tick 100ms --threads 4`, between `72728df` and `180ef98`.
+A slice is four VMs and 28 to 31 processes, with every Body at full rate and `--tick 100ms --threads 4`. A quarter of its traffic stays on one machine, and a split takes all of it at once.
 
-| Bodies | Cores for 12,000 | Machines busy in the calm | CPU an input: hosts, lab, rest | Calm p99 | Refused in the calm |
+| Bodies a VM | Cores for 12,000 | With | Churn | Not serving: all inputs; undisturbed ones | Recoveries over 5 s; worst |
 |---|---|---|---|---|---|
-| 1,200, the first run on new VMs | 1,200 | 79%, at most 89% | 10.2, 1.9, 3.8 µs | 1 s to never | 3%, and 40% on the busiest machine |
-| 1,020 | 1,412 | 69%, at most 77% | 10.4, 2.1, 3.7 µs | 299 ms | none |
-| 900 | 1,600 | 61%, at most 73% | 10.4, 2.1, 3.9 µs | 164 ms | none |
-| 900, offered four times as much | | 84% | 6.9, 1.7, 2.5 µs for each saved | | half |
+| 85 | 1,130 | Slow hosts told apart, rests of 4 ms | 150 s | 13.4%; 10.0% | 4 of 1,067; 8.5 s |
+| 85 | 1,130 | Also segments opened in parallel, and elections by fit | 150 s | 7.9%; 5.3% | 0 of 1,069; 4.9 s |
+| 62 | 1,540 | Also replays off the loop. Two VMs lost up to 30% | 170 s | 3.3%; 1.1% | 1 of 1,119; 5.5 s |
+| 62 | 1,540 | Also small writes first | 170 s | 2.2%; 0.3% | 0 of 1,115; 3.1 s |
+| 94 | 1,024 | The same, at `8de3f2d` | 300 s | 32.8%; 26.8% | 39 of 2,713; 13.6 s |
 
-800 cores allow 13.3 µs for an input with no idle time at all, and the calm takes 16.4. Flat out, batches grow and it takes 11 µs, but values
-then wait over a second. So 800 was ruled out for 33 core-hours, where the full run that failed had cost several hundred.
+The changes are in [placement](placement.md#a-slow-host) and [catching up](catch-up.md#a-host-that-restarts-with-sixty-busy-bodies). One more was in elections: a holder that had just started asked for votes
+before its greeting was accepted, the request was dropped, and the campaign ran out its 2.5 s (`475fc5b`).
 
-The *rest* is the tunnel, its relay to the VM's host, and the loop device under the disk. The hosts' profile is flat: applying the log 22%, running
-components 15%, system calls 9%, and no function over 5%. Two cores would have to become one in many places at once.
+**Why 12,000 do not hold.** The last row is 75% busy in the calm, and churn adds a tenth to a quarter: returning hosts replay and catch up, and Bodies lose their best placement. From about 85%, a hop
+waits 10 to 25 ms and an answer 150 ms or more. Credit takes that for a queue of the Body's own, so senders refuse although nothing befell them. A host that restarts there needs 3 to 7 s
+to begin its members. The large run was therefore given 50 Bodies a VM, a fifth under the slice that held, for the traffic that a slice keeps local.
 
-Nothing else binds. A machine with 60 Bodies sends 60 to 70 MB/s and writes 60 MB/s; under the overload it did 200 and 170. It needs under 3 GiB
-of memory and 2.5 GiB of disk. An input is about 300 bytes on the network, and 200 on the disks.
+## The cost of an input
 
-## What the slices broke
+An input took 17.9 µs of a whole machine, and now takes 13.8. Some of that is the [data path](waves.md). What is particular to the fleet:
+
+| Trial | Without | With | |
+|---|---|---|---|
+| Hosts' folders on the VM's own disk, not on a loop device | 11.9% unserved | 0.6% | 100 Bodies a VM. The earlier large runs had a loop device, which may be what stalled |
+| A host with 16 peers rests up to 4 ms between rounds | 18.8 cores, 3.9% unserved | 17.6, 2.4% | With two threads; 10 ms gave 17.4 and 1.9%. With four, hosts took 17.6 cores and 15.4 |
+| Two threads for a process, not four | 19.4 and 19.8 cores; 0.6 and 2.8% | 18.8; 3.9% | Left at four |
+| A timely answer hardly lowers a sender's credit | 1.55 entries a wave | 1.06, and 7% less CPU | Shared; see [credit](credit.md) |
+
+The tunnel is about 2 µs, and the clients and checks another 2. Beats are too small to see. The hosts' profile is flat: running components 16%, applying the log 12%, system calls 13%.
+Before the data path was rebuilt, a wave of 100 inputs cost nearly as much as one of 500, so a longer `--tick` would fit more Bodies. It was left alone, since that would only ease the run.
+
+Whole machines were first measured by the kernel's busy time, which is sampled at its ticks. Rests of 4 ms kept in step with those, and a machine seemed to use less than its own processes. The lab now goes by idle time.
+
+## The large run
+
+6,400 Bodies on 128 VMs, at `4a5eff6`, beside the earlier 7,400 on 185, which were judged more loosely:
+
+| | 7,400 | 6,400 |
+|---|---|---|
+| Bodies a VM | 40 | 50 |
+| Losses held to 5 s, for each Body | 4.8 | 7.4 |
+| Not serving | 1.6% | 1.5% |
+| Recoveries over 5 s; worst | 5; 14 s | 12; 8.7 s |
+
+- Nine of the twelve were one split. It left Bodies to depend on a host that had restarted 3 s before, on a VM that was 85% busy, and their elections or first plans came 4 to 5 s after it.
+- One more needed a holder that had just come back. The last two had their plans within a second, but followed a sleeper's waking by under 4 s. Their values presumably waited behind its backlog.
+- One Body was *not settled* for at least its last 17 s, though it delivered everything. **This is not traced.** Its plan and holders looked right, which leaves a holder that the leader took for unfit.
+  One had been swapped in 0.3 s before a split, and the leader resigned 1.7 s after that healed, so a snapshot may not have resumed.
+
+**What is left** is the work of a return. A restart replays up to 45 s of each Body's log, and a sleeper is sent all that it missed, where the state is far smaller.
+Sending a snapshot sooner, and checkpointing the holders apart from the state so that a reboot need not replay, were not built.
+
+## Time not serving
+
+Adding up recovery times would charge every loss with the 100 ms of clock allowance and the 100 ms tick, which is 0.5% for a Body that never
+misses a value. So each input is classed by how its Body stood when it was due, and by what befell it in the 7 s before, and is *unserved* if it is refused or takes over a second.
+
+| In the large run | Share of inputs | Unserved | Of the 1.48% |
+|---|---|---|---|
+| After a sensor's or a display's return | 3.6% | 11.1% | 0.40 |
+| After the majority's return | 2.1% | 17.6% | 0.37 |
+| After a split's end | 2.0% | 7.3% | 0.15 |
+| After another host's return | 12.1% | 0.8% | 0.10 |
+| After a loss | 14.0% | 1.2% | 0.17 |
+| Undisturbed | 66.2% | 0.4% | 0.29 |
+
+A host counts as up from its start, and takes 1 to 3 s to begin its members. A display's backlog of 40 s goes before any new value. Those two alone are several times the target.
+
+The 10.9% of the 12,000-Body run was another thing. It was 9.5% even after the churn had ended, and 5 to 10% for clients on VMs with no steal. Of its refusals for want of time, 85% were the sender's own.
+A slice at 85 Bodies a VM showed the same, with over half of it on undisturbed Bodies. So it was mostly a lack of headroom, and the slow VMs were the smaller part.
+
+## What the lab let pass
+
+| Before | Now |
+|---|---|
+| A loss near another, or near a split, had no limit, because the schedule cannot foresee swaps. That was a third of them | Every loss with a majority up has 5 s. A late one is excused only if the Body's own history shows holders without a majority, as 2 did |
+| Senders waited 5 minutes, unchecked | Only the time without a majority is added to their 30 s. With none added, a sleep of 40 s must leave values `unknown` in any design |
+| A Body had 15 s to make good a disk before it lost another | 10 s, and the replacements that take longer are counted. None did |
+| An owner vouches when a reboot waits for a holder that was replaced | The same: nothing else could end that wait. It is counted, and the waits are timed apart |
+
+## The runs before
+
+At `009bc9c`, 12,000 Bodies ran on 1,600 cores and lost nothing. They refused 3.3% in the calm, and 117 recoveries in the churn took over 5 s, the worst 22 s. Five VMs lost 15 to 38% of their time,
+and the 13 neighbourhoods on those had 93 of the 117. Untouched Bodies made 2,670 plans, many for one disk that stalled for 2 s again and again. Its slices had found these:
 
 | Seen | Cause | Done | Effect |
 |---|---|---|---|
 | At twice capacity, 10 of 74 recoveries took 5.2 to 11.9 s | Elections ran to 3 to 6 terms. A campaign began with 60 ms, and a vote is saved before it counts. Leaders that had just lost a follower also took 1 s without a commit for a wedge, and resigned | Both waits grow by the time that a write has lately taken (`180ef98`) | The slowest of 74 took 4.2 s, with other changes of those minutes. Alone, the story `slow-votes` fails 23 of 37 seeds without it and 0 of 200 with it |
 | 35 plans by 750 untouched Bodies, in bursts on single hosts as their neighbours swapped holders | Taken to be the rule that moves the lead off a slow disk, which needed only 2 s. The log did not say why a leader resigned | It needs [10 s](placement.md#a-slow-disk), and the reason is logged (`5fc932f`) | `brief-slow-disk` fails every seed without it, and none of 200 with it |
-| 4,583 values left unknown | They were on their way when a majority went to sleep for 40 s, and a sender gives up after 30 | The fleet's senders wait 5 minutes | None since. A sender with the default still gets `unknown`, as promised |
-| One Body never came back | A holder slept, a second was replaced, and the third rebooted. It then waits for the replaced one, as promised, until its owner vouches. The lab's owner looked only when some output could flow | It looks after every reboot (`9962184`) | |
-
-## The second full-size run
-
-`009bc9c` ran on 200 machines, which is the crowding of the 900-Body slice. It did not collapse: memory stayed level, and every saved value arrived.
-But it refused 3.3% in the calm where the slice had refused nothing, and 117 recoveries in the churn took over 5 s.
-
-The slice had predicted the hosts' cost, 10.4 µs against 10.8, and not the machines. In it no VM that was looked at lost over 7% of its time to others (*steal*).
-With 200 of them a few lost far more. By fifths of the machines, in order of steal in the calm:
-
-| Steal | 0.3% | 1.0% | 2.1% | 4.1% | 12% |
-|---|---|---|---|---|---|
-| Refused in the calm, of the clients on those machines | 1.4% | 2.2% | 1.6% | 3.2% | 8.4% |
-
-- Five machines lost 15 to 38% throughout the churn. The 13 neighbourhoods with a storing host on one of them had 93 of the 117 slow recoveries, and the other 27 had 24.
-- Before the churn, 732 plans were made because a host "cannot save", and 719 of them for the hosts of the worst machine. Its disk stalled for 2 s again and again, and each
-  time the offer of storage went and came back. That also makes the long tail of "plans to recover", which counts from before the calm.
-- The slowest recovery, 22 s, had a leader that lost its majority before its first plan, and then seven more terms.
-
-**What the product lacks** is a way to take work off a slow host: the planner does not know how busy one is, so the Bodies on it refuse while their other members idle.
-Nor does it damp an offer that flaps. Neither was built. The cause was traced from logs and was not reproduced on a slice, which the next attempt should do first, with one machine at 60% of its speed.
-
-Wrong guesses: that 15 machines show the spread of 200; and that touching a new VM's memory first would be quick. It went at under 200 MB/s, which also
-explains why first runs are slower.
-
-**With 7,400 Bodies** on 185 of the same machines, half busy, five recoveries still took over 5 s. All five were in two neighbourhoods with a storing host on
-the worst machine, which now lost half its time. In the two that were traced, that host had come back 2 s before the leader was lost. A new leader was elected in 2 s, and its first plan took 8 and 11 s more.
-It presumably waited for that holder to catch up. So the largest fleet that has passed this churn is the slice of 1,020, for 150 s, at `bef790f`.
-
-The overload slice ran beside it, on 15 of these VMs. They saved 6.7 million inputs a second, where those of the earlier slices had saved 9.1 million.
-
-## Time not serving
-
-Adding up recovery times would charge every loss with the 100 ms of clock allowance and the 100 ms tick, which is 0.5% for a Body that never
-misses a value. So each input is classed instead, by how its Body stood when it was due, and is *unserved* if it is refused or takes over a second.
-Inputs come evenly, so their share is the share of time. It hides a pause of under a second, and the recovery times show those.
-
-Whether a majority is up depends on swaps that the schedule cannot foresee, so the lab asks for the holders 1.5 s before each change. That decides
-the class, and never a violation. A wait after a reboot was first read from refusals. Outcomes come in order, so those stayed behind the one
-value in doubt until the wait was over; the lab now asks for the status.
-
-With 40 s sleeps and a replacement every 43 s, about ten Bodies in a run would lose a second disk before they could make good the first.
-The schedule replaces a host only if each of its Bodies has had 15 s with all holders up since its last lost disk.
-
-On 900 Bodies 1.7% went unserved, and on 1,020 it was 5.1%. A trace of every half second, by the nearest change before it:
-
-| After | Share of the unserved |
-|---|---|
-| A split heals | 47% |
-| A host restarts or is replaced | 22% |
-| A change that befell only other Bodies | 17% |
-| Any loss | 11% |
-| A sleeper wakes | 2% |
-
-So losses are cheap and returns are not. A host counts as up from its start, and takes 1 to 3 s to load 60 Bodies. When twelve hosts catch up at once,
-their machines saturate and values take 1 to 2.5 s. Senders then count as behind, and refuse for another 2 s after the delay is gone.
 
 ## One schedule, worked out everywhere
 
@@ -99,8 +106,7 @@ only the Bodies founded on them, so it also knows when a *remote* member goes, a
 - **Clocks.** A value sent just after the scheduled loss may pass through the host before a late signal lands, and
   show a recovery of nothing. So the checker believes in a loss 100 ms late, which is the floor of every figure. On 55
   machines, faults were 10 ms late at the median, 88 ms at p99 and 184 ms at worst.
-- **Knowing who holds.** The schedule cannot predict swaps. It judges a first loss by the holders seen just before,
-  a later one only if a single member with storage is away, and merely times the rest.
+- **Knowing who holds.** The schedule cannot predict swaps, so the lab asks for the holders 1.5 s before each change, and reads the history at the end.
 
 At one input a second over 25 outputs, a Body's recovery cannot be told from its quiet, so each change is followed by a
 value to every input. Repeating that every 500 ms until the outputs flowed doubled the load on an overloaded machine.
@@ -189,6 +195,9 @@ rates and lengths again, and does not pass on 2 cores.
 
 ## Wrong guesses
 
+- Small writes were first let past bulk by holding each commit to 512 KiB of it. At twice capacity a slow VM's log then fell seconds behind: 372 needless plans, and recoveries of 12 s.
+  With commits that grow with the queue (`4a5eff6`) there were 10 and 15 plans, and 3.9 s, though on quieter VMs.
+- 250 Bodies without a violation were taken to promise as much of 6,400. A slice has 1,100 recoveries, and the rate was one in 4,000.
 - 55 machines carried the storm at 70% busy, and were expected to carry churn. Churn and its probes added an eighth,
   and the busiest machines fell seconds behind. Two minutes of churn first would have shown that for an eighth of the cost.
 - Forming more Bodies at once, by neighbourhood, was expected to save syncs. It went from 23.3 s to 22.1 s.
