@@ -77,3 +77,4 @@ today's are in [performance](../docs/performance.md).
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
+| [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |

@@ -1,0 +1,25 @@
+# Steady tests
+
+**Decision.** `.ci/test` runs the searches first, and then the tests of real hosts, a third as many at once as there are cores.
+No fault test's limit was widened. A test waits for the very fact that it asserts, or runs on a fake clock.
+
+**Problem.** With every package at once, single tests failed on a busy machine. A starved host rightly hands over its work, so "no new plan" and "within 5 s" cannot hold beside a simulator on every core.
+
+**Method.** Test binaries were run again and again on 4 cores with `taskset`, 8 to 16 tests at once, beside other work.
+
+| What failed | Cause | Now |
+|---|---|---|
+| The fleet's report | Not timing: two fields had the JSON key `plans` | Two keys |
+| A guest's stack overflow | Growing 50 MB of stack can outlast the 2 s timeout | `synctest`, whose clock stands still while the guest runs |
+| A window never paused | It kept up with its sender, so only the input was refused. Sending slowly shows it every time | All values wait before the window has a host |
+| A new token was denied | It was shown to a host that had just restarted | It goes to its issuer |
+| A dead peer still counted | The leader's plan came before this host's own socket closed | The count is awaited |
+| Allocations, under the race detector | There `sync.Pool` drops items at random | Judged in the plain run |
+
+Brokers' ports were found free and then let go. That was never seen to fail, but they are now reserved.
+
+**What stays.** Under the race detector, on 4 cores with 16 tests at once, real limits broke: a 3 s dial, a majority during a deploy, a small value held for 6 s among large ones.
+Those runs were starved, and the limits are promises, so the schedule changed and they did not.
+
+**Time.** A simulated run uses one goroutine, so the race detector can find only what runs share. It now gets one seed of each kind of story, and the plain run has all.
+Running the searches beside the hosts under `nice` would save the shorter turn, but they would still share caches and the disk. It was not tried.
