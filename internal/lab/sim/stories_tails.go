@@ -73,7 +73,7 @@ func (w *world) strandValues() {
 func (w *world) stalledBlobs() {
 	leader, far, between := w.leader(), w.follower(), without(w.members(), w.holders()...)
 	wake := w.stallState(leader)
-	w.wait(w.between(time.Second, 2*time.Second))
+	w.wait(pick(&w.timeline, 0, w.between(time.Second, 2*time.Second)))
 	mend := all(w.impairBothWays([]*machine{far}, w.holders(), cutting), w.impairBothWays([]*machine{leader}, between, cutting))
 	w.outlast(all(wake, w.bring("chain", mend, leader, far)))
 }
