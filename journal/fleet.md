@@ -50,7 +50,7 @@ Whole machines were first measured by the kernel's busy time, which is sampled a
 | Not serving | 1.6% | 1.5% |
 | Recoveries over 5 s; worst | 5; 14 s | 12; 8.7 s |
 
-- Nine of the twelve were one split. It left Bodies to depend on a host that had restarted 3 s before, on a VM that was 85% busy, and their elections or first plans came 4 to 5 s after it.
+- Nine of the twelve were one split. It left Bodies to depend on a host that had restarted 3 s before, on a VM that was 85% busy, and their first plans came 3 to 6 s after it.
 - One more needed a holder that had just come back. The last two had their plans within a second, but followed a sleeper's waking by under 4 s. Their values presumably waited behind its backlog.
 - One Body was *not settled* for at least its last 17 s, though it delivered everything. **This is not traced.** Its plan and holders looked right, which leaves a holder that the leader took for unfit.
   One had been swapped in 0.3 s before a split, and the leader resigned 1.7 s after that healed, so a snapshot may not have resumed.
@@ -85,6 +85,12 @@ A slice at 85 Bodies a VM showed the same, with over half of it on undisturbed B
 | Senders waited 5 minutes, unchecked | Only the time without a majority is added to their 30 s. With none added, a sleep of 40 s must leave values `unknown` in any design |
 | A Body had 15 s to make good a disk before it lost another | 10 s, and the replacements that take longer are counted. None did |
 | An owner vouches when a reboot waits for a holder that was replaced | The same: nothing else could end that wait. It is counted, and the waits are timed apart |
+
+## Wrong guesses of these runs
+
+- Small writes were first let past bulk by holding each commit to 512 KiB of it. At twice capacity a slow VM's log then fell seconds behind: 372 needless plans, and recoveries of 12 s.
+  With commits that grow with the queue (`4a5eff6`) there were 10 and 15 plans, and 3.9 s, though on quieter VMs.
+- 250 Bodies without a violation were taken to promise as much of 6,400. A slice has 1,100 recoveries, and the rate was one in 4,000.
 
 ## The runs before
 
@@ -195,9 +201,6 @@ rates and lengths again, and does not pass on 2 cores.
 
 ## Wrong guesses
 
-- Small writes were first let past bulk by holding each commit to 512 KiB of it. At twice capacity a slow VM's log then fell seconds behind: 372 needless plans, and recoveries of 12 s.
-  With commits that grow with the queue (`4a5eff6`) there were 10 and 15 plans, and 3.9 s, though on quieter VMs.
-- 250 Bodies without a violation were taken to promise as much of 6,400. A slice has 1,100 recoveries, and the rate was one in 4,000.
 - 55 machines carried the storm at 70% busy, and were expected to carry churn. Churn and its probes added an eighth,
   and the busiest machines fell seconds behind. Two minutes of churn first would have shown that for an eighth of the cost.
 - Forming more Bodies at once, by neighbourhood, was expected to save syncs. It went from 23.3 s to 22.1 s.
