@@ -83,7 +83,7 @@ func (r *receiver) Up(c *transport.Channel) {
 func (r *receiver) Down(c *transport.Channel) {
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		delete(r.channels, c.Peer())
-		r.member.PeerDown(c.Peer())
+		r.member.PeerDown(c.Peer(), c.Vouched())
 	}})
 }
 

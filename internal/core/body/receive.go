@@ -11,10 +11,20 @@ import (
 )
 
 // PeerUp says that a session with another host is open. Its two ends share a nonce that no other session has.
-func (m *Member) PeerUp(key ident.Key, nonce uint64) { m.router.PeerUp(key, nonce) }
+func (m *Member) PeerUp(key ident.Key, nonce uint64) {
+	if p := m.peers.ByKey(key); p != nil {
+		p.ExpectedBy = 0 // no tunnel will come now, and a link that drops large packets may never greet
+	}
+	m.router.PeerUp(key, nonce)
+}
 
-// PeerDown says that the session with another host is over.
-func (m *Member) PeerDown(key ident.Key) { m.router.PeerDown(key) }
+// PeerDown says that the session with another host is over. It is vouched for if a third host still hears that one.
+func (m *Member) PeerDown(key ident.Key, vouched bool) {
+	if p := m.peers.ByKey(key); p != nil && vouched {
+		m.peers.Expect(p)
+	}
+	m.router.PeerDown(key)
+}
 
 // Receive takes a message from another host, and keeps the slice.
 func (m *Member) Receive(from ident.Key, message []byte) { m.router.Receive(from, message) }

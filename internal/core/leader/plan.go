@@ -74,7 +74,7 @@ func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
 		if p := l.peers.ByKey(member.Key); p != nil && p.Present() {
 			causes = append(causes, member.Name+" is slow to answer")
 		} else {
-			causes = append(causes, member.Name+" was lost")
+			causes = append(causes, member.Name+wasLost)
 		}
 	}
 	return causes

@@ -14,6 +14,9 @@ import (
 // maxCauses bounds the causes that one plan names.
 const maxCauses = 4
 
+// wasLost ends the cause that a lost session gives.
+const wasLost = " was lost"
+
 // replanner decides when an epoch ends. At most one plan is in flight.
 type replanner struct {
 	planDue, plannedAt time.Duration
@@ -58,6 +61,8 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	switch {
 	case !greeted && l.speculative.View.Plan.Term != l.term && slices.Contains(l.speculative.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.
+	case !greeted && link.Peer.Resumed && slices.Contains(l.causes, link.name()+wasLost):
+		l.causes[slices.Index(l.causes, link.name()+wasLost)] = link.name() + " reconnected"
 	case !greeted:
 		l.replanAtLeisure(link.name()+" is up", returnDelay(link.Peer), timing.Never)
 	case h.Condition.Leaving && !before.Leaving:
@@ -108,9 +113,12 @@ func countsOn(view *ledger.View, id ledger.MemberID) bool {
 	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
 }
 
-// awaitsStreams reports whether a member that is in touch is probably about to open its leader stream.
+// awaitsStreams reports whether a member that is in touch, or about to be through a relay, will probably open its leader stream.
 func (l *Leader) awaitsStreams() bool {
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+		if !p.Greeted {
+			return !l.member.Due(p.ExpectedBy)
+		}
 		return p.Present() && l.streamServer(p) == nil && !l.member.Due(max(p.GreetedAt, l.openedAt)+timing.StreamWait(l.peers.PlausibleTrip(p)))
 	})
 }

@@ -89,6 +89,12 @@ func (l *Link) Told(now time.Duration, opinion Opinion) {
 	}
 }
 
+// Vouched reports whether a witness still hears the peer in the present silence, so that only the link has failed.
+// A peer whose heartbeats came until just now has another trouble, which a relay may well share.
+func (l *Link) Vouched(now time.Duration) bool {
+	return l.vouchedAt != 0 && now-l.Heard() >= l.Patience() && (l.theirs < Silent || now < l.vouchedAt+l.Patience())
+}
+
 // Tolerance is about how long the peer would have to be silent, once it was due, if no witness helped.
 func (l *Link) Tolerance() time.Duration { return min(l.Patience()+l.loneMargin(), timing.MaxSilence) }
 

@@ -47,6 +47,9 @@ type Peer struct {
 	// LedAt is when the peer was first heard to lead its term, and StoodAt to stand for it.
 	LedAt, StoodAt time.Duration
 
+	// ExpectedBy is when a peer whose direct link alone has failed should be back through a relay.
+	ExpectedBy time.Duration
+
 	Losses int
 	LostAt time.Duration
 }
@@ -59,7 +62,7 @@ func (p *Peer) Begin(boot uint64, now time.Duration) {
 	if p.Resumed = boot == p.lastBoot; !p.Resumed {
 		p.lastBoot, p.LastStream = boot, 0
 	}
-	p.Boot, p.Greeted, p.GreetedAt, p.ToldView = boot, true, now, false
+	p.Boot, p.Greeted, p.GreetedAt, p.ToldView, p.ExpectedBy = boot, true, now, false, 0
 }
 
 // Lose forgets everything that depended on messages to and from the peer arriving.

@@ -22,6 +22,10 @@ func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
 // StreamWait is how long a plan waits for a member that is in touch but has no leader stream yet.
 func StreamWait(trip time.Duration) time.Duration { return Slack + trip }
 
+// TunnelWait is how long a plan waits for a member that only others hear. Its end of the link may notice a
+// trip later, and the tunnel's opening and two greetings each cross two links.
+func TunnelWait(trip time.Duration) time.Duration { return Slack + 4*trip }
+
 // Wedge is how long a leader whose links have broken goes without a commit before it resigns.
 // A session that has come back needs a trip to greet, and one to catch up.
 func Wedge(trip time.Duration) time.Duration { return WedgeTime + 2*trip }

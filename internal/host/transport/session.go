@@ -67,6 +67,8 @@ type Channel struct {
 
 	// partial has the messages being put together. Only the session's reader uses it.
 	partial [wire.Lanes][]byte
+	// vouched is set with down.
+	vouched bool
 }
 
 // Peer returns the key of the host at the other end.
@@ -171,12 +173,15 @@ func (s *session) disconnect(body ident.Body) {
 	}
 	c := s.channels[l.slot]
 	delete(s.channels, l.slot)
-	c.down = true
+	c.down, c.vouched = true, s.link.Vouched(now())
 	for i := range c.lanes {
 		c.lanes[i].queue = nil
 	}
 	l.endpoint.handler.Down(c)
 }
+
+// Vouched reports whether another host still heard the peer when the channel went down. It is for after Down.
+func (c *Channel) Vouched() bool { return c.vouched }
 
 // maxBacklogBytes is far more than credit lets one Body have waiting in either direction. A member that
 // ignores its credit gets a new channel, and so cannot take the memory of a host that others share.

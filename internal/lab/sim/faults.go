@@ -234,7 +234,7 @@ func (w *world) replay() heal {
 			w.trace(p.name, "gets an old message of", from.name)
 			if p.member.View().MemberByKey(key) == nil && p.endTo(key) == nil {
 				p.member.PeerUp(key, w.random.Uint64())
-				defer p.member.PeerDown(key)
+				defer p.member.PeerDown(key, false)
 			}
 			p.member.Receive(key, message)
 		})

@@ -48,6 +48,7 @@ var settings = map[string]func(*world){
 	"far-flapping":            (*world).widenWindows,
 	"far-senders":             (*world).widenWindows,
 	"far-restart":             (*world).widenWindows,
+	"far-link":                func(w *world) { w.widenWindows(); w.patient = false }, // it needs witnesses
 	"far-hub":                 (*world).widenWindows,
 	"far-plans":               func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":               (*world).widenWindows,

@@ -213,10 +213,10 @@ func (w *world) close(e *end) {
 	}
 	w.trace(e.process.name, "has lost", e.peer.process.name)
 	w.hangUp(e, true)
-	p, peer := e.process, e.peer.process.key
+	p, peer, vouched := e.process, e.peer.process.key, e.Vouched(uptime+w.now)
 	p.post(schedule.Event{Barrier: true, Call: func() {
 		delete(p.channels, peer)
-		p.member.PeerDown(peer)
+		p.member.PeerDown(peer, vouched)
 	}})
 }
 

@@ -17,6 +17,7 @@ var reachStories = []story{
 	{"far-senders", 0, 3, (*world).farSenders},
 	{"far-restart", 0, 3, (*world).farRestart},
 	{"far-plans", 5, 5, (*world).farPlans},
+	{"far-link", 5, 5, (*world).farLink},
 	{"successor-behind", 3, 3, (*world).successorBehind},
 	{"far-hub", 5, 5, (*world).farHub},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
@@ -88,6 +89,18 @@ func (w *world) farPlans() {
 	w.keepInPlans(without(w.members(), lost), 2*history.RecoveryLimit)
 	w.spreadOut(0)
 	on()
+}
+
+// farLink cuts one link of a far leader's. The host at its other end is in reach through the rest, so it stays in every plan.
+func (w *world) farLink() {
+	w.awaitFiveHolders()
+	w.spreadOut(pick(&w.timeline, 200*ms, 300*ms))
+	w.wait(5 * time.Second)
+	w.relayed = true
+	ends := []*machine{w.leader(), w.follower()}
+	mend := w.bring("one link cut", w.impair(ends, ends, cutting), ends...)
+	w.keepInPlans(w.members(), history.RecoveryLimit+time.Second)
+	mend()
 }
 
 // keepInPlans lets d pass, in which every plan must count on all these machines.
