@@ -51,6 +51,22 @@ A trip through a relay is two, so whatever cost one trip too many showed here fi
 
 [The figures](recovery.md#on-real-processes) are with those of other recoveries.
 
+## A plan waits for the tunnel
+
+At round trips of 200 to 300 ms, a leader with one link cut planned the other end out as lost, refused its components with a false reason, and planned it in again 0.7 s later.
+Now the end of a session says whether a witness still heard the peer. If one did, plans wait for its greeting, for at most `TunnelWait`. Nobody vouches for a host that is truly lost.
+Waiting while any neighbour lists the host needs no word from the transport, but would add half a trip or more to every true loss, so it was not built.
+
+| | Without the wait | With it |
+|---|---|---|
+| `far-link`, failed seeds | 100 of 100 | 0 of 300 |
+| `far-hosts`, 300 seeds, worst recovery | 4.78 s | 4.78 s |
+| `near-flapping`, failed seeds of 3,000 | 4 | 4 |
+| Five real hosts, one run of 135 s of cuts, statuses with a false reason | 23 | 0 |
+
+The first version also waited for a host whose links dropped large packets, which witnesses hear well (`harsh-far` 1037, 5.7 s). So the link must have been wholly silent, and a new direct session ends the wait.
+The host is still called lost if the leader itself has no silence to ask about, as when the other end closes first.
+
 ## What it did and did not replace
 
 The rule that a holder without an address never leads while one with an address could is gone. Such a holder now only ranks lower, since its
