@@ -17,11 +17,16 @@ type incoming struct {
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
-func (r *Replica) Installing() bool { return r.ledger == nil || r.incoming != nil }
+func (r *Replica) Installing() bool { return r.ledger == nil || r.receiving() }
+
+// receiving reports whether a snapshot is under way. A leader that steps down drops its own without a word.
+func (r *Replica) receiving() bool {
+	return r.incoming != nil && (r.installing || r.incoming.term >= r.meta.term)
+}
 
 // Copying returns the bytes received so far of a snapshot, and about how many it has.
 func (r *Replica) Copying() (bytes, total int64) {
-	if r.incoming == nil {
+	if !r.receiving() {
 		return 0, 0
 	}
 	return r.incoming.bytes, max(r.incoming.total, r.incoming.bytes)

@@ -227,3 +227,19 @@ func TestAMissedPageEndsTheWaitForItsAnswer(t *testing.T) {
 		t.Errorf("the sender still waits, or has failed: %v", c.sender.Err())
 	}
 }
+
+// Its leader resigns without losing touch, and the next one has enough log to do without a snapshot.
+func TestASnapshotFromAnEarlierTermIsNotAwaited(t *testing.T) {
+	c := newSnapshotRig(t, 1)
+	link := &lastMessage{snapshotRig: c}
+	c.sender.Owner, c.receiver.Owner = link, link
+	c.receiver.ledger, c.receiver.node, c.receiver.meta.term = c.sender.ledger, c.sender.node, 1
+	c.sender.outgoing = []*outgoing{{replicaID: receiverID, attempt: &attempt{}, measured: true}}
+	c.sender.offer(c.sender.outgoing[0])
+	if c.receiver.Receive(senderID, link.sent); !c.receiver.Installing() {
+		t.Fatalf("the offer was not taken: %v", c.receiver.Err())
+	}
+	if c.receiver.meta.term++; c.receiver.Installing() {
+		t.Error("it still waits for the snapshot")
+	}
+}
