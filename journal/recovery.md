@@ -94,7 +94,20 @@ One remedy brought a fault, in 1 seed of 2,500. A small snapshot could pass its 
 It asked for a new value at every output within 5 s. The promise is that components *run*. A value that visits three hosts at 500 ms, one through a relay, is on its way for over 3 s with no fault at all.
 
 - Where the links alone cost a value over 1 s, every component on its route must run within 5 s, for a leader with a majority, and the value is allowed the excess (`sim/travel.go`). Other routes are judged as before.
-- At 200 ms and over, each cut of a flapping host that still leads counts as a new loss, for the first 10 s. Until it has failed again, nobody can tell it from one that has recovered.
+- At 200 ms and over, each cut of a flapping host that still leads counts as a new loss, for the first 5 s. Until it has failed again, nobody can tell it from one that has recovered.
+
+The second narrows the promise. Of 400 seeds of `far-flapping`, 16 fail without it, 6 with 2.5 s, and none with 5 s, so the 10 s that we first gave were too many.
+
+A review tried the check on broken builds. The table has the runs that fail, as they should.
+
+| Runners | Story, seeds | A value in 5 s | With the allowances | Backlog only while it drains |
+|---|---|---|---|---|
+| Start 3 s late | `far-hosts`, 100 | 86 | 84 | |
+| Start, but idle for 3 s | `far-hosts`, 100 | | 84 | |
+| Idle for 4.5 s | `harsh-narrow`, 60 | 21 | 19 | 19 |
+| Idle for 5 s | `stranded-blobs`, 60 | 52 | 35 | 37 |
+
+So where every value is a blob, a few idle seconds can still hide in a backlog's allowance, which reached 13.5 s there. With the true build, 1 run in about 3,400 passed only by an allowance, of which it used 122 ms.
 
 ### On real processes
 

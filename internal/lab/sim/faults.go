@@ -192,7 +192,7 @@ func (w *world) flap(m *machine) heal {
 		} else if !over {
 			mend = w.impairBothWays([]*machine{m}, others, flickering)
 			// A far leader that came back from one cut is lost by the next, and no new value could arrive between them.
-			if w.farthest >= farRoundTrip && m == w.leader() && w.now < began+2*history.RecoveryLimit {
+			if w.farthest >= farRoundTrip && m == w.leader() && w.now < began+history.RecoveryLimit {
 				w.reviewAll()
 			}
 		}
