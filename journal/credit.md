@@ -172,3 +172,7 @@ the sender's own leg to that host fell out of the sum and passed for a queue, so
 It now keeps that leg apart, as its best answer less the host's, and adds the host's present best. While the host's way stays the same, nothing differs.
 The same two runs then had at most 5.3 and 4.6 s. In the first of those, components ran after 2.3 s, and the rest was three round trips of a 10 s backlog.
 The simulator had far senders, but never moved one's host behind a relay.
+
+On a starved machine, a sender still waited 10 to 12 s after a healed split, with 65 to 136 values in each second's batch. That is the size of the least window, 8 KiB,
+to which one late answer to a small batch can bring it. The least now grows with distance, to 48 KiB at 250 ms. This cause is inferred from those sizes: three traced runs on a
+calm machine, before the change, did not show it, and all nine of their senders caught up within 2.3 s.

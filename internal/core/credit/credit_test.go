@@ -282,3 +282,14 @@ func TestAFarSenderCatchesUpWhenItsHostsWayGrows(t *testing.T) {
 		t.Errorf("the credit went from %d to %d", before, granted.Size())
 	}
 }
+
+func TestOneLateAnswerLeavesAFarWindowItsRate(t *testing.T) {
+	const trip = 250 * time.Millisecond
+	w := Window{Path: Path{Distance: trip}}
+	w.Answered(2*trip, Weight(1, 100), most)
+	w.Answered(6*trip, Weight(1, 100), most)
+	// Twice what a sender of 100 small values a second has under way.
+	if w.Size() < 2*Weight(100, 100*100) {
+		t.Errorf("the window is %d", w.Size())
+	}
+}

@@ -58,6 +58,9 @@ func (w *Window) Size() int { return cmp.Or(w.size, Initial+w.head()) }
 // head is what distance adds to the first size.
 func (w *Window) head() int { return within(w.Distance, timing.QueueTime/2, Initial) }
 
+// least carries about the same rate at any distance. One late answer to a small batch brings a window down to it.
+func (w *Window) least() int { return floor * int(1+farTrips*w.Distance/timing.QueueTime) }
+
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
 	return timing.QueueTime + w.base + w.base/4 + w.Precedence
@@ -77,7 +80,7 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 		enough *= 3
 	}
 	size, filling := w.Size(), min(queue+3*w.base, w.horizon())
-	long := adjust(size, floor+within(w.horizon(), took, ahead), w.Timely(took))
+	long := adjust(size, w.least()+within(w.horizon(), took, ahead), w.Timely(took))
 	short := adjust(size, floor+within(filling, took, ahead), took <= filling)
 	w.size = min(long, max(short, enough), most)
 }
