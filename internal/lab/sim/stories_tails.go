@@ -12,6 +12,7 @@ import (
 var tailStories = []story{
 	{"hand-over-fails", 5, 3, (*world).handOverFails},
 	{"small-packets-alone", 0, 3, func(w *world) { w.outlast(w.smallPackets(pick(&w.timeline, w.leader(), w.leader(), w.follower()))) }},
+	{"flapping-alone", 0, 3, (*world).flapTwice},
 	{"stalled-blobs", 4, 3, (*world).stalledBlobs},
 	{"return-to-a-narrow-link", 3, 3, (*world).returnToANarrowLink},
 	{"narrow-large-state", 0, 0, (*world).chaos},
@@ -93,4 +94,10 @@ func (w *world) unheardLeader() {
 	w.wait(1600 * ms)
 	mend()
 	w.await("another term", history.RecoveryLimit, func() bool { return w.newest.Plan.Term > term })
+}
+
+// flapTwice lays two rhythms of cuts over a holder's links, which hosts without datagrams must notice on each link alone.
+func (w *world) flapTwice() {
+	m := pick(&w.timeline, w.leader(), w.leader(), w.follower())
+	w.outlast(all(w.flap(m), w.flap(m)))
 }
