@@ -61,6 +61,28 @@ Three stories were wrong in themselves:
 | `long-absence` | It held the log against the state of one instant, which readers had just cut to a third. | Also against the largest of the last 2 s. |
 | `harsh-narrow` | Senders offered three times what the link carries, into a queue without end. | Those loads slow down once 64 deliveries are owed. |
 
+## Sweeps
+
+Each is of seeds 1 to 100,000, and none lost a value or forked. From the third on, they also draw far hosts, narrow links and overload.
+
+| Commit | Failed | |
+|---|---|---|
+| `fb36d27` | 24 | |
+| `a31d51a` | 3 | The early timer, the stalled blobs and a flapping leader |
+| `65e8ada` | 14 | Seven were one new bug: a small snapshot passed its leader's greeting, and was dropped for good. |
+| `76c35b9` | 5 | |
+| `19921fc` | 7 | Below |
+
+The last had 1.1 million recoveries. 1,604 took over 3 s and 366 over 4 s. 44 runs had one of over 5 s, up to 8.5, and passed by the allowance for distance or older values.
+
+| Seeds | What happened |
+|---|---|
+| 52419, 47461, 11201 | Links of a worker or leader flap or stall, at a distance. Sessions end one by one, up to 5 s after the first cut. |
+| 63064 | At 500 ms the leader leaves, and the network then splits but for one member. The election ends after 4.3 s. |
+| 29795 | At 500 ms four of five hosts reboot. The plan comes after 3.6 s, and values take longer than their way. |
+| 58953 | Saturated hosts have a plan in 0.2 s, and then 2,000 older values to work off. The check allows nothing for processors. |
+| 98614 | Every value is a blob, and the leader's disk stalls. A second plan, 2 s after the election, throws away the work under way. |
+
 ## What is left
 
 - `narrow-large-state` is pending. On a link that the load keeps full, a copy of the state yields to it, and may never finish.
@@ -68,3 +90,4 @@ Three stories were wrong in themselves:
 - A component stands still while its blobs land, and a landing waits for the slowest of its files. A route of blobs takes 1 to 3 s after each plan.
 - The audit's wait of 5.9 s at 20 Mbit/s was a backlog at the client. Outputs never paused for more than 2.5 s. But with two holders left, commits took over a second on the one link that also
   carried the blobs, and credit, which narrows with delay whoever causes it, let through a third of the 100 small values a second. Why they took that long is not in the records.
+  One run of `scripts/full-links 20 6s`, on a busy machine, now had small values wait 3.8 s at most.

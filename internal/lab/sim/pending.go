@@ -4,5 +4,5 @@ package sim
 // No seed draws them and no test plays them, but --story does. Fix the cause, and delete the line.
 var pending = map[string]string{
 	"far-large-values":   "14 of 300: a large value takes four more round trips at each host, and outputs fall behind with no fault",
-	"narrow-large-state": "3 of 150: values of 4 KiB are three times what links of 2 Mbit/s carry, and a copy of the state gets too little of them",
+	"narrow-large-state": "24 of 300: values of 4 KiB are three times what links of 2 Mbit/s carry, and a copy of the state gets too little of them",
 }
