@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -184,17 +183,12 @@ func (w *world) flap(m *machine) heal {
 	others, period, over := slices.Clone(w.machines), pick(&w.timeline, 100*ms, 400*ms, time.Second), false
 	var mend heal
 	var toggle func()
-	began := w.now
 	toggle = func() {
 		if mend != nil {
 			mend()
 			mend = nil
 		} else if !over {
 			mend = w.impairBothWays([]*machine{m}, others, flickering)
-			// A far leader that came back from one cut is lost by the next, and no new value could arrive between them.
-			if w.farthest >= farRoundTrip && m == w.leader() && w.now < began+history.RecoveryLimit {
-				w.reviewAll()
-			}
 		}
 		if !over {
 			w.after(w.between(period/4, 2*period), toggle)
