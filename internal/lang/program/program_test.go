@@ -193,13 +193,15 @@ func liveHeap() int64 {
 }
 
 func TestLoadKeepsNoSyntax(t *testing.T) {
+	// Each thread that the runtime starts meanwhile takes heap too, so it gets no processors to start them for.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	p, loaded := compile(t, paths(200, 8)), make([][]component.Instance, 10)
 	before := liveHeap()
 	for i := range loaded {
 		loaded[i] = Load(p, builtin)
 	}
 	kept := (liveHeap() - before) / int64(len(loaded))
-	if t.Logf("200 components keep %d KiB", kept>>10); kept > 150<<10 || loaded[0][199].Err != nil {
+	if t.Logf("200 components keep %.1f KiB", float64(kept)/1024); kept > 150<<10 || loaded[0][199].Err != nil {
 		t.Fail()
 	}
 }
