@@ -1,35 +1,85 @@
-# The outside audit, and the last sweep
+# The outside audit
 
-**Decision.** The promises are checked by a recorder and checker that share no code with the product, written from the manual alone, on separate machines.
-At `1919ef0`, promises 1, 2, 3 and 5 held, and promise 4 was missed twice at a distance. `docs/promises.md` lists the misses.
+**Decision.** The promises are checked by a recorder and checker that share no runtime code with the product, written from the manual alone, on separate machines.
+At `19921fc`, promises 1, 2, 3 and 5 held. Promise 4's 5 s held for every lost host; its true reason was missed three times, each for about 0.2 s or less.
 
 ## Method
 
-11 Bodies of 3 or 5 hosts on 52 VMs, for 240 s with 235 faults: kills, pauses, cuts, power cuts, and full, empty and old disks, with overload, live edits, effects and values of 16 MiB.
-Each round ran once, with the same seeds. The checker caught 11 of 11 doctored records. A recovery is the longest wait from a value being due to its delivery at the client.
+14 Bodies of 3 or 5 hosts on 70 VMs of 1 or 2 cores, whose speeds differ by up to 2 times. One run of 240 s, with 234 faults and 252 live edits: kills, pauses, cuts, power cuts,
+slow, full, empty and old disks, overload, values of 16 MiB, and Bodies with one host that offers `storage`. Three Go clients send 100 values a second each through a map and a fold, which feed timers, a script,
+a window, a renamed fold, a failing map and five effects. Every effect drains before it is judged. The checker catches 20 of 20 doctored records.
 
-| At `1919ef0`: median; worst, in seconds | Kills | Pauses | Cuts |
+All 1,143,733 saved values arrived once and in order. None of 121,139 refused ones entered, and none of 1,760 sent to a minority was saved there.
+
+## Recovery
+
+*Plan live* lasts until every host of the majority shows, for the rest of the fault, a majority and no component on a lost host. *Components ran* is the longest gap in deliveries.
+*Clients waited* is the longest time from a value being due until it, or a later one of its sender, was delivered.
+
+| Median; worst, in seconds | Faults | Plan live | Components ran | Clients waited |
+|---|---|---|---|---|
+| Fast network: kills | 19 | 0.18; 0.53 | 0.06; 0.21 | 0.10; 0.58 |
+| pauses | 20 | 0.30; 0.70* | 0.10; 0.54 | 0.15; 0.67 |
+| cuts | 27 | 0.31; 2.96* | 0.17; 0.63 | 0.46; 0.79 |
+| One host's power | 4 | 0.35; 0.45 | 0.18; 0.27 | 0.25; 0.30 |
+| Every host's power, from the restart | 4 | 0.55; 0.63 | 0.38; 0.54 | 0.88; 1.10 |
+| Overload: kills | 11 | 0.18; 0.31 | 0.10; 0.29 | 0.26; 1.23 |
+| pauses | 10 | 0.50; 0.95 | 0.30; 0.76 | 0.42; 0.95 |
+| 16 MiB values at 80 Mbit/s, a leader lost every 6 s: kills | 20 | 0.42; 0.56 | 0.23; 0.66 | 0.38; 0.67 |
+| pauses | 20 | 1.23; 1.57 | 1.01; 1.38 | 1.23; 1.54 |
+| The same at 20 Mbit/s: kills | 20 | 0.69; 1.15 | 0.58; 1.26 | 1.09; 3.51 |
+| pauses | 20 | 1.61; 2.73 | 1.21; 2.26 | 2.29; 3.28 |
+| Round trips of 200 to 300 ms: kills | 8 | 1.07; 2.01 | 0.73; 1.75 | 2.01; 2.91 |
+| pauses | 8 | 2.69; 3.05 | 1.78; 1.90 | 3.30; 3.72 |
+| hosts cut off | 6 | 2.60; 3.0* | 2.10; 3.54 | 3.99; 4.39 |
+| one link cut | 3 | 3.15; 3.27 | 0.58; 2.88 | 1.71; 4.31 |
+| several links cut, in three cases all but one member's | 4 | 3.11; 3.38 | 2.85; 3.19 | 4.13; 4.53 |
+| a split with no majority heals | 3 | 1.82; 2.38 | 2.46; 3.10 | 4.47; 4.98 |
+
+\* Leaves out one reading that the checker failed, of 6.8, 6.7 and 8.0 s. The first counted a host that had come back as lost. The others are later elections, after plans that were live within 0.5 and 3.0 s:
+a deploy while all traffic passed through one member, and a change of leader that held saves up for 1.9 s.
+
+## Misses
+
+| Case | Result |
+|---|---|
+| The leader's disk falls to 20 IOPS | The lead left after 10.1 s, both times. Values waited up to 0.9 s once, and **5.6 s** the other time. |
+| A host with such a disk, or a full link of 40 Mbit/s | Four plans called a running host lost, for up to 0.2 s. Three refused its component as "no live member offers" it. |
+| A new HTTP connection for each value, at 200 to 300 ms | 2.6 s with no fault, handshakes included; over 5 s for 9 of 35 clients under cut links, and **6.0 s** at worst. |
+
+## Slow links
+
+| Case | Result |
+|---|---|
+| 30 actions a second at 200 to 300 ms | With `parallel = 32` an effect keeps up, a median of 1.1 to 3.6 s behind. Without, it does 0.8 to 1.0 a second, or 2.4 to 3.9 if repeatable. |
+| Doubt from 16 kills and pauses there | 286 actions with `parallel = 32`, and 6 without |
+| A steady 250 ms | No plan in 240 s |
+| 1 to 4 MiB every 5 s, at 40 Mbit/s | All 48 arrived, in a median of 2.4 s and at most 4.2. Beside them an effect without `parallel` did 19 of 30 actions a second. |
+| A client that cannot leave a host with cut links, on a fast network | Saved within 0.94 s |
+| 16 MiB values | A median of 5.0 s and at most 7.7 at 80 Mbit/s; 13.0 and 23.5 at 20 |
+
+## On one machine
+
+Four upgrades from `1453994` to `19921fc` lost nothing, each through eight kills or power cuts during the first start, and each old backup was recovered whole. [Upgrading a folder](upgrade.md) has the method.
+36 further checks passed, among them MQTT, `file` and `exec` through faults, flipped bits, a clone, the storage limit, `migrate`, and replacing every host.
+
+Rehearsals at 200 to 300 ms found two faults. A sender's credit collapsed after a cut, and values waited up to 10.7 s (`c8f9b7b`, `f39f93c`); with only the first fix, they waited 12.2 s on a starved machine,
+which was not tried again. One cut link made the leader plan without a host that the others still heard (`6710e29`).
+
+Not covered: real reboots and whole-disk images, wrong clocks, packet loss, round trips over 300 ms, faults during a change of holders, WebAssembly, custom kinds, many Bodies on a host, and most access rules.
+One run of four minutes cannot show rare faults.
+
+## Earlier rounds
+
+Both had 11 Bodies, and kept promises 1, 2, 3 and 5. They excused an effect's queued backlog, and so checked distant effects on only 4 to 10% of their values.
+
+| Clients' worst wait, in seconds | `180ef98` | `1919ef0` | `19921fc` |
 |---|---|---|---|
-| Fast network | 0.09; 0.17 | 0.11; 0.71 | 0.42; 0.69 |
-| Overload | 0.20; 1.09 | 0.32; 0.51 | |
-| 16 MiB values at 80 Mbit/s, a leader lost every 6 s | 0.48; 1.12 | 1.26; 2.02 | |
-| The same at 20 Mbit/s | 1.19; 3.08 | 2.10; 3.24 | |
-| Round trips of 200 ms with 100 ms of jitter | 2.44; 2.88 | 2.93; 4.06 | 4.07; 4.31 |
-
-All 923,242 saved values arrived once and in order.
-
-## What it found
-
-| Case | `180ef98` | `1919ef0` | |
-|---|---|---|---|
-| At 200 ms, the client's host is cut off from its peers | 11.6 to 14.8 s | 4.3 s | [Fixed](client-connection.md). The simulator missed it, since its clients' search for a host is a stand-in. |
-| At 200 ms, one link is cut | 7.0 s | 2.0 s | Fixed with it. |
-| At 20 Mbit/s, a holder returns just before the next loss | 5.3 and 5.9 s | 3.3 s | Did not recur; no fix is known. |
-| At 200 ms, four hosts are joined only through the fifth | 4.9 s | **5.6 s** | Open. The plan was live after 3.3 s. |
-| At 200 ms, a split with no majority heals | 4.8 s | **6.6 s** | Open. The plan was live after 3.1 s. |
-
-Between the rounds the checker stopped calling an effect's queued backlog missing. Effects at 200 ms were therefore checked on only the first 4 to 10% of their values.
-It did not cover real reboots, wrong clocks, packet loss, slow disks, MQTT, WebAssembly or access rules.
+| At 200 ms, the client's host is cut off ([fixed](client-connection.md); the simulator's clients had a stand-in for the search) | 14.8 | 4.3 | 4.4 |
+| At 200 ms, one link is cut | 7.0 | 2.0 | 4.3 |
+| At 200 ms, four hosts are joined only through the fifth | 4.9 | 5.6 | 4.5 |
+| At 200 ms, a split with no majority heals | 4.8 | 6.6 | 4.98 |
+| At 20 Mbit/s, a holder returns just before the next loss | 5.9 | 3.3 | 3.9 |
 
 ## Seeds 1 to 100,000
 
