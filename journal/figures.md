@@ -3,6 +3,78 @@
 **Decision.** One script, `scripts/figures`, takes the [published figures](../docs/performance.md#method), and each commit is timed by its own lab. Today's lab cannot
 speak to the released hosts, and the client is part of the cost. *Released* is `1453994`. Each section had a VM of its own.
 
+## Losses, at `33c5398`
+
+The first three sections are the published runs; the rest came before the data path, flow control and recovery were rebuilt. This VM was calm: its cores waited under 2 s a run.
+Two Bodies were killed with the disk to themselves; then pause, term, effect and the idle rows shared it. Times are ms, leader first; a kill's second number leaves out the wait for an input.
+
+| Row | Each loss |
+|---|---|
+| kill | 41/16.6 44/9.9 67/24.1 51/10.9 55/22.4 41/13.6 50/22.6 38/5.7 45/15.2 51/10.5 58/23.8 41/9.1 25/14.6 30/13.9 41/28.9 36/10.5 27/14.0 63/6.6 77/23.2 22/9.1 34/18.5 34/8.2 60/25.5 61/11.4 |
+| kill, released | 72 43 59 68 43 94 88 44 39 41 60 59 49 46 51 40 42 83 73 50 45 44 62 68 |
+| pause | 115 86 78 81 95 117 80 80 118 99 96 106 80 78 82 71 97 74 86 77 85 69 81 77 |
+| pause, released | 222 214 232 200 226 207 231 231 225 207 220 204 225 203 222 225 225 207 236 210 225 209 223 228 |
+| wifi-pause | 682 681 714 703 877 668 688 676 1240 500 890 668 687 671 769 663 761 668 889 676 413 659 919 679 |
+| wifi-pause, released | 2060 2080 2634 2070 2305 2008 2134 2044 2232 1930 2130 2005 2226 2048 2137 1883 2463 2013 2486 2018 2063 2054 2117 2106 |
+| idle-reader | 217 1 214 140 217 1 216 140 216 65 71 140 281 105 144 141 200 1 244 140 216 1 216 1 |
+| idle-sender | 244 21 27 148 214 166 1 140 216 106 110 151 216 84 88 140 226 1 217 140 191 1 212 140 |
+| far-kill | 820 694 585 510 787 679 688 635 586 521 581 625 |
+| far-pause | 769 605 860 703 776 684 895 617 680 754 804 1014 |
+| term, slowest delivery of each Body | 18 37 29 19 20 24; released 33 28 20 23 25 34 |
+
+The effect's output was cut short here. Its eight kills took at most 230 ms, and its eight pauses 290.
+
+## Cost and peak, at `76c35b9`
+
+Cores waited 0.3 to 18 s a run, and 66 s in the others' second. Bodyline's home and quiet ran together, and then its sixty and peak. The others' peaks ran beside their home and quiet.
+
+| Figure | Bodyline | Released | Floor | NATS |
+|---|---|---|---|---|
+| Two cores: p99, ms | 3.7, 3.3, 4.6 | 11.6, 10.2, 9.3 | | 20.7, 19.7, 19.2 |
+| Hosts + client, µs | 88+15, 75+13, 94+16 | 101+38, 105+38, 97+37 | | 281+51, 283+51, 284+53 |
+| Bytes to disk | 1,290, 946, 1,230 | 1,740, 1,742, 1,708 | | 3,302, 3,353, 3,474 |
+| Home: p99, ms | 16.0, 15.4, 15.4 | 18.7, 18.2, 18.2 | 14.8, 14.7, 14.8 | 78, 176, 72 |
+| 3 a second: % of a core | 2.1, 1.9, 1.7 | 5.9, 5.4, 5.2 | 1.0, 0.8, 0.9 | 4.3, 5.9, 4.1 |
+| Switches a second | 176, 183, 168 | 1,089, 1,111, 1,104 | | 1,031, 1,064, 1,010 |
+| Bytes an input | 1,536, 7,387, 6,412 | 14,629, 14,238, 14,238 | 1,170, 1,365, 1,170 | 39,595, 39,790, 39,985 |
+| 60 Bodies: p99, ms | 42.5, 42.0, 49.2 | 80.9, 81.9, 80.9 | 22.5, 21.5, 22.8 | |
+| With the client, µs | 19.0, 16.6, 14.4 | 22.8, 24.2, 23.3 | 4.2, 3.8, 3.9 | |
+| Peak, thousands | 1,650, 1,650, 1,800 | 488, 488, 488 | 2,500, 2,500, 2,500 | 825, 825, 975 |
+| Saved when twice that is asked | 1,412, 1,512, 1,805 | 699, 703, 698 | | 735, 769, 613 |
+
+The floor was tried at 2, 2.5 and 3 million only. On two cores we ran it by mistake in its plain form, which sends everything through the leader and syncs on a thread: 183 to 316 µs, and a p99 of 2.2 to 7.4 ms.
+The table keeps its earlier, cheaper figures.
+
+## Overload, effects and shapes, at `19921fc`
+
+This VM was starved: cores waited 500, 279 and 42 s in Bodyline's runs of two minutes, and 474, 147 and 1 s in the released commit's. The ten shapes ran at once. Then overload, overload-kill, effect
+and disk did, and then the three scenarios, all beside 500 idle Bodies. In the released commit's turn those were NATS's, and `wide` ran in place of effect and overload-kill.
+
+| Figure | Bodyline | Released; its first run was lost |
+|---|---|---|
+| effect, killed | 330 290 250 230 300 280 230 20 250 230 20 250 270 250 20 250 230 230 230 20 250 230 230 20 | |
+| effect, paused | 360 400 350 330 380 390 330 310 330 340 110 290 340 350 310 100 290 290 80 80 310 310 310 290 | |
+| overload-kill | 1017 712 1035 1149 904 567 797 925 591 592 701 438 | |
+| `fan-out`, thousands: peak / saved of 320 / of 640 | 37.5/44.5/29.0, 47.5/46.9/28.8, 55/55.7/35.7 | 27.5/19.2/19.1, 35/32.6/24.4 |
+| Largest host then, MiB | 216, 181, 232 | 651, 711 |
+| Bytes to disk after 30 s | 399, 447, 489 | 844, 820 |
+
+| Shape: µs / p99 | Bodyline | Released |
+|---|---|---|
+| `reference` | 147/20 137/30 134/8.6 | 211/100 250/30 248/16 |
+| `deep` | 157/15 162/24 117/6.1 | 227/106 256/38 218/13 |
+| `wide` | 140/16 146/28 132/7.7 | 259/49 249/23 222/12 |
+| `fan-in` | 145/16 170/27 142/7.5 | 214/61 269/21 259/12 |
+| `fan-out` | 3638/12 3665/19 2516/5.2 | 8775/55 8122/18 5887/8.4 |
+| `merges` | 162/23 212/28 126/8.6 | 239/73 301/23 301/13 |
+| `mixed` | 176/20 207/35 218/12 | 300/114 326/28 440/21 |
+| `custom` | 149/18 209/31 164/11 | 249/85 349/25 293/14 |
+| `large-values` | 1522/83 1572/71 1353/45 | 2321/430 2275/156 2347/324 |
+| `large-state` | 580/36 610/59 450/11 | 706/254 729/24 672/12 |
+
+With 12.5 MiB waiting, a restart of all killed hosts took 424, 333 and 242 ms against 170, 177 and 122, and twice the CPU. That was not traced.
+The row `idle` did not finish in 118 s for either system. The `big-` rows, `wifi-calm`, `home-deep` and the other scenarios were not run again.
+
 ## Losses, at `598803f`
 
 Recovery in ms, in order; the leader is lost first and then every other time. A kill's second number leaves out the wait for an input. An effect's losses are
@@ -115,7 +187,7 @@ peaks of 40,000 and 47,500. Offered 320,000, they saved 39,100 and 42,100; offer
 | A host joins 12.5 MiB | 174 159 191 | 138 145 150 |
 | All killed, until a value is read | 183 149 133 | 169 145 186 |
 
-## Not measured
+## Not measured then
 
 The row `idle` was run once, as nine sets of 500 Bodies on two cores each. That outlasted the time allowed, and its results were lost. `big-kill`, `big-pause` and
 `overload-kill` were not run, and the VM had no MQTT broker.
