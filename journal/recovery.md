@@ -94,9 +94,9 @@ One remedy brought a fault, in 1 seed of 2,500. A small snapshot could pass its 
 It asked for a new value at every output within 5 s. The promise is that components *run*. A value that visits three hosts at 500 ms, one through a relay, is on its way for over 3 s with no fault at all.
 
 - Where the links alone cost a value over 1 s, every component on its route must run within 5 s, for a leader with a majority, and the value is allowed the excess (`sim/travel.go`). Other routes are judged as before.
-- At 200 ms and over, each cut of a flapping host that still leads counts as a new loss, for the first 5 s. Until it has failed again, nobody can tell it from one that has recovered.
 
-The second narrows the promise. Of 400 seeds of `far-flapping`, 16 fail without it, 6 with 2.5 s, and none with 5 s, so the 10 s that we first gave were too many.
+For a while, each cut of a far flapping leader also restarted the clock, since nobody can tell it from one that has recovered until it fails again. Of 400 seeds of `far-flapping`,
+16 fail without that, 6 with 2.5 s of it, and none with 5 s. But it narrowed the promise, and the check was not wrong, so `1f87f44` took it out. Those runs are misses.
 
 A review tried the check on broken builds. The table has the runs that fail, as they should.
 

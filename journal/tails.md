@@ -72,8 +72,9 @@ Each is of seeds 1 to 100,000, and none lost a value or forked. From the third o
 | `65e8ada` | 14 | Seven were one new bug: a small snapshot passed its leader's greeting, and was dropped for good. |
 | `76c35b9` | 5 | |
 | `19921fc` | 7 | Below |
+| `1f87f44` | 19 | The same product, without the [excuse for a far flapping leader](recovery.md#what-the-check-asks). The worst took 6.2 s. |
 
-The last had 1.1 million recoveries. 1,604 took over 3 s and 366 over 4 s. 44 runs had one of over 5 s, up to 8.5, and passed by the allowance for distance or older values.
+The sweep of `19921fc` had 1.1 million recoveries. 1,604 took over 3 s and 366 over 4 s. 44 runs had one of over 5 s, up to 8.5, and passed by the allowance for distance or older values.
 
 | Seeds | What happened |
 |---|---|
