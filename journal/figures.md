@@ -43,7 +43,8 @@ Cores waited 0.3 to 18 s a run, and 66 s in the others' second. Bodyline's home 
 | Saved when twice that is asked | 1,412, 1,512, 1,805 | 699, 703, 698 | | 735, 769, 613 |
 
 The floor was tried at 2, 2.5 and 3 million only. On two cores we ran it by mistake in its plain form, which sends everything through the leader and syncs on a thread: 183 to 316 µs, and a p99 of 2.2 to 7.4 ms.
-The table keeps its earlier, cheaper figures.
+So a calm VM ran two cores again at `1042c9c`, as µs / p99: 88/4.0 95/3.4 88/3.4; released 108/9.1 116/9.1 119/9.0; floor 64/1.8 65/1.7 65/1.6.
+There `home-deep` gave 15.2, 15.4 and 15.4 ms, against 17.7, 17.7 and 17.4.
 
 ## Overload, effects and shapes, at `19921fc`
 
@@ -73,7 +74,7 @@ and disk did, and then the three scenarios, all beside 500 idle Bodies. In the r
 | `large-state` | 580/36 610/59 450/11 | 706/254 729/24 672/12 |
 
 With 12.5 MiB waiting, a restart of all killed hosts took 424, 333 and 242 ms against 170, 177 and 122, and twice the CPU. That was not traced.
-The row `idle` did not finish in 118 s for either system. The `big-` rows, `wifi-calm`, `home-deep` and the other scenarios were not run again.
+The row `idle` did not finish in 118 s for either system. The `big-` rows, `wifi-calm` and the other scenarios were not run again.
 
 ## Losses, at `598803f`
 
