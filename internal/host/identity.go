@@ -17,7 +17,7 @@ import (
 )
 
 // identityFormat is the version of everything in the identity folder.
-const identityFormat = 2
+const identityFormat = 3
 
 // identity is the part of a host's folder that cannot be fetched again.
 type identity struct {

@@ -31,7 +31,7 @@ func TestAnUpgradedFolderShutsOlderVersionsOut(t *testing.T) {
 			t.Errorf("beside a running older host, a command gave %v and left format %d", err, format())
 		}
 		must(t, older.Close())
-		if must(t, upgrade(options)); format() != 2 {
+		if must(t, upgrade(options)); format() != 3 {
 			text, _ := os.ReadFile(path)
 			t.Errorf("%s left %s", name, text)
 		}

@@ -91,6 +91,9 @@ func (l *Leader) Open() {
 	l.speculative, l.openedAt, l.told, l.placed = ledger.NewSpeculative(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
 	l.openedIndex, l.peers.Me.LastStream = l.saved.Index, 0
 	l.clock.Lead(l.speculative, l.term)
+	if !l.speculative.View.Mended() {
+		l.decide(ledger.Command{Rules: ledger.CurrentRules}, nil)
+	}
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected
 	}

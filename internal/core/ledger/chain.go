@@ -25,7 +25,7 @@ func (c *Command) Continues() bool {
 
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
-	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0
 }
 
 // extendChain applies a continuity record to a copy of the View, and adopts the copy if it holds.
@@ -88,6 +88,9 @@ func (b *Metadata) extendChain(term uint64, c *Command, record, program []byte) 
 	}
 	if rejection != nil {
 		return result, rejection
+	}
+	if c.Rules > next.Rules {
+		b.adoptRules(&next)
 	}
 	b.View = &next
 	b.clearStalls()

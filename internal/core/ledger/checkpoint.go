@@ -13,7 +13,7 @@ import (
 )
 
 // FormatVersion numbers the layout of checkpoints and of the records in the log.
-const FormatVersion = 2
+const FormatVersion = 3
 
 const (
 	// Neighbouring chunks are stored as one, up to this size and this spread in time.

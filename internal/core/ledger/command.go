@@ -23,6 +23,8 @@ type Command struct {
 	Plan            *Plan            `json:"plan,omitempty"`
 	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
 	Remove          *MemberID        `json:"remove,omitempty"`
+	// Rules brings the Body under CurrentRules. It comes alone, or with Found.
+	Rules int `json:"rules,omitempty"`
 
 	// Continuity records that members ask for.
 	Invite   *Invite           `json:"invite,omitempty"`

@@ -32,7 +32,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	}
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &View{Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
+	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
 	l.View.Clock.Corrections = old.Clock.Corrections
 	if err := l.found(found, now); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (l *Ledger) doubtQueuedActions() {
 
 func (l *Ledger) found(found Found, now int64) error {
 	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
-	if _, rejection := l.apply(l.Term, l.Encode(Command{Found: &found})); rejection != nil {
+	if _, rejection := l.apply(l.Term, l.Encode(Command{Found: &found, Rules: CurrentRules})); rejection != nil {
 		return rejection
 	}
 	return nil

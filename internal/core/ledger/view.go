@@ -16,6 +16,8 @@ type View struct {
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Held is set from a recovery until its owner releases the sources and effects.
 	Held bool `json:"held,omitempty"`
+	// Rules is CurrentRules once the chain has said so, and 0 before. See Mended.
+	Rules int `json:"rules,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.
 	Height uint64     `json:"height"`
 	Head   ident.Hash `json:"head"`

@@ -15,7 +15,7 @@ import (
 )
 
 // format is the version of everything in the folder.
-const format = 2
+const format = 3
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

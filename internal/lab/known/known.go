@@ -1,0 +1,67 @@
+// Package known marks the tests that show an open bug, each of which has a line in the README's known issues.
+//
+// Such a test begins with
+//
+//	if known.Bug(t, "part of the failure's text") {
+//		return
+//	}
+//
+// The test then runs in a process of its own, since a testing.T cannot take a failure back.
+package known
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// showing names the test that this process is to run unmarked. Set it by hand to work on the bug.
+const showing = "BODYLINE_SHOW_BUG"
+
+// Bug expects the test to fail with this text. It fails if the test passes, so that a fix removes the mark,
+// or if it fails in another way. It reports false in the process that is to run the test.
+func Bug(t *testing.T, failure string) (done bool) {
+	t.Helper()
+	if os.Getenv(showing) == t.Name() {
+		return false
+	}
+	switch output, failed := runApart(t); {
+	case !failed:
+		t.Errorf("the known bug no longer shows: remove its mark and its line in the README\n%s", output)
+	case !strings.Contains(output, failure):
+		t.Errorf("the test fails, but not with %q:\n%s", failure, output)
+	default:
+		t.Logf("known bug: %s", failure)
+	}
+	return true
+}
+
+// Rare is Bug for one that shows only now and then. It never fails.
+func Rare(t *testing.T, failure string) (done bool) {
+	t.Helper()
+	if os.Getenv(showing) == t.Name() {
+		return false
+	}
+	if output, failed := runApart(t); failed && !strings.Contains(output, failure) {
+		t.Logf("the test fails, but not with %q:\n%s", failure, output)
+	} else {
+		t.Logf("known bug: %s (showed: %t)", failure, failed)
+	}
+	return true
+}
+
+func runApart(t *testing.T) (output string, failed bool) {
+	levels := strings.Split(t.Name(), "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	test := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"),
+		"-test.short="+strconv.FormatBool(testing.Short()), "-test.timeout="+flag.Lookup("test.timeout").Value.String())
+	test.Env = append(os.Environ(), showing+"="+t.Name())
+	printed, err := test.CombinedOutput()
+	return string(printed), err != nil
+}
