@@ -59,7 +59,7 @@ func (m *Member) followRole() {
 		m.election.Won()
 	}
 	if l := m.leader; l != nil && l.MayOpen() {
-		l.Open()
+		l.Open(false)
 		m.local.WakeAt(m.local.Now)
 	}
 }

@@ -210,8 +210,7 @@ func (l *Leader) pollStarved() {
 		if f.closed || f.starvedAt == 0 || l.indexed != l.saved.Graph.Hash {
 			return f.link.follows[f.id] != f || f.starvedAt == 0
 		}
-		l.expire(f.stream)
-		if gone := l.saved.Gone(f.stream); gone >= f.starvedAt {
+		if gone := l.expire(f.stream); gone >= f.starvedAt {
 			f.link.PutUints(msg.DownGone, f.id, gone)
 			f.starvedAt = 0
 		}

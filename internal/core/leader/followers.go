@@ -81,8 +81,7 @@ func (l *Leader) reindex() {
 // skipUnkept moves a follower that starts, or has been held up, past what the outbox has let go.
 // One that keeps up gets every value, however little the outbox keeps.
 func (l *Leader) skipUnkept(f *feed) {
-	l.expire(f.stream)
-	f.next = max(f.next, l.saved.FirstKept(f.stream))
+	f.next = max(f.next, l.expire(f.stream)+1)
 }
 
 // watch makes a port's host write all its values, or stop doing so.

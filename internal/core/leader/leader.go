@@ -55,6 +55,7 @@ type Leader struct {
 	paths
 	laggards
 	storage
+	upkeep
 	troubleList
 	replanner
 	limp
@@ -85,14 +86,15 @@ func (l *Leader) MayOpen() bool {
 }
 
 // Open makes the speculative state, after which the leader takes leader streams, and asks for the term's first plan.
-// Everything from earlier terms must have been applied.
-func (l *Leader) Open() {
+// Everything from earlier terms must have been applied. See ledger.Command for overrules.
+func (l *Leader) Open(overrules bool) {
 	m := l.member
 	l.speculative, l.openedAt, l.told, l.placed = ledger.NewSpeculative(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
 	l.openedIndex, l.peers.Me.LastStream = l.saved.Index, 0
+	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now}
 	l.clock.Lead(l.speculative, l.term)
 	if !l.speculative.View.Mended() {
-		l.decide(ledger.Command{Rules: ledger.CurrentRules}, nil)
+		l.decide(ledger.Command{Rules: ledger.CurrentRules, Overrules: overrules}, nil)
 	}
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected
@@ -117,6 +119,7 @@ func (l *Leader) Poll() {
 	}
 	l.pollHealth()
 	l.pollLingering()
+	l.pollUpkeep()
 	l.pollStorage()
 	l.pollEntrance()
 	l.pollRanks()
@@ -194,11 +197,6 @@ func (l *Leader) Noticed(p *peers.Peer) {
 		l.reviewClock()
 	}
 	l.reviewAway(p)
-}
-
-// expire drops what an output no longer keeps. The time and the ages must have taken the same steps.
-func (l *Leader) expire(stream int) {
-	l.saved.Expire(stream, l.saved.View.Clock.At(l.clock.Steady(l.member.Now)))
 }
 
 // reviewClock asks for a plan if the calendars find the time wrong.

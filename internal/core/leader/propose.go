@@ -90,6 +90,10 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 
 // command appends a command, and calls then, if it is not nil, once that is saved.
 func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
+	if command.Deploy != nil {
+		l.expireAll() // or a longer keep would bring values back
+	}
+	l.endLingering() // before a Sum is taken
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.
 	before, rides := l.speculative.View, command.Ack != nil && l.member.Now-l.flowedAt < timing.RideTime
 	result, rejection := l.append(l.speculative.Encode(command), waiter{then: then})
@@ -176,6 +180,7 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	w := l.waiters[0]
 	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
 	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
+	l.upkeep.count(&w)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
 		invariant.Check(l.speculative.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")

@@ -113,7 +113,7 @@ func errorOf(rejection *ledger.Rejection) *msg.Error {
 
 func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
 	switch {
-	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil:
+	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overrules:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
 	default:
 		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(operation, command) }})

@@ -110,7 +110,7 @@ func (l *Leader) pollStorage() {
 	if l.storageLimit() == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}
-	l.saved.Expire(ledger.ErrorStream, 0)
+	l.expire(ledger.ErrorStream)
 	l.saved.Tidy()
 	// The error stream has a bound of its own, and must never hold up the program.
 	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
@@ -131,9 +131,7 @@ func (l *Leader) pollStorage() {
 // go on, unless they take it a quarter past its limit.
 func (l *Leader) block(limit, stored int64) {
 	graph := l.saved.Graph
-	for stream := range graph.Streams {
-		l.expire(stream)
-	}
+	l.expireAll()
 	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
 	for c := range held {
 		held[c], largest[c] = l.saved.Holding(c), c

@@ -40,7 +40,11 @@ func (l *Ledger) SourceOf(hash ident.Hash) []byte {
 	if hash == l.Graph.Hash {
 		return l.Source()
 	}
-	return l.get(archived, hash[:])
+	// Format 2 could archive another program's text.
+	if stored := l.get(archived, hash[:]); ProgramHash(stored) == hash {
+		return stored
+	}
+	return nil
 }
 
 // archive keeps the deployed program, as next is about to replace it.

@@ -37,8 +37,6 @@ type stock struct {
 	// named holds the Refs among the waiting values, which stand for namedBytes.
 	named      []named
 	namedBytes int64
-	// expired is the last value known to have outlived the outbox's keep time.
-	expired uint64
 	// The stored chunk that holds value measuredAt starts at offset measured.
 	measuredAt uint64
 	measured   int64
@@ -46,7 +44,7 @@ type stock struct {
 
 // floor returns the last value of a stream that need not be kept.
 func (b *Metadata) floor(stream int) uint64 {
-	floor, head := b.consumed(stream), b.Flows[stream].Head
+	floor, head := max(b.consumed(stream), b.Flows[stream].Dropped), b.Flows[stream].Head
 	keep := uint64(keptErrors)
 	if stream != ErrorStream {
 		if !b.Graph.IsOutbox(stream) || b.isEffect(stream) {
@@ -60,26 +58,6 @@ func (b *Metadata) floor(stream int) uint64 {
 	return floor
 }
 
-// Expire lets go of the values that an outbox no longer keeps at the time now, for their age
-// or, in the error stream, their bulk.
-func (l *Ledger) Expire(stream int, now int64) {
-	var keepFor int64
-	if stream != ErrorStream && l.Graph.IsOutbox(stream) && !l.isEffect(stream) {
-		keepFor = int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
-	}
-	for keepFor > 0 || stream == ErrorStream && l.Backlog(stream) > keptErrorBytes {
-		oldest := l.readAsWritten(stream, l.unneeded(stream)+1, 1, nil)
-		if len(oldest) == 0 || keepFor > 0 && l.View.Clock.Corrected(oldest[0].Time, oldest[0].Epoch) >= now-keepFor {
-			return
-		}
-		s := l.stock(stream)
-		s.expired = oldest[0].Last()
-		s.recent.dropThrough(s.expired, 0) // or Backlog would go on counting them
-	}
-}
-
-func (l *Ledger) unneeded(stream int) uint64 { return max(l.floor(stream), l.stocks[stream].expired) }
-
 // Touched returns the streams that have gained values since the last call.
 func (l *Ledger) Touched() []int { return l.touched.take() }
 
@@ -90,9 +68,6 @@ func (l *Ledger) TidyIfDue() {
 		l.tidyStocks()
 	}
 }
-
-// FirstKept is the first value of an outbox that is neither acknowledged nor past its keep.
-func (l *Ledger) FirstKept(stream int) uint64 { return l.unneeded(stream) + 1 }
 
 // Tidy lets go of values in memory that are consumed or on disk.
 func (l *Ledger) Tidy() {
@@ -107,7 +82,7 @@ func (l *Ledger) tidyStocks() {
 		if l.Flows[stream].Watched {
 			spare = watchedBytes
 		}
-		s.recent.dropThrough(max(l.unneeded(stream), s.Stored), spare)
+		s.recent.dropThrough(max(l.floor(stream), s.Stored), spare)
 		return len(s.recent.list) > 0
 	})
 }
@@ -140,7 +115,7 @@ func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chun
 	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
 		return s.recent.read(seq, maxBytes, into)
 	}
-	kept := max(seq, l.unneeded(stream)+1)
+	kept := max(seq, l.floor(stream)+1)
 	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
 		return s.recent.read(seq, maxBytes, into)
 	}
@@ -152,8 +127,7 @@ func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chun
 		return maxBytes > 0
 	})
 	if len(into) == before && l.Graph.IsOutbox(stream) {
-		// An earlier run of this replica, or the one it was copied from, expired them.
-		s.expired = s.Stored
+		// Before format 3, each replica expired values by itself.
 		return s.recent.read(seq, maxBytes, into)
 	}
 	if len(into) == before {
@@ -200,7 +174,7 @@ func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.n
 
 func (l *Ledger) plainBacklog(stream int) int64 {
 	s := l.stock(stream)
-	floor := l.unneeded(stream)
+	floor := l.floor(stream)
 	if floor >= s.Stored {
 		if floor >= l.Flows[stream].Head {
 			return 0
@@ -221,7 +195,7 @@ func (l *Ledger) plainBacklog(stream int) int64 {
 // RoughBacklog is Backlog without the disk. It takes the values that still wait to be of the
 // same mean size as those since the last measure.
 func (l *Ledger) RoughBacklog(stream int) int64 {
-	s, floor, head := l.stock(stream), l.unneeded(stream), l.Flows[stream].Head
+	s, floor, head := l.stock(stream), l.floor(stream), l.Flows[stream].Head
 	if floor >= s.Stored {
 		return l.Backlog(stream)
 	}

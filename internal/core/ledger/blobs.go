@@ -169,7 +169,7 @@ func (l *Ledger) queueNamed(stream int, n named) {
 // namedBacklog ends the uses by a stream's values that are no longer kept, and returns the size of the rest.
 func (l *Ledger) namedBacklog(stream int) int64 {
 	s := &l.stocks[stream]
-	for ; len(s.named) > 0 && s.named[0].last <= l.unneeded(stream); s.named = s.named[1:] {
+	for ; len(s.named) > 0 && s.named[0].last <= l.floor(stream); s.named = s.named[1:] {
 		l.endUse(folder{chunkKeys, l.Flows[stream].ID}, string(numberKey(s.named[0].last)), blob.ID{})
 		s.namedBytes -= int64(s.named[0].bytes)
 	}
@@ -247,9 +247,6 @@ func (l *Ledger) GainedBlobs() (gained []Use) {
 
 // NamesState reports whether any of a component's state is a blob.
 func (l *Ledger) NamesState(c int) bool { return len(l.uses[l.stateFolder(c, false)]) > 0 }
-
-// Gone returns the last value of a stream that is no longer kept.
-func (l *Ledger) Gone(stream int) uint64 { return l.unneeded(stream) }
 
 // UsesBlobs reports whether anything saved names a blob.
 func (l *Ledger) UsesBlobs() bool { return len(l.uses) > 0 }

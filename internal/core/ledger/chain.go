@@ -92,6 +92,9 @@ func (b *Metadata) extendChain(term uint64, c *Command, record, program []byte) 
 	if c.Rules > next.Rules {
 		b.adoptRules(&next)
 	}
+	if c.Overrules {
+		b.reportRepair()
+	}
 	b.View = &next
 	b.clearStalls()
 	if c.Nonce != 0 {

@@ -100,16 +100,13 @@ type streamChange struct {
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.file()
-	for stream := range l.stocks {
-		l.Expire(stream, l.Time)
-	}
 	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.turnOver()
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))
 	for stream := range l.stocks {
-		s, floor := &l.stocks[stream], l.unneeded(stream)
+		s, floor := &l.stocks[stream], l.floor(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
 		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {

@@ -60,8 +60,8 @@ func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 			age   time.Duration
 			first uint64
 		}{{59 * time.Minute, 1}, {61 * time.Minute, 2}} {
-			if r.Expire(out, r.Time+int64(by+c.age)); r.FirstKept(out) != c.first {
-				t.Errorf("corrected by %v: after %v the first value kept is %d", by, c.age, r.FirstKept(out))
+			if first := r.Outlived(out, r.Time+int64(by+c.age)) + 1; first != c.first {
+				t.Errorf("corrected by %v: after %v the first value kept is %d", by, c.age, first)
 			}
 		}
 	}

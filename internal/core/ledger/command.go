@@ -18,6 +18,9 @@ type Command struct {
 	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
 	Nonce uint64 `json:"nonce,omitempty"`
 
+	// Sum is that of the leader's state just before the record. Encode fills it in; see dissent.go.
+	Sum uint64 `json:"sum,omitempty"`
+
 	// Continuity records that only the leader makes.
 	Found           *Found           `json:"found,omitempty"`
 	Plan            *Plan            `json:"plan,omitempty"`
@@ -25,6 +28,8 @@ type Command struct {
 	Remove          *MemberID        `json:"remove,omitempty"`
 	// Rules brings the Body under CurrentRules. It comes alone, or with Found.
 	Rules int `json:"rules,omitempty"`
+	// Overrules comes with Rules if the holders differed, and the leader's state was found to be the right one.
+	Overrules bool `json:"overrules,omitempty"`
 
 	// Continuity records that members ask for.
 	Invite   *Invite           `json:"invite,omitempty"`
@@ -56,8 +61,11 @@ type Command struct {
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
 	Reserve   *Reserve `json:"reserve,omitempty"`
 	Unreserve []uint64 `json:"unreserve,omitempty"`
-	// Barrier changes nothing. Once it is saved, so is everything before it.
+	// Expire is the leader's too.
+	Expire []Expiry `json:"expire,omitempty"`
+	// Barrier changes nothing. Once it is saved, so is everything before it. With Audit, it has a Sum.
 	Barrier *struct{} `json:"barrier,omitempty"`
+	Audit   bool      `json:"-"`
 }
 
 // Found is the first record of a Body.

@@ -155,7 +155,11 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 		if old != None {
 			flows[stream] = b.Flows[old]
 			// What an earlier keep setting let go stays gone under a more generous one.
-			if b.Graph.IsOutbox(old) {
+			switch {
+			case !b.Graph.IsOutbox(old):
+			case b.View.Mended():
+				flows[stream].Dropped = b.floor(old)
+			default:
 				flows[stream].Acked = b.floor(old)
 			}
 			continue

@@ -110,19 +110,7 @@ func blame(text []byte) (component, cause string, size int) {
 
 // DroppedFailures counts the values that the error stream has let go, and that the owner has
 // neither read past nor dismissed.
-func (l *Ledger) DroppedFailures() uint64 {
-	flow := l.Flows[ErrorStream]
-	seen := max(flow.Acked, l.DismissedErrors)
-	if seen == flow.Head {
-		return 0
-	}
-	l.Expire(ErrorStream, 0)
-	gone := l.unneeded(ErrorStream)
-	if s := l.stock(ErrorStream); s.Added > keptErrorBytes || s.Cleared > gone {
-		// What expired before this replica started shows only by its absence.
-		for _, oldest := range l.Read(ErrorStream, gone+1, 1, nil) {
-			gone = oldest.First - 1
-		}
-	}
-	return max(gone, seen) - seen
+func (b *Metadata) DroppedFailures() uint64 {
+	seen := max(b.Flows[ErrorStream].Acked, b.DismissedErrors)
+	return max(b.floor(ErrorStream), seen) - seen
 }

@@ -19,6 +19,8 @@ type Ledger struct {
 	Index, Term uint64
 	// KeepFrom is the leader's last word on how much log a lagging holder still needs.
 	KeepFrom uint64
+	// Dissent is set once a committed record has shown that this state is not the leader's. No checkpoint has it.
+	Dissent Dissent
 
 	keys
 	blobUses
@@ -65,7 +67,10 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 		if l.View != before && len(before.Holders.Outgoing) == 0 && len(l.View.Holders.Outgoing) > 0 {
 			l.View.JointAt = Place{Index: index, Term: term} // nobody has seen the new View yet
 		}
-		l.Void = l.Void || rejection != nil
+		if rejection != nil {
+			l.Void = true
+			l.dissent(record, rejection)
+		}
 		each(result, rejection)
 	}
 	l.endConsumedUses()

@@ -57,8 +57,8 @@ func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
 	for range 10 {
 		r.append(ErrorStream, failure)
 	}
-	if r.Expire(ErrorStream, 0); r.FirstKept(ErrorStream) != 4 {
-		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", r.FirstKept(ErrorStream))
+	if first := r.Outlived(ErrorStream, 0) + 1; first != 4 {
+		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", first)
 	}
 }
 

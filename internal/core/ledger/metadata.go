@@ -88,6 +88,8 @@ type Flow struct {
 	Reader  uint64 `json:"r,omitempty"`
 	Acked   uint64 `json:"a,omitempty"`
 	Claimed uint64 `json:"c,omitempty"`
+	// Dropped is the last value that an outbox has let go, read or not, for its age or bulk or under an earlier keep.
+	Dropped uint64 `json:"x,omitempty"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
 	// Lease is that of the last claim. A successor claims nothing until the one before has run out.
@@ -111,6 +113,8 @@ type shelf interface {
 	requeue(stream int, seq uint64, chunk Chunk)
 	// letGo follows the end of a reservation.
 	letGo(id blob.ID)
+	// layoutSum covers the earlier layouts of all stored state.
+	layoutSum() uint64
 	// leave comes just before a deploy.
 	leave(k *carry)
 	// reshape follows a deploy. kept gives each new stream's old position, or None.
@@ -174,6 +178,9 @@ func (b *Metadata) apply(term uint64, record []byte) (Result, *Rejection) {
 		if json.Unmarshal(text, &command) != nil {
 			return Result{}, errMalformed
 		}
+		if command.Sum != 0 && command.Sum != b.sumFor(&command) {
+			return Result{}, errOtherState
+		}
 		if command.Continues() {
 			return b.extendChain(term, &command, text, r.Rest())
 		}
@@ -187,6 +194,9 @@ func (b *Metadata) Encode(command Command) []byte {
 	var program []byte
 	if command.Continues() {
 		command.Prev = b.View.Head
+	}
+	if command.Found == nil && (command.Plan != nil || command.Rules != 0 || command.Audit) {
+		command.Sum = b.sumFor(&command)
 	}
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
 		// The program travels beside the record, so that the chain stays small.
@@ -219,6 +229,9 @@ func (b *Metadata) applyFlowCommand(c *Command) (Result, *Rejection) {
 		return Result{}, b.reserve(c.Reserve)
 	case c.Unreserve != nil:
 		b.unreserve(c.Unreserve)
+		return Result{}, nil
+	case c.Expire != nil:
+		b.expire(c.Expire)
 		return Result{}, nil
 	case c.Barrier != nil:
 		return Result{}, nil

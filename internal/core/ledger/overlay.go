@@ -42,7 +42,7 @@ func (o *overlay) write(f folder, writes []byte) {
 	o.blocks[last] = wire.AppendBytes(binary.AppendUvarint(o.blocks[last], f.number()), writes)
 	o.bytes += len(o.blocks[last]) - before
 	if !f.takesSteps() {
-		o.latest.index(o.blocks[last][before:])
+		o.latest.index(o.blocks[last][before:], false)
 	}
 }
 
@@ -67,7 +67,7 @@ func (o *overlay) indexSome() bool {
 		r.Uint()
 	}
 	runs = runs[:len(runs)-len(r.Rest())]
-	o.latest.index(runs)
+	o.latest.index(runs, true)
 	o.at += len(runs)
 	return true
 }
@@ -78,14 +78,18 @@ func (l *Ledger) PrepareReads() bool { return l.fresh.indexSome() || l.flushing.
 // all returns every folder's keys. It changes nothing in o.
 func (o *overlay) all() (latest changedKeys) {
 	for _, block := range o.blocks {
-		latest.index(block)
+		latest.index(block, false)
 	}
 	return latest
 }
 
-func (c *changedKeys) index(runs []byte) {
+// index takes in runs. With stepsOnly it leaves out those that write has indexed, or an old one would hide a newer.
+func (c *changedKeys) index(runs []byte, stepsOnly bool) {
 	for r := wire.NewReader(runs); r.More(); {
-		number := r.Uint()
+		number, writes := r.Uint(), r.Bytes()
+		if stepsOnly && !folderOf(number).takesSteps() {
+			continue
+		}
 		keys := (*c)[number]
 		if *c == nil {
 			*c = changedKeys{}
@@ -94,7 +98,7 @@ func (c *changedKeys) index(runs []byte) {
 			keys = map[string][]byte{}
 			(*c)[number] = keys
 		}
-		for key, value := range eachWrite(r.Bytes()) {
+		for key, value := range eachWrite(writes) {
 			keys[wire.View(key)] = value
 		}
 	}

@@ -134,7 +134,9 @@ func (s *Sender) digest(typeTag uint32, values []byte) {
 
 // input is all that a send needs to know of a graph.
 type input struct {
+	// It holds only for this graph and name. A rollback brings the same graph back.
 	graph *Graph
+	name  string
 	// component is None if the graph has none of the sender's name.
 	component, inbox int
 	// tag is the inbox's TypeTag, and open says that clients may send to it.
@@ -144,10 +146,10 @@ type input struct {
 
 func (b *Metadata) inputOf(sender *Sender) *input {
 	in, g := &sender.found, b.Graph
-	if in.graph != g {
-		*in = input{graph: g, component: None}
+	if in.graph != g || in.name != sender.Input {
+		*in = input{graph: g, name: sender.Input, component: None}
 		if c, ok := g.Index(sender.Input); ok {
-			*in = input{g, c, g.Nodes[c].Inbox, TypeTag(g.Components[c].Inbox), g.Components[c].Edge == shape.Input}
+			*in = input{g, sender.Input, c, g.Nodes[c].Inbox, TypeTag(g.Components[c].Inbox), g.Components[c].Edge == shape.Input}
 		}
 	}
 	return in

@@ -93,6 +93,7 @@ func TestFailuresDroppedForTheirBulkAreCountedAfterARestart(t *testing.T) {
 	for range 10 {
 		r.failIn("count", strings.Repeat("x", 9<<20), 1)
 	}
+	r.must(Command{Expire: []Expiry{{Through: r.Outlived(ErrorStream, 0)}}})
 	want(t, []uint64{r.DroppedFailures()}, 3)
 	r.restart()
 	want(t, []uint64{r.DroppedFailures()}, 3)

@@ -82,6 +82,9 @@ const (
 	// KeepInterval while the log grows.
 	ReconfigInterval = 100 * time.Millisecond
 	KeepInterval     = time.Second
+	// While values flow, the leader looks for those past their keep every ExpiryInterval, and has the replicas compare their states every AuditInterval.
+	ExpiryInterval = 10 * time.Second
+	AuditInterval  = time.Minute
 )
 
 // Commits.

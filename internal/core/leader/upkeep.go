@@ -1,0 +1,54 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// expiryBytes of log at most pass between looks for what has outlived its keep.
+const expiryBytes = 4 << 20
+
+// upkeep paces the records that only a Body at work needs. It never wakes an idle one.
+type upkeep struct {
+	expiredAt, auditedAt time.Duration
+	// The members' records have had so many bytes since each.
+	sinceExpiry, sinceAudit int
+}
+
+func (u *upkeep) count(w *waiter) {
+	if w.link != nil || w.epoch != 0 {
+		u.sinceExpiry, u.sinceAudit = u.sinceExpiry+w.size, u.sinceAudit+w.size
+	}
+}
+
+func (l *Leader) pollUpkeep() {
+	now := l.member.Now
+	if l.sinceExpiry >= expiryBytes || l.sinceExpiry > 0 && now-l.expiredAt >= timing.ExpiryInterval {
+		l.expireAll()
+	}
+	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval {
+		l.auditedAt, l.sinceAudit = now, 0
+		l.decide(ledger.Command{Barrier: &struct{}{}, Audit: true}, nil)
+	}
+}
+
+func (l *Leader) expireAll() {
+	l.expiredAt, l.sinceExpiry = l.member.Now, 0
+	for stream := range l.saved.Flows {
+		l.expire(stream)
+	}
+}
+
+// expire has the log drop what a saved stream no longer keeps, and returns the last such value.
+func (l *Leader) expire(stream int) uint64 {
+	// The time and the ages must have taken the same steps.
+	gone := l.saved.Outlived(stream, l.saved.View.Clock.At(l.clock.Steady(l.member.Now)))
+	id := l.saved.Flows[stream].ID
+	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f ledger.Flow) bool { return f.ID == id && f.Dropped < gone }) {
+		l.decide(ledger.Command{Expire: []ledger.Expiry{{Flow: id, Through: gone}}}, nil)
+	}
+	return gone
+}
