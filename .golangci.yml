@@ -35,6 +35,7 @@ linters:
             - { pkg: github.com/hearthnet/bodyline/internal/core/leader$, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/gateway, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/worker, desc: only body wires this part }
+            - { pkg: github.com/hearthnet/bodyline/internal/core/accord, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/restart, desc: only body wires this part }
         foundations:
           files: ["**/internal/core/ledger/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]

@@ -2,7 +2,6 @@ package main
 
 import (
 	"archive/zip"
-	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -107,9 +106,5 @@ func writeArchive(t *testing.T, folder, program string, play func(dir string, ha
 	play(dir, 2)
 	must(t, host.cmd.Process.Signal(syscall.SIGKILL))
 	host.wait()
-
-	file, err := os.OpenFile(filepath.Join(folder, *newFormat+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	must(t, err)
-	archive := zip.NewWriter(file)
-	must(t, errors.Join(archive.AddFS(os.DirFS(root)), archive.Close(), file.Close()))
+	zipFolder(t, root, filepath.Join(folder, *newFormat+".zip"))
 }

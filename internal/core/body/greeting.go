@@ -59,9 +59,10 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	m.clock.Announce(&now)
+	m.accord.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
-		now.Ready, now.Installing, now.Priority = now.Started && !m.local.Stalled(), r.Installing() || m.custody.Installing(), m.election.Priority()
+		now.Ready, now.Installing, now.Priority = now.Started && m.local.Ready(), r.Installing() || m.custody.Installing(), m.election.Priority()
 		now.Awaits, now.Ballot = m.check.Awaits(), m.election.Ballot()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/custody"
 	"github.com/hearthnet/bodyline/internal/core/election"
@@ -34,6 +35,7 @@ type Member struct {
 	router   *relay.Router
 	peers    *peers.Set
 	check    *restart.Check
+	accord   *accord.Accord
 	election *election.Election
 	clock    *bodytime.Clock
 	gateway  *gateway.Gateway
@@ -64,7 +66,7 @@ func New(config Config, env Env) (*Member, error) {
 	m.router = relay.New(self, env, sessions{m})
 	self.Env = m.router
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers, m.router)
-	m.check = restart.New(self, m.peers, owner{m})
+	m.check, m.accord = restart.New(self, m.peers, owner{m}), accord.New(self, m.peers)
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock)
 	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
@@ -174,6 +176,9 @@ func (m *Member) advance() {
 	m.local.Replica.Advance()
 	if !m.healthy() {
 		return
+	}
+	if m.accord.Poll() {
+		m.retireReplica("its state differs from that of the other holders")
 	}
 	m.followRole()
 	if saved := m.local.Saved(); saved != nil {

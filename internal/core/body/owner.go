@@ -47,9 +47,6 @@ func (o owner) SendTo(replicaID uint64, message []byte, bulk bool) {
 }
 
 func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Rejection) {
-	if rejection != nil {
-		o.local.Env.Log("the log holds a rejected record", "reason", rejection.Reason)
-	}
 	if l := o.leader; l != nil && l.Term() == term {
 		l.Applied(result, rejection)
 	}

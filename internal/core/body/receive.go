@@ -119,6 +119,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		m.receiveFromLeader(p, &in)
 	case msg.KindBlobs:
 		m.local.Blobs.Receive(p.Key, &in)
+	case msg.KindForgo:
+		m.accord.Vouched()
 	case msg.KindVouch:
 		m.check.Vouched(in.Uint())
 	}

@@ -23,7 +23,7 @@ func (m *Member) pollElection() {
 	if m.local.Stalled() {
 		m.local.Lag.Stalled(m.local.Now)
 	}
-	if m.leader != nil && m.leader.ShouldResign() {
+	if m.leader != nil && (!m.local.MayLead() || m.leader.ShouldResign()) {
 		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky(), "lag", m.local.Lag.Mean().Round(time.Millisecond))
 		m.leader.Resign()
 		m.advance()
@@ -59,8 +59,10 @@ func (m *Member) followRole() {
 		m.election.Won()
 	}
 	if l := m.leader; l != nil && l.MayOpen() {
-		l.Open(false)
-		m.local.WakeAt(m.local.Now)
+		if may, overrules := m.accord.MayOpen(); may {
+			l.Open(overrules)
+			m.local.WakeAt(m.local.Now)
+		}
 	}
 }
 
@@ -90,12 +92,13 @@ func (m *Member) fork() {
 // Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
 // in reach has started from an old image. Those replicas then count again.
 func (m *Member) Vouch() error {
-	rebooted := m.local.Active() && m.check.Vouch()
-	if m.local.Replica == nil || m.local.Replica.Standing() != replica.Copied || !m.local.Active() {
-		if rebooted {
+	moved := m.local.Replica != nil && m.local.Replica.Standing() == replica.Copied
+	awaited := m.local.Active() && (m.check.Vouch() || !moved && m.accord.Vouch())
+	if !moved || !m.local.Active() {
+		if awaited {
 			return nil
 		}
-		return errors.New("this host's data does not look moved or copied, and no host waits after a reboot, so there is nothing to vouch for")
+		return errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for")
 	}
 	m.local.Halting = true
 	m.local.Replica.Vouch(func() { m.restart(nil) })

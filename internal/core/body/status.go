@@ -47,6 +47,8 @@ type Status struct {
 	Idle bool
 	// Removed and Forked are final: the member was removed, or met another history of its Body.
 	Removed, Forked bool
+	// Split says that the holders' states differ, and that only the owner can choose among them.
+	Split bool
 }
 
 // Status reports what this member knows now.
@@ -74,6 +76,7 @@ func (m *Member) Status() Status {
 	}
 	if s.Reason = m.streamClient.health; s.Leader == 0 {
 		s.Reason = m.whyNoLeader()
+		_, s.Split = m.accord.Stopped()
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a replica that was handed back is of no concern, whatever has happened to it.
@@ -84,7 +87,7 @@ func (m *Member) Status() Status {
 	}
 	s.Running = m.worker.Running()
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
-	s.Vouchable = s.Vouchable || s.Leader == 0 && m.waiting() != ""
+	s.Vouchable = s.Vouchable || s.Leader == 0 && (m.waiting() != "" || m.accord.Waiting())
 	// Without a majority there is nobody to hand anything to.
 	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(view.Holders) || len(s.Up) == 1
 	return s
@@ -105,6 +108,8 @@ func (m *Member) disk() msg.Disk {
 		return msg.DiskFull
 	case r == nil && m.config.NoStorage != "":
 		return msg.DiskBroken
+	case m.accord.Dissent().Index != 0:
+		return msg.DiskDiffers
 	case full:
 		return msg.DiskNearlyFull
 	case r != nil && m.local.Clogged():
@@ -127,6 +132,8 @@ func (m *Member) diskTrouble() string {
 		return "its data was copied or moved, or given a new owner, mode or link after a crash, so it may be old; it will be replaced, or if it is not old you can vouch for it on this host"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
+	case m.accord.Dissent().Index != 0:
+		return fmt.Sprintf("its state differs from the leader's (%s); it will be replaced once the others are known to be right", m.accord.Dissent().Reason)
 	case m.local.Replica.Stalled(m.local.Env.Now()) >= timing.StallTime:
 		return "its disk has stalled"
 	}
@@ -136,11 +143,14 @@ func (m *Member) diskTrouble() string {
 // whyNoLeader explains why this member has no leader stream.
 func (m *Member) whyNoLeader() string {
 	view := m.View()
+	differ, _ := m.accord.Stopped()
 	switch {
 	case m.local.Removed:
 		return "this member was removed from the Body"
 	case m.local.Forked:
 		return "this Body has two histories, so this host has stopped and keeps its data as it was"
+	case differ != "":
+		return differ
 	case m.waiting() != "":
 		return m.waiting() + "; if no disk in reach was restored or cloned, `bodyline vouch` on any of these hosts goes on without waiting"
 	case m.leader != nil || m.peers.Leading() != nil:

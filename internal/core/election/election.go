@@ -107,7 +107,7 @@ func (e *Election) relayed() bool {
 // that it is out: its log may be the only one that can win among those who have not.
 func (e *Election) eligible() bool {
 	r, saved := e.member.Replica, e.member.Saved()
-	return saved != nil && saved.View.Holders.Votes(r.ReplicaID()) && !e.member.Stalled() && !r.Last().Before(r.VoteGuard()) &&
+	return e.member.MayLead() && saved.View.Holders.Votes(r.ReplicaID()) && !e.member.Stalled() && !r.Last().Before(r.VoteGuard()) &&
 		(!e.member.View().Retired(r.ReplicaID()) || len(saved.View.Holders.Outgoing) > 0)
 }
 

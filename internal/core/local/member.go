@@ -36,6 +36,8 @@ type Member struct {
 
 	// Leads is set while the member has a leader part.
 	Leads bool
+	// Outdone is set once another holder is known to have the right state, so that this one must not lead.
+	Outdone bool
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.
 	Removed, Forked, Halting, Stopped bool
 
@@ -77,6 +79,19 @@ func (m *Member) Active() bool { return !m.Removed && !m.Forked && !m.Halting &&
 
 // Stalled reports whether the replica has waited too long for its disk to count.
 func (m *Member) Stalled() bool { return m.Replica.Stalled(m.Now) >= timing.StallTime }
+
+// Ready reports whether the replica counts toward a majority. One that dissents does only if it is known to be wrong:
+// otherwise its log would save what a wrong leader does.
+func (m *Member) Ready() bool {
+	dissent := m.Replica.Dissent()
+	return !m.Stalled() && (dissent.Index == 0 || dissent.Overruled)
+}
+
+// MayLead reports whether the member has a state that the Body could go on from.
+func (m *Member) MayLead() bool {
+	saved := m.Saved()
+	return saved != nil && (!m.Outdone || saved.View.Mended())
+}
 
 // Clogged reports whether the replica has waited too long for its state store to apply anything.
 // It still votes and saves the log, but is no use as a leader.

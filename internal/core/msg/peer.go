@@ -23,6 +23,7 @@ const (
 	KindProbe // a number for KindEcho to bring back
 	KindEcho
 	KindRelay // an envelope of package relay, without boot or count
+	KindForgo // the owner's word that an upgrade need wait for no other holder
 )
 
 // Presence is what a member announces whenever it changes.
@@ -42,6 +43,7 @@ type Presence struct {
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
 	Ballot
+	Accord
 	// Leading is the term that the member leads, and Open says that it takes leader streams.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
@@ -72,6 +74,24 @@ type Ballot struct {
 	// Failed counts its campaigns that ran out of time, and Load its components.
 	Failed int `json:"failed,omitempty"`
 	Load   int `json:"load,omitempty"`
+}
+
+// Accord is a member's part in settling whose state is right; see package accord.
+type Accord struct {
+	// Dissent and Overruled are those of its ledger.
+	Dissent   uint64 `json:"dissent,omitempty"`
+	Overruled bool   `json:"overruled,omitempty"`
+	// A leader that hears of a dissent Asks who has applied its log up to an index, and each that has Upholds it.
+	Asks    uint64 `json:"asks,omitempty"`
+	Upholds uint64 `json:"upholds,omitempty"`
+	// Refill is the replica that a leader wants given up.
+	Refill uint64 `json:"refill,omitempty"`
+	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.
+	Tally     ledger.Tally `json:"tally,omitzero"`
+	Stateless bool         `json:"stateless,omitempty"`
+	// Unopened says why a leader starts no work, and Split that no wait will help.
+	Unopened string `json:"unopened,omitempty"`
+	Split    bool   `json:"split,omitempty"`
 }
 
 // Greeting opens every session, and follows each change of Presence.
@@ -129,5 +149,6 @@ const (
 	DiskNearlyFull Disk = "nearly full"
 	DiskFull       Disk = "full"
 	DiskBroken     Disk = "not working"
+	DiskDiffers    Disk = "out of step"
 	DiskClogged    Disk = "not keeping up"
 )

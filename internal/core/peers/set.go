@@ -106,7 +106,7 @@ func (s *Set) Leading() (best *Peer) {
 // Ready reports whether the replica with an id can vote and write at present.
 func (s *Set) Ready(replicaID uint64) bool {
 	if replicaID == s.member.Replica.ReplicaID() {
-		return !s.member.Stalled()
+		return s.member.Ready()
 	}
 	p := s.WithReplica(replicaID)
 	return p != nil && p.Greeting.Ready

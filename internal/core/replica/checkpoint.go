@@ -145,7 +145,7 @@ func (r *Replica) SetRoom(bytes int64) {
 }
 
 func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
-	if r.ledger == nil || r.checkpointing || r.installing {
+	if r.Ledger() == nil || r.checkpointing || r.installing {
 		return never
 	}
 	behind := r.ledger.Index - r.checkpoint.Index

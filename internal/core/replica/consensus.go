@@ -188,14 +188,14 @@ func (r *Replica) Advance() {
 }
 
 func (r *Replica) applyWaiting() {
-	for len(r.applies) > 0 && !r.Congested() && r.Err() == nil {
+	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && r.Err() == nil {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
 		height, reserved := r.ledger.View.Height, r.ledger.LastReserved()
 		for _, entry := range request.Entries {
 			r.apply(entry)
 		}
-		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved
+		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.Mended()
 		r.respond(request.Responses)
 	}
 	r.noteCongestion()

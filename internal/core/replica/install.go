@@ -17,7 +17,7 @@ type incoming struct {
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
-func (r *Replica) Installing() bool { return r.ledger == nil || r.receiving() }
+func (r *Replica) Installing() bool { return r.Ledger() == nil || r.receiving() }
 
 // receiving reports whether a snapshot is under way. A leader that steps down drops its own without a word.
 func (r *Replica) receiving() bool {

@@ -121,7 +121,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 		return fmt.Errorf("%w: the log lacks committed entries", disk.ErrDamaged)
 	}
 	// A reboot must ask the holders that this disk knows of. Earlier ones may have left for good.
-	for r.ledger != nil && r.ledger.Index < r.meta.commit && r.unwritten() < r.mostUnwritten() {
+	for r.Ledger() != nil && r.ledger.Index < r.meta.commit && r.unwritten() < r.mostUnwritten() {
 		if err := replay(r.Storage.Log, r.ledger, r.meta.commit); err != nil {
 			return err
 		}
@@ -185,7 +185,21 @@ func (r *Replica) SaveWitnesses() uint64 {
 }
 
 // Ledger is the saved state, or nil while the replica has none that it can trust.
-func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+func (r *Replica) Ledger() *ledger.Ledger {
+	if r.Dissent().Index != 0 {
+		return nil
+	}
+	return r.ledger
+}
+
+// Dissent is that of the ledger, which then takes no more entries or checkpoints. The log goes on.
+// A restart judges the same entry again, so it mends a difference that was only in memory.
+func (r *Replica) Dissent() ledger.Dissent {
+	if r.ledger == nil {
+		return ledger.Dissent{}
+	}
+	return r.ledger.Dissent
+}
 
 // Replayed reports whether the ledger has applied all that an earlier boot may have.
 func (r *Replica) Replayed() bool { return r.ledger.Index >= min(r.loaded, r.log.last()) }

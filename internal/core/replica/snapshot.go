@@ -34,6 +34,7 @@ type snapshots struct {
 	offered Position
 	// installing is set from Raft's acceptance of a snapshot until the switch is on disk.
 	installing bool
+	held       bool
 }
 
 type outgoing struct {
@@ -70,8 +71,11 @@ func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
 	return nil
 }
 
+// HoldSnapshots says whether new snapshots must wait, because this replica's state is in question.
+func (r *Replica) HoldSnapshots(held bool) { r.held = held }
+
 func (r *Replica) beginSnapshot(replicaID uint64) {
-	if !r.Owner.Reaches(replicaID) {
+	if r.held || !r.Owner.Reaches(replicaID) {
 		r.breakSnapshot(replicaID)
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return

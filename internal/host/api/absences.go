@@ -39,7 +39,7 @@ func isOutdated(problem string) bool {
 
 // advise is margin, but for what only the links show. The usual advice ends with recovery, which would leave a sound Body behind.
 func advise(s body.Status, links dials) (survives int, advice string) {
-	if survives, advice = margin(s); survives > 0 || s.Forked || len(s.Up) == len(s.View.Members) && len(s.Unfit) == 0 && s.Majority {
+	if survives, advice = margin(s); survives > 0 || s.Forked || s.Split || len(s.Up) == len(s.View.Members) && len(s.Unfit) == 0 && s.Majority {
 		return survives, advice
 	}
 	for _, link := range links() {

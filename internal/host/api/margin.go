@@ -59,6 +59,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, ""
 	case s.Forked:
 		return 0, "choose the history to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
+	case s.Split:
+		return 0, "choose the state to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
 	case t.spare > 0 && dialable == 1:
 		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
 	case t.spare > 0 && dialable > 1:

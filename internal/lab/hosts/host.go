@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
@@ -67,6 +68,7 @@ type Host struct {
 	boots      uint64
 	// crashes describes each exit that nobody asked for.
 	crashes []string
+	logRead int
 }
 
 type process struct {
@@ -218,10 +220,17 @@ func (h *Host) Boots() uint64 {
 	return h.boots
 }
 
-// Crashes returns, and forgets, the exits that nobody asked for.
+// Crashes returns, and forgets, the exits that nobody asked for, and the committed records that the host has rejected.
 func (h *Host) Crashes() []string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	log, _ := os.ReadFile(h.Dir + ".log")
+	for line := range strings.Lines(string(log[min(h.logRead, len(log)):])) {
+		if strings.Contains(line, accord.Differs) {
+			h.crashes = append(h.crashes, h.Name+" logged: "+line)
+		}
+	}
+	h.logRead = bytes.LastIndexByte(log, '\n') + 1
 	crashes := slices.Clone(h.crashes)
 	h.crashes = nil
 	return crashes

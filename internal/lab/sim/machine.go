@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
@@ -322,6 +323,9 @@ func (p *process) Restart(err error) {
 // Log implements body.Env.
 func (p *process) Log(message string, attrs ...any) {
 	p.trace(p.name, message, attrs)
+	if message == accord.Differs && !p.suspect && !p.outsidePromises {
+		p.fail("%s rejected a committed record: %v", p.name, attrs)
+	}
 	p.stir(p.machine)
 	if strings.HasSuffix(message, "from the calendars") {
 		p.noteGuess()
