@@ -66,6 +66,8 @@ type Builder interface {
 	// State gives the type of what the component stores. A deploy keeps saved state and timers
 	// while the Key and every layout string stay the same, and the type does or is converted.
 	State(t *Type, layout ...string)
+	// Memo is State for a Waker that once had none. The timers that it saved then stay its own, so t must never change.
+	Memo(t *Type)
 	// Key compiles the optional "key" attribute over vars, into a string to store state under.
 	// Without the attribute the string is always "".
 	Key(vars ...Var) *Expr

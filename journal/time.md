@@ -23,10 +23,11 @@ Members pass on only a steady time, named by the term that started it. The Body'
 step takes effect on each host exactly when an epoch ends. A timer is saved with its epoch, and a runner adds the corrections since
 then as it loads it. Nothing is rewritten. Both stories then passed for all 400 seeds.
 
-A step forward does not move timers from before the last guess, because for them it is time that really passed. A step back
-moves all. That is wrong for a long timer that outlived a guess into the future: it stays as early as the guess made it.
+A step does not move timers from before the last guess: for them it changes how long the Body was down. That length is the sum of
+all jumps since, and never less than none, so steps that cancel out change nothing. At first only a step forward was treated so, and a step back
+moved every timer, which [aged everything by the date that a board booted with](bugs/slow-clocks-at-boot.md).
 
-Dates must not move, so `schedule` and `during` begin again instead.
+Dates must not move, so `schedule` and `during` begin again instead. A schedule [remembers what it has run](bugs/schedule-runs-twice.md).
 
 ## Times that are not timers
 

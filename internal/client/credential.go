@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -67,12 +68,16 @@ func Inspect(dir string) (*host.Identity, error) {
 	return identity, err
 }
 
-// Pick returns the one view whose Body's identity starts with prefix, or that has it for a name.
+// Pick returns the one view whose Body's identity starts with prefix, or that has it for a name. Any Body may
+// take any name, so none stands in the way of an identity that is as long as those that are printed.
 func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
+	identified := slices.ContainsFunc(views, func(view *ledger.View) bool {
+		return len(prefix) >= len(view.Body.Short()) && strings.HasPrefix(view.Body.String(), prefix)
+	})
 	var found *ledger.View
 	var names []string
 	for _, view := range views {
-		if strings.HasPrefix(view.Body.String(), prefix) || view.Labels[ledger.NameLabel] == prefix {
+		if strings.HasPrefix(view.Body.String(), prefix) || !identified && view.Labels[ledger.NameLabel] == prefix {
 			found, names = view, append(names, strings.TrimSpace(view.Body.Short()+" "+view.Labels[ledger.NameLabel]))
 		}
 	}

@@ -110,11 +110,14 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 	return l.Call(ctx, f)
 }
 
+// SaveView returns once the host's folder has all that View has shown, but for the plan.
+func (b *Body) SaveView() error { return b.host.saver.flush() }
+
 func (b *Body) publish(view *ledger.View, program *body.Program, running *MemberRun) {
-	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
-	if worthSaving(old.view, view) {
+	if worthSaving(b.View(), view) {
 		b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission})
 	}
+	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	close(old.replaced)
 	if b.Allowance().MemoryBytes > 0 {
 		b.host.budget.review()

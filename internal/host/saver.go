@@ -11,11 +11,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// worthSaving reports whether a view has changed in what a restarting host needs: whom to reach
-// and whom to let in. Plans change far more often, and are learnt again.
+// worthSaving reports whether a view has changed in more than a plan does. A restarting host and the
+// commands on its folder go by the saved one. Plans change far more often, and are learnt again.
 func worthSaving(old, view *ledger.View) bool {
-	lasting := func(v *ledger.View) []any { return []any{v.Members, v.Former, v.Holders, v.Tokens, v.Settings} }
-	return old != view && !reflect.DeepEqual(lasting(old), lasting(view))
+	lasting := func(v ledger.View) ledger.View {
+		v.Height, v.Head, v.Plan, v.Clock, v.Tenures = 0, ident.Hash{}, ledger.Plan{}, ledger.Clock{}, nil
+		return v
+	}
+	return old != view && !reflect.DeepEqual(lasting(*old), lasting(*view))
 }
 
 // saver writes memberships off the loops.

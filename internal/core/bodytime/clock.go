@@ -31,8 +31,12 @@ type Clock struct {
 	setbacks uint64
 	// checked says that it is near enough to the leader's to run components by.
 	checked bool
-	// unset says that this member started it without a calendar.
+	// unset says that this member started it without a calendar, and gap how far past the log's last entry.
 	unset bool
+	gap   int64
+	// guessed says that this member started it, at guessedAt, and that no two calendars have agreed since.
+	guessed   bool
+	guessedAt time.Duration
 
 	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
 	wallOffset time.Duration
@@ -44,7 +48,7 @@ type Clock struct {
 
 // New returns a clock that goes by this host's calendar until a leader tells it the time.
 func New(m *local.Member, set *peers.Set) *Clock {
-	return &Clock{member: m, peers: set, wallOffset: timing.Offset(m.Env.Wall().UnixNano(), m.Now)}
+	return &Clock{member: m, peers: set, jumpedAt: m.Now, wallOffset: timing.Offset(m.Env.Wall().UnixNano(), m.Now)}
 }
 
 // Checked reports whether the time is near enough to the leader's to run components by.

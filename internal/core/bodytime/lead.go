@@ -23,17 +23,20 @@ func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
 		if founding := speculative.View.Plan.Epoch == 0; !founding {
 			m.Env.Log("nobody in reach has kept the Body's time, so it is taken from the calendars")
 		}
+		c.term = term
 		target, found := c.calendar(speculative, true)
 		if !found {
 			target -= kept.Ahead
 		}
-		offset, c.term, c.unset = timing.Offset(target-kept.Skew, m.Now), term, !found
+		offset, c.unset = timing.Offset(target-kept.Skew, m.Now), !found
+		c.guessed, c.guessedAt = true, m.Now
 	}
 	// A step back would reorder steps. While the time is being eased, each round makes up most of the rest.
 	for c.earliest = offset; c.BodyTime(speculative) < speculative.Time; {
 		c.earliest += time.Duration(speculative.Time - c.BodyTime(speculative))
 	}
 	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
+	c.gap = max(1, c.BodyTime(speculative)-speculative.Time)
 }
 
 // Prepared reports whether a leader elected at a moment should go ahead. One that would have to go by
@@ -71,9 +74,8 @@ func (c *Clock) keptOffset(view *ledger.View) (best time.Duration, setbacks uint
 	return best, max(setbacks, view.Clock.Setbacks), found
 }
 
-// calendar returns the time by the calendars in reach, if most of them agree. With nothing better
-// to go by, it takes the earliest that the log allows, which fires no timer early if any is true.
-func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading int64, found bool) {
+// walls returns the readings of the calendars in reach that have been set, in order.
+func (c *Clock) walls() []int64 {
 	m := c.member
 	walls := append(make([]int64, 0, 8), int64(c.wallOffset+m.Now))
 	for _, p := range c.peers.All {
@@ -83,14 +85,28 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 	}
 	walls = slices.DeleteFunc(walls, func(wall int64) bool { return wall < earliestWall })
 	slices.Sort(walls)
-	if early, late, ok := agreed(walls); ok && guess {
+	return walls
+}
+
+// calendar returns the time by the calendars in reach, if most of them agree. With nothing better
+// to go by, it takes the earliest that the log allows, which fires no timer early if any is true.
+func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading int64, found bool) {
+	m, walls := c.member, c.walls()
+	kept, insists := c.Steady(m.Now)+speculative.View.Clock.Skew, m.Now-c.jumpedAt >= timing.LoneJumpDelay
+	early, late, agree := agreed(walls)
+	// Until its first outage, a Body has nothing to set against them but the calendar that it was founded by.
+	young := c.term == speculative.View.Clock.Term && speculative.View.Clock.Since == 1
+	switch c.guessed = c.guessed && !agree; {
+	case agree && !guess: // a calendar that has only begun to stray must not move the time
+		return min(max(kept, early), late), true
+	case agree && (insists || young || early >= speculative.Time-int64(timing.MaxEase)): // boards start with old dates, all alike
 		return early, true
-	} else if ok { // a calendar that has only begun to stray must not move the time
-		return min(max(c.Steady(m.Now)+speculative.View.Clock.Skew, early), late), true
 	}
-	alone := len(m.View().Members) == 1 && m.Now-c.jumpedAt >= timing.LoneJumpDelay
+	// A board's calendar is put forward soon after it starts, and a time that was taken from it is no better.
+	setRight := c.guessed && c.jumpedAt > c.guessedAt && c.jumpedAt-c.guessedAt < timing.LoneJumpDelay
+	alone := len(walls) == 1 && (len(speculative.View.Members) == 1 || c.guessed)
 	for _, wall := range walls {
-		if alone || guess && wall >= speculative.Time-int64(timing.ClockTolerance) {
+		if alone && (insists || setRight && wall > kept) || guess && wall >= speculative.Time-int64(timing.ClockTolerance) {
 			return wall, true
 		}
 	}
@@ -101,6 +117,9 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	kept := speculative.View.Clock
 	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
+	if r.Fresh {
+		r.Gap = c.gap
+	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)
 	steady := c.Steady(c.member.Now)

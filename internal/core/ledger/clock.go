@@ -25,6 +25,8 @@ type Clock struct {
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
 	Skew        int64        `json:"skew,omitempty"`
 	Corrections []Correction `json:"corrections,omitempty"`
+	// Outages has one for each time that the steady time was started since format 3, oldest first.
+	Outages []Outage `json:"outages,omitempty"`
 	// Ahead is added too, but dwindles to nothing by the steady time Until.
 	Ahead int64 `json:"ahead,omitempty"`
 	Until int64 `json:"until,omitempty"`
@@ -47,6 +49,8 @@ type Retiming struct {
 	// Fresh says that nobody in reach had kept the steady time, so the plan's leader started another.
 	Fresh bool `json:"fresh,omitempty"`
 	Unset bool `json:"unset,omitempty"`
+	// Gap comes with Fresh, and is how far past the log's last entry the time began. It is 0 only before format 3.
+	Gap int64 `json:"gap,omitempty"`
 	// Setbacks is added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
@@ -60,7 +64,7 @@ func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) 
 
 func (c Clock) after(plan *Plan) Clock {
 	r := plan.Retiming
-	c.Setbacks += r.Setbacks
+	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since = plan.Term, plan.Epoch
 	}
@@ -71,9 +75,9 @@ func (c Clock) after(plan *Plan) Clock {
 	if r.By == 0 {
 		return c
 	}
-	// For an older timer, a step forward is time that passed while the Body was down.
+	// For an older timer, a step changes how long the Body was down. Before format 3, only a step forward did.
 	correction := Correction{Before: plan.Epoch, By: r.By}
-	if r.By > 0 {
+	if r.By > 0 || len(c.Outages) > 0 {
 		correction.First = c.Since
 	}
 	c.Skew += r.By
@@ -86,8 +90,17 @@ func (c Clock) after(plan *Plan) Clock {
 func (c *Clock) Corrected(at int64, epoch uint64) int64 {
 	for _, correction := range c.Corrections {
 		if correction.First <= epoch && epoch < correction.Before {
-			at = int64(time.Unix(0, at).Add(time.Duration(correction.By)).Sub(time.Unix(0, 0))) // Sub saturates
+			at = moved(at, correction.By)
 		}
 	}
-	return at
+	if n := len(c.Outages); n == 0 || c.Outages[n-1].Before <= epoch {
+		return at
+	}
+	next := slices.IndexFunc(c.Outages, func(o Outage) bool { return epoch < o.Before })
+	return moved(at, c.Outages[next].moves())
+}
+
+// moved saturates.
+func moved(at, by int64) int64 {
+	return int64(time.Unix(0, at).Add(time.Duration(by)).Sub(time.Unix(0, 0)))
 }

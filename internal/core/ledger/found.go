@@ -33,7 +33,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
-	l.View.Clock.Corrections = old.Clock.Corrections
+	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, now); err != nil {
 		return err
 	}

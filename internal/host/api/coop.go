@@ -45,6 +45,10 @@ func setLabels(r *Request) (any, error) {
 	err := save(r.Context(), r.Body, ledger.Command{Label: changes}, func(v *ledger.View) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
 	})
+	if err == nil {
+		// The next command may look for the new name in this host's folder. If that fails, the host logs it and tries again.
+		_ = r.Body.SaveView()
+	}
 	return labelsOf(r.Body.View()), err
 }
 

@@ -1,19 +1,12 @@
 package kinds
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
 
-const (
-	minInterval  = time.Millisecond
-	defaultGrace = time.Minute
-	// horizonDays is far enough to find the next sunrise after a polar night, on any weekday.
-	horizonDays = 380
-)
+const minInterval = time.Millisecond
 
 // clockOnly is the Processor of a component that reads nothing.
 type clockOnly struct{}
@@ -48,81 +41,6 @@ func (i interval) Wake(ctx component.Context, _ string, due time.Time) error {
 	due = due.Add(max(ctx.Now().Sub(due), 0).Truncate(i.every))
 	ctx.Emit(0, component.Time(due))
 	ctx.SetTimer("", due.Add(i.every))
-	return nil
-}
-
-// schedule emits at moments of the day.
-type schedule struct {
-	clockOnly
-	calendar
-	moments []moment
-	runLate bool
-	grace   time.Duration
-}
-
-func buildSchedule(b component.Builder) component.Processor {
-	s := &schedule{runLate: choice(b, "late", "skip", "run") == "run", grace: positiveOr(b, "grace", defaultGrace)}
-	var texts []string
-	if b.Expr("at", nil).Type().Equal(component.StringType) {
-		texts = []string{component.Required[string](b, "at")}
-	} else if texts = component.Required[[]string](b, "at"); len(texts) == 0 {
-		b.Fail("at", "name at least one time")
-	}
-	for _, text := range texts {
-		s.moments = append(s.moments, readMoment(b, "at", text))
-	}
-	s.calendar = readCalendar(b, s.moments...)
-	b.Port("", component.TimeType)
-	return s
-}
-
-// between returns, in order, the instants after from that fall on dates up to last.
-func (s *schedule) between(from, last time.Time) (instants []time.Time) {
-	for date := s.dateOf(from).Add(-day); !date.After(last); date = date.Add(day) {
-		for _, m := range s.moments {
-			if at, occurs := s.on(date, m); occurs == happens && s.includes(date) && at.After(from) {
-				instants = append(instants, at)
-			}
-		}
-	}
-	slices.SortFunc(instants, time.Time.Compare)
-	return slices.CompactFunc(instants, time.Time.Equal)
-}
-
-func (s *schedule) arm(ctx component.Context) {
-	ctx.CancelTimer("")
-	for _, days := range []time.Duration{8, horizonDays} {
-		if coming := s.between(ctx.Now(), s.dateOf(ctx.Now()).Add(days*day)); len(coming) > 0 {
-			ctx.SetTimer("", coming[0])
-			return
-		}
-	}
-	ctx.Report("the sun does not do that here within a year, so this schedule has stopped")
-}
-
-func (*schedule) KeepsDates() {}
-
-// Begin leaves a timer that is already due, so that an edit cannot swallow a run.
-func (s *schedule) Begin(ctx component.Context) error {
-	if due, set := ctx.Timer(""); !set || due.After(ctx.Now()) {
-		s.arm(ctx)
-	}
-	return nil
-}
-
-// Wake runs at most once however many moments have passed, and reports the rest.
-func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) error {
-	now := ctx.Now()
-	passed := append([]time.Time{due}, slices.DeleteFunc(s.between(due, s.dateOf(now).Add(day)), now.Before)...)
-	if last := passed[len(passed)-1]; s.runLate || now.Sub(last) <= s.grace {
-		ctx.Emit(0, component.Time(last))
-		passed = passed[:len(passed)-1]
-	}
-	if len(passed) > 0 {
-		ctx.Report(fmt.Sprintf("skipped %d run(s) that came while nothing could run them, the first at %s",
-			len(passed), due.In(s.zone).Format(time.RFC3339)))
-	}
-	s.arm(ctx)
 	return nil
 }
 

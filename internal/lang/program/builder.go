@@ -203,6 +203,8 @@ func (b *builder) State(t *value.Type, layout ...string) {
 	fmt.Fprintf(&b.layout, "state %s %q\n", text, layout)
 }
 
+func (b *builder) Memo(t *value.Type) { b.instance.State, _ = b.share(t) }
+
 var noKey = expr.Fixed(value.String(""), value.StringType)
 
 func (b *builder) Key(vars ...expr.Var) *expr.Expr {

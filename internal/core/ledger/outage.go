@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// keptOutages bounds the list. Older ones are joined, which can only make a timer late.
+const keptOutages = 16
+
+// Outage is a time for which nobody kept the Body's time. Only calendars say how long it was, and they may be
+// wrong at first, so its length is the sum of all that the time has jumped since it began, and never less than none.
+// It counts for what was noted between the outage before it and Before.
+type Outage struct {
+	Before uint64 `json:"before"`
+	Jumped int64  `json:"jumped,omitempty"`
+	// Unset and Behind say that the time was already wrong as it began: without a calendar, or by so much at least.
+	// The jumps that put that right say nothing of this outage. They are Repaid.
+	Unset  bool  `json:"unset,omitempty"`
+	Behind int64 `json:"behind,omitempty"`
+	Repaid int64 `json:"repaid,omitempty"`
+}
+
+// moves is the part of the jumps that was not time passing.
+func (o Outage) moves() int64 {
+	if o.Unset {
+		return o.Jumped
+	}
+	return o.Repaid + min(o.Jumped, 0)
+}
+
+// outagesAfter returns the outages as of a plan. The Clock is that from before it.
+func (c *Clock) outagesAfter(plan *Plan) []Outage {
+	r, outages := plan.Retiming, slices.Clone(c.Outages)
+	if r.Gap != 0 {
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset}
+		for _, earlier := range outages {
+			begun.Behind = max(begun.Behind, -earlier.Jumped)
+		}
+		if outages = append(outages, begun); len(outages) > keptOutages {
+			outages[0].Before = outages[1].Before
+			outages = slices.Delete(outages, 1, 2)
+		}
+	}
+	for i := range outages {
+		o := &outages[i]
+		if o.Jumped += r.Gap + r.By; !r.Unset && (o.Unset || o.Behind > 0 && o.Jumped >= o.Behind-int64(timing.ClockTolerance)) {
+			*o = Outage{Before: o.Before, Repaid: o.Jumped}
+		}
+	}
+	return outages
+}
