@@ -49,7 +49,7 @@ func (l Layout) compile(to *value.Type) (step, error) {
 	}
 	if l.Migrate == "" {
 		widen, err := expr.Convert(from, to)
-		return step{from, func(v value.Value) (value.Value, error) { return widen.Apply(v), nil }}, err
+		return step{from, widen.Try}, err
 	}
 	source := []byte("(" + l.Migrate + "\n)")
 	parsed, mistakes := hclsyntax.ParseExpression(source, "migrate", hcl.InitialPos)
@@ -96,7 +96,7 @@ func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
 		}
 		before := v
 		if v, err = s.apply(v); err != nil {
-			err = fmt.Errorf("the saved state %.1000s cannot be converted: %w", s.from.AppendJSON(nil, before), err)
+			err = fmt.Errorf("the saved state %s cannot be converted: %w", s.from.Excerpt(before, 1000), err)
 		}
 	}
 	return v, err

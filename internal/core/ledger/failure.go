@@ -3,9 +3,11 @@ package ledger
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // A failed value is saved as JSON up to plainBytes, unless that text, which repeats the names of
@@ -36,13 +38,14 @@ type Packed struct {
 // ValueType is what a Failure needs of a value's type.
 type ValueType interface {
 	String() string
-	ToJSON(dst, data []byte) ([]byte, error)
+	ToJSONWithin(dst, data []byte, bytes int) ([]byte, error)
 }
 
 // Attach gives the failure its value, from the binary form. A malformed one is left out.
 func (f *Failure) Attach(t ValueType, data []byte) {
 	if len(data) <= plainBytes {
-		if f.Value, _ = t.ToJSON(nil, data); len(f.Value) <= plainTextBytes {
+		var err error
+		if f.Value, err = t.ToJSONWithin(nil, data, plainTextBytes); !errors.Is(err, value.ErrLongJSON) {
 			return
 		}
 	}

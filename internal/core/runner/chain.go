@@ -16,6 +16,7 @@ import (
 const (
 	maxChainUnits = 256
 	// smallBytes bounds each part of a value in a chain, so that no whole can be past a value's limits.
+	// All that one value writes is bounded too, by wave.fits.
 	smallBytes = value.MaxItems / 70
 )
 
@@ -152,7 +153,7 @@ func (c *chain) assemble() *chainCode {
 	t := head.inlets[0].window.valueType
 	l.value = l.coder.Allocate(t)
 	l.layout = l.layOut(l.value, t)
-	l.coder.Trust(l.value)
+	l.coder.TrustTexts(l.layout)
 	l.join(head, l.value)
 	l.Program = l.coder.Finish()
 	return l.chainCode

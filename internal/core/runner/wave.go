@@ -127,6 +127,9 @@ func (w *wave) take(m *vm.Machine, count uint64, share int) {
 				return
 			}
 		}
+		if !w.fits() {
+			return
+		}
 		w.refused = false
 		for _, site := range m.Trail {
 			w.commit(&w.sites[site], next.row)
@@ -155,6 +158,20 @@ func (w *wave) load(l *keyLoad) bool {
 		return m.Decode(l.layout, u.registers(l.cell).Values[0].Bytes(), m.Arena)
 	}
 	return holds != stale
+}
+
+// fits reports whether all that the present value would write is small enough for an ordinary step.
+func (w *wave) fits() bool {
+	size := 0
+	for _, site := range w.machine.Trail {
+		for _, i := range w.sites[site].writes {
+			size += w.machine.Size(w.links[i].layout)
+		}
+		for _, store := range w.sites[site].stores {
+			size += w.machine.Size(store.layout)
+		}
+	}
+	return size <= w.chain.runner.LargeBytes
 }
 
 func (w *wave) commit(site *chainSite, row []byte) {

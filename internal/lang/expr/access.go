@@ -79,6 +79,10 @@ func stepName(step hcl.Traverser) string {
 		if step.Key.Type() == cty.String {
 			return textOf(step.Key)
 		}
+		// Spelling out a huge exponent takes hours, and no such number is an index.
+		if step.Key.Type() == cty.Number && max(step.Key.AsBigFloat().MantExp(nil), -step.Key.AsBigFloat().MantExp(nil)) > 1024 {
+			return ""
+		}
 		return step.Key.GoString()
 	}
 	return ""

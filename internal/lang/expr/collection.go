@@ -126,7 +126,9 @@ func (l *loop) assemble(c *Coder) vm.Place {
 		if part == nil {
 			return nil
 		}
-		return c.Block(func() vm.Place { return part(c) })
+		code := c.Block(func() vm.Place { return part(c) })
+		b.cost = max(b.cost, code.Length) // one merge or conversion can be thousands of instructions
+		return code
 	}
 	if b.keep, b.key, b.result = block(l.keep), block(l.key), block(l.result); l.key != nil {
 		return c.Call(l.of, b.entries, source)

@@ -184,7 +184,7 @@ func tryConvert(n node, to *value.Type) (node, error) {
 	}
 	if n.constant {
 		var v value.Value
-		v, err = n.budget.compute(n.at, calling(to, func(_ *vm.Machine, args []val) val { return conversion(args[0]) }, run).run)
+		v, err = n.budget.compute(n.at, calling(to, func(m *vm.Machine, args []val) val { return conversion(args[0], m) }, run).run)
 		n.run = constant(v, to).run
 		return n, err
 	}
@@ -193,14 +193,14 @@ func tryConvert(n node, to *value.Type) (node, error) {
 
 // convert writes a conversion that is known to be possible. Records are converted field by field.
 func (c *Coder) convert(p vm.Place, from, to *value.Type) vm.Place {
-	conversion, _ := Convert(from, to)
+	conversion, _ := converter{}.between(from, to)
 	switch {
 	case conversion == nil:
 		return p
 	case from.Kind() == value.KindInt:
 		return c.Float(p)
 	case from.Kind() != value.KindRecord || to.Required().Kind() != value.KindRecord:
-		return c.Call(to, func(m *vm.Machine, args []val) val { return conversion(m.Walk(args[0])) }, p)
+		return c.Call(to, func(m *vm.Machine, args []val) val { return conversion(m.Walk(args[0]), m) }, p)
 	}
 	fields := make([]vm.Place, len(to.Required().Fields()))
 	for i, field := range to.Required().Fields() {
@@ -341,16 +341,14 @@ func text(n node) node {
 	if of.Kind() == value.KindInt {
 		return asJSON(of, n.run)
 	}
-	return calling(tString, func(m *vm.Machine, args []val) val { return value.String(of.Format(m.Walk(args[0]))) }, n.run)
+	return calling(tString, func(m *vm.Machine, args []val) val { return m.Format(of, args[0]) }, n.run)
 }
 
 func asJSON(of typ, run code) node {
 	return calling(tString, func(m *vm.Machine, args []val) val {
-		return m.Text(func(text []byte) []byte {
-			if of == tInt {
-				return strconv.AppendInt(text, args[0].Int(), 10)
-			}
-			return of.AppendJSON(text, m.Walk(args[0]))
-		})
+		if of != tInt {
+			return m.JSON(of, args[0])
+		}
+		return m.Text(func(text []byte) []byte { return strconv.AppendInt(text, args[0].Int(), 10) })
 	}, run)
 }

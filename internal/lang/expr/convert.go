@@ -78,7 +78,8 @@ func asMap(record *value.Type) (*value.Type, bool) {
 	return value.MapOf(elem), true
 }
 
-// Conversion rewrites a value for another type. It is nil where the value can stay as it is.
+// Conversion rewrites a value for another type. It is nil where the value can stay as it is. Rather than add
+// more items than a value may have, it panics, which fails a component's call. Others use Try.
 type Conversion func(value.Value) value.Value
 
 // Apply converts v.
@@ -89,13 +90,54 @@ func (c Conversion) Apply(v value.Value) value.Value {
 	return c(v)
 }
 
+// Try is Apply with an error in place of the panic.
+func (c Conversion) Try(v value.Value) (converted value.Value, err error) {
+	defer func() {
+		if caught := recover(); caught == value.ErrTooManyItems { //nolint:errorlint // it is what Pay panics with
+			err = value.ErrTooManyItems
+		} else if caught != nil {
+			panic(caught)
+		}
+	}()
+	return c.Apply(v), nil
+}
+
+// A value can grow thousands of times over, so a conversion pays for the items that it adds, before adding them.
+type conversion func(v value.Value, with payer) value.Value
+
+// payer is a vm.Machine, or something that fails as one does.
+type payer interface{ Pay(items int) }
+
+// itemsLeft pays for as many items as one value may have.
+type itemsLeft int
+
+func (left *itemsLeft) Pay(items int) {
+	if *left -= itemsLeft(items); *left < 0 {
+		panic(value.ErrTooManyItems)
+	}
+}
+
+func bounded(c conversion, err error) (Conversion, error) {
+	if c == nil {
+		return nil, err
+	}
+	return func(v value.Value) value.Value { return c(v, new(itemsLeft(value.MaxItems))) }, nil
+}
+
+func (c conversion) part(v value.Value, with payer) value.Value {
+	if c == nil {
+		return v
+	}
+	return c(v, with)
+}
+
 // Convert returns how values of one type become values of another, losing nothing: an int widens
 // to a float, an enum to a string, a record to a map, and anything to an optional.
-func Convert(from, to *value.Type) (Conversion, error) { return converter{}.between(from, to) }
+func Convert(from, to *value.Type) (Conversion, error) { return bounded(converter{}.between(from, to)) }
 
 // Project is Convert, but it also drops the fields that the second type does not have.
 func Project(from, to *value.Type) (Conversion, error) {
-	return converter{dropFields: true}.between(from, to)
+	return bounded(converter{dropFields: true}.between(from, to))
 }
 
 type converter struct {
@@ -105,7 +147,7 @@ type converter struct {
 	parseText bool
 }
 
-func (c converter) between(from, to *value.Type) (Conversion, error) {
+func (c converter) between(from, to *value.Type) (conversion, error) {
 	if from == to || from == value.NothingType || from.Kind() == value.KindNull && to.Nullable() {
 		return nil, nil
 	}
@@ -114,7 +156,7 @@ func (c converter) between(from, to *value.Type) (Conversion, error) {
 	}
 	switch pair := [2]value.Kind{from.Kind(), to.Kind()}; pair {
 	case [2]value.Kind{value.KindInt, value.KindFloat}:
-		return func(v value.Value) value.Value { return value.Float(v.Float()) }, nil
+		return func(v value.Value, _ payer) value.Value { return value.Float(v.Float()) }, nil
 	case [2]value.Kind{value.KindEnum, value.KindString}:
 		return nil, nil
 	case [2]value.Kind{value.KindList, value.KindList}, [2]value.Kind{value.KindMap, value.KindMap}:
@@ -125,7 +167,7 @@ func (c converter) between(from, to *value.Type) (Conversion, error) {
 		return c.fields(from, to)
 	}
 	if c.parseText && from.Kind() == value.KindString && writtenAsText(to) {
-		return func(v value.Value) value.Value { return must(to.ParseText(v.Text())) }, nil
+		return func(v value.Value, _ payer) value.Value { return must(to.ParseText(v.Text())) }, nil
 	}
 	if from.Kind() == to.Kind() && len(value.EnumOf(slices.Concat(from.Members(), to.Members())...).Members()) == len(to.Members()) {
 		return nil, nil
@@ -155,19 +197,19 @@ const nullHint = "; it may be null, so test it with != null first, or use coales
 
 func isNumber(t *value.Type) bool { return t.Kind() == value.KindInt || t.Kind() == value.KindFloat }
 
-func unlessNull(convert Conversion, err error) (Conversion, error) {
+func unlessNull(convert conversion, err error) (conversion, error) {
 	if convert == nil {
 		return nil, err
 	}
-	return func(v value.Value) value.Value {
+	return func(v value.Value, with payer) value.Value {
 		if v.IsNull() {
 			return v
 		}
-		return convert(v)
+		return convert(v, with)
 	}, nil
 }
 
-func (c converter) items(from, to *value.Type) (Conversion, error) {
+func (c converter) items(from, to *value.Type) (conversion, error) {
 	convert, err := c.between(from.Elem(), to.Elem())
 	if err != nil {
 		return nil, fmt.Errorf("in a %s: %w", to.Kind(), err)
@@ -178,34 +220,35 @@ func (c converter) items(from, to *value.Type) (Conversion, error) {
 	if to.Kind() == value.KindMap {
 		first, stride, build = 1, 2, value.SortedMap
 	}
-	return func(v value.Value) value.Value {
+	return func(v value.Value, with payer) value.Value {
 		items := slices.Clone(v.Items())
 		for i := first; i < len(items); i += stride {
-			items[i] = convert(items[i])
+			items[i] = convert(items[i], with)
 		}
 		return build(items)
 	}, nil
 }
 
-func (c converter) entries(from, to *value.Type) (Conversion, error) {
+func (c converter) entries(from, to *value.Type) (conversion, error) {
 	fields := from.Fields()
-	conversions := make([]Conversion, len(fields))
+	conversions := make([]conversion, len(fields))
 	for i, field := range fields {
 		var err error
 		if conversions[i], err = c.between(field.Type, to.Elem()); err != nil {
 			return nil, value.AtField(field.Name, err)
 		}
 	}
-	return func(v value.Value) value.Value {
+	return func(v value.Value, with payer) value.Value {
+		with.Pay(len(fields))
 		pairs := make([]value.Value, 0, 2*len(fields))
 		for i, field := range fields {
-			pairs = append(pairs, value.String(field.Name), conversions[i].Apply(v.Index(i)))
+			pairs = append(pairs, value.String(field.Name), conversions[i].part(v.Index(i), with))
 		}
 		return value.SortedMap(pairs)
 	}, nil
 }
 
-func (c converter) fields(from, to *value.Type) (Conversion, error) {
+func (c converter) fields(from, to *value.Type) (conversion, error) {
 	for _, field := range from.Fields() {
 		if _, wanted := to.FieldIndex(field.Name); !wanted && !c.dropFields {
 			return nil, fmt.Errorf("unknown field %q%s", field.Name, Suggest(field.Name, to.FieldNames()))
@@ -214,7 +257,7 @@ func (c converter) fields(from, to *value.Type) (Conversion, error) {
 	type origin struct {
 		index   int
 		present bool
-		convert Conversion
+		convert conversion
 	}
 	origins, same := make([]origin, len(to.Fields())), len(from.Fields()) == len(to.Fields())
 	for i, field := range to.Fields() {
@@ -233,11 +276,12 @@ func (c converter) fields(from, to *value.Type) (Conversion, error) {
 	if same {
 		return nil, nil
 	}
-	return func(v value.Value) value.Value {
+	return func(v value.Value, with payer) value.Value {
+		with.Pay(max(0, len(origins)-v.Len()))
 		fields := make([]value.Value, len(origins))
 		for i, o := range origins {
 			if o.present {
-				fields[i] = o.convert.Apply(v.Index(o.index))
+				fields[i] = o.convert.part(v.Index(o.index), with)
 			}
 		}
 		return value.Record(fields...)

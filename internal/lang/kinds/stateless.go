@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
@@ -83,25 +84,24 @@ func buildParse(b component.Builder) component.Processor {
 
 func buildFormat(b component.Builder) component.Processor {
 	of := b.From()
-	write := of.AppendJSON
+	write := (*vm.Machine).JSON
 	switch choice(b, "as", "json", "text", "csv") {
 	case "text":
-		write = func(text []byte, v component.Value) []byte { return append(text, of.Format(v)...) }
+		write = (*vm.Machine).Format
 	case "csv":
-		line := csvWriter(b, of)
-		write = func(text []byte, v component.Value) []byte { return append(text, line(v)...) }
+		write = csvWriter(b, of)
 	}
 	b.Port("", component.StringType)
 	format := func(m *vm.Machine, args []component.Value) component.Value {
 		if err := m.Spend(textSteps * int64(args[0].Size())); err != nil {
 			vm.Fail(err)
 		}
-		return m.Text(func(text []byte) []byte { return write(text, args[0]) })
+		return write(m, of, args[0])
 	}
 	return newRoutine(func(c *expr.Coder, v vm.Place) { c.Emit(0, c.Call(component.StringType, format, v)) })
 }
 
-func csvWriter(b component.Builder, of *component.Type) func(component.Value) string {
+func csvWriter(b component.Builder, of *component.Type) func(*vm.Machine, *component.Type, component.Value) component.Value {
 	var columns []int
 	for _, name := range component.Required[[]string](b, "columns") {
 		field, found := of.FieldIndex(name)
@@ -110,15 +110,18 @@ func csvWriter(b component.Builder, of *component.Type) func(component.Value) st
 		}
 		columns = append(columns, field)
 	}
-	return func(record component.Value) string {
-		cells := make([]string, len(columns))
+	return func(m *vm.Machine, _ *component.Type, record component.Value) component.Value {
+		cells, length := make([]string, len(columns)), 0
 		for i, field := range columns {
 			if cell := record.Index(field); !cell.IsNull() {
-				cells[i] = of.Fields()[field].Type.Format(cell)
+				cells[i] = m.Format(of.Fields()[field].Type, cell).Text()
+			}
+			if length += len(cells[i]); length > shape.MaxValueBytes {
+				vm.Failf("the line is longer than the limit of %d MiB", shape.MaxValueBytes>>20)
 			}
 		}
 		var line bytes.Buffer
 		_ = csv.NewWriter(&line).WriteAll([][]string{cells}) // a buffer never fails
-		return payload.Defuse(string(bytes.TrimSuffix(line.Bytes(), []byte("\n"))))
+		return component.String(payload.Defuse(string(bytes.TrimSuffix(line.Bytes(), []byte("\n")))))
 	}
 }

@@ -28,7 +28,7 @@ var errNotUTF8 = errors.New("it is not UTF-8 text")
 // Read reads data as type t. A path leads to a part of it first, by keys and list positions.
 // Times without an offset are in zone.
 func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (value.Value, error) {
-	whole := len(path) == 0
+	r, whole := &reading{zone: zone}, len(path) == 0
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
 	}
@@ -36,13 +36,13 @@ func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (valu
 	text := strings.TrimRightFunc(string(data), func(r rune) bool { return r == 0 || unicode.IsSpace(r) })
 	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
 	if whole && t.Required().Kind() == value.KindString && !strings.HasPrefix(text, `"`) {
-		return convert(t, text, zone)
+		return r.convert(t, text)
 	}
 	node, err := parse(text)
 	if err != nil {
 		return value.Value{}, err
 	}
-	return descend(t, node, zone, path)
+	return r.descend(t, node, path)
 }
 
 // noReading are the words that devices send for no reading, in any case.
@@ -142,9 +142,23 @@ func countItems(data []byte) (count int) {
 	return count
 }
 
-func descend(t *value.Type, node any, zone *time.Location, path []string) (value.Value, error) {
+// reading turns one tree into a value.
+type reading struct {
+	zone *time.Location
+	// items counts the value's, which can be far more than the text's, since fields may be left out.
+	items int
+}
+
+func (r *reading) count(items int) error {
+	if r.items += items; r.items > value.MaxItems {
+		return value.ErrTooManyItems
+	}
+	return nil
+}
+
+func (r *reading) descend(t *value.Type, node any, path []string) (value.Value, error) {
 	if len(path) == 0 {
-		return convert(t, node, zone)
+		return r.convert(t, node)
 	}
 	step := path[0]
 	position, notPosition := strconv.Atoi(step)
@@ -166,7 +180,7 @@ func descend(t *value.Type, node any, zone *time.Location, path []string) (value
 			return value.Value{}, fmt.Errorf("want an object with %q, got %s", step, describe(node))
 		}
 	}
-	v, err := descend(t, inner, zone, path[1:])
+	v, err := r.descend(t, inner, path[1:])
 	if err != nil {
 		err = value.AtField(step, err)
 	}
@@ -179,7 +193,7 @@ func nothing(node any) bool {
 	return node == nil || isText && wholeNothing.MatchString(strings.TrimSpace(text))
 }
 
-func convert(t *value.Type, node any, zone *time.Location) (value.Value, error) {
+func (r *reading) convert(t *value.Type, node any) (value.Value, error) {
 	// Where text is all that a type can be, "none" is a word like any other.
 	text, isText := node.(string)
 	literal := isText && (t.Kind() == value.KindString || member(t.Required(), text) != "")
@@ -192,21 +206,21 @@ func convert(t *value.Type, node any, zone *time.Location) (value.Value, error) 
 	list, isList := node.([]any)
 	switch required := t.Required(); {
 	case required.Kind() == value.KindList && isList:
-		return convertList(required.Elem(), list, zone)
+		return r.convertList(required.Elem(), list)
 	case required.Kind() == value.KindList:
-		return convertList(required.Elem(), []any{node}, zone)
+		return r.convertList(required.Elem(), []any{node})
 	case isList && len(list) == 1:
-		return convert(t, list[0], zone)
+		return r.convert(t, list[0])
 	case required.Kind() == value.KindRecord || required.Kind() == value.KindMap:
 		object, ok := node.(map[string]any)
 		if !ok {
 			return value.Value{}, fmt.Errorf("want an object, got %s", describe(node))
 		}
-		return convertObject(required, object, zone)
+		return r.convertObject(required, object)
 	case !isUTF8(node):
 		return value.Value{}, errNotUTF8
 	default:
-		v, ok := scalar(required, node, zone)
+		v, ok := scalar(required, node, r.zone)
 		if !ok && required.Kind() == value.KindTime {
 			return v, fmt.Errorf("want time, got %s%s", describe(node), timeHint(fmt.Sprint(node)))
 		} else if !ok {
@@ -216,24 +230,34 @@ func convert(t *value.Type, node any, zone *time.Location) (value.Value, error) 
 	}
 }
 
-func convertList(elem *value.Type, list []any, zone *time.Location) (_ value.Value, err error) {
+func (r *reading) convertList(elem *value.Type, list []any) (_ value.Value, err error) {
+	if err := r.count(len(list)); err != nil {
+		return value.Value{}, err
+	}
 	items := make([]value.Value, len(list))
 	for i, node := range list {
-		if items[i], err = convert(elem, node, zone); err != nil {
+		if items[i], err = r.convert(elem, node); err != nil {
 			return value.Value{}, value.AtIndex(i, err)
 		}
 	}
 	return value.List(items...), nil
 }
 
-func convertObject(t *value.Type, object map[string]any, zone *time.Location) (value.Value, error) {
-	var parts []value.Value
+func (r *reading) convertObject(t *value.Type, object map[string]any) (value.Value, error) {
+	count := len(t.Fields())
+	if t.Kind() == value.KindMap {
+		count = 2 * len(object)
+	}
+	if err := r.count(count); err != nil {
+		return value.Value{}, err
+	}
+	parts := make([]value.Value, 0, count)
 	if t.Kind() == value.KindMap {
 		for _, key := range slices.Sorted(maps.Keys(object)) {
 			if !utf8.ValidString(key) {
 				return value.Value{}, errNotUTF8
 			}
-			v, err := convert(t.Elem(), object[key], zone)
+			v, err := r.convert(t.Elem(), object[key])
 			if err != nil {
 				return v, value.AtField(key, err)
 			}
@@ -242,7 +266,7 @@ func convertObject(t *value.Type, object map[string]any, zone *time.Location) (v
 		return value.SortedMap(parts), nil
 	}
 	for _, field := range t.Fields() {
-		v, err := convert(field.Type, object[field.Name], zone)
+		v, err := r.convert(field.Type, object[field.Name])
 		if err != nil {
 			return v, value.AtField(field.Name, err)
 		}

@@ -49,7 +49,10 @@ func ParseTime(layout, text string, zone *time.Location) (value.Value, error) {
 	}
 	if name, offset := at.Zone(); at.Location() == unstated {
 		at = value.Local(at.Add(time.Second), zone)
-	} else if name != "" && name != "UTC" && name != "GMT" && offset == 0 {
+	} else if strings.HasPrefix(name, "GMT") && !strings.Contains(layout, "07") {
+		// Go names the offset of "GMT+3", but reads the time as UTC.
+		at = at.Add(-time.Duration(offset) * time.Second)
+	} else if name != "" && name != "UTC" && !strings.HasPrefix(name, "GMT") && offset == 0 {
 		// Go takes an abbreviation that it does not know for UTC.
 		if at, _ = time.ParseInLocation(layout, text, zone); at.Location() != zone {
 			return value.Value{}, fmt.Errorf("%q is not a name of the program's zone", name)

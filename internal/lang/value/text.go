@@ -55,8 +55,9 @@ func parseTime(text string) (at time.Time, err error) {
 func ParseDuration(text string) (time.Duration, error) {
 	inHours := text
 	if days, rest, found := strings.Cut(text, "d"); found {
-		if n, err := strconv.ParseInt(days, 10, 32); err == nil && n != 0 {
-			inHours = strconv.FormatInt(n*24, 10) + "h" + rest
+		if n, err := strconv.ParseInt(days, 10, 32); err == nil {
+			sign := strings.TrimRight(days, "0123456789") // which zero days would lose
+			inHours = sign + strconv.FormatInt(max(n, -n)*24, 10) + "h" + rest
 		}
 	}
 	d, err := time.ParseDuration(inHours)

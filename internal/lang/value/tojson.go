@@ -3,6 +3,8 @@ package value
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -13,21 +15,47 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// ErrLongJSON is the failure of a value whose JSON is past a limit.
+var ErrLongJSON = errors.New("the value is too long as JSON")
+
 // AppendJSON appends v, which must have type t, as one line of JSON.
 func (t *Type) AppendJSON(dst []byte, v Value) []byte {
-	row := t.Append(wire.Borrow(), v)
-	text, err := t.ToJSON(dst, row)
-	wire.GiveBack(row)
-	if err != nil {
-		return append(dst, "null"...)
-	}
+	text, _ := t.AppendJSONWithin(dst, v, math.MaxInt-len(dst))
 	return text
+}
+
+// AppendJSONWithin is AppendJSON, but stops soon after so many bytes, and reports whether it got to the end.
+func (t *Type) AppendJSONWithin(dst []byte, v Value, bytes int) (text []byte, whole bool) {
+	row := t.Append(wire.Borrow(), v)
+	defer wire.GiveBack(row)
+	// A value that already exists needs no limit on its items.
+	p := printer{in: reader{rest: row, items: math.MinInt}, out: dst, most: len(dst) + bytes}
+	if p.value(t); len(p.out) > p.most {
+		return p.out, false
+	}
+	if err := p.in.finish(); err != nil {
+		panic(fmt.Errorf("a value does not have the type %s: %w", brief(t.String()), err))
+	}
+	return p.out, true
+}
+
+// Excerpt returns the start of v's JSON form, for a message.
+func (t *Type) Excerpt(v Value, characters int) string {
+	text, _ := t.AppendJSONWithin(nil, v, characters*utf8.UTFMax)
+	return fmt.Sprintf("%.*s", characters, text)
 }
 
 // ToJSON appends the JSON form of a value given in binary form. On error it returns dst as it was.
 func (t *Type) ToJSON(dst, data []byte) ([]byte, error) {
-	p := printer{in: reader{rest: data}, out: dst}
-	p.value(t)
+	return t.ToJSONWithin(dst, data, math.MaxInt-len(dst))
+}
+
+// ToJSONWithin is ToJSON, but gives up with ErrLongJSON soon after so many bytes.
+func (t *Type) ToJSONWithin(dst, data []byte, bytes int) ([]byte, error) {
+	p := printer{in: reader{rest: data}, out: dst, most: len(dst) + bytes}
+	if p.value(t); len(p.out) > p.most {
+		return dst, ErrLongJSON
+	}
 	if err := p.in.finish(); err != nil {
 		return dst, err
 	}
@@ -38,6 +66,8 @@ func (t *Type) ToJSON(dst, data []byte) ([]byte, error) {
 type printer struct {
 	in  reader
 	out []byte
+	// It gives up once out is longer than most.
+	most int
 }
 
 func (p *printer) value(t *Type) {
@@ -78,7 +108,7 @@ func (p *printer) value(t *Type) {
 
 func (p *printer) items(t *Type, opening, closing byte) {
 	p.out = append(p.out, opening)
-	for i, count := 0, p.in.itemCount(t); i < count && !p.in.failed; i++ {
+	for i, count := 0, p.in.itemCount(t); i < count && !p.in.failed && len(p.out) <= p.most; i++ {
 		if t.kind == KindMap && i%2 == 1 {
 			p.out = append(p.out, ':')
 		} else if i > 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -141,9 +142,9 @@ func TestJSON(t *testing.T) {
 	} {
 		of := mustType(t, c.of)
 		v, err := of.ParseJSON([]byte(c.text))
-		got := string(of.AppendJSON(nil, v))
-		if err != nil {
-			got = err.Error()
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = string(of.AppendJSON(nil, v))
 		}
 		if got != c.want {
 			t.Errorf("%s as %s:\n got %s\nwant %s", c.text, c.of, got, c.want)

@@ -90,6 +90,8 @@ func (p *Program) Length() int { return len(p.code) }
 type Block struct {
 	start  int
 	result Place
+	// Length counts its instructions.
+	Length int
 }
 
 // Assembler writes a Program. No register is used twice, so whatever a run has computed is still
@@ -301,16 +303,19 @@ func (a *Assembler) Bound(p Place, bytes int) {
 			a.Within(part, bytes*maxLeaves/len(parts))
 		} else if part.form != boxed || !slices.Contains(a.bounded, part.reg) {
 			a.Within(part, bytes)
-			a.Trust(part)
+			if part.form == boxed {
+				a.bounded = append(a.bounded, part.reg)
+			}
 		}
 	}
 }
 
-// Trust has Bound pass over the parts of a value.
-func (a *Assembler) Trust(p Place) {
-	for _, part := range p.Large(nil) {
-		if part.form == boxed {
-			a.bounded = append(a.bounded, part.reg)
+// TrustTexts has Bound pass over the texts of a value whose binary form is known to be short. That says
+// nothing of its other parts, since a record takes no bytes of its own.
+func (a *Assembler) TrustTexts(l Layout) {
+	for _, leaf := range l {
+		if leaf.coding == asString || leaf.coding == asBytes {
+			a.bounded = append(a.bounded, leaf.reg)
 		}
 	}
 }
@@ -356,6 +361,7 @@ func (a *Assembler) Block(code func() Place) *Block {
 	over := a.emit(opJump, 0, 0, 0)
 	b := &Block{start: len(a.program.code)}
 	b.result = code()
+	b.Length = len(a.program.code) - b.start
 	a.Request(Done)
 	a.land(over)
 	return b

@@ -147,6 +147,16 @@ func (r *Registers) Append(dst []byte, l Layout) []byte {
 	return dst
 }
 
+// Size is about the length of the binary form of the value in some registers.
+func (r *Registers) Size(l Layout) (size int) {
+	for i := range l {
+		if size += 4; l[i].coding >= asString {
+			size += r.Values[l[i].reg].Size()
+		}
+	}
+	return size
+}
+
 // CopyTo copies a value into the registers of its type's Shape, and returns about how large it is.
 func (r *Registers) CopyTo(to Registers, l Layout) (size int) {
 	words, values := 0, 0

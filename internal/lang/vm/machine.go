@@ -1,6 +1,7 @@
 package vm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -16,6 +17,10 @@ const (
 	BytesPerStep = 8
 	// Short texts are cut from blocks of textBytes.
 	textBytes = 4 << 10
+	// The price of an instruction includes a record of freeFields.
+	freeFields = 8
+	// jsonBytes is twice what can be saved.
+	jsonBytes = 32 << 20
 )
 
 // Machine runs programs, one at a time. A program changes nothing outside it: whoever runs one
@@ -126,10 +131,39 @@ func (m *Machine) Text(write func([]byte) []byte) value.Value {
 	return value.String(wire.View(text))
 }
 
+// JSON pays for a value's JSON form, and returns it. The names of fields can make that far longer than the value.
+func (m *Machine) JSON(t *value.Type, v value.Value) value.Value {
+	m.Walk(v)
+	steps := min(m.steps, cmp.Or(m.Allowance, maxSpent)-m.Spent, jsonBytes/BytesPerStep)
+	return m.Text(func(text []byte) []byte {
+		text, whole := t.AppendJSONWithin(text, v, int(steps)*BytesPerStep)
+		if m.Pay((len(text) + BytesPerStep - 1) / BytesPerStep); !whole {
+			Fail(value.ErrLongJSON)
+		}
+		return text
+	})
+}
+
+// Format is JSON for value.Type.Format.
+func (m *Machine) Format(t *value.Type, v value.Value) value.Value {
+	if len(v.Items()) > 0 {
+		return m.JSON(t, v)
+	}
+	return value.String(t.Format(m.Walk(v)))
+}
+
 // Enter runs a block of the present program, and returns its result.
 func (m *Machine) Enter(b *Block) value.Value {
 	m.Run(b.start)
-	return m.Get(&b.result, m.Arena)
+	return m.build(&b.result)
+}
+
+// build is Get, and pays for a wide record before it is made.
+func (m *Machine) build(p *Place) value.Value {
+	if p.form == spread && p.reg > freeFields {
+		m.Pay(int(p.reg - freeFields))
+	}
+	return m.Get(p, m.Arena)
 }
 
 // Done is the request of a program that has ended.
@@ -208,7 +242,7 @@ func (m *Machine) Run(pc int) (next, request int) {
 		case opCopy:
 			m.Values[in.to] = m.Values[in.a]
 		case opBox:
-			m.Values[in.to] = m.Get(&m.program.places[in.a], m.Arena)
+			m.Values[in.to] = m.build(&m.program.places[in.a])
 		case opIsNull:
 			w[in.to] = flag(m.Values[in.a].IsNull())
 		case opSameText:
@@ -233,7 +267,7 @@ func (m *Machine) call(c *call) value.Value {
 	}
 	args := m.args[:len(c.args)]
 	for i := range args {
-		args[i] = m.Get(&c.args[i], m.Arena)
+		args[i] = m.build(&c.args[i])
 	}
 	return c.function(m, args)
 }

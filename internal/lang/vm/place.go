@@ -26,7 +26,8 @@ const (
 type Place struct {
 	form form
 	// kind is that of a word.
-	kind   value.Kind
+	kind value.Kind
+	// reg is its register, or for a record how many fields it has, at all depths.
 	reg    int32
 	fields []Place
 	value  value.Value
@@ -36,7 +37,15 @@ type Place struct {
 func Constant(v value.Value) Place { return Place{value: v} }
 
 // Record returns the place of a record with these fields.
-func Record(fields ...Place) Place { return Place{form: spread, fields: fields} }
+func Record(fields ...Place) Place {
+	record := Place{form: spread, fields: fields, reg: int32(len(fields))}
+	for _, field := range fields {
+		if field.form == spread {
+			record.reg += field.reg
+		}
+	}
+	return record
+}
 
 // Known returns what a constant place holds.
 func (p Place) Known() (v value.Value, known bool) { return p.value, p.form == constant }
