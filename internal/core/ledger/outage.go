@@ -34,7 +34,8 @@ func (o Outage) moves() int64 {
 func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
-		begun := Outage{Before: plan.Epoch, Unset: c.Unset}
+		// A founding time that no calendar has confirmed is no mark to be behind.
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset}
 		for _, earlier := range outages {
 			begun.Behind = max(begun.Behind, -earlier.Jumped)
 		}

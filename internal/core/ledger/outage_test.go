@@ -100,6 +100,16 @@ func TestStepsThatSumToZeroAgeNothing(t *testing.T) {
 	}
 }
 
+func TestAFoundingTimeThatWasWrongHidesNoOutage(t *testing.T) {
+	var l timeline
+	l.startUnset()
+	l.step(-time.Hour)
+	noted := l.stamp()
+	if l.start(8 * time.Hour); l.age(noted) != 8*time.Hour {
+		t.Errorf("the outage counts for %v", l.age(noted))
+	}
+}
+
 func TestOldOutagesAreJoined(t *testing.T) {
 	var l timeline
 	l.start(0)
