@@ -102,6 +102,9 @@ func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
 	return v, err
 }
 
+// TypeOf returns the type of an earlier layout.
+func (c *Converter) TypeOf(layout int) *value.Type { return c.steps[layout].from }
+
 // Mark starts the stored form of state that follows so many earlier layouts. It is never empty or zero.
 func Mark(dst []byte, earlier int) []byte { return binary.AppendUvarint(dst, uint64(earlier)+1) }
 

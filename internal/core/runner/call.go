@@ -22,6 +22,8 @@ type call struct {
 	cells   []cellUndo
 	timers  []timerUndo
 	reports []string
+	// lost holds the states that it could not convert.
+	lost []*ledger.Failure
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
 	found int32
 	// former holds what the registers of the cells held.
@@ -46,6 +48,7 @@ func (c *call) open(u *unit) *call {
 	u.disturb()
 	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, noCell, 0, false, false, 0
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
+	c.lost = nil
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
 	return c
 }
@@ -82,6 +85,9 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 	for _, undo := range c.timers {
 		c.unit.changeTimer(undo.timer)
 	}
+	for _, lost := range c.lost {
+		c.report(*lost)
+	}
 	for _, cause := range c.reports {
 		c.fail(cause, t, v)
 		t = nil // only the first repeats the value
@@ -109,12 +115,20 @@ func (c *call) undo() {
 	}
 }
 
+func (u *unit) failure(cause string) ledger.Failure {
+	return ledger.Failure{Component: u.runner.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
+}
+
 func (c *call) fail(cause string, t *component.Type, v *item) {
-	r, u := c.runner, c.unit
-	failure := ledger.Failure{Component: r.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
+	failure := c.unit.failure(cause)
 	if t != nil {
 		failure.Attach(t, v.encoded(t))
 	}
+	c.report(failure)
+}
+
+func (c *call) report(failure ledger.Failure) {
+	r, u := c.runner, c.unit
 	before := len(u.failures)
 	if failure.Packed != nil && len(failure.Packed.Data) > r.LargeBytes && u.instance.Err == nil { // so it is shipped
 		u.failures = failure.AppendDraft(u.failures)

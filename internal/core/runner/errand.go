@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // errandTime is about how long an errand goes on starting calls, so that its results keep flowing.
@@ -81,6 +83,7 @@ type act struct {
 	earlier int
 	value   component.Value
 	window  *window
+	lost    *ledger.Failure
 	// number is the size of what is emitted, or the time that a timer is set for. That is due then, unless it was already set.
 	number, due int64
 }
@@ -95,6 +98,8 @@ const (
 	cancels
 	fired
 	reports
+	// loses reports a state that cannot be converted.
+	loses
 )
 
 // dueTimer is a timer as an errand left with it.
@@ -187,6 +192,8 @@ func (o result) replay(c *call) error {
 				c.CancelTimer(a.name)
 			case reports:
 				c.reports = append(c.reports, a.name)
+			case loses:
+				c.lost = append(c.lost, a.lost)
 			}
 		}
 		c.bytes = o.bytes
@@ -259,7 +266,11 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	e.evaluator.Spent += quickSteps + 1 // the next key is likely to be the same
 	v, err := e.unit.convert(unconverted)
 	if err != nil {
-		e.Report(fmt.Sprintf("%v; the key %q starts afresh", err, key))
+		layout, data := handover.Unmark(unconverted)
+		lost := e.unit.failure(fmt.Sprintf("%v; the key %.1024q starts afresh, and the value is its whole state", err, key))
+		lost.Attach(e.unit.converter.TypeOf(layout), slices.Clone(data))
+		e.spend(len(data))
+		e.do(act{verb: loses, lost: &lost})
 		e.Delete(key)
 	}
 	return v, err == nil
