@@ -22,6 +22,19 @@ func NotDone(err error) error { return outcomeError{err, ErrNotDone} }
 // error stream.
 func Failed(err error) error { return outcomeError{err, ErrFailed} }
 
+// RetryAfter wraps an error from Effect.Act with the device's wish for no actions during Wait. It holds
+// wherever the effect runs next, until the effect is edited, and for LongestRetryAfter at most.
+type RetryAfter struct {
+	Err  error
+	Wait time.Duration
+}
+
+// LongestRetryAfter bounds how long one answer can silence an effect.
+const LongestRetryAfter = time.Hour
+
+func (r RetryAfter) Error() string { return r.Err.Error() }
+func (r RetryAfter) Unwrap() error { return r.Err }
+
 type outcomeError struct {
 	error
 	outcome error

@@ -169,6 +169,7 @@ type Claim struct {
 	Lease time.Duration `json:"lease,omitempty"`
 	// Obstacle is set while the effect is failing on a value.
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
+	Rest     Rest      `json:"rest,omitzero"`
 }
 
 // Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
@@ -184,6 +185,13 @@ type Ack struct {
 	PackedFailures []byte `json:"packed_failures,omitempty"`
 	// Unsure lists actions that may or may not have happened. They are kept as in doubt.
 	Unsure []uint64 `json:"unsure,omitempty"`
+	// Inbox, unless 0, is the TypeTag of the results.
+	Inbox uint32 `json:"inbox,omitempty"`
+	Rest  Rest   `json:"rest,omitzero"`
+	// An ended tenure may send one of these in place of a Seq.
+	Early []Outcome `json:"early,omitempty"`
+	Close *Close    `json:"close,omitempty"`
+	Late  *Late     `json:"late,omitempty"`
 }
 
 // Watch says whether a stream's values are written and briefly kept for taps.
@@ -199,6 +207,8 @@ type Result struct {
 	Sender *Sender `json:"sender,omitempty"`
 	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
 	Cursor uint64 `json:"cursor,omitempty"`
+	// Duty also answers Claim.
+	Duty *Duty `json:"duty,omitempty"`
 	// Refused answers a record of Acks with the positions of those that had no effect.
 	Refused []int `json:"refused,omitempty"`
 	// Bookmark answers a Bookmark that has no Text.

@@ -127,7 +127,7 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 	for _, change := range changes {
 		if _, held := next.Tenures[change.Component]; held {
 			old, _ := b.Graph.Index(change.Component)
-			b.endTenure(next, old)
+			b.relieve(next, old)
 		}
 	}
 	b.reshape(k, program)

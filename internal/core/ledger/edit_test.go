@@ -24,6 +24,8 @@ func TestWaitingAndDoubtedValuesWiden(t *testing.T) {
 		t.Fatal("rejected")
 	}
 	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: r.View.Tenures["lamp"].ID, Seq: 1}})
+	r.host.Boot++
+	r.replan()
 	r.must(Command{Deploy: &Deploy{Program: withOptionalLamp()}})
 	r.restart()
 	r.must(Command{Settle: &Settle{Component: "light", First: 1, Last: 1, Verdict: Retry}})

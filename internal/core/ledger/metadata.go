@@ -96,6 +96,7 @@ type Flow struct {
 	Lease time.Duration `json:"s,omitempty"`
 	// Doubtful is the last action that the Body's ancestor may have done.
 	Doubtful uint64 `json:"d,omitempty"`
+	Duty     *Duty  `json:"e,omitempty"`
 }
 
 // shelf takes the bulk that accepted records carry.

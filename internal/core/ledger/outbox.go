@@ -52,54 +52,90 @@ func (b *Metadata) claim(claim *Claim) (Result, *Rejection) {
 		return Result{}, errHeld
 	case !b.isEffect(stream) || claim.Seq > flow.Head || claim.Seq > flow.Acked+MaxClaim:
 		return Result{}, reject(Invalid, "%s cannot claim up to %d", claim.Component, claim.Seq)
+	case flow.closing().Tenure != 0 && claim.Seq > flow.Acked:
+		return Result{}, reject(Full, "the host that ran %s before has yet to confirm its actions", claim.Component)
+	case flow.closing().Tenure != 0:
+		return Result{Cursor: flow.Acked}, nil
 	case claim.Seq > flow.Claimed && len(b.Doubts) >= maxDoubts:
 		return Result{}, reject(Full, "%d values are in doubt; settle some", len(b.Doubts))
 	}
 	flow.Claimed, flow.Lease = max(claim.Seq, flow.Acked), claim.Lease
 	b.noteObstacle(stream, claim.Component, claim.Obstacle)
-	return Result{Cursor: flow.Acked}, nil
+	b.noteRest(stream, claim.Rest)
+	return Result{Cursor: flow.Acked, Duty: flow.Duty}, nil
 }
 
 func (b *Metadata) ack(ack *Ack) (Result, *Rejection) {
+	if ack.Late != nil && ack.Reader != 0 {
+		b.settleLate(ack)
+		return Result{}, nil
+	}
 	stream, rejection := b.heldBy(ack.Component, ack.Reader)
 	if rejection != nil {
-		return Result{}, rejection
+		if stream = b.closingOutbox(ack.Reader); stream == None {
+			return Result{}, rejection
+		}
 	}
 	flow := &b.Flows[stream]
 	if ack.Seq > flow.Head || b.isEffect(stream) && ack.Seq > flow.Claimed {
 		return Result{}, reject(Invalid, "%s cannot acknowledge up to %d", ack.Component, ack.Seq)
 	}
-	if ack.Seq > flow.Acked {
-		if b.isEffect(stream) {
-			b.takeOutcomes(stream, ack)
+	if b.isEffect(stream) {
+		if rejection := b.takeOutcomes(stream, ack); rejection != nil {
+			return Result{}, rejection
 		}
+	} else if ack.Seq > flow.Acked {
 		flow.Acked, flow.Leased = ack.Seq, false
-		b.clearStalls()
 	}
+	b.clearStalls()
 	return Result{Cursor: flow.Acked}, nil
 }
 
 // takeOutcomes records what an effect's actions led to.
-func (b *Metadata) takeOutcomes(outbox int, ack *Ack) {
-	inbox := b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
-	results, failures := ack.outcomes()
-	if inbox != None {
-		b.append(inbox, results)
+func (b *Metadata) takeOutcomes(outbox int, ack *Ack) *Rejection {
+	flow, inbox := &b.Flows[outbox], b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
+	by, closing := Closing{Tenure: ack.Reader, Host: b.View.Tenures[ack.Component].Host}, flow.closing()
+	if closing.Tenure == ack.Reader {
+		by = closing
 	}
-	b.appendFailures(failures)
-	for seq := b.Flows[outbox].Acked + 1; seq <= ack.Seq; seq++ {
-		if slices.Contains(ack.Unsure, seq) {
-			b.doubt(outbox, ack.Component, seq)
+	switch {
+	case ack.Seq > flow.Acked:
+		if ack.Inbox != 0 && (inbox == None || ack.Inbox != TypeTag(b.Graph.Streams[inbox].Type)) {
+			return reject(Invalid, "a deploy has changed the type of its answers")
 		}
+		results, failures := ack.outcomes()
+		if inbox != None {
+			b.append(inbox, results)
+		}
+		b.appendFailures(failures)
+		for ; flow.Acked < ack.Seq; flow.Acked++ {
+			if slices.Contains(ack.Unsure, flow.Acked+1) {
+				b.doubt(outbox, by, flow.Acked+1)
+			}
+		}
+		if flow.Leased = false; len(flow.duty().Early) > 0 {
+			flow.amend(func(*Duty) {})
+		}
+	case len(ack.Early) > 0:
+		b.keepEarly(outbox, ack)
+	case ack.Close != nil && by == closing:
+		b.lapse(outbox, by, ack.Close.Begun)
 	}
+	b.noteRest(outbox, ack.Rest)
+	return nil
 }
 
-func (b *Metadata) doubt(outbox int, component string, seq uint64) {
-	tenure := b.View.Tenures[component]
+func (b *Metadata) doubt(outbox int, by Closing, seq uint64) {
 	b.Doubts = append(b.Doubts, Doubt{
-		Component: component, Seq: seq, Host: b.View.NameOf(tenure.Host.Member), Tenure: tenure.ID, Epoch: b.View.Plan.Epoch,
+		Component: b.Graph.Components[b.Graph.Streams[outbox].Owner].Name, Seq: seq,
+		Host: b.View.NameOf(by.Host.Member), Tenure: by.Tenure, Epoch: b.View.Plan.Epoch,
 	})
 	b.shelf.keepDoubt(outbox, seq)
+	b.troubleEdits++
+}
+
+func (b *Metadata) forgetDoubt(outbox int, seq uint64) {
+	b.shelf.put(folder{doubtKeys, b.Flows[outbox].ID}, numberKey(seq), nil)
 }
 
 func (b *Metadata) settle(settle *Settle) *Rejection {
@@ -128,7 +164,7 @@ func (b *Metadata) settle(settle *Settle) *Rejection {
 			if settle.Verdict == Retry {
 				b.shelf.requeue(stream, doubt.Seq, b.nextChunk(stream, 1, nil))
 			}
-			b.shelf.put(folder{doubtKeys, b.Flows[stream].ID}, numberKey(doubt.Seq), nil)
+			b.forgetDoubt(stream, doubt.Seq)
 		}
 	}
 	b.Doubts = remaining

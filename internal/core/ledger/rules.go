@@ -12,6 +12,7 @@ func (v *View) Mended() bool { return v.Rules >= CurrentRules }
 // and is filled only from what all replicas share.
 func (b *Metadata) adoptRules(next *View) {
 	next.Rules = CurrentRules
+	b.fixOrigins()
 	// A checkpoint of format 1 lacks the count, so each replica has counted from its own checkpoint.
 	b.Steps, b.HostVersions = 0, nil
 }

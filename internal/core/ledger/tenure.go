@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
+	"slices"
+	"strconv"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -16,11 +19,12 @@ func (b *Metadata) followPlan(next *View) {
 		}
 		host, placed := next.Plan.HostOf(c)
 		tenure, held := next.Tenures[component.Name]
-		if held && placed && tenure.Host == host {
+		// A tenure that has waited for a closing one begins afresh if that is lost, to wait out its lease.
+		if lost := b.loseClosing(next, c); held && placed && tenure.Host == host && !lost {
 			continue
 		}
 		if held {
-			b.endTenure(next, c)
+			b.relieve(next, c)
 		}
 		if placed {
 			b.beginTenure(next, c, host)
@@ -36,12 +40,40 @@ func (b *Metadata) beginTenure(next *View, c int, host Host) {
 	} else {
 		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
 		tenure.Wait, tenure.Lease, tenure.Doubtful = flow.Leased, flow.Lease, flow.Doubtful
-		flow.Reader = tenure.ID
+		if flow.Reader = tenure.ID; b.View.Mended() {
+			tenure.Origin = cmp.Or(flow.duty().Origin, "#"+strconv.FormatUint(flow.ID, 10))
+		}
 	}
 	if next.Tenures == nil {
 		next.Tenures = map[string]Tenure{}
 	}
 	next.Tenures[component.Name] = tenure
+}
+
+// loseClosing ends an effect's closing tenure if the plan has lost its host, and reports whether it did.
+func (b *Metadata) loseClosing(next *View, c int) bool {
+	outbox := b.Graph.Nodes[c].Outbox
+	if outbox == None {
+		return false
+	}
+	closing := b.Flows[outbox].closing()
+	if closing.Tenure == 0 || slices.Contains(next.Plan.Hosts, closing.Host) {
+		return false
+	}
+	b.loseClaims(outbox, closing)
+	return true
+}
+
+// relieve ends a tenure, and leaves an effect's claims to its host if that lives.
+func (b *Metadata) relieve(next *View, c int) {
+	component := &b.Graph.Components[c]
+	tenure := next.Tenures[component.Name]
+	if component.Edge == shape.Effect && b.View.Mended() && slices.Contains(next.Plan.Hosts, tenure.Host) {
+		if flow := &b.Flows[b.Graph.Nodes[c].Outbox]; flow.Claimed > flow.Acked && flow.closing().Tenure == 0 {
+			flow.amend(func(d *Duty) { d.Closing = Closing{tenure.ID, tenure.Host, component.Repeatable} })
+		}
+	}
+	b.endTenure(next, c)
 }
 
 // endTenure settles what a source or effect leaves behind. next.Tenures must be its own copy.
@@ -59,10 +91,7 @@ func (b *Metadata) endTenure(next *View, c int) {
 	}
 	outbox := b.Graph.Nodes[c].Outbox
 	flow := &b.Flows[outbox]
-	flow.Reader = 0
-	flow.Leased = flow.Leased || flow.Claimed > flow.Acked
-	for ; !component.Repeatable && flow.Acked < flow.Claimed; flow.Acked++ {
-		b.doubt(outbox, component.Name, flow.Acked+1)
+	if flow.Reader = 0; flow.closing().Tenure == 0 {
+		b.loseClaims(outbox, Closing{tenure.ID, tenure.Host, component.Repeatable})
 	}
-	flow.Claimed = flow.Acked
 }

@@ -158,6 +158,8 @@ type Tenure struct {
 	Lease time.Duration `json:"lease,omitempty"`
 	// Doubtful is that of the effect's Flow.
 	Doubtful uint64 `json:"doubtful,omitempty"`
+	// Origin tells the effect's outbox from every other, under whatever name. It is empty before the rules record.
+	Origin string `json:"origin,omitempty"`
 }
 
 // HostOf returns where component c is placed.

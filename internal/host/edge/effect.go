@@ -22,8 +22,6 @@ const (
 	farRate    = 2000
 	// The window grows at most so many times in a round, since a few fast actions may be luck.
 	growth = 16
-	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
-	ackBytes = 1 << 20
 )
 
 // actRetry paces new attempts at an action.
@@ -70,7 +68,16 @@ type effect struct {
 	// acked counts the outcomes in the Ack that is under way. A repeat must be the same Ack.
 	acked int
 
-	settling bool
+	// No action begins before restUntil, by the Env's clock. rest tells the ledger.
+	restUntil time.Duration
+	rest      ledger.Rest
+
+	hasClaimed bool
+	stage      stage
+	// hung is set if an action has outlasted both its tenure and its timeout, and released once none is left.
+	hung, released bool
+	// passed lists the early outcomes that have joined the others, for a late report.
+	passed []uint64
 }
 
 // task is a value in the outbox.
@@ -108,10 +115,11 @@ func (f *effect) advance() {
 
 // end lets an action that has begun finish, since interrupting it would put it in doubt.
 func (f *effect) end() {
-	f.ended = true
-	if f.round != nil {
+	if f.round != nil && !f.ended {
 		f.round.halt.Store(true)
+		f.awaitAction()
 	}
+	f.ended = true
 	if f.outbox != nil {
 		f.outbox.Close()
 		f.outbox = nil
@@ -119,10 +127,13 @@ func (f *effect) end() {
 }
 
 func (f *effect) idle() bool {
-	return f.round == nil && (f.ended || len(f.outcomes) == 0 && f.asked <= f.done && !f.claiming.busy)
+	if f.ended {
+		return f.finished()
+	}
+	return f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done && !f.claiming.busy
 }
 
-func (f *effect) finished() bool { return f.settling && f.reports == 0 }
+func (f *effect) finished() bool { return f.stage == accounted && f.round == nil }
 
 func (f *effect) abort() {
 	f.end()
@@ -209,20 +220,23 @@ func (f *effect) claim() {
 	default:
 		seq = max(seq, f.granted)
 	}
-	f.claiming.busy, f.asked = true, max(f.asked, seq)
-	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent)}
+	f.claiming.busy, f.hasClaimed, f.asked = true, true, max(f.asked, seq)
+	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent), Rest: f.rest}
 	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)
 			return
 		}
-		f.claiming.succeeded()
+		if f.claiming.succeeded(); f.ended {
+			return
+		}
 		f.asked, f.granted = seq, seq
 		f.lease.grant(sent, f.edges.Env.Now(), claim.Lease)
 		if f.round != nil {
 			f.round.renewed.Store(int64(f.lease.expires))
 		}
 		f.passOver(result.Cursor)
+		f.inherit(result.Duty)
 		f.advance()
 	})
 }
@@ -287,7 +301,7 @@ func (f *effect) act() {
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
 		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
-		began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
+		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.lease.expires))
 	f.round, f.waiting = r, f.waiting[count:]
@@ -319,17 +333,22 @@ func (f *effect) acted() {
 			f.window = max(f.window, 2*width)
 		}
 	}
+	if wait := r.restUntil - f.edges.Env.Now(); r.restUntil > f.restUntil {
+		f.restUntil, f.rest = r.restUntil, ledger.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Config: f.shape.Config}
+	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {
-			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", r.obstacle)
+			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", clipped(r.obstacle))
 		}
-		f.window, f.obstacle = 1, &ledger.Obstacle{Seq: r.tasks[count].seq, Cause: r.obstacle.Error()}
+		f.window, f.obstacle = 1, &ledger.Obstacle{Seq: r.tasks[count].seq, Cause: clipped(r.obstacle)}
 		f.resting.failed(f.edges, actRetry, f)
 		f.edges.suspect(f.shape.Name)
 	}
-	for seq := range f.early {
-		if f.furthest = max(f.furthest, seq); seq <= f.done {
+	for seq, o := range f.early {
+		if seq <= f.done {
 			delete(f.early, seq)
+		} else if !o.kept {
+			f.furthest = max(f.furthest, seq)
 		}
 	}
 	f.passOver(f.done) // The owner may have given a value up during the attempt.
@@ -340,37 +359,4 @@ func (t task) finish() {
 	if t.release != nil {
 		t.release()
 	}
-}
-
-func (f *effect) acknowledge() {
-	if f.acking.busy || len(f.outcomes) == 0 {
-		return
-	}
-	if f.acked == 0 {
-		for size := 0; f.acked < len(f.outcomes); f.acked++ {
-			if size += f.outcomes[f.acked].size(); size > ackBytes && f.acked > 0 {
-				break
-			}
-		}
-	}
-	ack := &ledger.Ack{Component: f.shape.Name, Reader: f.ID}
-	for _, o := range f.outcomes[:f.acked] {
-		ack.Seq, ack.Results = o.seq, append(ack.Results, o.results...)
-		if o.failure != nil {
-			ack.Failures = append(ack.Failures, *o.failure)
-		}
-		if o.verdict == "" {
-			ack.Unsure = append(ack.Unsure, o.seq)
-		}
-	}
-	f.acking.busy = true
-	f.edges.Member.Submit(ledger.Command{Ack: ack}, func(_ ledger.Result, err *body.Error) {
-		if err != nil {
-			f.refused(&f.acking, err)
-			return
-		}
-		f.acking.succeeded()
-		f.outcomes, f.acked = f.outcomes[f.acked:], 0
-		f.advance()
-	})
 }

@@ -111,7 +111,6 @@ func TestPausedHostStopsActingAndSettles(t *testing.T) {
 		if seq == 300 {
 			w.now += 40 * time.Second
 			w.moveAway()
-			w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: w.claimed + 1, Tenure: 2})
 		}
 		return nil
 	}
@@ -119,10 +118,12 @@ func TestPausedHostStopsActingAndSettles(t *testing.T) {
 	w.hand(1000)
 	w.run(time.Minute)
 	equal(t, "actions", l.acted, upTo(300))
-	equal(t, "verdicts", w.settles, []ledger.Settle{
-		{Component: "it", First: w.doubts[0].Seq, Last: 300, Verdict: ledger.Done},
-		{Component: "it", First: 301, Last: w.claimed, Verdict: ledger.NotDone},
-	})
+	late := w.lates[0]
+	equal(t, "done, with an answer", late.Late.Failed, span(w.doubts[0].Seq, 300))
+	equal(t, "not done", late.Late.Undone[:w.claimed-300], span(301, w.claimed))
+	if last := late.Failures[len(late.Failures)-1]; string(last.Value) != "300" || !strings.Contains(last.Cause, "was done") {
+		t.Fatalf("the last answer is reported as %+v", last)
+	}
 }
 
 func TestLeaseCountsFromSendingTheClaim(t *testing.T) {

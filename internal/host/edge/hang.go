@@ -21,12 +21,25 @@ func (f *effect) hindrance(now time.Duration) *ledger.Obstacle {
 	if f.obstacle != nil || f.round == nil {
 		return f.obstacle
 	}
-	var limit time.Duration
-	if limited, ok := f.instance.Effect.(component.Limited); ok {
-		limit = limited.Timeout()
-	}
-	if action := f.round.current.Load(); action != nil && now-action.began-overrun > limit {
+	if action := f.round.current.Load(); action != nil && now-action.began-overrun > f.timeout() {
 		return &ledger.Obstacle{Seq: action.seq, Cause: "the action has begun, and has neither ended nor failed"}
 	}
 	return nil
+}
+
+// timeout is 0 if the effect states none.
+func (f *effect) timeout() time.Duration {
+	if limited, ok := f.instance.Effect.(component.Limited); ok {
+		return limited.Timeout()
+	}
+	return 0
+}
+
+// begun is the last value on which a halted round may have acted.
+func (r *round) begun() uint64 {
+	last := r.tasks[len(r.tasks)-1].seq
+	if action := r.current.Load(); action != nil {
+		return min(last, action.seq+uint64(r.width())-1)
+	}
+	return last
 }

@@ -176,7 +176,6 @@ func (e *Edges) probed(o *offer, err error) {
 		o.rival = err.Error()
 		e.probeAfter(o, o.probing.next(probeRetry))
 	}
-	// An effect gives its claims back before the leader hears that it should move.
 	e.advance()
 	e.publish()
 }

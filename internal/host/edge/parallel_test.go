@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -53,14 +52,7 @@ func TestParallelActionsOverlapAndTheirResultsKeepTheirOrder(t *testing.T) {
 	})
 	w.run(time.Minute)
 	equal(t, "actions", slices.Sorted(slices.Values(s.acted)), upTo(100))
-	var results []int64
-	for _, ack := range w.acks {
-		for _, data := range ack.Results {
-			v, _ := w.program.Instances[0].Inbox.Decode(data)
-			results = append(results, v.Int())
-		}
-	}
-	equal(t, "results", results, upTo(100))
+	equal(t, "results", w.answers(), upTo(100))
 }
 
 func TestActionsThatPassedARefusedOneAreNotRepeated(t *testing.T) {
@@ -82,8 +74,7 @@ func TestActionsThatPassedARefusedOneAreNotRepeated(t *testing.T) {
 			equal(t, "actions", slices.Sorted(slices.Values(s.acted)), upTo(20))
 			continue
 		}
-		equal(t, "verdicts", w.settles[:2], []ledger.Settle{
-			{Component: "it", First: 4, Last: 4, Verdict: ledger.NotDone}, {Component: "it", First: 5, Last: 9, Verdict: ledger.Done},
-		})
+		equal(t, "not done", w.lates[0].Late.Undone[:1], []uint64{4})
+		equal(t, "done", w.lates[0].Late.Failed, span(5, 9))
 	}
 }

@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,14 @@ import (
 
 // resultOverhead is about what a result takes in a request, beyond its own bytes.
 const resultOverhead = 5
+
+// causeBytes bounds the text of an error, which may quote all that a device has said.
+const causeBytes = 4 << 10
+
+func clipped(cause error) string {
+	text := cause.Error()
+	return strings.ToValidUTF8(text[:min(len(text), causeBytes)], "\ufffd")
+}
 
 // round is consecutive actions under one claim, performed off the loop. While it runs, the loop
 // only reads tasks and current, and sets renewed and halt.
@@ -46,15 +56,19 @@ type round struct {
 	// early has those of later tasks, from this round or one before, which overlapped one that must be tried again.
 	early map[uint64]outcome
 	took  time.Duration
+	// restUntil is when the device takes actions again. It changes only between groups.
+	restUntil time.Duration
 }
 
 // outcome is what became of one value.
 type outcome struct {
 	seq uint64
-	// verdict is empty if the action may or may not have happened.
-	verdict ledger.Verdict
+	// unsure is set if the action may or may not have happened.
+	unsure  bool
 	results [][]byte
 	failure *ledger.Failure
+	// kept is set for an early one that the ledger has.
+	kept bool
 }
 
 func (o outcome) size() int {
@@ -92,6 +106,8 @@ type attempted struct {
 	outcome
 	over     bool
 	obstacle error
+	// restUntil is set if the device has asked for a pause.
+	restUntil time.Duration
 }
 
 // performTogether attempts some tasks at once, and reports whether none must wait for another round.
@@ -103,7 +119,7 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 			go func() { result <- r.attempt(ctx, t) }()
 		}
 	}
-	began, unbroken := r.clock(), true
+	began, unbroken, restUntil := r.clock(), true, r.restUntil
 	for i, t := range group {
 		r.current.Store(&underWay{t.seq, began})
 		var a attempted
@@ -114,7 +130,7 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 		default:
 			a = <-others[i-1]
 		}
-		switch {
+		switch restUntil = max(restUntil, a.restUntil); {
 		case unbroken && a.over:
 			r.outcomes = append(r.outcomes, a.outcome)
 		case unbroken:
@@ -123,18 +139,19 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 			r.early[t.seq] = a.outcome
 		}
 	}
+	r.restUntil = restUntil
 	return unbroken
 }
 
 // attempt acts on one value. It may run beside others.
-func (r *round) attempt(ctx context.Context, t task) attempted {
+func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	over := func(o outcome) attempted { return attempted{outcome: o, over: true} }
 	v, err := r.instance.Outbox.Decode(t.value)
 	if err != nil {
-		return over(r.failed(t, ledger.NotDone, err))
+		return over(r.failed(t, err))
 	}
 	if t.seq <= r.doubtful || r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
-		return over(r.failed(t, "", errors.New("in doubt: the Body that this one was recovered from may have done it")))
+		return over(r.doubted(t, errors.New("the Body that this one was recovered from may have done it")))
 	}
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
@@ -143,8 +160,12 @@ func (r *round) attempt(ctx context.Context, t task) attempted {
 	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
 		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {
 			err := fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), limit)
-			return over(r.failed(t, ledger.NotDone, err))
+			return over(r.failed(t, err))
 		}
+	}
+
+	if wait := r.restUntil - r.clock(); wait > 0 {
+		return attempted{obstacle: fmt.Errorf("the server asked for no requests until %s", action.Now.Add(wait).UTC().Round(time.Second).Format(time.RFC3339))}
 	}
 
 	// Nothing slow may come between this check and the action.
@@ -159,15 +180,18 @@ func (r *round) attempt(ctx context.Context, t task) attempted {
 		return err
 	})
 
+	if pause, ok := errors.AsType[component.RetryAfter](err); ok {
+		defer func() { a.restUntil = r.clock() + min(pause.Wait, component.LongestRetryAfter) }()
+	}
 	switch {
 	case err == nil:
 		return over(r.succeeded(t, results))
 	case errors.Is(err, component.ErrFailed), !returned && r.shape.Repeatable:
-		return over(r.failed(t, ledger.NotDone, err))
+		return over(r.failed(t, err))
 	case errors.Is(err, component.ErrNotDone), r.shape.Repeatable:
 		return attempted{obstacle: err}
 	default:
-		return over(r.failed(t, "", fmt.Errorf("in doubt: %w", err)))
+		return over(r.doubted(t, err))
 	}
 }
 
@@ -180,32 +204,37 @@ func (r *round) lease() error {
 	return nil
 }
 
-// token names a value for all time. The epoch tells it from a value with the same number in an
-// earlier component of the same name. Its time would not do: stored chunks merge and share one.
+// token names a value for all time. Its time would not do for the epoch: stored chunks merge and share one.
 func (r *round) token(t task) string {
-	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), r.shape.Name, t.epoch, t.seq)).String()[:32]
+	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), cmp.Or(r.Origin, r.shape.Name), t.epoch, t.seq)).String()[:32]
 }
 
 func (r *round) succeeded(t task, results []component.Value) outcome {
-	o := outcome{seq: t.seq, verdict: ledger.Done}
+	o := outcome{seq: t.seq}
 	for _, result := range results {
 		data, err := encode(r.instance.Inbox, result)
 		if err != nil {
-			return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its result cannot be saved: %w", err))
+			return r.failed(t, fmt.Errorf("the action was done, but its result cannot be saved: %w", err))
 		}
 		o.results = append(o.results, data)
 	}
 	// They all go in one request, which would be rejected for ever if it were too large.
 	if o.size() > shape.MaxValueBytes+resultOverhead {
-		return r.failed(t, ledger.Done, fmt.Errorf("the action was done, but its results are over the limit of %d MiB", shape.MaxValueBytes>>20))
+		return r.failed(t, fmt.Errorf("the action was done, but its results are over the limit of %d MiB", shape.MaxValueBytes>>20))
 	}
 	return o
 }
 
-func (r *round) failed(t task, verdict ledger.Verdict, cause error) outcome {
-	failure := &ledger.Failure{Component: r.shape.Name, Cause: cause.Error()}
+func (r *round) failed(t task, cause error) outcome {
+	failure := &ledger.Failure{Component: r.shape.Name, Cause: clipped(cause)}
 	failure.Attach(r.instance.Outbox, t.value)
-	return outcome{seq: t.seq, verdict: verdict, failure: failure}
+	return outcome{seq: t.seq, failure: failure}
+}
+
+func (r *round) doubted(t task, cause error) outcome {
+	o := r.failed(t, fmt.Errorf("in doubt: %w", cause))
+	o.unsure = true
+	return o
 }
 
 // encode checks a value that a component built by hand, and returns its binary form.

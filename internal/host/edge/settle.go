@@ -1,65 +1,229 @@
 package edge
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// conclude winds up an ended tenure once its last action has returned.
-func (f *effect) conclude() {
-	if f.round != nil || f.settling {
-		return
-	}
-	f.settling, f.waiting = true, nil
-	f.closeDevice()
-	if !f.shape.Repeatable && (len(f.outcomes) > 0 || f.asked > f.done) {
-		f.findDoubts(new(backoff))
-	}
-}
+// This file tells the ledger what became of each claimed value.
 
-// findDoubts asks which values this tenure left in doubt. The host cannot work that out: if its
-// last claim was never saved, the same values may be a successor's doubts by now.
-func (f *effect) findDoubts(retry *backoff) {
-	f.report(ledger.Command{Barrier: &struct{}{}}, func() {
-		f.reports++
-		f.edges.Member.Ask(body.Question{Losses: true}, func(answer body.Answer, err *body.Error) {
-			if err != nil && passing(err) {
-				f.edges.after(retry.next(requestRetry), func() {
-					f.reports--
-					f.findDoubts(retry)
-				})
-				return
+const (
+	// ackBytes bounds the results and failures in one Ack, unless they are of one value.
+	ackBytes = 1 << 20
+	// earlyBytes bounds the outcomes that a tenure leaves for its successor to confirm.
+	earlyBytes = 512 << 10
+	// unlimitedAction is how long an ended tenure waits for an action whose effect states no timeout.
+	unlimitedAction = 10 * time.Second
+)
+
+// stage is how far a tenure has come with its account.
+type stage uint8
+
+const (
+	// confirming lasts while the ledger holds the tenure's claims, and late while they are doubts.
+	confirming stage = iota
+	late
+	accounted
+)
+
+// tell sends an Ack, and then calls saved. A tenure has one under way at a time.
+func (f *effect) tell(ack ledger.Ack, saved func()) {
+	ack.Component, ack.Reader, ack.Rest = f.shape.Name, f.ID, f.rest
+	f.acking.busy = true
+	f.edges.Member.Submit(ledger.Command{Ack: &ack}, func(_ ledger.Result, err *body.Error) {
+		switch {
+		case err == nil:
+			f.acking.succeeded()
+			saved()
+		case err.Code == body.Closed && f.stage == confirming:
+			f.acking.succeeded()
+			f.end()
+			f.stage, f.acked = late, 0
+		default:
+			if err.Code == body.Rejected {
+				for i := range f.outcomes[:f.acked] {
+					f.outcomes[i] = f.unanswered(f.outcomes[i], "could not be saved: "+err.Reason)
+				}
 			}
-			f.reports--
-			for _, settle := range f.verdicts(answer.Doubts) {
-				f.report(ledger.Command{Settle: &settle}, nil)
-			}
-		})
+			f.acking.failed(f.edges, requestRetry, f)
+		}
+		f.advance()
 	})
 }
 
-// verdicts decides each of this tenure's doubts of which the host knows the truth.
-func (f *effect) verdicts(doubts []ledger.Doubt) []ledger.Settle {
-	known := make(map[uint64]ledger.Verdict, len(f.outcomes))
-	for _, o := range f.outcomes {
-		known[o.seq] = o.verdict
-	}
-	var settles []ledger.Settle
-	for _, doubt := range doubts {
-		verdict := known[doubt.Seq]
-		if o, acted := f.early[doubt.Seq]; acted {
-			verdict = o.verdict
-		} else if doubt.Seq > f.done {
-			verdict = ledger.NotDone
+// fitting counts the first outcomes that fit in one Ack.
+func (f *effect) fitting() (count int) {
+	for size := 0; count < len(f.outcomes); count++ {
+		if size += f.outcomes[count].size(); size > ackBytes && count > 0 {
+			break
 		}
-		if doubt.Component != f.shape.Name || doubt.Tenure != f.ID || verdict == "" {
+	}
+	return count
+}
+
+func (f *effect) acknowledge() {
+	if f.acking.busy || len(f.outcomes) == 0 {
+		return
+	}
+	if f.acked == 0 {
+		f.acked = f.fitting()
+	}
+	var ack ledger.Ack
+	for _, o := range f.outcomes[:f.acked] {
+		ack.Seq, ack.Results = o.seq, append(ack.Results, o.results...)
+		if o.failure != nil {
+			ack.Failures = append(ack.Failures, *o.failure)
+		}
+		if o.unsure {
+			ack.Unsure = append(ack.Unsure, o.seq)
+		}
+	}
+	if len(ack.Results) > 0 {
+		ack.Inbox = ledger.TypeTag(f.shape.Inbox)
+	}
+	f.tell(ack, func() { f.outcomes, f.acked = f.outcomes[f.acked:], 0 })
+}
+
+// conclude takes the next step in winding up an ended tenure.
+func (f *effect) conclude() {
+	if f.round == nil && !f.released {
+		f.released, f.waiting = true, nil
+		f.closeDevice()
+	}
+	switch {
+	case f.acking.busy || f.stage == accounted:
+	case !f.hasClaimed, f.stage == late && f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done:
+		f.stage = accounted
+	case f.stage == late:
+		f.settleLate()
+	case len(f.outcomes) > 0:
+		f.acknowledge()
+	case f.round == nil && f.leaveEarly():
+	case f.round == nil:
+		f.tell(ledger.Ack{Close: &ledger.Close{}}, func() { f.stage = accounted })
+	case f.hung:
+		f.tell(ledger.Ack{Close: &ledger.Close{Begun: max(f.round.begun(), f.furthest)}}, func() { f.stage = late })
+	}
+}
+
+// awaitAction keeps an action that never ends from holding up the successor for ever.
+func (f *effect) awaitAction() {
+	limit := f.timeout()
+	if limit == 0 {
+		limit = unlimitedAction
+	}
+	f.edges.after(limit+overrun, func() {
+		if f.round != nil {
+			f.hung = true
+			f.cancel()
+			f.advance()
+		}
+	})
+}
+
+// leaveEarly saves the outcomes that wait behind a value which is about to be given back, and reports whether there are any.
+func (f *effect) leaveEarly() bool {
+	var ack ledger.Ack
+	room, size := earlyBytes, 0
+	for _, seq := range slices.Sorted(maps.Keys(f.early)) {
+		o := f.early[seq]
+		if room -= o.size(); o.kept || size >= ackBytes {
 			continue
 		}
-		if n := len(settles); n > 0 && settles[n-1].Verdict == verdict && settles[n-1].Last+1 == doubt.Seq {
-			settles[n-1].Last++
-			continue
+		if size += o.size(); room < 0 {
+			if o = f.unanswered(o, "was too large to wait for those before it"); o.failure != nil {
+				ack.Failures, o.failure = append(ack.Failures, *o.failure), nil
+			}
 		}
-		settles = append(settles, ledger.Settle{Component: doubt.Component, First: doubt.Seq, Last: doubt.Seq, Verdict: verdict})
+		ack.Early = append(ack.Early, ledger.Outcome{Seq: seq, Unsure: o.unsure, Results: o.results, Inbox: f.shape.Inbox, Failure: o.failure})
 	}
-	return settles
+	if len(ack.Early) == 0 {
+		return false
+	}
+	f.tell(ack, func() {
+		for _, e := range ack.Early {
+			o := f.early[e.Seq]
+			o.kept = true
+			f.early[e.Seq] = o
+		}
+	})
+	return true
+}
+
+// inherit takes over what earlier tenures have left.
+func (f *effect) inherit(duty *ledger.Duty) {
+	if duty == nil || f.round != nil {
+		return
+	}
+	if f.rest == (ledger.Rest{}) && duty.Rest.Config == f.shape.Config {
+		f.rest = duty.Rest
+		f.restUntil = f.edges.Env.Now() + min(time.Unix(0, duty.Rest.Until).Sub(f.edges.Member.Time()), component.LongestRetryAfter)
+	}
+	for _, e := range duty.Early {
+		o := outcome{seq: e.Seq, unsure: e.Unsure, results: e.Results, failure: e.Failure, kept: true}
+		if earlier, err := component.ParseType(e.Inbox); err == nil && e.Inbox != f.shape.Inbox {
+			o = o.unanswered(f.shape.Name, earlier, "has a type that a deploy has changed")
+		}
+		if e.Seq > f.done {
+			f.early[e.Seq] = o
+		}
+	}
+}
+
+// settleLate decides the doubts that the tenure has left. Later answers may be out by now, so its own go to the error stream.
+func (f *effect) settleLate() {
+	if f.round != nil {
+		return
+	}
+	for _, seq := range slices.Sorted(maps.Keys(f.early)) {
+		f.outcomes = append(f.outcomes, f.early[seq])
+		f.passed = append(f.passed, seq)
+	}
+	clear(f.early)
+	count := f.fitting()
+	ack := ledger.Ack{Late: &ledger.Late{}}
+	for _, o := range f.outcomes[:count] {
+		switch o = f.unanswered(o, "came after the Body had gone on without this host"); {
+		case o.unsure:
+		case o.failure == nil:
+			ack.Late.Done = append(ack.Late.Done, o.seq)
+		default:
+			ack.Late.Failed, ack.Failures = append(ack.Late.Failed, o.seq), append(ack.Failures, *o.failure)
+		}
+	}
+	for seq := f.done + 1; seq <= f.asked; seq++ {
+		if !slices.Contains(f.passed, seq) {
+			ack.Late.Undone = append(ack.Late.Undone, seq)
+		}
+	}
+	f.tell(ack, func() {
+		if f.outcomes = f.outcomes[count:]; len(f.outcomes) == 0 {
+			f.stage = accounted
+		}
+	})
+}
+
+func (f *effect) unanswered(o outcome, why string) outcome {
+	return o.unanswered(f.shape.Name, f.instance.Inbox, why)
+}
+
+// unanswered turns results that cannot be emitted into a failure that has them whole.
+func (o outcome) unanswered(name string, inbox *component.Type, why string) outcome {
+	if len(o.results) == 0 {
+		return o
+	}
+	data := o.results[0]
+	if len(o.results) > 1 {
+		inbox, data = component.ListOf(inbox), append(wire.AppendUints(nil, uint64(len(o.results))), slices.Concat(o.results...)...)
+	}
+	o.results, o.failure = nil, &ledger.Failure{Component: name, Cause: fmt.Sprintf("the action on value %d was done, but its answer %s", o.seq, why)}
+	o.failure.Attach(inbox, data)
+	return o
 }

@@ -70,7 +70,7 @@ func (s *source) advance() {
 	if s.ended && s.idle() && !s.reported {
 		// A report of no loss matters too: it turns "any from here on" into "none".
 		s.reported = true
-		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided}}, nil)
+		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided}})
 	}
 	s.edges.checkDrained()
 }

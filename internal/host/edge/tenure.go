@@ -29,8 +29,8 @@ func (t *tenure) wanted() bool {
 	return !t.ended && !t.edges.draining && !t.edges.view.Held && t.edges.able(t.shape.Name)
 }
 
-// report submits a command until the ledger has judged it. Unless nil, then is called next.
-func (t *tenure) report(command ledger.Command, then func()) {
+// report submits a command until the ledger has judged it.
+func (t *tenure) report(command ledger.Command) {
 	t.reports++
 	var retry backoff
 	var submit func()
@@ -44,9 +44,6 @@ func (t *tenure) report(command ledger.Command, then func()) {
 				t.log("a report on an ended tenure was refused", "reason", err.Reason)
 			}
 			t.reports--
-			if then != nil && !t.edges.stopped {
-				then()
-			}
 		})
 	}
 	submit()

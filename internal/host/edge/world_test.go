@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -52,7 +53,10 @@ type world struct {
 	obstacle      *ledger.Obstacle
 	acks          []ledger.Ack
 	doubts        []ledger.Doubt
-	settles       []ledger.Settle
+	lates         []ledger.Ack
+	// closing is an ended tenure that may still confirm.
+	closing uint64
+	duty    ledger.Duty
 }
 
 type event struct {
@@ -81,16 +85,28 @@ func newWorld(t *testing.T, placed shape.Component, instance component.Instance)
 // plan opens an epoch, in which the component has this tenure.
 func (w *world) plan(tenure ledger.Tenure) {
 	view := *w.view
-	if old := view.Tenures["it"]; old.ID != tenure.ID && !w.program.Components[0].Repeatable {
-		for seq := w.cursor + 1; seq <= w.claimed; seq++ {
-			w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: seq, Tenure: old.ID})
-		}
-		w.cursor = max(w.cursor, w.claimed)
+	if old := view.Tenures["it"]; old.ID != tenure.ID && w.closing == 0 {
+		w.doubt(old.ID, w.claimed)
 	}
 	view.Plan.Epoch++
 	view.Tenures = map[string]ledger.Tenure{"it": tenure}
 	w.view = &view
 	w.After(0, w.edges.Changed)
+}
+
+func (w *world) doubt(tenure, through uint64) {
+	for ; w.cursor < through && !w.program.Components[0].Repeatable; w.cursor++ {
+		w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: w.cursor + 1, Tenure: tenure})
+	}
+}
+
+// edit begins another tenure here, and leaves the present one closing.
+func (w *world) edit() {
+	old := w.view.Tenures["it"].ID
+	if w.closing == 0 && w.claimed > w.cursor {
+		w.closing = old
+	}
+	w.plan(ledger.Tenure{ID: old + 1, Host: here})
 }
 
 func (w *world) place()    { w.plan(ledger.Tenure{ID: 1, Host: here}) }
@@ -173,17 +189,19 @@ func (w *world) Submit(c ledger.Command, done func(ledger.Result, *body.Error)) 
 			return w.ack(*c.Ack)
 		case c.Counted != nil:
 			w.losses = append(w.losses, *c.Counted)
-		case c.Settle != nil:
-			w.settles = append(w.settles, *c.Settle)
 		}
 		return nil
-	}, func(err *body.Error) { done(ledger.Result{Cursor: w.cursor}, err) })
+	}, func(err *body.Error) { done(ledger.Result{Cursor: w.cursor, Duty: new(w.duty)}, err) })
 }
 
 func (w *world) claim(claim ledger.Claim) *body.Error {
 	if err := w.fence(claim.Tenure); err != nil {
 		return err
 	}
+	if w.closing != 0 {
+		return &body.Error{Code: body.Busy}
+	}
+	w.duty.Rest = cmp.Or(claim.Rest, w.duty.Rest)
 	if claim.Seq > w.cursor+ledger.MaxClaim {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
 	}
@@ -193,8 +211,19 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 }
 
 func (w *world) ack(ack ledger.Ack) *body.Error {
-	if err := w.fence(ack.Reader); err != nil || ack.Seq <= w.cursor {
+	if ack.Late != nil {
+		w.lates = append(w.lates, ack)
+		return nil
+	}
+	if err := w.fence(ack.Reader); err != nil && ack.Reader != w.closing {
 		return err
+	}
+	if w.duty.Early = append(w.duty.Early, ack.Early...); ack.Close != nil {
+		w.doubt(ack.Reader, ack.Close.Begun)
+		w.closing, w.claimed = 0, w.cursor
+	}
+	if ack.Seq <= w.cursor {
+		return nil
 	}
 	if ack.Seq > w.claimed {
 		w.t.Errorf("confirmed %d, but claimed only %d", ack.Seq, w.claimed)
@@ -230,9 +259,7 @@ func (w *world) Send(wave body.Wave, done msg.Answered) {
 	})
 }
 
-func (w *world) Ask(_ body.Question, done func(body.Answer, *body.Error)) {
-	w.request(func() *body.Error { return nil }, func(err *body.Error) { done(body.Answer{Doubts: w.doubts}, err) })
-}
+func (w *world) Ask(body.Question, func(body.Answer, *body.Error)) {}
 
 // Follow starts from the value asked for even if it is confirmed, as a lagging replica might.
 func (w *world) Follow(request body.Follow, deliver func(ledger.Chunk), _ func(*body.Error)) body.Subscription {
@@ -277,4 +304,22 @@ func equal[T comparable](t *testing.T, what string, got, want []T) {
 	if !slices.Equal(got, want) {
 		t.Fatalf("%s: got %v, want %v", what, got, want)
 	}
+}
+
+func span(first, last uint64) (seqs []uint64) {
+	for ; first <= last; first++ {
+		seqs = append(seqs, first)
+	}
+	return seqs
+}
+
+// answers lists the results that have been confirmed.
+func (w *world) answers() (results []int64) {
+	for _, ack := range w.acks {
+		for _, data := range ack.Results {
+			v, _ := value.IntType.Decode(data)
+			results = append(results, v.Int())
+		}
+	}
+	return results
 }

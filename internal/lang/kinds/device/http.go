@@ -34,37 +34,19 @@ type endpoint struct {
 	// answered is set if the component emits what the server says, and binary if it does so as bytes.
 	answered, binary bool
 	keepsConnection  bool
-	// callers holds a *caller for each place.
+	// callers holds an *http.Transport for each place.
 	callers sync.Map
 }
 
-// caller is what an endpoint keeps between actions at one place.
-type caller struct {
-	*http.Transport
-	// No request is sent before notBefore, at the server's wish.
-	mu        sync.Mutex
-	notBefore time.Time
-}
-
-// postpone makes requests wait for at least so long from now, and returns until when they do.
-func (c *caller) postpone(wait time.Duration) time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if until := time.Now().Add(wait); wait > 0 && until.After(c.notBefore) {
-		c.notBefore = until
-	}
-	return c.notBefore
-}
-
-func (e *endpoint) caller(site component.Site) *caller {
+func (e *endpoint) caller(site component.Site) *http.Transport {
 	kept, ok := e.callers.Load(place(site))
 	if !ok {
-		kept, _ = e.callers.LoadOrStore(place(site), &caller{Transport: &http.Transport{
+		kept, _ = e.callers.LoadOrStore(place(site), &http.Transport{
 			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
-		}})
+		})
 	}
-	return kept.(*caller)
+	return kept.(*http.Transport)
 }
 
 // call is one request.
@@ -269,10 +251,6 @@ func (e *endpoint) Probe(site component.Site) error {
 }
 
 func (e *endpoint) act(ctx context.Context, site component.Site, action component.Action, c call) (*message, error) {
-	caller := e.caller(site)
-	if notBefore := caller.postpone(0); time.Now().Before(notBefore) {
-		return nil, component.NotDone(fmt.Errorf("the server asked for no requests until %s", notBefore.Format(time.RFC3339)))
-	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
@@ -297,7 +275,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
 
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
-	response, err := caller.RoundTrip(request)
+	response, err := e.caller(site).RoundTrip(request)
 	switch {
 	case err != nil && !connected:
 		return nil, cmp.Or(lapsed, component.NotDone(s.clean(err)))
@@ -305,9 +283,10 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
 	}
 	defer response.Body.Close()
-	caller.postpone(retryAfter(response))
 	data, err := e.conclude(response, s, cancel)
-	if err != nil {
+	if wait := retryAfter(response); wait > 0 {
+		return nil, component.RetryAfter{Err: err, Wait: wait}
+	} else if err != nil {
 		return nil, err
 	}
 	answer := s.message(data)
@@ -317,6 +296,6 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 
 func (e *endpoint) Release(site component.Site) {
 	if kept, ok := e.callers.LoadAndDelete(place(site)); ok {
-		kept.(*caller).CloseIdleConnections()
+		kept.(*http.Transport).CloseIdleConnections()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -138,23 +139,18 @@ func TestTheStatusAloneSaysThatARequestWasCarriedOut(t *testing.T) {
 	mentions(t, r.expect("see-other", "failed"), "303")
 }
 
-func TestRetryAfterIsObeyed(t *testing.T) {
-	for header, want := range map[string]int32{
-		"3600": 1, "18446744073709551615": 1, "0": 3, "soon": 3, "Mon, 01 Jan 2001 01:00:00 GMT": 1, "Sun, 31 Dec 2000 23:00:00 GMT": 3,
+func TestRetryAfterIsPassedOn(t *testing.T) {
+	for header, want := range map[string]time.Duration{
+		"3600": time.Hour, "18446744073709551615": time.Hour, "0": 0, "soon": 0, "Mon, 01 Jan 2001 00:10:00 GMT": 10 * time.Minute, "Sun, 31 Dec 2000 23:00:00 GMT": 0,
 	} {
-		var requests atomic.Int32
 		server := serve(t, func(w http.ResponseWriter, _ *http.Request) {
-			requests.Add(1)
 			w.Header().Set("Date", "Mon, 01 Jan 2001 00:00:00 GMT")
 			w.Header().Set("Retry-After", header)
 			w.WriteHeader(http.StatusTooManyRequests)
 		})
-		r := newRig(t, `notify "it" { ; from = in ; url = %q ; }`, server.URL)
-		for range 3 {
-			_ = r.expect("hello", "not done")
-		}
-		if requests.Load() != want {
-			t.Errorf("Retry-After: %s let %d requests through, want %d", header, requests.Load(), want)
+		err := newRig(t, `notify "it" { ; from = in ; url = %q ; }`, server.URL).expect("hello", "not done")
+		if pause, _ := errors.AsType[component.RetryAfter](err); pause.Wait != want {
+			t.Errorf("Retry-After: %s asks for %v, want %v", header, pause.Wait, want)
 		}
 	}
 }

@@ -14,12 +14,8 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-const (
-	// longestRetryAfter bounds how long one answer can silence an effect.
-	longestRetryAfter = time.Hour
-	// unwantedWait is how long a body that nobody wants is read, so that its connection can be kept.
-	unwantedWait = 100 * time.Millisecond
-)
+// unwantedWait is how long a body that nobody wants is read, so that its connection can be kept.
+const unwantedWait = 100 * time.Millisecond
 
 // conclude says what a response means for its action. It may call hangUp to stop reading.
 func (e *endpoint) conclude(response *http.Response, s *secrets, hangUp func()) ([]byte, error) {
@@ -70,7 +66,7 @@ func retryAfter(response *http.Response) time.Duration {
 	}
 	header := response.Header.Get("Retry-After")
 	if seconds, err := strconv.ParseUint(header, 10, 64); err == nil {
-		return time.Duration(min(seconds, uint64(longestRetryAfter/time.Second))) * time.Second
+		return time.Duration(min(seconds, uint64(component.LongestRetryAfter/time.Second))) * time.Second
 	}
 	until, err := http.ParseTime(header)
 	if err != nil {
@@ -80,5 +76,5 @@ func retryAfter(response *http.Response) time.Duration {
 	if err != nil {
 		now = time.Now()
 	}
-	return min(until.Sub(now), longestRetryAfter)
+	return min(until.Sub(now), component.LongestRetryAfter)
 }

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// busyLamp has claimed three of four values, and emits its answers.
+func busyLamp(t *testing.T) (r *rig, p *shape.Program, tenure uint64) {
+	r, p = newRig(t), program()
+	_ = r.send(r.open("", 1), 1, "a", "b", "c", "d")
+	_ = r.step(r.through("a", "b", "c", "d"))
+	p.Components[lamp].Inbox = "string"
+	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.replan()
+	tenure = r.View.Tenures["lamp"].ID
+	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: tenure, Seq: 3}})
+	return r, p, tenure
+}
+
+func (r *rig) renameLamp(p *shape.Program) Tenure {
+	p.Components[lamp].Name, p.Components[lamp].RenamedFrom = "light", "lamp"
+	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.replan()
+	return r.View.Tenures["light"]
+}
+
+func TestALivingHostClosesItsTenureBeforeTheNextClaims(t *testing.T) {
+	r, p, old := busyLamp(t)
+	origin := r.View.Tenures["lamp"].Origin
+	next := r.renameLamp(p)
+	claim := Command{Claim: &Claim{Component: "light", Tenure: next.ID, Seq: 2}}
+	r.restart()
+	if _, rejection := r.command(claim); rejection == nil || rejection.Kind != Full || next.Wait || next.Origin != origin || origin == "" {
+		t.Fatalf("the successor %+v of %q got %v", next, origin, rejection)
+	}
+	r.must(Command{Claim: &Claim{Component: "light", Tenure: next.ID}}) // which must not give back the other's claims
+	answer := &Ack{Component: "lamp", Reader: old, Seq: 1, Results: [][]byte{[]byte("A")}, Inbox: TypeTag("int")}
+	if _, rejection := r.command(Command{Ack: answer}); rejection == nil {
+		t.Fatal("an answer of another type entered the inbox")
+	}
+	answer.Inbox = TypeTag("string")
+	r.must(Command{Ack: answer})
+	for range 2 {
+		r.must(Command{Ack: &Ack{Component: "lamp", Reader: old, Early: []Outcome{{Seq: 3}}}})
+	}
+	r.must(Command{Ack: &Ack{Component: "lamp", Reader: old, Close: &Close{}}})
+	r.restart()
+	want(t, r.values(r.Graph.Nodes[lamp].Inbox), "A")
+	want(t, r.values(r.Graph.Outbox("light")), "b", "c", "d")
+	if early := r.must(claim).Duty.Early; len(r.Doubts) > 0 || len(early) != 1 {
+		t.Fatalf("doubts %+v, early outcomes %+v", r.Doubts, early)
+	}
+}
+
+func TestAClosingTenureThatIsLostLeavesDoubtsWhichOnlyItsHostSettles(t *testing.T) {
+	r, p, old := busyLamp(t)
+	r.renameLamp(p)
+	r.host.Boot++
+	r.replan()
+	if len(r.Doubts) != 3 || !r.View.Tenures["light"].Wait {
+		t.Fatalf("doubts %+v, tenure %+v", r.Doubts, r.View.Tenures["light"])
+	}
+	late := Ack{Component: "lamp", Reader: old + 1000, Late: &Late{Done: []uint64{1}, Failed: []uint64{2}, Undone: []uint64{3}}, Failures: []Failure{{Cause: "late"}}}
+	if r.must(Command{Ack: &late}); len(r.Doubts) != 3 || r.Doubts[2].NotDone {
+		t.Fatalf("another tenure left %+v", r.Doubts)
+	}
+	late.Reader = old
+	r.must(Command{Ack: &late})
+	r.must(Command{Ack: &late})
+	want(t, r.values(ErrorStream), `{"component":"","cause":"late"}`)
+	if len(r.Doubts) != 1 || r.Doubts[0].Seq != 3 || !r.Doubts[0].NotDone {
+		t.Fatalf("the doubts are %+v", r.Doubts)
+	}
+}
+
+func TestAnEffectKeepsItsOriginAndANamesakeGetsAnother(t *testing.T) {
+	r, p := newRig(t), program()
+	r.fixOrigins() // as for an effect that is older than the rules
+	r.restart()
+	p.Components = append(p.Components, p.Components[lamp])
+	want(t, []string{r.renameLamp(p).Origin}, "lamp")
+	if origin := r.View.Tenures["lamp"].Origin; origin == "lamp" || origin == "" {
+		t.Fatalf("the newcomer has the origin %q", origin)
+	}
+}

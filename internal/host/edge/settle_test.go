@@ -1,0 +1,110 @@
+package edge
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+func TestEditsSkipNoValueAndDropNoAnswer(t *testing.T) {
+	for seed := range uint64(50) {
+		w, l := newLamp(t, false)
+		w.random, w.flaky = rand.New(rand.NewPCG(seed, 0)), 0.2
+		l.during = func(uint64) error {
+			if w.random.IntN(20) == 0 {
+				w.edit()
+				w.run(time.Duration(w.random.IntN(300)) * time.Millisecond)
+			}
+			if w.random.IntN(50) == 0 {
+				return component.NotDone(errors.New("refused"))
+			}
+			return nil
+		}
+		w.place()
+		w.hand(300)
+		w.run(time.Hour)
+		equal(t, "actions", l.acted, upTo(300))
+		equal(t, "answers", w.answers(), upTo(300))
+		if len(w.doubts) > 0 {
+			t.Fatalf("seed %d: in doubt: %+v", seed, w.doubts)
+		}
+	}
+}
+
+func TestAnswersThatPassedARefusedValueWaitForItThroughAnEdit(t *testing.T) {
+	refuses := true
+	w, s := newServer(t, 20, func(seq uint64) error {
+		if seq == 4 && refuses {
+			return component.NotDone(errors.New("refused"))
+		}
+		return nil
+	})
+	for range 2 {
+		w.run(10 * time.Second)
+		w.edit()
+	}
+	refuses = false
+	w.run(time.Minute)
+	equal(t, "actions", slices.Sorted(slices.Values(s.acted)), upTo(20))
+	equal(t, "answers", w.answers(), upTo(20))
+}
+
+func TestAHungActionHoldsUpItsSuccessorOnlyForItsTimeout(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.during = func(seq uint64) error {
+		if seq == 5 {
+			w.edit()
+			w.run(unlimitedAction)
+			equal(t, "actions within the timeout", l.acted, upTo(4))
+			w.run(time.Minute)
+		}
+		return nil
+	}
+	w.place()
+	w.hand(8)
+	w.run(time.Hour)
+	equal(t, "actions", l.acted, []int64{1, 2, 3, 4, 6, 7, 8, 5})
+	if last := w.doubts[len(w.doubts)-1].Seq; last != 5 || !slices.Contains(w.lates[0].Late.Failed, 5) {
+		t.Fatalf("in doubt up to %d, and then %+v", last, w.lates[0].Late)
+	}
+}
+
+func TestRetryAfterOutlivesATenure(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.during = func(uint64) error {
+		l.during = nil
+		return component.RetryAfter{Err: component.NotDone(errors.New("busy")), Wait: 10 * time.Minute}
+	}
+	w.place()
+	w.hand(1)
+	w.run(time.Minute)
+	w.edit()
+	w.run(8 * time.Minute)
+	equal(t, "actions during the pause", l.acted, nil)
+	w.run(2 * time.Minute)
+	equal(t, "actions", l.acted, upTo(1))
+}
+
+func TestAHugeCauseIsCutShort(t *testing.T) {
+	for _, repeatable := range []bool{false, true} {
+		w, l := newLamp(t, repeatable)
+		l.during = func(uint64) error { return errors.New(strings.Repeat("\x00", 9<<20)) }
+		w.place()
+		w.hand(1)
+		w.run(time.Second)
+		var cause string
+		if repeatable {
+			cause = w.obstacle.Cause
+		} else {
+			cause = w.acks[0].Failures[0].Cause
+		}
+		if len(cause) > causeBytes {
+			t.Errorf("a cause has %d bytes", len(cause))
+		}
+	}
+}
