@@ -67,7 +67,7 @@ func (m *Member) presence() msg.Presence {
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
-		now.Leading, now.Open = m.leader.Term(), m.leader.IsOpen()
+		now.Leading, now.Open, now.Unfit = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit()
 	}
 	return now
 }

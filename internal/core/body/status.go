@@ -25,7 +25,7 @@ type Status struct {
 	// Up lists this member and those that it hears from.
 	Up []ledger.MemberID
 	// Unfit lists those of Up whose replica could not stand in for another just now: the replica is
-	// untrusted, stalled, or still without the state.
+	// untrusted, stalled, or still catching up.
 	Unfit []ledger.MemberID
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
 	Via map[ledger.MemberID]string
@@ -95,6 +95,9 @@ func (m *Member) Status() Status {
 
 // fit reports whether a peer, or this member if that is nil, holds the Body's data in a replica.
 func (m *Member) fit(p *peers.Peer, replicaID uint64) bool {
+	if leader := m.peers.Leading(); m.announced.Unfit.Has(replicaID) || m.leader == nil && leader != nil && leader.Greeting.Unfit.Has(replicaID) {
+		return false
+	}
 	if p == nil {
 		return m.announced.ReplicaID == replicaID && m.announced.Ready && !m.announced.Installing
 	}

@@ -15,6 +15,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	plan := &ledger.Plan{
 		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders), Away: l.away(holders),
 	}
+	plan.AwaySince = l.dateAbsences(plan.Away)
 	if r := l.clock.Retiming(l.speculative); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -15,15 +14,9 @@ import (
 type reconfigurer struct {
 	reconfigDue   time.Duration
 	reconfiguring bool
-	// absent says since when each replica has not been ready.
-	absent        map[uint64]time.Duration
 	reviewedIndex uint64
 	reviewedAt    time.Duration
-	// A standby is caught up if it holds the mark: what was saved at a review, long enough ago for it to have answered.
-	mark     uint64
-	markedAt time.Duration
-	// filling has the holders that are new, and have yet to get the state.
-	filling []uint64
+	fitness
 	// standIns are the members without storage that should have replicas.
 	standIns []ledger.MemberID
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
@@ -49,87 +42,12 @@ func (l *Leader) pollReconfig() {
 		}
 	} else if len(view.Parting) > 0 {
 		l.confirmSwap()
-	} else if !l.enrolNewcomer(view) && !l.swapHolders(view, replicas) && !l.dropLearner(view) && len(l.filling) == 0 {
+	} else if !l.enrolNewcomer(view) && !l.swapHolders(view, replicas) && !l.dropLearner(view) && !l.awaitsArrival(view) {
 		l.removeRetired(view)
 	}
 	if l.reconfigDue != timing.Never {
 		m.WakeAt(l.reconfigDue)
 	}
-}
-
-// review rates every replica that could hold, and notes how much log the slowest still needs.
-func (l *Leader) review() (replicas []reconfig.Replica) {
-	m, view := l.member, l.speculative.View
-	absent := map[uint64]time.Duration{}
-	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners) {
-		if !l.peers.Ready(id) {
-			absent[id] = l.absentSince(id, view.MemberByReplica(id))
-		}
-	}
-	l.absent, l.keepFrom, l.filling = absent, l.saved.Index, nil
-	l.chooseStandIns()
-	m.Replica.Progress(func(id, match uint64, flowing bool) {
-		member := view.MemberByReplica(id)
-		wanted, votes, ready := l.wants(member), view.Holders.Votes(id), l.peers.Ready(id)
-		mayHold := member != nil && member.MayHold()
-		replicaID := func(fitness reconfig.Fitness) reconfig.Replica {
-			return reconfig.Replica{ID: id, Fitness: fitness, DialOnly: member != nil && len(member.Addrs) == 0, StandIn: mayHold && !member.Stores()}
-		}
-		if wanted && !ready {
-			l.keepFrom = min(l.keepFrom, max(match, m.Replica.WorthReplaying()))
-		} else if wanted {
-			l.keepFrom = min(l.keepFrom, match)
-		}
-		if wanted && ready && votes && match == 0 && l.newcomer(member) {
-			l.filling, l.reconfigDue = append(l.filling, id), min(l.reconfigDue, m.Now+timing.ReconfigInterval)
-		}
-		switch quiet := m.Now - absent[id]; {
-		case !votes && (!wanted || !ready || l.leaving(member) || l.full(member)):
-		case !votes && flowing && match >= l.mark && match > 0 && !l.lacksBlobs(id):
-			replicas = append(replicas, replicaID(reconfig.Standby))
-		case !votes:
-			replicas, l.reconfigDue = append(replicas, replicaID(reconfig.Behind)), min(l.reconfigDue, m.Now+timing.ReconfigInterval)
-		case !mayHold && !ready:
-			replicas = append(replicas, replicaID(reconfig.Useless))
-		case !mayHold:
-			replicas = append(replicas, replicaID(reconfig.Unwanted))
-		case ready && (!wanted || l.full(member)):
-			replicas = append(replicas, replicaID(reconfig.Relieved))
-		case ready:
-			replicas = append(replicas, replicaID(reconfig.Serving))
-		case quiet < timing.SwapAfter:
-			replicas, l.reconfigDue = append(replicas, replicaID(reconfig.Napping)), min(l.reconfigDue, absent[id]+timing.SwapAfter)
-		case quiet < timing.ShrinkAfter:
-			replicas, l.reconfigDue = append(replicas, replicaID(reconfig.Silent)), min(l.reconfigDue, absent[id]+timing.ShrinkAfter)
-		default:
-			replicas = append(replicas, replicaID(reconfig.Gone))
-		}
-	})
-	l.reviewedIndex, l.reviewedAt = l.saved.Index, m.Now
-	if !slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool { return p.ReplicaID != 0 && m.Now < l.markedAt+2*p.RoundTrip(m.Now) }) {
-		l.mark, l.markedAt = l.saved.Index, m.Now
-	}
-	return replicas
-}
-
-// absentSince counts from when this member lost a holder, even if that was before it led.
-// Otherwise each election would put the swap off again.
-func (l *Leader) absentSince(replicaID uint64, member *ledger.Member) time.Duration {
-	if since, known := l.absent[replicaID]; known {
-		return since
-	}
-	if member != nil {
-		if p := l.peers.ByKey(member.Key); p != nil && !p.Up && p.Losses > 0 {
-			return max(p.LostAt, l.member.Now-timing.SwapAfter+timing.RedialTime)
-		}
-	}
-	return l.member.Now
-}
-
-// newcomer reports whether the boot that was given a member's replica is in touch.
-func (l *Leader) newcomer(member *ledger.Member) bool {
-	p := l.peers.ByKey(member.Key)
-	return p != nil && p.Present() && p.Boot == member.ReplicaBoot
 }
 
 // enrolNewcomer gives a new replica id to a member that has a disk but no sound replica.
@@ -149,9 +67,9 @@ func (l *Leader) enrolNewcomer(view *ledger.View) bool {
 }
 
 func (l *Leader) swapHolders(view *ledger.View, replicas []reconfig.Replica) bool {
-	voters := reconfig.ChooseVoters(replicas, len(view.Holders.Voters), view.Storers(), l.eligible, l.member.Replica.ReplicaID())
+	voters := reconfig.ChooseVoters(replicas, l.storers(view), l.eligible, l.member.Replica.ReplicaID())
 	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
-	if slices.Equal(voters, view.Holders.Voters) || !next.Majority(l.canSave) {
+	if slices.Equal(voters, view.Holders.Voters) || !view.Holders.Majority(l.canSave) {
 		return false
 	}
 	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {
@@ -163,11 +81,6 @@ func (l *Leader) swapHolders(view *ledger.View, replicas []reconfig.Replica) boo
 		l.reconfigure(&ledger.Reconfiguration{Holders: next})
 	}
 	return true
-}
-
-// canSave reports whether a replica could take the next entry, and not only vote.
-func (l *Leader) canSave(replicaID uint64) bool {
-	return l.peers.Ready(replicaID) && !slices.Contains(l.filling, replicaID)
 }
 
 func (l *Leader) dropLearner(view *ledger.View) bool {

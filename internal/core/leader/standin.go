@@ -3,7 +3,6 @@ package leader
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
@@ -18,12 +17,6 @@ func (l *Leader) wants(member *ledger.Member) bool {
 // chooseStandIns decides which members without storage should have replicas, and when to think again.
 func (l *Leader) chooseStandIns() {
 	view, now := l.speculative.View, l.member.Now
-	passed := func(moment time.Duration) bool {
-		if now < moment {
-			l.reconfigDue = min(l.reconfigDue, moment)
-		}
-		return now >= moment
-	}
 	holders := view.Roster().Holders
 	var able []reconfig.Member
 	for i := range view.Members {
@@ -35,7 +28,7 @@ func (l *Leader) chooseStandIns() {
 			patience = timing.ShrinkAfter
 		}
 		since, away := l.absent[member.ReplicaID]
-		kept := member.ReplicaID != 0 && (!away || !passed(since+patience))
+		kept := member.ReplicaID != 0 && (!away || !l.outlasted(since, patience))
 		here := link != nil && link.hasDisk() && !link.hello.Condition.Leaving
 		if !member.MayHold() || l.full(member) || !kept && !here {
 			continue
@@ -44,7 +37,7 @@ func (l *Leader) chooseStandIns() {
 			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
 		}
 		if here {
-			candidate.Settled, candidate.Flaps = passed(link.Peer.SettledAt()), link.Peer.Flapping(now)
+			candidate.Settled, candidate.Flaps = l.passed(link.Peer.SettledAt()), link.Peer.Flapping(now)
 		}
 		able = append(able, candidate)
 	}
@@ -53,8 +46,12 @@ func (l *Leader) chooseStandIns() {
 	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
 	if !hasty {
 		l.shrinkAt = 0
-	} else if l.shrinkAt = cmp.Or(l.shrinkAt, now+timing.SwapAfter); passed(l.shrinkAt) {
+	} else if l.shrinkAt = cmp.Or(l.shrinkAt, now+timing.SwapAfter); l.passed(l.shrinkAt) {
 		l.eligible = len(able)
+	}
+	// The member that was to take a retiring holder's place may have declined or left since.
+	if slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Retiring && !m.Hasty && view.Holders.Votes(m.ReplicaID) }) && len(view.Holders.Voters) >= 3 {
+		l.eligible = max(l.eligible, 3)
 	}
 	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), l.eligible)
 }

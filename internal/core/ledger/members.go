@@ -50,7 +50,7 @@ func (v *View) admit(m Member) *Rejection {
 	case len(m.Addrs) > maxListed:
 		return reject(Invalid, "a member has at most %d addresses", maxListed)
 	}
-	v.Members = append(v.Members, Member{ID: MemberID(v.Height), Name: m.Name, Key: m.Key, Offers: m.Offers, Addrs: m.Addrs})
+	v.Members = append(v.Members, Member{ID: MemberID(v.Height), Name: m.Name, Key: m.Key, Offers: m.Offers, Addrs: m.Addrs, Declines: m.Declines})
 	v.Former = slices.DeleteFunc(slices.Clone(v.Former), func(key ident.Key) bool { return key == m.Key })
 	return nil
 }

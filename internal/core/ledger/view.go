@@ -127,6 +127,8 @@ type Plan struct {
 	Roster Roster `json:"roster,omitzero"`
 	// Away has the replicas of the holders that could not vote or write. A rebooted holder does not wait for them.
 	Away []uint64 `json:"away,omitempty"`
+	// AwaySince dates each of those absences in the Body's time, so that an election does not begin it again.
+	AwaySince map[uint64]int64 `json:"away_since,omitempty"`
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`
 	Refusals  []Refusal `json:"refusals,omitempty"`

@@ -4,6 +4,9 @@
 package msg
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -47,7 +50,9 @@ type Presence struct {
 	// Leading is the term that the member leads, and Open says that it takes leader streams.
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
-	Disk    Disk   `json:"disk,omitempty"`
+	// Unfit is the leader's list of the replicas that could not stand in for another.
+	Unfit ReplicaSet `json:"unfit,omitempty"`
+	Disk  Disk       `json:"disk,omitempty"`
 	// Absent marks a member that takes no part in the Body.
 	Absent bool `json:"absent,omitempty"`
 	// Forked says that the member has stopped because the Body has two histories.
@@ -56,6 +61,19 @@ type Presence struct {
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
+}
+
+// ReplicaSet holds replica ids as text, so that a Presence can be compared.
+type ReplicaSet string
+
+// With returns the set with one more.
+func (s ReplicaSet) With(replicaID uint64) ReplicaSet {
+	return s + ReplicaSet(fmt.Sprintf("(%d)", replicaID))
+}
+
+// Has reports whether a replica is in the set.
+func (s ReplicaSet) Has(replicaID uint64) bool {
+	return strings.Contains(string(s), string(ReplicaSet("").With(replicaID)))
 }
 
 // Ballot is a started replica's part in an election, and is zero while it has a leader.

@@ -29,7 +29,7 @@ func choose(input string) string {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		m := Member{
 			ID: ledger.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
-			Away: is("silent"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
+			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
 		}
 		if lines = append(lines, words); !is("gone") && !is("full") {
 			able = append(able, m)
@@ -53,6 +53,8 @@ func choose(input string) string {
 			replicaID.Fitness = Standby
 		case is("gone"):
 			replicaID.Fitness = Gone
+		case is("napping"):
+			replicaID.Fitness = Napping
 		case is("silent"):
 			replicaID.Fitness = Silent
 		case !wanted:
@@ -61,7 +63,7 @@ func choose(input string) string {
 		replicas = append(replicas, replicaID)
 	}
 	var names []string
-	for _, id := range ChooseVoters(replicas, voters, storers, len(lines), 0) {
+	for _, id := range ChooseVoters(replicas, storers, len(lines), 0) {
 		names = append(names, lines[id][0])
 	}
 	return fmt.Sprintln("holders:", strings.Join(names, ", "))

@@ -1,7 +1,7 @@
 // Package reconfig chooses the next set of holders, as a pure function of how fit each replica is.
 //
-// A set has one, three or five replicas, and two members that are alike never trade places. The caller judges
-// fitness, and makes one change at a time.
+// A set has one, three or five replicas, and two members that are alike never trade places. No change lowers the
+// losses that the Body survives, unless the owner or a host has asked for it. The caller judges fitness, and makes one change at a time.
 package reconfig
 
 import (
@@ -16,10 +16,11 @@ type Fitness int
 
 // The degrees of fitness, from the best.
 const (
-	Serving  Fitness = iota // a holder that is ready
-	Napping                 // a holder that has only just gone quiet
+	Serving  Fitness = iota // a holder that is ready and caught up
+	Napping                 // a holder that has only just gone quiet, or fallen behind
 	Standby                 // a learner that is ready and caught up
 	Relieved                // a holder that is ready, but short of room or standing in for a better member
+	Lagging                 // a holder that is ready, and has been behind for a while
 	Silent                  // a holder that has been quiet for a while
 	Gone                    // a holder that has been quiet for minutes
 	Unwanted                // a holder that is ready, but whose member retires or declines
@@ -35,11 +36,34 @@ type Replica struct {
 	DialOnly bool
 	// StandIn marks a member that offers no storage. It never counts toward five holders.
 	StandIn bool
+	// Lags marks a holder that is ready, but could not stand in for another just now.
+	Lags bool
+}
+
+func (r Replica) votes() bool { return r.Fitness != Standby && r.Fitness != Behind }
+
+// fit reports whether the Body could rely on the replica now.
+func (r Replica) fit() bool {
+	return !r.Lags && slices.Contains([]Fitness{Serving, Standby, Relieved, Unwanted}, r.Fitness)
+}
+
+// margin is how many of a set could be lost. It is negative if the set could not save now.
+func margin(set []Replica) int {
+	unfit := slices.DeleteFunc(slices.Clone(set), Replica.fit)
+	return (len(set)-1)/2 - len(unfit)
+}
+
+func ids(set []Replica) (voters []uint64) {
+	for _, r := range set {
+		voters = append(voters, r.ID)
+	}
+	slices.Sort(voters)
+	return voters
 }
 
 // ChooseVoters picks five, three or one of the replicas, in order of id. Of the members, eligible
-// could be asked to hold, and storers of those offer storage.
-func ChooseVoters(replicas []Replica, current, storers, eligible int, leader uint64) []uint64 {
+// could be asked to hold, and storers offer storage and either hold or could soon.
+func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []uint64 {
 	count := func(standIns bool, kinds ...Fitness) (n int) {
 		for _, s := range replicas {
 			if slices.Contains(kinds, s.Fitness) && (standIns || !s.StandIn) {
@@ -48,37 +72,45 @@ func ChooseVoters(replicas []Replica, current, storers, eligible int, leader uin
 		}
 		return n
 	}
-	size := current
+	current := slices.DeleteFunc(slices.Clone(replicas), func(r Replica) bool { return !r.votes() })
+	size := len(current)
 	switch {
 	case count(false, Serving, Standby) >= 5:
 		size = 5
 	case eligible < 3:
 		size = 1 // only after a shrink that the owner accepted, or once a host declines
-	case current == 5 && storers-count(false, Gone) < 5, current == 1 && count(true, Serving, Standby) >= 3:
+	case size == 5 && storers-count(false, Gone) < 5, size == 1 && count(true, Serving, Standby) >= 3:
 		size = 3
 	}
-	for i, s := range replicas {
-		if s.Fitness == Napping && size < current {
-			replicas[i].Fitness = Silent // a smaller set has no room for a holder that may not return
+	// While any holder is unfit, one that is fit does not give way to a member that is merely of a better kind.
+	calm := count(true, Napping, Lagging, Silent, Gone, Useless) == 0
+	rank := func(r Replica) Fitness {
+		switch resizes := size != len(current); {
+		case resizes && r.Fitness == Napping && r.Lags:
+			return Lagging
+		case resizes && r.Fitness == Napping:
+			return Silent // a change that is made anyway does not wait for a holder that may not return
+		case !calm && !resizes && r.Fitness == Relieved:
+			return Napping
 		}
+		return r.Fitness
 	}
 	// A member that can be dialled goes before one that cannot, if both are fit to hold.
-	tier := func(s Replica) int {
+	tier := func(r Replica) int {
 		switch {
-		case s.ID == leader && s.Fitness == Serving:
+		case r.ID == leader && r.Fitness == Serving:
 			return 0
-		case s.Fitness <= Standby && !s.DialOnly:
+		case rank(r) <= Standby && (!r.DialOnly || !calm && size == len(current)):
 			return 1
 		}
 		return 2
 	}
-	slices.SortFunc(replicas, func(a, b Replica) int {
-		return cmp.Or(tier(a)-tier(b), cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(a.ID, b.ID))
-	})
-	voters := make([]uint64, size)
-	for i := range voters {
-		voters[i] = replicas[i].ID
+	next := slices.SortedFunc(slices.Values(replicas), func(a, b Replica) int {
+		return cmp.Or(tier(a)-tier(b), cmp.Compare(rank(a), rank(b)), cmp.Compare(a.ID, b.ID))
+	})[:size]
+	// There is no way back from a joint state, so the new set must be able to save at once.
+	if margin(next) < 0 {
+		return ids(current)
 	}
-	slices.Sort(voters)
-	return voters
+	return ids(next)
 }

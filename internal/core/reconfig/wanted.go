@@ -42,8 +42,10 @@ func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID)
 			cmp.Compare(a.ID, b.ID),
 		)
 	})
-	for _, m := range members[:min(size, len(members))] {
-		if !m.Stores {
+	// While one of those is away, a holder that is here keeps its replica. It would take minutes to be asked again.
+	short := size > 1 && slices.ContainsFunc(members[:min(size, len(members))], func(m Member) bool { return m.Away })
+	for i, m := range members {
+		if !m.Stores && (i < size || short && m.Votes && !m.Away) {
 			chosen = append(chosen, m.ID)
 		}
 	}

@@ -76,6 +76,8 @@ const (
 	// five become three, or a member without storage stands in, which costs a copy of the state.
 	SwapAfter   = 10 * time.Second
 	ShrinkAfter = 5 * time.Minute
+	// A replica is caught up if it has all that was saved CatchUpTime and two round trips ago.
+	CatchUpTime = time.Second
 	// RedialTime is what any holder gets after an election, in case the new leader was the one away.
 	RedialTime = time.Second
 	// The holders are reviewed every ReconfigInterval while a standby is catching up, and every

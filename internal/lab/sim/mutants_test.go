@@ -53,7 +53,7 @@ var mutants = []struct {
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
 	{"holders leave without their blobs", heirsStory, []edit{
 		{"leader/blobs.go", "done := !l.saved.UsesBlobs() ||", "done := true ||"},
-		{"leader/reconfigure.go", " && !l.lacksBlobs(id)", ""},
+		{"leader/fitness.go", " && l.hasBlobs(replicaID, mark)", ""},
 	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }
