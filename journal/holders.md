@@ -34,6 +34,21 @@ A new stand-in costs a copy of the state, and two plans.
 
 The choice is a pure function, and `internal/core/reconfig/testdata` has its transcripts.
 
+## Who is fit
+
+A replica is fit if it is ready, and has the log and the blobs up to a mark. The leader alone judges that, and the choice of holders, `remove` and every `status` go by it.
+Before, each had its own proxy, and seven bugs came of the gaps between them.
+
+| The mark | Why it lost, or won |
+|---|---|
+| Where the log ended at the last review | A disk that steadily trails by 100 ms never reaches it. |
+| A number of entries or bytes behind | No one figure suits both an idle Body and a flood. |
+| Where it ended a second and two round trips ago | Not enough alone: a holder that has just returned may lack a whole burst that is newer than that. |
+| **That, or where it ended when the replica returned, if later** | Both stay put until they are reached. |
+
+A blob that no replica has counts against none, or one lost file would stop every change of holders. A holder that is behind ranks as a quiet one does: it keeps its seat for 10 s, and then gives way to a fit standby.
+No change is made to a set that could not save at once, and while any holder is unfit, no fit one gives way to a member that is merely of a better kind.
+
 ## One epoch, one set
 
 A plan *after* each change would leave a moment with new holders in the old epoch. So the plan is in the same record as the change,

@@ -128,6 +128,9 @@ func (b *Metadata) dismiss(dismiss *Dismiss) (cleared Troubles) {
 		return meant(t.Component)
 	})
 	if dismiss.Component == "" {
+		if dropped := b.DroppedFailures(); dropped > 0 {
+			cleared = append(cleared, Trouble{Kind: Dropped, Count: dropped})
+		}
 		b.DismissedErrors = b.Flows[ErrorStream].Head
 	}
 	return cleared

@@ -131,3 +131,11 @@ func TestARemovedMemberKeepsItsName(t *testing.T) {
 	}
 	want(t, []string{view.NameOf(4), view.NameOf(5), view.NameOf(0)}, "pi", "member 5", "")
 }
+
+func TestDismissSaysHowManyFailuresWereDropped(t *testing.T) {
+	r := newRig(t)
+	r.failIn("count", "bad", 5)
+	r.must(Command{Expire: []Expiry{{Through: 2}}})
+	cleared := r.must(Command{Dismiss: &Dismiss{}}).Dismissed
+	want(t, cleared[1:], Trouble{Kind: Dropped, Count: 2})
+}

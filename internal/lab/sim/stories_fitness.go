@@ -16,6 +16,7 @@ var fitnessStories = []story{
 	{"elections-before-stand-in", 4, 3, (*world).electionsBeforeStandIn},
 	{"dead-standby", 6, 6, (*world).deadStandby},
 	{"join-beside-a-loss", 3, 1, (*world).joinBesideALoss},
+	{"return-behind", 3, 3, (*world).returnBehind},
 	{"heir-declines", 3, 3, (*world).heirDeclines},
 }
 
@@ -133,4 +134,34 @@ func (w *world) heirDeclines() {
 	}
 	heir.declines = false
 	heir.amend(func(c *msg.Condition) { c.Declines = false })
+}
+
+// returnBehind brings a holder back on a slow disk. No status may count on it before it has what it missed.
+func (w *world) returnBehind() {
+	w.settle()
+	m, leader := w.follower(), w.leader()
+	on := w.kill(m)
+	w.flurry()
+	w.wait(2 * time.Second)
+	missed, id := leader.drive.lastIndex(), w.newest.MemberByKey(m.key).ID
+	m.drive.steady = 300 * ms
+	on()
+	counted := w.watchFor(5*time.Second, func() bool {
+		return slices.ContainsFunc(w.members(), func(other *machine) bool {
+			s := other.process.member.Status()
+			return s.Majority && slices.Contains(s.Up, id) && !slices.Contains(s.Unfit, id)
+		})
+	})
+	if has := m.drive.lastIndex(); counted && has < missed && has != 0 {
+		w.fail("%s counts with %d of %d entries", m.name, has, missed)
+	}
+	m.drive.steady = 0
+}
+
+// lastIndex is 0 if the log is empty, as after a snapshot.
+func (d *drive) lastIndex() uint64 {
+	if len(d.entries) == 0 {
+		return 0
+	}
+	return d.entries[len(d.entries)-1].Index
 }
