@@ -141,6 +141,8 @@ type Instance struct {
 	// Present, unless nil, gives a value of the main port's type. Slots is what Builder.Latest named, by link.
 	Present PresentFunc
 	Slots   []string
+	// KeyRecords fingerprints the records that its key is made from whole, and is empty if there are none.
+	KeyRecords string
 	// Unchecked is set if nothing has shown that the values it emits and stores have their types.
 	Unchecked bool
 	// Apart is set if its calls may take long, or keep the values that they see.

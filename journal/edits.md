@@ -51,8 +51,8 @@ nothing downstream under the old program. Otherwise it fills slots only, and a c
   before a kept output made it act again.
 - Wrong guess: that a new variable needs no help, as it emits when it begins. In 6 of 300 seeds a gate that came in the same deploy took values first. It
   now starts from the variable's first value. A `combine` does not, or it would emit twice. A Body's very first deploy was left out at first, and kept the race; it now has a handover too.
-- A second deploy forgot a present value that a kept component had yet to act on, since the connection no longer looked new. It now stays owed, unless newer values are
-  queued on it. Treating that connection as never heard was rejected: a rollback would then have acted a second time.
+- A second deploy forgot a present value that a kept component had yet to act on, since the connection no longer looked new. It now stays owed, [with its
+  picture](bugs/second-deploy-resets-fold.md). Treating that connection as never heard was rejected: a rollback would then have acted a second time.
 
 ### Keys
 
@@ -89,6 +89,12 @@ without one is of format 1, and is judged as it was.
 
 `migrate` is used only when the type changes. "Whenever its text is new" would allow a change of unit, but deploying an old file would then apply it twice.
 
+## Which component continues which
+
+At first the ledger matched the two programs by names and `renamed_from`. The deploying host now writes the answer into the record (`Edit.Was`), and for a rollback takes it
+from a [lineage](bugs/rollback-forgets-senders.md) that the ledger keeps for each archived program. It also compares meaning before types: whether a `migrate` has run, which records a
+key is made from, and which source each slot holds. None of that could go into the fingerprints, since a host refuses a stored program whose fingerprints it does not reproduce.
+
 ## What the simulator catches
 
 The story `live-edits` renames, migrates, widens and adds to a branch that checks its own numbers, with a fault around each deploy. Each part was removed by itself
@@ -105,5 +111,5 @@ The story `live-edits` renames, migrates, widens and adds to a branch that check
 ## Left
 
 - Keyed state past 1 MiB is not handed over, and the deploy asks first. Nor is what needs more of the last input than its key.
-- A kept component that is owed one action for a new connection, and meets another deploy before it has run at all, only remembers the value.
+- A component that is owed present values loses their action if a second deploy edits what they come from or through while newer values are queued.
 - A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
 // Layout is a type that saved data once had, and how it became the next.
@@ -17,8 +20,14 @@ type Layout struct {
 	Type string `json:"type"`
 	// Migrate is an expression over state, or is empty where the next type is only wider.
 	Migrate string `json:"migrate,omitempty"`
-	// Time is that of the deploy, which Migrate sees as now.
-	Time int64 `json:"time,omitempty"`
+	// Time is that of the deploy, which Migrate sees as now, in Zone or else UTC.
+	Time int64  `json:"time,omitempty"`
+	Zone string `json:"zone,omitempty"`
+}
+
+// LayoutOf returns the layout that a deploy at a time leaves behind.
+func LayoutOf(edit shape.StateEdit, at int64) Layout {
+	return Layout{Type: edit.Type, Migrate: edit.Migrate, Time: at, Zone: edit.Zone}
 }
 
 // Wider reports whether every value of one type is, or converts without loss to, one of the other.
@@ -56,8 +65,12 @@ func (l Layout) compile(to *value.Type) (step, error) {
 	if mistakes.HasErrors() {
 		return step{}, mistakes
 	}
+	in, err := zone.Load(cmp.Or(l.Zone, "UTC"))
+	if err != nil {
+		return step{}, err
+	}
 	expr.KeepSpelling(parsed, source)
-	compiled, mistake := expr.Compile(parsed, to, expr.Env{Label: "migrate", Source: source, Zone: time.UTC, Vars: []expr.Var{{Name: "state", Type: from}}})
+	compiled, mistake := expr.Compile(parsed, to, expr.Env{Label: "migrate", Source: source, Zone: in, Vars: []expr.Var{{Name: "state", Type: from}}})
 	if mistake != nil {
 		return step{}, fmt.Errorf("%s", mistake.Message)
 	}

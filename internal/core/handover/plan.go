@@ -1,9 +1,11 @@
 package handover
 
 import (
+	"encoding/binary"
 	"math/big"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -16,11 +18,15 @@ type Part struct {
 	// Primes are due until the component takes a step, which changes its Version.
 	Primes  []Prime `json:"primes,omitempty"`
 	Version uint64  `json:"version,omitempty"`
+	// Owed is the number of an earlier picture, in which the component has primes that come first.
+	Owed int `json:"owed,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
 	// Busy is set if values were queued for it, and Timed if it had timers.
 	Busy  bool `json:"busy,omitempty"`
 	Timed bool `json:"timed,omitempty"`
+	// Queued has, by input, the Fingerprints of the values that were queued, if they stem from keys.
+	Queued map[int][]uint64 `json:"queued,omitempty"`
 	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
 	Keys    []string `json:"keys,omitempty"`
 	States  [][]byte `json:"states,omitempty"`
@@ -34,6 +40,12 @@ func (p *Part) Add(key string, stored []byte) {
 	if len(stored) > 0 {
 		p.Keys, p.States = append(p.Keys, key), append(p.States, stored)
 	}
+}
+
+// Fingerprint stands for a value in its binary form.
+func Fingerprint(data []byte) uint64 {
+	hash := ident.Sum(data)
+	return binary.LittleEndian.Uint64(hash[:])
 }
 
 // Prime gives one input of a component the present value of what it reads, if there is one.
@@ -53,12 +65,17 @@ type Change struct {
 	Unprimed Plan
 }
 
+// exact is false for a record of format 2, which must be planned as it was.
+func (change Change) exact() bool { return change.Edit != nil && change.Edit.Exact }
+
 // planner works with sets of origins: kept components that have a present value, by new position.
 type planner struct {
 	Change
 	plan Plan
 	// isNew marks those that start without state, and differs those whose present value the deploy may change.
 	isNew, differs, gives []bool
+	// timely marks those whose present value, if it is worked out again, may not be what they emitted.
+	timely []bool
 	// origins are those that a component's present value stems from. heard are those that reached it, or
 	// anything after it, under the old program.
 	origins, heard []big.Int
@@ -71,7 +88,7 @@ type planner struct {
 func (change Change) Plan() Plan {
 	n := len(change.After)
 	p := &planner{
-		Change: change, plan: Plan{}, isNew: make([]bool, n), differs: make([]bool, n), gives: make([]bool, n),
+		Change: change, plan: Plan{}, isNew: make([]bool, n), differs: make([]bool, n), gives: make([]bool, n), timely: make([]bool, n),
 		origins: make([]big.Int, n), heard: make([]big.Int, n),
 	}
 	for c, old := range p.Was {
@@ -95,7 +112,7 @@ func (p *planner) relays(c int) bool {
 	if p.isNew[c] {
 		return component.Plain
 	}
-	return component.Relays()
+	return component.Relays() || component.Merges() && p.exact()
 }
 
 func (p *planner) findHeard() {
@@ -108,10 +125,15 @@ func (p *planner) findHeard() {
 		}
 	}
 	spread(p.Before, func(from, to int) { reached[to].Or(&reached[to], &reached[from]) }, slices.All)
-	// An effect that comes as one of its kind goes may be the same one under another name.
-	removed := map[string]*big.Int{}
+	// An effect that comes as one just like it goes is the same one under another name.
+	removed, likeness := map[string]*big.Int{}, func(c *shape.Component) string {
+		if p.exact() {
+			return c.Kind + " " + c.Config
+		}
+		return c.Kind
+	}
 	for old := range p.Before {
-		if kind := p.Before[old].Kind; !stays[old] && p.Before[old].Edge == shape.Effect {
+		if kind := likeness(&p.Before[old]); !stays[old] && p.Before[old].Edge == shape.Effect {
 			if removed[kind] == nil {
 				removed[kind] = new(big.Int)
 			}
@@ -122,7 +144,7 @@ func (p *planner) findHeard() {
 		if old != None && (p.Unprimed[old] == nil || !p.Unprimed[old].New) {
 			p.heard[c].Set(&reached[old])
 		}
-		if like := removed[p.After[c].Kind]; like != nil && p.isNew[c] {
+		if like := removed[likeness(&p.After[c])]; like != nil && p.isNew[c] {
 			p.heard[c].Or(&p.heard[c], like)
 		}
 	}
@@ -142,7 +164,7 @@ func spread[Order ~func(func(int, shape.Component) bool)](components []shape.Com
 
 func (p *planner) visit(c int) {
 	component, old := &p.After[c], p.Was[c]
-	p.differs[c] = p.isNew[c] || Edited(&p.Before[old], component)
+	p.differs[c] = p.isNew[c] || Edited(&p.Before[old], component, p.Edit)
 	if p.isOrigin(c) {
 		p.origins[c].SetBit(&p.origins[c], c, 1)
 	}
@@ -155,6 +177,7 @@ func (p *planner) visit(c int) {
 		if steers := component.Slot(input) != "" && !component.Presents; p.relays(c) && p.gives[from] && !steers {
 			p.gives[c], p.differs[c] = true, p.differs[c] || p.differs[from]
 			p.origins[c].Or(&p.origins[c], &p.origins[from])
+			p.timely[c] = p.timely[c] || p.timely[from] || component.Timely
 		}
 	}
 	if len(primes) > 0 {
@@ -176,7 +199,7 @@ func (p *planner) primes(c int) (primes []Prime) {
 			continue
 		}
 		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
-		if acts || slot != "" && (fresh[input] || p.differs[from] || p.mayLack(p.Was[c])) {
+		if acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || p.mayLack(p.Was[c])) {
 			primes = append(primes, Prime{Input: input, Acts: acts})
 		}
 	}
@@ -192,7 +215,7 @@ func (p *planner) mayLack(old int) bool { return p.Unprimed[old] != nil || p.Bef
 func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	component := &p.After[c]
 	fresh, owed = slices.Repeat([]bool{true}, len(component.From)), make([]bool, len(component.From))
-	if p.isNew[c] {
+	if old := p.Was[c]; p.isNew[c] && (!p.exact() || old == None || !KeepsState(&p.Before[old], component, p.Edit)) {
 		return fresh, owed
 	}
 	type connection struct {
@@ -210,7 +233,7 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 		read := connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}
 		held := slots[read]
 		owed[input] = due[read]
-		fresh[input] = owed[input] || len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
+		fresh[input] = p.isNew[c] || owed[input] || len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
 	}
 	return fresh, owed
 }

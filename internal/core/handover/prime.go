@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,8 @@ type Primer struct {
 	Components []shape.Component
 	Instances  []component.Instance
 
-	known map[int][]present
+	picture int
+	known   map[int][]present
 }
 
 // present is what one port stands at.
@@ -25,6 +27,8 @@ type present struct {
 	// values has one value, unless it is keyed: it then stems from keys, in no order of time.
 	values []component.Value
 	keyed  bool
+	// queued marks, if they are keyed, those that are on their way as ordinary values, and so must not act now.
+	queued []bool
 	is     component.Presence
 	// coming marks the first value of a component that has yet to begin, and will then emit it.
 	coming bool
@@ -32,22 +36,35 @@ type present struct {
 
 // Due reports whether a component, at this version, has yet to be primed.
 func (p Plan) Due(c int, version uint64) bool {
-	return p[c] != nil && len(p[c].Primes) > 0 && p[c].Version == version
+	return p[c] != nil && (len(p[c].Primes) > 0 || p[c].Owed != 0) && p[c].Version == version
 }
 
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
-	part := p.Plan[c]
-	primes := slices.Clone(part.Primes)
-	for i := range primes {
-		// Queued values lead up to the present one, and will act themselves.
-		primes[i].Acts = primes[i].Acts && act && (!part.New || !part.Busy)
+	primes := p.Plan[c].Primes
+	if picture := p.Plan[c].Owed; picture != 0 {
+		earlier := &Primer{Plan: p.Plan, Components: p.Components, Instances: p.Instances, picture: picture}
+		owed := earlier.part(c).Primes
+		if err := earlier.give(ctx, c, owed, act); err != nil {
+			return err
+		}
+		primes = slices.DeleteFunc(slices.Clone(primes), func(prime Prime) bool {
+			return slices.ContainsFunc(owed, func(given Prime) bool { return given.Input == prime.Input })
+		})
 	}
-	acting := ctx
+	return p.give(ctx, c, primes, act)
+}
+
+func (p *Primer) part(c int) *Part { return p.Plan[at(p.picture, c)] }
+
+func (p *Primer) give(ctx component.Context, c int, primes []Prime, act bool) error {
+	part, acting := p.part(c), ctx
 	if part.New && p.Components[c].Plain {
 		acting = unheard{ctx} // its readers work out what it emits
 	}
 	remembered, acts := p.sort(ctx, c, primes)
+	// Queued values lead up to the present one, and will act themselves.
+	acts = slices.DeleteFunc(acts, func(d delivery) bool { return !act || d.queued || !d.keyed && part.New && part.Busy })
 	if err := p.feed(unheard{ctx}, c, remembered); err != nil {
 		return err
 	}
@@ -60,16 +77,45 @@ type unheard struct{ component.Context }
 func (unheard) Emit(int, component.Value) {}
 
 type delivery struct {
-	input int
-	value component.Value
-	keyed bool
+	input         int
+	value         component.Value
+	keyed, queued bool
 }
 
 func (p present) deliver(to []delivery, input int) []delivery {
-	for _, v := range p.values {
-		to = append(to, delivery{input, v, p.keyed})
+	for i, v := range p.values {
+		to = append(to, delivery{input, v, p.keyed, p.keyed && p.queued[i]})
 	}
 	return to
+}
+
+func (p *present) addKeyed(v component.Value, is component.Presence, queued bool) {
+	if !p.keyed {
+		*p = present{values: p.values, keyed: true, queued: make([]bool, len(p.values))}
+	}
+	p.values, p.queued, p.is = append(p.values, v), append(p.queued, queued), is
+}
+
+// read returns what one input of a component stands at. A key's present value is its last, so the key
+// has values queued there just if that one is among them.
+func (p *Primer) read(ctx component.Context, c, input int) present {
+	link := p.Components[c].From[input]
+	got, queued := p.ports(ctx, link.Component)[link.Port], p.part(c).Queued[input]
+	if !got.keyed || len(queued) == 0 {
+		return got
+	}
+	counts := map[uint64]int{}
+	for _, fingerprint := range queued {
+		counts[fingerprint]++
+	}
+	got.queued = slices.Clone(got.queued)
+	for i, v := range got.values {
+		if fingerprint := Fingerprint(p.Instances[c].From[input].Append(nil, v)); !got.queued[i] && counts[fingerprint] > 0 {
+			got.queued[i] = true
+			counts[fingerprint]--
+		}
+	}
+	return got
 }
 
 // sort returns the present values that fill slots, and those that then act. Of the slots only the
@@ -77,8 +123,7 @@ func (p present) deliver(to []delivery, input int) []delivery {
 func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered, acts []delivery) {
 	var last []delivery
 	for _, prime := range primes {
-		link := p.Components[c].From[prime.Input]
-		got := p.ports(ctx, link.Component)[link.Port]
+		got := p.read(ctx, c, prime.Input)
 		acting := prime.Acts && got.is == component.Lasting
 		if p.Components[c].Slot(prime.Input) == "" {
 			if acting {
@@ -95,7 +140,7 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 		if !got.coming || !p.Components[c].Presents {
 			remembered = append(remembered, d)
 		}
-		if acting {
+		if acting && (!got.keyed || !got.queued[0]) {
 			last = []delivery{d}
 		}
 	}
@@ -106,7 +151,7 @@ func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error
 	s, rehearsed := ctx.(*scratch)
 	for _, d := range deliveries {
 		if rehearsed {
-			s.open(d.keyed)
+			s.open(d.keyed, d.queued)
 		}
 		if err := p.Instances[c].Processor.Process(ctx, d.input, d.value); err != nil {
 			return fmt.Errorf("with the present value %.1000s: %w", p.Instances[c].From[d.input].AppendJSON(nil, d.value), err)
@@ -124,7 +169,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 		p.known = map[int][]present{}
 	}
 	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
-	if p.Plan[c] != nil && p.Instances[c].Err == nil {
+	if p.part(c) != nil && p.Instances[c].Err == nil {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.known[c] = s.presents()
@@ -134,7 +179,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 }
 
 func (p *Primer) rehearse(s *scratch, c int) error {
-	part, described, instance := p.Plan[c], &p.Components[c], &p.Instances[c]
+	part, described, instance := p.part(c), &p.Components[c], &p.Instances[c]
 	switch {
 	case !part.New && described.Presents:
 		return p.recall(s, c)
@@ -146,10 +191,12 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 		}
 		return instance.Processor.Process(s, component.Inbox, v)
 	case !part.New && described.Passes && len(described.From) == 1:
-		if !part.Busy && !part.Timed {
-			s.ports[0] = p.ports(s.Context, described.From[0].Component)[described.From[0].Port]
+		if got := p.read(s.Context, c, 0); !part.Timed && (!part.Busy || got.keyed) {
+			s.ports[0] = got
 		}
 		return nil
+	case !part.New && described.Merges():
+		return p.merge(s, c)
 	case described.Plain && (part.New || described.State == "" && len(described.From) == 1):
 		return p.relay(s, c)
 	}
@@ -169,7 +216,7 @@ func (p *Primer) begin(s *scratch, c int) error {
 
 // recall asks a kept component for its present value, once its own slots are filled.
 func (p *Primer) recall(s *scratch, c int) error {
-	part, instance := p.Plan[c], &p.Instances[c]
+	part, instance := p.part(c), &p.Instances[c]
 	converter, err := NewConverter(part.Earlier, instance.State)
 	if err != nil {
 		return err
@@ -185,7 +232,7 @@ func (p *Primer) recall(s *scratch, c int) error {
 			s.Store(key, v)
 		default:
 			if v, is := instance.Present(key, v); is != component.Absent {
-				s.ports[0] = present{values: append(s.ports[0].values, v), keyed: true, is: is}
+				s.ports[0].addKeyed(v, is, false)
 			}
 		}
 	}
@@ -206,14 +253,14 @@ func (p *Primer) recall(s *scratch, c int) error {
 
 // relay runs a component without saved state on the present values of its inputs.
 func (p *Primer) relay(s *scratch, c int) error {
-	part, described := p.Plan[c], &p.Components[c]
+	part, described := p.part(c), &p.Components[c]
 	every := make([]Prime, len(described.From))
 	for input := range every {
 		every[input] = Prime{Input: input, Acts: true}
 	}
 	remembered, acts := p.sort(s.Context, c, every)
 	if described.State == "" && len(described.From) == 1 && len(acts) == 0 {
-		if got := p.ports(s.Context, described.From[0].Component)[described.From[0].Port]; got.is == component.Remembered {
+		if got := p.read(s.Context, c, 0); got.is == component.Remembered {
 			remembered, s.coming = got.deliver(nil, 0), got.coming
 		}
 	}
@@ -223,8 +270,41 @@ func (p *Primer) relay(s *scratch, c int) error {
 	}
 	s.keyed = s.keyed || slices.ContainsFunc(acts, func(d delivery) bool { return d.keyed })
 	// A kept component that has values queued, or that acts, will emit its present value itself.
-	if !part.Busy && (part.New || len(part.Primes) == 0) {
+	// With keys, it will emit only those that are queued.
+	allKeyed := len(acts) > 0 && !slices.ContainsFunc(acts, func(d delivery) bool { return !d.keyed })
+	if (!part.Busy || allKeyed) && (part.New || len(part.Primes) == 0 && part.Owed == 0) {
 		s.is = component.Lasting
 	}
+	if described.State != "" && s.is == component.Lasting {
+		acts = slices.DeleteFunc(acts, func(d delivery) bool { return d.queued })
+	}
 	return p.feed(s, c, acts)
+}
+
+// merge runs a kept component without state on each of its sources alone, and keeps what all lead to.
+func (p *Primer) merge(s *scratch, c int) error {
+	part, is := p.part(c), component.Lasting
+	if part.Busy || len(part.Primes) > 0 || part.Owed != 0 {
+		is = component.Remembered
+	}
+	for input := range p.Components[c].From {
+		got, alone := p.read(s.Context, c, input), &scratch{Context: s.Context, ports: make([]present, len(s.ports))}
+		if alone.is = min(is, got.is); got.is != component.Absent && !got.keyed {
+			if err := p.feed(alone, c, got.deliver(nil, input)); err != nil {
+				return err
+			}
+		}
+		for port, one := range alone.ports {
+			all, of := &s.ports[port], p.Instances[c].Ports[port]
+			switch {
+			case input == 0:
+				*all = one
+			case len(one.values) == 0 || len(all.values) == 0 || !bytes.Equal(of.Append(nil, one.values[0]), of.Append(nil, all.values[0])):
+				*all = present{}
+			default:
+				all.is = min(all.is, one.is)
+			}
+		}
+	}
+	return nil
 }

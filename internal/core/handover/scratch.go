@@ -25,10 +25,10 @@ type scratch struct {
 
 // keyedCall is the key that one call stored under, if any, and what it emitted.
 type keyedCall struct {
-	key     string
-	stored  bool
-	is      component.Presence
-	emitted []emission
+	key            string
+	stored, queued bool
+	is             component.Presence
+	emitted        []emission
 }
 
 type emission struct {
@@ -37,9 +37,9 @@ type emission struct {
 }
 
 // open begins a call.
-func (s *scratch) open(keyed bool) {
+func (s *scratch) open(keyed, queued bool) {
 	if s.keyed = s.keyed || keyed; s.keyed {
-		s.calls = append(s.calls, keyedCall{is: s.is})
+		s.calls = append(s.calls, keyedCall{is: s.is, queued: queued})
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *scratch) presents() []present {
 			continue
 		}
 		for _, e := range call.emitted {
-			s.ports[e.port] = present{values: append(s.ports[e.port].values, e.value), keyed: true, is: call.is}
+			s.ports[e.port].addKeyed(e.value, call.is, call.queued)
 		}
 	}
 	return s.ports

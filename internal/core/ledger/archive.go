@@ -47,9 +47,9 @@ func (l *Ledger) SourceOf(hash ident.Hash) []byte {
 	return nil
 }
 
-// archive keeps the deployed program, as next is about to replace it.
-func (l *Ledger) archive(next ident.Hash) {
-	versions := l.Versions()
+// archive keeps the deployed program, as another is about to replace it.
+func (l *Ledger) archive(k *carry) {
+	versions, next := l.Versions(), k.graph.Hash
 	versions[0].Replaced = l.Time
 	l.put(archived, versions[0].Hash[:], l.Source())
 	count, bytes := 0, 0
@@ -60,8 +60,11 @@ func (l *Ledger) archive(next ident.Hash) {
 		drop := v.Hash == next || count > keptPrograms || bytes > keptProgramBytes
 		if drop {
 			l.put(archived, v.Hash[:], nil)
+			l.put(lineages, v.Hash[:], nil)
 		}
 		return drop
 	})
-	l.put(archived, nil, wire.MustJSON(versions))
+	if l.put(archived, nil, wire.MustJSON(versions)); l.View.Mended() {
+		l.traceLineages(k, versions)
+	}
 }

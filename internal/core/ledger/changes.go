@@ -3,18 +3,16 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // changes lists what a deploy does. state describes the saved state of a component that loses it.
 func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Change {
 	states, streams, edges := heirs(k.states, len(b.Accounts)), heirs(k.streams, len(b.Flows)), heirs(k.edges, len(b.Cursors))
 	var changes []Change
+	coming := b.coming(k)
 	for old, c := range heirs(k.components, len(b.Accounts)) {
 		before := &b.Graph.Components[old]
 		change, after := Change{Component: before.Name, Action: "edited"}, before
@@ -24,18 +22,18 @@ func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Chan
 			change.Action, change.To = "renamed", after.Name
 		}
 		edit := k.edit.Of(after.Name)
-		if account := b.Accounts[old]; states[old] == None && account.Bytes > 0 {
+		if account := b.Accounts[old]; states[old] == None && account.Bytes > 0 && (c == None || !edit.Void) {
 			change.Discards = []string{state(old, edit.Type)}
 		}
 		if states[old] == None {
 			change.note(uint64(b.Accounts[old].Timers), "timers")
 		}
 		b.noteQueued(&change, old, edges)
-		b.noteOutbox(&change, k, old, streams)
+		b.noteOutbox(&change, k, old, streams, coming)
 		if edit.Note != "" && b.Accounts[old].Bytes > 0 {
 			change.Notes = []string{edit.Note}
 		}
-		if change.Action != "edited" || len(change.Discards)+len(change.Notes) > 0 || handover.Edited(before, after) {
+		if change.Action != "edited" || len(change.Discards)+len(change.Notes) > 0 || handover.Edited(before, after, k.edit) {
 			changes = append(changes, change)
 		}
 	}
@@ -64,7 +62,27 @@ func (b *Metadata) noteQueued(change *Change, c int, edges []int) {
 	}
 }
 
-func (b *Metadata) noteOutbox(change *Change, k *carry, c int, streams []int) {
+// coming counts, by new position, the values that are queued for a component or for any before it.
+func (b *Metadata) coming(k *carry) []uint64 {
+	const many = 1 << 53 // paths that meet again multiply the count
+	counts := make([]uint64, len(k.graph.Nodes))
+	if !b.View.Mended() {
+		return counts
+	}
+	for c, node := range k.graph.Nodes {
+		for edge := range node.edges {
+			if from := k.graph.Streams[k.graph.Edges[edge].Stream].Owner; from < c {
+				counts[c] = min(counts[c]+counts[from], many)
+			}
+			if old := k.edges[edge]; old != None {
+				counts[c] += b.Flows[b.Graph.Edges[old].Stream].Head - b.Cursors[old]
+			}
+		}
+	}
+	return counts
+}
+
+func (b *Metadata) noteOutbox(change *Change, k *carry, c int, streams []int, coming []uint64) {
 	before, outbox := &b.Graph.Components[c], b.Graph.Nodes[c].Outbox
 	if outbox == None {
 		return
@@ -84,8 +102,10 @@ func (b *Metadata) noteOutbox(change *Change, k *carry, c int, streams []int) {
 	if k.edit == nil || before.Edge == shape.Effect {
 		return
 	}
-	after := &k.graph.Components[k.graph.Streams[streams[outbox]].Owner]
-	if keep := after.KeepCount; keep > 0 {
+	heir := k.graph.Streams[streams[outbox]].Owner
+	after := &k.graph.Components[heir]
+	unread += coming[heir]
+	if keep := after.KeepCount; keep > 0 && (before.KeepCount == 0 || keep < before.KeepCount) {
 		change.note(unread-min(unread, keep), fmt.Sprintf("values not yet acknowledged, to keep %d", keep))
 	}
 	if age := after.KeepFor; age > 0 && (before.KeepFor == 0 || age < before.KeepFor) {
@@ -94,95 +114,3 @@ func (b *Metadata) noteOutbox(change *Change, k *carry, c int, streams []int) {
 }
 
 func someState(int, string) string { return "its saved state" }
-
-// Preview says what deploying a program would change. Unlike a verdict, it can look at saved state.
-func (l *Ledger) Preview(program *shape.Program) ([]Change, error) {
-	g, err := DecodeGraph(EncodeProgram(program))
-	if err != nil {
-		return nil, err
-	}
-	edit := l.editOf(program)
-	if edit.From != l.View.Program {
-		return nil, ErrOvertaken
-	}
-	k, budget := l.carryTo(g, edit), int64(previewBytes)
-	changes := l.Metadata.changes(k, func(c int, of string) string {
-		if budget -= l.Accounts[c].Bytes; budget < 0 {
-			return fmt.Sprintf("%d KiB of saved state", l.Accounts[c].Bytes>>10+1)
-		}
-		return l.describeState(c, of)
-	})
-	unprimed := l.unprimed()
-	changes = l.noteTooLarge(changes, k, unprimed)
-	plan := l.planFor(k, unprimed)
-	for i := range changes {
-		change := &changes[i]
-		c, stays := g.Index(change.Name())
-		if !stays || change.Action == "removed" {
-			continue
-		}
-		if plan[c] != nil {
-			change.Notes = append(change.Notes, describePrimes(g, c, plan[c].Primes)...)
-		}
-		change.Notes = append(change.Notes, l.describeSilence(k, c)...)
-	}
-	return changes, nil
-}
-
-// previewBytes bounds the state that one preview reads.
-const previewBytes = 4 << 20
-
-// describeState shows what a component has saved, which has the type of, if that is known.
-func (l *Ledger) describeState(c int, of string) string {
-	pairs := l.AllState(c)
-	t, err := value.ParseType(of)
-	if err != nil || len(pairs) == 0 || l.NamesState(c) {
-		return someState(c, of)
-	}
-	first := pairs[0]
-	v, err := handover.ReadState(l.Layouts(c), t, first.Value)
-	switch {
-	case err != nil:
-		return someState(c, of)
-	case len(pairs) == 1 && len(first.Key) == 0:
-		return fmt.Sprintf("its state, %.200s", t.AppendJSON(nil, v))
-	case len(pairs) == 1:
-		return fmt.Sprintf("its state for %.100q, %.200s", first.Key, t.AppendJSON(nil, v))
-	}
-	return fmt.Sprintf("its state for %d keys, such as %.200s for %.100q", len(pairs), t.AppendJSON(nil, v), first.Key)
-}
-
-// describePrimes warns that an effect may act as soon as it is deployed.
-func describePrimes(g *Graph, c int, primes []handover.Prime) []string {
-	var names []string
-	for _, prime := range primes {
-		if prime.Acts {
-			names = append(names, g.Components[g.Components[c].From[prime.Input].Component].Name)
-		}
-	}
-	if len(names) == 0 || g.Components[c].Edge != shape.Effect {
-		return nil
-	}
-	return []string{"it acts once on any present value of " + strings.Join(slices.Compact(names), ", ")}
-}
-
-// describeSilence warns of new connections to kept components whose state does not tell their present value.
-func (l *Ledger) describeSilence(k *carry, c int) []string {
-	var names []string
-	for input, link := range k.graph.Components[c].From {
-		if k.edges[k.graph.Nodes[c].In+input] != None {
-			continue
-		}
-		from := link.Component
-		for k.states[from] != None && k.graph.Components[from].Relays() && k.graph.Components[from].From[0].Component < from {
-			from = k.graph.Components[from].From[0].Component
-		}
-		if source, old := &k.graph.Components[from], k.states[from]; old != None && l.Accounts[old].Bytes > 0 && !source.Presents && source.Edge == shape.Inner {
-			names = append(names, source.Name)
-		}
-	}
-	if slices.Sort(names); len(names) == 0 {
-		return nil
-	}
-	return []string{"it gets no present value from " + strings.Join(slices.Compact(names), ", ") + ", and waits for the next"}
-}

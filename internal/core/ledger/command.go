@@ -250,7 +250,7 @@ type Range struct {
 // Change says what a deploy does to one component.
 type Change struct {
 	Component string `json:"component"`
-	// Action is "added", "edited", "renamed" or "removed". Components that are not listed keep everything.
+	// Action is "added", "edited", "renamed" or "removed", or in a preview "kept". Components that are not listed keep everything.
 	Action string `json:"action"`
 	// To is the new name of a component that is renamed.
 	To string `json:"to,omitempty"`

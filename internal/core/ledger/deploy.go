@@ -25,7 +25,7 @@ type carry struct {
 func (b *Metadata) carryTo(g *Graph, edit *shape.Edit) *carry {
 	unmatched := func(n int) []int { return slices.Repeat([]int{None}, n) }
 	k := &carry{
-		graph: g, edit: edit, components: handover.Match(b.Graph.Components, g.Components), states: unmatched(len(g.Nodes)),
+		graph: g, edit: edit, components: handover.Match(b.Graph.Components, g.Components, edit), states: unmatched(len(g.Nodes)),
 		numbering: unmatched(len(g.Streams)), streams: unmatched(len(g.Streams)), edges: unmatched(len(g.Edges)),
 	}
 	k.numbering[ErrorStream], k.streams[ErrorStream] = ErrorStream, ErrorStream
@@ -147,7 +147,7 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 			continue
 		}
 		accounts[c] = b.Accounts[old]
-		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.graph.Components[c])
+		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.graph.Components[c], k.edit)
 		accounts[c].Converted = accounts[c].Converted || k.edit.Of(k.graph.Components[c].Name).Converted
 	}
 	flows := make([]Flow, len(k.streams))
@@ -170,6 +170,7 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 			flows[stream].Head, flows[stream].Acked, flows[stream].Claimed = head, head, head
 		}
 	}
+	b.renumber(k, flows)
 	cursors := make([]uint64, len(k.edges))
 	for edge, old := range k.edges {
 		cursors[edge] = flows[k.graph.Edges[edge].Stream].Head
@@ -188,11 +189,11 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 
 // rename moves what is listed under a component's name to its new one.
 func (b *Metadata) rename(k *carry) {
-	names := map[string]string{}
-	for c, old := range k.components {
-		if old != None {
-			names[b.Graph.Components[old].Name] = k.graph.Components[c].Name
-		}
+	names := b.newNames(k)
+	if b.View.Mended() {
+		b.Doubts = slices.DeleteFunc(b.Doubts, func(d Doubt) bool { return names[d.Component] == "" }) // another may get its name
+		b.moveSpentNames(names)
+		b.moveTroubles(names)
 	}
 	for i := range b.Doubts {
 		b.Doubts[i].Component = cmp.Or(names[b.Doubts[i].Component], b.Doubts[i].Component)

@@ -24,6 +24,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 		l.endTenure(&old, c)
 	}
 	l.doubtQueuedActions()
+	l.distrustNumbers()
 	for _, link := range l.History() {
 		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
 	}

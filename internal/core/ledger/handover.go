@@ -60,7 +60,7 @@ func (l *Ledger) handOver(k *carry) {
 func (l *Ledger) layoutsAfter(k *carry, c int) []handover.Layout {
 	earlier := l.Layouts(k.states[c])
 	if edit := k.edit.Of(k.graph.Components[c].Name); edit.Converted {
-		return append(earlier, handover.Layout{Type: edit.Type, Migrate: edit.Migrate, Time: l.Time})
+		return append(earlier, handover.LayoutOf(edit, l.Time))
 	}
 	return earlier
 }
@@ -68,7 +68,7 @@ func (l *Ledger) layoutsAfter(k *carry, c int) []handover.Layout {
 // unprimed returns what is still due of the last handover. A present value no longer acts where newer ones are queued.
 func (l *Ledger) unprimed() handover.Plan {
 	plan := l.Handover()
-	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return !plan.Due(c, l.Accounts[c].Version) })
+	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return c >= len(l.Accounts) || !plan.Due(c, l.Accounts[c].Version) })
 	for c, part := range plan {
 		for i, prime := range part.Primes {
 			edge := l.Graph.Nodes[c].In + prime.Input
@@ -79,7 +79,8 @@ func (l *Ledger) unprimed() handover.Plan {
 }
 
 func (l *Ledger) planHandover(k *carry) handover.Plan {
-	plan := l.planFor(k, l.unprimed())
+	change := l.changeFor(k, l.unprimed())
+	plan := change.Plan()
 	tooLarge := l.tooLarge(k, plan)
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
 		part, node := plan[c], k.graph.Nodes[c]
@@ -105,6 +106,10 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 			inbox := k.streams[node.Inbox]
 			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)
 		}
+	}
+	if k.edit.Exact {
+		l.noteQueuedKeys(k, plan)
+		change.Carry(plan, l.Handover())
 	}
 	return plan
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // maxHandedBytes bounds the keyed state that one deploy hands over. Every holder copies it as it
@@ -56,5 +57,58 @@ func (b *Metadata) noteTooLarge(changes []Change, k *carry, unprimed handover.Pl
 }
 
 func (b *Metadata) planFor(k *carry, unprimed handover.Plan) handover.Plan {
-	return handover.Change{Before: b.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: unprimed}.Plan()
+	return b.changeFor(k, unprimed).Plan()
+}
+
+func (b *Metadata) changeFor(k *carry, unprimed handover.Plan) handover.Change {
+	return handover.Change{Before: b.Graph.Components, After: k.graph.Components, Was: k.components, Edit: k.edit, Unprimed: unprimed}
+}
+
+// The queued values that one deploy reads, to tell which keys they are of. A key that is missed is given twice.
+const maxQueuedValues, maxQueuedBytes = 1 << 15, 4 << 20
+
+// noteQueuedKeys tells the parts that keyed present values come through which values were queued for them.
+func (l *Ledger) noteQueuedKeys(k *carry, plan handover.Plan) {
+	keyed, values, bytes := map[int]bool{}, uint64(maxQueuedValues), maxQueuedBytes
+	for _, c := range slices.Sorted(maps.Keys(plan)) {
+		part, component := plan[c], &k.graph.Components[c]
+		keyed[c] = component.Keyed
+		for input, link := range component.From {
+			keyed[c] = keyed[c] || keyed[link.Component]
+			edge := k.edges[k.graph.Nodes[c].In+input]
+			if edge == None || !keyed[link.Component] || !part.Busy || component.Presents && !part.New {
+				continue
+			}
+			stream := l.Graph.Edges[edge].Stream
+			head, widen := l.Flows[stream].Head, l.widenerTo(stream, k.graph.Components[link.Component].Ports[link.Port].Type)
+			var queued []uint64
+			for next := max(l.Cursors[edge], head-min(head, values)) + 1; next <= head && bytes > 0; {
+				found := l.Read(stream, next, bytes, nil)
+				if len(found) == 0 {
+					break // the Ledger has failed
+				}
+				for _, chunk := range found {
+					for data := range wire.Each(chunk.From(max(next, chunk.First)).Values) {
+						if bytes > 0 && values > 0 {
+							queued, values, bytes = append(queued, handover.Fingerprint(widen(data))), values-1, bytes-len(data)
+						}
+					}
+					next = chunk.Last() + 1
+				}
+			}
+			if part.Queued == nil {
+				part.Queued = map[int][]uint64{}
+			}
+			part.Queued[input] = queued
+		}
+	}
+}
+
+// widenerTo converts the values that Read gives of a stream.
+func (l *Ledger) widenerTo(stream int, to string) func([]byte) []byte {
+	if l.Graph.Streams[stream].Type == to {
+		return func(data []byte) []byte { return data }
+	}
+	widen := l.widener([]narrower{{Type: l.Graph.Streams[stream].Type}}, to)
+	return func(data []byte) []byte { return widen(nil, 0, data) }
 }

@@ -188,7 +188,7 @@ func (l *Ledger) leave(k *carry) {
 	}
 	// A first deploy has a handover too: it gives a gate the start of its variable.
 	if l.handOver(k); !l.View.Program.IsZero() {
-		l.archive(k.graph.Hash)
+		l.archive(k)
 	}
 }
 

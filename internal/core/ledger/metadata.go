@@ -36,6 +36,10 @@ type Metadata struct {
 
 	Senders    map[uint64]*Sender `json:"senders"`
 	SpentNames spentNames         `json:"spent_names,omitempty"`
+	// SpentUnder has, by input, the earlier names under which it may have spent some. It and Numberings are replaced, never modified.
+	SpentUnder map[string][]string `json:"spent_under,omitempty"`
+	// Numberings has the names of outputs that have been higher than any that has the name now.
+	Numberings map[string]numbering `json:"numberings,omitempty"`
 	// Uses counts sends and opens, to tell which sender was used least recently.
 	Uses uint64 `json:"uses"`
 	// Nonces holds those of the latest continuity records.
@@ -90,6 +94,8 @@ type Flow struct {
 	Claimed uint64 `json:"c,omitempty"`
 	// Dropped is the last value that an outbox has let go, read or not, for its age or bulk or under an earlier keep.
 	Dropped uint64 `json:"x,omitempty"`
+	// Reused is the first number that a reader may know for another value. It counts until Acked reaches it.
+	Reused uint64 `json:"u,omitempty"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
 	// Lease is that of the last claim. A successor claims nothing until the one before has run out.

@@ -19,8 +19,8 @@ func (b *Metadata) openReader(open *OpenReader) (Result, *Rejection) {
 	}
 	flow := &b.Flows[stream]
 	if open.After != nil {
-		if *open.After > flow.Head {
-			return Result{}, reject(Invalid, "%s has had only %d values, not %d", open.Output, flow.Head, *open.After)
+		if rejection := flow.checkAfter(open.Output, *open.After); rejection != nil {
+			return Result{}, rejection
 		}
 		flow.Acked = max(flow.Acked, *open.After)
 	}

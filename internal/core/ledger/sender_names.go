@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -35,7 +37,8 @@ func (s spentNames) has(input, name string) bool {
 
 // admitName makes room for a new named sender, when there are count and oldest is the first to go.
 func (b *Metadata) admitName(open *OpenSender, count int, oldest *Sender) *Rejection {
-	if b.SpentNames.has(open.Input, open.Name) {
+	spent := func(input string) bool { return b.SpentNames.has(input, open.Name) }
+	if spent(open.Input) || slices.ContainsFunc(b.SpentUnder[open.Input], spent) {
 		return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
 			"new values need a new name", open.Name, maxNamedSenders)
 	}
@@ -50,6 +53,21 @@ func (b *Metadata) admitName(open *OpenSender, count int, oldest *Sender) *Rejec
 	}
 	delete(b.Senders, oldest.ID)
 	return nil
+}
+
+// moveSpentNames follows a deploy, in which the components that stay get these names. The hashes cannot be made anew.
+func (b *Metadata) moveSpentNames(names map[string]string) {
+	if len(b.SpentNames) == 0 {
+		return
+	}
+	under := map[string][]string{}
+	maps.Copy(under, b.SpentUnder)
+	for c := range b.Graph.Components {
+		if old := b.Graph.Components[c].Name; b.Graph.Components[c].Edge == shape.Input && names[old] != "" && names[old] != old {
+			under[names[old]] = slices.Compact(slices.Sorted(slices.Values(append([]string{old}, b.SpentUnder[old]...))))
+		}
+	}
+	b.SpentUnder = under
 }
 
 // feeds reports whether a sender's input is still in the program.

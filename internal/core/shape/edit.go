@@ -6,6 +6,10 @@ import "github.com/hearthnet/bodyline/internal/core/ident"
 type Edit struct {
 	// From is the program that must still be deployed for the rest to hold.
 	From ident.Hash `json:"from,omitzero"`
+	// Was gives the old name of each component that does not continue its namesake, or "" if it is new.
+	// It counts if Exact is set, as it is from format 3 on. The deploy then also hands over by that format's rules.
+	Was   map[string]string `json:"was,omitempty"`
+	Exact bool              `json:"exact,omitempty"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }
@@ -17,8 +21,26 @@ type StateEdit struct {
 	// Converted keeps the state though its layout changes: by the expression Migrate, or else by widening.
 	Converted bool   `json:"converted,omitempty"`
 	Migrate   string `json:"migrate,omitempty"`
+	// Zone is the program's, for Migrate.
+	Zone string `json:"zone,omitempty"`
+	// Dropped discards the state though its layout may be the same. If it is Void, it only repeated
+	// a connection that is gone, and nobody is asked.
+	Dropped bool `json:"dropped,omitempty"`
+	Void    bool `json:"void,omitempty"`
+	// Recast says that the two programs mean different things by the state.
+	Recast bool `json:"recast,omitempty"`
+	// Same is set if the component's Config differs only in the names of its sources.
+	Same bool `json:"same,omitempty"`
 	// Note tells the owner why the state goes, or what stays.
 	Note string `json:"note,omitempty"`
+}
+
+// Lineage is what the deploys since an earlier program have done to its components.
+type Lineage struct {
+	// Heirs gives the present name of each that is not to be found under its own, or "" if it is gone.
+	Heirs map[string]string `json:"heirs,omitempty"`
+	// Recast holds, in order, the present names of those whose state has come to mean something else.
+	Recast []string `json:"recast,omitempty"`
 }
 
 // Of returns what the edit, which may be nil, says about a component.
@@ -37,8 +59,11 @@ func (c *Component) Slot(input int) string {
 	return c.Slots[input]
 }
 
-// Relays reports whether the component's present value follows from that of its source. Nothing says
-// which of several sources spoke last.
+// Merges reports whether the component has several sources and no state. Nothing says which spoke last,
+// so it has a present value only if all lead to the same.
+func (c *Component) Merges() bool { return len(c.From) > 1 && c.Plain && c.State == "" }
+
+// Relays reports whether the component's present value follows from that of its one source.
 func (c *Component) Relays() bool {
 	return len(c.From) == 1 && (c.Passes || c.Plain && c.State == "")
 }

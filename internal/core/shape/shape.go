@@ -81,6 +81,10 @@ type Component struct {
 	Plain    bool `json:"plain,omitempty"`
 	// Keyed is set if it Presents one value for each key.
 	Keyed bool `json:"keyed,omitempty"`
+	// Begins is set if it Presents, and emits a first value when it is new.
+	Begins bool `json:"begins,omitempty"`
+	// Timely is set if what it emits for a value may depend on the time.
+	Timely bool `json:"timely,omitempty"`
 }
 
 // Link names the port that a component reads.

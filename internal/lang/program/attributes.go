@@ -24,7 +24,11 @@ func (b *builder) Zone() *time.Location {
 	return cmp.Or(b.zone, time.UTC)
 }
 
-func (b *builder) HasZone() bool { return b.zone != nil }
+// HasZone is asked by kinds that go by the time of day.
+func (b *builder) HasZone() bool {
+	b.d.Timely = true
+	return b.zone != nil
+}
 
 func (b *builder) Fail(attribute, format string, args ...any) {
 	at := b.d.block.DefRange()
@@ -89,7 +93,10 @@ func (b *builder) Constant(attribute string, want *value.Type) value.Value {
 }
 
 func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
-	return b.compile(b.require(attribute), want, expr.Env{Label: attribute, Vars: vars, Trace: b.traceOf(attribute)})
+	t := b.require(attribute)
+	compiled := b.compile(t, want, expr.Env{Label: attribute, Vars: vars, Trace: b.traceOf(attribute)})
+	b.d.Timely = b.d.Timely || b.fingerprints && readsNow(t.Expression)
+	return compiled
 }
 
 // traceOf returns where to describe an attribute, for the fingerprints.

@@ -130,7 +130,7 @@ func (b *builder) Link(attribute string) component.Links {
 	}
 	seen := map[string]bool{}
 	for _, l := range links {
-		if b.note(l); seen[l.String()] {
+		if b.note(b.formerLink(l)); seen[l.String()] {
 			reject(l.at, "%s is listed twice", l)
 		}
 		seen[l.String()] = true
@@ -212,7 +212,9 @@ func (b *builder) Key(vars ...expr.Var) *expr.Expr {
 		return noKey
 	}
 	b.keyed = true
-	key := b.compile(b.require("key"), nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
+	t := b.require("key")
+	key := b.compile(t, nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
+	b.instance.KeyRecords = wholeRecords(t.Expression, vars)
 	of, text := b.share(key.Type())
 	// Text is its own key, so a string that becomes an enum, or gains members, keeps its state.
 	if of.Kind() != value.KindString && of.Kind() != value.KindEnum {

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -20,41 +21,52 @@ import (
 type Deployed struct {
 	Components []shape.Component
 	Instances  []component.Instance
+	// Since, if it is known, is what has become of the program that a rollback goes back to.
+	Since *shape.Lineage
 }
 
 // Edit works out what becomes of saved state when next replaces the deployed program. Going back to
 // an earlier program ignores its migrate attributes, which were written for the one before it.
 func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back bool) (*shape.Edit, error) {
-	o := &outline{source: []byte(next.Source), kinds: kinds, readFile: Among(next.Files), files: map[string][]byte{}}
+	edit, since := &shape.Edit{Exact: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
+	if edit.Was = since.Heirs; from.Since == nil {
+		edit.Was = handover.Renames(from.Components, next.Components, back)
+	}
+	o := &outline{source: []byte(next.Source), kinds: kinds, readFile: Among(next.Files), files: map[string][]byte{}, formerNames: edit.Was}
 	// Most edits change no state's type, and so need no second reading of the text.
 	declared := sync.OnceValue(func() map[string]*declaration {
 		declared, err := o.restore(next)
 		if err != nil {
 			reject(startOf(next.Filename), "%v", err)
 		}
+		o.fingerprints = true
 		return declared
 	})
 	named := make(map[string]bool, len(next.Components))
 	for _, c := range next.Components {
 		named[c.Name] = true
 	}
-	edit := &shape.Edit{States: map[string]shape.StateEdit{}}
-	was, stays := handover.Match(from.Components, next.Components), make([]bool, len(from.Components))
+	was, stays := handover.Match(from.Components, next.Components, edit), make([]bool, len(from.Components))
 	for c, old := range was {
 		if old == handover.None {
 			continue
 		}
+		stays[old] = true
 		after := &next.Components[c]
-		if stays[old] = true; from.Instances[old].State == nil {
-			continue
-		}
 		e := editor{
-			outline: o, declared: declared, before: &from.Components[old], after: after, saved: from.Instances[old].State,
-			migrates: !back && after.Migrate != "" && after.Migrate != from.Components[old].Migrate,
-			sources:  func() map[string]string { return from.slotSources(next.Components, was, c) },
+			outline: o, before: &from.Components[old], after: after, running: &from.Instances[old], back: back,
+			sources: func() map[string]string { return from.slotSources(next.Components, was, c) },
+			built: sync.OnceValue(func() *declaration {
+				fresh := declared()[after.Name].again()
+				o.build(fresh)
+				return fresh
+			}),
 		}
+		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
-			if state := e.state(); state != (shape.StateEdit{}) {
+			state := e.state()
+			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool { return edit.Was[next.Components[l.Component].Name] != "" })
+			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
 			}
 		})
@@ -67,72 +79,117 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	return edit, o.mistakes.tidy()
 }
 
-// slotSources maps each slot of component c to the old slot that held the same connection.
+// formerLink names a link as the deployed program did.
+func (o *outline) formerLink(l link) link {
+	if name := o.formerNames[l.from.Name]; name != "" {
+		l.from = &declaration{Component: shape.Component{Name: name}}
+	}
+	return l
+}
+
+// slotSources maps each slot of component c to an old slot that held one of its connections: its own, if that did.
 func (from Deployed) slotSources(after []shape.Component, was []int, c int) map[string]string {
-	old := was[c]
-	slots, held := from.Instances[old].Slots, map[[2]string]string{}
-	for input, slot := range slots {
-		link := from.Components[old].From[input]
-		source := &from.Components[link.Component]
-		held[[2]string{source.Name, source.Ports[link.Port].Name}] = slot
+	type connection struct {
+		from int
+		port string
+	}
+	old, held := was[c], map[connection][]string{}
+	for input, slot := range from.Instances[old].Slots {
+		if link := from.Components[old].From[input]; slot != "" {
+			read := connection{link.Component, from.Components[link.Component].Ports[link.Port].Name}
+			held[read] = append(held[read], slot)
+		}
 	}
 	sources := map[string]string{}
 	for input, slot := range after[c].Slots {
-		if link := after[c].From[input]; was[link.Component] != handover.None {
-			if source := held[[2]string{from.Components[was[link.Component]].Name, after[link.Component].Ports[link.Port].Name}]; source != "" {
-				sources[slot] = source
-			}
+		link := after[c].From[input]
+		switch slots := held[connection{was[link.Component], after[link.Component].Ports[link.Port].Name}]; {
+		case slot == "" || len(slots) == 0 || sources[slot] == slot:
+		case slices.Contains(slots, slot):
+			sources[slot] = slot
+		default:
+			sources[slot] = slots[0]
 		}
 	}
 	return sources
 }
 
-// editor compares one component with the one that it continues, which has state of type saved.
+// editor compares one component with the one that it continues.
 type editor struct {
 	*outline
-	declared      func() map[string]*declaration
 	before, after *shape.Component
-	saved         *value.Type
-	migrates      bool
-	sources       func() map[string]string
+	running       *component.Instance
+	// back is set in a rollback, and recast if a migrate has run since the program that it goes back to.
+	back, recast bool
+	built        func() *declaration
+	sources      func() map[string]string
 }
 
+// state looks at what the state means, and only then at its type.
 func (e editor) state() shape.StateEdit {
-	edit := shape.StateEdit{Type: e.saved.String()}
+	var edit shape.StateEdit
+	if e.running.State != nil {
+		edit.Type = e.running.State.String()
+	}
+	newMigrate, retyped := !sameSyntax(e.after.Migrate, e.before.Migrate), e.before.State != e.after.State
+	migrates := newMigrate && !e.back && e.after.Migrate != ""
 	switch {
+	case e.before.State == "" || e.running.Err != nil:
+		return shape.StateEdit{}
 	case e.before.Kind != e.after.Kind:
 		edit.Note = fmt.Sprintf("it was a %s", e.before.Kind)
-		return edit
-	case e.before.State == e.after.State && e.migrates:
+	case e.recast || retyped && newMigrate && !migrates && e.running.State != nil:
+		edit.Dropped, edit.Recast = true, true
+		edit.Note = "a migrate has changed what its state means; say how to convert it with another"
+	case e.running.KeyRecords != "" && e.built().instance.KeyRecords != e.running.KeyRecords && (!migrates || e.after.Migrate != "state"):
+		edit.Dropped, edit.Note = true, "its key is made from a record whose fields have changed; if that changes no key, say migrate = state"
+	case e.running.State == nil:
+		return shape.StateEdit{}
+	case e.after.Plain && !e.after.Presents && len(e.after.Slots) > 0 && len(e.sources()) == 0:
+		edit.Dropped, edit.Void, edit.Note = true, true, "it forgets the latest value of the source that it no longer reads"
+	case retyped:
+		return e.convert(edit, migrates)
+	case e.after.Plain && isSlotted(e.running.State, e.after.Slots) && e.rewired():
+		return e.convert(edit, false)
+	case migrates:
 		edit.Note = "migrate is not used, since the type of its state is the same"
-		return edit
-	case e.before.State == e.after.State && e.before.Start != e.after.Start && e.after.Start != "" && handover.Edited(e.before, e.after):
+	case e.before.Start != e.after.Start && e.after.Start != "" && e.before.Config != e.after.Config:
 		edit.Note = "its present value stays, so start takes effect only where there is none"
-		return edit
-	case e.before.State == e.after.State:
+	default:
 		return shape.StateEdit{}
 	}
-	d := e.declared()[e.after.Name]
-	fresh := d.again()
-	e.build(fresh)
+	return edit
+}
+
+// rewired reports whether any slot holds what another connection gave.
+func (e editor) rewired() bool {
+	sources := e.sources()
+	return slices.ContainsFunc(e.after.Slots, func(slot string) bool { return sources[slot] != slot })
+}
+
+func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
+	fresh, saved := e.built(), e.running.State
 	to := fresh.instance.State
 	if to == nil || stateDigest(strings.Replace(fresh.layout, "state "+to.String(), "state "+edit.Type, 1)) != e.before.State {
 		edit.Note = "its key, or what its state means, has changed"
 		return edit
 	}
 	switch {
-	case e.migrates:
-		edit.Migrate, edit.Note = e.after.Migrate, "migrate converts its state"
+	case migrates:
+		edit.Migrate, edit.Recast, edit.Note = e.after.Migrate, true, "migrate converts its state"
+		if e.zone != nil {
+			edit.Zone = e.zone.String()
+		}
 	case isSlotted(to, e.after.Slots):
 		edit.Migrate, edit.Note = e.bySlot(to), "it keeps the latest value of each input that stays"
 	default:
-		edit.Note = fmt.Sprintf("its state widens from %.200s to %.200s", e.saved, to)
+		edit.Note = fmt.Sprintf("its state widens from %.200s to %.200s", saved, to)
 	}
-	err := handover.Layout{Type: edit.Type, Migrate: edit.Migrate}.Check(to)
-	if edit.Converted = err == nil; err != nil && e.migrates {
-		reject(d.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, e.saved)
+	err := handover.LayoutOf(edit, 0).Check(to)
+	if edit.Converted = err == nil; err != nil && migrates {
+		reject(fresh.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, saved)
 	} else if err != nil {
-		edit.Migrate, edit.Note = "", fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", e.saved, to)
+		edit.Migrate, edit.Note = "", fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
 	}
 	return edit
 }
@@ -143,18 +200,14 @@ func isSlotted(of *value.Type, slots []string) bool {
 		len(slots) == 1 && slices.Equal(of.FieldNames(), slots) && of.Fields()[0].Type.Kind() == value.KindList
 }
 
-// bySlot writes the migration in which a slot takes the value of the one that had its connection, or else its name.
+// bySlot writes the migration in which a slot takes the value of the one that had its connection.
 func (e editor) bySlot(to *value.Type) string {
 	var fields []string
 	sources := e.sources()
 	for _, field := range to.Fields() {
-		source, connected := sources[field.Name]
-		if !connected {
-			source = field.Name
-		}
-		from := "[]"
-		if i, found := e.saved.FieldIndex(source); found {
-			if _, err := expr.Convert(e.saved.Fields()[i].Type, field.Type); err == nil {
+		source, from := sources[field.Name], "[]"
+		if i, found := e.running.State.FieldIndex(source); found && source != "" {
+			if _, err := expr.Convert(e.running.State.Fields()[i].Type, field.Type); err == nil {
 				from = fmt.Sprintf("state[%s]", quoted(source))
 			}
 		}

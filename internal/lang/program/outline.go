@@ -2,9 +2,7 @@ package program
 
 import (
 	"slices"
-	"sync"
 	"time"
-	_ "time/tzdata" // phones and small images have no zone database
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
@@ -13,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
 const (
@@ -27,6 +26,8 @@ type outline struct {
 	readFile func(string) ([]byte, error)
 	// fingerprints is off when loading, where nobody reads shape.Component.Config.
 	fingerprints bool
+	// formerNames has those that the fingerprints are to use for renamed components.
+	formerNames map[string]string
 
 	name   string
 	zone   *time.Location
@@ -146,9 +147,6 @@ func (o *outline) define(block *hclsyntax.Block) bool {
 	return true
 }
 
-// zones lets all programs share one copy of each zone's rules.
-var zones sync.Map
-
 func (o *outline) setting(attribute *hclsyntax.Attribute) {
 	if attribute.Name != "name" && attribute.Name != "zone" {
 		reject(attribute.NameRange, "unknown setting %q%s", attribute.Name, expr.Suggest(attribute.Name, []string{"name", "zone"}))
@@ -158,15 +156,10 @@ func (o *outline) setting(attribute *hclsyntax.Attribute) {
 		o.name = v.Text()
 		return
 	}
-	zone, known := zones.Load(v.Text())
-	if !known {
-		loaded, err := time.LoadLocation(v.Text())
-		if err != nil || v.Text() == "Local" || v.Text() == "" {
-			reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
-		}
-		zone, _ = zones.LoadOrStore(v.Text(), loaded)
+	var err error
+	if o.zone, err = zone.Load(v.Text()); err != nil {
+		reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
 	}
-	o.zone = zone.(*time.Location)
 }
 
 // declare adds a component, or all those of a group.

@@ -57,6 +57,8 @@ func (b *builder) describePresence(processor component.Processor) {
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
 	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
 	b.d.Presents = standard && b.instance.Present != nil
+	_, begins := processor.(component.Beginner)
+	b.d.Begins = b.d.Presents && begins
 	b.d.Keyed = b.d.Presents && b.keyed
 	if present, convert := b.instance.Present, b.stated.emitted; present != nil && convert != nil {
 		b.instance.Present = func(key string, state component.Value) (component.Value, component.Presence) {

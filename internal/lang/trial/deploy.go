@@ -67,7 +67,7 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 	if err != nil {
 		return err
 	}
-	change := handover.Change{Before: old.program.Components, After: p.Components, Was: handover.Match(old.program.Components, p.Components), Edit: edit}
+	change := handover.Change{Before: old.program.Components, After: p.Components, Was: handover.Match(old.program.Components, p.Components, edit), Edit: edit}
 	if err := m.inherit(&old, change, discard); err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 			m.call(c, func(ctx component.Context) error { return primer.Prime(ctx, c, true) })
 		}
 		beginner, begins := m.instances[c].Processor.(component.Beginner)
-		if begins && (was == handover.None || handover.Edited(&change.Before[was], &change.After[c])) {
+		if begins && (was == handover.None || handover.Edited(&change.Before[was], &change.After[c], edit)) {
 			m.call(c, beginner.Begin)
 		}
 	}
@@ -111,10 +111,15 @@ func (m *machine) inherit(old *machine, change handover.Change, discard []string
 	var lost []string
 	heirOf := func(at slot) (slot, bool) {
 		c, kept := heirs[at.component]
-		if name := change.Before[at.component].Name; !kept && !slices.Contains(discard, name) {
+		if kept {
+			return slot{c, at.name}, true
+		}
+		heir := slices.Index(change.Was, at.component)
+		void := heir >= 0 && change.Edit.Of(change.After[heir].Name).Void
+		if name := change.Before[at.component].Name; !void && !slices.Contains(discard, name) {
 			lost = append(lost, name)
 		}
-		return slot{c, at.name}, kept
+		return at, false
 	}
 	for at, due := range old.timers {
 		if at, kept := heirOf(at); kept {
@@ -130,7 +135,7 @@ func (m *machine) inherit(old *machine, change handover.Change, discard []string
 		name := change.After[at.component].Name
 		if edit := change.Edit.Of(name); edit.Converted {
 			var err error
-			if data, err = convert(handover.Layout{Type: edit.Type, Migrate: edit.Migrate, Time: m.now.UnixNano()}, m.instances[at.component].State, data); err != nil {
+			if data, err = convert(handover.LayoutOf(edit, m.now.UnixNano()), m.instances[at.component].State, data); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}

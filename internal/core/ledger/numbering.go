@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"maps"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// A reader that resumes after a number acknowledges all up to it, so no number under an output's name
+// may come to mean another value.
+
+// keptNumberings bounds the names that are remembered one by one.
+const keptNumberings = shape.MaxComponents
+
+// numbering is where an output stood as it gave up its name.
+type numbering struct {
+	Flow   uint64 `json:"i,omitempty"`
+	Head   uint64 `json:"h"`
+	Acked  uint64 `json:"a,omitempty"`
+	Reused uint64 `json:"u,omitempty"`
+}
+
+// forgotten is the entry that stands for all names, once there have been too many.
+const forgotten = ""
+
+// renumber takes the flows of a deploy's outputs past the numbers that their names have had.
+func (b *Metadata) renumber(k *carry, flows []Flow) {
+	if !b.View.Mended() {
+		return
+	}
+	past := map[string]numbering{}
+	maps.Copy(past, b.Numberings)
+	for c := range b.Graph.Components {
+		if name := b.Graph.Components[c].Name; b.Graph.Components[c].Edge == shape.Output {
+			flow := &b.Flows[b.Graph.Nodes[c].Outbox]
+			past[name] = numbering{Flow: flow.ID, Head: max(flow.Head, past[name].Head), Acked: flow.Acked, Reused: flow.Reused}
+		}
+	}
+	for c := range k.graph.Components {
+		name, outbox := k.graph.Components[c].Name, k.graph.Nodes[c].Outbox
+		if k.graph.Components[c].Edge != shape.Output {
+			continue
+		}
+		last, known := past[name]
+		if old := k.numbering[outbox]; !known && old == None {
+			last = past[forgotten]
+		} else if !known {
+			last = numbering{Acked: b.Flows[old].Acked}
+		}
+		switch flow := &flows[outbox]; {
+		case k.streams[outbox] == None: // its reader is told of what was discarded
+			flow.Head = max(flow.Head, last.Head)
+			flow.Acked, flow.Dropped = last.Acked, flow.Head
+			flow.Reused = last.Reused
+		case flow.ID != last.Flow && flow.Acked < last.Head: // waiting values cannot change their numbers
+			flow.Reused = flow.Acked + 1
+		}
+		if flows[outbox].Head >= last.Head {
+			delete(past, name)
+		}
+	}
+	maps.DeleteFunc(past, func(_ string, n numbering) bool { return n.Head == 0 })
+	if len(past) > keptNumberings {
+		var highest uint64
+		for n := range maps.Values(past) {
+			highest = max(highest, n.Head)
+		}
+		past = map[string]numbering{forgotten: {Head: highest, Acked: highest}}
+	}
+	b.Numberings = past
+}
+
+// distrustNumbers follows a recovery, since the old Body may have given out numbers past those that this one has.
+func (b *Metadata) distrustNumbers() {
+	for stream := range b.Flows {
+		if flow := &b.Flows[stream]; b.expires(stream) && flow.Acked >= flow.Reused {
+			flow.Reused = flow.Head + 1
+		}
+	}
+}
+
+// checkAfter refuses a reader whose number may be that of another value than the Body has under it.
+func (f *Flow) checkAfter(output string, after uint64) *Rejection {
+	switch sure := f.Reused - 1; {
+	case f.Acked < f.Reused && after > sure:
+		return reject(Invalid, "the numbers of %s past %d may have meant other values before a recovery or a rename; resume after %d", output, sure, sure)
+	case after > f.Head:
+		return reject(Invalid, "%s has had only %d values, not %d", output, f.Head, after)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// withOutputs deploys the test program with outputs. "new<old" renames one.
+func (r *rig) withOutputs(names ...string) {
+	r.Helper()
+	p := program()
+	for _, name := range names {
+		name, former, _ := strings.Cut(name, "<")
+		p.Components = append(p.Components, shape.Component{
+			Name: name, RenamedFrom: former, Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: in}},
+		})
+	}
+	r.must(Command{Deploy: &Deploy{Program: p, Discard: []string{"out"}}})
+}
+
+func (r *rig) fill(output string, count int) {
+	r.append(r.Graph.Outbox(output), pack(slices.Repeat([]string{"v"}, count)...))
+	r.restart()
+}
+
+func (r *rig) resume(output string, after uint64) (unread uint64, rejection *Rejection) {
+	result, rejection := r.command(Command{OpenReader: &OpenReader{Output: output, Reader: 1, After: &after}})
+	return r.Flows[r.Graph.Outbox(output)].Head - result.Cursor, rejection
+}
+
+func TestAnOutputThatComesBackGoesOnFromItsLastNumber(t *testing.T) {
+	for _, between := range [][]string{nil, {"other<out"}} {
+		r := newRig(t)
+		r.withOutputs("out")
+		r.fill("out", 5)
+		r.withOutputs(between...)
+		r.withOutputs(append(between, "out")...)
+		r.fill("out", 8)
+		if cursor := r.must(Command{OpenReader: &OpenReader{Output: "out", Reader: 1}}).Cursor; cursor != 0 || r.Gone(r.Graph.Outbox("out")) != 5 {
+			t.Errorf("after %q a reader starts at %d, and so does not miss the first five", between, cursor)
+		}
+		if unread, rejection := r.resume("out", 5); unread != 8 || rejection != nil {
+			t.Errorf("after %q a reader that resumes has %d values: %v", between, unread, rejection)
+		}
+	}
+}
+
+func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
+	for name, reuse := range map[string]func(*rig){
+		"recovery": func(r *rig) {
+			r.fill("out", 2)
+			if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+				t.Fatal(err)
+			}
+			r.restart()
+		},
+		"rename": func(r *rig) {
+			r.fill("out", 20)
+			r.fill("other", 2)
+			r.resume("other", 2)
+			r.withOutputs("other")
+			r.withOutputs("out<other")
+		},
+	} {
+		r := newRig(t)
+		r.withOutputs("out", "other")
+		reuse(r)
+		r.fill("out", 25)
+		if _, rejection := r.resume("out", 20); rejection == nil || !strings.Contains(rejection.Reason, "resume after 2") {
+			t.Errorf("after a %s, an old number gave %v", name, rejection)
+		}
+		if unread, rejection := r.resume("out", 2); unread != 25 || rejection != nil {
+			t.Errorf("after a %s, %d values are left: %v", name, unread, rejection)
+		}
+		r.must(Command{Ack: &Ack{Component: "out", Reader: 1, Seq: 3}})
+		if unread, rejection := r.resume("out", 20); unread != 7 || rejection != nil {
+			t.Errorf("after a %s and a new start, %d values are left: %v", name, unread, rejection)
+		}
+	}
+}
+
+func TestSpentNamesAndTroublesFollowARename(t *testing.T) {
+	r := newRig(t)
+	r.SpentNames = nameHash("in", "old")
+	r.appendFailures(Failure{Component: "in", Cause: "a test"}.Append(nil))
+	r.restart()
+	for _, names := range [][2]string{{"in", "door"}, {"door", "gate"}} {
+		p := program()
+		p.Components[in].RenamedFrom, p.Components[in].Name = names[0], names[1]
+		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.restart()
+		if _, rejection := r.command(Command{OpenSender: &OpenSender{Input: names[1], Name: "old"}}); rejection == nil {
+			t.Errorf("a spent name may send to %s", names[1])
+		}
+		if r.Failing[0].Component != names[1] {
+			t.Errorf("the failures of %s are listed as %v", names[1], r.Failing)
+		}
+	}
+}

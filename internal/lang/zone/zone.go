@@ -1,0 +1,44 @@
+// Package zone has the rules of the world's time zones.
+//
+// They are built in, and a host's own files are never read: those differ from host to host, and a program
+// must mean the same on all. zoneinfo.zip is release 2025c of the IANA database, which is in the public
+// domain. To renew it, copy lib/time/zoneinfo.zip from a later Go.
+package zone
+
+import (
+	"archive/zip"
+	_ "embed"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+)
+
+//go:embed zoneinfo.zip
+var database string
+
+// loaded lets all programs share one copy of each zone's rules.
+var loaded sync.Map
+
+// Load returns the zone with a name such as "Europe/Berlin".
+func Load(name string) (*time.Location, error) {
+	if name == "UTC" {
+		return time.UTC, nil
+	}
+	if zone, known := loaded.Load(name); known {
+		return zone.(*time.Location), nil
+	}
+	files, err := zip.NewReader(strings.NewReader(database), int64(len(database)))
+	if err != nil {
+		return nil, err
+	}
+	rules, err := fs.ReadFile(files, name)
+	if err != nil {
+		return nil, err
+	}
+	zone, err := time.LoadLocationFromTZData(name, rules)
+	if err == nil {
+		loaded.Store(name, zone)
+	}
+	return zone, err
+}
