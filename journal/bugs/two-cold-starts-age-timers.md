@@ -12,7 +12,10 @@ right then count only for what is older than the first outage. That holds also i
 guess.
 
 **What failed.** Nothing tells how the step divides between the two outages, so the second counts as none: late, never early. A board that restores
-the time of its shutdown looks like one that was off for a moment. If it then gets no network before a second outage, the first still counts toward
-what was saved between them. `docs/time.md` lists that case.
+the time of its shutdown shows exactly what one shows that was off for a moment, so there no rule is right in both cases. After a run of under ten
+minutes, as when the power flickers, the Body takes the safe side (`Outage.Soon`). After a longer one it trusts the calendars, or downtime would
+stop counting for every Body whose boards are usually set before it starts. That case is open: `TestALongRunOnStaleCalendarsAgesNothing` shows it.
+
+**Cost.** A timer that is set in a run of under ten minutes is late by the next outage, if that ends with calendars that are behind.
 
 **Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt`, which failed with the old rules put back.

@@ -31,9 +31,9 @@ type Clock struct {
 	setbacks uint64
 	// checked says that it is near enough to the leader's to run components by.
 	checked bool
-	// unset says that this member started it without a calendar, and gap how far past the log's last entry.
-	unset bool
-	gap   int64
+	// unset says that this member started it without a calendar. It began so far past the log's last entry.
+	unset      bool
+	began, gap int64
 	// guessed says that this member started it, at guessedAt, and that no two calendars have agreed since.
 	guessed   bool
 	guessedAt time.Duration

@@ -36,7 +36,8 @@ func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
 		c.earliest += time.Duration(speculative.Time - c.BodyTime(speculative))
 	}
 	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
-	c.gap = max(1, c.BodyTime(speculative)-speculative.Time)
+	c.began = c.BodyTime(speculative)
+	c.gap = max(1, c.began-speculative.Time)
 }
 
 // Prepared reports whether a leader elected at a moment should go ahead. One that would have to go by
@@ -118,7 +119,10 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	kept := speculative.View.Clock
 	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
 	if r.Fresh {
-		r.Gap = c.gap
+		r.Gap, r.Soon = c.gap, kept.Began != 0 && c.began-kept.Began < int64(timing.LoneJumpDelay)
+	}
+	if r.Fresh && speculative.View.Plan.Epoch > 0 {
+		r.Began = c.began
 	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)

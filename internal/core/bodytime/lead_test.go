@@ -63,3 +63,16 @@ func TestAGuessYieldsToTheOnlyCalendarInReach(t *testing.T) {
 		t.Errorf("one calendar moved a time that two had agreed on by %v", step)
 	}
 }
+
+func TestAStartSoonAfterAGuessIsMarked(t *testing.T) {
+	for ran, soon := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
+		first := restart(3, 3, 0)
+		first.log.View.Clock.Term = 1
+		began := first.Retiming(first.log).Began
+		first.log.View.Clock.Began, first.log.Time = began, began+int64(ran)
+		second := newClock()
+		if second.Lead(first.log, 3); second.Retiming(first.log).Soon != soon {
+			t.Errorf("after a run of %v the next start gave %+v", ran, second.Retiming(first.log))
+		}
+	}
+}

@@ -98,10 +98,23 @@ func (change Change) Plan() Plan {
 	for c := range p.After {
 		p.visit(c)
 	}
-	for c := n - 1; c >= 0; c-- {
-		p.includeSources(c)
+	p.includeSources()
+	if p.exact() {
+		p.closeLoops()
 	}
 	return p.plan
+}
+
+// closeLoops primes the components that come before what they read, now that that has been visited.
+func (p *planner) closeLoops() {
+	for c := range p.After {
+		if slices.ContainsFunc(p.After[c].From, func(link shape.Link) bool { return link.Component >= c }) {
+			if primes := p.primes(c); len(primes) > 0 {
+				p.plan[c] = &Part{Primes: primes, New: p.isNew[c]}
+			}
+		}
+	}
+	p.includeSources()
 }
 
 func (p *planner) isOrigin(c int) bool { return !p.isNew[c] && p.After[c].Presents }
@@ -238,12 +251,16 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	return fresh, owed
 }
 
-// includeSources adds the components that the present values of a Part come from.
-func (p *planner) includeSources(c int) {
-	part := p.plan[c]
-	if part == nil {
-		return
+// includeSources adds the components that the present values of each Part come from.
+func (p *planner) includeSources() {
+	for c := range slices.Backward(p.After) {
+		if part := p.plan[c]; part != nil {
+			p.includeSourcesOf(c, part)
+		}
 	}
+}
+
+func (p *planner) includeSourcesOf(c int, part *Part) {
 	for input, link := range p.After[c].From {
 		needed := p.relays(c) || slices.ContainsFunc(part.Primes, func(prime Prime) bool { return prime.Input == input })
 		if from := link.Component; needed && p.gives[from] && p.plan[from] == nil {

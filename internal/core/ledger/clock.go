@@ -18,6 +18,8 @@ type Clock struct {
 	// Term is that of the leader which last had to start the steady time, and Since its first epoch.
 	Term  uint64 `json:"term,omitempty"`
 	Since uint64 `json:"since,omitempty"`
+	// Began is the Body's time as of that start, or 0 if it was the founding or has been stepped forward since.
+	Began int64 `json:"began,omitempty"`
 	// Unset says that no calendar has had a say since then.
 	Unset bool `json:"unset,omitempty"`
 	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
@@ -51,6 +53,9 @@ type Retiming struct {
 	Unset bool `json:"unset,omitempty"`
 	// Gap comes with Fresh, and is how far past the log's last entry the time began. It is 0 only before format 3.
 	Gap int64 `json:"gap,omitempty"`
+	// Soon comes with Fresh if the last guess was so recent that its calendars may not have been set yet.
+	Soon  bool  `json:"soon,omitempty"`
+	Began int64 `json:"began,omitempty"`
 	// Setbacks is added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
@@ -66,7 +71,10 @@ func (c Clock) after(plan *Plan) Clock {
 	r := plan.Retiming
 	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
 	if c.Unset = r.Unset; r.Fresh {
-		c.Term, c.Since = plan.Term, plan.Epoch
+		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began
+	}
+	if r.By > 0 {
+		c.Began = 0
 	}
 	if r.Ease != 0 {
 		c.Skew, c.Ahead = c.Skew-r.Ease, c.aheadAt(r.From)+r.Ease

@@ -20,6 +20,10 @@ type Outage struct {
 	Unset  bool  `json:"unset,omitempty"`
 	Behind int64 `json:"behind,omitempty"`
 	Repaid int64 `json:"repaid,omitempty"`
+	// Soon says that it may have been: a board that restores the time of its shutdown looks as if it had been off
+	// for a moment. Stepped then sums the steps, which count as Repaid if they go forward.
+	Soon    bool  `json:"soon,omitempty"`
+	Stepped int64 `json:"stepped,omitempty"`
 }
 
 // moves is the part of the jumps that was not time passing.
@@ -27,7 +31,7 @@ func (o Outage) moves() int64 {
 	if o.Unset {
 		return o.Jumped
 	}
-	return o.Repaid + min(o.Jumped, 0)
+	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0)
 }
 
 // outagesAfter returns the outages as of a plan. The Clock is that from before it.
@@ -35,9 +39,13 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
 		// A founding time that no calendar has confirmed is no mark to be behind.
-		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset}
-		for _, earlier := range outages {
-			begun.Behind = max(begun.Behind, -earlier.Jumped)
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon}
+		for i := range outages {
+			earlier := &outages[i]
+			if begun.Behind = max(begun.Behind, -earlier.Jumped); !r.Soon {
+				repaid := max(earlier.Stepped, 0)
+				earlier.Repaid, earlier.Jumped, earlier.Soon, earlier.Stepped = earlier.Repaid+repaid, earlier.Jumped-repaid, false, 0
+			}
 		}
 		if outages = append(outages, begun); len(outages) > keptOutages {
 			outages[0].Before = outages[1].Before
@@ -46,6 +54,9 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	}
 	for i := range outages {
 		o := &outages[i]
+		if o.Soon {
+			o.Stepped += r.By
+		}
 		if o.Jumped += r.Gap + r.By; !r.Unset && (o.Unset || o.Behind > 0 && o.Jumped >= o.Behind-int64(timing.ClockTolerance)) {
 			*o = Outage{Before: o.Before, Repaid: o.Jumped}
 		}

@@ -23,10 +23,16 @@ func (l *timeline) plan(r Retiming) {
 	l.Clock, l.now = l.after(&Plan{Epoch: l.epoch, Retiming: &r}), l.now+time.Duration(r.Gap+r.By)
 }
 
+// start follows a run that was long enough for the calendars to be set, and startSoon one that was not.
 func (l *timeline) start(gap time.Duration) { l.plan(Retiming{Fresh: true, Gap: int64(gap) + 1}) }
-func (l *timeline) startUnset()             { l.plan(Retiming{Fresh: true, Gap: 1, Unset: true}) }
-func (l *timeline) step(by time.Duration)   { l.plan(Retiming{By: int64(by)}) }
-func (l *timeline) stamp() stamp            { return stamp{l.now, l.epoch} }
+
+func (l *timeline) startSoon(gap time.Duration) {
+	l.plan(Retiming{Fresh: true, Gap: int64(gap) + 1, Soon: true})
+}
+
+func (l *timeline) startUnset()           { l.plan(Retiming{Fresh: true, Gap: 1, Unset: true}) }
+func (l *timeline) step(by time.Duration) { l.plan(Retiming{By: int64(by)}) }
+func (l *timeline) stamp() stamp          { return stamp{l.now, l.epoch} }
 
 func (l *timeline) age(s stamp) time.Duration {
 	return (l.now - time.Duration(l.Corrected(int64(s.at), s.epoch))).Round(time.Second)
@@ -54,6 +60,12 @@ func TestOnlyAnOutageAgesWhatCameBeforeIt(t *testing.T) {
 		"no date, and a start with the true one": {
 			(*timeline).startUnset, func(l *timeline) { l.start(48 * hour) }, 48 * hour, 0,
 		},
+		"the time of the shutdown, twice": {
+			func(l *timeline) { l.start(0) }, func(l *timeline) { l.startSoon(0); l.step(48 * hour) }, 48 * hour, 0,
+		},
+		"true dates, twice, and then an outage with an old one": {
+			func(l *timeline) { l.start(hour) }, func(l *timeline) { l.startSoon(hour); l.start(0); l.step(hour) }, 3 * hour, 2 * hour,
+		},
 		"an outage after the date came": {
 			func(l *timeline) { l.startUnset(); l.step(48 * hour) }, func(l *timeline) { l.startUnset(); l.step(hour) }, 49 * hour, hour,
 		},
@@ -79,7 +91,7 @@ func TestStepsThatSumToZeroAgeNothing(t *testing.T) {
 		ages := map[stamp]time.Duration{}
 		for range 1 + random.IntN(keptOutages) {
 			gap := time.Duration(random.IntN(3)) * time.Hour
-			l.start(gap)
+			[]func(time.Duration){l.start, l.startSoon}[random.IntN(2)](gap)
 			for s := range ages {
 				ages[s] += gap
 			}

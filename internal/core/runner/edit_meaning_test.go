@@ -391,3 +391,22 @@ func TestAPreviewNamesEachEffectThatWillAct(t *testing.T) {
 	}
 	o.says(siren("armed", "horn", "http://b/", ""), false, "it acts once")
 }
+
+func TestALoopThatIsAddedStartsFromThePresentValue(t *testing.T) {
+	const count = `variable "count" { start = 3 };`
+	o := newOwner(t, count)
+	o.put(count + `merge "all" { from = [count, less] };filter "left" {; from = all; when = value > 0;};delay "again" {; from = left; type = int; for = "1ms";};` +
+		`map "less" {; from = again; to = value - 1;};output "out" { from = left }`)
+	for range 3 {
+		o.now += 1e9
+		o.sleep("")
+	}
+	o.shows("out", "3 2 1")
+}
+
+func TestAPreviewSaysThatALastValueIsTooLargeToHandOver(t *testing.T) {
+	const head = `input "mode" { type = string };input "in" { type = int };`
+	o := newOwner(t, head)
+	o.tell("mode", `"`+strings.Repeat("a", 2000)+`"`)
+	o.says(head+`combine "both" { from = { mode = mode, n = in } }`, false, "it gets no present value from mode, and")
+}
