@@ -103,7 +103,8 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 
 // sendTo sends values, in their binary form, to the input "in".
 func (s *solo) sendTo(of string, values ...[]byte) {
-	batch := ledger.Send{Sender: s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID, TypeTag: ledger.TypeTag(of), First: 1, Count: len(values)}
+	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender
+	batch := ledger.Send{Sender: sender.ID, TypeTag: ledger.TypeTag(of), First: sender.Cursor + 1, Count: len(values)}
 	for _, value := range values {
 		batch.Values = wire.AppendBytes(batch.Values, value)
 	}

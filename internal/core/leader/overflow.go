@@ -1,39 +1,73 @@
 package leader
 
 import (
+	"maps"
+	"reflect"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// loopShare of the limit is what a loop may add to a Body that is overfull.
-const loopShare = 64
+const (
+	// loopShare of the limit is what a loop may add to a Body that is overfull.
+	loopShare = 64
+	// While states grow, the whole may grow by growthShare of the limit. That allows for backlogs being measured roughly.
+	growthShare = 16
+	// heldOverhead is more than a delay adds to each value that it holds.
+	heldOverhead = 64
+)
 
 // overflow is what the leader keeps while the Body is well past its limit. Clocks, feedback loops
 // and components that make more than they take have no send to refuse, and are paused instead.
 type overflow struct {
-	graph *ledger.Graph
-	loops []watchedLoop
-	// states holds the size of each component's state when the Body became overfull.
-	states []int64
+	marks    ledger.Overflow
+	loops    []ledger.Loop
+	loggedAt time.Duration
+	// held lists the components that must wait.
+	held []uint64
 }
 
-// watchedLoop is a loop, and its measure when the Body became overfull.
-type watchedLoop struct {
-	ledger.Loop
-	mark ledger.LoopMeasure
-}
-
-// grown returns the bytes that the loop has added by itself since its mark. Values that came from
-// outside or from a backlog were in the Body already, though they take more room in a delay.
-func (w *watchedLoop) grown(now ledger.LoopMeasure) int64 {
-	grown := now.Bytes - w.mark.Bytes
-	supplied, more := now.Supplied-w.mark.Supplied, now.Delayed-w.mark.Delayed
-	if bytes := now.DelayedBytes - w.mark.DelayedBytes; min(bytes, supplied, more) > 0 {
-		grown -= int64(float64(bytes) * min(1, float64(supplied)/float64(more)))
+// grown returns the bytes that a loop has added by itself since its mark. Values that came from outside or
+// from a backlog were in the Body already, though they take more room in a delay. They were no more than it held.
+func grown(mark, now ledger.LoopMeasure, held int64) int64 {
+	grown := now.Bytes - mark.Bytes
+	supplied, more := now.Supplied-mark.Supplied, now.Delayed-mark.Delayed
+	if bytes := now.DelayedBytes - mark.DelayedBytes; min(bytes, supplied, more) > 0 {
+		grown -= min(int64(float64(bytes)*min(1, float64(supplied)/float64(more))), held+heldOverhead*supplied)
 	}
 	return grown
+}
+
+// takeMarks notes how the Body stands as it becomes overfull, unless an earlier leader has.
+func (l *Leader) takeMarks(stored int64) {
+	o, graph := &l.overflow, l.saved.Graph
+	if o.marks.Program == graph.Hash {
+		return
+	}
+	if o.marks, o.loops = l.speculative.Overflow, graph.Loops(); o.marks.Program == graph.Hash {
+		return
+	}
+	o.marks = ledger.Overflow{Program: graph.Hash, Peak: stored, States: map[int]ledger.StateMark{}}
+	for c, account := range l.saved.Accounts {
+		if account.Bytes > 0 {
+			o.marks.States[c] = ledger.StateMark{Bytes: account.Bytes, Fed: account.Bytes, Taken: l.saved.Taken(c)}
+		}
+	}
+	for _, loop := range o.loops {
+		o.marks.Loops = append(o.marks.Loops, l.saved.MeasureLoop(loop))
+	}
+}
+
+// logMarks saves them at once when they begin or end, and otherwise now and then.
+func (l *Leader) logMarks() {
+	o, logged := &l.overflow, l.speculative.Overflow
+	if o.marks.Program != logged.Program || l.member.Now >= o.loggedAt+timing.ExpiryInterval && !reflect.DeepEqual(o.marks, logged) {
+		o.loggedAt = l.member.Now
+		l.decide(ledger.Command{Overflow: new(o.marks)}, nil)
+	}
 }
 
 // overfull gives the reason for each component that must wait. They stop later than inputs
@@ -41,19 +75,12 @@ func (w *watchedLoop) grown(now ledger.LoopMeasure) int64 {
 // was, so one that is working its values off can bring the Body back under its limit.
 func (l *Leader) overfull(limit, stored int64) map[int]string {
 	graph := l.saved.Graph
+	defer l.logMarks()
 	if stored < limit+limit/8 {
 		l.overflow = overflow{}
 		return nil
 	}
-	if l.overflow.graph != graph {
-		l.overflow = overflow{graph: graph}
-		for _, account := range l.saved.Accounts {
-			l.overflow.states = append(l.overflow.states, account.Bytes)
-		}
-		for _, loop := range graph.Loops() {
-			l.overflow.loops = append(l.overflow.loops, watchedLoop{loop, l.saved.MeasureLoop(loop)})
-		}
-	}
+	l.takeMarks(stored)
 	feeds := l.limit.passed() + ", and this feeds what fills it"
 	reasons := l.emitters(limit, stored, feeds)
 	for c, node := range graph.Nodes {
@@ -61,9 +88,12 @@ func (l *Leader) overfull(limit, stored int64) map[int]string {
 			reasons[c] = feeds
 		}
 	}
-	for _, loop := range l.overflow.loops {
-		if loop.grown(l.saved.MeasureLoop(loop.Loop)) > limit/loopShare {
-			for _, c := range loop.Delays {
+	for i, loop := range l.overflow.loops {
+		if grown(l.overflow.marks.Loops[i], l.saved.MeasureLoop(loop), max(l.overflow.marks.Peak, limit+limit/4)) <= limit/loopShare {
+			continue
+		}
+		for c, within := range loop.Within {
+			if within && (l.saved.Accounts[c].Timers > 0 || slices.Contains(loop.Delays, c)) {
 				reasons[c] = l.limit.passed() + ", and the loop through this keeps adding to it"
 			}
 		}
@@ -73,7 +103,7 @@ func (l *Leader) overfull(limit, stored int64) map[int]string {
 
 // emitters gives a reason to whatever feeds a backlog, or a state that is still growing. The reader of
 // the last such backlog on a path is never among them, so it can always shrink. A loop has no last
-// reader, and only its delays are ever paused.
+// reader, and only what has timers is ever paused there.
 func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 	graph, reasons, seen := l.saved.Graph, map[int]string{}, map[int]bool{}
 	slack := limit / loopShare
@@ -84,7 +114,7 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 		if seen[c] {
 			return false
 		}
-		if seen[c] = true; !slices.ContainsFunc(l.overflow.loops, func(loop watchedLoop) bool { return loop.Within[c] }) {
+		if seen[c] = true; !slices.ContainsFunc(l.overflow.loops, func(loop ledger.Loop) bool { return loop.Within[c] }) {
 			reasons[c] = reason
 		}
 		return true
@@ -96,13 +126,50 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 		}
 		if backlog > slack {
 			graph.Upstream(c, pause)
-		} else if l.saved.Accounts[c].Bytes > l.overflow.states[c]+slack { // its own timers may be what empties it
-			for _, from := range graph.Components[c].From {
-				graph.Upstream(from.Component, pause)
-			}
 		}
 	}
+	swollen, byItself := l.reviewStates(stored, slack)
+	// A state that grows as a larger backlog is worked off is what empties the Body.
+	if stored <= l.overflow.marks.Peak+limit/growthShare {
+		return reasons
+	}
+	for _, c := range swollen {
+		for _, from := range graph.Components[c].From {
+			graph.Upstream(from.Component, pause)
+		}
+	}
+	for _, c := range byItself {
+		pause(c)
+	}
 	return reasons
+}
+
+// reviewStates lists the states that have grown since the Body became overfull, and those that have with no value
+// coming in. The others go on, since their own timers may be what empties them.
+func (l *Leader) reviewStates(stored, slack int64) (swollen, byItself []int) {
+	marks := &l.overflow.marks
+	states := map[int]ledger.StateMark{}
+	maps.Copy(states, marks.States)
+	for c, account := range l.saved.Accounts {
+		mark := states[c]
+		if taken := l.saved.Taken(c); account.Bytes > 0 && taken != mark.Taken {
+			mark.Fed, mark.Taken = account.Bytes, taken
+			states[c] = mark
+		}
+		if account.Bytes > mark.Bytes+slack {
+			swollen = append(swollen, c)
+		}
+		if account.Bytes > mark.Fed+l.limit.bytes/loopShare {
+			byItself = append(byItself, c)
+		}
+	}
+	if marks.States = states; len(states) == 0 {
+		marks.States = nil // as the log gives it back
+	}
+	if len(swollen) == 0 {
+		marks.Peak = max(marks.Peak, stored)
+	}
+	return swollen, byItself
 }
 
 // hold tells the runners which components must wait.
@@ -113,11 +180,15 @@ func (l *Leader) hold(reasons map[int]string) {
 		held, paused[l.saved.Graph.Components[c].Name] = append(held, uint64(c)), reason
 	}
 	slices.Sort(held)
-	l.paused = paused
+	l.paused, l.overflow.held = paused, held
 	for _, link := range l.servers {
-		if l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, held) {
-			link.held = held
-			link.PutUints(msg.DownHold, link.epoch, held...)
-		}
+		link.tellHeld()
+	}
+}
+
+func (link *streamServer) tellHeld() {
+	if l := link.leader; l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, l.overflow.held) {
+		link.held = l.overflow.held
+		link.PutUints(msg.DownHold, link.epoch, link.held...)
 	}
 }

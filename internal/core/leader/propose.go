@@ -92,6 +92,8 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
 	if command.Deploy != nil {
 		l.expireAll() // or a longer keep would bring values back
+	} else if command.Plan != nil {
+		l.expireQueues() // or an output that gets a host would take old values for new
 	}
 	l.endLingering() // before a Sum is taken
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.

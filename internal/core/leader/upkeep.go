@@ -40,12 +40,25 @@ func (l *Leader) expireAll() {
 	for stream := range l.saved.Flows {
 		l.expire(stream)
 	}
+	l.expireQueues()
 }
+
+// expireQueues applies keep to the values that wait for an output without a host.
+func (l *Leader) expireQueues() {
+	if l.speculative.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.speculative.View.Program != l.saved.View.Program {
+		return
+	}
+	if expiries := l.saved.OutlivedInQueues(l.savedTime()); len(expiries) > 0 {
+		l.decide(ledger.Command{Expire: expiries}, nil)
+	}
+}
+
+// savedTime has taken the same steps as the ages in the saved ledger.
+func (l *Leader) savedTime() int64 { return l.saved.View.Clock.At(l.clock.Steady(l.member.Now)) }
 
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
-	// The time and the ages must have taken the same steps.
-	gone := l.saved.Outlived(stream, l.saved.View.Clock.At(l.clock.Steady(l.member.Now)))
+	gone := l.saved.Outlived(stream, l.savedTime())
 	id := l.saved.Flows[stream].ID
 	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f ledger.Flow) bool { return f.ID == id && f.Dropped < gone }) {
 		l.decide(ledger.Command{Expire: []ledger.Expiry{{Flow: id, Through: gone}}}, nil)

@@ -61,8 +61,9 @@ type Command struct {
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
 	Reserve   *Reserve `json:"reserve,omitempty"`
 	Unreserve []uint64 `json:"unreserve,omitempty"`
-	// Expire is the leader's too.
-	Expire []Expiry `json:"expire,omitempty"`
+	// Expire and Overflow are the leader's too.
+	Expire   []Expiry  `json:"expire,omitempty"`
+	Overflow *Overflow `json:"overflow,omitempty"`
 	// Barrier changes nothing. Once it is saved, so is everything before it. With Audit, it has a Sum.
 	Barrier *struct{} `json:"barrier,omitempty"`
 	Audit   bool      `json:"-"`

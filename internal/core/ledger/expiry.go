@@ -13,17 +13,68 @@ import (
 type Expiry struct {
 	Flow    uint64 `json:"flow"`
 	Through uint64 `json:"through"`
+	// Queue, if set, is the Flow that Through counts in: one whose values wait for an output that has no host.
+	Queue uint64 `json:"queue,omitempty"`
 }
 
 // expire passes over a flow that a deploy has discarded since the leader looked.
 func (b *Metadata) expire(expiries []Expiry) {
 	for _, e := range expiries {
-		if stream := slices.IndexFunc(b.Flows, func(f Flow) bool { return f.ID == e.Flow }); stream >= 0 && b.expires(stream) {
+		switch stream := slices.IndexFunc(b.Flows, func(f Flow) bool { return f.ID == e.Flow }); {
+		case stream < 0 || !b.expires(stream):
+		case e.Queue != 0:
+			b.expireQueue(stream, e)
+		default:
 			flow := &b.Flows[stream]
 			flow.Dropped = max(flow.Dropped, min(e.Through, flow.Head))
 			b.troubleEdits++
 		}
 	}
+}
+
+// expireQueue takes the step that the output would have, for values that its keep would have dropped at once.
+// They get their numbers, so a reader is told that it missed them. What the outbox holds is older still.
+func (b *Metadata) expireQueue(outbox int, e Expiry) {
+	c, flow := b.Graph.Streams[outbox].Owner, &b.Flows[outbox]
+	if outbox == ErrorStream || !b.Unplaced(c) {
+		return
+	}
+	for edge := range b.Graph.Nodes[c].edges {
+		if queue := b.Flows[b.Graph.Edges[edge].Stream]; queue.ID == e.Queue && min(e.Through, queue.Head) > b.Cursors[edge] {
+			count := min(e.Through, queue.Head) - b.Cursors[edge]
+			b.Cursors[edge], flow.Head = b.Cursors[edge]+count, flow.Head+count
+			flow.Dropped = flow.Head
+			b.Steps++
+		}
+	}
+}
+
+// Unplaced reports whether the plan is for the deployed program, and has no host for one of its components.
+func (b *Metadata) Unplaced(c int) bool {
+	_, placed := b.View.Plan.HostOf(c)
+	return !placed && b.View.Plan.Program == b.View.Program
+}
+
+// OutlivedInQueues returns what the outputs that have no host would not keep at the time now, of the values that wait for them.
+func (l *Ledger) OutlivedInQueues(now int64) (expiries []Expiry) {
+	for c := range l.Graph.Components {
+		output, outbox := &l.Graph.Components[c], l.Graph.Nodes[c].Outbox
+		if outbox == None || output.KeepCount == 0 && output.KeepFor == 0 || !l.expires(outbox) || !l.Unplaced(c) {
+			continue
+		}
+		for edge := range l.Graph.Nodes[c].edges {
+			stream, gone := l.Graph.Edges[edge].Stream, l.Cursors[edge]
+			if head := l.Flows[stream].Head; output.KeepCount > 0 {
+				gone = max(gone, head-min(head, output.KeepCount))
+			} else {
+				gone = l.skipWhile(stream, gone, func(chunk Chunk) bool { return l.olderThan(chunk, now-int64(output.KeepFor)) })
+			}
+			if gone > l.Cursors[edge] {
+				expiries = append(expiries, Expiry{Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone})
+			}
+		}
+	}
+	return expiries
 }
 
 func (b *Metadata) expires(stream int) bool { return b.Graph.IsOutbox(stream) && !b.isEffect(stream) }
@@ -33,31 +84,41 @@ func (b *Metadata) Gone(stream int) uint64 { return b.floor(stream) }
 
 // Outlived returns what Gone should be at the time now. It changes nothing.
 func (l *Ledger) Outlived(stream int, now int64) uint64 {
-	gone, head := l.floor(stream), l.Flows[stream].Head
-	if gone >= head || !l.expires(stream) {
+	gone := l.floor(stream)
+	if gone >= l.Flows[stream].Head || !l.expires(stream) {
 		return gone
 	}
-	var keepFor, excess int64
 	if stream == ErrorStream {
-		excess = l.Backlog(stream) - keptErrorBytes
-	} else {
-		keepFor = int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
+		excess := l.Backlog(stream) - keptErrorBytes
+		return l.skipWhile(stream, gone, func(chunk Chunk) (drop bool) {
+			ref, _ := blob.First(chunk.Values)
+			drop, excess = excess > 0, excess-int64(len(chunk.Values)+ref.Bytes())
+			return drop
+		})
 	}
+	keepFor := int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
+	return l.skipWhile(stream, gone, func(chunk Chunk) bool { return keepFor > 0 && l.olderThan(chunk, now-keepFor) })
+}
+
+func (l *Ledger) olderThan(chunk Chunk, moment int64) bool {
+	return l.View.Clock.Corrected(chunk.Time, chunk.Epoch) < moment
+}
+
+// skipWhile returns the last value, from after on, before the first chunk that is to stay.
+func (l *Ledger) skipWhile(stream int, after uint64, drop func(Chunk) bool) uint64 {
+	gone, head := after, l.Flows[stream].Head
 	for gone < head {
-		found := l.readAsWritten(stream, gone+1, 1, nil)
-		if l.err != nil {
-			return l.floor(stream)
-		}
 		// Values that are missing here are those that this replica expired by itself, before format 3.
-		if len(found) == 0 {
+		switch found := l.readAsWritten(stream, gone+1, 1, nil); {
+		case l.err != nil:
+			return after
+		case len(found) == 0:
 			return head
+		case !drop(found[0]):
+			return max(gone, found[0].First-1)
+		default:
+			gone = found[0].Last()
 		}
-		oldest := found[0]
-		if excess <= 0 && (keepFor == 0 || l.View.Clock.Corrected(oldest.Time, oldest.Epoch) >= now-keepFor) {
-			return max(gone, oldest.First-1)
-		}
-		ref, _ := blob.First(oldest.Values)
-		gone, excess = oldest.Last(), excess-int64(len(oldest.Values)+ref.Bytes())
 	}
 	return gone
 }

@@ -3,8 +3,34 @@ package ledger
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
+
+// Overflow is how a Body stood when it went well past its limit, and is zero while it is not. The leader measures
+// growth from there, and keeps it in the log so that the next leader does not allow as much again. It is never modified.
+type Overflow struct {
+	Program ident.Hash `json:"program,omitzero"`
+	// Peak is the most that the Body stored before any state had grown.
+	Peak   int64             `json:"peak,omitempty"`
+	States map[int]StateMark `json:"states,omitempty"`
+	Loops  []LoopMeasure     `json:"loops,omitempty"`
+}
+
+// StateMark is the size of a component's state then, and when it was first seen to have Taken so many values.
+type StateMark struct {
+	Bytes int64  `json:"b,omitempty"`
+	Fed   int64  `json:"f,omitempty"`
+	Taken uint64 `json:"t,omitempty"`
+}
+
+// Taken counts the values that a component has consumed.
+func (b *Metadata) Taken(c int) (count uint64) {
+	for edge := range b.Graph.Nodes[c].edges {
+		count += b.Cursors[edge]
+	}
+	return count
+}
 
 // Loop is a set of components whose values can all reach each other.
 type Loop struct {
@@ -91,11 +117,7 @@ func (l *Ledger) MeasureLoop(loop Loop) (m LoopMeasure) {
 		m.Supplied -= int64(l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge])
 	}
 	for _, c := range loop.Delays {
-		node := l.Graph.Nodes[c]
-		for _, taken := range l.Cursors[node.In : node.In+node.Ins] {
-			m.Delayed += int64(taken)
-		}
-		m.Delayed -= int64(l.Flows[node.Out].Head)
+		m.Delayed += int64(l.Taken(c)) - int64(l.Flows[l.Graph.Nodes[c].Out].Head)
 		m.DelayedBytes += l.Accounts[c].Bytes
 	}
 	return m

@@ -53,6 +53,8 @@ type Metadata struct {
 	DismissedErrors uint64    `json:"dismissed_errors,omitempty"`
 	troubleEdits    uint64
 
+	Overflow Overflow `json:"overflow,omitzero"`
+
 	// Reserved holds the blobs that records are about to name, oldest first.
 	Reserved []Reservation      `json:"reserved,omitempty"`
 	reserved map[blob.ID]uint64 // its index, or nil
@@ -239,6 +241,9 @@ func (b *Metadata) applyFlowCommand(c *Command) (Result, *Rejection) {
 		return Result{}, nil
 	case c.Expire != nil:
 		b.expire(c.Expire)
+		return Result{}, nil
+	case c.Overflow != nil:
+		b.Overflow = *c.Overflow
 		return Result{}, nil
 	case c.Barrier != nil:
 		return Result{}, nil

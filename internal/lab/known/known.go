@@ -40,14 +40,14 @@ func Bug(t *testing.T, failure string) (done bool) {
 	return true
 }
 
-// Rare is Bug for one that shows only now and then. It never fails.
+// Rare is Bug for one that shows only now and then. It fails only if the test does so in another way.
 func Rare(t *testing.T, failure string) (done bool) {
 	t.Helper()
 	if os.Getenv(showing) == t.Name() {
 		return false
 	}
 	if output, failed := runApart(t); failed && !strings.Contains(output, failure) {
-		t.Logf("the test fails, but not with %q:\n%s", failure, output)
+		t.Errorf("the test fails, but not with %q:\n%s", failure, output)
 	} else {
 		t.Logf("known bug: %s (showed: %t)", failure, failed)
 	}

@@ -1,14 +1,21 @@
 package sim
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func play(t *testing.T, story string, seed uint64) Result {
 	t.Helper()
 	result := Run(Config{Seed: seed, Story: story})
+	if miss := misses[story]; miss != nil && miss.MatchString(result.Failure) {
+		result.Failure = knownMiss + result.Failure
+	}
 	if result.Failure != "" {
 		t.Errorf("%s\nreplay it with: bodylab sim --story %s --seeds %d --trace", result.Failure, result.Story, seed)
 	}
@@ -26,14 +33,43 @@ func unlessShort(t *testing.T) {
 func TestStories(t *testing.T) {
 	for _, story := range Stories() {
 		t.Run(story, func(t *testing.T) {
-			if t.Parallel(); pending[story] != "" {
-				t.Skip(pending[story])
-			}
+			t.Parallel()
 			if strings.HasPrefix(story, "large-values-") {
 				unlessShort(t)
 			}
-			if play(t, story, 0); !testing.Short() {
-				play(t, story, 1)
+			for seed := range uint64(2) {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					if seed > 0 {
+						unlessShort(t)
+					}
+					if misses[story] == nil || !known.Rare(t, knownMiss) {
+						play(t, story, seed)
+					}
+				})
+			}
+		})
+	}
+}
+
+// misses has the stories that show an open bug in a few seeds of a hundred, and how each then fails. Any change
+// gives the seeds new meanings, so none can be named. A failure of another kind still fails the test.
+var misses = map[string]*regexp.Regexp{
+	"far-flapping":       regexp.MustCompile(`^slow-recovery:`),
+	"far-large-values":   regexp.MustCompile(`^slow-recovery:`),
+	"narrow-large-state": regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for (the Body to settle|the outputs to flow)`),
+}
+
+const knownMiss = "a known miss of promise 4: "
+
+func TestKnownMisses(t *testing.T) {
+	unlessShort(t)
+	for story := range misses {
+		t.Run(story, func(t *testing.T) {
+			if t.Parallel(); known.Rare(t, knownMiss) {
+				return
+			}
+			for seed := uint64(2); seed < 60 && !t.Failed(); seed++ {
+				play(t, story, seed)
 			}
 		})
 	}

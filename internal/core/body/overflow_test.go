@@ -1,0 +1,111 @@
+package body
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+func (s *solo) offer(offers ...string) {
+	s.submit(ledger.Command{Update: &ledger.Update{Name: "a", Offers: new(append(offers, ledger.Storage))}})
+}
+
+func (s *solo) stored() int64 { return s.member.local.Saved().StoredBytes() }
+
+func text(length int) []byte { return wire.AppendBytes(nil, strings.Repeat("x", length)) }
+
+func TestABacklogThatFeedsAStateIsWorkedOff(t *testing.T) {
+	s := newSolo(t, `input "in" { type = { n = int, load = string } }
+		delay "slowly" {
+		  from    = in
+		  spacing = "5ms"
+		  needs   = ["away"]
+		}
+		fold "seen" {
+		  from  = slowly
+		  key   = value.n
+		  start = ""
+		  next  = "`+strings.Repeat("y", 200)+`"
+		}`)
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 8 * smallLimit}})
+	var values [][]byte
+	for n := range int64(2000) {
+		values = append(values, wire.AppendInt(text(1000), n))
+	}
+	s.sendTo(s.member.local.Saved().Graph.Components[0].Inbox, values...)
+	s.run(time.Second)
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
+	s.offer("away")
+	if s.run(time.Minute); s.stored() > smallLimit/2 || s.member.local.Saved().Flows[ledger.ErrorStream].Head > 0 {
+		t.Errorf("the Body still holds %d bytes: %+v", s.stored(), s.member.Status().Troubles)
+	}
+}
+
+func TestWhatGrowsByItsOwnTimersIsPaused(t *testing.T) {
+	script := `script "again" {
+		  from     = %s
+		  key      = value
+		  start    = { log = "", until = null }
+		  next     = { log = state.log, until = now + "10ms" }
+		  deadline = state.until
+		  timeout  = { log = %s, until = now + "10ms" }
+		  send     = [%s]
+		}
+		`
+	line := strings.Repeat("x", 4000)
+	for name, source := range map[string]string{
+		"in its state": fmt.Sprintf(script, "in", `"${state.log}`+line+`"`, "1"),
+		"in a loop": fmt.Sprintf(script, "[in, back]", `""`, `"`+line+`"`) + `output "out" { from = again }
+			filter "never" {
+			  from = again
+			  when = value == ""
+			}
+			delay "back" {
+			  from = never
+			  type = string
+			  for  = "1s"
+			}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSolo(t, `input "in" { type = string }`+"\n"+source)
+			s.sendTo("string", text(1), text(2), text(3), text(4))
+			if s.run(20 * time.Second); s.stored() < smallLimit || s.stored() > smallLimit*5/4 {
+				t.Errorf("the Body holds %d bytes, with a limit of %d", s.stored(), smallLimit)
+			}
+		})
+	}
+}
+
+func TestKeepHoldsForWhatWaitsForAnOutputWithoutAHost(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }
+		display "few" {
+		  from = in
+		  keep = 2
+		}
+		display "fresh" {
+		  from = in
+		  keep = "4s"
+		}`)
+	const sent = 40
+	for range sent { // four times the limit
+		s.sendTo("string", text(smallLimit/10))
+		s.run(time.Second)
+	}
+	s.run(10 * time.Second)
+	s.sendTo("string", text(1))
+	s.offer("display")
+	saved := s.member.local.Saved()
+	var kept []uint64
+	for _, name := range []string{"few", "fresh"} {
+		outbox := saved.Graph.Outbox(name)
+		kept = append(kept, saved.Gone(outbox)+1, saved.Flows[outbox].Head)
+	}
+	if !slices.Equal(kept, []uint64{sent, sent + 1, sent + 1, sent + 1}) {
+		t.Errorf("the first and last values kept are %v", kept)
+	}
+}
