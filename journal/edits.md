@@ -111,5 +111,5 @@ The story `live-edits` renames, migrates, widens and adds to a branch that check
 ## Left
 
 - Keyed state past 1 MiB is not handed over, and the deploy asks first. Nor is what needs more of the last input than its key.
-- A component that is owed present values loses their action if a second deploy edits what they come from or through while newer values are queued.
+- A component that is owed present values loses their action if a second deploy rewires or retypes what they come from or through while newer values are queued.
 - A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.

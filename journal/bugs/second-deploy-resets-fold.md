@@ -8,12 +8,13 @@ component lost an owed action in the same way, if a newer value was queued.
 **Cause.** Each deploy replaced the picture. A component that was still new was owed nothing, and a value that had been overtaken was no longer in the
 picture at all.
 
-**Fix.** A plan carries the earlier picture for each component that has yet to run, if the deploy leaves alone all that its values come from or
+**Fix.** A plan carries the earlier picture for each component that has yet to run, if the deploy keeps the types and links of all that its values come from or
 through (`handover/owed.go`). The queued values then follow it as they would have.
 
 **What failed.** Marking the connection as owed, with the new picture, gives the newest value and then the queued older ones. It remains the fallback
 where nothing is queued.
 
-**Cost.** A plan holds up to four earlier pictures. One cannot be carried past an edit on its path, since the old component is no longer built.
+**Cost.** A plan holds up to four earlier pictures. One cannot be carried past a change of types or links on its path, since the old component is
+no longer built. That is open: `TestPresentValuesStayOwedThroughARewiringOnTheirWay` shows it.
 
 **Test.** `TestPresentValuesStayOwedThroughOtherDeploys`, which failed before.

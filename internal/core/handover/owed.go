@@ -17,11 +17,11 @@ const keptPictures = 4
 func at(picture, c int) int { return picture*shape.MaxComponents + c }
 
 // Carry adds to a plan, whose saved data is filled in, what is still due of the last one. It carries a picture
-// only if the deploy leaves alone every component that its values come from or through.
+// only if the deploy keeps the types and links of every component that its values come from or through.
 func (change Change) Carry(plan, last Plan) {
 	heirs := slices.Repeat([]int{None}, len(change.Before))
 	for c, old := range change.Was {
-		if old != None && change.leavesAlone(old, c) {
+		if old != None && change.keepsShape(old, c) {
 			heirs[old] = c
 		}
 	}
@@ -58,9 +58,10 @@ func (change Change) Carry(plan, last Plan) {
 	}
 }
 
-func (change Change) leavesAlone(old, c int) bool {
+func (change Change) keepsShape(old, c int) bool {
 	before, after := &change.Before[old], &change.After[c]
-	return KeepsState(before, after, change.Edit) && !change.Edit.Of(after.Name).Converted && !Edited(before, after, change.Edit) &&
+	return KeepsState(before, after, change.Edit) && !change.Edit.Of(after.Name).Converted &&
+		before.Inbox == after.Inbox && slices.Equal(before.Ports, after.Ports) && slices.Equal(before.Slots, after.Slots) && before.Presents == after.Presents &&
 		slices.EqualFunc(before.From, after.From, func(was, is shape.Link) bool { return change.Was[is.Component] == was.Component && is.Port == was.Port })
 }
 

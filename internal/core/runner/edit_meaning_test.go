@@ -410,3 +410,17 @@ func TestAPreviewSaysThatALastValueIsTooLargeToHandOver(t *testing.T) {
 	o.tell("mode", `"`+strings.Repeat("a", 2000)+`"`)
 	o.says(head+`combine "both" { from = { mode = mode, n = in } }`, false, "it gets no present value from mode, and")
 }
+
+func TestPresentValuesStayOwedThroughAnEditOnTheirWay(t *testing.T) {
+	const amount = `variable "amount" { start = 5 };`
+	total := func(next string) string {
+		return amount + `fold "total" {; from = amount; start = 0; next = ` + next + `;};output "out" { from = total }`
+	}
+	o := newOwner(t, amount)
+	o.sleep("total")
+	o.put(total("state + value"))
+	o.tell("amount", "1")
+	o.put(total("value + state"))
+	o.sleep("")
+	o.shows("out", "5 6")
+}
