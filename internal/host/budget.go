@@ -128,14 +128,13 @@ func fitModules(state *bodyState, self ident.Key, allowance int64) (reserved int
 	unable = map[string]string{}
 	for _, here := range [...]bool{true, false} {
 		for c, instance := range program.Instances {
-			module, sized := instance.Processor.(interface{ MemoryBytes() int64 })
 			host, placed := state.view.Plan.HostOf(c)
 			switch {
-			case !sized || here != (placed && host.Member == member.ID && state.view.Plan.Program == program.Hash):
-			case reserved+module.MemoryBytes() > allowance:
+			case instance.MemoryBytes == 0 || here != (placed && host.Member == member.ID && state.view.Plan.Program == program.Hash):
+			case reserved+instance.MemoryBytes > allowance:
 				unable[program.Components[c].Name] = fmt.Sprintf("its memory_mib does not fit in the %d MiB that this host allows the Body", allowance>>20)
 			case here:
-				reserved += module.MemoryBytes()
+				reserved += instance.MemoryBytes
 			}
 		}
 	}

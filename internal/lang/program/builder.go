@@ -94,6 +94,12 @@ func (b *builder) finish(processor component.Processor) {
 		b.d.Config = digest(b.config)
 	}
 	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
+	if pacer, ok := processor.(interface{ Paces() bool }); ok {
+		b.instance.Paced = pacer.Paces()
+	}
+	if sized, ok := processor.(interface{ MemoryBytes() int64 }); ok {
+		b.instance.MemoryBytes = sized.MemoryBytes()
+	}
 	switch processor.(type) {
 	case component.Forward, component.Relay:
 	default:

@@ -8,12 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync"
 	"time"
 
-	"github.com/tetratelabs/wazero/api"
-
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // A call holds up the values behind it, and takes a core, so its time is kept short.
@@ -23,6 +21,8 @@ const (
 	startTimeout   = 2 * time.Second
 	defaultMiB     = 64
 	maxMiB         = 1024
+	// maxGivenBytes leaves room for the longest text, all in escapes.
+	maxGivenBytes = 128 << 20
 )
 
 type processor struct {
@@ -31,22 +31,6 @@ type processor struct {
 	key            *component.Expr
 	in, out, state *component.Type
 	timeout        time.Duration
-	sandbox        *sandbox
-}
-
-// sandbox is a component's running guest. It is started by the first call, and again after a
-// failure, which may have left its memory in any state.
-type sandbox struct {
-	sync.Mutex
-	guest   api.Module
-	process api.Function
-}
-
-func (s *sandbox) close() {
-	if s.guest != nil {
-		_ = s.guest.Close(context.Background()) // it holds only memory
-		s.guest = nil
-	}
 }
 
 // codeBudget is the part of a program's Builder that bounds all of its modules together.
@@ -56,7 +40,7 @@ type codeBudget interface {
 
 // Build builds a wasm block.
 func Build(b component.Builder) component.Processor {
-	p := &processor{in: b.From(), out: b.Type("type"), timeout: component.Optional(b, "timeout", defaultTimeout), sandbox: new(sandbox)}
+	p := &processor{in: b.From(), out: b.Type("type"), timeout: component.Optional(b, "timeout", defaultTimeout)}
 	if p.timeout <= 0 || p.timeout > maxTimeout {
 		b.Fail("timeout", "timeout is more than zero and at most %v", maxTimeout)
 	}
@@ -80,7 +64,6 @@ func Build(b component.Builder) component.Processor {
 	if p.module, err = load(code, key); err != nil {
 		b.Fail("module", "%v", err)
 	}
-	runtime.AddCleanup(p, (*sandbox).close, p.sandbox)
 	return p
 }
 
@@ -88,7 +71,10 @@ func Build(b component.Builder) component.Processor {
 func (p *processor) MemoryBytes() int64 { return p.memoryBytes }
 
 func (p *processor) Process(ctx component.Context, _ int, v component.Value) error {
-	c := &call{processor: p, ctx: ctx, value: p.in.AppendJSON(nil, v)}
+	c, whole := &call{processor: p, ctx: ctx}, false
+	if c.value, whole = p.in.AppendJSONWithin(nil, v, maxGivenBytes); !whole {
+		return value.ErrLongJSON
+	}
 	if p.state != nil {
 		key, err := ctx.Evaluator().Eval(p.key, v)
 		if err != nil {
@@ -96,42 +82,34 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 		}
 		c.stateKey = key.Text()
 		if state, found := ctx.Load(c.stateKey); found {
-			c.saved = p.state.AppendJSON(nil, state)
+			if c.saved, whole = p.state.AppendJSONWithin(nil, state, maxGivenBytes); !whole {
+				return value.ErrLongJSON
+			}
 		}
 	}
 	if apart, ok := ctx.(interface{ Missed() bool }); ok && apart.Missed() {
 		return nil // the call will be made again, with its state
 	}
-	p.sandbox.Lock()
-	defer p.sandbox.Unlock()
-	if err := p.start(); err != nil {
-		return err
+	return p.run(c)
+}
+
+// run gives the call a guest of its own. One that was used before would bring what other calls left in it.
+func (p *processor) run(c *call) error {
+	defer runtime.KeepAlive(p.module)
+	starting, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	guest, err := p.module.start(starting)
+	if err != nil {
+		return fmt.Errorf("the module did not start: %w", err)
 	}
+	defer func() { _ = guest.Close(context.Background()) }() // it holds only memory
 	limited, cancel := context.WithTimeout(context.WithValue(context.Background(), callKey{}, c), p.timeout)
 	defer cancel()
-	_, err := p.sandbox.process.Call(limited)
-	if err != nil || p.sandbox.guest.IsClosed() {
-		p.sandbox.close()
-	}
-	switch {
+	switch _, err = guest.ExportedFunction("process").Call(limited); {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("the module ran past its timeout of %v", p.timeout)
 	case c.failure != nil:
 		return c.failure
 	}
 	return err
-}
-
-func (p *processor) start() (err error) {
-	if p.sandbox.guest != nil && !p.sandbox.guest.IsClosed() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
-	defer cancel()
-	guest, err := p.module.start(ctx)
-	if err != nil {
-		return fmt.Errorf("the module did not start: %w", err)
-	}
-	p.sandbox.guest, p.sandbox.process = guest, guest.ExportedFunction("process")
-	return nil
 }

@@ -6,8 +6,8 @@ case "a guest that spins is stopped" {
 
 case "tables grow only so far" {
   send "n" { values = [7, 7, 8, 0] }
-  expect "guest" { values = [7, 0] }
-  expect "errors" { values = ["unreachable", "unreachable"] }
+  expect "guest" { values = [7, 7, 0] }
+  expect "errors" { values = ["unreachable"] }
 }
 
 case "a guest that recurses without a loop is stopped" {
