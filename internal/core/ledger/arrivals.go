@@ -75,8 +75,8 @@ func (l *Ledger) keepArrivals() {
 	a.list = slices.DeleteFunc(a.list, func(c tailChunk) bool { return l.isDoneWith(&c) })
 	size := 0
 	for i := range a.list {
-		if n := len(a.list[i].Values); n < ownBytes {
-			size += n
+		if size += len(a.list[i].Origins); len(a.list[i].Values) < ownBytes {
+			size += len(a.list[i].Values)
 		}
 	}
 	shared := make([]byte, 0, size)
@@ -87,6 +87,10 @@ func (l *Ledger) keepArrivals() {
 			c.Values = slices.Clip(shared[len(shared)-len(c.Values):])
 		case len(c.Values) <= len(a.lent) || l.Flows[c.stream].Watched: // a tap's must not hold on to the whole entry
 			c.Values = bytes.Clone(c.Values)
+		}
+		if c := &a.list[i]; len(c.Origins) > 0 {
+			shared = append(shared, c.Origins...)
+			c.Origins = slices.Clip(shared[len(shared)-len(c.Origins):])
 		}
 		l.tail.add(a.list[i].stream, a.list[i].Chunk)
 	}
@@ -116,8 +120,9 @@ func (l *Ledger) fileChunk(c *tailChunk) bool {
 	if len(chunk.Values) < ownBytes {
 		chunk.Values = bytes.Clone(chunk.Values)
 	}
+	chunk.Origins = bytes.Clone(chunk.Origins)
 	s.recent.add(chunk)
-	s.Added += int64(len(chunk.Values))
+	s.Added += int64(chunk.size())
 	l.holding.add(c.stream)
 	return true
 }

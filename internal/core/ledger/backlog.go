@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -155,7 +156,7 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
 		if missing == 0 {
 			r.Int()
 			chunk, missing = readChunkFields(&r), r.Small()
-			chunk.Values = make([]byte, 0, min(missing, maxParcelBytes))
+			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, maxParcelBytes)), bytes.Clone(chunk.Origins)
 		}
 		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
 			missing = -1

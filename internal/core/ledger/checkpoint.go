@@ -95,6 +95,7 @@ type streamChange struct {
 	cleared, floor uint64
 	add            []Chunk
 	offset         int64
+	hasOrigins     bool
 }
 
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
@@ -108,10 +109,11 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	for stream := range l.stocks {
 		s, floor := &l.stocks[stream], l.floor(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
+		change.hasOrigins = l.Graph.HasOrigins(stream)
 		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
-			change.offset -= int64(len(chunk.Values))
+			change.offset -= int64(chunk.size())
 			stocks[stream].Stored = chunk.Last()
 		}
 		if len(change.add) > 0 || change.floor > change.cleared {
@@ -157,30 +159,42 @@ func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change,
 }
 
 func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.Change {
-	var values []byte
+	var values, origins []byte
 	for rest := s.add; len(rest) > 0; {
-		joined, began := rest[0], rest[0].Time
-		if len(joined.Values) >= storedChunkBytes || joined.Named() {
-			changes, rest = c.storeChunk(changes, &s, joined), rest[1:]
-			continue
-		}
-		values = append(values[:0], joined.Values...)
-		for rest = rest[1:]; len(rest) > 0 && len(values) < storedChunkBytes; rest = rest[1:] {
-			next := rest[0]
-			if next.Epoch != joined.Epoch || next.First != joined.Last()+1 || next.Time-began > storedChunkSpan ||
-				len(next.Values) >= storedChunkBytes || next.Named() {
-				break
+		joined, size := rest[0], rest[0].size()
+		n := joinable(rest)
+		if n > 1 {
+			values, origins = values[:0], origins[:0]
+			joined.Count, joined.passed, size = 0, 0, 0
+			for _, next := range rest[:n] {
+				joined.Count, joined.Time, values, size = joined.Count+next.Count, next.Time, append(values, next.Values...), size+next.size()
+				if s.hasOrigins { // which keep each one's own time
+					origins = next.appendOrigins(origins)
+				}
 			}
-			joined.Count, joined.Time, values = joined.Count+next.Count, next.Time, append(values, next.Values...)
+			joined.Values, joined.Origins = values, origins
 		}
-		joined.Values = values
-		changes = c.storeChunk(changes, &s, joined)
+		changes = c.storeChunk(changes, s, joined)
+		rest, s.offset = rest[n:], s.offset+int64(size)
 	}
 	return changes
 }
 
+// joinable counts the chunks at the start of a list that are stored as one.
+func joinable(list []Chunk) (n int) {
+	for size := 0; n < len(list) && size < storedChunkBytes; n++ {
+		next := &list[n]
+		if next.size() >= storedChunkBytes || next.Named() ||
+			n > 0 && (next.Epoch != list[0].Epoch || next.First != list[n-1].Last()+1 || next.Time-list[0].Time > storedChunkSpan) {
+			break
+		}
+		size += next.size()
+	}
+	return max(n, 1)
+}
+
 // storeChunk adds the writes of a stream's next chunk. A large one goes on under longer keys.
-func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Chunk) []disk.Change {
+func (c *Checkpoint) storeChunk(changes []disk.Change, s streamChange, chunk Chunk) []disk.Change {
 	key, first := c.keys.path(s.folder, numberKey(chunk.Last())), min(len(chunk.Values), storedPartBytes)
 	head := chunk.AppendHeader(wire.AppendInt(make([]byte, 0, first+64), s.offset))
 	changes = append(changes, disk.Change{Key: key, Value: append(head, chunk.Values[:first]...)})
@@ -188,7 +202,6 @@ func (c *Checkpoint) storeChunk(changes []disk.Change, s *streamChange, chunk Ch
 		changes = append(changes, disk.Change{Key: slices.Concat(key, numberKey(uint64(first))), Value: part})
 		first += len(part)
 	}
-	s.offset += int64(len(chunk.Values))
 	return changes
 }
 

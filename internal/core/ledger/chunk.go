@@ -18,7 +18,13 @@ type Chunk struct {
 	Time   int64
 	// Values holds Count values, each appended with wire.AppendBytes, or one blob.Ref for them all.
 	Values []byte
+	// Origins holds runs, of which the first passed values are gone. It may go on past the chunk's end.
+	Origins []byte
+	passed  int
 }
+
+// size is what a chunk counts for in a backlog.
+func (c Chunk) size() int { return len(c.Values) + len(c.Origins) }
 
 // Last is the sequence number of the chunk's last value.
 func (c Chunk) Last() uint64 { return c.First + uint64(c.Count) - 1 }
@@ -28,6 +34,7 @@ func (c Chunk) From(seq uint64) Chunk {
 	if seq > c.First {
 		skip := int(min(seq-c.First, uint64(c.Count)))
 		c.First, c.Count = c.First+uint64(skip), c.Count-skip
+		c.passOrigins(skip)
 		if ref, ok := blob.First(c.Values); ok && c.Count > 0 {
 			ref.Skip, ref.Run = ref.Skip+skip, c.Count
 			c.Values = ref.AppendField(nil)
@@ -46,6 +53,9 @@ func (c Chunk) Named() bool {
 
 // AppendHeader encodes all that comes before the chunk's Values.
 func (c Chunk) AppendHeader(dst []byte) []byte {
+	if len(c.Origins) > 0 { // after a zero, which is no value's number
+		dst = wire.AppendBytes(wire.AppendUints(dst, 0, uint64(c.passed)), c.Origins)
+	}
 	return wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
 }
 
@@ -57,8 +67,12 @@ func ReadChunk(r *wire.Reader) Chunk {
 }
 
 // readChunkFields decodes all that comes before the length of the Values.
-func readChunkFields(r *wire.Reader) Chunk {
-	return Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Member: MemberID(r.Uint()), Time: int64(r.Uint())}
+func readChunkFields(r *wire.Reader) (c Chunk) {
+	if c.First = r.Uint(); c.First == 0 {
+		c.passed, c.Origins, c.First = r.Small(), r.Bytes(), r.Uint()
+	}
+	c.Count, c.Epoch, c.Member, c.Time = r.Small(), r.Uint(), MemberID(r.Uint()), int64(r.Uint())
+	return c
 }
 
 // chunks holds some of a stream's values in memory, in order.
@@ -69,7 +83,7 @@ type chunks struct {
 
 func (c *chunks) add(chunk Chunk) {
 	c.list = append(c.list, chunk)
-	c.bytes += len(chunk.Values)
+	c.bytes += chunk.size()
 }
 
 // from returns the chunks that hold seq or later values.
@@ -93,7 +107,7 @@ func (c *chunks) read(seq uint64, maxBytes int, into []Chunk) []Chunk {
 func (c *chunks) dropThrough(seq uint64, spare int) {
 	n := 0
 	for ; n < len(c.list) && c.list[n].Last() <= seq && c.bytes > spare; n++ {
-		c.bytes -= len(c.list[n].Values)
+		c.bytes -= c.list[n].size()
 	}
 	if 2*n >= len(c.list) {
 		c.list = slices.Delete(c.list, 0, n)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
@@ -82,27 +81,61 @@ func (k *keys) all(f folder) []Pair { return k.first(f, math.MaxInt) }
 
 // first returns a copy of up to n pairs from the start of a folder.
 func (k *keys) first(f folder, n int) []Pair {
-	var pairs []Pair
-	add := func(key, value []byte) {
-		if len(value) > 0 {
-			both := slices.Concat(key, value)
-			pairs = append(pairs, Pair{Key: both[:len(key):len(key)], Value: both[len(key):]})
+	pairs, _ := k.page(f, nil, n, math.MaxInt)
+	return pairs
+}
+
+// page returns a copy of a folder's pairs from a key on, until it has n or so many bytes. It reports whether more may follow.
+func (k *keys) page(f folder, from []byte, n, maxBytes int) (pairs []Pair, more bool) {
+	fresh, flushing, prefix, size := k.fresh.changed(f), k.flushing.changed(f), len(k.path(f, nil)), 0
+	k.fail(k.state.Scan(k.path(f, from), k.end(f), func(key, value []byte) bool {
+		_, isFresh := fresh[string(key[prefix:])]
+		if _, isFlushing := flushing[string(key[prefix:])]; !isFresh && !isFlushing {
+			pairs, size = append(pairs, Pair{key[prefix:], value}.clone()), size+len(key)-prefix+len(value)
 		}
-	}
-	changed, start := map[string][]byte{}, k.path(f, nil)
-	maps.Copy(changed, k.flushing.changed(f))
-	maps.Copy(changed, k.fresh.changed(f))
-	k.fail(k.state.Scan(start, k.end(f), func(key, value []byte) bool {
-		if _, newer := changed[string(key[len(start):])]; !newer {
-			add(key[len(start):], value)
-		}
-		return len(pairs) < n
+		more = len(pairs) >= n || size >= maxBytes
+		return !more
 	}))
-	for key, value := range changed {
-		add([]byte(key), value)
+	// Changes are in no order, so the first n are sifted out of them. Once there are more, nothing after last counts.
+	var last []byte
+	if more {
+		last = pairs[len(pairs)-1].Key
 	}
-	slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) })
-	return pairs[:min(len(pairs), n)]
+	sift := func() {
+		if slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) }); len(pairs) > n {
+			pairs, last, more = pairs[:n], pairs[n-1].Key, true
+		}
+	}
+	for i, layer := range [...]map[string][]byte{fresh, flushing} {
+		for key, value := range layer {
+			if len(value) == 0 || key < string(from) || more && key > string(last) {
+				continue
+			}
+			if _, newer := fresh[key]; i == 0 || !newer {
+				if pairs = append(pairs, Pair{[]byte(key), value}); len(pairs)/2 >= n {
+					sift()
+				}
+			}
+		}
+	}
+	sift()
+	for i := range pairs {
+		pairs[i] = pairs[i].clone()
+		if maxBytes -= len(pairs[i].Key) + len(pairs[i].Value); maxBytes <= 0 && i+1 < len(pairs) {
+			return pairs[:i+1], true
+		}
+	}
+	return pairs, more
+}
+
+func (p Pair) clone() Pair {
+	both := slices.Concat(p.Key, p.Value)
+	return Pair{Key: both[:len(p.Key):len(p.Key)], Value: both[len(p.Key):]}
+}
+
+// TimersFrom returns one page of a component's timers, from a name on, and reports whether more may follow.
+func (l *Ledger) TimersFrom(c int, name []byte, n, maxBytes int) (timers []Pair, more bool) {
+	return l.page(l.stateFolder(c, true), name, n, maxBytes)
 }
 
 // changes lists an overlay as writes, in order of key.

@@ -37,6 +37,8 @@ type Part struct {
 	// StateWrites and TimerWrites hold keys and values in turn, each appended with wire.AppendBytes.
 	// An empty value deletes.
 	StateWrites, TimerWrites []byte
+	// Clock, unless zero, is the latest time that its calls have seen, before which no later call may be.
+	Clock int64
 	// named is set by the judge if some of the state may be a blob.Ref.
 	named bool
 }
@@ -52,6 +54,8 @@ type Pass struct{ Stream, Count int }
 type Emission struct {
 	Stream, Count, Written int
 	Values                 []byte
+	// Origins has those of the Values, if any does not start with this step.
+	Origins []byte
 	// last is what checkValues found.
 	last []byte
 }
@@ -207,7 +211,9 @@ func (b *Metadata) settleStep(s *Step) *Rejection {
 		account.Version++
 		account.Bytes += part.Bytes
 		account.Timers += part.Timers
-		account.Begun = true
+		if account.Begun = true; part.Clock != 0 {
+			account.Clock, account.ClockEpoch = part.Clock, s.Epoch
+		}
 		b.shelf.write(folder{stateKeys, account.ID}, part.StateWrites, part.named)
 		b.shelf.write(folder{timerKeys, account.ID}, part.TimerWrites, false)
 	}
@@ -249,8 +255,25 @@ func (b *Metadata) shelveEmissions(emissions []Emission) {
 	for i := range emissions {
 		e := &emissions[i]
 		if b.Flows[e.Stream].Head += uint64(e.Count - e.Written); e.Written > 0 {
-			b.appendChecked(e.Stream, e.Written, e.Values, e.last)
+			b.appendEmitted(e)
 		}
+	}
+}
+
+func (b *Metadata) appendEmitted(e *Emission) {
+	rest := Chunk{Origins: e.Origins}
+	add := func(count int, values []byte) {
+		chunk := b.nextChunk(e.Stream, count, values)
+		chunk.Origins, chunk.passed = rest.Origins, rest.passed
+		b.shelf.addChunk(e.Stream, chunk, e.last)
+	}
+	if e.last != nil {
+		add(e.Written, e.Values)
+		return
+	}
+	for count, stretch := range blob.Stretches(e.Values) {
+		add(count, stretch)
+		rest.passOrigins(count)
 	}
 }
 

@@ -61,7 +61,7 @@ func (s *Step) Size() int {
 	const itemBytes = 8
 	size := len(s.Failures) + itemBytes*(8+len(s.Takes)+len(s.Passes)+len(s.Emissions)+len(s.Parts))
 	for i := range s.Emissions {
-		size += len(s.Emissions[i].Values)
+		size += len(s.Emissions[i].Values) + len(s.Emissions[i].Origins)
 	}
 	for i := range s.Parts {
 		size += len(s.Parts[i].StateWrites) + len(s.Parts[i].TimerWrites)
@@ -89,7 +89,36 @@ func (s *Step) Append(dst []byte) []byte {
 			dst = wire.AppendBytes(binary.AppendUvarint(dst, uint64(e.Written)), e.Values)
 		}
 	}
-	return wire.AppendBytes(wire.AppendUints(s.appendParts(dst), uint64(s.Failed)), s.Failures)
+	dst = wire.AppendBytes(wire.AppendUints(s.appendParts(dst), uint64(s.Failed)), s.Failures)
+	return s.appendTimes(dst)
+}
+
+// Origins and clocks come last, since format 2 had none. Each follows the position of its emission or part, and which that is.
+func (s *Step) appendTimes(dst []byte) []byte {
+	for i := range s.Emissions {
+		if origins := s.Emissions[i].Origins; len(origins) > 0 {
+			dst = wire.AppendBytes(wire.AppendUints(dst, uint64(2*i)), origins)
+		}
+	}
+	for i := range s.Parts {
+		if clock := s.Parts[i].Clock; clock != 0 {
+			dst = wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), clock)
+		}
+	}
+	return dst
+}
+
+func (s *Step) readTimes(r *wire.Reader) {
+	for r.More() {
+		switch at := r.Small(); {
+		case at%2 == 0 && at/2 < len(s.Emissions):
+			s.Emissions[at/2].Origins = r.Bytes()
+		case at%2 == 1 && at/2 < len(s.Parts):
+			s.Parts[at/2].Clock = r.Int()
+		default:
+			return
+		}
+	}
 }
 
 func (s *Step) read(r *wire.Reader) {
@@ -114,6 +143,7 @@ func (s *Step) read(r *wire.Reader) {
 	}
 	s.readParts(r)
 	s.Failed, s.Failures = r.Small(), r.Bytes()
+	s.readTimes(r)
 }
 
 func (s *Step) appendParts(dst []byte) []byte {

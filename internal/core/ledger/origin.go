@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Origin says what a value stems from: a value that entered the Body, a timer, or a component's beginning.
+// Origins are in the order in which values would pass if each of those were followed to its end before
+// the next, breadth first. See journal/order.md.
+type Origin struct {
+	// Time is when that was saved, or due. Now is the time that components see, and has no part in the order.
+	Time, Now int64
+	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
+	// Seq is the value's number in its inbox, TimerSeq or BeginSeq. Tie orders timers.
+	Seq int64
+	Tie uint64
+	// Depth counts the steps since, and Path lists those that took a branch other than the first.
+	Depth uint64
+	Path  string
+}
+
+// At one time, beginnings come before timers, and those before values.
+const (
+	BeginSeq = -2
+	TimerSeq = -1
+)
+
+// maxPathBytes is twenty forks. Later ones are ordered by their connections.
+const maxPathBytes = 120
+
+// Bounds on all origins.
+var (
+	FirstOrigin = Origin{Time: math.MinInt64}
+	LastOrigin  = Origin{Time: math.MaxInt64}
+)
+
+// Compare orders two origins.
+func (o *Origin) Compare(other *Origin) int {
+	if o.Time != other.Time {
+		return cmp.Compare(o.Time, other.Time)
+	}
+	return cmp.Or(cmp.Compare(o.Seq, other.Seq), cmp.Compare(o.Tie, other.Tie), cmp.Compare(o.Depth, other.Depth), strings.Compare(o.Path, other.Path))
+}
+
+// Lower makes o the earlier of the two.
+func (o *Origin) Lower(other Origin) {
+	if other.Compare(o) < 0 {
+		*o = other
+	}
+}
+
+// Step follows a value to one of its stream's readers, or a call to one of the values that it emits.
+func (o Origin) Step(branch int) Origin {
+	if o.Seq == 0 {
+		return o
+	}
+	if o.Depth++; branch > 0 && len(o.Path) < maxPathBytes {
+		var fork [6]byte // an earlier fork outweighs all later ones
+		binary.BigEndian.PutUint16(fork[:], ^uint16(o.Depth))
+		binary.BigEndian.PutUint32(fork[2:], uint32(branch))
+		o.Path += string(fork[:])
+	}
+	return o
+}
+
+// After returns the origin of the value that is n further on in the same run.
+func (o Origin) After(n uint64) Origin {
+	if o.Seq > 0 {
+		o.Seq += int64(n)
+	}
+	return o
+}
+
+// Coarse leaves only the times.
+func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now} }
+
+// Corrected is Clock.Corrected.
+func (o Origin) Corrected(clock *Clock, epoch uint64) Origin {
+	o.Time, o.Now = clock.Corrected(o.Time, epoch), clock.Corrected(o.Now, epoch)
+	return o
+}
+
+// Append encodes the origin.
+func (o *Origin) Append(dst []byte) []byte {
+	if dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, o.Time), o.Now-o.Time), o.Seq); o.Seq == 0 {
+		return dst
+	}
+	return wire.AppendBytes(wire.AppendUints(dst, o.Tie, o.Depth), o.Path)
+}
+
+// ReadOrigin decodes what Append wrote.
+func ReadOrigin(r *wire.Reader) (o Origin) {
+	o.Time = r.Int()
+	if o.Now, o.Seq = o.Time+r.Int(), r.Int(); o.Seq != 0 {
+		o.Tie, o.Depth, o.Path = r.Uint(), r.Uint(), string(r.Bytes())
+	}
+	return o
+}
+
+// AppendRun adds count values to the Origins of a Chunk or an Emission.
+func AppendRun(origins []byte, count int, first *Origin) []byte {
+	return first.Append(wire.AppendUints(origins, uint64(count)))
+}
+
+// Runs gives the chunk's values in runs: how many, and the origin of the first, as of the chunk's Epoch.
+// Values without Origins are their own.
+func (c Chunk) Runs() iter.Seq2[int, Origin] {
+	return func(yield func(int, Origin) bool) {
+		r, skip, left := wire.NewReader(c.Origins), c.passed, c.Count
+		for left > 0 && r.More() {
+			count, origin := r.Small(), ReadOrigin(&r)
+			taken := min(count-skip, left)
+			if taken > 0 && !yield(taken, origin.After(uint64(skip))) {
+				return
+			}
+			left, skip = left-max(taken, 0), max(skip-count, 0)
+		}
+		if left > 0 {
+			yield(left, Origin{Time: c.Time, Now: c.Time, Seq: int64(c.Last()) + 1 - int64(left)})
+		}
+	}
+}
+
+// passOrigins moves the Origins past some values.
+func (c *Chunk) passOrigins(count int) {
+	for c.passed += count; len(c.Origins) > 0; {
+		r := wire.NewReader(c.Origins)
+		if count = r.Small(); count > c.passed {
+			return
+		}
+		ReadOrigin(&r)
+		c.Origins, c.passed = r.Rest(), c.passed-count
+	}
+	c.Origins, c.passed = nil, 0
+}
+
+// appendOrigins spells out those of just this chunk's values.
+func (c Chunk) appendOrigins(origins []byte) []byte {
+	for count, origin := range c.Runs() {
+		origins = AppendRun(origins, count, &origin)
+	}
+	return origins
+}
+
+// HasOrigins reports whether anything goes by the origins of a stream's values.
+func (g *Graph) HasOrigins(stream int) bool {
+	return !g.IsOutbox(stream) || stream != ErrorStream && g.Components[g.ports[stream].owner].Edge == shape.Effect
+}
+
+// Branch returns an edge's position among the readers of its stream.
+func (g *Graph) Branch(edge int) int {
+	branch, _ := slices.BinarySearch(g.readersOf(g.Edges[edge].Stream), int32(edge))
+	return branch
+}
+
+// ClosesLoop reports whether an edge leads back to the delay of a loop. The others make no loop.
+func (g *Graph) ClosesLoop(edge int) bool {
+	from := &g.ports[g.Edges[edge].Stream]
+	return !from.inbox && int(from.owner) >= g.Edges[edge].Reader
+}
+
+// Waiting returns the origin of the first value that waits on an edge, as its reader will see that.
+func (t *Speculative) Waiting(edge int) (origin Origin, waits bool) {
+	stream, seq := t.Graph.Edges[edge].Stream, t.Cursors[edge]+1
+	var found []Chunk
+	if seq <= t.saved.Flows[stream].Head {
+		found = t.saved.readAsWritten(stream, seq, 1, nil)
+	} else if seq <= t.Flows[stream].Head {
+		found = t.Read(stream, seq, 1, nil)
+	}
+	for _, chunk := range found {
+		for _, origin := range chunk.Runs() {
+			return origin.Corrected(&t.View.Clock, chunk.Epoch).Step(t.Graph.Branch(edge)), true
+		}
+	}
+	return origin, false
+}
