@@ -71,6 +71,12 @@ type Releaser interface {
 	Release(site Site)
 }
 
+// Repeater is a Source whose device keeps some readings until they are saved, and gives them to the next
+// host otherwise. Those do not count as lost.
+type Repeater interface {
+	Repeats(v Value) bool
+}
+
 // Tenancy is the Site that a Source gets from a Body.
 type Tenancy interface {
 	Site

@@ -35,6 +35,8 @@ type offer struct {
 	// rival is a differing reason that the last probe gave.
 	rival             string
 	probing, retrying backoff
+	// restored is when the host last offered to run it again.
+	restored time.Duration
 }
 
 // reviewOffers starts probing each source and effect that could be placed here, and forgets the rest.
@@ -124,7 +126,7 @@ func (e *Edges) suspect(name string) {
 }
 
 // sourceFailed withdraws the offer to run a source, unless this was a hiccup in a steady run.
-func (e *Edges) sourceFailed(name string, err error, ran time.Duration) {
+func (e *Edges) sourceFailed(name string, err error, started, ran time.Duration) {
 	o := e.offers[name]
 	switch {
 	case o == nil || o.checking:
@@ -132,7 +134,10 @@ func (e *Edges) sourceFailed(name string, err error, ran time.Duration) {
 		o.retrying = backoff{}
 		e.suspect(name)
 	default:
-		o.reason = err.Error()
+		if started-o.restored >= steadyRun { // it has worked elsewhere since the last failure here
+			o.retrying = backoff{}
+		}
+		o.reason = clipped(err)
 		e.publish()
 		e.probeAfter(o, o.retrying.next(sourceRetry))
 	}
@@ -167,13 +172,16 @@ func (e *Edges) probe(o *offer) {
 func (e *Edges) probed(o *offer, err error) {
 	o.checking, o.unproven = false, false
 	if err == nil {
+		if o.reason != "" {
+			o.restored = e.Env.Now()
+		}
 		o.reason, o.rival, o.probing = "", "", backoff{}
 	} else {
 		// A new reason must come twice, so that one with a port or a time in it causes no replans.
-		if o.reason == "" || o.rival == err.Error() {
-			o.reason = err.Error()
+		if o.reason == "" || o.rival == clipped(err) {
+			o.reason = clipped(err)
 		}
-		o.rival = err.Error()
+		o.rival = clipped(err)
 		e.probeAfter(o, o.probing.next(probeRetry))
 	}
 	e.advance()

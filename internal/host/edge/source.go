@@ -29,6 +29,8 @@ type source struct {
 	// unsaved holds the readings that follow the first decided ones.
 	unsaved []Reading
 	decided uint64
+	// spared counts those that were not saved, and that the device will give again.
+	spared  uint64
 	sending lane
 	// unanswered is set while an earlier attempt at the first unsaved reading may yet count.
 	unanswered bool
@@ -56,7 +58,7 @@ func (s *source) advance() {
 	}
 	if failure := s.failure; failure != nil && len(s.unsaved) == 0 {
 		s.failure = nil
-		s.edges.sourceFailed(s.shape.Name, failure, s.ran)
+		s.edges.sourceFailed(s.shape.Name, failure, s.started, s.ran)
 	}
 	switch {
 	case !s.wanted():
@@ -70,7 +72,7 @@ func (s *source) advance() {
 	if s.ended && s.idle() && !s.reported {
 		// A report of no loss matters too: it turns "any from here on" into "none".
 		s.reported = true
-		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided}})
+		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided - s.spared}})
 	}
 	s.edges.checkDrained()
 }
@@ -195,8 +197,20 @@ func (s *source) decide(count int, receipt body.Receipt, final uint64) {
 		if reading.Settled != nil {
 			reading.Settled(s.decided <= final && s.decided > receipt.Forgotten && !skipped)
 		}
+		if s.decided > final && s.repeats(reading) {
+			s.spared++
+		}
 		s.unsaved[i] = Reading{}
 	}
 	s.unsaved, s.unanswered = s.unsaved[count:], false
 	s.sending.succeeded()
+}
+
+func (s *source) repeats(reading Reading) (repeats bool) {
+	if repeater, ok := s.instance.Source.(component.Repeater); ok {
+		if v, err := s.instance.Inbox.Decode(reading.Value); err == nil {
+			_ = shielded(func() error { repeats = repeater.Repeats(v); return nil })
+		}
+	}
+	return repeats
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 func TestLastReadingsAreSavedBeforeTheHostWithdraws(t *testing.T) {
@@ -27,4 +29,35 @@ func TestASourceThatNeverWorkedIsWithdrawnHoweverLongItRan(t *testing.T) {
 	if len(m.unable) != 1 {
 		t.Fatalf("withdrawals: %v", m.unable)
 	}
+}
+
+func TestAStandbyThatFailsOnceInEachOutageIsSoonOfferedAgain(t *testing.T) {
+	m := newMeter(t)
+	for outage := range uint64(8) {
+		m.feed.End(errors.New("connection refused"))
+		m.moveAway()
+		if m.run(2 * sourceRetry.first); len(m.unable[len(m.unable)-1]) > 0 {
+			t.Fatalf("still withdrawn after outage %d", outage)
+		}
+		m.run(time.Minute)
+		m.plan(ledger.Tenure{ID: 3 + outage, Host: here})
+		m.run(100 * time.Millisecond)
+	}
+}
+
+// redelivering is a source whose device gives the odd readings again.
+type redelivering struct{ component.Source }
+
+func (redelivering) Repeats(v component.Value) bool { return v.Int()%2 == 1 }
+
+func TestReadingsThatTheDeviceRepeatsAreNotLost(t *testing.T) {
+	m := &meter{world: newWorld(t, shape.Component{Edge: shape.Source}, component.Instance{Source: redelivering{}})}
+	m.place()
+	m.run(time.Second)
+	m.take(2)
+	m.run(time.Second)
+	m.moveAway()
+	m.take(5)
+	m.run(time.Second)
+	equal(t, "reports", m.losses, []ledger.LossReport{{Tenure: 1, Last: 2 + 2}})
 }

@@ -11,10 +11,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 func (h *home) deploy(source string, args ...any) {
@@ -147,4 +149,58 @@ func TestABusyEffectKeepsOrderAndAnswersThroughEditsMovesAndRestarts(t *testing.
 	equal(t, c.recv("out", sent), counting(1, sent)...)
 	equal(t, d.taken(), counting(1, sent)...)
 	c.awaitDoubts()
+}
+
+func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	filters, edits := []string{`"home/meter"`, `"home/+"`, `"home/#", "+/meter"`, `"+/meter"`}, 0
+	c := newChurn(t, func(name, more string) string {
+		edits++
+		url := broker.URL
+		if edits%2 == 0 {
+			url = strings.Replace(url, "127.0.0.1", "localhost", 1)
+		}
+		return strings.ReplaceAll(fmt.Sprintf(`output "out" { from = %s }
+			mqtt_in %[1]q {; needs = ["net"]; broker = %q; topics = [%s]; type = int; %s; }`, name, url, filters[edits%len(filters)], more), ";", "\n")
+	})
+	c.listen(broker, "home/meter", "0", "0")
+	broker.Publish("home/meter", "", true)
+	var published atomic.Int32
+	var done atomic.Bool
+	var publisher sync.WaitGroup
+	publisher.Go(func() {
+		for ; !done.Load(); time.Sleep(time.Millisecond) {
+			broker.Publish("home/meter", fmt.Sprint(published.Add(1)), false)
+		}
+	})
+	stop := func() {
+		done.Store(true)
+		publisher.Wait()
+	}
+	defer stop()
+	received := 0
+	catchUp := func() {
+		c.eventually("more are published", func() bool { return int(published.Load()) > received })
+		through := int(published.Load())
+		equal(t, c.recv("out", through-received), counting(received+1, through)...)
+		received = through
+	}
+	undo := func() {
+		c.deploy("%s", c.program("other", fmt.Sprintf("renamed_from = %q", c.name)))
+		catchUp()
+		c.on("", "", "rollback")
+	}
+	restart := func() {
+		host := c.hostOf(c.name)
+		c.signal(host, syscall.SIGTERM)
+		c.restart(host)
+		c.awaitWhole()
+	}
+	c.shuffled(catchUp, c.edit, c.rename, c.move, undo, restart)
+	for _, trouble := range c.status().Troubles {
+		if !strings.Contains(fmt.Sprint(trouble), "cannot read the payload") { // the empty message
+			t.Errorf("a trouble: %+v", trouble)
+		}
+	}
 }

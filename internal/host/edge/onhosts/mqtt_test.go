@@ -84,7 +84,7 @@ output "state" { from = door }`, broker.URL)
 	report := h.recv("errors", 1)[0]
 	var lost int
 	_, cause, _ := strings.Cut(report, `"cause":"`)
-	if _, err := fmt.Sscanf(cause, "%d messages are lost", &lost); err != nil {
+	if _, err := fmt.Sscanf(cause, "at least %d messages are lost", &lost); err != nil {
 		t.Fatalf("the error stream has %s", report)
 	}
 	var want []string

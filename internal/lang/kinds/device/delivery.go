@@ -6,9 +6,9 @@ import (
 	"hash/fnv"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -16,11 +16,17 @@ import (
 // notices those that never came.
 
 const (
-	// recentPackets is how many saved messages are remembered, in case the broker never heard
-	// that they were. It leaves room for gaps among the numbers of a full window.
-	recentPackets = 2 * window
-	// Packets are numbered from 1 to packetNumbers, and then from 1 again.
+	// Packets are numbered from 1 to packetNumbers, and then from 1 again. Above those bits, a
+	// message's Packet has how many numbers the broker may have spent on copies that it spared.
+	packetBits    = 16
 	packetNumbers = math.MaxUint16
+	// A repeat is of one of the last recentPackets messages, or rewoundPackets if the broker has gone back.
+	recentPackets, rewoundPackets = 2 * window, 8 * window
+	// A receipt is a message's fingerprint, whether it had waited for the input, and when it came, by count.
+	arrivals  = 1<<20 - 1
+	waitedBit = arrivals + 1
+	// restartMargin covers the whole seconds of a broker's uptime, and the time that saving it takes.
+	restartMargin = 3 * time.Second
 )
 
 // Notices take their place among the messages, and have none of a device's payload.
@@ -34,6 +40,8 @@ const (
 	// Only the numbers of these count. A stray message matches no filter, as after an edit.
 	strayMessage   = "stray message"
 	versionMessage = "version message"
+	versionAsked   = "version asked"
+	uptimeMessage  = "uptime message"
 )
 
 func notice(what string) message { return message{Request: new([]byte(what))} }
@@ -47,18 +55,18 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		beginSession(ctx)
 	case dropsNumbered:
 		ctx.Store("numbered", value.Int(1))
+		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
+	case versionAsked:
+		ctx.Store("asked", value.Int(load(ctx, "asked")+1))
+	case uptimeMessage:
+		s.checkUptime(ctx, m)
 	case dropsUnnumbered:
 		ctx.Delete("numbered")
+		ctx.Delete("waited")
 		ctx.Delete("last")
 	}
-	if m.Packet != nil {
-		if orZero(m.Duplicate) && load(ctx, packetKey(m)) == packetPrint(ctx, m) {
-			return nil // a host saved it, and did not live to acknowledge it
-		}
-		if load(ctx, "numbered") != 0 {
-			s.checkNumber(ctx, m)
-		}
-		ctx.Store(packetKey(m), value.Int(packetPrint(ctx, m)))
+	if m.Packet != nil && !s.isNew(ctx, m) {
+		return nil
 	}
 	if m.Request != nil || s.replayed(ctx, m) {
 		return nil
@@ -74,11 +82,17 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 func beginSession(ctx component.Context) {
 	ctx.Store("session", value.Int(load(ctx, "session")+1))
 	ctx.Delete("last")
+	ctx.Delete("rewound")
+	ctx.Delete("started")
 }
 
 func (s *subscriber) loseSession(ctx component.Context, how string) {
-	ctx.Report(fmt.Sprintf("%s %s: any messages that it held for the input, or took before it subscribed again, are lost", s.url, how))
+	s.reportLoss(ctx, how)
 	beginSession(ctx)
+}
+
+func (s *subscriber) reportLoss(ctx component.Context, how string) {
+	ctx.Report(fmt.Sprintf("%s %s: any messages that it held for the input, or took before it subscribed again, are lost", s.url, how))
 }
 
 // load returns the state under key, or 0.
@@ -96,47 +110,91 @@ func fingerprint(about string, m message) int64 {
 	return int64(max(hash.Sum64(), 1))
 }
 
-func packetKey(m message) string { return "packet " + strconv.Itoa(*m.Packet%recentPackets) }
-
-func packetPrint(ctx component.Context, m message) int64 {
-	return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet, orZero(m.Topic)), m)
+// isNew reports whether a numbered message has not been saved before, and then keeps its receipt.
+func (s *subscriber) isNew(ctx component.Context, m message) bool {
+	packet, version := *m.Packet&packetNumbers, string(orZero(m.Request)) == versionMessage
+	key := func(packet int) string { return "packet " + strconv.Itoa(packet) }
+	print := func() int64 {
+		return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), packet, orZero(m.Topic)), m)
+	}
+	receipt, count, waited, whole := load(ctx, key(packet)), load(ctx, "count"), load(ctx, "waited"), print()
+	same, age := (receipt^whole)&^(waitedBit|arrivals) == 0, (count-receipt)&arrivals
+	switch {
+	// Format 2 kept whole fingerprints, under fewer keys.
+	case orZero(m.Duplicate) && (same && age < recentPackets || load(ctx, key(packet%recentPackets)) == whole):
+		return false // a host saved it, and did not live to acknowledge it
+	case same && age < rewoundPackets && receipt&waited != 0 && !version:
+		// It was in the queue when the broker last saved that, and the broker has crashed since.
+		if load(ctx, "rewound") == 0 {
+			s.reportLoss(ctx, wentBack)
+			ctx.Store("rewound", value.Int(1))
+		}
+		return false
+	case load(ctx, "rewound") != 0:
+		beginSession(ctx)
+	}
+	if load(ctx, "numbered") != 0 {
+		s.checkNumber(ctx, m)
+	}
+	if version {
+		ctx.Delete("waited")
+	}
+	count = (count + 1) & arrivals
+	ctx.Store("count", value.Int(count))
+	ctx.Store(key(packet), value.Int(print()&^(waitedBit|arrivals)|waited|count))
+	return true
 }
 
-// checkNumber reports what the broker numbered before m and never sent. The state under "last" has the
-// number before, and above it how many the broker has spent on copies of that message which it spared.
+const wentBack = "has gone back to an older copy of this input's session"
+
+// checkNumber reports what the broker numbered before m and never sent. The state under "last" has the Packet
+// before, and that under "asked" counts the input's own messages that are on their way, or among those dropped.
 func (s *subscriber) checkNumber(ctx component.Context, m message) {
-	saved := load(ctx, "last")
-	last, spared := int(saved&packetNumbers), int(saved>>16)
-	gap := (*m.Packet - last - 1 + packetNumbers) % packetNumbers
+	saved, packet, version := int(load(ctx, "last")), *m.Packet&packetNumbers, string(orZero(m.Request)) == versionMessage
+	last, spared := saved&packetNumbers, saved>>packetBits
+	gap := (packet - last - 1 + packetNumbers) % packetNumbers
 	back := gap >= packetNumbers-recentPackets
+	asked := int(load(ctx, "asked"))
+	if version {
+		asked = max(asked-1, 0)
+		ctx.Store("asked", value.Int(int64(asked)))
+	}
+	// The numbers wrap, so a gap gives only the least count.
+	lost := max(gap-spared-asked, 1)
 	switch {
 	case last == 0 || gap <= spared:
 	case back && orZero(m.Duplicate):
 		return // it was sent before those that are known
-	case *m.Packet == 1 && string(orZero(m.Request)) == versionMessage:
+	case packet == 1 && version:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
 	case back:
-		s.loseSession(ctx, fmt.Sprintf("has gone back to an older copy of this input's session, or dropped %d messages", gap-spared))
+		s.loseSession(ctx, fmt.Sprintf("%s, or dropped at least %d messages", wentBack, lost))
 	default:
-		about := ""
+		count := fmt.Sprintf("at least %d messages are lost", lost)
 		if s.overlapping {
-			about = "up to "
+			count = fmt.Sprintf("at least %d messages are lost, or up to %d as the topics overlap", (lost-1)/len(s.filters)+1, lost)
 		}
-		ctx.Report(fmt.Sprintf("%s%d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", about, gap-spared, s.url))
+		ctx.Report(fmt.Sprintf("%s: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url))
+		ctx.Delete("asked")
 	}
-	ctx.Store("last", value.Int(int64(s.spared(m))<<16|int64(*m.Packet)))
+	ctx.Store("last", value.Int(int64(*m.Packet)))
 }
 
-// spared counts the filters past the first that a live message matches. Each costs a number.
-func (s *subscriber) spared(m message) (copies int) {
-	if s.overlapping && m.Topic != nil && !orZero(m.Retained) {
-		for _, filter := range s.filters {
-			if mqtt.Overlap(filter, *m.Topic) {
-				copies++
-			}
-		}
+// checkUptime reports a restart after which the broker still had the session. Nothing tells whether its copy was the latest.
+func (s *subscriber) checkUptime(ctx component.Context, m message) {
+	var seconds int32
+	if _, err := fmt.Sscanf(m.Payload, "%d seconds", &seconds); err != nil {
+		return
 	}
-	return max(copies-1, 0)
+	started, before := ctx.Now().Add(-time.Duration(seconds)*time.Second), load(ctx, "started")
+	if before != 0 && orZero(m.Retained) {
+		return // it is of an unknown age
+	}
+	drift := ctx.Now().Sub(time.Unix(0, before)) / 5000
+	if before != 0 && started.Sub(time.Unix(0, before)) > restartMargin+drift {
+		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))
+	}
+	ctx.Store("started", value.Int(started.UnixNano()))
 }
 
 // replayed reports whether m is a retained message that must not count. The broker sends those

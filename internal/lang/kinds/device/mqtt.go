@@ -75,13 +75,10 @@ func (m broker) connect(ctx context.Context, site component.Site, options mqtt.O
 	return client, nil
 }
 
-// visit connects and leaves, which ends any session of that client.
-func (m broker) visit(ctx context.Context, site component.Site, options mqtt.Options) error {
-	client, err := m.connect(ctx, site, options)
+func (m broker) Probe(site component.Site) error {
+	client, err := m.connect(context.Background(), site, guest())
 	if err == nil {
 		client.Close()
 	}
 	return err
 }
-
-func (m broker) Probe(site component.Site) error { return m.visit(context.Background(), site, guest()) }

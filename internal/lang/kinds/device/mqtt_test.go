@@ -227,7 +227,7 @@ func TestWhatTheBrokerDropsIsCounted(t *testing.T) {
 		}
 		came := s.emitted[2 : len(s.emitted)-1] // after 0, and the empty message that cannot be read
 		equal(t, came, numbers(1, len(came))...)
-		mentions(t, errors.New(s.emitted[len(s.emitted)-1]), "error: "+strconv.Itoa(3000-len(came))+" messages are lost")
+		mentions(t, errors.New(s.emitted[len(s.emitted)-1]), "error: at least "+strconv.Itoa(3000-len(came))+" messages are lost")
 	}, "max_queued_messages 1000")
 }
 
@@ -264,7 +264,7 @@ func TestOverlappingFiltersBringAMessageOnceAndNoFalseAlarm(t *testing.T) {
 
 	s.stop()
 	broker.Burst("b/c", 111, 2000)
-	for s = s.start(); !slices.ContainsFunc(s.emitted, func(e string) bool { return strings.HasPrefix(e, "error: up to ") }); {
+	for s = s.start(); !slices.ContainsFunc(s.emitted, func(e string) bool { return strings.Contains(e, "are lost, or up to ") }); {
 		s.save(1)
 	}
 }

@@ -97,10 +97,16 @@ type account struct {
 	place                         [2]string
 	url, username, passwordSecret string
 	unconfirmed                   bool
+	// output is set at QoS 0, where only a connection of its own keeps an output's order.
+	output string
 }
 
 func (p *publisher) account(site component.Site) account {
-	return account{place(site), p.url.String(), p.username, p.passwordSecret, p.unconfirmed}
+	a := account{place: place(site), url: p.url.String(), username: p.username, passwordSecret: p.passwordSecret, unconfirmed: p.unconfirmed}
+	if p.qos == 0 {
+		a.output = site.Component()
+	}
+	return a
 }
 
 // pool holds connections between actions. The outputs of an account share them, and so have only

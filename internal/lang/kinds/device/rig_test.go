@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,13 +30,15 @@ type rig struct {
 	component.Instance
 	t       *testing.T
 	shape   shape.Component
+	name    string
 	folder  string
 	secrets map[string]string
 	state   map[string]component.Value
 	emitted []string
 	handed  []component.Value
 	// lapsed is what an action's Lease returns.
-	lapsed error
+	lapsed  error
+	elapsed time.Duration
 }
 
 func compile(block string) (*shape.Program, error) {
@@ -61,7 +65,7 @@ func newRig(t *testing.T, block string, args ...any) *rig {
 
 func (r *rig) Body() string      { return r.t.Name() }
 func (r *rig) Host() string      { return "pi" }
-func (r *rig) Component() string { return "it" }
+func (r *rig) Component() string { return cmp.Or(r.name, "it") }
 
 func (r *rig) Path(name string) (string, error) { return filepath.Join(r.folder, name), nil }
 
@@ -78,7 +82,7 @@ func (r *rig) Secret(name string) (string, error) {
 	return "", errors.New("no such secret")
 }
 
-func (r *rig) Now() time.Time                      { return time.Unix(0, 0) }
+func (r *rig) Now() time.Time                      { return time.Unix(0, 0).Add(r.elapsed) }
 func (r *rig) Hand(v component.Value)              { r.handed = append(r.handed, v) }
 func (r *rig) Store(key string, v component.Value) { r.state[key] = v }
 
@@ -226,4 +230,33 @@ func (r *rig) lines(name string) []string {
 	data, err := os.ReadFile(filepath.Join(r.folder, name))
 	must(r.t, err)
 	return strings.Split(strings.TrimSuffix(string(data), "\n"), "\n")
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.t.Helper()
+	testkit.Poller(10*time.Millisecond, patience)(r.t, what, holds)
+}
+
+// interrupt runs the source until it has offered some readings, and saves all that it offers before it returns.
+func (r *rig) interrupt(after int) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	defer cancel()
+	var mu sync.Mutex
+	over := false
+	_ = r.Source.Run(ctx, r, func(v component.Value, settled func(bool)) {
+		mu.Lock()
+		defer mu.Unlock()
+		if over {
+			return
+		}
+		if after--; after == 0 {
+			cancel()
+		}
+		if err := r.Processor.Process(r, component.Inbox, v); err == nil && settled != nil {
+			settled(true)
+		}
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	over = true
 }

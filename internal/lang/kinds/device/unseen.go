@@ -14,13 +14,16 @@ import (
 
 const (
 	mayMissAway   = "it was away from its broker, which need not keep QoS 0 messages"
-	mayMissBehind = "QoS 0 messages came in a burst, of which a broker may drop some"
+	mayMissBehind = "messages came in a burst, during which a broker may drop those with QoS 0"
 	mayMissAny    = "its broker does not tell what it drops; Mosquitto does, if the input may read " + versionTopic
 
 	// Mosquitto always has a retained message on versionTopic.
 	versionTopic = "$SYS/broker/version"
-	// burstKiB is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
-	burstKiB = 64
+	// It publishes on uptimeTopic every 10 s, by default.
+	uptimeTopic = "$SYS/broker/uptime"
+	uptimeWait  = 5 * time.Minute
+	// burstBytes is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
+	burstBytes = 64 << 10
 	// burstReports is the least time between two reports of bursts.
 	burstReports = time.Minute
 )
@@ -50,18 +53,46 @@ func askVersion(ctx context.Context, client *mqtt.Client, qos byte) {
 	}
 }
 
-// gauge notices bursts of messages that have no numbers.
-type gauge struct {
-	since, reported time.Time
-	kiB             int
+// watchUptime tells the Processor for how long the broker has run: first by its retained message, which
+// is some seconds old, and then by a live one.
+func (l *listening) watchUptime() {
+	ctx, cancel := context.WithTimeout(l.ctx, uptimeWait)
+	defer cancel()
+	options := guest()
+	options.Receive = func(m *mqtt.Message, _ func()) {
+		if ctx.Err() != nil {
+			return
+		}
+		uptime := notice(uptimeMessage)
+		uptime.Payload, uptime.Retained = strings.ToValidUTF8(string(m.Payload), ""), &m.Retain
+		if l.offer(uptime.value(), nil); !m.Retain {
+			cancel()
+		}
+	}
+	if client, err := l.connect(ctx, l.site, options); err == nil { // or the input's own connection fails too
+		defer client.Close()
+		if client.Subscribe(ctx, 0, uptimeTopic) == nil {
+			<-ctx.Done()
+		}
+	}
 }
 
-// add counts a message, and reports whether it completes a burst that is news.
-func (g *gauge) add(now time.Time, bytes int) bool {
+// gauge notices bursts, behind which a broker drops messages that have no numbers.
+type gauge struct {
+	since, reported time.Time
+	bytes           int
+}
+
+// add counts a message, and reports whether it completes a burst that is news. Any message takes
+// room in the connection, and one without a number counts a KiB more.
+func (g *gauge) add(now time.Time, m *mqtt.Message) bool {
 	if now.Sub(g.since) > lull {
-		g.since, g.kiB = now, 0
+		g.since, g.bytes = now, 0
 	}
-	if g.kiB += 1 + bytes>>10; g.kiB < burstKiB || now.Sub(g.reported) < burstReports {
+	if g.bytes += len(m.Payload); m.QoS == 0 {
+		g.bytes += 1 << 10
+	}
+	if g.bytes < burstBytes || now.Sub(g.reported) < burstReports {
 		return false
 	}
 	g.reported = now

@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -23,6 +24,7 @@ const (
 	keepAlive = 15 * time.Second
 	// patience is how long a broker may take to answer.
 	patience = 10 * time.Second
+	checks   = 10
 	// parting is how long a client waits for the broker to hang up.
 	parting = 100 * time.Millisecond
 )
@@ -62,6 +64,10 @@ type Client struct {
 	silence time.Duration
 	limits  *packets.Properties
 	writing sync.Mutex
+	// reads counts the times that bytes have come, and receiving is set while Receive holds the rest up.
+	reads     atomic.Uint64
+	receiving atomic.Bool
+	listener  sync.WaitGroup
 
 	lastID  uint16
 	answers chan *packets.ControlPacket
@@ -108,7 +114,7 @@ func connect(ctx context.Context, o Options, d dialect) (*Client, error) {
 	}
 	c.silence += interval
 	go c.ping(interval)
-	go func() { c.end(fmt.Errorf("the connection was lost: %w", c.listen())) }()
+	c.listener.Go(func() { c.end(fmt.Errorf("the connection was lost: %w", c.listen())) })
 	return c, nil
 }
 
@@ -148,6 +154,7 @@ type patient struct{ *Client }
 
 func (p patient) Read(b []byte) (int, error) {
 	_ = p.conn.SetReadDeadline(time.Now().Add(p.silence)) // if it is closed, Read says so
+	defer p.reads.Add(1)
 	return p.conn.Read(b)
 }
 
@@ -202,11 +209,13 @@ func (c *Client) listen() error {
 				return errors.New("the broker sent a message that was not asked for")
 			}
 			id := p.PacketID // the payload need not wait for the acknowledgement
+			c.receiving.Store(true)
 			c.options.Receive(p, func() {
 				if id != 0 {
 					_ = c.write(&packets.Puback{PacketID: id})
 				}
 			})
+			c.receiving.Store(false)
 		case *packets.Disconnect:
 			if p.ReasonCode < refused {
 				return io.EOF
@@ -233,3 +242,6 @@ func (c *Client) Close() {
 	_ = c.write(&packets.Disconnect{})
 	<-c.Done()
 }
+
+// Drain returns once the connection has ended, and Receive will not be called again.
+func (c *Client) Drain() { c.listener.Wait() }

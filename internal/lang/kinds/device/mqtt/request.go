@@ -110,18 +110,11 @@ func (c *Client) nextID() uint16 {
 
 // ask sends the request numbered lastID, and ends the connection unless its answer comes.
 func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (answer Answer, err error) {
-	defer time.AfterFunc(patience, func() { c.end(errSilent) }).Stop()
 	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
 	_ = c.writeFrame(frame) // a failure ends the connection
-	var packet *packets.ControlPacket
-	select {
-	case packet = <-c.answers:
-	case <-c.Done():
-		select {
-		case packet = <-c.answers: // it answered, and then hung up
-		default:
-			return answer, c.Err()
-		}
+	packet := c.await()
+	if packet == nil {
+		return answer, c.Err()
 	}
 	answer, ok := packet.Content.(Answer)
 	if !ok || packet.PacketID() != c.lastID {
@@ -129,4 +122,30 @@ func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (a
 		return answer, c.Err()
 	}
 	return answer, nil
+}
+
+// await returns the next answer, or nil if the connection ends. An answer may be behind any number of
+// messages, so the broker is silent only if nothing at all comes.
+func (c *Client) await() *packets.ControlPacket {
+	tick := time.NewTicker(patience / checks)
+	defer tick.Stop()
+	for reads, idle := c.reads.Load(), 0; ; {
+		select {
+		case packet := <-c.answers:
+			return packet
+		case <-tick.C:
+			if now := c.reads.Load(); now != reads || c.receiving.Load() {
+				reads, idle = now, 0
+			} else if idle++; idle == checks {
+				c.end(errSilent)
+			}
+		case <-c.Done():
+			select {
+			case packet := <-c.answers: // it answered, and then hung up
+				return packet
+			default:
+				return nil
+			}
+		}
+	}
 }

@@ -75,6 +75,18 @@ func (b *Broker) Freeze() {
 	}
 }
 
+// Save has a broker with persistence write its sessions, as it does at intervals.
+func (b *Broker) Save() {
+	saves := b.logged("Saving in-memory database")
+	if err := b.process.Process.Signal(syscall.SIGUSR1); err != nil {
+		b.t.Fatal(err)
+	}
+	for b.logged("Saving in-memory database") == saves {
+		time.Sleep(10 * time.Millisecond)
+	}
+	b.Publish("saved", "", false) // it answers once it has finished
+}
+
 // Restart starts the broker afresh on the same port.
 func (b *Broker) Restart() {
 	b.t.Helper()

@@ -1,0 +1,147 @@
+package device
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
+)
+
+// session is an input's bookmark, which alone says what the broker has for it. An input that a deploy has put back has none.
+type session struct {
+	// Name, with the Body, gives the client identifier. Before format 3 it was the component's.
+	Name string
+	// Broker is where the session was last found.
+	Broker string
+	// Filters are all that it may have, or that its queued messages may have matched.
+	Filters []string
+}
+
+// resume connects to the session of the bookmark, at whatever address the broker now has, or to a new one.
+func (l *listening) resume() (*mqtt.Client, error) {
+	mark, err := l.marks.Bookmark(l.ctx)
+	if err == nil {
+		l.numbered, err = l.numbersDrops(l.ctx, l.site)
+	}
+	if err != nil {
+		return nil, err
+	}
+	begins := json.Unmarshal([]byte(mark), &l.saved) != nil
+	if l.session = l.saved; begins {
+		l.begin()
+	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
+		return nil, err
+	}
+	if l.session.Name == "" {
+		l.session.Name = l.site.Component()
+	}
+	if l.numbered {
+		l.tell(dropsNumbered)
+	} else if l.tell(dropsUnnumbered); l.qos > 0 {
+		if err := l.marks.MayHaveMissed(l.ctx, mayMissAny); err != nil {
+			return nil, err
+		}
+	}
+	client, err := l.attach(l.hold(union(l.session.Filters, l.filters)))
+	if err != nil || begins || client.Resumed {
+		return client, err
+	}
+	if l.tell(sessionLost); l.session.Broker == l.url.String() {
+		return client, nil
+	}
+	// This is another broker. Under the same name, going back would bring all that the first has gathered meanwhile.
+	client.Close()
+	l.begin()
+	return l.attach(l.hold(l.filters))
+}
+
+func (l *listening) begin() {
+	l.session = session{Name: rand.Text()}
+	l.tell(sessionBegun)
+}
+
+// hold sets the filters by which messages are taken to have been queued, and returns them.
+func (l *listening) hold(filters []string) []string {
+	l.held.Store(&filters)
+	return filters
+}
+
+// attach connects to a session that may have these filters.
+func (l *listening) attach(filters []string) (*mqtt.Client, error) {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q", l.site.Body(), l.session.Name))
+	return l.connect(l.ctx, l.site, mqtt.Options{
+		ID: fmt.Sprintf("bodyline%x", sum)[:clientIDBytes], Session: sessionLife, Window: window, Receive: l.receive, MaxPayload: maxPayload,
+		Old: overlap(filters), // in version 5, Mosquitto sends a message once for each filter that it matches
+	})
+}
+
+// remember saves the bookmark, with these filters.
+func (l *listening) remember(filters []string) error {
+	l.session.Broker, l.session.Filters = l.url.String(), filters
+	if l.session.Name == l.saved.Name && l.session.Broker == l.saved.Broker && slices.Equal(filters, l.saved.Filters) {
+		return nil
+	}
+	l.saved = l.session
+	mark, _ := json.Marshal(l.session)
+	return l.marks.SetBookmark(l.ctx, string(mark))
+}
+
+// subscribe gives the session this input's filters and no others, and returns the connection to go on with.
+// The new come before the old go, so a topic that both match misses nothing.
+func (l *listening) subscribe(client *mqtt.Client) (*mqtt.Client, error) {
+	both := *l.held.Load()
+	if err := l.remember(both); err != nil {
+		return client, err
+	}
+	// Renewing a subscription brings the retained messages, with any that changed meanwhile.
+	if err := client.Subscribe(l.ctx, l.qos, l.filters...); err != nil {
+		return client, err
+	}
+	dropped := slices.DeleteFunc(slices.Clone(both), func(filter string) bool { return slices.Contains(l.filters, filter) })
+	if len(dropped) == 0 {
+		return client, nil
+	}
+	switch err := client.Unsubscribe(l.ctx, dropped...); {
+	case err != nil:
+		return client, err
+	case !overlap(both):
+		return client, l.forgetDropped()
+	case l.overlapping:
+		return client, nil
+	}
+	// Only version 5 has the window that a burst needs.
+	client.Close()
+	client.Drain()
+	next, err := l.attach(l.filters)
+	if err != nil {
+		return client, err
+	}
+	if !next.Resumed {
+		next.Close()
+		return client, errSessionGone
+	}
+	return next, nil
+}
+
+// forgetDropped follows the last message that may have matched a filter which the input no longer has.
+func (l *listening) forgetDropped() error { return l.remember(l.hold(l.filters)) }
+
+// overlap reports whether a topic can match two of the filters.
+func overlap(filters []string) bool {
+	for i, filter := range filters {
+		if matches(filters[:i], filter) {
+			return true
+		}
+	}
+	return false
+}
+
+// Repeats reports whether a reading is none of a device's, or one that the broker keeps until it is saved.
+func (*subscriber) Repeats(v component.Value) bool {
+	m := messages.Decode(v)
+	return m.Packet != nil || m.Request != nil || orZero(m.Retained)
+}

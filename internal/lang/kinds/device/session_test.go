@@ -1,0 +1,221 @@
+package device_test
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+// edited returns the rig that follows r after a deploy.
+func (r *rig) edited(block string, args ...any) *rig {
+	next := newRig(r.t, block, args...)
+	next.state, next.emitted, next.handed, next.folder = r.state, r.emitted, r.handed, r.folder
+	return next
+}
+
+const intInput = `mqtt_in "it" { ; broker = %q ; topics = [%s] ; type = int ; }`
+
+// relay returns another address of a broker. What the broker sends passes through pace.
+func relay(t *testing.T, broker *testbroker.Broker, pace func(to io.Writer, from io.Reader)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if far, err := net.Dial("tcp", strings.TrimPrefix(broker.URL, "mqtt://")); err == nil {
+				go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+				go func() { pace(near, far); _ = near.Close() }()
+			}
+		}
+	}()
+	return "mqtt://" + listener.Addr().String()
+}
+
+func TestASessionOutlivesItsInputsNameAndItsBrokersAddress(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Burst("a", 1, 3)
+	broker.Publish("a", "4", true)
+	next := s.edited(intInput, relay(t, broker, func(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) }), `"a"`)
+	next.name = "renamed"
+	next.start().saveUntil("4")
+	equal(t, next.emitted, numbers(0, 4)...)
+}
+
+func TestAnotherBrokerIsReportedAndGoingBackBringsNothingStale(t *testing.T) {
+	t.Parallel()
+	first, second := testbroker.Start(t), testbroker.Start(t)
+	s := listen(t, first, first.URL, "")
+	for n, broker := range []*testbroker.Broker{second, first} {
+		s.stop()
+		first.Publish("a", "100", false)
+		broker.Publish("a", fmt.Sprint(n+1), true)
+		s = s.edited(intInput, broker.URL, `"a"`).start()
+		s.saveUntil(fmt.Sprint(n + 1))
+		mentions(t, errors.New(s.emitted[len(s.emitted)-2]), "no longer has this input's session")
+	}
+}
+
+func TestChangingOverlappingFiltersLosesAndRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	// The broker takes a message between any two steps of the input's.
+	published := make(chan int, 1)
+	published <- 0
+	busy := relay(t, broker, func(to io.Writer, from io.Reader) {
+		for data := make([]byte, 1<<16); ; time.Sleep(time.Millisecond) {
+			n, err := from.Read(data)
+			if err != nil || t.Context().Err() != nil {
+				return
+			}
+			if last := <-published; last > 0 {
+				broker.Burst("a", last, last)
+				published <- last + 1
+			} else {
+				published <- last
+			}
+			_, _ = to.Write(data[:n])
+		}
+	})
+	s := listen(t, broker, busy, "")
+	last := 1
+	for _, filters := range []string{`"+"`, `"#", "a"`, `"#"`, `"a"`} {
+		s.stop()
+		<-published
+		published <- last
+		s = s.edited(`mqtt_in "it" { ; broker = %q ; topics = [%s] ; type = int ; retained = "ignore" ; }`, busy, filters).start()
+		for len(s.emitted) < last+50 {
+			s.save(1)
+		}
+		last = <-published
+		published <- 0
+	}
+	s.stop()
+	equal(t, s.emitted, numbers(0, len(s.emitted)-1)...)
+}
+
+func TestAStoppedInputOffersNoMessageAfterOneThatItLetGo(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Burst("a", 1, 3000)
+	for range 10 {
+		s.interrupt(20)
+	}
+	s = s.start()
+	s.saveUntil("3000")
+	equal(t, s.emitted, numbers(0, 3000)...)
+}
+
+func TestABrokerThatCrashesBackRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Burst("a", 1, 4)
+	broker.Publish("a", "5", true)
+	broker.Save()
+	s = s.start()
+	s.saveUntil("5")
+	s.stop()
+	broker.Restart()
+	broker.Publish("a", "6", true)
+	s.start().saveUntil("6")
+	mentions(t, errors.New(s.emitted[6]), "older copy")
+	equal(t, slices.Delete(s.emitted, 6, 7), numbers(0, 6)...)
+}
+
+// hear gives an input's Processor a message in JSON.
+func (r *rig) hear(format string, args ...any) {
+	v, err := r.Inbox.ParseJSON(fmt.Appendf(nil, format, args...))
+	must(r.t, err)
+	must(r.t, r.Processor.Process(r, component.Inbox, v))
+}
+
+func TestRepeatsAreKnownAcrossGapsAndTwinsOfALapAgoAreNew(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	const message = `{"payload":"1","topic":"a","packet":%d,"duplicate":%v}`
+	for _, duplicate := range []bool{false, true} {
+		r.hear(message, 5, duplicate)
+		r.hear(message, 5+8192, duplicate)
+	}
+	equal(t, r.emitted, "1", "1")
+	for packet := 10_000; packet < 20_000; packet++ {
+		r.hear(message, packet, false)
+	}
+	r.emitted = nil
+	r.hear(message, 5, true)
+	equal(t, r.emitted, "1")
+}
+
+func TestARestartThatKeepsTheSessionIsReported(t *testing.T) {
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	uptime := func(at, seconds int, retained bool) {
+		r.elapsed = time.Duration(at) * time.Second
+		r.hear(`{"payload":"%d seconds","retained":%v,"request":%q}`, seconds, retained, base64.StdEncoding.EncodeToString([]byte("uptime message")))
+	}
+	uptime(100, 40, true)
+	uptime(101, 50, false)
+	uptime(200, 140, true)
+	uptime(201, 150, false)
+	equal(t, r.emitted)
+	uptime(900, 300, false)
+	mentions(t, errors.New(strings.Join(r.emitted, "")), "has restarted")
+}
+
+func TestABurstWithQoS1MayCostMessagesWithQoS0(t *testing.T) {
+	t.Parallel()
+	broker, s := subscribed(t, "")
+	broker.Publish("home/hall", strings.Repeat("x", 64<<10), false)
+	s.eventually("a report", func() bool { return s.mayHaveMissed("burst") })
+}
+
+func TestAMessageThatOutlastsTheClientsPatienceArrives(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 12 s")
+	}
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Publish("a", "1"+strings.Repeat(" ", 120_000), false)
+	slow := relay(t, broker, func(to io.Writer, from io.Reader) {
+		for data := make([]byte, 1000); ; time.Sleep(100 * time.Millisecond) {
+			n, err := from.Read(data)
+			if _, _ = to.Write(data[:n]); err != nil {
+				return
+			}
+		}
+	})
+	s.edited(intInput, slow, `"a"`).start().saveUntil("1")
+}
+
+func TestEachOutputAtQoS0KeepsAConnectionOfItsOwn(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	for _, name := range []string{"a", "b", "a", "b"} {
+		r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; qos = 0 ; }`, broker.URL)
+		r.name = name
+		must(t, r.act("on"))
+	}
+	if count := broker.Connections(); count != 2 {
+		t.Fatalf("two outputs made %d connections", count)
+	}
+}
