@@ -64,10 +64,10 @@ type Overlapper interface {
 	Parallel() int
 }
 
-// Releaser is an Effect that keeps something, such as a connection, between actions. One Effect
+// Releaser is an Effect or Source that keeps something, such as a connection, between actions or runs. One
 // may serve several Bodies at once, so it keeps one for each site's Body and Host.
 type Releaser interface {
-	// Release is called when the effect has stopped running at a site.
+	// Release is called when the component has stopped running at a site.
 	Release(site Site)
 }
 

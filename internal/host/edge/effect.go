@@ -2,11 +2,9 @@ package edge
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -58,6 +56,8 @@ type effect struct {
 	done uint64
 	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
 	obstacle *ledger.Obstacle
+	// suspected is the last value whose slow action has led to a probe.
+	suspected uint64
 
 	// early is the round's while one runs. Its values, up to furthest, must stay claimed, or a successor would repeat them.
 	early    map[uint64]outcome
@@ -140,16 +140,7 @@ func (f *effect) abort() {
 	if f.round != nil {
 		f.cancel()
 	}
-	f.closeDevice()
-}
-
-// closeDevice lets go of any connection that the effect keeps between actions.
-func (f *effect) closeDevice() {
-	if releaser, ok := f.instance.Effect.(component.Releaser); ok {
-		f.edges.Devices.Go(func(context.Context) {
-			_ = shielded(func() error { releaser.Release(f.site); return nil })
-		}, func() {})
-	}
+	f.closeDevice(f.instance.Effect)
 }
 
 // follow subscribes to the outbox. After a failure it first works off what it has, so that one

@@ -22,6 +22,10 @@ func (f *effect) hindrance(now time.Duration) *ledger.Obstacle {
 		return f.obstacle
 	}
 	if action := f.round.current.Load(); action != nil && now-action.began-overrun > f.timeout() {
+		if f.suspected != action.seq { // if its device hangs, so does the probe, and the effect moves
+			f.suspected = action.seq
+			f.edges.suspect(f.shape.Name)
+		}
 		return &ledger.Obstacle{Seq: action.seq, Cause: "the action has begun, and has neither ended nor failed"}
 	}
 	return nil

@@ -41,3 +41,37 @@ func TestAnActionThatOutlastsItsLimitIsAnObstacle(t *testing.T) {
 		}
 	}
 }
+
+// mounted is a lamp whose probes wait for a hung folder.
+type mounted struct {
+	*lamp
+	hangs *bool
+}
+
+func (m mounted) Probe(component.Site) error {
+	if *m.hangs {
+		m.w.run(time.Minute)
+		if reasons := m.w.unable; len(reasons) == 0 || reasons[len(reasons)-1]["it"] == "" {
+			m.w.t.Errorf("after a minute the host has said %v", reasons)
+		}
+		*m.hangs = false
+	}
+	return nil
+}
+
+func TestAHungFolderMakesItsHostWithdraw(t *testing.T) {
+	for _, fromTheStart := range []bool{true, false} {
+		l, hangs := &lamp{}, fromTheStart
+		w := newWorld(t, shape.Component{Edge: shape.Effect}, component.Instance{Effect: mounted{l, &hangs}})
+		l.w, l.during = w, func(uint64) error {
+			hangs = !fromTheStart
+			w.run(2 * time.Minute)
+			return nil
+		}
+		w.place()
+		w.hand(1)
+		if w.run(time.Hour); len(w.unable) != 2 || len(w.unable[1]) > 0 {
+			t.Errorf("the host has said %v", w.unable)
+		}
+	}
+}

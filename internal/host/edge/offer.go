@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ var (
 
 // steadyRun is how long a source must have run for its failure not to count against it.
 const steadyRun = 10 * time.Second
+
+// probeLimit is how long a probe may take before the host withdraws. It outlasts a device's own usual timeout.
+const probeLimit = 12 * time.Second
 
 // offer is this host's judgement of whether it can run one source or effect.
 type offer struct {
@@ -160,10 +164,19 @@ func (e *Edges) probe(o *offer) {
 	o.checking = true
 	site := e.site(o.name)
 	var err error
+	answered := false
+	// No other probe follows meanwhile, since each would keep a thread waiting.
+	e.after(probeLimit, func() {
+		if !answered && e.offers[o.name] == o && o.reason == "" {
+			o.reason = fmt.Sprintf("its folder or device has not answered for %v", probeLimit)
+			e.advance()
+			e.publish()
+		}
+	})
 	e.Devices.Go(func(context.Context) {
 		err = shielded(func() error { return o.prober.Probe(site) })
 	}, func() {
-		if !e.stopped && e.offers[o.name] == o {
+		if answered = true; !e.stopped && e.offers[o.name] == o {
 			e.probed(o, err)
 		}
 	})

@@ -95,7 +95,7 @@ func (f *effect) acknowledge() {
 func (f *effect) conclude() {
 	if f.round == nil && !f.released {
 		f.released, f.waiting = true, nil
-		f.closeDevice()
+		f.closeDevice(f.instance.Effect)
 	}
 	switch {
 	case f.acking.busy || f.stage == accounted:

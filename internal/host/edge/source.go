@@ -72,6 +72,7 @@ func (s *source) advance() {
 	if s.ended && s.idle() && !s.reported {
 		// A report of no loss matters too: it turns "any from here on" into "none".
 		s.reported = true
+		s.closeDevice(s.instance.Source)
 		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided - s.spared}})
 	}
 	s.edges.checkDrained()
@@ -143,7 +144,9 @@ func (s *source) End(err error) {
 	asked := s.stopping
 	s.stopDevice, s.stopping = nil, false
 	switch {
-	case asked || s.edges.stopped:
+	case s.edges.stopped:
+		s.closeDevice(s.instance.Source)
+	case asked:
 	case err == nil:
 		s.exhausted = true
 	default:

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -47,6 +48,15 @@ func (t *tenure) report(command ledger.Command) {
 		})
 	}
 	submit()
+}
+
+// closeDevice lets go of whatever the component keeps between actions or runs.
+func (t *tenure) closeDevice(device any) {
+	if releaser, ok := device.(component.Releaser); ok {
+		t.edges.Devices.Go(func(context.Context) {
+			_ = shielded(func() error { releaser.Release(t.site); return nil })
+		}, func() {})
+	}
 }
 
 func (t *tenure) log(message string, attrs ...any) {

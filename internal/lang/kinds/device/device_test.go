@@ -149,3 +149,11 @@ func TestLog(t *testing.T) {
 		t.Fatalf("logged %q", &written)
 	}
 }
+
+func TestOnlyARealShellTakesOptions(t *testing.T) {
+	const block = `exec "it" { ; from = in ; command = [%s] ; args = [value] ; }`
+	for _, command := range []string{`"echo", "fish", "/"`, `"env", "echo", "/bin/sh", "x"`} {
+		mentions(t, newRig(t, block, command).act("--version"), "for an option")
+	}
+	must(t, newRig(t, block, `"timeout", "9", "sh", "-c", "true", "script"`).act("--version"))
+}

@@ -1,14 +1,15 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
-	"syscall"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,13 +23,22 @@ type deviceFile struct {
 	sampled bool
 	// baud is the speed of a serial port, or 0 to leave it as it is.
 	baud int
+	// reads counts the samples under way.
+	reads atomic.Int32
+	// pipes has the *tap of each place where the sensor has paused. Closing a pipe would kill its writer.
+	pipes sync.Map
 }
 
-// nameCheck is how often a stream makes sure that its name still leads to it.
-const nameCheck = 3 * time.Second
+const (
+	// nameCheck is how often a stream makes sure that its name still leads to it.
+	nameCheck  = 3 * time.Second
+	pipeLinger = 30 * time.Second
+	// hungReads bounds the threads that one file can keep waiting.
+	hungReads = 16
+)
 
-func newDeviceFile(b component.Builder, sampled bool) deviceFile {
-	d := deviceFile{name: fileName(b, "file"), sampled: sampled, baud: component.Optional(b, "baud", 0)}
+func newDeviceFile(b component.Builder, sampled bool) *deviceFile {
+	d := &deviceFile{name: fileName(b, "file"), sampled: sampled, baud: component.Optional(b, "baud", 0)}
 	if b.Has("baud") && sampled {
 		b.Fail("baud", "a serial port is read line by line; leave out every")
 	} else if b.Has("baud") && !slices.Contains(bauds, d.baud) {
@@ -37,99 +47,139 @@ func newDeviceFile(b component.Builder, sampled bool) deviceFile {
 	return d
 }
 
-func (d deviceFile) Probe(site component.Site) error {
+func (d *deviceFile) Probe(site component.Site) error {
 	_, _, err := d.find(site)
 	return err
 }
 
 // find checks the file without opening it, which would reset some boards on a serial port.
-func (d deviceFile) find(site component.Site) (path string, mode fs.FileMode, err error) {
+func (d *deviceFile) find(site component.Site) (path string, info fs.FileInfo, err error) {
 	if path, err = site.Path(d.name); err != nil {
-		return "", 0, err
+		return "", nil, err
 	}
-	info, err := os.Stat(path)
+	info, err = os.Stat(path)
 	switch {
 	case err != nil:
-		return "", 0, err
+		return "", nil, err
 	case info.IsDir():
-		return "", 0, fmt.Errorf("%s is a folder", path)
+		return "", nil, fmt.Errorf("%s is a folder", path)
 	case info.Mode().IsRegular() && !d.sampled:
-		return "", 0, fmt.Errorf(`%s is a plain file; set every, as in every = "10s", to say how often to read it`, path)
+		return "", nil, fmt.Errorf(`%s is a plain file; set every, as in every = "10s", to say how often to read it`, path)
 	case !info.Mode().IsRegular() && d.sampled:
-		return "", 0, fmt.Errorf("%s is a stream; leave out every to read each of its lines", path)
+		return "", nil, fmt.Errorf("%s is a stream; leave out every to read each of its lines", path)
 	case info.Mode()&fs.ModeCharDevice == 0 && d.baud != 0:
-		return "", 0, fmt.Errorf("%s is no serial port; leave out baud", path)
+		return "", nil, fmt.Errorf("%s is no serial port; leave out baud", path)
 	}
 	if err := unix.Access(path, unix.R_OK); err != nil {
-		return "", 0, fmt.Errorf("cannot read %s: %w", path, err)
+		return "", nil, fmt.Errorf("cannot read %s: %w", path, err)
 	}
-	return path, info.Mode(), nil
+	return path, info, nil
 }
 
-func (d deviceFile) open(site component.Site) (*os.File, error) {
-	path, mode, err := d.find(site)
-	if err != nil {
-		return nil, err
+// sample reads on another goroutine, since nothing can interrupt a driver that does not answer.
+func (d *deviceFile) sample(ctx context.Context, site component.Site) (*message, error) {
+	if d.reads.Add(1) > hungReads {
+		d.reads.Add(-1)
+		return nil, fmt.Errorf("%s has left %d reads unanswered", d.name, hungReads)
 	}
-	access := os.O_RDONLY
-	if mode&fs.ModeNamedPipe != 0 {
-		access = os.O_RDWR // so that the pipe does not end each time a writer leaves
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	var data []byte
+	done := make(chan error, 1)
+	go func() {
+		defer d.reads.Add(-1)
+		path, _, err := d.find(site)
+		if err == nil {
+			data, err = readOnce(path)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return new(newMessage(data)), err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%s did not answer within %v", d.name, defaultTimeout)
 	}
-	return os.OpenFile(path, access|syscall.O_NONBLOCK|syscall.O_NOCTTY, 0)
 }
 
-func (d deviceFile) sample(_ context.Context, site component.Site) (*message, error) {
-	file, err := d.open(site)
-	if err != nil {
-		return nil, err
+// readOnce does without os.File, which takes a driver's EAGAIN as a reason to wait for an event that never comes.
+func readOnce(path string) (data []byte, err error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
+	for errors.Is(err, unix.EINTR) {
+		fd, err = unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
 	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxPayload+1))
-	return new(newMessage(data)), err
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(fd)
+	for part := make([]byte, 4<<10); len(data) <= maxPayload; {
+		switch n, err := unix.Read(fd, part); {
+		case n > 0:
+			data = append(data, part[:n]...)
+		case err == nil:
+			return data, nil
+		case !errors.Is(err, unix.EINTR):
+			return nil, &fs.PathError{Op: "read", Path: path, Err: err}
+		}
+	}
+	return data, nil
 }
 
 // stream reads whatever the name leads to, though that be replaced.
-func (d deviceFile) stream(ctx context.Context, site component.Site, take func(message)) error {
+func (d *deviceFile) stream(ctx context.Context, site component.Site, take func(message)) error {
 	for ctx.Err() == nil {
-		file, err := d.open(site)
+		path, info, err := d.find(site)
 		if err != nil {
 			return err
 		}
-		stop := context.AfterFunc(ctx, func() { _ = file.Close() })
-		err = d.follow(site, file, &lines{ends: "\n", take: func(line []byte) { take(newMessage(line)) }})
-		stop()
-		if _ = file.Close(); err != nil {
+		t, err := holdTap(path, info, d.baud)
+		if err != nil {
+			return err
+		}
+		if before, held := d.pipes.LoadAndDelete(place(site)); held {
+			before.(*tap).letGo()
+		}
+		err = d.follow(ctx, site, t, take)
+		if ctx.Err() != nil && t.isPipe() {
+			d.pipes.Store(place(site), t)
+		} else if t.letGo(); err != nil {
 			return fmt.Errorf("%s: %w", d.name, err)
 		}
 	}
 	return ctx.Err()
 }
 
-// follow reads a file until it fails, or until its name leads elsewhere or nowhere.
-func (d deviceFile) follow(site component.Site, file *os.File, output *lines) error {
-	opened, err := file.Stat()
-	if err != nil {
+// follow takes a tap's lines until it fails, ctx ends, or the name leads elsewhere or nowhere.
+func (d *deviceFile) follow(ctx context.Context, site component.Site, t *tap, take func(message)) error {
+	l, check := t.join(), time.NewTicker(nameCheck)
+	defer check.Stop()
+	for leaves := false; !leaves; {
+		select {
+		case <-l.news:
+			leaves = t.failure() != nil || ctx.Err() != nil
+		case <-check.C:
+			leaves = !d.leadsTo(site, t.info)
+		case <-ctx.Done():
+			leaves = true
+		}
+		for _, m := range t.take(l, leaves) {
+			take(m)
+		}
+	}
+	if err := t.failure(); err != nil && d.leadsTo(site, t.info) {
 		return err
 	}
-	if err := joinPort(file, d.baud, output); err != nil {
-		return err
-	}
-	for {
-		_ = file.SetReadDeadline(time.Now().Add(nameCheck)) // a device that cannot have one cannot wait either
-		_, err := io.Copy(output, file)
-		if !d.leadsTo(site, opened) {
-			_, _ = output.Write(waiting(file))
-			return nil
-		}
-		if err == nil {
-			return errors.New("its output ended")
-		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
+	return nil
+}
+
+// Release keeps a pipe open a little longer, for the sensor that follows an edit.
+func (d *deviceFile) Release(site component.Site) {
+	if t, held := d.pipes.LoadAndDelete(place(site)); held {
+		time.AfterFunc(pipeLinger, t.(*tap).letGo)
 	}
 }
 
-func (d deviceFile) leadsTo(site component.Site, opened fs.FileInfo) bool {
+func (d *deviceFile) leadsTo(site component.Site, opened fs.FileInfo) bool {
 	path, err := site.Path(d.name)
 	if err != nil {
 		return false
@@ -146,6 +196,16 @@ func waiting(file *os.File) []byte {
 		return err
 	})
 	return data[:max(n, 0)]
+}
+
+// abandoned reports whether a pipe is empty, and has no writer.
+func abandoned(pipe *os.File) bool {
+	return control(pipe, func(fd int) error {
+		if n, err := unix.Read(fd, make([]byte, 1)); n != 0 {
+			return cmp.Or[error](err, unix.EAGAIN)
+		}
+		return nil
+	}) == nil
 }
 
 // control uses a file's descriptor. File.Fd would make its reads block.

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -15,11 +16,17 @@ type actor[O any] interface {
 	component.Prober
 }
 
+// caused is an order that carries its cause.
+type caused interface{ cause() **[]byte }
+
 // effect joins an actor to the Processor that writes its orders and reads its answers.
 type effect[O any] struct {
 	actor[O]
 	// prepare turns a value into an order, which is saved before it is carried out.
 	prepare func(now time.Time, v component.Value) (O, error)
+	// from is the type of those values, and frame stands for the constants that act joins to an order.
+	from  *component.Type
+	frame uint32
 	// answers is nil if the component emits nothing.
 	answers *answers
 	// repeatable is the default of that attribute.
@@ -52,6 +59,13 @@ func (e *effect[O]) Process(ctx component.Context, input int, v component.Value)
 	if err != nil {
 		return err
 	}
+	if order, ok := any(&order).(caused); ok {
+		c := cause{now: ctx.Now(), frame: e.frame, typ: e.from.String(), data: e.from.Append(nil, v)}
+		if len(c.data) > carriedBytes && (e.answers == nil || !e.answers.usesRequest) {
+			c.typ, c.data = "", nil
+		}
+		*order.cause() = c.request()
+	}
 	if v, err = e.orders.Encode(order); err == nil {
 		ctx.Hand(v)
 	}
@@ -59,11 +73,36 @@ func (e *effect[O]) Process(ctx component.Context, input int, v component.Value)
 }
 
 func (e *effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
-	answer, err := e.act(ctx, site, action, e.orders.Decode(action.Value))
+	order := e.orders.Decode(action.Value)
+	var request *[]byte
+	if order, ok := any(&order).(caused); ok {
+		request = *order.cause()
+	}
+	order, err := e.renew(order, request)
+	if err != nil {
+		return nil, component.Failed(err)
+	}
+	answer, err := e.act(ctx, site, action, order)
 	if err != nil || e.answers == nil {
 		return nil, err
 	}
+	answer.Request = request
 	return []component.Value{answer.value()}, nil
+}
+
+// renew makes an order again from its cause, since the block may have been edited while it waited.
+func (e *effect[O]) renew(order O, request *[]byte) (O, error) {
+	c, found := readCause(request)
+	if !found {
+		return order, nil
+	}
+	switch v, err := valueOf(request, e.from); {
+	case err == nil:
+		return e.prepare(c.now, v)
+	case c.frame != e.frame:
+		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)
+	}
+	return order, nil
 }
 
 func (e *effect[O]) Expiry() time.Duration { return e.expiry }
@@ -89,27 +128,25 @@ func (e *effect[O]) Release(site component.Site) {
 
 // answers reads what an effect gets back. Its emit expression sees the cause as request.
 type answers struct {
-	reader *reader
-	from   *component.Type
+	reader      *reader
+	from        *component.Type
+	usesRequest bool
 }
 
 func newAnswers(b component.Builder, from *component.Type) *answers {
-	return &answers{newReader(b, component.Var{Name: "request", Type: from}), from}
-}
-
-// remember returns what an order must carry for its answer to be read.
-func (a *answers) remember(request component.Value) *[]byte {
-	if a == nil || a.reader.emit == nil {
-		return nil
+	a := &answers{reader: newReader(b, component.Var{Name: "request", Type: from}), from: from}
+	if b.Has("emit") {
+		fields, _ := b.Reads("emit", "request")
+		a.usesRequest = len(fields) > 0
 	}
-	return new(a.from.Append(nil, request))
+	return a
 }
 
 func (a *answers) read(ctx component.Context, m message) (err error) {
 	var request component.Value
-	if a.reader.emit != nil {
-		if request, err = a.from.Decode(orZero(m.Request)); err != nil {
-			return err
+	if a.usesRequest {
+		if request, err = valueOf(m.Request, a.from); err != nil {
+			return fmt.Errorf("the action was done, but emit cannot use its answer: %w", err)
 		}
 	}
 	return a.reader.read(ctx, m, request)

@@ -91,6 +91,8 @@ type invocation struct {
 	Request *[]byte
 }
 
+func (i *invocation) cause() **[]byte { return &i.Request }
+
 // run runs the command to its end, and returns what it printed.
 func (c *command) run(ctx context.Context, site component.Site, order invocation, env ...string) (*message, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -101,19 +103,16 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 		return nil, component.NotDone(err)
 	}
 	var stdout, stderr capped
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = strings.NewReader(order.Stdin), &stdout, &stderr, append(cmd.Env, env...)
-	release, err := startTethered(cmd)
+	cmd.Stdin, cmd.Env = strings.NewReader(order.Stdin), append(cmd.Env, env...)
+	r, err := start(cmd, &stdout, &stderr)
 	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {
 		return nil, component.NotDone(err)
 	}
-	defer release()
-	switch err := cmd.Wait(); {
-	case err == nil || errors.Is(err, exec.ErrWaitDelay): // it may leave a child running
-		answer := s.message(stdout.kept.Bytes())
-		answer.Request = order.Request
-		return &answer, nil
+	switch err := r.wait(); {
+	case err == nil || errors.Is(err, exec.ErrWaitDelay): // a child may hold its input open
+		return new(s.message(stdout.kept.Bytes())), nil
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%s was stopped before it finished; its timeout is %v", c.argv[0], c.timeout)
 	default:
@@ -140,7 +139,7 @@ func buildExec(b component.Builder) component.Processor {
 	}
 	options := component.Optional[[]string](b, "options", nil)
 	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
-	return (&effect[invocation]{actor: c, timeout: c.timeout, answers: answers, prepare: func(now time.Time, v component.Value) (order invocation, err error) {
+	return (&effect[invocation]{actor: c, timeout: c.timeout, answers: answers, from: from, frame: frameOf(c.argv), prepare: func(now time.Time, v component.Value) (order invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err
 		}
@@ -150,7 +149,6 @@ func buildExec(b component.Builder) component.Processor {
 		if option, found := strayOption(c.argv, options, order.Args); found {
 			return order, fmt.Errorf(`%s could take %.40q for an option; end its command with "--", or list it in options`, c.argv[0], option)
 		}
-		order.Request = answers.remember(v)
 		order.Stdin, err = stdin(now, v)
 		return order, err
 	}}).declare(b)
@@ -161,7 +159,7 @@ var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
 // strayOption finds an argument by which whoever sent the value could steer the program. A shell
 // passes its arguments to its script.
 func strayOption(argv, allowed, args []string) (option string, found bool) {
-	if slices.Contains(argv, "--") || slices.ContainsFunc(argv, isShell) {
+	if slices.Contains(argv, "--") || runsShell(argv) {
 		return "", false
 	}
 	for _, arg := range args {
@@ -170,6 +168,20 @@ func strayOption(argv, allowed, args []string) (option string, found bool) {
 		}
 	}
 	return "", false
+}
+
+// launchers run the command that follows their own arguments.
+var launchers = []string{"busybox", "chrt", "doas", "env", "flock", "ionice", "nice", "nohup", "setsid", "stdbuf", "sudo", "taskset", "timeout"}
+
+var scriptOption = regexp.MustCompile(`^-[a-z]*c$`)
+
+// runsShell reports whether a shell is certain to get the arguments, and is not just named by one.
+func runsShell(argv []string) bool {
+	shell := slices.IndexFunc(argv, isShell)
+	if shell <= 0 || !slices.Contains(launchers, filepath.Base(argv[0])) {
+		return shell == 0
+	}
+	return shell == 1 || shell+1 < len(argv) && scriptOption.MatchString(argv[shell+1])
 }
 
 func isShell(word string) bool {

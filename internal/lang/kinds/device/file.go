@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // fileWriter writes one line for each value.
@@ -74,12 +76,20 @@ func (w *fileWriter) Probe(site component.Site) error {
 func (w *fileWriter) act(_ context.Context, site component.Site, action component.Action, line string) (*message, error) {
 	switch {
 	case w.stamped:
+		if !json.Valid([]byte(line)) || strings.Contains(line, "\n") { // it has waited since the block had a line
+			line = string(value.StringType.AppendJSON(nil, value.String(line)))
+		}
 		line = fmt.Sprintf(`{"seq":%d,"epoch":%d,"token":%q,"value":%s}`, action.Seq, action.Epoch, action.Token, line)
 	case !w.replace:
 		line = oneLine.Replace(line)
 	}
 	if w.sheet {
 		line = payload.Defuse(line)
+	}
+	if w.replace {
+		if err := w.swap(site, line); !errors.Is(err, errInPlace) {
+			return nil, err
+		}
 	}
 	file, err := w.open(site)
 	if err != nil {
@@ -138,7 +148,6 @@ func isTorn(file *os.File) bool {
 }
 
 // open opens the file afresh for each value, so that rotating or removing it needs no signal.
-// It is replaced in place, because files that stand for devices cannot be renamed.
 func (w *fileWriter) open(site component.Site) (*os.File, error) {
 	path, err := site.Path(w.name)
 	if err != nil {
@@ -155,10 +164,52 @@ func (w *fileWriter) open(site component.Site) (*os.File, error) {
 	if file, err = os.OpenFile(path, flags|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	// A new file outlasts a power cut only once its folder is synced, where that is possible.
+	syncFolder(path)
+	return file, nil
+}
+
+// syncFolder makes a new name outlast a power cut, where that is possible.
+func syncFolder(path string) {
 	if folder, err := os.Open(filepath.Dir(path)); err == nil {
 		_ = folder.Sync()
 		_ = folder.Close()
 	}
-	return file, nil
+}
+
+var errInPlace = errors.New("the file cannot be replaced by another")
+
+// swap puts a new file in the old one's place, so that a reader finds one or the other. It returns errInPlace for a
+// file that stands for a device, is offered or mounted by itself, has other names, or whose owner cannot be kept.
+func (w *fileWriter) swap(site component.Site, line string) error {
+	path, err := site.Path(w.name)
+	if err != nil {
+		return component.NotDone(err)
+	}
+	var old unix.Stat_t
+	exists := unix.Stat(path, &old) == nil
+	if _, err := site.Path(filepath.Dir(path)); err != nil || exists && (old.Mode&unix.S_IFMT != unix.S_IFREG || old.Nlink > 1) {
+		return errInPlace
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".bodyline-")
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return component.NotDone(err)
+	} else if err != nil {
+		return errInPlace
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if exists && errors.Join(file.Chown(int(old.Uid), int(old.Gid)), file.Chmod(fs.FileMode(old.Mode).Perm())) != nil {
+		return errInPlace
+	}
+	if _, err = file.WriteString(line + "\n"); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return component.NotDone(err)
+	}
+	if os.Rename(file.Name(), path) != nil {
+		return errInPlace
+	}
+	syncFolder(path)
+	return nil
 }

@@ -58,6 +58,8 @@ type call struct {
 	Request *[]byte
 }
 
+func (c *call) cause() **[]byte { return &c.Request }
+
 const (
 	plainText = "text/plain; charset=utf-8"
 	jsonText  = "application/json"
@@ -150,14 +152,15 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 			names, query = append(names, name), append(query, text(b, "query."+name, from))
 		}
 	}
-	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, prepare: func(now time.Time, v component.Value) (c call, err error) {
+	frame := frameOf(e.url, e.urlSecret, e.method, e.contentType)
+	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, from: from, frame: frame, prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
 			return c, err
 		}
 		if i := slices.IndexFunc(c.Path, func(part string) bool { return part == "" || part == "." || part == ".." }); i >= 0 {
 			return c, fmt.Errorf("%q cannot be a part of url_path", c.Path[i])
 		}
-		c.Query, c.Request = make(map[string]string, len(names)), answers.remember(v)
+		c.Query = make(map[string]string, len(names))
 		for i, name := range names {
 			if c.Query[name], err = query[i](now, v); err != nil {
 				return c, err
@@ -183,14 +186,7 @@ func (e *endpoint) target(s *secrets) (*url.URL, error) {
 	if err != nil {
 		return nil, fmt.Errorf("secret %q: %w", e.urlSecret, err)
 	}
-	// Servers quote parts of a URL back, and any part may be the key.
-	password, _ := u.User.Password()
-	s.add(password)
-	for _, part := range strings.FieldsFunc(u.RequestURI(), func(r rune) bool { return strings.ContainsRune("/?&=", r) }) {
-		if len(part) >= 2*shortestHidden {
-			s.add(part)
-		}
-	}
+	s.addURL(u)
 	return u, nil
 }
 
@@ -289,9 +285,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	} else if err != nil {
 		return nil, err
 	}
-	answer := s.message(data)
-	answer.Request = c.Request
-	return &answer, nil
+	return new(s.message(data)), nil
 }
 
 func (e *endpoint) Release(site component.Site) {

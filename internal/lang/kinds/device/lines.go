@@ -37,3 +37,10 @@ func (l *lines) end() {
 	}
 	l.line, l.headless = l.line[:0], false
 }
+
+// breakOff drops the line so far, whose end will never come, and reports whether there was one.
+func (l *lines) breakOff() bool {
+	begun := len(bytes.TrimSpace(l.line)) > 0
+	l.line = l.line[:0]
+	return begun
+}

@@ -24,7 +24,7 @@ type message struct {
 	Retained  *bool
 	Packet    *int
 	Duplicate *bool
-	// Request is the binary form of the value that this answers, if the program uses it. In
+	// Request is the cause of the order that this answers. In
 	// mqtt_in it makes the message a notice.
 	Request *[]byte
 }

@@ -15,17 +15,18 @@ const quiet = time.Second
 // bauds are the speeds that a program may ask for.
 var bauds = []int{300, 600, 1200, 2400, 4800, 9600, 19200, 38400, 57600, 115200, 230400, 460800, 500000, 921600, 1000000, 2000000}
 
-// joinPort sets a serial port up, and reads its first bytes. It leaves any other file alone.
-func joinPort(file *os.File, baud int, output *lines) error {
+// joinPort sets a serial port up, and returns any bytes that came at once, which may be of a line's middle.
+// It leaves any other file alone.
+func joinPort(file *os.File, baud int) (port bool, first []byte, err error) {
 	var settings *unix.Termios
 	if err := control(file, func(fd int) (err error) {
 		settings, err = unix.IoctlGetTermios(fd, getTermios)
 		return err
 	}); err != nil {
 		if baud != 0 {
-			return errors.New("it is no serial port; leave out baud")
+			return false, nil, errors.New("it is no serial port; leave out baud")
 		}
-		return nil
+		return false, nil, nil
 	}
 	// Unlike cfmakeraw, this keeps the size and parity of a character, which the device decides,
 	// and what happens to output, which is not the sensor's.
@@ -37,15 +38,13 @@ func joinPort(file *os.File, baud int, output *lines) error {
 		setSpeed(settings, baud)
 	}
 	if err := control(file, func(fd int) error { return unix.IoctlSetTermios(fd, setTermios, settings) }); err != nil {
-		return fmt.Errorf("cannot set the port up: %w", err)
+		return false, nil, fmt.Errorf("cannot set the port up: %w", err)
 	}
 
-	first := make([]byte, 1)
+	first = make([]byte, 1)
 	_ = file.SetReadDeadline(time.Now().Add(quiet))
 	if n, _ := file.Read(first); n == 0 { // an error that lasts comes again
 		first = waiting(file) // a host that was held up misses the deadline without looking
 	}
-	output.ends, output.headless = "\r\n", len(first) > 0
-	_, err := output.Write(first)
-	return err
+	return true, first, nil
 }

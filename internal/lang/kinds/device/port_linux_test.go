@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -77,4 +78,30 @@ func TestBaudIsForPorts(t *testing.T) {
 	r := newRig(t, `sensor "it" { ; file = "pipe" ; baud = 9600 ; }`)
 	must(t, unix.Mkfifo(filepath.Join(r.folder, "pipe"), 0o600))
 	mentions(t, r.probe(), "no serial port")
+}
+
+func TestTwoSensorsOnOnePortEachGetEveryLine(t *testing.T) {
+	t.Parallel()
+	watts := newRig(t, `sensor "it" { ; file = "port" ; emit = int(split(" ", value)[0]) ; }`)
+	volts := watts.edited(`sensor "it" { ; file = "port" ; emit = int(split(" ", value)[1]) ; }`)
+	port := plug(watts)
+	runs := []*run{watts.start(), volts.start()}
+	awaitRaw(t, port)
+	watts.eventually("both listen", func() bool {
+		port.Send("0 0\n")
+		return len(runs[0].readings) > 0 && len(runs[1].readings) > 0
+	})
+	for n := 1; n <= 50; n++ {
+		port.Send(fmt.Sprintf("%d ", n))
+		port.Send(fmt.Sprintf("%d\n", 100+n))
+	}
+	for i, s := range runs {
+		for range 50 {
+			for s.save(1); s.emitted[len(s.emitted)-1] == "0"; s.save(1) {
+			}
+		}
+		equal(t, s.emitted[len(s.emitted)-50:], numbers(100*i+1, 100*i+50)...)
+	}
+	other := watts.edited(`sensor "it" { ; file = "port" ; baud = 300 ; }`)
+	mentions(t, receive(t, other.start().ended), "another sensor")
 }

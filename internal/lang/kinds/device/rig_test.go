@@ -67,7 +67,12 @@ func (r *rig) Body() string      { return r.t.Name() }
 func (r *rig) Host() string      { return "pi" }
 func (r *rig) Component() string { return cmp.Or(r.name, "it") }
 
-func (r *rig) Path(name string) (string, error) { return filepath.Join(r.folder, name), nil }
+func (r *rig) Path(name string) (string, error) {
+	if filepath.IsAbs(name) {
+		return name, nil
+	}
+	return filepath.Join(r.folder, name), nil
+}
 
 func (r *rig) Command([]string) error { return nil }
 
@@ -111,6 +116,11 @@ func (r *rig) act(text string) error {
 	if err != nil {
 		return err
 	}
+	return r.carryOut()
+}
+
+// carryOut acts on the last order, and reads its answers.
+func (r *rig) carryOut() error {
 	results, err := r.Effect.Act(r.t.Context(), r, component.Action{
 		Value: r.handed[len(r.handed)-1], Token: "t0k", Epoch: 3, Seq: uint64(len(r.handed)), Lease: func() error { return r.lapsed },
 	})

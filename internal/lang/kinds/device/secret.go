@@ -1,9 +1,15 @@
 package device
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -16,6 +22,8 @@ const shortestHidden = 6
 type secrets struct {
 	site  component.Site
 	known []string
+	// suspect are the parts of a secret URL that look like ordinary words. Only errors go without them.
+	suspect []string
 }
 
 func (s *secrets) get(name string) (string, error) {
@@ -24,8 +32,15 @@ func (s *secrets) get(name string) (string, error) {
 		return "", fmt.Errorf("secret %q: %w", name, err)
 	}
 	s.add(secret)
-	if _, credential, ok := strings.Cut(secret, " "); ok { // as in "Bearer ..."
+	if !strings.Contains(secret, "\n") {
+		_, credential, _ := strings.Cut(secret, " ") // as in "Bearer ..."
 		s.add(credential)
+		return secret, nil
+	}
+	for line := range strings.Lines(secret) { // a sensor reads them one by one
+		if line = strings.TrimSpace(line); len(line) >= shortestHidden {
+			s.add(line)
+		}
 	}
 	return secret, nil
 }
@@ -34,15 +49,115 @@ func (s *secrets) add(secret string) {
 	if secret != "" {
 		s.known = append(s.known, secret)
 	}
+	if len(secret) >= shortestHidden { // JSON has bytes in this form
+		s.known = append(s.known, base64.StdEncoding.EncodeToString([]byte(secret)))
+	}
 }
 
-func (s *secrets) hide(text string, shortest int) string {
-	for _, secret := range s.known {
-		if len(secret) >= shortest {
-			text = strings.ReplaceAll(text, secret, "[secret]")
+var (
+	credentialName = regexp.MustCompile(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
+	// turn is where letters give way to digits or capitals, or digits to letters, as they seldom do in words.
+	turn    = regexp.MustCompile(`[A-Za-z][0-9]|[0-9][A-Za-z]|[a-z][A-Z]`)
+	longRun = regexp.MustCompile(`[A-Za-z0-9]{20}`)
+)
+
+// addURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
+func (s *secrets) addURL(u *url.URL) {
+	if password, ok := u.User.Password(); ok {
+		s.add(password)
+		s.add(u.User.Username() + ":" + password)
+	}
+	parts := strings.Split(u.Path, "/")
+	for pair := range strings.SplitSeq(u.RawQuery, "&") {
+		name, text, named := strings.Cut(pair, "=")
+		if !named {
+			name, text = "", pair
+		}
+		if plain, err := url.PathUnescape(text); err == nil {
+			text = plain
+		}
+		if credentialName.MatchString(name) {
+			s.add(text)
+		} else {
+			parts = append(parts, strings.Split(text, ",")...)
+		}
+	}
+	for _, part := range parts {
+		if len(part) >= 2*shortestHidden && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part)) {
+			s.add(part)
+		} else if len(part) >= shortestHidden {
+			s.suspect = append(s.suspect, part)
+		}
+	}
+}
+
+// hide replaces the secrets of at least some length, however they are spelt.
+func hide(text string, known []string, shortest int) string {
+	for _, secret := range slices.SortedFunc(slices.Values(known), func(a, b string) int { return len(b) - len(a) }) {
+		if len(secret) < shortest {
+			break
+		}
+		var hidden strings.Builder
+		copied := 0
+		for at := 0; at < len(text); at++ {
+			if b := text[at]; b != secret[0] && b != '\\' && b != '%' {
+				continue
+			}
+			if size := spelling(text[at:], secret); size > 0 {
+				hidden.WriteString(text[copied:at] + "[secret]")
+				copied, at = at+size, at+size-1
+			}
+		}
+		if copied > 0 {
+			text = hidden.String() + text[copied:]
 		}
 	}
 	return text
+}
+
+// spelling returns how many bytes at the start of text spell secret, each character as it is or as JSON or a URL escapes it.
+func spelling(text, secret string) (size int) {
+	if strings.HasPrefix(text, secret) {
+		return len(secret)
+	}
+	for secret != "" {
+		_, width := utf8.DecodeRuneInString(secret)
+		n := spellingOfOne(text[size:], secret[:width])
+		if n == 0 {
+			return 0
+		}
+		size, secret = size+n, secret[width:]
+	}
+	return size
+}
+
+var shortEscapes = map[string]string{"/": `\/`, `"`: `\"`, `\`: `\\`, "\n": `\n`, "\r": `\r`, "\t": `\t`, "\b": `\b`, "\f": `\f`, " ": "+", "+": " "}
+
+func spellingOfOne(text, char string) int {
+	if short := shortEscapes[char]; short != "" && strings.HasPrefix(text, short) {
+		return len(short)
+	}
+	var escaped []byte
+	if strings.HasPrefix(text, "%") {
+		for _, b := range []byte(char) {
+			escaped = fmt.Appendf(escaped, "%%%02x", b)
+		}
+	} else if strings.HasPrefix(text, `\u`) {
+		for _, unit := range utf16.Encode([]rune(char)) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	switch n := len(escaped); {
+	case n > 0 && n <= len(text) && strings.EqualFold(text[:n], string(escaped)):
+		return n
+	case strings.HasPrefix(text, char):
+		return len(char)
+	}
+	return 0
+}
+
+func (s *secrets) hideAll(text string) string {
+	return hide(text, slices.Concat(s.known, s.suspect), 1)
 }
 
 // clean returns an error with the same text but for the secrets, and with nothing inside it.
@@ -50,12 +165,12 @@ func (s *secrets) clean(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errors.New(s.hide(err.Error(), 1))
+	return errors.New(s.hideAll(err.Error()))
 }
 
 // excerpt quotes the start of what a server or command said about a failure.
 func (s *secrets) excerpt(said []byte) string {
-	if text := strings.TrimSpace(s.hide(string(said), 1)); text != "" {
+	if text := strings.TrimSpace(s.hideAll(string(said))); text != "" {
 		return fmt.Sprintf(": %.200q", text)
 	}
 	return ""
@@ -64,7 +179,7 @@ func (s *secrets) excerpt(said []byte) string {
 // message makes a message of an answer.
 func (s *secrets) message(data []byte) message {
 	if len(s.known) > 0 && len(data) <= maxPayload {
-		data = []byte(s.hide(string(data), shortestHidden))
+		data = []byte(hide(string(data), s.known, shortestHidden))
 	}
 	return newMessage(data)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -63,6 +62,9 @@ type sensor struct {
 
 func (s *sensor) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
 	if s.every == 0 {
+		if marks, ok := site.(component.Bookmarks); ok {
+			go reportGap(ctx, marks) // listening does not wait for the Body
+		}
 		return s.stream(ctx, site, func(m message) { offer(m.value(), nil) })
 	}
 	worked := false
@@ -85,6 +87,23 @@ func (s *sensor) Run(ctx context.Context, site component.Site, offer func(compon
 		}
 		return component.Failed(err)
 	})
+}
+
+const mayMissUnheard = "it was not listening for a while, as in a move, an edit or a loss of the majority"
+
+// reportGap lists the time before each run but the first as a possible loss. It fails only if the run is over, and the next then reports.
+func reportGap(ctx context.Context, marks component.Bookmarks) {
+	if mark, err := marks.Bookmark(ctx); err == nil && mark == "" {
+		_ = marks.SetBookmark(ctx, "listened")
+	} else if err == nil {
+		_ = marks.MayHaveMissed(ctx, mayMissUnheard)
+	}
+}
+
+func (s *sensor) Release(site component.Site) {
+	if releaser, ok := s.instrument.(component.Releaser); ok {
+		releaser.Release(site)
+	}
 }
 
 // repeat calls f now and then at intervals, until it fails or ctx ends.
@@ -116,20 +135,16 @@ func (c *command) stream(ctx context.Context, site component.Site, take func(mes
 		return err
 	}
 	var stderr capped
-	cmd.Stderr = &stderr
-	stdout, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	release, err := startTethered(cmd)
-	if err != nil {
-		return err
-	}
-	defer release()
 	output := &lines{ends: "\n", take: func(line []byte) { take(s.message(line)) }}
-	_, err = io.Copy(output, stdout)
-	defer time.AfterFunc(cmd.WaitDelay, cancel).Stop() // it may have closed its output and run on
-	if _ = cmd.Wait(); err == nil && ctx.Err() == nil && cmd.ProcessState.Success() {
+	r, err := start(cmd, output, &stderr)
+	if err != nil {
+		return err
+	}
+	go func() {
+		<-r.stdout.ended
+		time.AfterFunc(childGrace, cancel) // it may have closed its output and run on
+	}()
+	if _ = r.wait(); r.stdout.whole && ctx.Err() == nil && cmd.ProcessState.Success() {
 		output.end()
 	}
 	_ = cmd.Cancel() // for the children that it left

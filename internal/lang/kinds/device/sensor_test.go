@@ -2,12 +2,16 @@ package device_test
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -82,8 +86,8 @@ func TestSensorFollowsItsName(t *testing.T) {
 	must(t, syscall.Mkfifo(path+".new", 0o600))
 	must(t, os.Rename(path+".new", path))
 	go func() { _ = os.WriteFile(path, []byte("2\n"), 0) }()
-	s.save(1)
-	equal(t, r.emitted, "1", "2")
+	s.save(2)
+	equal(t, r.emitted, "1", "error", "2")
 	must(t, os.Remove(path))
 	mentions(t, receive(t, s.ended), "no such file")
 }
@@ -123,4 +127,79 @@ func TestNoFormulaReachesASpreadsheet(t *testing.T) {
 		must(t, r.act("=1+1"))
 		equal(t, r.lines(name), want)
 	}
+}
+
+func TestAPipesWriterOutlivesAPauseOfItsSensor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.start()
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer pipe.Close()
+	_, _ = pipe.WriteString("1\n2")
+	s.save(1)
+	r.eventually("its first run is noted", func() bool { mark, _ := r.Bookmark(t.Context()); return mark != "" })
+	s.stop()
+	_, err = pipe.WriteString("2\n3\n")
+	must(t, err)
+	r.start().save(2)
+	equal(t, r.emitted, "1", "22", "3")
+	r.eventually("the gap is reported", func() bool { return r.mayHaveMissed("not listening") })
+}
+
+func TestAWritersHalfLineIsNotJoinedToTheNext(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.start()
+	must(t, os.WriteFile(path, []byte("415\n42"), 0))
+	s.save(2)
+	must(t, os.WriteFile(path, []byte("425\n"), 0))
+	s.save(1)
+	equal(t, r.emitted, "415", "error", "425")
+}
+
+func TestACommandIsDeadThoughItsChildLives(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { command = ["sh", "-c", "sleep 60 & echo 1; exit 3"] }`)
+	mentions(t, r.start().finish(), "exit status 3")
+	equal(t, r.emitted, `"1"`)
+}
+
+// stalled is a site whose folder does not answer.
+type stalled struct{ *rig }
+
+func (s stalled) Path(string) (string, error) {
+	time.Sleep(time.Hour)
+	return "", errors.New("too late")
+}
+
+func TestASampleThatHangsFails(t *testing.T) {
+	r := newRig(t, `sensor "it" { ; file = "a" ; every = "1s" ; }`)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := r.Source.Run(t.Context(), stalled{r}, func(component.Value, func(bool)) {})
+		if mentions(t, err, "did not answer"); time.Since(began) > time.Minute {
+			t.Errorf("it took %v to give up", time.Since(began))
+		}
+		time.Sleep(time.Hour)
+	})
+}
+
+func TestAReplacedFileIsNeverEmptyAndKeepsItsMode(t *testing.T) {
+	r := newRig(t, `file "it" { ; from = in ; path = "out" ; mode = "replace" ; line = value ; }`)
+	path := filepath.Join(r.folder, "out")
+	must(t, r.act("old"))
+	must(t, os.Chmod(path, 0o644))
+	reader, err := os.Open(path)
+	must(t, err)
+	defer reader.Close()
+	must(t, r.act("new"))
+	text, _ := io.ReadAll(reader)
+	info, _ := os.Stat(path)
+	files, _ := os.ReadDir(r.folder)
+	equal(t, append(r.lines("out"), string(text), info.Mode().String(), fmt.Sprint(len(files))), "new", "old\n", "-rw-r--r--", "1")
 }

@@ -1,0 +1,78 @@
+package device
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+)
+
+// cause is the value from which an order was made. It travels with the order and its answer, in their
+// Request, and names its own type, so that whichever program runs by then can make the order anew and
+// read the answer. The types of orders are part of each deployed program, and could not gain a field.
+type cause struct {
+	now time.Time
+	// frame is that of the effect that made the order.
+	frame uint32
+	// typ is empty if the value is left out.
+	typ  string
+	data []byte
+}
+
+// causeMark starts a Request that holds a cause. Format 2 kept the bare value there.
+var causeMark = []byte("\xff\xfecause\x03")
+
+// carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
+const carriedBytes = 1 << 20
+
+var errNoCause = errors.New("the value that asked for it was not kept")
+
+// frameOf fingerprints the constants that an effect joins to its orders.
+func frameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
+
+func (c cause) request() *[]byte {
+	data := wire.AppendUints(wire.AppendInt(bytes.Clone(causeMark), c.now.UnixNano()), uint64(c.frame))
+	return new(append(wire.AppendBytes(data, c.typ), c.data...))
+}
+
+func readCause(request *[]byte) (c cause, found bool) {
+	data, found := bytes.CutPrefix(orZero(request), causeMark)
+	r := wire.NewReader(data)
+	c = cause{now: time.Unix(0, r.Int()), frame: uint32(r.Uint()), typ: string(r.Bytes()), data: r.Rest()}
+	return c, found && r.Err() == nil
+}
+
+// valueOf returns the value in a Request, as one of type to.
+func valueOf(request *[]byte, to *component.Type) (v component.Value, err error) {
+	c, found := readCause(request)
+	switch {
+	case request == nil || found && c.typ == "":
+		return v, errNoCause
+	case !found:
+		return to.Decode(*request)
+	case c.typ == to.String():
+		return to.Decode(c.data)
+	}
+	from, err := component.ParseType(c.typ)
+	if err == nil {
+		v, err = from.Decode(c.data)
+	}
+	if err != nil {
+		return v, err
+	}
+	if widen, err := expr.Convert(from, to); err == nil {
+		return widen.Apply(v), nil
+	}
+	// After the rollback of a wider type, the value may still fit.
+	if _, err = expr.Convert(to, from); err == nil {
+		if narrowed, err := to.ParseJSON(from.AppendJSON(nil, v)); err == nil {
+			return narrowed, nil
+		}
+	}
+	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
+}

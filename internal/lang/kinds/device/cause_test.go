@@ -1,0 +1,69 @@
+package device_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+func echoPath(t *testing.T) string {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }).URL
+}
+
+// waits hands a value to a block, and returns the rig of the block that a deploy has put in its place.
+func waits(t *testing.T, text, before, after string) *rig {
+	r := newRig(t, "%s", before)
+	v, err := r.From[0].ParseText(text)
+	must(t, err)
+	must(t, r.Processor.Process(r, 0, v))
+	return r.edited("%s", after)
+}
+
+func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
+	url := echoPath(t)
+	block := func(of, path, more string) string {
+		return fmt.Sprintf(`input "v" { type = %s } ; request "it" { ; from = v ; url = "%s%s" ; %s ; }`, of, url, path, more)
+	}
+	const two, three, named = `enum("hall", "study")`, `enum("attic", "hall", "study")`, `url_path = [value] ; emit = "${request} ${value}"`
+	for name, c := range map[string]struct{ before, after, want string }{
+		"a wider type":   {block(two, "", named), block(three, "", named), `"hall /hall"`},
+		"its rollback":   {block(three, "", named), block(two, "", named), `"hall /hall"`},
+		"a first emit":   {block(two, "", "url_path = [value]"), block(two, "", named), `"hall /hall"`},
+		"another URL":    {block(two, "/v1", `url_path = ["lamp", value]`), block(two, "/v1/lamp", "url_path = [value]"), `"/v1/lamp/hall"`},
+		"an unlike type": {block(two, "", "url_path = [value]"), block("int", "", "emit = upper(value)"), `"/HALL"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := waits(t, "hall", c.before, c.after)
+			must(t, r.carryOut())
+			equal(t, r.emitted, c.want)
+		})
+	}
+	err := waits(t, "hall", block(two, "", named), block("int", "/v2", "")).carryOut()
+	mentions(t, err, `"hall", is no int`)
+	equal(t, []string{fate(err)}, "failed")
+}
+
+func TestAWaitingCommandGetsTheNewProgramsArguments(t *testing.T) {
+	r := waits(t, "on", `exec "it" { ; from = in ; command = ["echo"] ; args = ["lamp", value] ; }`,
+		`exec "it" { ; from = in ; command = ["echo", "lamp"] ; args = [value] ; }`)
+	must(t, r.carryOut())
+	equal(t, r.emitted, `"lamp on"`)
+}
+
+func TestAnOrderOfFormat2IsCarriedOutAsItWasMade(t *testing.T) {
+	r := newRig(t, `request "it" { ; from = in ; url = %q ; emit = "${request} ${value}" ; }`, echoPath(t))
+	order, err := r.Outbox.ParseJSON([]byte(`{"path":["old"],"query":{},"title":"","body":"","request":"AWE="}`))
+	must(t, err)
+	r.handed = []component.Value{order}
+	must(t, r.carryOut())
+	equal(t, r.emitted, `"a /old"`)
+}
+
+func TestALineThatWaitedLeavesAFileOfJSONWhole(t *testing.T) {
+	r := waits(t, "on", `file "it" { ; from = in ; path = "out" ; line = value ; }`, `file "it" { ; from = in ; path = "out" ; }`)
+	must(t, r.carryOut())
+	equal(t, r.lines("out"), `{"seq":1,"epoch":3,"token":"t0k","value":"on"}`)
+}

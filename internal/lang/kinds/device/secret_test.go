@@ -1,0 +1,47 @@
+package device_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+// echoBody answers with the request's body, and refuses it under /refuse.
+func echoBody(t *testing.T) string {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		text, _ := io.ReadAll(r.Body)
+		if strings.HasPrefix(r.URL.Path, "/refuse") {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		_, _ = w.Write(text)
+	}).URL
+}
+
+func TestASecretIsHiddenHoweverItIsSpelt(t *testing.T) {
+	r := newRig(t, `request "it" { ; from = in ; url = %q ; body = value ; secret_headers = { Key = "key" } ; path = ["a"] ; }`, echoBody(t))
+	r.secrets["key"] = `ab/c+d"é🔑`
+	for _, spelling := range []string{`ab/c+d\"é🔑`, `ab\/c\u002Bd\u0022\u00e9\ud83d\udd11`, `ab%2Fc%2bd%22%C3%A9%F0%9F%94%91`, `YWIvYytkIsOp8J+UkQ==`} {
+		r.emitted = nil
+		must(t, r.act(`{"a":"<`+spelling+`>"}`))
+		equal(t, r.emitted, `"<[secret]>"`)
+	}
+}
+
+func TestOnlyTheKeysInASecretURLAreHiddenInAnswers(t *testing.T) {
+	r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	url := echoBody(t)
+	const rest = "/berlin-tempelhof/Xk29fPq81LmZ?current=temperature_2m,wind_speed_10m&key=hunter2&sig=a%2Fb%2Bcde"
+	r.secrets["url"] = url + rest
+	must(t, r.act("berlin-tempelhof temperature_2m Xk29fPq81LmZ hunter2 a/b+cde"))
+	equal(t, r.emitted, `"berlin-tempelhof temperature_2m [secret] [secret] [secret]"`)
+	r.secrets["url"] = url + "/refuse" + rest
+	mentions(t, r.act("berlin-tempelhof hunter2"), `"[secret] [secret]"`)
+}
+
+func TestEachLineOfASecretIsHidden(t *testing.T) {
+	r := newRig(t, `sensor "it" { ; command = ["printenv", "KEY"] ; secret_env = { KEY = "key" } ; }`)
+	r.secrets["key"] = "hunter2first\nhunter2second"
+	_ = r.start().finish()
+	equal(t, r.emitted, `"[secret]"`, `"[secret]"`)
+}
