@@ -67,6 +67,9 @@ such writes more than quick ones, over 10 s, or one stall. Over 2 s was too shor
 on single hosts while their neighbours copied state. The member then stays last in line until its own syncs are quick again. A timer would have
 sent the lead back to it, to be found slow once more.
 
+Counting writes missed a disk that stalls for 1.5 s at a time with a few quick writes between, and took 10 s over one that was very slow. So waits of 300 ms or more are also
+added up, less a quarter of the time between them, and 2 s of those cost the lead. The bursts that made 2 s too short are of shorter writes.
+
 A state store that stalls stops applying but not the log, so the leader looked healthy and saved nothing. After 2 s of that it now
 hands over: 5 of 5 seeds of `large-values-state-stall` fail without. It still counts toward a majority, because it can still save the
 log. Counting it as absent would unseat a healthy leader whenever two followers were slow over a checkpoint.

@@ -12,6 +12,10 @@ const (
 	noticeable = 20 * time.Millisecond
 	// A disk is slow once such writes outnumber the others by slowWrites, over at least timing.SlowSpell.
 	slowWrites = 8
+	// Waits of grievous or more are added up instead, since a few quick writes between them help nobody.
+	// Other time takes 1/forgiveness of its length off the sum.
+	grievous    = 300 * time.Millisecond
+	forgiveness = 4
 )
 
 // pace judges the disk by what it costs the Body. A leader applies only what it has synced itself,
@@ -21,6 +25,8 @@ type pace struct {
 	strikes int
 	since   time.Duration
 	slow    bool
+	// lost is that sum, as of lostAt.
+	lost, lostAt time.Duration
 	// congestedAt is when applying began to wait for the state store, or 0.
 	congestedAt   time.Duration
 	snapshotWaits []*snapshotWait
@@ -93,9 +99,16 @@ func (r *Replica) rate(w write) {
 	} else {
 		p.strikes = max(p.strikes-1, 0)
 	}
+	from := now
+	if late && now-w.outrunAt >= grievous {
+		from = max(w.outrunAt, p.lostAt)
+	} else if p.slow && now-w.began >= grievous {
+		from = max(w.began, p.lostAt)
+	}
+	p.lost, p.lostAt = min(max(0, p.lost-(from-p.lostAt)/forgiveness)+now-from, timing.StallTime), now
 	// A stall costs the lead at once, which must not come back before the spell could be counted.
-	if late && now-w.began >= timing.StallTime {
+	if late && now-w.began >= timing.StallTime || p.lost == timing.StallTime {
 		p.strikes, p.slow = slowWrites, true
 	}
-	p.slow = p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= timing.SlowSpell)
+	p.slow = p.slow && p.lost > 0 || p.strikes > 0 && (p.slow || p.strikes == slowWrites && now-p.since >= timing.SlowSpell)
 }

@@ -17,6 +17,7 @@ var fitnessStories = []story{
 	{"dead-standby", 6, 6, (*world).deadStandby},
 	{"join-beside-a-loss", 3, 1, (*world).joinBesideALoss},
 	{"return-behind", 3, 3, (*world).returnBehind},
+	{"stuttering-leader", 0, 3, (*world).stutteringLeader},
 	{"heir-declines", 3, 3, (*world).heirDeclines},
 }
 
@@ -134,6 +135,29 @@ func (w *world) heirDeclines() {
 	}
 	heir.declines = false
 	heir.amend(func(c *msg.Condition) { c.Declines = false })
+}
+
+// stutteringLeader stalls the leader's disk again and again, each time for less than counts as a stall.
+func (w *world) stutteringLeader() {
+	w.settle()
+	worn := w.leader()
+	for _, m := range w.machines {
+		m.drive.typical = min(m.drive.typical, 2*ms)
+	}
+	barriers := func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.wait(20 * ms) {
+			w.command(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) {})
+		}
+	}
+	for range 3 {
+		mend := w.stallLog(worn)
+		barriers(1500 * ms)
+		mend()
+		barriers(200 * ms)
+	}
+	if w.leader() == worn {
+		w.fail("the lead has stayed on %s", worn.name)
+	}
 }
 
 // returnBehind brings a holder back on a slow disk. No status may count on it before it has what it missed.
