@@ -131,18 +131,18 @@ type (
 	SettingsChange = protocol.SettingsChange
 )
 
-// The roles. Each allows everything that the one before does.
+// The roles. From Watch on, each allows everything that the one before does.
 const (
 	Hook  = protocol.Hook  // only webhooks to the input that the token is named after
 	Watch = protocol.Watch // reports and taps
 	Use   = protocol.Use   // senders and receivers
-	Owner = protocol.Owner // everything that a member may do
+	Owner = protocol.Owner // everything that a member may do, but for what only a host's operator decides
 )
 
 // The verdicts.
 const (
 	Done    = ledger.Done    // the action happened
-	NotDone = ledger.NotDone // it did not happen; keep the value
+	NotDone = ledger.NotDone // only a host says this: it did not happen, and the value is kept for the owner
 	Retry   = ledger.Retry   // act on the value again
 	Drop    = ledger.Drop    // give it up
 )
