@@ -111,7 +111,7 @@ type Action struct {
 	// Epoch grows with every plan. A receiver that refuses a lower one is safe from late actions.
 	Epoch uint64
 	Seq   uint64
-	// Handed is the Body's time when the value entered the outbox, and Now the Body's time now.
+	// Handed is the Body's time when the value that led to this one was saved, or its timer was due, and Now is the Body's time now.
 	Handed, Now time.Time
 	// Lease fails, with ErrNotDone, if another host may have taken over since Act was called. An
 	// effect that must first do something slow, such as connect, calls it just before it acts.

@@ -23,6 +23,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 		member := view.Member(link.host.Member)
 		return !link.greeted || member == nil || member.Retiring
 	})
+	plan.Closers = l.closers()
 	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
 	input := planner.Input{Components: graph.Components, Late: l.late(), Previous: l.previous(links)}
 	for _, link := range links {

@@ -35,6 +35,7 @@ func (l *Leader) pollReconfig() {
 	l.reconfigDue = timing.Never
 	replicas := l.review()
 	view := l.speculative.View
+	l.watchClosers()
 	if holders := view.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.
 		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders.Voters) {
@@ -94,7 +95,7 @@ func (l *Leader) dropLearner(view *ledger.View) bool {
 
 func (l *Leader) removeRetired(view *ledger.View) {
 	for _, member := range view.Members {
-		if member.Retiring && member.ReplicaID == 0 && !countsOn(view, member.ID) {
+		if member.Retiring && member.ReplicaID == 0 && !countsOn(view, member.ID) && !l.awaitsCloser(member.ID) {
 			l.decide(ledger.Command{Remove: &member.ID}, nil)
 		}
 	}

@@ -89,6 +89,20 @@ func (b *Metadata) closingOutbox(tenure uint64) int {
 	return slices.IndexFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Tenure == tenure })
 }
 
+func (p *Plan) lives(host Host) bool {
+	return slices.Contains(p.Hosts, host) || slices.Contains(p.Closers, host)
+}
+
+// HasClaims reports whether losing a host would lose claims of an effect's.
+func (b *Metadata) HasClaims(host Host) bool {
+	for name, tenure := range b.View.Tenures {
+		if outbox := b.Graph.Outbox(name); tenure.Host == host && outbox != None && b.Flows[outbox].Claimed > b.Flows[outbox].Acked {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Host == host })
+}
+
 // lapse puts in doubt what a tenure has claimed up to through, unless that is safe to repeat, and gives back the rest.
 func (b *Metadata) lapse(outbox int, by Closing, through uint64) {
 	flow := &b.Flows[outbox]

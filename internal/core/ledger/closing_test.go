@@ -85,3 +85,14 @@ func TestAnEffectKeepsItsOriginAndANamesakeGetsAnother(t *testing.T) {
 		t.Fatalf("the newcomer has the origin %q", origin)
 	}
 }
+
+func TestARangeThatHasWaitingValuesIsNotDropped(t *testing.T) {
+	r, _, tenure := busyLamp(t)
+	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: tenure, Obstacle: &Obstacle{Seq: 1, Cause: "busy"}}})
+	if _, rejection := r.command(Command{Settle: &Settle{Component: "lamp", First: 1, Last: 3, Verdict: Drop}}); rejection == nil {
+		t.Fatal("values that will be acted on passed for dropped")
+	}
+	want(t, r.values(r.Graph.Outbox("lamp")), "a", "b", "c", "d")
+	r.must(Command{Settle: &Settle{Component: "lamp", First: 1, Last: 1, Verdict: Drop}})
+	want(t, r.values(r.Graph.Outbox("lamp")), "b", "c", "d")
+}

@@ -45,10 +45,21 @@ func (b *Metadata) clearStalls() {
 // is under way may still succeed, so a successor must wait out its lease.
 func (b *Metadata) giveUp(outbox int, settle *Settle) *Rejection {
 	i := b.stallOf(settle.Component)
-	if i < 0 || settle.Verdict != Drop && settle.Verdict != Done {
+	if settle.Verdict != Drop && settle.Verdict != Done {
 		return nil
 	}
-	flow, seq := &b.Flows[outbox], b.Stalls[i].Seq
+	flow := &b.Flows[outbox]
+	waiting := max(settle.First, flow.Acked+1)
+	if i >= 0 && b.Stalls[i].Seq == waiting {
+		waiting++
+	}
+	if b.View.Mended() && waiting <= min(settle.Last, flow.Head) {
+		return reject(Invalid, "value %d of %s is neither in doubt nor stuck, and waits for its turn; end the range before it", waiting, settle.Component)
+	}
+	if i < 0 {
+		return nil
+	}
+	seq := b.Stalls[i].Seq
 	switch {
 	case seq < settle.First || seq > settle.Last:
 	case seq != flow.Acked+1:

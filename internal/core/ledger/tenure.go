@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"strconv"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -57,7 +56,7 @@ func (b *Metadata) loseClosing(next *View, c int) bool {
 		return false
 	}
 	closing := b.Flows[outbox].closing()
-	if closing.Tenure == 0 || slices.Contains(next.Plan.Hosts, closing.Host) {
+	if closing.Tenure == 0 || next.Plan.lives(closing.Host) {
 		return false
 	}
 	b.loseClaims(outbox, closing)
@@ -68,7 +67,7 @@ func (b *Metadata) loseClosing(next *View, c int) bool {
 func (b *Metadata) relieve(next *View, c int) {
 	component := &b.Graph.Components[c]
 	tenure := next.Tenures[component.Name]
-	if component.Edge == shape.Effect && b.View.Mended() && slices.Contains(next.Plan.Hosts, tenure.Host) {
+	if component.Edge == shape.Effect && b.View.Mended() && next.Plan.lives(tenure.Host) {
 		if flow := &b.Flows[b.Graph.Nodes[c].Outbox]; flow.Claimed > flow.Acked && flow.closing().Tenure == 0 {
 			flow.amend(func(d *Duty) { d.Closing = Closing{tenure.ID, tenure.Host, component.Repeatable} })
 		}

@@ -33,8 +33,10 @@ func TestAStuckValueIsListedUntilItIsGivenUp(t *testing.T) {
 	claim := func(seq uint64, obstacle *Obstacle) uint64 {
 		return r.must(Command{Claim: &Claim{Component: "lamp", Tenure: r.View.Tenures["lamp"].ID, Seq: seq, Obstacle: obstacle}}).Cursor
 	}
-	dropAll := Command{Settle: &Settle{Component: "lamp", First: 1, Last: 3, Verdict: Drop}}
-	r.must(dropAll)
+	drop := Command{Settle: &Settle{Component: "lamp", First: 1, Last: 1, Verdict: Drop}}
+	if _, rejection := r.command(drop); rejection == nil {
+		t.Error("a value that is not stuck passed for dropped")
+	}
 	want(t, r.values(outbox), "a", "b", "c")
 
 	claim(0, &Obstacle{Seq: 1, Cause: "refused"})
@@ -52,7 +54,7 @@ func TestAStuckValueIsListedUntilItIsGivenUp(t *testing.T) {
 	r.must(Command{Dismiss: &Dismiss{}})
 	r.must(Command{Settle: &Settle{Component: "lamp", First: 1, Last: 1, Verdict: Retry}})
 	want(t, r.troubles(), "stuck lamp 1 too large")
-	r.must(dropAll)
+	r.must(drop)
 	want(t, r.values(outbox), "b", "c")
 	want(t, []uint64{claim(1, &Obstacle{Seq: 1, Cause: "late"})}, 1)
 	want(t, r.troubles())

@@ -123,6 +123,8 @@ type Plan struct {
 	Program ident.Hash `json:"program,omitzero"`
 	// Hosts are the members that were live.
 	Hosts []Host `json:"hosts"`
+	// Closers are live members that are being removed, and have yet to confirm an effect's actions.
+	Closers []Host `json:"closers,omitempty"`
 	// Roster names the holders, which stay the same throughout an epoch.
 	Roster Roster `json:"roster,omitzero"`
 	// Away has the replicas of the holders that could not vote or write. A rebooted holder does not wait for them.

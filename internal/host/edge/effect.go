@@ -82,7 +82,7 @@ type effect struct {
 
 // task is a value in the outbox.
 type task struct {
-	// epoch is that of the step that handed the value, and handed is about when.
+	// epoch is that of the step that handed the value, and handed is when what it stems from was saved.
 	seq, epoch uint64
 	handed     int64
 	value      []byte
@@ -162,9 +162,12 @@ func (f *effect) delivered(chunk ledger.Chunk) {
 		return
 	}
 	f.following.succeeded()
-	seq := chunk.First
+	seq, saved := chunk.First, make([]int64, 0, chunk.Count)
+	for count, origin := range chunk.Runs() {
+		saved = append(saved, slices.Repeat([]int64{origin.Now}, count)...)
+	}
 	for value := range wire.Each(chunk.Values) {
-		t := task{seq: seq, epoch: chunk.Epoch, handed: chunk.Time, value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, handed: saved[seq-chunk.First], value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {

@@ -198,7 +198,7 @@ func (f *effect) settleLate() {
 			ack.Late.Failed, ack.Failures = append(ack.Late.Failed, o.seq), append(ack.Failures, *o.failure)
 		}
 	}
-	for seq := f.done + 1; seq <= f.asked; seq++ {
+	for seq := max(f.done, f.asked-min(f.asked, ledger.MaxClaim)) + 1; seq <= f.asked; seq++ {
 		if !slices.Contains(f.passed, seq) {
 			ack.Late.Undone = append(ack.Late.Undone, seq)
 		}

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 func TestEditsSkipNoValueAndDropNoAnswer(t *testing.T) {
@@ -107,4 +110,19 @@ func TestAHugeCauseIsCutShort(t *testing.T) {
 			t.Errorf("a cause has %d bytes", len(cause))
 		}
 	}
+}
+
+func TestAValueAgesFromWhenItWasSavedThoughItIsHandedLater(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.expiry = time.Minute
+	w.place()
+	w.run(time.Hour)
+	chunk := ledger.Chunk{First: 1, Count: 3, Time: int64(w.now)}
+	for n, age := range []time.Duration{time.Hour, 2 * time.Minute, time.Second} {
+		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n+1))))
+		chunk.Origins = ledger.AppendRun(chunk.Origins, 1, &ledger.Origin{Now: int64(w.now - age)})
+	}
+	w.deliver(chunk)
+	w.run(time.Second)
+	equal(t, "actions", l.acted, []int64{3})
 }

@@ -234,3 +234,33 @@ func TestBusyEffectRepeatsNothingAndAccountsForEverything(t *testing.T) {
 	}
 	t.Logf("%d of %d values are in doubt", len(doubted), count)
 }
+
+func TestARemovedHostFinishesItsActionUnlessItIsLost(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {
+			t.Parallel()
+			url, requests := receiver(t)
+			h := up(t, 4, caller, url, `needs = ["net"]`)
+			h.on("host4", "", "offer", "--add", "net")
+			h.send(1, 2)
+			first := expect(t, requests, 1)
+			h.on("host2", "", "offer", "--add", "net")
+			removed := make(chan error, 1)
+			go func() {
+				_, err := h.try("host1", "", "remove", "host4")
+				removed <- err
+			}()
+			h.eventually("it has moved", func() bool { return h.status().Placement["call"] == "host2" })
+			if h.awaitDoubts(); lost {
+				h.signal("host4", syscall.SIGKILL)
+				h.awaitDoubts(1)
+			}
+			first.release()
+			expect(t, requests, 2).release()
+			if must(t, receive(t, removed)); !lost {
+				h.awaitDoubts()
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 func TestMistakes(t *testing.T) {
@@ -156,4 +159,15 @@ func TestOnlyARealShellTakesOptions(t *testing.T) {
 		mentions(t, newRig(t, block, command).act("--version"), "for an option")
 	}
 	must(t, newRig(t, block, `"timeout", "9", "sh", "-c", "true", "script"`).act("--version"))
+}
+
+func TestFilesAndCommandsCheckTheLeaseLast(t *testing.T) {
+	for _, block := range []string{`file "it" { ; from = in ; path = "out" ; }`, `file "it" { ; from = in ; path = "out" ; mode = "replace" ; }`, `exec "it" { ; from = in ; command = ["true"] ; }`} {
+		r := newRig(t, "%s", block)
+		r.lapsed = component.NotDone(errors.New("lapsed"))
+		mentions(t, r.expect("late", "not done"), "lapsed")
+		if text, _ := os.ReadFile(filepath.Join(r.folder, "out")); len(text) > 0 {
+			t.Errorf("%s wrote %q", block, text)
+		}
+	}
 }

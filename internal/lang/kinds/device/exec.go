@@ -94,13 +94,16 @@ type invocation struct {
 func (i *invocation) cause() **[]byte { return &i.Request }
 
 // run runs the command to its end, and returns what it printed.
-func (c *command) run(ctx context.Context, site component.Site, order invocation, env ...string) (*message, error) {
+func (c *command) run(ctx context.Context, site component.Site, order invocation, lease func() error, env ...string) (*message, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	s := &secrets{site: site}
 	cmd, err := c.prepare(ctx, s, order.Args...)
 	if err != nil {
 		return nil, component.NotDone(err)
+	}
+	if err := lease(); err != nil { // Fetching secrets can outlast it.
+		return nil, err
 	}
 	var stdout, stderr capped
 	cmd.Stdin, cmd.Env = strings.NewReader(order.Stdin), append(cmd.Env, env...)
@@ -121,7 +124,7 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 }
 
 func (c *command) act(ctx context.Context, site component.Site, action component.Action, order invocation) (*message, error) {
-	return c.run(ctx, site, order, "BODYLINE_TOKEN="+action.Token, fmt.Sprint("BODYLINE_EPOCH=", action.Epoch), fmt.Sprint("BODYLINE_SEQ=", action.Seq))
+	return c.run(ctx, site, order, action.Lease, "BODYLINE_TOKEN="+action.Token, fmt.Sprint("BODYLINE_EPOCH=", action.Epoch), fmt.Sprint("BODYLINE_SEQ=", action.Seq))
 }
 
 // capped keeps one byte more than a payload may have, and discards the rest.

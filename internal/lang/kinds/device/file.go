@@ -87,7 +87,7 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 		line = payload.Defuse(line)
 	}
 	if w.replace {
-		if err := w.swap(site, line); !errors.Is(err, errInPlace) {
+		if err := w.swap(site, line, action.Lease); !errors.Is(err, errInPlace) {
 			return nil, err
 		}
 	}
@@ -97,7 +97,7 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 	}
 	defer file.Close()
 	_ = file.SetWriteDeadline(time.Now().Add(defaultTimeout)) // only pipes and devices can have one
-	if n, err := w.write(file, line); err != nil {
+	if n, err := w.write(file, line, action.Lease); err != nil {
 		switch {
 		case n > 0:
 			return nil, err
@@ -115,7 +115,7 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 }
 
 // write writes a line, on a line of its own, and returns how much of it was written.
-func (w *fileWriter) write(file *os.File, line string) (int, error) {
+func (w *fileWriter) write(file *os.File, line string, lease func() error) (int, error) {
 	// Another component's line is not torn just because it is being written. Whoever holds the
 	// lock for longer than a write takes is something else, and is not waited for.
 	lock := func(how int) error { return control(file, func(fd int) error { return unix.Flock(fd, how) }) }
@@ -123,7 +123,12 @@ func (w *fileWriter) write(file *os.File, line string) (int, error) {
 		time.Sleep(time.Millisecond)
 	}
 	defer func() { _ = lock(unix.LOCK_UN) }()
-	if isTorn(file) {
+	torn := isTorn(file)
+	// Opening and waiting can outlast it. A file that is replaced in place is empty by now, and better filled.
+	if err := lease(); err != nil && !w.replace {
+		return 0, err
+	}
+	if torn {
 		if _, err := file.WriteString("\n"); err != nil {
 			return 0, err
 		}
@@ -180,7 +185,7 @@ var errInPlace = errors.New("the file cannot be replaced by another")
 
 // swap puts a new file in the old one's place, so that a reader finds one or the other. It returns errInPlace for a
 // file that stands for a device, is offered or mounted by itself, has other names, or whose owner cannot be kept.
-func (w *fileWriter) swap(site component.Site, line string) error {
+func (w *fileWriter) swap(site component.Site, line string, lease func() error) error {
 	path, err := site.Path(w.name)
 	if err != nil {
 		return component.NotDone(err)
@@ -206,6 +211,9 @@ func (w *fileWriter) swap(site component.Site, line string) error {
 	}
 	if err != nil {
 		return component.NotDone(err)
+	}
+	if err := lease(); err != nil {
+		return err
 	}
 	if os.Rename(file.Name(), path) != nil {
 		return errInPlace

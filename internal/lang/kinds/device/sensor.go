@@ -123,7 +123,7 @@ func repeat(ctx context.Context, every time.Duration, f func() error) error {
 }
 
 func (c *command) sample(ctx context.Context, site component.Site) (*message, error) {
-	return c.run(ctx, site, invocation{})
+	return c.run(ctx, site, invocation{}, func() error { return nil })
 }
 
 func (c *command) stream(ctx context.Context, site component.Site, take func(message)) error {

@@ -1,0 +1,38 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// A member that is being removed gets no work, but stays until it has closed the tenures of its effects.
+
+func (l *Leader) closers() (hosts []ledger.Host) {
+	for _, link := range l.servers {
+		if member := l.speculative.View.Member(link.host.Member); member != nil && member.Retiring && l.speculative.HasClaims(link.host) {
+			hosts = append(hosts, link.host)
+		}
+	}
+	return hosts
+}
+
+func (l *Leader) awaitsCloser(id ledger.MemberID) bool {
+	return slices.ContainsFunc(l.speculative.View.Plan.Closers, func(host ledger.Host) bool {
+		return host.Member == id && l.speculative.HasClaims(host)
+	})
+}
+
+// watchClosers looks again soon while there are any, and replans for one that is lost.
+func (l *Leader) watchClosers() {
+	for _, host := range l.speculative.View.Plan.Closers {
+		if !l.speculative.HasClaims(host) {
+			continue
+		}
+		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.KeepInterval)
+		if !slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host == host }) {
+			l.Replan(l.speculative.View.NameOf(host.Member)+wasLost, 0)
+		}
+	}
+}

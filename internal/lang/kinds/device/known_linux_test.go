@@ -1,0 +1,74 @@
+package device_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+func TestAStaleRetainedMessageDoesNotCountAgain(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	if known.Bug(t, `got ["0" "1" "0"]`) {
+		return
+	}
+	s := listen(t, broker, broker.URL, "")
+	broker.Publish("a", "1", false)
+	s.saveUntil("1")
+	s.stop()
+	s = s.start()
+	for retained := false; !retained; {
+		next := s.next()
+		retained = s.field(next, "retained").Bool()
+		s.keep(next)
+	}
+	equal(t, s.emitted, "0", "1")
+}
+
+func TestAMessageThatAnACLHidesIsReported(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite a\ntopic write b\ntopic read $SYS/#\n"), 0o600))
+	broker := testbroker.Start(t, "acl_file "+acl)
+	if known.Bug(t, "nothing tells") {
+		return
+	}
+	s := listen(t, broker, broker.URL, `"b"`)
+	broker.Publish("b", "1", false)
+	broker.Publish("a", "2", false)
+	if s.saveUntil("2"); len(s.emitted) == 2 && !s.mayHaveMissed("") {
+		t.Fatal("nothing tells of the hidden message")
+	}
+}
+
+func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
+	t.Parallel()
+	if known.Rare(t, `got ["8"]`) {
+		return
+	}
+	r := newRig(t, `sensor "it" { ; file = "port" ; type = int ; }`)
+	port := plug(r)
+	s := r.start()
+	awaitRaw(t, port)
+	time.Sleep(2 * time.Second)
+	port.Send("8\n219\n") // the end of 218
+	s.save(1)
+	equal(t, s.emitted, "219")
+}
+
+func TestAWaitingPublicationIsCarriedOutByOneProgram(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	if known.Bug(t, `got ["old on"]`) {
+		return
+	}
+	published := broker.Subscribe("#")
+	r := waits(t, "on", `mqtt_out "it" { ; from = in ; broker = "mqtt://old.example" ; topic = "old" ; }`,
+		`mqtt_out "it" { ; from = in ; broker = "`+broker.URL+`" ; topic = "new" ; }`)
+	must(t, r.carryOut())
+	equal(t, []string{receive(t, published)}, "new on")
+}
