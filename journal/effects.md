@@ -1,6 +1,6 @@
 # Acting on the world
 
-**An effect claims as much as it does while four claims are saved, acts within a lease that the claim records, and confirms. What is left is in doubt.**
+**An effect claims as much as it does while four claims are saved, acts within a lease that the claim records, and confirms. A living host closes its tenure, and what a lost one leaves is in doubt.**
 MQTT's sessions have since been [rebuilt](mqtt.md).
 
 A lamp cannot tell a repeat from a new command, so a host that dies between acting and confirming leaves a question that
@@ -42,7 +42,8 @@ trip apart if repeatable (0.28 s), and two if not (0.57 s, with a connection eac
 
 With `parallel = 32` both kinds kept up with 30 a second, through four cuts.
 
-The ledger did not change. An action that passes a refused one keeps its outcome in memory and stays claimed, so it is never repeated, and is in doubt if the host is lost.
+An action that passes a refused one keeps its outcome in memory and stays claimed, so it is never repeated, and is in doubt if the host is lost.
+When its tenure closes, the outcome is saved for the successor.
 
 ## The lease
 
@@ -55,17 +56,32 @@ doubling left an effect 4 s behind after 30 s at 500 values a second and commits
 Counting the wait from the claim's time in the log would
 save the time to notice the loss, but would rest on the Body's time, which a calendar can step. It was not done.
 
+## Closing
+
+At first every end of a tenure was treated as a loss. But most are edits, moves and failed probes, where the host lives and knows what it did. If its boot is
+still in the plan, the tenure is now left *closing*: its claims stand, it may confirm, and its last word gives back the rest. Until then the ledger refuses the
+successor's claims. A plan that loses the host turns the claims into doubts, and starts the successor afresh, to wait out the lease.
+
+| Option | Why not |
+|---|---|
+| Drain before a deploy | A failed probe or a change of offers races with the drain, and a deploy would wait for a device. |
+| Start the successor only once the old tenure has closed | Closing would then be a record of the chain, and a busy effect's moves would fill the history. |
+| Put the values that were not begun back afterwards | They could only go to the end, behind later ones. |
+
+With `parallel`, actions may have passed a value that is given back. Their outcomes, up to 512 KiB, go into the outbox's `Duty`, and the successor confirms them in
+their turn, so nothing is repeated and answers keep their order. Larger answers go to `errors`.
+
 ## Settling after a pause
 
 A woken host knows which values it acted on, and it is tempting to settle its whole last claim. But that claim may never have
 been saved, in which case a successor may have claimed the same values, acted and died. "Not done" would then be false. So
-the host asks which doubts carry its own tenure, and settles only those.
+the ledger applies a late report only to the doubts that carry its tenure. Answers in it go to `errors`, since later ones may be out.
 
 ## The same token on every attempt
 
 The token first included the time at which the value was handed over, to tell apart components that reuse a name. Every test
 passed, yet it was wrong: stored chunks merge and share one time, so a successor reading from disk could compute another
-token. The epoch of the handing step never changes, and replaced it.
+token. The epoch of the handing step never changes, and replaced it. The component's name in it was wrong too, and is now [the outbox's id](bugs/token-rename.md).
 
 ## HTTP's own retries
 

@@ -1,7 +1,7 @@
 # MQTT: one session, and an account of every message
 
-**Decision.** An `mqtt_in` has one broker session, named after its Body and component. A *bookmark* in the Body's books says whether
-that session is this input's, and what it subscribes to. Hosts speak MQTT 5 with a window of 4,096 messages, and 3.1.1 where they must.
+**Decision.** An `mqtt_in` has one broker session, whose name and filters are in a *bookmark* in the Body's books.
+Nothing about it is inferred from the block. Hosts speak MQTT 5 with a window of 4,096 messages, and 3.1.1 where they must.
 Gaps in Mosquitto's packet numbers are reported as lost messages. Where no client can tell,
 `losses` lists a possible loss, and an output refuses the broker. A retained message counts if it differs from the last heard.
 
@@ -53,7 +53,8 @@ to `losses`, once for each input and cause, so that they do not bury the others.
 | A broker that is not known as Mosquitto | MQTT gives packet numbers no order, and may reuse one at once, so a repeat and a twin are the same bytes | A possible loss at each connection. Refusing would stop working homes and save no message. |
 | A denied publish in 3.1.1 | The acknowledgement has no reason code. Hearing it back needs a right to read. | The output is refused: its values wait, and none is lost |
 | A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: it is a quiet topic, from the first day |
-| A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence |
+| A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence. Every count says "at least". |
+| A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by the broker's uptime |
 
 ## Whose session it is
 
@@ -62,19 +63,20 @@ The Source must know before it connects whether a session by its name is its own
 | Option | Why not |
 |---|---|
 | The name includes the topics (as before) | Undoing an edit finds the old session. Adding a topic loses what waits on the others. |
+| The name is the component's, and a new address means a new session | A [rename](bugs/mqtt-rename.md) or [another spelling of the broker](bugs/mqtt-broker-address.md) loses what waits. |
 | The name includes the deploy | Any edit, even of `emit`, loses what waits, and leaves a session behind. |
 | End the session when the input is removed | Its host may be away at that moment. |
 | A short session expiry | It must outlast an outage, and an undo takes seconds. |
 | The Processor drops a stale session's backlog | Nothing marks where the backlog ends. |
 
 The bookmark lies in the component's account, so it survives moves and edits and goes when the component does. Without one, the input
-ends any session by its name. On an edit it saves the union of old and new filters, unsubscribes, subscribes, and saves the new,
+takes a random name. On an edit it saves the union of old and new filters, subscribes, unsubscribes, and saves the new,
 so that after a crash at any point the bookmark covers what the broker has. It costs one more commit when a source starts.
 
 ## Repeats
 
 A host can die between saving a message and acknowledging it. The broker then sends it again with its number and a duplicate flag,
-so the component keeps fingerprints: 8,192 now, since 256 were fewer than a broker may leave unacknowledged. They include a count of
+so the component keeps fingerprints: of the last 8,192 messages, since 256 were fewer than a broker may leave unacknowledged. They include a count of
 sessions, which a notice raises whenever the broker has none. The input subscribes only once that notice is saved.
 
 That left a double fault. A host died between the broker's answer and that commit, so its successor found a session and kept the old count. After a second

@@ -17,6 +17,8 @@ temperatures, so nothing downstream can tell.
 
 A host that is paused during that second misses its read deadline without looking, so a timeout is followed by one read that cannot wait.
 
+A device has [one reader](bugs/two-sensors-one-port.md) in a process, whatever the number of sensors, and a pipe [outlives their runs](bugs/pipe-writer-killed.md).
+
 `cfmakeraw` would be one call, but it sets 8N1, and many meters send 7E1. It also changes what a `file` on the same port sends.
 Only the input and local modes are changed, and they are not put back, because the port would echo until it is next opened.
 

@@ -1,0 +1,14 @@
+# Taking out an overlapping filter delivered messages twice
+
+**Found by** an independent tester (a model), on MQTT.
+
+**How it showed.** 6 to 9 came twice, with 20 false reports of a lost one.
+
+**Cause.** The protocol, and the numbers that a message may cost, were judged by the new filters while the session still had the old.
+
+**Fix.** Both go by the bookmark's filters, which keep the old ones until the first lull, or for a minute. Each message carries how many numbers it may have
+cost.
+
+**Cost.** Until then, a drop that is no larger than the spared copies is not seen.
+
+**Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.
