@@ -11,6 +11,6 @@ too.
 
 **What failed.** Hiding after decoding is too late: the raw answer is saved first, and the processor that decodes it never sees secrets.
 
-**Cost.** None that was measured.
+**Cost.** More scanning of each answer, not measured.
 
 **Test.** `TestASecretIsHiddenHoweverItIsSpelt` and `TestEachLineOfASecretIsHidden`, which failed before.
