@@ -125,3 +125,6 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 	}
 	return addrs
 }
+
+// Declines reports whether the host does not want to be a holder.
+func (h *Host) Declines() bool { return h.identity.settings.Declines }

@@ -51,6 +51,8 @@ type Application struct {
 	Name   string   `json:"name"`
 	Offers []string `json:"offers,omitempty"`
 	Addrs  []string `json:"addrs,omitempty"`
+	// Declines says that the host does not want to hold.
+	Declines bool `json:"declines,omitempty"`
 }
 
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's

@@ -170,13 +170,6 @@ func (l *Leader) blobsHandedOver(voters []uint64) bool {
 	return done
 }
 
-// lacksBlobs reports whether a replica is without some that were in use by the last review of the holders.
-func (l *Leader) lacksBlobs(replicaID uint64) bool {
-	return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
-		return link.holdings.ReplicaID == replicaID && link.holdings.LacksSince != 0 && link.holdings.LacksSince <= l.mark
-	})
-}
-
 func (link *streamServer) takeHoldings(h msg.Holdings) {
 	if link.holdings = h; link.leader.jointFrom.index != 0 {
 		link.leader.reconfigDue = 0

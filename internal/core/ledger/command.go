@@ -88,7 +88,7 @@ type Reconfiguration struct {
 	Confirms bool `json:"confirms,omitempty"`
 }
 
-// Join adds a member. Only Name, Key, Offers and Addrs of Member are read.
+// Join adds a member. Only Name, Key, Offers, Addrs and Declines of Member are read.
 type Join struct {
 	// Secret is the hash of the secret that the joiner showed.
 	Secret ident.Hash `json:"secret"`

@@ -70,7 +70,7 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	}
 	b := bodies[0]
 	joined := func(v *ledger.View) bool { return v.MemberByKey(key) != nil }
-	member := ledger.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs}
+	member := ledger.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines}
 	if err := save(r.Context(), b, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}}, joined); err != nil {
 		return nil, err
 	}
