@@ -31,6 +31,9 @@ type Kind struct {
 	// Unbounded marks a standard kind whose calls may take long. They are made apart from the host's
 	// loop, as those of all other kinds are.
 	Unbounded bool
+	// Replays marks a kind whose Now is when a value entered the Body, or a timer fell due, however long
+	// that has waited since. A backlog then gives it the answers that it would have had at the time.
+	Replays bool
 	// Feedback marks a kind that lets time pass between reading a value and emitting it
 	// unchanged. A loop of connections must pass through one, which must state its type.
 	Feedback bool

@@ -14,8 +14,7 @@ const Inbox = -1
 // atomically with the value that caused it, or not at all. A call may be abandoned and made
 // again, here or on another host, so it must leave no trace elsewhere.
 type Context interface {
-	// Now is the Body's time at this step. For a standard kind it is when the value entered the Body,
-	// or the timer fell due, if that has waited since.
+	// Now is the Body's time at this step, unless the Kind Replays.
 	Now() time.Time
 	// Stamp turns a time into a form that can be kept in state, and When turns it back.
 	Stamp(at time.Time) Stamp
@@ -148,8 +147,8 @@ type Instance struct {
 	Unchecked bool
 	// Apart is set if its calls may take long, or keep the values that they see.
 	Apart bool
-	// Paced is set if its timers space values out, and so go by the present time even in a backlog.
-	Paced bool
+	// Live is set if its calls see the present time even in a backlog, and Paced if its timers also space values out.
+	Live, Paced bool
 	// MemoryBytes is what a host must set aside while it runs there.
 	MemoryBytes int64
 	// Err says why this host cannot run the component. The other fields are then unset.

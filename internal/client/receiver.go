@@ -211,6 +211,10 @@ func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 		toJSON = r.typ.ToJSON
 	}
 	for encoded := range wire.Each(chunk.Values) {
+		if len(encoded) == 0 { // widening has left it too large to carry, so it is missed
+			seq++
+			continue
+		}
 		start := len(texts)
 		var err error
 		if texts, err = toJSON(texts, encoded); err != nil {

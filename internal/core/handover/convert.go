@@ -100,9 +100,9 @@ func NewConverter(earlier []Layout, to *value.Type) (*Converter, error) {
 // Decode reads a value that was saved in the layout at this position; the present one comes last.
 func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
 	if layout == len(c.steps) {
-		return c.to.Decode(data)
+		return c.to.DecodeState(data)
 	}
-	v, err := c.steps[layout].from.Decode(data)
+	v, err := c.steps[layout].from.DecodeState(data)
 	for _, s := range c.steps[layout:] {
 		if err != nil {
 			break
@@ -112,11 +112,26 @@ func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
 			err = fmt.Errorf("the saved state %s cannot be converted: %w", s.from.Excerpt(before, 1000), err)
 		}
 	}
+	if err == nil {
+		err = fits(c.to, v)
+	}
 	return v, err
 }
 
 // TypeOf returns the type of an earlier layout.
 func (c *Converter) TypeOf(layout int) *value.Type { return c.steps[layout].from }
+
+// fits fails for state that has grown past the limits on a value. No call could emit it, or store it again.
+func fits(of *value.Type, v value.Value) error {
+	err := v.CheckItems()
+	if err == nil && v.Size() > shape.MaxValueBytes/4 && len(of.Append(nil, v)) > shape.MaxValueBytes {
+		err = value.ErrTooWide
+	}
+	if err != nil {
+		return fmt.Errorf("the saved state cannot be converted: %w", err)
+	}
+	return nil
+}
 
 // Mark starts the stored form of state that follows so many earlier layouts. It is never empty or zero.
 func Mark(dst []byte, earlier int) []byte { return binary.AppendUvarint(dst, uint64(earlier)+1) }

@@ -20,6 +20,9 @@ type Primer struct {
 
 	picture int
 	known   map[int][]present
+	// keyed lists the known components that stand at many values, oldest first, and values counts those.
+	keyed  []int
+	values int
 }
 
 // present is what one port stands at.
@@ -154,7 +157,7 @@ func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error
 			s.open(d.keyed, d.queued)
 		}
 		if err := p.Instances[c].Processor.Process(ctx, d.input, d.value); err != nil {
-			return fmt.Errorf("with the present value %.1000s: %w", p.Instances[c].From[d.input].AppendJSON(nil, d.value), err)
+			return fmt.Errorf("with the present value %s: %w", p.Instances[c].From[d.input].Excerpt(d.value, 1000), err)
 		}
 	}
 	return nil
@@ -172,10 +175,30 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 	if p.part(c) != nil && p.Instances[c].Err == nil {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
-			p.known[c] = s.presents()
+			p.remember(c, s.presents())
 		}
 	}
 	return p.known[c]
+}
+
+// A Primer keeps about keptValues, but at least those of the last keptStages components. Others are worked out again.
+const keptValues, keptStages = 200_000, 3
+
+func countValues(ports []present) (count int) {
+	for _, port := range ports {
+		count += len(port.values)
+	}
+	return count
+}
+
+func (p *Primer) remember(c int, ports []present) {
+	if p.known[c] = ports; countValues(ports) > len(ports) {
+		p.keyed, p.values = append(p.keyed, c), p.values+countValues(ports)
+	}
+	for ; p.values > keptValues && len(p.keyed) > keptStages; p.keyed = p.keyed[1:] {
+		p.values -= countValues(p.known[p.keyed[0]])
+		delete(p.known, p.keyed[0])
+	}
 }
 
 func (p *Primer) rehearse(s *scratch, c int) error {

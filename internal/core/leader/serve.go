@@ -79,6 +79,8 @@ func (link *streamServer) takeFromRunner(kind uint64, in *wire.Reader) bool {
 		link.awaitedSteps, l.awaited = in.Uint(), l.awaited || l.entry.size > 0
 	case msg.UpClose:
 		l.closeFeed(link.runnerFeeds[in.Uint()])
+	case msg.UpInquire:
+		return link.answerRunner(in.Rest())
 	case msg.UpFetch:
 		c := in.Small()
 		if l.running == 0 || c >= len(l.saved.Accounts) {

@@ -24,6 +24,14 @@ func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
 		return
 	}
 	l.running = plan.Epoch
+	began := l.saved.Time
+	if l.saved.View.Plan.Epoch != plan.Epoch {
+		began = l.speculative.Time
+	}
+	if plan.Retiming.Moves() { // the Body was not there for the time that a step passes over
+		l.speculative.DownUntil, l.speculative.LastSent = began, 0
+	}
+	down := runner.Span{From: l.speculative.DownFrom, Until: l.speculative.DownUntil}
 	for i, link := range links {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
 			continue
@@ -32,17 +40,31 @@ func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}
-		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica()))
+		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica(), began, down))
 		link.putFirstValues(plan)
 	}
 }
 
-// putStart sends a start in pieces, because its timers may not fit in a message.
+// putStart sends a start in pieces, since it may not fit in a message.
 func (link *streamServer) putStart(start []byte) {
 	for size := link.member.Tuning.ChunkBytes; len(start) > size; start = start[size:] {
 		link.Put(msg.DownStartPiece, link.epoch, start[:size])
 	}
 	link.Put(msg.DownStart, link.epoch, start)
+}
+
+// answerRunner reports whether a runner's question made sense.
+func (link *streamServer) answerRunner(question []byte) bool {
+	l := link.leader
+	if l.running == 0 {
+		return false
+	}
+	source := runner.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Now: l.clock.BodyTime(l.speculative)}
+	answer, ok := source.Answer(question)
+	if ok {
+		link.Put(msg.DownInquired, link.epoch, answer)
+	}
+	return ok
 }
 
 // putFirstValues sends a few of the values that a starting runner is about to ask for, which saves it a round trip.

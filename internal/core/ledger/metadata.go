@@ -80,7 +80,8 @@ type Account struct {
 	Begun bool `json:"g,omitempty"`
 	// Converted is set if a deploy has changed the type of the state, and kept it.
 	Converted bool `json:"c,omitempty"`
-	// Clock is the last Part.Clock, which is from ClockEpoch.
+	// Clock and Due are those of the last Part that had either, which is from ClockEpoch.
+	Due        int64  `json:"d,omitempty"`
 	Clock      int64  `json:"n,omitempty"`
 	ClockEpoch uint64 `json:"e,omitempty"`
 	// Bookmark is what a source keeps from one tenure to the next.

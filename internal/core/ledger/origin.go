@@ -167,6 +167,12 @@ func (g *Graph) ClosesLoop(edge int) bool {
 	return !from.inbox && int(from.owner) >= g.Edges[edge].Reader
 }
 
+// FirstDue returns when a component's first timer is due, as its host last said.
+func (b *Metadata) FirstDue(c int) (due int64, known bool) {
+	account := &b.Accounts[c]
+	return b.View.Clock.Corrected(account.Due, account.ClockEpoch), account.Timers > 0 && account.Due != 0
+}
+
 // Waiting returns the origin of the first value that waits on an edge, as its reader will see that.
 func (t *Speculative) Waiting(edge int) (origin Origin, waits bool) {
 	stream, seq := t.Graph.Edges[edge].Stream, t.Cursors[edge]+1

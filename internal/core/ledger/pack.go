@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // This file says where each kind of record has a blob.Ref in place of something large. Packing
@@ -175,24 +173,14 @@ func Expand(ref blob.Ref, data []byte) []byte {
 	if json.Unmarshal(ref.Note, &types) != nil {
 		return values
 	}
-	layouts := make([]handover.Layout, len(types)-1)
-	for i := range layouts {
-		layouts[i].Type = types[i]
-	}
-	to, err := value.ParseType(types[len(layouts)])
-	var converter *handover.Converter
-	if err == nil {
-		converter, err = handover.NewConverter(layouts, to)
-	}
+	steps, err := parseWidening(types)
 	if err != nil {
 		return make([]byte, ref.Count())
 	}
 	var widened, one []byte
 	for data := range wire.Each(values) {
-		if v, err := converter.Decode(0, data); err == nil {
-			one = to.Append(one, v)
-		}
-		widened, one = wire.AppendBytes(widened, one), one[:0]
+		one = steps.append(one[:0], data)
+		widened = wire.AppendBytes(widened, one)
 	}
 	return widened
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -14,6 +15,10 @@ type Speculative struct {
 	Metadata
 	// Handed is set whenever a value enters an outbox.
 	Handed bool
+	// DownFrom is the time of the last entry before this term, and DownUntil that of its first.
+	DownFrom, DownUntil int64
+	// LastSent is when a value last entered an inbox, in this term.
+	LastSent int64
 
 	saved   *Ledger
 	term    uint64
@@ -27,7 +32,7 @@ type Speculative struct {
 
 // NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
 func NewSpeculative(saved *Ledger, term uint64) *Speculative {
-	t := &Speculative{saved: saved, term: term}
+	t := &Speculative{saved: saved, term: term, DownFrom: saved.Time}
 	t.Metadata = saved.clone(t)
 	return t
 }
@@ -39,7 +44,7 @@ func (t *Speculative) Apply(record []byte) (Result, *Rejection) {
 		t.prefetch(t.entryBytes)
 		t.entryTime, t.entryBytes = t.Time, 0
 	}
-	t.entryBytes += len(record)
+	t.entryBytes, t.DownUntil = t.entryBytes+len(record), cmp.Or(t.DownUntil, t.Time)
 	return t.apply(t.term, record)
 }
 
@@ -76,6 +81,9 @@ func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
 	if t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return
+	}
+	if t.Graph.ports[stream].inbox {
+		t.LastSent = chunk.Time
 	}
 	t.unsaved.add(stream, chunk)
 	t.touched.add(stream)

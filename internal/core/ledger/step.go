@@ -38,7 +38,8 @@ type Part struct {
 	// An empty value deletes.
 	StateWrites, TimerWrites []byte
 	// Clock, unless zero, is the latest time that its calls have seen, before which no later call may be.
-	Clock int64
+	// Due, unless zero, is when its first timer is due, as the Time of an Origin.
+	Clock, Due int64
 	// named is set by the judge if some of the state may be a blob.Ref.
 	named bool
 }
@@ -211,8 +212,8 @@ func (b *Metadata) settleStep(s *Step) *Rejection {
 		account.Version++
 		account.Bytes += part.Bytes
 		account.Timers += part.Timers
-		if account.Begun = true; part.Clock != 0 {
-			account.Clock, account.ClockEpoch = part.Clock, s.Epoch
+		if account.Begun = true; part.Clock != 0 || part.Due != 0 {
+			account.Clock, account.Due, account.ClockEpoch = part.Clock, part.Due, s.Epoch
 		}
 		b.shelf.write(folder{stateKeys, account.ID}, part.StateWrites, part.named)
 		b.shelf.write(folder{timerKeys, account.ID}, part.TimerWrites, false)

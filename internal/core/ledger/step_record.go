@@ -101,8 +101,8 @@ func (s *Step) appendTimes(dst []byte) []byte {
 		}
 	}
 	for i := range s.Parts {
-		if clock := s.Parts[i].Clock; clock != 0 {
-			dst = wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), clock)
+		if p := &s.Parts[i]; p.Clock != 0 || p.Due != 0 {
+			dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), p.Clock), p.Due)
 		}
 	}
 	return dst
@@ -114,7 +114,7 @@ func (s *Step) readTimes(r *wire.Reader) {
 		case at%2 == 0 && at/2 < len(s.Emissions):
 			s.Emissions[at/2].Origins = r.Bytes()
 		case at%2 == 1 && at/2 < len(s.Parts):
-			s.Parts[at/2].Clock = r.Int()
+			s.Parts[at/2].Clock, s.Parts[at/2].Due = r.Int(), r.Int()
 		default:
 			return
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -47,29 +46,44 @@ func (l *Ledger) widened(data []byte, from, to string) []byte {
 
 // widener returns a function that appends the value numbered seq, in the type to.
 func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uint64, data []byte) []byte {
-	layouts := make([]handover.Layout, len(earlier))
+	types := make([]string, len(earlier), len(earlier)+1)
 	for i, n := range earlier {
-		layouts[i].Type = n.Type
+		types[i] = n.Type
 	}
-	var converter *handover.Converter
-	of, unusable := value.ParseType(to)
-	if unusable == nil {
-		converter, unusable = handover.NewConverter(layouts, of)
-	}
+	steps, unusable := parseWidening(append(types, to))
 	if unusable != nil {
 		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, unusable))
 	}
 	return func(dst []byte, seq uint64, data []byte) []byte {
-		layout := layoutOf(earlier, seq)
-		if unusable != nil || layout == len(earlier) {
+		if unusable != nil {
 			return append(dst, data...)
 		}
-		v, err := converter.Decode(layout, data)
-		if err != nil {
-			return dst // which no type can read, as none could before
-		}
-		return of.Append(dst, v)
+		return steps[layoutOf(earlier, seq):].append(dst, data)
 	}
+}
+
+// widening is the types that values pass through.
+type widening []*value.Type
+
+func parseWidening(types []string) (steps widening, err error) {
+	steps = make(widening, len(types))
+	for i := 0; i < len(types) && err == nil; i++ {
+		steps[i], err = value.ParseType(types[i])
+	}
+	return steps, err
+}
+
+// append appends a value in the last type. It may then be past the limits on a value, which a client can still
+// read, and which fails a component. One that no message could carry is left empty.
+func (steps widening) append(dst, data []byte) []byte {
+	for i := 1; i < len(steps); i++ {
+		wider, err := steps[i].Widen(nil, steps[i-1], data, maxEncodedBytes)
+		if err != nil {
+			return dst
+		}
+		data = wider
+	}
+	return append(dst, data...)
 }
 
 // layoutOf returns the position of the type that a value was written in.

@@ -33,7 +33,8 @@ const (
 	UpHoldings // the member's Holdings
 	UpStarved  // subscription; a value whose blob nobody in touch has
 
-	UpTime // asks for the time
+	UpTime    // asks for the time
+	UpInquire // epoch; a question of the runner's own
 )
 
 // What the leader sends down.
@@ -63,6 +64,7 @@ const (
 	DownGone    // subscription that has starved; the last value that is no longer kept
 
 	DownTimeAnswer // answers upTime or a new leader stream: the term that started the steady time; its reading, its setbacks, how long the question was held
+	DownInquired   // epoch; answers UpInquire
 )
 
 // Hello is what a leader needs to know to plan for a member.

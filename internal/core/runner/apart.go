@@ -1,9 +1,13 @@
 package runner
 
 import (
+	"container/heap"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // Work of unknown length never runs on the loop, which also serves Raft and other Bodies. A unit
@@ -38,12 +42,12 @@ type overseer struct {
 }
 
 func (u *unit) runsApart() bool {
-	return u.chain == nil && u.instance.Apart || u.long || u.primer != nil
+	return u.chain == nil && u.instance.Apart || u.long || u.unprimed
 }
 
 // counted reports whether the unit's calls end by their count of steps. No clock may then fail one,
 // or a value that passes on one host would fail on a slower or busier one.
-func (u *unit) counted() bool { return !u.instance.Apart && u.primer == nil }
+func (u *unit) counted() bool { return !u.instance.Apart && !u.unprimed }
 
 // leave has the unit go at the end of the round, once it has the keys that it is known to need.
 func (u *unit) leave() {
@@ -54,8 +58,14 @@ func (u *unit) leave() {
 	for _, key := range u.needs {
 		missed = u.find(key) == noCell || missed
 	}
+	if missed && !u.instance.Apart && u.begun && u.dueTimer() != nil {
+		u.probeTimers(&ledger.Origin{Now: u.clock})
+	}
 	if missed {
 		u.fetch()
+		return
+	}
+	if !u.takePrimer() {
 		return
 	}
 	u.needs, u.away, u.askedIn = nil, true, uint32(r.rounds)
@@ -69,7 +79,7 @@ func (r *Runner) dispatch() {
 		e := u.planErrand()
 		if e == nil {
 			u.away, u.long = false, false
-			u.unpark()
+			u.setAlarm()
 			continue
 		}
 		e.notes = spareNotes.Get().(*notes)
@@ -96,39 +106,60 @@ func (r *Runner) dispatch() {
 
 // planErrand returns nil if the unit has nothing to do.
 func (u *unit) planErrand() *errand {
-	e := &errand{scope: scope{unit: u, now: u.runner.call.now}}
+	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64}
 	if !u.begun {
 		e.begins, e.first, e.count = true, u.firstCall(), 1
 		return e
 	}
-	for len(u.parked) > 0 && !u.parked[0].isParked() {
-		u.parked = u.parked[1:]
-	}
-	for _, t := range u.parked[:min(len(u.parked), errandCalls)] {
-		if t.isParked() {
-			e.alarms = append(e.alarms, dueTimer{name: t.name, due: t.due})
-		}
-	}
-	if e.count = len(e.alarms); e.count > 0 {
-		return e
-	}
-	for len(u.waiting) > 0 && u.waiting[0].available() == 0 {
-		u.rotate(false)
-	}
-	if len(u.waiting) == 0 {
+	next, any := u.choose()
+	if !any {
 		return nil
 	}
-	in := u.waiting[0]
-	e.inlet, e.input, e.from, e.values = in, in.input, in.window.valueType, in.window.after(in.cursor)
-	e.count = int(min(in.available(), errandCalls))
+	if next.timer != nil {
+		e.alarms = u.dueAlarms(&next.limit)
+		e.count = len(e.alarms)
+		return e
+	}
+	if t := u.dueTimer(); t != nil {
+		e.soonest = t.order
+	}
+	in := next.inlet
+	e.inlet, e.input, e.from, e.values, e.origins = in, in.input, in.window.valueType, in.window.after(in.cursor), in.origins(next.limit)
+	e.origins.last = min(e.origins.last, in.cursor+errandCalls)
+	for ahead := e.origins; ; {
+		origin, count := ahead.peek()
+		if count == 0 || u.isOverdue(e.soonest, &origin) {
+			e.origins.runs = slices.Clone(e.origins.runs[:len(e.origins.runs)-len(ahead.runs)+1])
+			break
+		}
+		ahead.skip(count, &origin)
+		e.count += int(count)
+	}
 	e.values.chunks = slices.Clone(e.values.chunks[:min(len(e.values.chunks), e.count)])
 	return e
+}
+
+// dueAlarms lists the calls for the first timer, and for those that follow it and go before an origin.
+func (u *unit) dueAlarms(limit *ledger.Origin) (alarms []ring) {
+	var taken []*timer
+	for last := u.last; len(alarms) < errandCalls && u.dueTimer() != nil; last = alarms[len(alarms)-1].origin {
+		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && origin.Compare(limit) > 0 {
+			break
+		}
+		taken = append(taken, heap.Pop(&u.pending).(*timer))
+		alarms = append(alarms, u.ringOf(taken[len(taken)-1], &last, limit))
+	}
+	for _, t := range taken {
+		heap.Push(&u.pending, t)
+	}
+	return alarms
 }
 
 func (u *unit) comeBack() {
 	r := u.runner
 	r.out = slices.DeleteFunc(r.out, func(other *unit) bool { return other == u })
 	u.away = false
+	u.returnPrimer(u.errand)
 	r.wake(u)
 }
 
@@ -164,7 +195,7 @@ func (u *unit) check() bool {
 	if len(e.needs) > 0 || e.lacks != nil { // it has run on state that was not the true one
 		e.needs = append(e.needs, e.lacks...)
 	} else {
-		e.results = append(e.results, result{err: errOverdue})
+		e.results = append(e.results, result{err: errOverdue, origin: e.origin, now: e.now})
 	}
 	return true
 }
@@ -178,8 +209,13 @@ func (u *unit) takeResults() bool {
 			e.results = nil
 		}
 	case e.alarms != nil:
-		for len(e.results) > 0 && r.inTurn() && u.fire(u.timers[e.alarms[e.taken].name], e.results[0].replay) {
-			e.results, e.taken = e.results[1:], e.taken+1
+		for len(e.results) > 0 && r.inTurn() && u.mayRun() {
+			if u.fire(&e.alarms[e.taken], e.replay) {
+				e.next()
+			} else {
+				u.fetchFor(e.results[1:])
+				break
+			}
 		}
 	default:
 		u.takeValues(e)
@@ -192,7 +228,7 @@ func (u *unit) takeResults() bool {
 		return false
 	}
 	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || len(e.needs) > 0)
-	if u.unpark(); !e.abandoned {
+	if !e.abandoned {
 		e.giveBack()
 	}
 	return true
@@ -201,16 +237,28 @@ func (u *unit) takeResults() bool {
 func (u *unit) takeValues(e *errand) {
 	r, in, done := u.runner, e.inlet, 0
 	for rest, end := in.window.after(in.cursor), in.window.last(); len(e.results) > 0 && in.cursor < end && r.inTurn(); done++ {
-		c, next := r.call.open(u), rest.next()
-		if !c.close(e.results[0].replay(c), in.window.valueType, &next) {
+		c, next := r.call.open(u, &e.results[0].origin), rest.next()
+		if !c.close(e.replay(c), in.window.valueType, &next) {
 			u.fetchFor(e.results[1:])
 			break
 		}
-		e.results = e.results[1:]
+		e.next()
 		in.cursor++
 	}
-	if u.took(in, done); len(e.results) == 0 && len(e.needs) == 0 {
-		u.rotate(in.available() > 0)
+	u.took(in, done)
+}
+
+// replay carries out the first of the results.
+func (e *errand) replay(c *call) error {
+	err := e.results[0].replay(c)
+	e.misled = err != nil && e.results[0].err == nil
+	return err
+}
+
+// next follows a replay that has closed. If that met a limit on timers, the later calls saw changes that are now undone.
+func (e *errand) next() {
+	if e.results, e.taken = e.results[1:], e.taken+1; e.misled {
+		e.results = nil
 	}
 }
 
@@ -218,7 +266,7 @@ func (u *unit) takeValues(e *errand) {
 func (u *unit) fetchFor(later []result) {
 	for _, o := range later[:min(len(later), lookAhead)] {
 		if u.stops == 0 {
-			c := u.runner.call.open(u)
+			c := u.runner.call.open(u, &o.origin)
 			_ = o.replay(c) // the call is undone whatever it gives
 			c.undo()
 		}

@@ -33,6 +33,11 @@ func (a *alone) Apart(work, then func()) { a.errands = append(a.errands, work, t
 
 func (a *alone) Read(int, string, uint64) ([]byte, bool) { return nil, true }
 
+// Ask is answered as if nothing else were on its way.
+func (a *alone) Ask(question []byte) {
+	a.errands = append(a.errands, func() { nothingElse(a.runner, question) })
+}
+
 func (a *alone) Step(step *ledger.Step) int {
 	if step.Failed > 0 {
 		panic(string(step.Failures))
@@ -108,7 +113,7 @@ func startAlone(w *world, instances []component.Instance) *alone {
 	a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
 	config.Link, config.Instances = a, instances
 	var err error
-	a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false))
+	a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false, 0, Span{}))
 	w.must(err)
 	return a
 }

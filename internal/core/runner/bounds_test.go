@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -38,6 +39,20 @@ func (*farHost) Read(int, string, uint64) ([]byte, bool) { return nil, false }
 
 func (h *farHost) Apart(work, then func()) {
 	h.errands = append(h.errands, func() { work(); then() })
+}
+
+func (h *farHost) Ask(question []byte) {
+	h.errands = append(h.errands, func() { nothingElse(h.Runner, question) })
+}
+
+// nothingElse answers for a leader that has nothing more, and never will.
+func nothingElse(r *Runner, question []byte) {
+	idle := &ledger.Speculative{Metadata: ledger.Metadata{
+		View: &ledger.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]ledger.Account, len(r.units)),
+		Flows: make([]ledger.Flow, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
+	}}
+	answer, _ := Source{Speculative: idle, Host: r.Host, Now: math.MaxInt64}.Answer(question)
+	r.Answered(answer)
 }
 
 func (h *farHost) Now() time.Duration {
@@ -82,7 +97,7 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	h.Runner, err = New(Config{
 		Link: h, Graph: graph, Instances: program.Load(compiled, registry), Plan: &plan, Host: host,
 		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20, LargeBytes: 1 << 30,
-	}, AppendStart(nil, saved, &saved.View.Plan, host, false))
+	}, AppendStart(nil, saved, &saved.View.Plan, host, false, 0, Span{}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -181,8 +196,8 @@ func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
 	}
 	h.feed(2)
 	h.finish(func() {})
-	if strings.Count(h.failures, "limit of 1000000 timers") != 1 || len(h.timers) != 1 || h.timers[0].name != "2" {
-		t.Errorf("%d timers are set, and the failures are %q", len(h.timers), h.failures)
+	if strings.Count(h.failures, "limit of 1000000 timers") != 1 || len(u.pending) != 1 || u.pending[0].name != "2" {
+		t.Errorf("%d timers are set, and the failures are %q", len(u.pending), h.failures)
 	}
 }
 
@@ -202,11 +217,12 @@ func TestTimerNamesCountAsBytes(t *testing.T) {
 	h.mapper().Processor = longAlarm{}
 	h.feed(fit + 1)
 	h.finish(func() {})
-	if strings.Count(h.failures, "timers are at the limit of 64 MiB") != 1 || len(h.timers) != fit || h.stored < maxTimerBytes {
-		t.Fatalf("%d timers count as %d bytes, and the failures are %q", len(h.timers), h.stored, h.failures)
+	if strings.Count(h.failures, "timers are at the limit of 64 MiB") != 1 || len(h.units[1].pending) != fit || h.stored < maxTimerBytes {
+		t.Fatalf("%d timers count as %d bytes, and the failures are %q", len(h.units[1].pending), h.stored, h.failures)
 	}
-	for len(h.timers) > 0 {
+	for len(h.units[1].pending) > 0 {
 		h.Round(int64(time.Second))
+		pass(&h.errands, len(h.errands))
 	}
 	if h.stored != 0 || h.units[1].timerBytes != 0 || h.largest > stepBytes*9/8 {
 		t.Errorf("once all have fired they count as %d and %d bytes, and a step had %d", h.stored, h.units[1].timerBytes, h.largest)

@@ -49,7 +49,6 @@ func (u *unit) stop() {
 
 func (u *unit) goOn() {
 	u.stops--
-	u.unpark()
 	u.runner.wake(u)
 }
 

@@ -58,7 +58,6 @@ func (r *Runner) Fetched(c int, keys, stored [][]byte) {
 		}
 	}
 	u.fetching = false
-	u.unpark()
 	r.wake(u)
 }
 

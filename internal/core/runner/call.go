@@ -18,7 +18,7 @@ type call struct {
 	runner *Runner
 	scope
 
-	emitted []*window
+	emitted []emission
 	cells   []cellUndo
 	timers  []timerUndo
 	reports []string
@@ -33,20 +33,33 @@ type call struct {
 	missed, long bool
 }
 
+// emission is the value numbered seq.
+type emission struct {
+	*window
+	seq uint64
+}
+
 type cellUndo struct {
 	id    int32
 	holds holding
 }
 
 type timerUndo struct {
-	timer      *timer
-	due, asked int64
-	set        bool
+	timer *timer
+	setting
+	asked int64
 }
 
-func (c *call) open(u *unit) *call {
+// openFirst is open for a unit's beginning, which sees the present.
+func (c *call) openFirst(u *unit) *call {
+	c.open(u, new(u.beginning())).now = c.runner.now
+	return c
+}
+
+func (c *call) open(u *unit, origin *ledger.Origin) *call {
 	u.disturb()
-	c.unit, c.found, c.bytes, c.missed, c.long, c.evaluator.Spent = u, noCell, 0, false, false, 0
+	c.unit, c.found, c.missed, c.long = u, noCell, false, false
+	c.begin(origin, c.runner.now)
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
 	c.lost = nil
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
@@ -55,7 +68,7 @@ func (c *call) open(u *unit) *call {
 
 // charge counts the call's work toward its turn.
 func (c *call) charge() {
-	c.runner.work += callSteps + int(min(c.evaluator.Spent, quickSteps)) + c.bytes/bytesPerStep
+	c.runner.work += callSteps + int(min(c.evaluator.Spent, quickSteps)) + max(0, c.bytes-len(c.reports)*reportBytes)/bytesPerStep
 }
 
 // close keeps the call's changes or, if it failed, reports v instead. It returns false if the
@@ -69,15 +82,28 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 		c.undo()
 		return false
 	}
-	c.unit.touch()
+	if c.origin.Compare(&c.unit.last) != 0 {
+		c.unit.branches = 0
+	}
+	if c.unit.touch(); c.origin.Seq != ledger.BeginSeq {
+		c.unit.last, c.unit.clock = c.origin, max(c.origin.Now, c.unit.clock)
+	}
 	if err != nil {
 		c.undo()
 		c.fail(fmt.Sprint(err), t, v) // unlike err.Error, this survives an error that panics
 		return true
 	}
 	r.produced, c.unit.emitted = r.produced+c.bytes, c.unit.emitted || len(c.emitted) > 0
-	for _, w := range c.emitted {
-		r.announce(w)
+	origin := c.origin
+	if !c.unit.fine {
+		origin = origin.Coarse()
+	}
+	for _, e := range c.emitted {
+		e.runs.note(e.seq, origin.Step(c.unit.branches))
+		c.unit.branches++
+	}
+	for _, e := range c.emitted {
+		r.announce(e.window)
 	}
 	for _, undo := range c.cells {
 		c.unit.changeCell(undo.id)
@@ -108,7 +134,7 @@ func (c *call) undo() {
 	for i := len(c.timers) - 1; i >= 0; i-- {
 		undo := c.timers[i]
 		undo.timer.asked = undo.asked
-		c.runner.timers.set(undo.timer, undo.due, undo.set)
+		c.unit.pending.set(undo.timer, undo.setting)
 	}
 	for _, undo := range c.timers {
 		c.unit.tidyTimer(undo.timer)

@@ -45,7 +45,8 @@ type chainCode struct {
 
 // chainSite is what a run does if it has passed a site.
 type chainSite struct {
-	passes int
+	// Of its passes, noted have had their origins noted.
+	passes, noted int
 	// writes are positions in links.
 	writes []int
 	stores []keyStore
@@ -95,7 +96,7 @@ type keyStore struct {
 
 // isRoutine reports whether a unit's behaviour can be part of a chain.
 func (u *unit) isRoutine() bool {
-	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart {
+	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart || u.fine || u.live {
 		return false
 	}
 	switch u.instance.Processor.(type) {

@@ -16,6 +16,7 @@ func startWorld(t *testing.T, source string) *world {
 	w := newWorld(t, 1, Config{CacheBytes: 8 << 20, WindowBytes: 1 << 20, UnsavedBytes: 4 << 20, LargeBytes: 320 << 10})
 	compiled, err := program.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), kinds.Builtin(), nil)
 	w.must(err)
+	w.now = trialStart
 	w.deploy(compiled, program.Load(compiled, kinds.Builtin()), 1)
 	return w
 }

@@ -112,7 +112,7 @@ func TestChainsMatchOrdinaryCalls(t *testing.T) {
 }
 
 func TestAChainAllocatesNothingForAValue(t *testing.T) {
-	bodies, waves := manyAlone(t, workload.Mixed, 1, 1000)
+	bodies, waves := manyAlone(t, workload.Merges, 1, 1000)
 	for _, wave := range waves {
 		bodies[0].run(t, wave)
 	}

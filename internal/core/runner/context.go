@@ -16,17 +16,17 @@ const (
 
 func (c *call) Emit(port int, v component.Value) {
 	w := c.port(port)
-	c.push(w, v, c.measure(w.valueType, v))
+	c.push(w, v, c.measureEmitted(w, v))
 }
 
 func (c *call) Hand(v component.Value) {
 	w := c.outbox()
-	c.push(w, v, c.measure(w.valueType, v))
+	c.push(w, v, c.measureEmitted(w, v))
 }
 
 func (c *call) push(w *window, v component.Value, size int) {
 	w.made, w.fresh = append(w.made, item{value: v, size: size}), w.fresh+1
-	c.emitted = append(c.emitted, w)
+	c.emitted = append(c.emitted, emission{w, w.last()})
 }
 
 func (c *call) Load(key string) (component.Value, bool) {
@@ -42,7 +42,7 @@ func (c *call) Load(key string) (component.Value, bool) {
 func (c *call) Store(key string, v component.Value) {
 	c.checkStateKey(key)
 	c.spend(len(key))
-	c.measure(c.unit.instance.State, v)
+	c.measureStored(v)
 	c.write(key, v, present)
 }
 
@@ -83,21 +83,21 @@ func (c *call) SetTimer(name string, at time.Time) {
 		refuse("the names of the component's timers are at the limit of %d MiB", maxTimerBytes>>20)
 	}
 	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
-		c.setTimer(t, due, true)
+		c.setTimer(t, setting{due, c.orderOf(due), true})
 	}
 }
 
 func (c *call) CancelTimer(name string) {
 	if t := c.unit.timers[name]; t != nil {
-		c.setTimer(t, 0, false)
+		c.setTimer(t, setting{})
 	}
 }
 
-func (c *call) setTimer(t *timer, due int64, set bool) {
+func (c *call) setTimer(t *timer, to setting) {
+	c.timers = append(c.timers, timerUndo{t, t.setting, t.asked})
 	c.spend(t.size())
-	c.timers = append(c.timers, timerUndo{t, t.due, t.asked, t.set})
-	t.asked = due
-	c.runner.timers.set(t, due, set)
+	t.asked = to.due
+	c.unit.pending.set(t, to)
 }
 
 func (c *call) Timer(name string) (time.Time, bool) { return c.unit.timerDue(name) }

@@ -61,10 +61,47 @@ func readInheritance(in *wire.Reader) (left inheritance, err error) {
 	return left, err
 }
 
+// priming gives a Runner's units their present values. They take turns with one Primer, so that each builds on what
+// those before it have worked out, and the memory is that of one.
+type priming struct {
+	handover handover.Plan
+	primer   *handover.Primer
+	// primes is the unit that has the Primer, of the unprimed that have yet to finish with it.
+	primes   *unit
+	unprimed int
+}
+
+// takePrimer reports whether the unit may leave. Otherwise it is woken once it may.
+func (u *unit) takePrimer() bool {
+	r := u.runner
+	switch {
+	case !u.unprimed:
+		return true
+	case r.primes != nil:
+		u.block()
+		return false
+	case r.primer == nil:
+		r.primer = &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances}
+	}
+	r.primes = u
+	return true
+}
+
+// returnPrimer follows an errand. One that was given up may still be using the Primer, and one that failed may have left it half way.
+func (u *unit) returnPrimer(e *errand) {
+	if r := u.runner; r.primes == u {
+		if r.primes = nil; e.abandoned || len(e.results) > 0 && e.results[0].err != nil {
+			r.primer = nil
+		}
+		r.unblock()
+	}
+}
+
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
-func (u *unit) inherit(left inheritance, primer handover.Primer) (err error) {
+func (u *unit) inherit(left inheritance) (err error) {
 	if left.Plan.Due(u.index, u.version) {
-		u.primer, u.begun = &primer, false
+		u.unprimed, u.begun = true, false
+		u.runner.unprimed++
 	}
 	if earlier := left.Layouts[u.index]; earlier != nil && u.instance.State != nil {
 		u.layout = len(earlier)
@@ -77,8 +114,8 @@ func (u *unit) inherit(left inheritance, primer handover.Primer) (err error) {
 // are given exactly once, and before any other value.
 func (u *unit) firstCall() func(component.Context) error {
 	var primer *handover.Primer
-	if u.primer != nil {
-		primer = new(*u.primer) // it remembers, and an earlier errand may still have its own
+	if u.unprimed {
+		primer = u.runner.primer
 	}
 	act := !u.passive
 	return func(ctx component.Context) error {
@@ -97,7 +134,7 @@ func (u *unit) firstCall() func(component.Context) error {
 // hasFirstCall reports whether there is anything to do before the unit counts as begun.
 func (u *unit) hasFirstCall() bool {
 	_, begins := u.instance.Processor.(component.Beginner)
-	return begins || u.primer != nil
+	return begins || u.unprimed
 }
 
 func (u *unit) begin() {
@@ -107,17 +144,21 @@ func (u *unit) begin() {
 
 // beginWith makes the first call, and returns false if it must be made again.
 func (u *unit) beginWith(first func(*call) error) bool {
-	c := u.runner.call.open(u)
+	c := u.runner.call.openFirst(u)
 	err := first(c)
 	if !c.close(err, nil, nil) {
 		u.fetch()
 		return false
 	}
-	if err != nil && u.primer != nil && !u.passive {
+	if err != nil && u.unprimed && !u.passive {
 		u.passive = true
-	} else {
-		u.begun, u.primer = true, nil
-		u.unpark()
+		return true
 	}
+	if r := u.runner; u.unprimed {
+		if r.unprimed--; r.unprimed == 0 {
+			r.priming = priming{}
+		}
+	}
+	u.begun, u.unprimed = true, false
 	return true
 }

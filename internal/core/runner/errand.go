@@ -21,16 +21,21 @@ const errandTime = 5 * time.Millisecond
 type errand struct {
 	scope
 	// It makes the unit's first call, or else wakes it for alarms, or else gives it count values of inlet.
-	begins bool
-	first  func(component.Context) error
-	alarms []dueTimer
-	inlet  *inlet
-	input  int
-	from   *component.Type
-	values items
-	count  int
+	begins  bool
+	first   func(component.Context) error
+	alarms  []ring
+	inlet   *inlet
+	input   int
+	from    *component.Type
+	values  items
+	origins origins
+	// present is the time at which it left, and soonest the order of the first timer that it has set for then or before.
+	present, soonest int64
+	count            int
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
+	// misled is set if the last of those failed only as it was carried out.
+	misled bool
 
 	*notes
 	// The call in progress did those from firstAct on, and used keys. It has missed if one of those is not here.
@@ -102,17 +107,14 @@ const (
 	loses
 )
 
-// dueTimer is a timer as an errand left with it.
-type dueTimer struct {
-	name string
-	due  int64
-}
-
 // result is what one call did, or why it failed.
 type result struct {
 	acts  []act
 	bytes int
 	err   error
+	// The call had this origin, and saw the time now.
+	origin ledger.Origin
+	now    int64
 }
 
 var errAbandoned = errors.New("the call was given up")
@@ -121,11 +123,29 @@ var errAbandoned = errors.New("the call was given up")
 func (e *errand) run() {
 	clock := e.unit.runner.Link.Now
 	for n, began := 0, clock(); n < e.count && clock()-began < errandTime; n++ {
-		// An earlier call may have changed a timer that was due.
-		if e.alarms != nil && e.timers[e.alarms[n].name] > 0 || !e.attempt(n) {
+		if !e.prepare(n) || !e.attempt(n) {
 			return
 		}
 	}
+}
+
+// prepare readies call number n, unless a timer goes before it, or an earlier call has changed its own.
+func (e *errand) prepare(n int) bool {
+	switch {
+	case e.begins:
+		e.begin(new(e.unit.beginning()), e.present)
+		e.now = e.present
+		return true
+	case e.alarms != nil:
+		alarm := &e.alarms[n]
+		e.begin(&alarm.origin, e.present)
+		e.ring(alarm)
+		return e.timers[alarm.name] == 0 && e.soonest > alarm.origin.Time
+	}
+	origin, count := e.origins.peek()
+	e.origins.skip(1, &origin)
+	e.begin(&origin, e.present)
+	return count > 0 && !e.unit.isOverdue(e.soonest, &origin)
 }
 
 // attempt makes call number n, and reports whether to go on. After one that has missed a key, the
@@ -134,7 +154,7 @@ func (e *errand) attempt(n int) bool {
 	e.mu.Lock()
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
-	e.bytes, e.firstAct, e.keys, e.evaluator.Spent = 0, len(e.acts), e.keys[:0], 0
+	e.firstAct, e.keys = len(e.acts), e.keys[:0]
 	err := guard(func() error { return e.call(n) })
 	if err != nil {
 		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
@@ -150,7 +170,7 @@ func (e *errand) attempt(n int) bool {
 		e.lacks = nil
 		return len(e.needs) < lookAhead
 	}
-	e.results, e.long = append(e.results, result{e.acts[e.firstAct:], e.bytes, err}), e.evaluator.Spent > quickSteps
+	e.results, e.long = append(e.results, result{e.acts[e.firstAct:], e.bytes, err, e.origin, e.now}), e.evaluator.Spent > quickSteps
 	e.made += e.bytes
 	return e.made < stepBytes
 }
@@ -174,7 +194,7 @@ func (e *errand) call(n int) error {
 
 // replay carries out a result.
 func (o result) replay(c *call) error {
-	if o.err != nil {
+	if c.now = o.now; o.err != nil {
 		return o.err
 	}
 	return guard(func() error {
@@ -242,7 +262,7 @@ func (e *errand) Emit(port int, v component.Value) { e.push(e.port(port), v) }
 func (e *errand) Hand(v component.Value)           { e.push(e.outbox(), v) }
 
 func (e *errand) push(w *window, v component.Value) {
-	e.do(act{verb: emits, window: w, value: v, number: int64(e.measure(w.valueType, v))})
+	e.do(act{verb: emits, window: w, value: v, number: int64(e.measureEmitted(w, v))})
 }
 
 func (e *errand) Load(key string) (v component.Value, found bool) {
@@ -282,7 +302,7 @@ func (e *errand) Missed() bool { return e.missed }
 func (e *errand) Store(key string, v component.Value) {
 	e.checkStateKey(key)
 	e.spend(len(key))
-	e.measure(e.unit.instance.State, v)
+	e.measureStored(v)
 	e.do(act{verb: stores, name: key, value: v})
 }
 
@@ -304,7 +324,9 @@ func (e *errand) SetTimer(name string, at time.Time) {
 	} else if last := e.acts[n-1]; last.verb == sets && last.number == a.number {
 		a.due = last.due
 	}
-	e.spend(len(name) + timerOverhead)
+	if e.spend(len(name) + timerOverhead); a.due <= e.present {
+		e.soonest = min(e.soonest, e.orderOf(a.due))
+	}
 	e.do(a)
 }
 

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -81,7 +82,20 @@ func (r *Runner) Feed(number uint64, chunk ledger.Chunk) error {
 	if f.needs.Fetch(); chunk.First != w.last()+1 {
 		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
 	}
+	seq, shared := chunk.First, cmp.Or(w.shared, w)
+	for count, origin := range chunk.Runs() {
+		origin = origin.Corrected(&r.Clock, chunk.Epoch)
+		w.runs.note(seq, origin)
+		if news := max(seq, shared.promised+1); news < seq+uint64(count) && !shared.local {
+			r.surprise.Lower(origin.After(news - seq))
+		}
+		seq, r.seen = seq+uint64(count), max(r.seen, origin.Now)
+	}
+	if !shared.local { // a reader's own feed may be ahead of the others'
+		shared.promised = max(shared.promised, chunk.Last())
+	}
 	w.add(chunk.Values, chunk.Count)
+	r.unblock()
 	r.fed += chunk.Count
 	r.announce(w)
 	return nil

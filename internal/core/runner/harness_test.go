@@ -64,6 +64,13 @@ type world struct {
 	config Config
 	now    int64
 	clock  time.Duration
+	down   Span
+	// trips counts the trips that runners have made to the leader for keys.
+	trips int
+	// far takes away their replicas, and has the leader give all the keys that they ask for.
+	far bool
+	// placement, unless nil, is that of the next plan.
+	placement []byte
 
 	disk           memory
 	saved, replica *ledger.Ledger
@@ -79,6 +86,7 @@ type world struct {
 
 type proposal struct {
 	record []byte
+	time   int64
 	// saved, unless nil, is called once the record is.
 	saved func()
 }
@@ -105,11 +113,12 @@ func (w *world) must(err error) {
 }
 
 func (w *world) propose(record []byte, saved func()) ledger.Result {
+	w.speculative.Time = w.now
 	result, rejection := w.speculative.Apply(record)
 	if w.Helper(); rejection != nil {
 		w.Fatal(rejection)
 	}
-	w.log = append(w.log, proposal{record, saved})
+	w.log = append(w.log, proposal{record, w.now, saved})
 	return result
 }
 
@@ -122,7 +131,7 @@ func (w *world) last() uint64 { return uint64(len(w.log)) + 1 }
 // apply takes a ledger up to an index.
 func (w *world) apply(l *ledger.Ledger, index uint64) {
 	for l.Index < index {
-		entry := wire.AppendBytes(ledger.BeginEntry(nil, 0, 0), w.log[l.Index-1].record)
+		entry := wire.AppendBytes(ledger.BeginEntry(nil, w.log[l.Index-1].time, 0), w.log[l.Index-1].record)
 		l.Apply(l.Index+1, term, entry, func(_ ledger.Result, rejection *ledger.Rejection) {
 			if rejection != nil {
 				w.Fatalf("the tip accepted what the log rejects: %v", rejection)
@@ -178,6 +187,12 @@ func (w *world) deploy(program *shape.Program, instances []component.Instance, h
 // replan places the components at random. Steps that are still on their way are lost.
 func (w *world) replan(hosts int) { w.correct(hosts, 0) }
 
+// place is replan with a host for each component, counting from 1, or 0 for none.
+func (w *world) place(hosts ...byte) {
+	w.placement = hosts
+	w.replan(int(slices.Max(hosts)))
+}
+
 // correct is replan with a step of the time.
 func (w *world) correct(hosts int, by time.Duration) {
 	w.now += int64(by)
@@ -189,15 +204,18 @@ func (w *world) correct(hosts int, by time.Duration) {
 	for range w.speculative.Graph.Nodes {
 		plan.Placement = append(plan.Placement, byte(1+w.random.IntN(hosts)))
 	}
+	if w.placement != nil {
+		plan.Placement, w.placement = w.placement, nil
+	}
 	w.command(ledger.Command{Plan: plan})
 	w.save(w.last())
 	w.sites = nil
 	for _, host := range plan.Hosts {
-		s := &site{world: w, stores: w.random.IntN(2) == 0, supplies: map[uint64]*supply{}}
+		s := &site{world: w, stores: w.random.IntN(2) == 0 && !w.far, supplies: map[uint64]*supply{}}
 		config := w.config
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
 		var err error
-		s.Runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0))
+		s.Runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down))
 		w.must(err)
 		w.sites = append(w.sites, s)
 	}
@@ -233,6 +251,7 @@ func (w *world) runUntil(end int64) {
 		w.save(w.last())
 		for _, s := range w.sites {
 			s.pump()
+			s.hurry()
 			due, timed := s.NextTimer()
 			busy = busy || timed && due <= end || s.Ready(w.now) || len(s.up)+len(s.down)+len(s.aside) > 0
 			pass(&s.down, len(s.down))
@@ -343,7 +362,10 @@ func (s *site) Read(c int, key string, floor uint64) ([]byte, bool) {
 
 // Fetch answers only some of the keys, as a leader does when they are large.
 func (s *site) Fetch(c int, keys []string) {
-	keys = slices.Clone(keys[:1+s.world.random.IntN(len(keys))])
+	if s.world.trips++; !s.world.far {
+		keys = keys[:1+s.world.random.IntN(len(keys))]
+	}
+	keys = slices.Clone(keys)
 	s.up = append(s.up, func() {
 		var asked, stored [][]byte
 		for _, key := range keys {
@@ -351,6 +373,29 @@ func (s *site) Fetch(c int, keys []string) {
 		}
 		s.down = append(s.down, func() { s.Fetched(c, asked, stored) })
 	})
+}
+
+func (s *site) Ask(question []byte) {
+	s.up = append(s.up, func() {
+		w := s.world
+		answer, ok := Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Now: w.now}.Answer(question)
+		s.down = append(s.down, func() {
+			if !ok || !s.Answered(answer) {
+				w.Fatal("a question or its answer makes no sense")
+			}
+		})
+	})
+}
+
+// hurry ends the pauses between questions, since the world's time hardly moves.
+func (s *site) hurry() {
+	for _, u := range s.inquirers {
+		if u.blocked && !u.asking && u.askAt > s.now {
+			u.askAt = 0
+			u.setAlarm()
+			s.wake(u)
+		}
+	}
 }
 
 // Apart takes as long as messages from the leader do, to start and again to end.

@@ -76,6 +76,7 @@ func (m *model) act(s *site) {
 		}
 	case 1, 2, 3:
 		m.now += random.Int64N(3)
+		s.hurry()
 		s.Round(m.now)
 	case 4, 5:
 		pass(&s.up, random.IntN(12))

@@ -31,6 +31,8 @@ type Link interface {
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)
 	// Fetch asks the leader for keys, which come back through Runner.Fetched.
 	Fetch(c int, keys []string)
+	// Ask has the leader give a question to Source.Answer. The answer comes back through Runner.Answered.
+	Ask(question []byte)
 	// Now reads a steady clock. It may be called from Apart's work.
 	Now() time.Duration
 	// Apart runs work, which may never end, away from the loop, and then runs then on it.
@@ -47,6 +49,8 @@ type Config struct {
 	Host      ledger.Host
 	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
 	Margin time.Duration
+	// Slack is how long before it was sent a value's time may be, since its log entry had begun.
+	Slack time.Duration
 
 	// CacheBytes may be changed between rounds.
 	CacheBytes, WindowBytes, UnsavedBytes int
@@ -82,12 +86,15 @@ type Runner struct {
 	feeds
 
 	layouts []vm.Layout
-	timers  timerHeap
+	alarms  alarms
 	cache   cache
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
 	round
+	ordering
+	priming
+	paging
 	overseer
 	*draft
 	shipper
@@ -111,6 +118,7 @@ func New(config Config, start []byte) (*Runner, error) {
 		shared: map[int]*window{}, feeds: feeds{ownFeeds: map[uint64]*feed{}}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
+	r.surprise = ledger.LastOrigin
 	return r, r.readStart(start)
 }
 
@@ -120,9 +128,9 @@ func (r *Runner) Round(now int64) (calls int) {
 	if r.Taken = 0; !r.Ready(now) {
 		return 0
 	}
-	r.rounds, r.call.now = r.rounds+1, max(r.call.now, now)
+	r.rounds, r.now = r.rounds+1, max(r.now, now)
 	r.draft = spareDrafts.Get().(*draft)
-	r.fireTimers()
+	r.ringAlarms()
 	rested := r.spreadChains()
 	share := max(r.Intake/max(1, r.countReady()), 1)
 	r.runReady(r.resume, len(r.units), share)
@@ -134,6 +142,9 @@ func (r *Runner) Round(now int64) (calls int) {
 			r.wake(u)
 		}
 	}
+	if len(r.touched)+len(r.step.Takes) > 0 {
+		r.unblock()
+	}
 	r.submit()
 	r.settleWindows()
 	calls = r.calls
@@ -141,6 +152,8 @@ func (r *Runner) Round(now int64) (calls int) {
 	r.evict()
 	r.dispatch()
 	r.resumeDeferred()
+	r.inquire()
+	r.askForPage()
 	return calls
 }
 
@@ -191,12 +204,15 @@ func (r *Runner) Ready(now int64) bool {
 	return r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units))
 }
 
-// NextTimer returns the Body's time at which a timer can next fire.
+// NextTimer returns the Body's time at which there is next something to do.
 func (r *Runner) NextTimer() (due int64, set bool) {
-	if len(r.timers) == 0 || r.unsavedBytes >= r.StepCredit {
+	switch {
+	case r.unsavedBytes >= r.StepCredit || len(r.alarms) == 0 && !r.wantsPage:
 		return 0, false
+	case r.wantsPage && (len(r.alarms) == 0 || r.pagedAt < r.alarms[0].wakeAt):
+		return r.pagedAt + 1, true
 	}
-	return r.timers[0].firesAt, true
+	return r.alarms[0].wakeAt, true
 }
 
 // Saved says that this Runner's first steps are saved, by the given log index.

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 const (
-	// callBytes bounds everything that one call emits and stores.
-	callBytes      = 24 << 20
-	estimatedBytes = 512 << 10
+	// callBytes bounds what one call adds to a step, and largeCallBytes its large values, which the step only names.
+	callBytes, largeCallBytes = 24 << 20, 96 << 20
+	estimatedBytes            = 512 << 10
 	// maxKeyBytes bounds a state key or a timer's name.
 	maxKeyBytes = 4 << 10
 	// A value whose estimated size is past hopelessBytes is not encoded to find the true one.
@@ -23,11 +25,35 @@ const (
 // scope is the part of a component.Context that is the same on the loop and apart: the time, and the limits of a call.
 type scope struct {
 	unit *unit
-	now  int64
-	// bytes is about how much the call has made.
-	bytes     int
-	scratch   []byte
-	evaluator component.Evaluator
+	// origin is that of the call, which sees the time now. ringing is set if it is for a timer.
+	origin  ledger.Origin
+	now     int64
+	ringing bool
+	// bytes is about how much the call has made. Of that, large is in values that travel as blobs.
+	bytes, large int
+	scratch      []byte
+	evaluator    component.Evaluator
+}
+
+// begin readies the scope for a call, at the present time.
+func (s *scope) begin(origin *ledger.Origin, present int64) {
+	s.origin, s.now, s.ringing = *origin, s.unit.timeAt(origin.Now, present), false
+	s.bytes, s.large, s.evaluator.Spent = 0, 0, 0
+}
+
+// ring makes the call one for a timer, which is never early.
+func (s *scope) ring(alarm *ring) { s.now, s.ringing = max(s.now, alarm.firesAt), true }
+
+// orderOf returns the place of a timer among the origins, as far after the call's own as it is due after now.
+func (s *scope) orderOf(due int64) int64 {
+	wait := time.Unix(0, due).Sub(s.Now())
+	switch {
+	case s.unit.live || s.origin.Seq == ledger.BeginSeq:
+		return max(due, s.now) - int64(s.unit.runner.Margin)
+	case s.ringing && wait > 0:
+		wait = max(wait, leastTick)
+	}
+	return unixNano(time.Unix(0, s.origin.Now).Add(wait))
 }
 
 func (s *scope) Now() time.Time { return time.Unix(0, s.now) }
@@ -80,15 +106,26 @@ func checkKey(key string) {
 	}
 }
 
+func (s *scope) measureEmitted(w *window, v component.Value) int {
+	if s.unit.fine {
+		s.spend(originBytes + len(s.origin.Path))
+	}
+	return s.measure(w.valueType, v, 0)
+}
+
+func (s *scope) measureStored(v component.Value) {
+	s.measure(s.unit.instance.State, v, value.Wrapping)
+}
+
 // measure pays for a value and returns its size: estimated, which can be out by four times either
-// way, until the call comes near enough to a limit for that to matter.
-func (s *scope) measure(t *component.Type, v component.Value) int {
+// way, until the call comes near enough to a limit for that to matter. It may pass those by spare.
+func (s *scope) measure(t *component.Type, v component.Value, spare int) int {
 	size := v.Size()
-	if err := v.CheckItems(); err != nil {
-		refuse("%w", err)
+	if size > value.MaxItems && v.CountItems() > value.MaxItems+spare {
+		refuse("%w", value.ErrTooManyItems)
 	}
 	if s.unit.instance.Unchecked && size <= hopelessBytes {
-		if err := t.Check(v); err != nil {
+		if err := t.CheckType(v); err != nil {
 			refuse("the component made a value that does not have its type: %w", err)
 		}
 	}
@@ -96,16 +133,21 @@ func (s *scope) measure(t *component.Type, v component.Value) int {
 		s.scratch = t.Append(s.scratch[:0], v)
 		size = len(s.scratch)
 	}
-	if size > shape.MaxValueBytes {
+	if size > shape.MaxValueBytes+spare {
 		refuse("a value of %d bytes is over the limit of %d MiB", size, shape.MaxValueBytes>>20)
+	}
+	if size > max(s.unit.runner.LargeBytes, estimatedBytes) {
+		s.large += size
 	}
 	s.spend(size)
 	return size
 }
 
 func (s *scope) spend(bytes int) {
-	if s.bytes += bytes + 1; s.bytes > callBytes {
+	if s.bytes += bytes + 1; s.bytes-s.large > callBytes {
 		refuse("one value led to more than %d MiB of output and state", callBytes>>20)
+	} else if s.large > largeCallBytes {
+		refuse("one value led to more than %d MiB of large values", largeCallBytes>>20)
 	}
 }
 

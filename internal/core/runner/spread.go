@@ -56,11 +56,11 @@ func (r *Runner) spreadChains() (rested []*unit) {
 		r.waves = append(r.waves, new(fedWave))
 	}
 	waves := r.waves[:len(heads)]
-	for i, u := range heads {
-		w, in := waves[i], u.waiting[0]
+	for i, next := range heads {
+		w, in := waves[i], next.inlet
 		w.inlet, w.count = in, in.available()
 		part := func(whole int) int { return int(1 + uint64(whole)*w.count/total) }
-		w.begin(u.chain, in.window.after(in.cursor), min(turnSteps, part(spreadSteps)), part(r.room()/2))
+		w.begin(in.unit.chain, in.window.after(in.cursor), in.origins(next.limit), min(turnSteps, part(spreadSteps)), part(r.room()/2))
 		w.apart = true
 	}
 	r.takeAtOnce(slices.SortedStableFunc(slices.Values(waves), func(a, b *fedWave) int { return cmp.Compare(b.count, a.count) }))
@@ -68,18 +68,16 @@ func (r *Runner) spreadChains() (rested []*unit) {
 		in, u := w.inlet, w.inlet.unit
 		w.deliver()
 		in.cursor += uint64(w.done)
-		if u.took(in, w.done); !w.refused {
-			if u.rotate(in.available() > 0); len(u.waiting) == 0 || u.waiting[0] == in {
-				r.lull(u)
-				rested = append(rested, u)
-			}
+		if u.took(in, w.done); !w.refused && (len(u.waiting) == 0 || u.waiting[0] == in) {
+			r.lull(u)
+			rested = append(rested, u)
 		}
 	}
 	r.keepTime()
 	return rested
 }
 
-func (r *Runner) fedHeads() (heads []*unit, total uint64) {
+func (r *Runner) fedHeads() (heads []choice, total uint64) {
 	if r.fed < cmp.Or(r.SpreadValues, spreadValues) {
 		return nil, 0
 	}
@@ -91,7 +89,9 @@ func (r *Runner) fedHeads() (heads []*unit, total uint64) {
 		}
 		r.fed += int(min(u.waiting[0].available(), spreadValues))
 		if u.begun && u.mayRun() && !u.runsApart() && u.errand == nil && u.chain.isClear() {
-			heads, total = append(heads, u), total+u.waiting[0].available()
+			if next, any := u.choose(); any && next.inlet != nil && !next.inlet.window.local {
+				heads, total = append(heads, next), total+next.inlet.available()
+			}
 		}
 	}
 	return heads, total
@@ -109,8 +109,8 @@ func (r *Runner) takeAtOnce(waves []*fedWave) {
 				fault.Store(&caught)
 			}
 		}()
-		h.machine.Now, h.machine.Arena, h.machine.Allowance = r.call.now, &h.arena, quickSteps
-		w.take(&h.machine, w.count, roundBytes)
+		h.machine.Arena, h.machine.Allowance = &h.arena, quickSteps
+		w.take(&h.machine, roundBytes)
 	}
 	work := func(h *hand) {
 		for i := int(next.Add(1)); i <= len(waves); i = int(next.Add(1)) {

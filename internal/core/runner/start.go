@@ -3,7 +3,6 @@ package runner
 import (
 	"cmp"
 
-	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -14,23 +13,29 @@ const (
 	preloadTotalBytes = 1 << 20
 )
 
-// AppendStart encodes where a plan's components on one host stand. It must be called
-// before any step has been accepted in this epoch.
-func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledger.Host, preload bool) []byte {
+// AppendStart encodes where a plan's components on one host stand. It must be called before any step has been
+// accepted in this epoch, which began at a time of the Body's. That was down before the leader's term.
+func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledger.Host, preload bool, began int64, down Span) []byte {
 	dst = wire.AppendUints(dst, saved.Index)
 	dst = wire.AppendUints(appendInheritance(dst, saved, plan, host), saved.Steps)
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, began), down.From), down.Until)
 	budget := int64(preloadTotalBytes)
+	var timed []byte
 	for c, node := range saved.Graph.Nodes {
 		if on, _ := plan.HostOf(c); on != host {
 			continue
 		}
 		account := saved.Accounts[c]
 		dst = wire.AppendBool(wire.AppendUints(dst, account.Version), account.Begun)
+		dst = wire.AppendUints(wire.AppendInt(dst, account.Clock), account.ClockEpoch)
 		dst = wire.AppendUints(dst, saved.Cursors[node.In:node.In+node.Ins]...)
 		for _, flow := range saved.Flows[node.Out : node.Out+node.Outs] {
 			dst = wire.AppendBool(wire.AppendUints(dst, flow.Head), flow.Watched)
 		}
-		dst = appendPairs(dst, saved.Timers(c))
+		due, _ := saved.FirstDue(c)
+		if dst = wire.AppendInt(wire.AppendBool(dst, account.Timers > 0), due); account.Timers > 0 {
+			timed = wire.AppendBytes(wire.AppendUints(timed, uint64(c)), "")
+		}
 
 		var state []ledger.Pair
 		whole := account.Bytes == 0
@@ -40,6 +45,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledge
 		}
 		dst = appendPairs(wire.AppendBool(dst, whole), state)
 	}
+	dst, _ = appendTimers(dst, saved, new(wire.NewReader(timed)), firstPageBytes)
 	return dst
 }
 
@@ -56,12 +62,12 @@ func (r *Runner) readStart(start []byte) error {
 	in := wire.NewReader(start)
 	r.readFloor = in.Uint()
 	left, err := readInheritance(&in)
-	r.firstVersion = in.Uint()
-	primer := handover.Primer{Plan: left.Plan, Components: r.graph.Components, Instances: r.Instances}
+	r.firstVersion, r.planned, r.down = in.Uint(), in.Int(), Span{in.Int(), in.Int()}
+	r.handover = left.Plan
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {
 			r.units[c] = r.readUnit(&in, c)
-			err = cmp.Or(err, r.units[c].inherit(left, primer))
+			err = cmp.Or(err, r.units[c].inherit(left))
 			r.units[c].readState(&in)
 			r.units[c].begun = r.units[c].begun || !r.units[c].hasFirstCall()
 		}
@@ -74,8 +80,11 @@ func (r *Runner) readStart(start []byte) error {
 			r.connect(u)
 		}
 	}
+	r.findMeetings()
 	r.joinChains()
-	r.openFeeds()
+	if r.openFeeds(); !r.readTimers(&in) {
+		return wire.ErrMalformed
+	}
 	return nil
 }
 
@@ -83,9 +92,13 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	node := r.graph.Nodes[c]
 	u := newUnit(r, c)
 	u.version, u.begun = in.Uint(), in.Bool()
+	if clock, epoch := in.Int(), in.Uint(); clock != 0 && !u.live {
+		u.clock = r.Clock.Corrected(clock, epoch)
+	}
 	u.inlets = make([]inlet, node.Ins)
 	for i := range u.inlets {
-		u.inlets[i] = inlet{unit: u, edge: node.In + i, cursor: in.Uint()}
+		u.inlets[i] = inlet{unit: u, edge: node.In + i, branch: r.graph.Branch(node.In + i), cursor: in.Uint()}
+		u.live = u.live || r.graph.ClosesLoop(node.In+i) // or a quick loop would never catch up
 	}
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 		w := &window{stream: stream, local: true, writer: u}
@@ -94,13 +107,8 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		u.outlets = append(u.outlets, w)
 		r.shared[stream] = w
 	}
-	for range in.Count() {
-		name, stored := string(in.Bytes()), wire.NewReader(in.Bytes())
-		t := u.timer(name)
-		t.stored, t.asked = true, stored.Int()
-		t.inherited = u.corrected(t.asked, stored.Uint())
-		r.timers.set(t, t.inherited, u.instance.Err == nil)
-	}
+	u.loading = in.Bool() && u.instance.Err == nil
+	u.savedDue, u.checksDue = in.Int(), u.loading
 	return u
 }
 

@@ -32,7 +32,7 @@ func (d *draft) giveBack() {
 	}
 	d.step.Reset()
 	clear(d.touched)
-	d.buffer, d.touched, d.wave = d.buffer[:0], d.touched[:0], wave{rows: d.wave.rows}
+	d.buffer, d.touched, d.wave = d.buffer[:0], d.touched[:0], wave{rows: d.wave.rows, runs: d.wave.runs}
 	spareDrafts.Put(d)
 }
 
@@ -89,6 +89,15 @@ func (r *Runner) compose(units []*unit) *ledger.Step {
 			}
 		}
 		part := ledger.Part{Component: u.index}
+		if u.keepsClock {
+			part.Clock = u.clock
+		}
+		if u.keepsClock && u.live { // an edit may end that
+			part.Clock = r.now - int64(r.Margin)
+		}
+		if len(u.pending) > 0 {
+			part.Due = u.pending[0].order
+		}
 		r.addCells(u, &part)
 		r.addTimers(u, &part)
 		step.Parts = append(step.Parts, part)
@@ -117,9 +126,18 @@ func (r *Runner) addEmission(w *window) {
 		return
 	}
 	written := w.unconsumed()
+	origins := r.originsOf(w.stream, w.runs, w.last()+1-uint64(written), w.last())
 	r.step.Emissions = append(r.step.Emissions,
-		ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written))})
+		ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written)), Origins: origins})
 	w.fresh = 0
+}
+
+func (r *Runner) originsOf(stream int, rs runs, first, last uint64) []byte {
+	start := len(r.buffer)
+	if r.graph.HasOrigins(stream) {
+		r.buffer = rs.append(r.buffer, first, last)
+	}
+	return r.buffer[start:]
 }
 
 // rowsAfter returns a window's last values in one piece, and leaves none of them decoded.

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"container/heap"
 	"errors"
 	"slices"
@@ -13,17 +12,18 @@ import (
 )
 
 const (
-	// timersPerRound keeps a burst of due timers from holding up values.
-	timersPerRound = 1024
 	// timerOverhead is about what a timer takes in a step or on disk, beyond its name.
 	timerOverhead = 16
+	// After a missing key, up to timersAhead are tried for theirs, until idleProbes in a row have needed none.
+	timersAhead, idleProbes = 4 * lookAhead, 16
+	// A timer that sets another moves its unit's clock by leastTick, so that a quick one catches up with the present.
+	leastTick = time.Millisecond
 )
 
 type timer struct {
 	unit *unit
 	name string
-	due  int64
-	set  bool
+	setting
 	// asked is when the component set it for, which is due unless the time was corrected since.
 	asked int64
 	// inherited is the due that an earlier epoch left. Another clock set that, so firesAt adds the margin to it.
@@ -32,6 +32,12 @@ type timer struct {
 	stored bool
 	dirty  bool
 	slot   int // in the heap, plus one
+}
+
+type setting struct {
+	// order is due as the Time of an origin.
+	due, order int64
+	set        bool
 }
 
 func (t *timer) size() int { return len(t.name) + timerOverhead }
@@ -81,23 +87,12 @@ func (u *unit) timerDue(name string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-func (r *Runner) fireTimers() {
-	r.turnEnd = r.work + turnSteps
-	for n := 0; n < timersPerRound && len(r.timers) > 0 && r.inTurn(); n++ {
-		t := r.timers[0]
-		if t.firesAt > r.call.now {
-			return
-		}
-		u, due := t.unit, t.due
-		if u.mayRun() && !u.begun && !u.runsApart() && u.errand == nil {
-			u.begin() // which may move the timer
-		} else if !u.mayRun() || u.runsApart() || u.errand != nil {
-			u.park(t)
-			r.wake(u)
-		} else {
-			u.fire(t, func(c *call) error { return guard(func() error { return u.wakeUp(c, t.name, due) }) })
-		}
+// dueTimer returns the unit's first timer, if that is due.
+func (u *unit) dueTimer() *timer {
+	if len(u.pending) == 0 || u.pending[0].firesAt > u.runner.now {
+		return nil
 	}
+	return u.pending[0]
 }
 
 func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {
@@ -108,44 +103,69 @@ func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {
 	return waker.Wake(ctx, name, time.Unix(0, due))
 }
 
+// ring is the call for one timer.
+type ring struct {
+	name         string
+	due, firesAt int64
+	origin       ledger.Origin
+}
+
+// ringOf returns the call for a timer that follows a call of the origin last, and goes before one of the origin next.
+func (u *unit) ringOf(t *timer, last, next *ledger.Origin) ring {
+	origin := u.originOf(t, last)
+	now := max(origin.Now, last.Now, u.clock)
+	origin.Lower(*next)
+	origin.Now = now
+	return ring{t.name, t.due, t.firesAt, origin}
+}
+
 // fire makes the call for a timer, and returns false if it must be made again.
-func (u *unit) fire(t *timer, wake func(*call) error) bool {
-	due, timers := t.due, &u.runner.timers
-	timers.set(t, 0, false)
-	wasDirty := t.dirty
+func (u *unit) fire(alarm *ring, wake func(*call) error) bool {
+	t := u.timers[alarm.name]
+	was, wasDirty := t.setting, t.dirty
+	u.pending.set(t, setting{})
 	t.dirty = true // keeps the timer known if the call is undone
-	c := u.runner.call.open(u)
+	c := u.runner.call.open(u, &alarm.origin)
+	c.ring(alarm)
 	done := c.close(wake(c), nil, nil)
-	t.dirty = wasDirty
-	if done {
+	if t.dirty = wasDirty; done {
 		u.runner.produced += t.size()
 		u.changeTimer(t)
-		return true
+	} else {
+		u.pending.set(t, was)
 	}
-	timers.set(t, due, true)
-	u.park(t)
-	u.fetch()
-	u.runner.wake(u)
-	return false
+	return done
 }
 
-// park takes a due timer out of the heap until the unit can take it, or it is let go.
-func (u *unit) park(t *timer) {
-	heap.Remove(&u.runner.timers, t.slot-1)
-	u.parked = append(u.parked, t)
-}
-
-func (t *timer) isParked() bool { return t.set && t.slot == 0 }
-
-// unpark leaves the timers of a unit that runs apart for its errands.
-func (u *unit) unpark() {
-	if u.runsApart() || u.errand != nil {
+// fireHere fires a timer on the loop.
+func (u *unit) fireHere(t *timer, next *ledger.Origin) {
+	alarm := u.ringOf(t, &u.last, next)
+	if u.fire(&alarm, func(c *call) error { return guard(func() error { return u.wakeUp(c, alarm.name, alarm.due) }) }) {
 		return
 	}
-	for _, t := range u.parked {
-		u.runner.timers.set(t, t.due, t.set)
+	if len(u.runner.cache.missing.keys) > 0 {
+		u.probeTimers(&alarm.origin)
 	}
-	u.parked = nil
+	u.fetch()
+}
+
+// probeTimers is probe for timers, due or not. Each sees what those before it did, since one may set the next.
+func (u *unit) probeTimers(origin *ledger.Origin) {
+	r := u.runner
+	c := r.call.open(u, origin)
+	for n, idle := 0, 0; n < timersAhead && idle < idleProbes && len(u.pending) > 0 && c.bytes < stepBytes && r.work < r.turnEnd+2*turnSteps; n++ {
+		t, known := u.pending[0], len(r.cache.missing.keys)
+		due := t.due
+		c.now, c.evaluator.Spent = max(c.now, t.firesAt), 0
+		_ = guard(func() error { // the calls are undone whatever they give
+			c.setTimer(t, setting{})
+			return u.wakeUp(c, t.name, due)
+		})
+		if r.work, idle = r.work+callSteps+int(min(c.evaluator.Spent, quickSteps)), idle+1; len(r.cache.missing.keys) > known {
+			idle = 0
+		}
+	}
+	c.undo()
 }
 
 // Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
@@ -154,24 +174,24 @@ func (r *Runner) Hold(components []int) {
 		if u != nil {
 			u.disturb()
 			_, u.held = slices.BinarySearch(components, c)
-			if u.unpark(); len(u.waiting)+len(u.parked) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
+			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
 				r.wake(u)
 			}
 		}
 	}
 }
 
-// timerHeap orders the timers that are set by when they fire.
+// timerHeap orders the timers that a unit has set by when they fire.
 type timerHeap []*timer
 
-func (h *timerHeap) set(t *timer, due int64, set bool) {
-	if t.due, t.firesAt, t.set = due, due, set; due == t.inherited {
-		t.firesAt = t.unit.runner.withMargin(due)
+func (h *timerHeap) set(t *timer, to setting) {
+	if t.setting, t.firesAt = to, to.due; to.due == t.inherited {
+		t.firesAt = t.unit.runner.withMargin(to.due)
 	}
 	switch {
-	case set && t.slot == 0:
+	case to.set && t.slot == 0:
 		heap.Push(h, t)
-	case set:
+	case to.set:
 		heap.Fix(h, t.slot-1)
 	case t.slot != 0:
 		heap.Remove(h, t.slot-1)
@@ -185,7 +205,7 @@ func (h timerHeap) Less(i, j int) bool {
 	if a.firesAt != b.firesAt {
 		return a.firesAt < b.firesAt
 	}
-	return cmp.Or(cmp.Compare(a.unit.index, b.unit.index), strings.Compare(a.name, b.name)) < 0
+	return a.name < b.name
 }
 
 func (h timerHeap) Swap(i, j int) {

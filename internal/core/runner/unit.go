@@ -3,10 +3,10 @@ package runner
 import (
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -42,8 +42,10 @@ type unit struct {
 	// passive is set if acting on the primer's values has failed. They then only fill its slots.
 	passive    bool
 	timers     map[string]*timer
-	timerBytes int      // of their names
-	parked     []*timer // due, but the unit cannot take them on the loop
+	timerBytes int // of their names
+	// lastLoaded is the last that came, while it is loading.
+	lastLoaded *timer
+	savedDue   int64
 	absence
 }
 
@@ -51,14 +53,17 @@ type unit struct {
 type turnState struct {
 	runner *Runner
 	index  int
-	// waiting holds the inlets that may have values, in the order in which they get a turn.
+	// waiting holds the inlets that have values, oldest first.
 	waiting []*inlet
+	pending timerHeap
+	sleep
+	standing
 	// chain is nil unless the unit is a routine.
 	chain *chain
 	// errand is set from when one leaves until its results are taken.
 	errand *errand
-	// primer is set until the unit has been given the present values of a deploy.
-	primer *handover.Primer
+	// unprimed is set until the unit has been given the present values of a deploy.
+	unprimed bool
 	// stops counts the shipments that the unit waits for.
 	stops       int32
 	begun, held bool
@@ -66,84 +71,117 @@ type turnState struct {
 	head bool
 	// fetching is set while keys are on their way, and away while an errand is.
 	fetching, away bool
+	// loading is set until it has all its timers.
+	loading bool
+	// checksDue is set until it has held its first timer against savedDue.
+	checksDue bool
 	// long is set while a built-in component's next call is taken to be too long for the loop.
 	long bool
 }
 
 func newUnit(r *Runner, c int) *unit {
 	instance := &r.Instances[c]
-	return &unit{turnState: turnState{runner: r, index: c}, instance: instance, state: newState(instance.State)}
+	u := &unit{turnState: turnState{runner: r, index: c}, instance: instance, state: newState(instance.State)}
+	_, timed := instance.Processor.(component.Waker)
+	u.keepsClock = timed && r.graph.Nodes[c].Ins > 0 || len(instance.From) > 1
+	u.last, u.live = ledger.FirstOrigin, instance.Live || r.graph.Nodes[c].Ins == 0
+	return u
 }
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
-func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 && !u.away }
+func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading }
 
-// turn handles waiting values: turnSteps' worth, and share bytes from each fed inlet.
+// turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.
 func (u *unit) turn(share int) {
 	r := u.runner
 	r.turnEnd = r.work + turnSteps
+	defer u.setAlarm()
 	if u.errand != nil && !u.takeResults() {
 		return
 	}
 	if !u.begun && !u.runsApart() {
 		u.begin()
 	}
-	for turns := len(u.waiting); turns > 0 && r.inTurn() && u.begun && u.mayRun() && !u.runsApart(); turns-- {
-		in := u.waiting[0]
-		// A value that waits for keys stays first, or the other inlets' keys could evict them for ever.
-		if taken := u.drain(in, share); !u.long && (taken > 0 || u.mayRun()) {
-			u.rotate(in.available() > 0)
+	if u.checksDue && u.begun {
+		u.checkDue()
+	}
+	t := taking{share: share * max(len(u.waiting), 1)}
+	for t.share > 0 && r.inTurn() && u.begun && u.mayRun() && !u.runsApart() {
+		switch next, any := u.choose(); {
+		case !any:
+			return
+		case next.timer != nil:
+			u.fireHere(next.timer, &next.limit)
+		default:
+			u.drain(next.inlet, next.limit, &t)
 		}
 	}
 	if u.runsApart() {
 		u.leave()
-	} else if len(u.waiting) > 0 {
+	} else if len(u.waiting) > 0 || u.dueTimer() != nil || !u.begun {
 		r.wake(u)
 	}
 }
 
-// rotate takes the first inlet off the queue, and puts it last if it has more.
-func (u *unit) rotate(more bool) {
-	in := u.waiting[0]
-	if len(u.waiting) == 1 {
-		u.waiting = u.waiting[:0]
-	} else {
-		u.waiting = u.waiting[1:]
-	}
-	if in.queued = more; more {
-		u.waiting = append(u.waiting, in)
-	}
+// taking is what a turn keeps from one choice to the next.
+type taking struct {
+	share int
+	// The chain is left once it has turned down two values in a row.
+	refusals int
+	// broken holds the places at which inlets were left, which would take long to find again.
+	broken []reading
 }
 
-// drain processes values of one inlet and returns how many.
-func (u *unit) drain(in *inlet, share int) (done int) {
-	r, w := u.runner, in.window
+// reading is an inlet's values, up to the one numbered end.
+type reading struct {
+	inlet *inlet
+	items
+	end uint64
+}
+
+func (t *taking) read(in *inlet) reading {
+	if i := slices.IndexFunc(t.broken, func(r reading) bool { return r.inlet == in }); i >= 0 {
+		rest := t.broken[i]
+		t.broken = slices.Delete(t.broken, i, i+1)
+		return rest
+	}
+	return reading{in, in.window.after(in.cursor), in.window.last()}
+}
+
+// drain processes values of one inlet, as far as an origin or a timer that goes first.
+func (u *unit) drain(in *inlet, limit ledger.Origin, t *taking) {
+	r, w, done := u.runner, in.window, 0
 	// Values from this round that only this inlet reads will not be written.
 	public := w.last()
 	if w.local && !w.written() && len(w.readers) == 1 {
 		public -= uint64(w.fresh)
 	}
-	// The chain is left for this turn once it has turned down two values in a row.
-	leads, refusals := u.leads(), 0
-	if w.local {
-		share = math.MaxInt
-	}
-	for rest, end := w.after(in.cursor), w.last(); in.cursor < end && share > 0 && r.inTurn(); {
-		taken, bytes := 0, 0
-		if leads = leads && u.chain.isClear(); leads {
-			if taken, bytes = u.chain.run(&rest, end-in.cursor, share); taken > 0 {
-				refusals = 0
+	rest, origins := t.read(in), in.origins(limit)
+	for origins.last = rest.end; t.share > 0 && r.inTurn(); {
+		origin, count := origins.peek()
+		if timer := u.dueTimer(); count == 0 || timer != nil && u.isOverdue(timer.order, &origin) {
+			break
+		}
+		taken, bytes, share := 0, 0, t.share
+		if w.local {
+			share = memoryBytes
+		}
+		leads := u.leads() && t.refusals < 2 && u.chain.isClear()
+		if leads {
+			if taken, bytes = u.chain.run(&rest.items, &origins, share); taken > 0 {
+				t.refusals = 0
 			}
 		}
 		if taken == 0 {
 			next := rest.next()
-			if !u.handle(in, &next) {
-				u.probe(in, rest, end-in.cursor-1)
+			if !u.handle(in, &next, &origin) {
+				u.probe(in, rest.items, rest.end-in.cursor-1, &origin)
+				rest.end = 0
 				break
 			}
-			taken, bytes, refusals = 1, next.size+1, refusals+1
-			if leads = leads && refusals < 2; leads {
+			origins.skip(1, &origin)
+			if taken, bytes, t.refusals = 1, next.size+1, t.refusals+1; leads && t.refusals < 2 {
 				u.chain.catchUp()
 			}
 		}
@@ -151,17 +189,18 @@ func (u *unit) drain(in *inlet, share int) (done int) {
 			r.passed += bytes
 		}
 		if !w.local {
-			r.Taken += bytes
+			r.Taken, t.share = r.Taken+bytes, t.share-bytes
 		}
-		in.cursor, done, share = in.cursor+uint64(taken), done+taken, share-bytes
+		in.cursor, done = in.cursor+uint64(taken), done+taken
 	}
-	u.took(in, done)
-	return done
+	if u.took(in, done); in.cursor < rest.end && t.share > 0 && r.inTurn() {
+		t.broken = append(t.broken, rest)
+	}
 }
 
 // handle makes the call for an inlet's next value, and returns false if it must be made again.
-func (u *unit) handle(in *inlet, next *item) bool {
-	c := u.runner.call.open(u)
+func (u *unit) handle(in *inlet, next *item, origin *ledger.Origin) bool {
+	c := u.runner.call.open(u, origin)
 	return c.close(c.process(in, next), in.window.valueType, next)
 }
 
@@ -182,10 +221,10 @@ func unreadable(cause error) error { return fmt.Errorf("the value cannot be read
 
 // probe follows a call that must be made again. It runs later values only to learn which keys they
 // need, then fetches them all.
-func (u *unit) probe(in *inlet, later items, count uint64) {
+func (u *unit) probe(in *inlet, later items, count uint64, origin *ledger.Origin) {
 	r := u.runner
 	for n := min(count, lookAhead); n > 0 && u.stops == 0 && !u.long && r.work < r.turnEnd; n-- {
-		c, next := r.call.open(u), later.next()
+		c, next := r.call.open(u, origin), later.next()
 		_ = c.process(in, &next) // the call is undone whatever it gives
 		c.charge()
 		c.undo()
@@ -205,5 +244,6 @@ func (u *unit) took(in *inlet, count int) {
 	if count > 0 {
 		u.runner.addTake(in, count)
 		u.runner.stir(in.window)
+		in.queue()
 	}
 }

@@ -18,6 +18,7 @@ type values struct {
 	made         []item
 	chunks       []ledger.Chunk
 	bytes        int
+	runs         runs
 	// The last borrowed chunks are in memory that lasts only for this round.
 	borrowed  int
 	valueType *component.Type
@@ -140,6 +141,7 @@ func (v *values) dropThrough(seq uint64) (freed int) {
 		freed += len(v.chunks[0].Values) - len(rest.Values)
 		v.chunks[0] = rest
 	}
+	v.runs.dropBefore(seq + 1)
 	v.base, v.bytes, v.borrowed = max(v.base, seq), v.bytes-freed, min(v.borrowed, len(v.chunks))
 	return freed
 }

@@ -70,48 +70,77 @@ type wave struct {
 	chain   *chain
 	machine *vm.Machine
 	from    items
+	origins origins
 	// It ends once it has done steps of work, or produced so many bytes.
 	steps, room int
 	// apart is set if it may be taken off the loop, where it can use only the keys that are cached.
 	apart bool
 
-	// rows gathers the values of each link.
+	// rows gathers the values of each link, and runs their origins, counting from 1.
 	rows                        [][]byte
+	runs                        []runs
 	done, bytes, work, produced int
 	// refused is set if the next value needs ordinary calls.
 	refused bool
 }
 
-func (w *wave) begin(c *chain, from items, steps, room int) {
-	*w = wave{chainCode: c.code, chain: c, from: from, steps: steps, room: room, rows: w.rows}
+func (w *wave) begin(c *chain, from items, origins origins, steps, room int) {
+	*w = wave{chainCode: c.code, chain: c, from: from, origins: origins, steps: steps, room: room, rows: w.rows, runs: w.runs}
 	for len(w.rows) < len(w.links) {
 		w.rows = append(w.rows, nil)
 	}
+	for len(w.runs) < len(w.links) {
+		w.runs = append(w.runs, nil)
+	}
 }
 
-// run takes up to count values of the head's inlet through the chain, and at most share bytes. It
+// run takes values of the head's inlet through the chain, and at most share bytes. It
 // stops before the first that needs ordinary calls, and returns how many it took, and their bytes.
-func (c *chain) run(from *items, count uint64, share int) (done, bytes int) {
+func (c *chain) run(from *items, origins *origins, share int) (done, bytes int) {
 	r := c.runner
 	w := &r.wave
-	w.begin(c, *from, r.turnEnd-r.work, r.room())
-	w.take((*vm.Machine)(r.call.Evaluator()), count, share)
-	*from = w.from
+	w.begin(c, *from, *origins, r.turnEnd-r.work, r.room())
+	w.take((*vm.Machine)(&r.call.evaluator), share)
+	*from, *origins = w.from, w.origins
 	w.deliver()
 	return w.done, w.bytes
 }
 
-func (w *wave) take(m *vm.Machine, count uint64, share int) {
+func (w *wave) take(m *vm.Machine, share int) {
+	w.machine = m
+	m.Start(w.Program)
+	for {
+		origin, count := w.origins.peek()
+		before := w.done
+		m.Now = w.chain.units[0].timeAt(origin.Now, w.chain.runner.now)
+		if w.takeRun(w.done+int(count), share); w.done == before {
+			return
+		}
+		w.origins.skip(uint64(w.done-before), &origin)
+		for i := range w.sites {
+			site := &w.sites[i]
+			for j := 0; site.passes > site.noted && j < len(site.writes); j++ {
+				w.runs[site.writes[j]].note(uint64(site.noted+1), origin.Coarse())
+			}
+			site.noted = site.passes
+		}
+		if w.done < before+int(count) {
+			return
+		}
+	}
+}
+
+// takeRun goes on until so many values are done. They all have one time.
+func (w *wave) takeRun(count, share int) {
 	defer func() {
 		if w.refused {
 			_ = recover() // an ordinary call will fail in the same way, and say why
 		}
 	}()
-	w.machine = m
-	m.Start(w.Program)
-	for steps := rowSteps + w.Length(); uint64(w.done) < count && w.bytes < share && w.work < w.steps && w.produced < w.room; w.done++ {
+	m, left := w.machine, w.origins.last+1-w.origins.next+uint64(w.done)
+	for steps := rowSteps + w.Length(); w.done < count && w.bytes < share && w.work < w.steps && w.produced < w.room; w.done++ {
 		if w.done%keysAhead == 0 && len(w.loads) > 0 {
-			w.fetchKeys(count - uint64(w.done))
+			w.fetchKeys(left - uint64(w.done))
 		}
 		next := w.from.peek()
 		if w.refused, m.Spent, m.Trail = true, 0, m.Trail[:0]; next.size > w.small {
@@ -199,8 +228,13 @@ func (w *wave) commit(site *chainSite, row []byte) {
 // deliver accounts for all that the wave has emitted, as if each unit had taken its values in turn.
 func (w *wave) deliver() {
 	r := w.chain.runner
-	if w.from = (items{}); w.done == 0 {
+	if w.from, w.origins.runs = (items{}), nil; w.done == 0 {
 		return
+	}
+	if head := w.chain.units[0]; head.clock != w.origins.clock {
+		if head.clock = w.origins.clock; head.keepsClock {
+			head.touch()
+		}
 	}
 	w.chain.ranIn, r.work, r.produced = r.rounds, r.work+w.work, r.produced+w.produced
 	for i := range w.links {
@@ -209,8 +243,8 @@ func (w *wave) deliver() {
 			if !w.apart { // its memory is used again within the round
 				rows = r.keep(rows)
 			}
-			r.emitWave(l, w.sites[l.site].passes, rows)
-			w.rows[i] = w.rows[i][:0]
+			r.emitWave(l, w.sites[l.site].passes, rows, w.runs[i])
+			w.rows[i], w.runs[i] = w.rows[i][:0], w.runs[i][:0]
 		}
 	}
 	for i := range w.loads {
@@ -219,20 +253,25 @@ func (w *wave) deliver() {
 		}
 	}
 	for i := range w.sites {
-		w.sites[i].passes = 0
+		w.sites[i].passes, w.sites[i].noted = 0, 0
 	}
 }
 
-func (r *Runner) emitWave(l *link, count int, rows []byte) {
+func (r *Runner) emitWave(l *link, count int, rows []byte, rs runs) {
 	switch l.way {
 	case passes:
 		r.step.Passes = append(r.step.Passes, ledger.Pass{Stream: int(l.stream), Count: count})
 		l.unnoted, r.calls, r.produced = l.unnoted+uint64(count), r.calls+count*len(l.joined), r.produced+1
 	case leaves:
-		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: rows})
+		origins := r.originsOf(int(l.stream), rs, 1, uint64(count))
+		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: rows, Origins: origins})
+		r.produced += len(origins)
 	case waits:
 		out := l.window
 		r.buffer = out.seal(out.sealed, r.buffer)
+		for _, one := range rs {
+			out.runs.note(out.last()+one.first, one.Origin)
+		}
 		out.add(rows, count)
 		out.borrowed, out.fresh, out.writer.emitted = out.borrowed+1, out.fresh+count, true
 		out.writer.touch()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // window holds the values of a stream that some local readers have yet to consume.
@@ -28,6 +29,8 @@ type window struct {
 
 	writer *unit // if it is local
 	feed   uint64
+	// promised is the last value that is known to exist, if the stream is not local.
+	promised uint64
 	// freed counts the bytes that have left the window since the feed last got credit.
 	freed int
 }
@@ -39,7 +42,11 @@ type inlet struct {
 	input  int
 	window *window
 	cursor uint64
+	// branch is its place among the stream's readers.
+	branch int
+	// While it is queued, head is the origin of its next value.
 	queued bool
+	head   ledger.Origin
 }
 
 func (in *inlet) available() uint64 { return in.window.last() - in.cursor }
@@ -101,8 +108,7 @@ func (r *Runner) announce(w *window) {
 			continue
 		}
 		if !in.queued {
-			in.queued = true
-			in.unit.waiting = append(in.unit.waiting, in)
+			in.queue()
 		}
 		r.wake(in.unit)
 	}

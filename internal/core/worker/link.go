@@ -63,4 +63,6 @@ func (l runnerLink) Fetch(c int, keys []string) {
 	l.leaderStream.Put(msg.UpFetch, l.plan.Epoch, payload)
 }
 
+func (l runnerLink) Ask(question []byte) { l.leaderStream.Put(msg.UpInquire, l.plan.Epoch, question) }
+
 func (l runnerLink) Ship(record []byte) { l.ship(record) }

@@ -134,6 +134,8 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 		w.runner.Shipped(in.Uint())
 	case msg.DownFetched:
 		w.takeFetched(in)
+	case msg.DownInquired:
+		return w.runner.Answered(in.Rest())
 	}
 	return true
 }
@@ -183,7 +185,7 @@ func (w *Worker) startRunner() error {
 	}
 	started, err := runner.New(runner.Config{
 		Link:  runnerLink{w},
-		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Host: w.member.Self,
+		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
 	if err != nil {

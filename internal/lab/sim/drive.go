@@ -49,6 +49,9 @@ type drive struct {
 	ranOut bool
 	// failingRead counts down to the one read that fails, if it is above zero.
 	failingRead int
+	// keysRead counts those of the state, each of which takes keyCost, if that is set.
+	keysRead int
+	keyCost  time.Duration
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
 	blocked []func()
@@ -266,6 +269,7 @@ type snapshot struct {
 func (s snapshot) Close() {}
 
 func (s snapshot) Get(key []byte) ([]byte, error) {
+	s.drive.keysRead++
 	err := s.drive.readError()
 	if i, found := s.find(key); found && err == nil {
 		return bytes.Clone(s.table[i].Value), nil
@@ -285,6 +289,7 @@ func (s snapshot) Scan(lo, hi []byte, visit func(key, value []byte) bool) error 
 		}
 		// The slices are valid only during the call, so spoil them for whoever keeps them.
 		key, value := bytes.Clone(row.Key), bytes.Clone(row.Value)
+		s.drive.keysRead++
 		more := visit(key, value)
 		clear(key)
 		clear(value)

@@ -108,6 +108,7 @@ func (p *process) turn() time.Duration {
 		return 0
 	}
 	l.events, l.spent = l.scheduler.Take(&p.task, l.events), turnCost
+	keys := p.drive.keysRead
 	for _, e := range l.events {
 		switch l.spent += eventCost + byteCost*time.Duration(len(e.Message)); {
 		case p.dead:
@@ -122,6 +123,7 @@ func (p *process) turn() time.Duration {
 		p.task.SetNeed(p.member.Mending(), p.member.CatchingUp())
 		l.scheduler.WakeAt(&p.task, uptime+p.now+min(due-p.Now(), time.Hour))
 	}
+	p.watch(l.spent, p.drive.keysRead-keys)
 	return l.spent * time.Duration(l.owner.slowness)
 }
 

@@ -45,7 +45,7 @@ var pure = []component.Kind{
 func Builtin() *component.Registry {
 	var registry component.Registry
 	for _, kind := range slices.Concat(pure, device.Kinds()) {
-		kind.Standard = true
+		kind.Standard, kind.Replays = true, true
 		if err := registry.Add(kind); err != nil {
 			panic(err)
 		}

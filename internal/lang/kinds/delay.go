@@ -22,6 +22,9 @@ func buildDelay(b component.Builder) component.Processor {
 	return d
 }
 
+// Paces keeps the spacing of a backlog.
+func (d delay) Paces() bool { return d.spacing > 0 }
+
 func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	q, due := openQueue(ctx, ""), later(ctx.Now(), d.wait)
 	if _, set := ctx.Timer(""); !set {
@@ -41,10 +44,14 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 		ctx.SetTimer("", due)
 		return nil
 	}
-	ctx.Emit(0, q.pop())
+	if v, found := q.pop(); found {
+		ctx.Emit(0, v)
+	}
 	// The timer also keeps the spacing, so it is set even if nothing waits.
-	if q.length() > 0 || d.spacing > 0 {
+	if d.spacing > 0 {
 		ctx.SetTimer("", later(now, d.spacing))
+	} else if q.length() > 0 {
+		ctx.SetTimer("", q.oldest())
 	}
 	q.save()
 	return nil

@@ -33,18 +33,8 @@ type timed struct {
 	expire func(ctx component.Context, key string) error
 }
 
-// byKeyTimed fires a timer that is overdue before it takes the next value. After an outage the
-// two are ready at once, and the value must not cancel a wait that had already ended.
 func byKeyTimed(b component.Builder, of *component.Type, take keyedFunc, expire func(component.Context, string) error) timed {
-	return timed{expire: expire, keyed: byKey(b, of, func(ctx component.Context, key string, v component.Value) error {
-		if due, set := ctx.Timer(key); set && !due.After(ctx.Now()) {
-			ctx.CancelTimer(key)
-			if err := expire(ctx, key); err != nil {
-				ctx.Report(err.Error())
-			}
-		}
-		return take(ctx, key, v)
-	})}
+	return timed{byKey(b, of, take), expire}
 }
 
 func (t timed) Wake(ctx component.Context, key string, _ time.Time) error { return t.expire(ctx, key) }

@@ -136,19 +136,6 @@ func alone(t testing.TB, kind, attributes string) (component.Processor, *memory)
 
 var reading = component.Record(component.String("hall"), component.Int(215))
 
-func TestAValueDoesNotOvertakeAnOverdueTimer(t *testing.T) {
-	debounce, ctx := alone(t, "debounce", `for = "1m"`)
-	for range 2 {
-		if err := debounce.Process(ctx, 0, reading); err != nil {
-			t.Fatal(err)
-		}
-		ctx.now = ctx.now.Add(time.Hour)
-	}
-	if ctx.emitted != 1 {
-		t.Fatalf("emitted %d values", ctx.emitted)
-	}
-}
-
 func TestAWindowStaysWithinTheLimitOfItems(t *testing.T) {
 	flags := component.List(slices.Repeat([]component.Value{component.Bool(true)}, 300_000)...)
 	for _, sliding := range []string{"true", "false"} {

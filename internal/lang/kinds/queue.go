@@ -1,6 +1,7 @@
 package kinds
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
-// pageItems is how many items pack puts under one key.
-const pageItems = 32
+// pageItems is how many items pack puts under one key, and packedAtOnce how many such pages it makes in one call.
+const pageItems, packedAtOnce = 32, 4
 
 // queue is a line of stamped values in saved state. Each has a key of its own, so adding one
 // writes only that one, however long the line is. A queue that is often read whole can pack its
@@ -58,14 +59,13 @@ func (q *queue) lastWith(n int64) int64 {
 	return n
 }
 
-// run returns item n and those stored after it under the same key. They are missing only in a
-// call that the host will abandon, and make again once it has fetched the state.
+// run returns item n and those stored after it under the same key. They are missing in a call that the host
+// will make again once it has fetched them, or else they are lost, and have been reported so.
 func (q *queue) run(n int64) (stamps, values []component.Value) {
 	last := q.lastWith(n)
 	state, found := q.ctx.Load(q.itemKey(last))
 	if !found {
-		missing := make([]component.Value, 2*(last-n+1))
-		return missing, missing[:last-n+1]
+		return nil, nil
 	}
 	stamps, values = state.Index(0).Items(), state.Index(1).Items()
 	gone := len(values) - int(last-n+1)
@@ -79,20 +79,46 @@ func (q *queue) store(key string, numbers, values []component.Value) {
 	}))
 }
 
-// oldest returns the time of the item that pop would return.
+// oldest returns the time of the item that pop would return. One that is missing is long past.
 func (q *queue) oldest() time.Time {
 	stamps, _ := q.run(q.first)
+	if stamps == nil {
+		return time.Unix(0, 0)
+	}
 	return q.ctx.When(component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()})
 }
 
-// all returns a list of the values, oldest first.
-func (q *queue) all() component.Value {
-	return q.memory.Arena.List(int(q.length()), func(all []component.Value) {
-		for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
-			_, values := q.run(n)
-			all = all[copy(all, values):]
+// newest drops the older items until the rest are within a weight, or one is left, and lists those. It weighs
+// them afresh, since a deploy may have widened them.
+func (q *queue) newest(most int64) component.Value {
+	kept, n := make([]component.Value, 0, q.length()), q.next
+	for q.bytes = 0; n > q.first; {
+		start := n - 1
+		if start < q.packed {
+			start = max(q.first, start-start%pageItems)
 		}
-	})
+		_, values := q.run(start)
+		for _, v := range slices.Backward(values) {
+			weight := weight(v)
+			if len(kept) > 0 && q.bytes+weight > most {
+				q.dropBefore(n)
+				break
+			}
+			kept, q.bytes, n = append(kept, v), q.bytes+weight, n-1
+		}
+		n = min(n, start)
+	}
+	slices.Reverse(kept)
+	return component.List(kept...)
+}
+
+// dropBefore deletes items without reading them.
+func (q *queue) dropBefore(n int64) {
+	for ; q.first < n; q.first++ {
+		if q.first == q.lastWith(q.first) {
+			q.ctx.Delete(q.itemKey(q.first))
+		}
+	}
 }
 
 // weight is a value's size, or more if it has many tiny items, so that a window which is within
@@ -108,26 +134,47 @@ func (q *queue) push(at time.Time, v component.Value) {
 	q.next, q.bytes = q.next+1, q.bytes+weight(v)
 }
 
-func (q *queue) pop() component.Value {
-	_, values := q.run(q.first)
-	if len(values) == 1 {
-		q.ctx.Delete(q.itemKey(q.first))
+// peek returns the oldest item, unless that is missing.
+func (q *queue) peek() (v component.Value, found bool) {
+	if _, values := q.run(q.first); len(values) > 0 {
+		return values[0], true
 	}
-	q.first, q.bytes = q.first+1, q.bytes-weight(values[0])
-	return values[0]
+	return v, false
+}
+
+func (q *queue) pop() (v component.Value, found bool) {
+	if v, found = q.peek(); found {
+		q.bytes = max(0, q.bytes-weight(v))
+	}
+	q.dropBefore(q.first + 1)
+	return v, found
 }
 
 // pack gathers the items of each complete page under one key. So every item is written twice in
 // all, where a page that grew with each push would write it many times.
 func (q *queue) pack() {
-	for n := max(q.first, q.packed); q.length() >= pageItems && n < q.next-q.next%pageItems; q.packed = n {
+	for pages := 0; pages < packedAtOnce && q.length() >= pageItems; pages++ {
+		from := max(q.first, q.packed)
+		end, bytes := from-from%pageItems+pageItems, int64(0)
+		if end > q.next {
+			return
+		}
 		stamps, values := make([]component.Value, 0, 2*pageItems), make([]component.Value, 0, pageItems)
-		for end := n - n%pageItems + pageItems; n < end; n++ {
+		for n := from; n < end; n++ {
 			stamp, value := q.run(n)
 			stamps, values = append(stamps, stamp...), append(values, value...)
+		}
+		for _, v := range values {
+			bytes += weight(v)
+		}
+		if len(values) < int(end-from) || bytes > maxWindowBytes {
+			return // until those have left
+		}
+		for n := from; n < end-1; n++ {
 			q.ctx.Delete(q.itemKey(n))
 		}
-		q.store(q.itemKey(n-1), stamps, values)
+		q.store(q.itemKey(end-1), stamps, values)
+		q.packed = end
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	maxWindowItems = 100_000
 	maxWindowBytes = 4 << 20
+	// Closing deletes a key for each value, and may name maxDeletedBytes of them. Under a longKey, values share keys.
+	maxDeletedBytes, longKey = 16 << 20, 128
 )
 
 // window gathers values into lists, by number, by age or by both.
@@ -42,9 +44,13 @@ func (w window) gather(ctx component.Context, key string, v component.Value) err
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
-	if q.push(ctx.Now(), v); q.length() >= w.count {
-		drain(&q)
-		ctx.CancelTimer(key)
+	// A value that fills the window alone leaves at once. If no list can hold it, its own call then fails.
+	if q.push(ctx.Now(), v); q.length() >= w.count || q.bytes > maxWindowBytes {
+		if drain(&q); q.length() == 0 {
+			ctx.CancelTimer(key)
+		}
+	} else if len(key) > longKey {
+		q.pack()
 	}
 	q.save()
 	return nil
@@ -52,28 +58,44 @@ func (w window) gather(ctx component.Context, key string, v component.Value) err
 
 func (window) close(ctx component.Context, key string) error {
 	if q := openQueue(ctx, key); q.length() > 0 {
-		drain(&q)
+		if drain(&q); q.length() > 0 {
+			ctx.SetTimer(key, ctx.Now())
+		}
 		q.save()
 	}
 	return nil
 }
 
-// drain empties a queue, and emits its values as one list.
+// drain emits a queue's values as one list. It leaves some only if a deploy has widened them, or their keys are too many.
 func drain(q *queue) {
-	q.ctx.Emit(0, q.memory.Arena.List(int(q.length()), func(items []component.Value) {
-		for i := range items {
-			items[i] = q.pop()
+	items := make([]component.Value, 0, q.length())
+	for bytes, deleted := int64(0), 0; q.length() > 0 && deleted < maxDeletedBytes; q.dropBefore(q.first + 1) {
+		if q.first >= q.packed {
+			deleted += len(q.key) + 8
 		}
-	}))
+		if v, found := q.peek(); found {
+			weight := weight(v)
+			if bytes += weight; bytes > maxWindowBytes && len(items) > 0 {
+				break
+			}
+			items, q.bytes = append(items, v), max(0, q.bytes-weight)
+		}
+	}
+	if q.length() == 0 {
+		q.bytes = 0
+	}
+	if len(items) > 0 {
+		q.ctx.Emit(0, component.List(items...))
+	}
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
 	q.push(ctx.Now(), v)
 	w.evict(&q)
+	ctx.Emit(0, q.newest(maxWindowBytes))
 	q.pack()
 	q.save()
-	ctx.Emit(0, q.all())
 	if w.span > 0 {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
@@ -91,7 +113,7 @@ func (w window) forget(ctx component.Context, key string) error {
 func (w window) evict(q *queue) {
 	for q.length() > 0 {
 		old := w.span > 0 && q.ctx.Now().Sub(q.oldest()) >= w.span
-		if !old && q.length() <= w.count && (q.bytes <= maxWindowBytes || q.length() == 1) {
+		if !old && q.length() <= w.count {
 			break
 		}
 		q.pop()

@@ -97,6 +97,7 @@ func (b *builder) finish(processor component.Processor) {
 	if pacer, ok := processor.(interface{ Paces() bool }); ok {
 		b.instance.Paced = pacer.Paces()
 	}
+	b.instance.Live = b.instance.Paced || !b.kind.Replays
 	if sized, ok := processor.(interface{ MemoryBytes() int64 }); ok {
 		b.instance.MemoryBytes = sized.MemoryBytes()
 	}

@@ -66,7 +66,10 @@ func (b *builder) describePresence(processor component.Processor) {
 			if is == component.Absent {
 				return v, is
 			}
-			return convert(v), is
+			if v, err := convert.Try(v); err == nil {
+				return v, is
+			}
+			return component.Value{}, component.Absent
 		}
 	}
 }

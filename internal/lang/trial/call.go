@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // call is the component.Context of one call. It changes state and timers in place, with a way
@@ -43,21 +44,23 @@ func (c *call) guard(run func(component.Context) error) (err error) {
 }
 
 // encode refuses a value that a Body could not save.
-func encode(of *component.Type, v component.Value) []byte {
+func encode(of *component.Type, v component.Value, spare int) []byte {
 	if of == nil {
 		panic(errors.New("the component declares no such state or outbox"))
-	} else if err := of.Check(v); err != nil {
+	} else if v.CountItems() > value.MaxItems+spare {
+		panic(value.ErrTooManyItems)
+	} else if err := of.CheckType(v); err != nil {
 		panic(err)
 	}
 	data := of.Append(nil, v)
-	if len(data) > shape.MaxValueBytes {
+	if len(data) > shape.MaxValueBytes+spare {
 		panic(fmt.Errorf("a value of %d bytes is over the limit of %d MiB", len(data), shape.MaxValueBytes>>20))
 	}
 	return data
 }
 
 func decode(of *component.Type, data []byte) component.Value {
-	v, err := of.Decode(data)
+	v, err := of.DecodeState(data)
 	if err != nil {
 		panic(err)
 	}
@@ -81,7 +84,7 @@ func (c *call) Emit(port int, v component.Value) {
 func (c *call) Hand(v component.Value) { c.put(outbox, c.instances[c.component].Outbox, v) }
 
 func (c *call) put(port int, of *component.Type, v component.Value) {
-	v = decode(of, encode(of, v))
+	v = decode(of, encode(of, v, 0))
 	c.announce = append(c.announce, func() {
 		on := stream{Component: c.component, Port: port}
 		if seen, watched := c.seen[on]; watched {
@@ -102,7 +105,7 @@ func (c *call) Load(key string) (component.Value, bool) {
 }
 
 func (c *call) Store(key string, v component.Value) {
-	c.state[remember(c, c.state, key)] = encode(c.instances[c.component].State, v)
+	c.state[remember(c, c.state, key)] = encode(c.instances[c.component].State, v, value.Wrapping)
 }
 
 func (c *call) Delete(key string) { delete(c.state, remember(c, c.state, key)) }

@@ -94,6 +94,10 @@ func (m *machine) advance(until time.Time) error {
 		switch {
 		case len(m.pending) > 0:
 			next := m.pending[0]
+			if overdue, any := m.overdue(next.component); any {
+				m.ring(overdue)
+				continue
+			}
 			m.pending = m.pending[1:]
 			m.call(next.component, func(ctx component.Context) error {
 				return m.instances[next.component].Processor.Process(ctx, next.input, next.value)
@@ -106,6 +110,30 @@ func (m *machine) advance(until time.Time) error {
 		}
 	}
 	return fmt.Errorf("still busy after %d calls, at %s", maxCalls, m.now.Format(time.RFC3339))
+}
+
+// overdue takes the first of a component's timers whose time has come. It goes before the next value, which
+// must not cancel a wait that has ended.
+func (m *machine) overdue(c int) (alarm, bool) {
+	if _, timed := m.instances[c].Processor.(component.Waker); !timed {
+		return alarm{}, false
+	}
+	first := -1
+	var look func(i int)
+	look = func(i int) {
+		if i >= len(m.alarms) || m.alarms[i].due.After(m.now) {
+			return
+		}
+		if m.alarms[i].component == c && (first < 0 || m.alarms.Less(i, first)) {
+			first = i
+		}
+		look(2*i + 1)
+		look(2*i + 2)
+	}
+	if look(0); first < 0 {
+		return alarm{}, false
+	}
+	return heap.Remove(&m.alarms, first).(alarm), true
 }
 
 func (m *machine) ring(a alarm) {

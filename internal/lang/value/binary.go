@@ -112,12 +112,17 @@ func appendText(dst []byte, text string) []byte {
 // Decode reads the binary form of one value. Its strings and bytes share memory with data.
 func (t *Type) Decode(data []byte) (Value, error) { return t.DecodeIn(nil, data) }
 
+// DecodeState is Decode for a component's state.
+func (t *Type) DecodeState(data []byte) (Value, error) {
+	return t.DecodeWithin(nil, data, MaxItems+Wrapping)
+}
+
 // DecodeIn is Decode with its records and short lists in an arena.
 func (t *Type) DecodeIn(arena *Arena, data []byte) (Value, error) {
 	return t.DecodeWithin(arena, data, MaxItems)
 }
 
-// DecodeWithin is DecodeIn with a lower limit on items.
+// DecodeWithin is DecodeIn with another limit on items.
 func (t *Type) DecodeWithin(arena *Arena, data []byte, items int) (Value, error) {
 	r := reader{rest: data, arena: arena, items: MaxItems - items}
 	v := r.value(t)
@@ -127,9 +132,9 @@ func (t *Type) DecodeWithin(arena *Arena, data []byte, items int) (Value, error)
 	return v, nil
 }
 
-// DecodeFirst is DecodeIn for the value at the start of data. It returns its width, or 0 if it is malformed.
+// DecodeFirst is DecodeState, in an arena, for the value at the start of data. It returns its width, or 0 if it is malformed.
 func (t *Type) DecodeFirst(arena *Arena, data []byte) (v Value, width int) {
-	r := reader{rest: data, arena: arena}
+	r := reader{rest: data, arena: arena, items: -Wrapping}
 	if v = r.value(t); r.failed {
 		return v, 0
 	}

@@ -12,6 +12,9 @@ import (
 // bytes of memory, however little it takes in JSON or in the binary form.
 const MaxItems = 1_000_000
 
+// Wrapping is how many more items, and bytes, state may have than a value. A kind can so keep the largest value with its own notes.
+const Wrapping = 256
+
 // ErrTooManyItems is returned for a value past MaxItems.
 var ErrTooManyItems = fmt.Errorf("a value may have at most %d items, counting every field, key and nested item", MaxItems)
 
@@ -23,11 +26,11 @@ func (v Value) CheckItems() error {
 	return nil
 }
 
-// CountItems counts the items in v as MaxItems does, and gives up once it is past that.
+// CountItems counts the items in v as MaxItems does, and gives up once it is past that and Wrapping.
 func (v Value) CountItems() int {
 	items := v.Items()
 	count := len(items)
-	for i := 0; i < len(items) && count <= MaxItems; i++ {
+	for i := 0; i < len(items) && count <= MaxItems+Wrapping; i++ {
 		count += items[i].CountItems()
 	}
 	return count
@@ -42,10 +45,11 @@ func (t *Type) Check(v Value) error {
 	if err := v.CheckItems(); err != nil {
 		return err
 	}
-	return t.check(v)
+	return t.CheckType(v)
 }
 
-func (t *Type) check(v Value) error {
+// CheckType is Check without the limit on items.
+func (t *Type) CheckType(v Value) error {
 	if v.IsNull() && t.Nullable() {
 		return nil
 	}
@@ -68,7 +72,7 @@ func (t *Type) check(v Value) error {
 
 func (t *Type) checkItems(items []Value) error {
 	for i, item := range items {
-		err := t.itemType(i).check(item)
+		err := t.itemType(i).CheckType(item)
 		if t.kind == KindMap && i%2 == 0 && i > 0 && item.Text() <= items[i-2].Text() {
 			err = errors.New("a map's keys must ascend")
 		}

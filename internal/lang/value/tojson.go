@@ -28,8 +28,7 @@ func (t *Type) AppendJSON(dst []byte, v Value) []byte {
 func (t *Type) AppendJSONWithin(dst []byte, v Value, bytes int) (text []byte, whole bool) {
 	row := t.Append(wire.Borrow(), v)
 	defer wire.GiveBack(row)
-	// A value that already exists needs no limit on its items.
-	p := printer{in: reader{rest: row, items: math.MinInt}, out: dst, most: len(dst) + bytes}
+	p := newPrinter(dst, row, bytes)
 	if p.value(t); len(p.out) > p.most {
 		return p.out, false
 	}
@@ -52,7 +51,7 @@ func (t *Type) ToJSON(dst, data []byte) ([]byte, error) {
 
 // ToJSONWithin is ToJSON, but gives up with ErrLongJSON soon after so many bytes.
 func (t *Type) ToJSONWithin(dst, data []byte, bytes int) ([]byte, error) {
-	p := printer{in: reader{rest: data}, out: dst, most: len(dst) + bytes}
+	p := newPrinter(dst, data, bytes)
 	if p.value(t); len(p.out) > p.most {
 		return dst, ErrLongJSON
 	}
@@ -68,6 +67,11 @@ type printer struct {
 	out []byte
 	// It gives up once out is longer than most.
 	most int
+}
+
+// newPrinter sets no limit on items, which take no memory here. Widening may have passed it.
+func newPrinter(dst, data []byte, bytes int) printer {
+	return printer{in: reader{rest: data, items: math.MinInt}, out: dst, most: len(dst) + bytes}
 }
 
 func (p *printer) value(t *Type) {

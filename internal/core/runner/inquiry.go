@@ -1,0 +1,193 @@
+package runner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Only the leader knows what has been saved for a unit, and what still waits on other hosts. It also has the timers.
+
+// The kinds of question.
+const (
+	aboutValues = iota
+	aboutTimers
+)
+
+// A unit whose answers keep it waiting asks less and less often, down to once in longestPause.
+const longestPause = 100 * time.Millisecond
+
+// inquiry is what a unit has been told.
+type inquiry struct {
+	// Nothing before told was then on its way to it, but for what the answer promised.
+	told ledger.Origin
+	// inquires is set from its first question on, and asking while one is out.
+	inquires, asking bool
+	pause            time.Duration
+	askAt            int64
+}
+
+type inquiries struct {
+	inquirers, askers []*unit
+	// asked is set while a question is out. One at a time lets each answer be used before the next voids it.
+	asked bool
+	// surprise is the earliest value since the last answer that was not promised. What goes with it may be on its way.
+	surprise ledger.Origin
+}
+
+func (u *unit) toldBound() ledger.Origin {
+	if !u.inquires {
+		u.inquires, u.told, u.runner.inquirers = true, ledger.FirstOrigin, append(u.runner.inquirers, u)
+	}
+	u.told.Lower(u.runner.surprise)
+	return u.told
+}
+
+func (u *unit) ask() {
+	if u.block(); !u.asking && u.askAt <= u.runner.now {
+		u.asking, u.runner.askers = true, append(u.runner.askers, u)
+	}
+}
+
+// inquire ends a round.
+func (r *Runner) inquire() {
+	if len(r.askers) == 0 || r.asked {
+		return
+	}
+	question := wire.AppendUints(nil, aboutValues)
+	for _, u := range r.askers {
+		question = wire.AppendUints(question, uint64(u.index))
+	}
+	r.askers, r.asked = r.askers[:0], true
+	r.Link.Ask(question)
+}
+
+// Answered takes what Source.Answer gave for a question to Link.Ask, and reports whether that made sense.
+func (r *Runner) Answered(answer []byte) bool {
+	in := wire.NewReader(answer)
+	defer r.unblock()
+	if in.Uint() == aboutTimers {
+		return r.readTimers(&in)
+	}
+	for range in.Count() {
+		if w, head := r.shared[in.Small()], in.Uint(); w != nil && !w.local {
+			if head > w.promised { // no earlier answer allowed for these, and they will be no surprise
+				w.promised, r.surprise = head, ledger.FirstOrigin
+			}
+		}
+	}
+	for _, u := range r.inquirers {
+		u.toldBound()
+	}
+	r.surprise, r.asked, r.seen = ledger.LastOrigin, false, max(r.seen, in.Int())
+	for in.More() {
+		u, told, seen := r.unit(in.Small()), ledger.ReadOrigin(&in), in.Int()
+		if u == nil || in.Err() != nil {
+			return false
+		}
+		u.told, u.asking, u.askAt, r.seen = told, false, r.now+int64(u.pause), max(r.seen, seen)
+		u.pause = min(max(2*u.pause, time.Millisecond), longestPause)
+	}
+	return in.Err() == nil
+}
+
+func (r *Runner) unit(c int) *unit {
+	if c >= len(r.units) {
+		return nil
+	}
+	return r.units[c]
+}
+
+// Source is what a leader has to answer a Runner's questions with.
+type Source struct {
+	Saved       *ledger.Ledger
+	Speculative *ledger.Speculative
+	Host        ledger.Host
+	// Held lists the components that take no values, in order.
+	Held []uint64
+	// Now is the Body's time.
+	Now int64
+}
+
+// Answer reports whether the question made sense.
+func (s Source) Answer(question []byte) (answer []byte, ok bool) {
+	in, log := wire.NewReader(question), s.Speculative
+	about := in.Uint()
+	if answer = wire.AppendUints(nil, about); about == aboutTimers {
+		return appendTimers(answer, s.Saved, &in, pageBytes)
+	}
+	var heads []uint64
+	for e, edge := range log.Graph.Edges {
+		if head := log.Flows[edge.Stream].Head; head > log.Cursors[e] && s.isHere(edge.Reader) {
+			heads = append(heads, uint64(edge.Stream), head)
+		}
+	}
+	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
+	answer = wire.AppendInt(answer, log.LastSent)
+	waiting := map[int]ledger.Origin{}
+	for in.More() {
+		c := in.Small()
+		if c >= len(log.Graph.Nodes) {
+			return nil, false
+		}
+		told, seen := s.elsewhere(c, waiting)
+		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
+	}
+	return answer, in.Err() == nil
+}
+
+func (s Source) isHere(c int) bool {
+	host, _ := s.Speculative.View.Plan.HostOf(c)
+	return host == s.Host
+}
+
+// elsewhere returns the earliest origin that has yet to pass another host on its way to a component, and the
+// time of the latest that it met. What waits for a component that does not run holds up nothing.
+func (s Source) elsewhere(c int, waiting map[int]ledger.Origin) (earliest ledger.Origin, seen int64) {
+	type place struct {
+		c int
+		// beyond is set from another host on.
+		beyond bool
+	}
+	log, earliest := s.Speculative, through(s.Now)
+	visited := map[place]bool{}
+	for queue := []place{{c: c}}; len(queue) > 0; queue = queue[1:] {
+		at, node := queue[0], log.Graph.Nodes[queue[0].c]
+		if due, known := log.FirstDue(at.c); known && at.beyond {
+			earliest.Lower(through(max(due, math.MinInt64+1) - 1))
+		}
+		for edge := node.In; edge < node.In+node.Ins; edge++ {
+			if log.Graph.ClosesLoop(edge) {
+				continue
+			}
+			if origin, waits := s.waitingOn(edge, at.beyond, waiting); waits {
+				seen = max(seen, origin.Now)
+				earliest.Lower(origin)
+			}
+			from := log.Graph.Streams[log.Graph.Edges[edge].Stream].Owner
+			_, placed := log.View.Plan.HostOf(from)
+			_, held := slices.BinarySearch(s.Held, uint64(from))
+			next := place{from, at.beyond || !s.isHere(from)}
+			if from != at.c && placed && !held && !visited[next] {
+				visited[next], queue = true, append(queue, next)
+			}
+		}
+	}
+	return earliest, seen
+}
+
+// waitingOn remembers, since each look may take the disk.
+func (s Source) waitingOn(edge int, matters bool, known map[int]ledger.Origin) (origin ledger.Origin, waits bool) {
+	if !matters {
+		return origin, false
+	}
+	if origin, waits = known[edge]; !waits {
+		if origin, waits = s.Speculative.Waiting(edge); waits {
+			known[edge] = origin
+		}
+	}
+	return origin, waits
+}

@@ -1,0 +1,102 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+func TestAWaitingValueThatWidensPastAMessageIsKept(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "neither in the output nor in errors") {
+		return
+	}
+	source := `input "in" { type = list({ a = int, %s }) }; output "out" { from = in }`
+	w := startWorld(t, fmt.Sprintf(source, ""))
+	w.sendValues(records(450_000, 1))
+	w.edit(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", 80))))
+	if len(w.outbox("out")[0]) == 0 && len(w.failures()) == 0 {
+		t.Error("the value is neither in the output nor in errors")
+	}
+}
+
+func TestACallStaysWithinTheBodysMemory(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "with buffers of 13 MiB") {
+		return
+	}
+	w := startWorld(t, `input "in" { type = int }; map "it" {; from = in; to = length([for n in range(value) : [n, n]]); }`)
+	w.sendAt(0, 250_000)
+	if bytes := testkit.Allocated(w.rest); bytes > 13<<20 {
+		t.Errorf("one call took %d MiB, with buffers of 13 MiB", bytes>>20)
+	}
+}
+
+func TestLargeStateIsDecodedOffTheLoop(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on the loop") {
+		return
+	}
+	w := startWorld(t, `input "in" { type = int }; fold "it" {; from = in; start = range(value); next = state; emit = 0; }`)
+	w.sendAt(0, 900_000)
+	w.rest()
+	w.replan(1)
+	stored := w.saved.State(1, nil)
+	if bytes := testkit.Allocated(func() { w.sites[0].units[1].remember("", stored) }); bytes > 2*uint64(len(stored)) {
+		t.Errorf("%d MiB of items were built on the loop", bytes>>20)
+	}
+}
+
+// packed returns the steps of a world's log from a position on, as they would travel, and the blobs that they name.
+func (w *world) packed(from int) (largest int, names []blob.ID) {
+	for _, p := range w.log[from:] {
+		packer := &blob.Packer{PieceBytes: w.config.LargeBytes / blob.LargePieces}
+		if step := new(ledger.Step); step.Read(p.record) {
+			step.Pack(packer)
+			largest = max(largest, len(step.Append(nil)))
+		}
+		for _, b := range packer.Blobs {
+			names = append(names, b.ID)
+		}
+	}
+	return largest, names
+}
+
+func TestManySmallKeysTravelAsABlob(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "travels whole") {
+		return
+	}
+	w := startWorld(t, fmt.Sprintf(countingWindow, "int", `count = 30000; key = "`+strings.Repeat("k", 100)+`"`))
+	w.sendAt(0, upTo(29_999)...)
+	w.rest()
+	from := len(w.log)
+	w.sendValues(component.Int(0))
+	if largest, _ := w.packed(from); largest > stepBytes {
+		t.Errorf("a step of %d KiB travels whole", largest>>10)
+	}
+}
+
+func TestALargeValueThatIsMadeAgainHasTheSameName(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "starts again") {
+		return
+	}
+	var names [2][]blob.ID
+	for i := range names { // as on two hosts, whose round trips differ
+		w := startWorld(t, `input "in" { type = int }; map "it" {; from = in; to = [for n in range(value) : now]; }; output "out" { from = it }`)
+		w.sendAt(0, 50_000)
+		w.now, w.config.Margin = w.now+int64(time.Minute), time.Duration(i)*time.Millisecond
+		w.replan(1)
+		w.rest()
+		_, names[i] = w.packed(0)
+	}
+	if len(names[0]) == 0 {
+		t.Fatal("no blob was made")
+	} else if !slices.Equal(names[0], names[1]) {
+		t.Error("its transfer starts again after a plan")
+	}
+}

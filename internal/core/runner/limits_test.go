@@ -1,0 +1,108 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+func (w *world) sendValues(values ...component.Value) {
+	for _, v := range values {
+		w.send(w.config.Instances[0].Inbox.Append(nil, v))
+	}
+	w.rest()
+}
+
+func (w *world) expectNoFailure() {
+	for _, failure := range w.failures() {
+		w.Helper()
+		w.Fatalf("%s: %s", failure.Component, failure.Cause)
+	}
+}
+
+func lines(source string) string { return strings.ReplaceAll(source, ";", "\n") }
+
+func TestTheLargestValuesPassTheKindsThatKeepThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it copies much")
+	}
+	for of, v := range map[string]component.Value{
+		"string":    component.String(strings.Repeat("x", shape.MaxValueBytes-4)),
+		"list(int)": component.List(slices.Repeat([]component.Value{component.Int(1)}, value.MaxItems)...),
+	} {
+		for _, block := range []string{`changed "it" { from = in }`, `delay "it" {; from = in; for = "1s"; }`, `rate_limit "it" {; from = in; every = "1s"; excess = "latest"; }`,
+			`route "by" {; from = in; all = true; ports = { a = true, b = true }; }; merge "it" { from = by.b }`} {
+			w := startWorld(t, `input "in" { type = `+of+` };`+block+`; map "size" {; from = it; to = length(value) > 0; }; output "out" { from = size }`)
+			w.sendValues(v)
+			w.live(w.now + 2e9)
+			w.expectNoFailure()
+			w.expect("out", "true")
+		}
+	}
+}
+
+const countingWindow = `input "in" { type = %s }; window "it" {; from = in; %s; }; map "size" {; from = it; to = length(value); }; output "out" { from = size }`
+
+func TestAFullWindowUnderALongKeyCloses(t *testing.T) {
+	w := startWorld(t, fmt.Sprintf(countingWindow, "int", `count = 30000; key = "`+strings.Repeat("k", 1000)+`"`))
+	w.sendAt(0, upTo(30_003)...)
+	w.rest()
+	w.expectNoFailure()
+	w.expect("out", "30000")
+}
+
+func TestAValueThatNoListCanHoldDoesNotWedgeAWindow(t *testing.T) {
+	w := startWorld(t, fmt.Sprintf(countingWindow, "list(int)", "count = 2"))
+	w.sendValues(component.List(slices.Repeat([]component.Value{component.Int(1)}, value.MaxItems)...), component.List(), component.List())
+	if w.expect("out", "2"); len(w.failures()) != 1 {
+		t.Errorf("%d values failed", len(w.failures()))
+	}
+}
+
+func records(count, fields int) component.Value {
+	record := make([]component.Value, fields)
+	record[0] = component.Int(1)
+	return component.List(slices.Repeat([]component.Value{component.Record(record...)}, count)...)
+}
+
+func TestAWindowThatADeployHasWidenedStaysWithinTheLimit(t *testing.T) {
+	narrow, wide := "list({ a = int })", "list({ a = int, "+repeated("b%d = optional(int),", 30)+" })"
+	for attributes, want := range map[string]string{"count = 5": "2 5", "count = 5; sliding = true": "1 2 3 4 3 4 5"} {
+		w := startWorld(t, fmt.Sprintf(countingWindow, narrow, attributes))
+		w.sendValues(slices.Repeat([]component.Value{records(11_000, 1)}, 4)...)
+		w.edit(lines(fmt.Sprintf(countingWindow, wide, attributes)))
+		w.sendValues(component.List(), component.List(), component.List())
+		w.expectNoFailure()
+		w.expect("out", want)
+	}
+}
+
+func TestAWaitingValueThatWidensPastTheLimitIsStillRead(t *testing.T) {
+	source := `input "in" { type = list({ a = int%s }) }; output "out" { from = in }`
+	w := startWorld(t, fmt.Sprintf(source, ""))
+	w.sendValues(records(400_000, 1), records(1, 1))
+	w.edit(lines(fmt.Sprintf(source, ", b = optional(int), c = optional(int), d = optional(int)")))
+	if one := `{"a":1,"b":null,"c":null,"d":null}`; w.printed("out") != "["+strings.Repeat(one+",", 399_999)+one+"] ["+one+"]" {
+		t.Errorf("the output has %.100s", w.printed("out"))
+	}
+}
+
+func TestNewComponentsShareTheWorkOfTheirPresentValues(t *testing.T) {
+	const keys = 2000
+	source := `input "in" { type = int }; threshold "m0" {; from = in; key = value; on = true; off = false; emit = value; };`
+	w := startWorld(t, source)
+	w.sendAt(0, upTo(keys)...)
+	w.rest()
+	for i := range 60 {
+		source += fmt.Sprintf(`map "m%d" {; from = m%d; to = value + 1; };`, i+1, i)
+	}
+	if bytes := testkit.Allocated(func() { w.edit(lines(source + `output "out" { from = m60 }`)) }); bytes > 400<<20 || len(w.outbox("out")) != keys {
+		t.Errorf("%d values took %d MiB", len(w.outbox("out")), bytes>>20)
+	}
+}

@@ -1,0 +1,271 @@
+package runner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// A unit takes its values and due timers in the order of their origins, and sees the times of those. So its
+// answers do not depend on how values were batched, or how long they waited. See journal/order.md.
+
+// A value that is older than staleAfter has waited, and so waits for older ones from other sources too.
+const staleAfter = time.Second
+
+// componentTies is a power of two above the number of components.
+const componentTies = 1 << 14
+
+// Span is a stretch of the Body's time.
+type Span struct{ From, Until int64 }
+
+// standing is a unit's place in the order.
+type standing struct {
+	// last is the origin of its last call, and clock the latest Now of any.
+	last  ledger.Origin
+	clock int64
+	// branches counts what it has emitted for last. Timers that go just before a value share its origin.
+	branches int
+	// live is set if its calls see the present time instead.
+	live bool
+	// keepsClock is set if the clock is saved. Any other unit has the times of one stream, which never go back.
+	keepsClock bool
+	// meets is set where paths from one source meet again, and fine on the way there.
+	meets, fine bool
+	// blocked is set while it waits for something older.
+	blocked bool
+	// walk is the last that passed here.
+	walk uint64
+	inquiry
+}
+
+// ordering is what a Runner knows of the order.
+type ordering struct {
+	// now is the time of the present round, planned that of the plan, and down is before the leader's term.
+	now, planned int64
+	down         Span
+	// seen is the latest time at which a value is known to have been saved.
+	seen    int64
+	blocked []*unit
+	walks   uint64
+	inquiries
+}
+
+// findMeetings marks the units where paths from one source meet again, and those before them.
+func (r *Runner) findMeetings() {
+	g := r.graph
+	// sources has a bit for each component that reads no other.
+	sources, count, fine := make([][]uint64, len(g.Nodes)), 0, make([]bool, len(g.Nodes))
+	for c := range g.Nodes {
+		meets := false
+		for from := range r.before(c) {
+			if sources[c] == nil {
+				sources[c] = sources[from]
+				continue
+			}
+			sources[c] = append(slices.Clone(sources[c]), make([]uint64, max(0, len(sources[from])-len(sources[c])))...)
+			for i, word := range sources[from] {
+				meets, sources[c][i] = meets || sources[c][i]&word != 0, sources[c][i]|word
+			}
+		}
+		if sources[c] == nil {
+			sources[c] = append(make([]uint64, count/64), 1<<(count%64))
+			count++
+		}
+		for from := range r.before(c) {
+			fine[from] = fine[from] || meets
+		}
+		if u := r.units[c]; u != nil {
+			u.meets = meets
+		}
+	}
+	for c := len(g.Nodes) - 1; c >= 0; c-- {
+		for from := range r.before(c) {
+			fine[from] = fine[from] || fine[c]
+		}
+		if u := r.units[c]; u != nil {
+			u.fine = fine[c]
+		}
+	}
+}
+
+// before gives the components that one reads, except round a loop.
+func (r *Runner) before(c int) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for _, link := range r.graph.Components[c].From {
+			if link.Component < c && !yield(link.Component) {
+				return
+			}
+		}
+	}
+}
+
+// timeAt returns the time that a call sees, given the Now of its origin. That is never before the value was sent.
+func (u *unit) timeAt(now, present int64) int64 {
+	if lead := int64(u.runner.Margin + u.runner.Slack); !u.live && now < present-lead {
+		return now + lead
+	}
+	return present
+}
+
+func (u *unit) beginning() ledger.Origin {
+	return ledger.Origin{Time: u.runner.planned, Now: u.runner.planned, Seq: ledger.BeginSeq}.Step(u.index)
+}
+
+// queue puts an inlet among those that wait, by the origin of its next value, or takes it out if it has none.
+func (in *inlet) queue() {
+	u := in.unit
+	if in.queued {
+		at := slices.Index(u.waiting, in)
+		u.waiting = slices.Delete(u.waiting, at, at+1)
+	}
+	if in.queued = in.available() > 0; !in.queued {
+		return
+	}
+	first := &in.window.runs.from(in.cursor + 1)[0]
+	in.head = first.After(in.cursor + 1 - first.first).Step(in.branch)
+	at, _ := slices.BinarySearchFunc(u.waiting, in, func(a, b *inlet) int { return cmp.Or(a.head.Compare(&b.head), a.edge-b.edge) })
+	u.waiting = slices.Insert(u.waiting, at, in)
+}
+
+// choice is what a unit takes next: a timer, or else the values of an inlet. Nothing after limit may follow without another choice.
+type choice struct {
+	timer *timer
+	inlet *inlet
+	limit ledger.Origin
+}
+
+// choose reports whether the unit has anything that it may take now. If it must wait, it is woken.
+func (u *unit) choose() (next choice, any bool) {
+	for len(u.waiting) > 0 && u.waiting[0].available() == 0 { // it has moved to a window of its own
+		u.waiting[0].queue()
+	}
+	r, first := u.runner, ledger.LastOrigin
+	if next.limit = ledger.LastOrigin; len(u.waiting) > 0 {
+		next.inlet, first = u.waiting[0], u.waiting[0].head
+	}
+	first.Now = max(first.Now, u.clock)
+	if t := u.dueTimer(); t != nil && (next.inlet == nil || u.isOverdue(t.order, &first)) {
+		next.timer, next.inlet, next.limit = t, nil, first
+		if first.Lower(u.originOf(t, &u.last)); u.instance.Paced {
+			return next, true
+		}
+	} else if next.inlet == nil {
+		return next, false
+	} else if len(u.waiting) > 1 {
+		next.limit = u.waiting[1].head
+	}
+	careful := next.timer != nil || first.Time < max(r.planned, r.now-int64(staleAfter))
+	if len(u.waiting) == len(u.inlets) || !careful && !u.meets {
+		return next, true
+	}
+	coming := u.coming()
+	if coming.Compare(&first) < 0 {
+		u.block()
+		return next, false
+	}
+	if next.limit.Lower(coming.Origin); coming.remote || coming.fed && careful {
+		told := u.toldBound()
+		if told.Compare(&first) < 0 {
+			u.ask()
+			return next, false
+		}
+		next.limit.Lower(told)
+		u.pause, u.askAt = 0, 0
+	}
+	return next, true
+}
+
+// isOverdue reports whether a due timer goes before a value.
+func (u *unit) isOverdue(order int64, value *ledger.Origin) bool {
+	if u.live {
+		return order <= value.Time
+	}
+	return order <= value.Now
+}
+
+// originOf returns the origin of a timer that fires after a call of the origin last.
+func (u *unit) originOf(t *timer, last *ledger.Origin) ledger.Origin {
+	r := u.runner
+	origin := ledger.Origin{Time: t.order, Seq: ledger.TimerSeq, Tie: uint64(u.index) << 32}
+	if origin.Compare(last) <= 0 {
+		origin = ledger.Origin{Time: last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+		if last.Seq > 0 { // those that one value has left overdue go by when they were due, and then by component
+			origin.Tie = max(origin.Tie, uint64(max(t.order, 0))&^(componentTies-1)|uint64(u.index))
+		}
+	}
+	// A late timer sees the present, unless values that were saved since show that the Body was there meanwhile.
+	switch origin.Now = t.order; {
+	case u.live || t.order > r.seen:
+		origin.Now = r.now - int64(r.Margin)
+	case r.down.From < t.order && t.order < r.down.Until:
+		origin.Now = r.down.Until
+	}
+	return origin
+}
+
+// horizon is the earliest origin that may be on its way to a unit on this host.
+type horizon struct {
+	ledger.Origin
+	// fed is set if more may come from the leader, and remote if that may be from another host's components.
+	fed, remote bool
+}
+
+// coming looks at all that can reach the unit's empty inlets.
+func (u *unit) coming() horizon {
+	h := horizon{Origin: ledger.LastOrigin}
+	u.runner.walks++
+	for i := range u.inlets {
+		if in := &u.inlets[i]; !in.queued {
+			h.look(in)
+		}
+	}
+	return h
+}
+
+func (h *horizon) look(in *inlet) {
+	r, w := in.unit.runner, cmp.Or(in.window.shared, in.window)
+	r.work += rowSteps
+	switch from := w.writer; {
+	case r.graph.ClosesLoop(in.edge):
+	case in.queued:
+		h.Lower(in.head)
+	case in.cursor < max(w.last(), w.promised):
+		h.Origin = ledger.FirstOrigin // the feed will tell
+	case from == nil:
+		h.fed, h.remote = true, h.remote || r.graph.Streams[w.stream].Owner != in.unit.index
+	case from.walk == r.walks || from.held || from.instance.Err != nil:
+	case from.loading:
+		h.Origin = ledger.FirstOrigin
+	default:
+		if from.walk = r.walks; !from.begun {
+			h.Lower(from.beginning())
+		}
+		if t := from.dueTimer(); t != nil {
+			h.Lower(from.originOf(t, &from.last))
+		}
+		for i := range from.inlets {
+			h.look(&from.inlets[i])
+		}
+	}
+}
+
+func (u *unit) block() {
+	if !u.blocked {
+		u.blocked, u.runner.blocked = true, append(u.runner.blocked, u)
+	}
+}
+
+// unblock follows anything that may have ended a wait for something older.
+func (r *Runner) unblock() {
+	for _, u := range r.blocked {
+		u.blocked = false
+		r.wake(u)
+	}
+	r.blocked = r.blocked[:0]
+}
+
+// through returns the last origin at a time.
+func through(at int64) ledger.Origin { return ledger.Origin{Time: at, Seq: math.MaxInt64} }

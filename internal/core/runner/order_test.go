@@ -1,0 +1,158 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
+)
+
+// These read ints from ONE, or from TWO too, and emit ints as NAME. Most give other answers if any two values change places.
+var (
+	untimedBlocks = []string{
+		`map "NAME" {; from = ONE; to = (value * 31 + SALT) % 1009; }`,
+		`map "NAME" {; from = ONE; to = (value + unix(now)) % 1009; }`,
+		`filter "NAME" {; from = ONE; when = div(60, value % 7) != 20; }`,
+		`merge "NAME" { from = [ONE, TWO] }`,
+		`fold "NAME" {; from = [ONE, TWO]; key = value % 3; start = SALT; next = (state * 17 + value) % 1009; }`,
+		`route "NAME_" {; from = ONE; ports = { even = value % 2 == 0 }; }; merge "NAME" { from = [NAME_.other, NAME_.even] }`,
+		`gate "NAME" {; from = ONE; by = TWO; when = latest % 3 > 0; emit = (value + latest) % 1009; }`,
+		`combine "NAME_" { from = { a = ONE, b = TWO } }; map "NAME" {; from = NAME_; to = (value.a * 3 + value.b) % 1009; }`,
+		`script "NAME" {; from = ONE; start = 0; next = (state + value) % 1009; send = slice([state, value], 0, value % 3); }`,
+		`during "NAME_" {; from = ONE; start = "12:00:20"; end = "12:00:50"; }; merge "NAME" { from = [NAME_.outside, TWO] }`,
+	}
+	timedBlocks = []string{
+		`held "NAME_" {; from = ONE; when = value % 4 > 0; for = WAIT; }; merge "NAME" { from = [NAME_, NAME_.ended] }`,
+		`debounce "NAME" {; from = [ONE, TWO]; key = value % 2; for = WAIT; }`,
+		`delay "NAME" {; from = ONE; for = WAIT; }`,
+		`rate_limit "NAME" {; from = ONE; every = WAIT; excess = "latest"; }`,
+		`window "NAME_" {; from = ONE; count = 4; for = WAIT; }; map "NAME" {; from = NAME_; to = sum(value) % 1009; }`,
+		`watchdog "NAME_" {; from = ONE; for = WAIT; }; map "NAME" {; from = NAME_; to = value ? 1 : 2; }`,
+		`script "NAME" {; from = ONE; start = { n = 0, at = null }; next = { n = (state.n + value) % 1009, at = now + WAIT * (value % 3 - 1) };
+		 deadline = state.at; timeout = { n = SALT, at = null }; send = [div(previous.n, (previous.n + 1) % 5)]; }`,
+	}
+)
+
+func randomOrderedProgram(random *rand.Rand, blocks []string) string {
+	source, names := `zone = "UTC"; input "in" { type = int }; map "c" {; from = in; to = value + 1; };`, []string{"in", "c"}
+	for i := range 1 + random.IntN(7) {
+		name, from := fmt.Sprint("c", i), random.Perm(len(names))
+		source += strings.NewReplacer("NAME", name, "ONE", names[from[0]], "TWO", names[from[1]], "SALT", fmt.Sprint(random.IntN(99)),
+			"WAIT", fmt.Sprintf(`duration("%dms")`, 500*(1+random.IntN(8)))).Replace(blocks[random.IntN(len(blocks))])
+		source, names = source+fmt.Sprintf(`; output "out%d" { from = %s };`, i, name), append(names, name)
+	}
+	return strings.ReplaceAll(source, ";", "\n")
+}
+
+// rest runs everything that can be done at the present time, in a random order.
+func (w *world) rest() {
+	for busy, turns := true, 0; busy; turns++ {
+		if busy = w.saved.Index < w.last(); turns > 100_000 {
+			w.Fatal("the runners never rest")
+		}
+		w.save(w.last())
+		for _, s := range w.sites {
+			s.pump()
+			s.hurry()
+			busy = busy || s.Ready(w.now) || len(s.up)+len(s.down)+len(s.aside) > 0
+			pass(&s.down, w.random.IntN(len(s.down)+1))
+			s.Round(w.now)
+			pass(&s.up, w.random.IntN(len(s.up)+1))
+		}
+	}
+}
+
+// live has the runners keep up with the time until a moment.
+func (w *world) live(until int64) {
+	for w.rest(); w.now < until; w.rest() {
+		w.now = until
+		for _, s := range w.sites {
+			if due, set := s.NextTimer(); set {
+				w.now = min(w.now, due)
+			}
+		}
+	}
+}
+
+// agreeWithTrial has `bodyline test` take some steps, and expect all that the world has given.
+func (w *world) agreeWithTrial(compiled *shape.Program, steps string) {
+	for _, c := range compiled.Components {
+		if c.Edge == shape.Output {
+			steps += fmt.Sprintf("expect %q { values = [%s] }\n", c.Name, strings.Join(strings.Fields(w.printed(c.Name)), ","))
+		}
+	}
+	steps += fmt.Sprintf("expect \"errors\" { values = [%s] }\n", strings.Repeat(`"division by zero",`, len(w.failures())))
+	results, err := trial.Run(compiled, kinds.Builtin(), "it.test.hcl", []byte("case \"it\" {\n"+steps+"}"))
+	if w.must(err); !results[0].Passed {
+		w.Fatalf("%s\n%s\n%s", results[0].Failure, compiled.Source, steps)
+	}
+}
+
+var trialStart = time.Date(2026, time.January, 5, 12, 0, 0, 0, time.UTC).UnixNano()
+
+func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
+	for _, way := range []struct {
+		name string
+		// The runners see to one value in so many as it comes. One component in apart runs so, and one value in replans brings a plan.
+		every, apart, replans, hosts int
+	}{
+		{name: "singly", every: 1},
+		{name: "in batches", every: 6},
+		{name: "apart", every: 6, apart: 2},
+		{name: "across an outage", every: 1000, replans: 15},
+		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
+	} {
+		for seed := range *modelSeeds / 2 {
+			t.Run(fmt.Sprint(way.name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				random, blocks, hosts := rand.New(rand.NewPCG(seed, 0)), slices.Concat(timedBlocks, untimedBlocks), cmp.Or(way.hosts, 1)
+				pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
+				oneIn := func(n int) bool { return n > 0 && random.IntN(n) == 0 }
+				w := newWorld(t, seed, Config{
+					CacheBytes: pick(1, 1<<20), WindowBytes: pick(32, 1<<20), UnsavedBytes: pick(1, 1<<20), LargeBytes: pick(12, 1<<20, 1<<20), SpreadValues: pick(0, 1),
+				})
+				compiled, err := program.Compile("it.hcl", []byte(randomOrderedProgram(random, blocks)), kinds.Builtin(), nil)
+				w.must(err)
+				instances := program.Load(compiled, kinds.Builtin())
+				for c := range instances {
+					instances[c].Apart = oneIn(way.apart)
+				}
+				w.now = trialStart
+				w.deploy(compiled, instances, hosts)
+				w.rest()
+				var steps strings.Builder
+				for range 60 {
+					wait, n := time.Duration(pick(0, 0, 0, 250, 1000, 3100))*time.Millisecond, random.IntN(1000)
+					fmt.Fprintf(&steps, "wait { for = %q }\nsend \"in\" { value = %d }\n", wait, n)
+					if way.every == 1 {
+						w.live(w.now + int64(wait))
+					} else {
+						w.now += int64(wait)
+					}
+					w.send(component.IntType.Append(nil, component.Int(int64(n))))
+					if w.save(w.last()); oneIn(5) {
+						w.advanceCheckpoint()
+					}
+					if oneIn(way.replans) {
+						w.restart()
+						w.replan(hosts)
+					}
+					if oneIn(way.every) {
+						w.rest()
+					}
+				}
+				w.live(w.now + int64(time.Minute))
+				w.agreeWithTrial(compiled, steps.String()+"wait { for = \"1m\" }\n")
+			})
+		}
+	}
+}

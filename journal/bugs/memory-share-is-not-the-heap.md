@@ -1,0 +1,15 @@
+# A Body's share of memory does not bound its calls
+
+**Open.**
+
+**Found by** the developers (models), who listed it in [the entry on credit](../credit.md).
+
+**How it shows.** `allow memory` bounds buffers and modules. An expression may still build about 24 bytes for each step that it is allowed, which is
+48 MB for a small value and more for a large one.
+
+**Cause.** All Bodies share one Go heap, and the limits on work are the same on every host, so that a value fails everywhere or nowhere.
+
+**What was tried.** What could [grow without paying](wide-record-kills-hosts.md) now pays, and [a module cannot hide its
+size](wasm-escapes-allow-memory.md). A limit that follows each host's share would make answers depend on placement, and was not built.
+
+**Test.** `TestACallStaysWithinTheBodysMemory`, marked as expected to fail.
