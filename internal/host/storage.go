@@ -85,6 +85,7 @@ func (s *storage) keep() {
 
 // use offers an open store until it fails or the host stops.
 func (s *storage) use(opened *store.Store) {
+	s.options.MustExist = true
 	m := &mount{store: opened, reports: make(chan error, 1)}
 	s.replace(m)
 	var err error
@@ -101,6 +102,7 @@ func (s *storage) use(opened *store.Store) {
 	} else if where, err := opened.SetAside(); err != nil {
 		s.fail(err)
 	} else {
+		s.options.MustExist = false
 		s.options.Logger.Warn("damaged files were set aside", "where", where)
 	}
 }

@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - Bytes leave a Store for a caller, or are sealed, only once they have matched their hash.
+//   - A file is sealed only by the run that wrote all of it, and loses its seal on disk once it is seen to be damaged.
 //   - A file is removed only if the Catalog no longer keeps it, or if it is wrong.
 //   - Nothing travels unasked, and no progress belongs to a leader, a leader stream or an epoch.
 //

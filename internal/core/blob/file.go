@@ -2,6 +2,7 @@ package blob
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"strconv"
@@ -43,9 +44,11 @@ func (f Files) slice(id ID, data []byte, s span) []byte {
 	return data[from:to]
 }
 
-// write stores some pieces of data, which is laid out as the whole blob.
-func (f Files) write(id ID, data []byte, some pieces) error {
-	var parts []disk.Part
+// fileSize is that of a file with every piece.
+func (f Files) fileSize(id ID) int { return id.Size + f.whole(id).end*sumBytes }
+
+// parts is what a file has of some pieces of data, which is laid out as the whole blob.
+func (f Files) parts(id ID, data []byte, some pieces) (parts []disk.Part) {
 	for s := range some.spans() {
 		var sums []byte
 		for i := s.first; i < s.end; i++ {
@@ -53,16 +56,19 @@ func (f Files) write(id ID, data []byte, some pieces) error {
 		}
 		parts = append(parts, disk.Part{Offset: s.first * f.PieceBytes, Data: f.slice(id, data, s)}, disk.Part{Offset: id.Size + s.first*sumBytes, Data: sums})
 	}
-	return f.Disk.Write(id.fileName(), parts)
+	return parts
 }
 
 // sum is never 0, which is what a hole in a file reads as.
 func sum(piece []byte) uint32 { return crc32.Checksum(piece, castagnoli) | 1 }
 
-// read fills into with some pieces, and returns those that are sound.
-func (f Files) read(id ID, s span, into []byte) (sound pieces, err error) {
+// read fills into with some pieces, and returns those that are sound, and whether the disk failed to read any.
+func (f Files) read(id ID, s span, into []byte) (sound pieces, unreadable bool, err error) {
 	sums := make([]byte, (s.end-s.first)*sumBytes)
 	err = f.Disk.Read(id.fileName(), []disk.Part{{Offset: s.first * f.PieceBytes, Data: into}, {Offset: id.Size + s.first*sumBytes, Data: sums}})
+	if unreadable = errors.Is(err, disk.ErrUnreadable); unreadable {
+		err = nil
+	}
 	for i := s.first; i < s.end && err == nil; i++ {
 		piece := into[:min(f.PieceBytes, len(into))]
 		if sum(piece) == binary.LittleEndian.Uint32(sums) {
@@ -70,13 +76,13 @@ func (f Files) read(id ID, s span, into []byte) (sound pieces, err error) {
 		}
 		into, sums = into[len(piece):], sums[sumBytes:]
 	}
-	return sound, err
+	return sound, unreadable, err
 }
 
 // Get returns a blob, or nil if the disk does not have all of it.
 func (f Files) Get(id ID) ([]byte, error) {
 	data := make([]byte, id.Size)
-	if _, err := f.read(id, f.whole(id), data); err != nil || Identify(data) != id {
+	if _, _, err := f.read(id, f.whole(id), data); err != nil || Identify(data) != id {
 		return nil, err
 	}
 	return data, nil
@@ -87,7 +93,7 @@ func (f Files) Put(b Blob) error {
 	if Identify(b.Data) != b.ID {
 		return fmt.Errorf("%w: a large value does not match its hash", disk.ErrDamaged)
 	}
-	if err := f.write(b.ID, b.Data, allPieces(f.whole(b.ID).end)); err != nil {
+	if err := f.Disk.Write(b.fileName(), f.parts(b.ID, b.Data, allPieces(f.whole(b.ID).end))); err != nil {
 		return err
 	}
 	return f.Disk.Seal(b.fileName())

@@ -15,7 +15,9 @@ func (s *Store) advance(e *entry) {
 	switch {
 	case e.busy:
 	case e.spoiled:
-		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.filed, e.spoiled = false, false })
+		s.useFile(e, func() error { return s.Disk.Remove(e.fileName()) }, func() { e.file = file{} })
+	case e.misnamed:
+		s.useFile(e, func() error { return s.Disk.Unseal(e.fileName()) }, func() { e.misnamed = false })
 	case e.admitted && e.filed && !e.loaded && (!e.verified || e.suspect) && e.demanded():
 		s.load(e)
 	case e.data != nil && e.belongs && !e.verifying: // the last pieces go with the seal
@@ -63,24 +65,36 @@ func (s *Store) awaitsDisk(e *entry) bool {
 func (s *Store) load(e *entry) {
 	var data []byte
 	var sound pieces
+	var unreadable, matches bool
+	whole := s.whole(e.ID)
 	s.useFile(e, func() (err error) {
 		data = make([]byte, e.Size)
-		sound, err = s.read(e.ID, s.whole(e.ID), data)
+		sound, unreadable, err = s.read(e.ID, whole, data)
+		matches = sound.covers(whole) && Identify(data) == e.ID
 		return err
 	}, func() {
-		if e.loaded, e.suspect = true, false; e.spoiled {
+		if e.loaded, e.suspect, e.unreadable = true, false, unreadable; e.spoiled {
 			return
 		}
-		s.noteSound(e, s.whole(e.ID), sound)
-		if e.data == nil {
+		// The checksums say nothing of whose pieces these are.
+		if sound.covers(whole) && !matches {
+			s.noteSound(e, whole, nil)
+			s.spoil(e)
+			return
+		}
+		s.noteSound(e, whole, sound)
+		if e.data == nil || matches && !e.verified {
 			e.data, e.cached = data, sound
 		}
 		for some := range sound.without(e.cached).spans() {
 			copy(s.slice(e.ID, e.data, some), s.slice(e.ID, data, some))
 			e.cached.add(some)
 		}
-		if e.sealed && !e.verified {
+		if matches && !e.verified {
 			s.complete(e)
+		}
+		if e.sealed {
+			e.provenAt = s.Owner.Now()
 		}
 	})
 }
@@ -100,6 +114,7 @@ func (s *Store) noteSound(e *entry, read span, sound pieces) {
 	e.stored.addAll(sound)
 	s.changed(e)
 	if wasSealed {
+		e.misnamed, e.inherited = true, true
 		s.activate(e.ID)
 		s.Owner.Damaged(e.ID)
 	}
@@ -108,15 +123,23 @@ func (s *Store) noteSound(e *entry, read span, sound pieces) {
 // save writes pieces as they come, so that a restart loses none, and seals them once they are whole.
 func (s *Store) save(e *entry) {
 	data, fresh, seal := e.data, e.cached.without(e.stored), e.verified
-	if seal && e.filed && !e.loaded {
-		fresh = slices.Clone(e.cached) // what the file has was never checked against the hash
+	// After a failed sync the kernel keeps pages that the disk never got, and no later sync writes them.
+	// What has not been loaded was never checked against the hash.
+	write := s.Disk.Write
+	if seal && e.filed && (e.inherited || !e.loaded) {
+		write, fresh = s.Disk.Replace, slices.Clone(e.cached)
 	}
-	if fresh == nil && !seal {
+	// Writing beside a bad sector can take reading it.
+	if !seal && (fresh == nil || e.unreadable) {
+		return
+	}
+	if bytes := int64(fresh.count() * s.PieceBytes); !s.Room.Admits(max(bytes, int64(e.Size-e.stored.count()*s.PieceBytes)), bytes) {
+		s.Owner.WakeAt(s.Owner.Now() + timing.PiecePatience)
 		return
 	}
 	e.filed, e.loaded = true, true
 	s.useFile(e, func() error {
-		if err := s.write(e.ID, data, fresh); err != nil || !seal {
+		if err := write(e.fileName(), s.parts(e.ID, data, fresh)); err != nil || !seal {
 			return err
 		}
 		return s.Disk.Seal(e.fileName())
@@ -125,7 +148,7 @@ func (s *Store) save(e *entry) {
 			return
 		}
 		if e.stored.addAll(fresh); seal {
-			e.sealed, e.stored = true, nil
+			e.sealed, e.stored, e.inherited, e.unreadable, e.provenAt = true, nil, false, false, s.Owner.Now()
 		}
 	})
 }
@@ -139,8 +162,12 @@ func (s *Store) verify(e *entry) {
 		case matches:
 			s.complete(e)
 		default:
-			s.forget(e)
-			s.spoil(e)
+			for _, from := range e.sources {
+				from.say(itemCheck, e.ID) // or a wrong copy would be served for ever
+			}
+			if s.forget(e); !e.sealed {
+				s.spoil(e)
+			}
 		}
 		s.Owner.WakeAt(s.Owner.Now())
 	})

@@ -16,6 +16,7 @@ const (
 	itemHave              // the pieces that the sender can serve, and those that it has been asked for
 	itemAsk               // a number, and a span of pieces
 	itemPieces            // that number, and the bytes, or none if the sender lacks them or the time
+	itemCheck             // says that the pieces which the sender gathered did not match the hash
 )
 
 // peer is another member's Store, for as long as no message between the two is lost.
@@ -99,6 +100,8 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 			if e := s.entries[id]; s.sweeping && e != nil && !e.spoiled && s.isGarbage(e) {
 				s.spoil(e)
 			}
+		case itemCheck:
+			s.Check(id)
 		case itemHave:
 			s.takeHave(p, id, in.Bytes(), in.Bytes())
 		case itemAsk:

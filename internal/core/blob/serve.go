@@ -143,7 +143,7 @@ func (s *Store) answer(p *peer, e *entry, r request) {
 	var sound pieces
 	var err error
 	message, r.at, p.reads = append(message, make([]byte, size)...), s.Owner.Now(), append(p.reads, &r)
-	s.Owner.Go(func() { sound, err = s.read(r.id, r.span, message[len(message)-size:]) }, func() {
+	s.Owner.Go(func() { sound, _, err = s.read(r.id, r.span, message[len(message)-size:]) }, func() {
 		p.reads = slices.DeleteFunc(p.reads, func(other *request) bool { return other == &r })
 		switch {
 		case err != nil:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -41,6 +42,7 @@ type Config struct {
 	Owner Owner
 	// Files has no Disk on a host without one.
 	Files
+	Room disk.Room
 	// FlightBytes bounds what is asked of peers and has not come. The bounds on memory follow from it.
 	FlightBytes int
 }
@@ -76,14 +78,10 @@ type entry struct {
 	// admitted is set while the entry counts against the bounds on memory.
 	admitted, verifying, verified bool
 
-	// The file has the stored pieces. Those of an unfinished one are unknown until it is loaded.
-	filed, loaded, sealed bool
-	stored                pieces
-	// suspect is set until the file has been read again.
-	suspect bool
-	// busy is set while the file is in use off the loop, and spoiled if it is to be removed.
-	busy, spoiled bool
-	busySince     time.Duration
+	file
+	// busy is set while the file is in use off the loop.
+	busy      bool
+	busySince time.Duration
 
 	// holds keep the bytes in memory, pins keep them on disk, and fetches wait for them.
 	holds, pins int
@@ -105,6 +103,20 @@ type entry struct {
 	usedAt  time.Duration
 }
 
+// file is what a Store knows of a blob's file.
+type file struct {
+	// It has the stored pieces. Those of an unfinished one are unknown until it is loaded.
+	filed, loaded, sealed bool
+	stored                pieces
+	// inherited is set unless this run wrote all that an unsealed file has, and unreadable if the last load met a bad sector.
+	inherited, unreadable bool
+	// suspect is set until the file has been read again, misnamed until its seal is gone from the disk too,
+	// and spoiled if it is to be removed.
+	suspect, misnamed, spoiled bool
+	// provenAt is when this run last sealed it or found it to match its hash, or 0.
+	provenAt time.Duration
+}
+
 // Open lists what the disk has.
 func Open(config Config) (*Store, error) {
 	s := &Store{Config: config, entries: map[ID]*entry{}, turns: 1}
@@ -112,9 +124,10 @@ func Open(config Config) (*Store, error) {
 		return s, nil
 	}
 	names, err := config.Disk.List()
-	for name, sealed := range names {
+	for name, found := range names {
 		if id, ok := parseFileName(name); ok {
-			s.entries[id] = &entry{ID: id, filed: true, sealed: sealed}
+			sealed := found.Sealed && found.Size >= s.fileSize(id)
+			s.entries[id] = &entry{ID: id, file: file{filed: true, sealed: sealed, inherited: !sealed, misnamed: found.Sealed != sealed}}
 		}
 	}
 	return s, err
@@ -186,7 +199,7 @@ func (s *Store) Pin(ids []ID) (release func()) {
 
 // Check reads a sealed blob from the disk, and has it mended if it is damaged.
 func (s *Store) Check(id ID) {
-	if s.Sealed(id) {
+	if s.Sealed(id) && !s.entries[id].suspect {
 		e := s.activate(id)
 		e.suspect, e.loaded = true, false
 	}
@@ -196,6 +209,11 @@ func (s *Store) Check(id ID) {
 func (s *Store) Sealed(id ID) bool {
 	e := s.entries[id]
 	return e != nil && e.sealed && !e.spoiled
+}
+
+// ProvenSince reports whether a blob has been sealed, or read and found right, since a time.
+func (s *Store) ProvenSince(id ID, since time.Duration) bool {
+	return s.Sealed(id) && s.entries[id].provenAt > max(since, 0)
 }
 
 // Progress returns how many bytes of a blob are here.
@@ -277,7 +295,7 @@ func (e *entry) demanded() bool { return len(e.fetches) > 0 || e.belongs || e.su
 
 // retire takes an entry that has nothing left to do off the active list.
 func (s *Store) retire(e *entry) bool {
-	if e.admitted || e.busy || e.spoiled || e.sought || e.demanded() {
+	if e.admitted || e.busy || e.spoiled || e.misnamed || e.sought || e.demanded() {
 		return false
 	}
 	if e.listed = false; !e.filed && e.pins == 0 {

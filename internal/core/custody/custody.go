@@ -7,6 +7,7 @@ package custody
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -14,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // repairs at most are under way at once, so that new blobs get their turns between them.
@@ -28,6 +30,9 @@ type Custody struct {
 	lacking []ledger.Use
 	// swept is the checkpoint after which files were last removed.
 	swept uint64
+	audit audit
+	// starvedAt is since when no member in touch has had one of the blobs that are lacking, or 0.
+	starvedAt time.Duration
 }
 
 // New returns a Custody that has yet to look at the replica.
@@ -58,18 +63,28 @@ func (c *Custody) Poll() {
 		return
 	}
 	if c.lacking = append(c.lacking, saved.GainedBlobs()...); saved != c.saved {
-		c.saved, c.lacking, c.swept = saved, saved.Blobs(), 0
+		c.saved, c.lacking, c.swept, c.audit = saved, saved.Blobs(), 0, audit{}
 	}
 	if at := m.Replica.Checkpointed(); at != c.swept && m.Replica.Replayed() {
 		c.swept = at
 		m.Blobs.Sweep()
 	}
-	if len(saved.Reserved)+len(c.lacking) > 0 {
-		c.fetch()
+	c.pollAudit()
+	starved := len(saved.Reserved)+len(c.lacking) > 0 && c.fetch()
+	if !starved {
+		c.starvedAt = 0
+	} else if c.starvedAt == 0 {
+		c.starvedAt = m.Now
 	}
 }
 
-func (c *Custody) fetch() {
+// Starved reports whether a blob in use has for some time been neither on this disk nor with any member in touch.
+func (c *Custody) Starved() bool {
+	return c.current() && c.starvedAt != 0 && c.member.Env.Now()-c.starvedAt >= timing.TroublePatience
+}
+
+// fetch reports whether some blob is not to be had.
+func (c *Custody) fetch() (starved bool) {
 	m, holders := c.member, c.saved.View.Holders
 	replicas := slices.Concat(holders.Voters, holders.Learners)
 	m.Blobs.Stagger(max(slices.Index(replicas, m.Replica.ReplicaID()), 0), len(replicas))
@@ -93,6 +108,7 @@ func (c *Custody) fetch() {
 		}
 	}
 	c.lacking = slices.Delete(c.lacking, kept, looked)
+	return kept > begun
 }
 
 func (c *Custody) has(use ledger.Use) bool {
@@ -118,7 +134,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 	if c.current() {
 		h.ReplicaID = c.member.Replica.ReplicaID()
 		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
-		if len(c.saved.View.Holders.Outgoing) > 0 {
+		if len(c.saved.View.Holders.Outgoing) > 0 && c.audited() {
 			h.Height = c.saved.View.Height
 		}
 		if len(c.lacking) > 0 {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,10 @@ const (
 	blobsName = "blobs"
 	// unsealed ends the name of a file that is not known to be whole and synced.
 	unsealed = ".part"
+	// replacing ends that of one which is to take another's place.
+	replacing = ".new"
+	// unreadableBytes at a time are passed over at a bad sector.
+	unreadableBytes = 64 << 10
 )
 
 // blobShare is one Body's disk.Blobs. They are plain files: each is written once, and frees its room when it goes.
@@ -35,9 +40,9 @@ func (s *Store) blobDir(id uint64) string {
 
 func (b *blobShare) path(name string) string { return b.store.fs.PathJoin(b.dir, name) }
 
-func (b *blobShare) List() (sealed map[string]bool, err error) {
-	sealed = map[string]bool{}
-	return sealed, b.store.use(func() error {
+func (b *blobShare) List() (found map[string]disk.BlobFile, err error) {
+	found = map[string]disk.BlobFile{}
+	return found, b.store.use(func() error {
 		names, err := b.store.fs.List(b.dir)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -45,8 +50,17 @@ func (b *blobShare) List() (sealed map[string]bool, err error) {
 			return err
 		}
 		for _, name := range names {
-			name, partial := strings.CutSuffix(name, unsealed)
-			sealed[name] = sealed[name] || !partial
+			if strings.HasSuffix(name, replacing) {
+				_ = b.store.fs.Remove(b.path(name)) // a failure blows the fuse
+				continue
+			}
+			info, err := b.store.fs.Stat(b.path(name))
+			if err != nil {
+				return err
+			}
+			if name, partial := strings.CutSuffix(name, unsealed); !found[name].Sealed {
+				found[name] = disk.BlobFile{Size: int(info.Size()), Sealed: !partial}
+			}
 		}
 		// The renames may be those of a process that died before syncing them.
 		return b.makeDir(b.dir)
@@ -71,44 +85,59 @@ func (b *blobShare) makeDir(others ...string) error {
 	return err
 }
 
-// change opens a blob's file under the name that it has. A sealed one is changed only to mend it.
-func (b *blobShare) change(name string, work func(file vfs.File, path string) error) error {
+// change opens a file, which it creates if need be.
+func (b *blobShare) change(name string, work func(file vfs.File) error) error {
 	return b.store.use(func() error {
 		if err := b.makeDir(); err != nil {
 			return err
 		}
-		path := b.path(name)
-		if _, err := b.store.fs.Stat(path); err != nil {
-			path += unsealed
-		}
-		file, err := b.store.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := b.store.fs.OpenReadWrite(b.path(name), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		return errors.Join(work(file, path), file.Close())
+		return errors.Join(work(file), file.Close())
 	})
 }
 
-func (b *blobShare) Write(name string, parts []disk.Part) error {
-	return b.change(name, func(file vfs.File, _ string) error {
-		for _, part := range parts {
-			if _, err := file.WriteAt(part.Data, int64(part.Offset)); err != nil {
-				return err
-			}
+func writeParts(file vfs.File, parts []disk.Part) error {
+	for _, part := range parts {
+		if _, err := file.WriteAt(part.Data, int64(part.Offset)); err != nil {
+			return err
 		}
-		return nil
+	}
+	return nil
+}
+
+// rename is durable.
+func (b *blobShare) rename(from, to string) error {
+	if err := b.store.fs.Rename(b.path(from), b.path(to)); err != nil {
+		return err
+	}
+	return syncDir(b.store.fs, b.dir)
+}
+
+func (b *blobShare) Write(name string, parts []disk.Part) error {
+	return b.change(name+unsealed, func(file vfs.File) error { return writeParts(file, parts) })
+}
+
+func (b *blobShare) Replace(name string, parts []disk.Part) error {
+	return b.change(name+replacing, func(file vfs.File) error {
+		return inOrder(func() error { return writeParts(file, parts) }, file.Sync, func() error { return b.rename(name+replacing, name+unsealed) })
 	})
 }
 
 func (b *blobShare) Seal(name string) error {
-	return b.change(name, func(file vfs.File, path string) error {
-		if err := file.Sync(); err != nil || path == b.path(name) {
-			return err
+	return b.change(name+unsealed, func(file vfs.File) error {
+		return inOrder(file.Sync, func() error { return b.rename(name+unsealed, name) })
+	})
+}
+
+func (b *blobShare) Unseal(name string) error {
+	return b.store.use(func() error {
+		if _, err := b.store.fs.Stat(b.path(name)); errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
-		if err := b.store.fs.Rename(path, b.path(name)); err != nil {
-			return err
-		}
-		return syncDir(b.store.fs, b.dir)
+		return b.rename(name, name+unsealed)
 	})
 }
 
@@ -125,13 +154,26 @@ func (b *blobShare) Read(name string, parts []disk.Part) error {
 			return err
 		}
 		defer file.Close()
-		for _, part := range parts {
-			if _, err := file.ReadAt(part.Data, int64(part.Offset)); err != nil && !errors.Is(err, io.EOF) {
+		return readParts(file, parts)
+	})
+}
+
+// readParts goes on past bad sectors, since what lies behind them may be what another copy lacks.
+func readParts(file vfs.File, parts []disk.Part) (unreadable error) {
+	for _, part := range parts {
+		for at := 0; at < len(part.Data); {
+			n, err := file.ReadAt(part.Data[at:], int64(part.Offset+at))
+			if err == nil || errors.Is(err, io.EOF) {
+				break
+			}
+			if !errors.Is(err, syscall.EIO) {
 				return err
 			}
+			at += n + unreadableBytes - (part.Offset+at+n)%unreadableBytes
+			unreadable = disk.ErrUnreadable
 		}
-		return nil
-	})
+	}
+	return unreadable
 }
 
 func (b *blobShare) Remove(name string) error {

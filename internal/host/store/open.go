@@ -30,7 +30,12 @@ func open(dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := makeDir(opts.FS, dir); err != nil {
+	if opts.MustExist {
+		err = requireStore(opts.FS, dir)
+	} else {
+		err = makeDir(opts.FS, dir)
+	}
+	if err != nil {
 		return nil, err
 	}
 	lock, err := opts.FS.Lock(opts.FS.PathJoin(dir, lockName))
@@ -125,6 +130,11 @@ func (s *Store) inspect() error {
 
 // openEngines opens the log and the state, and checks that they belong together.
 func (s *Store) openEngines() (err error) {
+	home, err := findFolder(s.fs, s.path(currentName))
+	if err != nil {
+		return err
+	}
+	s.fs.home.Store(home)
 	if s.manifest, err = readManifest(s.fs, s.path(currentName)); err != nil {
 		return err
 	}

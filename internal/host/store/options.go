@@ -24,6 +24,8 @@ type Options struct {
 	MarkerDir string
 	// MachineDir describes the machine's hardware. The default is /sys.
 	MachineDir string
+	// MustExist keeps Open from founding a store in a folder that has none.
+	MustExist bool
 
 	// SyncDelay is added to every sync, to measure slow disks on a fast one.
 	SyncDelay time.Duration

@@ -121,7 +121,10 @@ func (s *Store) SetAside() (where string, err error) {
 	err = ErrClosed
 	s.closing.Do(func() {
 		_ = s.stop() // damaged files may well not close cleanly
-		where, err = setAside(s.opts.FS, s.dir)
+		// Files that have vanished look damaged, and those now in their place are not to blame.
+		if err = s.fs.home.Load().check(s.opts.FS); err == nil {
+			where, err = setAside(s.opts.FS, s.dir)
+		}
 		err = errors.Join(err, s.lock.Close())
 	})
 	return where, err

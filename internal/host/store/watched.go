@@ -41,6 +41,9 @@ type watchedFS struct {
 	impatient      chan struct{} // closed when the Store is closing
 	syncs, written atomic.Uint64
 
+	// home is the store's current folder, from the moment that it is opened.
+	home atomic.Pointer[folder]
+
 	mu      sync.Mutex
 	sparing bool
 	spared  []string
@@ -68,9 +71,20 @@ func (w *watchedFS) change(verb, path string, work func() error) error {
 	return err
 }
 
+// changeName is change for what goes by a path. That may have come to lead into another store, as when
+// a drive is mounted over this one.
+func (w *watchedFS) changeName(verb, path string, work func() error) error {
+	return w.change(verb, path, func() error {
+		if err := w.home.Load().check(w.FS); err != nil {
+			return err
+		}
+		return work()
+	})
+}
+
 func (w *watchedFS) openToChange(path string, open func() (vfs.File, error)) (vfs.File, error) {
 	file := &watchedFile{fs: w, path: path}
-	if err := w.change("open", path, func() (err error) { file.File, err = open(); return err }); err != nil {
+	if err := w.changeName("open", path, func() (err error) { file.File, err = open(); return err }); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -93,11 +107,11 @@ func (w *watchedFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (w *watchedFS) Link(old, path string) error {
-	return w.change("link", path, func() error { return w.FS.Link(old, path) })
+	return w.changeName("link", path, func() error { return w.FS.Link(old, path) })
 }
 
 func (w *watchedFS) Rename(old, path string) error {
-	return w.change("rename", old, func() error { return w.FS.Rename(old, path) })
+	return w.changeName("rename", old, func() error { return w.FS.Rename(old, path) })
 }
 
 func (w *watchedFS) Remove(path string) error {
@@ -108,7 +122,7 @@ func (w *watchedFS) Remove(path string) error {
 		return nil
 	}
 	w.mu.Unlock()
-	return w.change("remove", path, func() error { return w.FS.Remove(path) })
+	return w.changeName("remove", path, func() error { return w.FS.Remove(path) })
 }
 
 // spare puts off all removals until the returned function is called. Misled by a damaged
@@ -129,11 +143,11 @@ func (w *watchedFS) spare() (remove func()) {
 }
 
 func (w *watchedFS) RemoveAll(path string) error {
-	return w.change("remove", path, func() error { return w.FS.RemoveAll(path) })
+	return w.changeName("remove", path, func() error { return w.FS.RemoveAll(path) })
 }
 
 func (w *watchedFS) MkdirAll(path string, mode os.FileMode) error {
-	return w.change("mkdir", path, func() error { return w.FS.MkdirAll(path, mode) })
+	return w.changeName("mkdir", path, func() error { return w.FS.MkdirAll(path, mode) })
 }
 
 // watchedFile is written by one goroutine at a time, and read only where it is synced.

@@ -28,12 +28,16 @@ func (d blobDrive) set(name string, file *blobFile) {
 	}
 }
 
-func (d blobDrive) List() (map[string]bool, error) {
-	sealed := map[string]bool{}
+func (d blobDrive) List() (map[string]disk.BlobFile, error) {
+	found := map[string]disk.BlobFile{}
 	for name, file := range d.blobs {
-		sealed[name] = file.sealed
+		size := 0
+		for _, part := range file.writes {
+			size = max(size, part.Offset+len(part.Data))
+		}
+		found[name] = disk.BlobFile{Size: size, Sealed: file.sealed}
 	}
-	return sealed, nil
+	return found, nil
 }
 
 func (d blobDrive) Write(name string, parts []disk.Part) error {
@@ -47,6 +51,26 @@ func (d blobDrive) Write(name string, parts []disk.Part) error {
 	}
 	file.bytes += bytes
 	d.set(name, &file)
+	return nil
+}
+
+func (d blobDrive) Replace(name string, parts []disk.Part) error {
+	const temporary = "new"
+	err := d.Write(temporary, parts)
+	if file := d.blobs[temporary]; err == nil {
+		file.synced = len(file.writes)
+		d.set(name, &file)
+	}
+	d.set(temporary, nil)
+	return err
+}
+
+func (d blobDrive) Unseal(name string) error {
+	d.uses++
+	if file, found := d.blobs[name]; found {
+		file.sealed = false
+		d.set(name, &file)
+	}
 	return nil
 }
 

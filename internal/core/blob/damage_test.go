@@ -1,0 +1,97 @@
+package blob
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// heldByTwo has a blob on the disks of members 1 and 2 alone, and returns the first one's file.
+func heldByTwo(t *testing.T) (*swarm, Blob, *testkit.BlobFile) {
+	s, b := newSwarm(t, 3, 8*testPiece+1)
+	s.untilSealed(b)
+	for _, m := range s.members {
+		m.start()
+	}
+	return s, b, s.members[1].disk[b.fileName()]
+}
+
+func TestAFileWhoseSyncFailedIsWrittenAgain(t *testing.T) {
+	s, b, file := heldByTwo(t)
+	holder := s.members[1]
+	file.Sealed, file.Unwritten = false, true
+	holder.start()
+	holder.Keep(b.ID, ident.Key{})
+	if s.untilSealed(b); holder.disk[b.fileName()].Unwritten {
+		t.Error("the file was sealed on the word of the cache")
+	}
+}
+
+func TestAFileWithAnotherBlobsBytesIsNeverBelieved(t *testing.T) {
+	for reader, name := range []string{"a peer reads", "its holder reads"} {
+		t.Run(name, func(t *testing.T) {
+			s, b, file := heldByTwo(t)
+			holder, other := s.members[1], bytes.Repeat([]byte{7}, b.Size)
+			testkit.Must(t, holder.Put(Blob{Identify(other), other}))
+			file.Data = holder.disk[Identify(other).fileName()].Data
+			f := s.members[reader].Fetch(b.ID)
+			s.until("the fetch", func() bool { return f.Data != nil })
+			if !bytes.Equal(f.Data, b.Data) {
+				t.Fatal("the reader got another blob's bytes")
+			}
+			s.until("the damage to be noticed", func() bool { return holder.damaged == 1 })
+			s.untilSealed(b)
+		})
+	}
+}
+
+func TestAFileThatIsCutShortIsNotHeld(t *testing.T) {
+	s, b, file := heldByTwo(t)
+	holder := s.members[1]
+	file.Data = file.Data[:len(file.Data)-1]
+	if holder.start(); holder.Sealed(b.ID) {
+		t.Fatal("it counts as sealed")
+	}
+	holder.Keep(b.ID, ident.Key{})
+	s.untilSealed(b)
+}
+
+func TestDamageIsRememberedThroughARestart(t *testing.T) {
+	s, b, file := heldByTwo(t)
+	holder := s.members[1]
+	s.members[2].stalled = true
+	file.Data[0]++
+	holder.Check(b.ID)
+	s.until("the damage to be noticed", func() bool { return holder.damaged == 1 })
+	s.tick()
+	if holder.start(); holder.Sealed(b.ID) {
+		t.Error("it counts as sealed again")
+	}
+}
+
+func TestABadSectorIsMendedFromAPeer(t *testing.T) {
+	s, b, file := heldByTwo(t)
+	file.BadSector = 3 * testPiece
+	holder := s.members[1]
+	before := holder.received
+	f := holder.Fetch(b.ID)
+	s.until("the fetch", func() bool { return f.Data != nil })
+	if s.untilSealed(b); !bytes.Equal(f.Data, b.Data) || holder.received != before+1 {
+		t.Errorf("the reader got %d bytes, and %d pieces travelled", len(f.Data), holder.received-before)
+	}
+}
+
+func TestNoPieceIsWrittenWithoutRoom(t *testing.T) {
+	s, b := newSwarm(t, 2, 8*testPiece)
+	holder, roomy := s.members[1], false
+	holder.Room = func(int64, int64) bool { return roomy }
+	f := holder.Fetch(b.ID)
+	s.until("the fetch", func() bool { return f.Data != nil })
+	if s.tick(); len(holder.disk) > 0 {
+		t.Fatal("it was written")
+	}
+	roomy = true
+	s.untilSealed(b)
+}
