@@ -19,4 +19,7 @@ With `--count` it did not look at the pipe at all, so a reader that never read l
 ## What is left
 
 A reader that takes a value and then drops it, or passes it to one that does (`recv | cat | head -1`), cannot be told from one that used it.
-Only Linux tells a writer how much is unread. `--after` is exact everywhere.
+Only Linux tells a writer how much is unread.
+
+With `--after` the consumer keeps its own place, so `recv` acknowledges only what lies 512 KiB behind the newest value ([the bug](bugs/after-is-not-exact.md)).
+That is exact on any system, unless something between `recv` and the consumer's store reads further ahead than that.

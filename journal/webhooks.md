@@ -15,3 +15,6 @@ Devices that share an input share its token, which is the cost.
 
 A device reads only the status, so two more defaults gave wrong results. A JSON decoder stops after one value, so `21,5` was saved as 21; now anything
 after the value is refused, on every route. And every refusal was a 400, on which senders give up; now only a value that does not fit its input is, and the rest are 503.
+
+A value whose fate is unknown is 504, since 503 invites a repeat ([the bug](bugs/webhook-503-repeats.md)). A device may close its half of the connection before the answer,
+so that counts as giving up only once the connection has also been silent for a second.

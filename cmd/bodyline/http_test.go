@@ -35,16 +35,22 @@ func issue(t *testing.T, dir, role string) caller {
 
 func (c caller) open(route, content string) *http.Response {
 	c.t.Helper()
+	response, err := c.try(route, content)
+	must(c.t, err)
+	return response
+}
+
+func (c caller) try(route, content string) (*http.Response, error) {
 	method, path, _ := strings.Cut(route, " ")
 	request, err := http.NewRequestWithContext(c.t.Context(), method, "https://"+c.host.Addrs[0]+path, strings.NewReader(content))
-	must(c.t, err)
+	if err != nil {
+		return nil, err
+	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	pinned := transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == c.host.Key })
-	response, err := (&http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: pinned, DisableKeepAlives: true}}).Do(request)
-	must(c.t, err)
-	return response
+	return (&http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: pinned, DisableKeepAlives: true}}).Do(request)
 }
 
 func (c caller) finish(response *http.Response, status int, saying string) string {

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -105,4 +106,19 @@ func TestACountedRecvIntoAPipeThatNobodyReadsTakesNothing(t *testing.T) {
 		t.Errorf("recv ended with %v", err)
 	}
 	receiveSums(t, dir, 1, 50)
+}
+
+func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T) {
+	t.Parallel()
+	const sent, read = 20_000, 15_000
+	dir, _ := alone(t)
+	sendNumbers(t, dir, 1, sent)
+	recv, out := pipedRecv(t, dir, "--json", "--after", "0", "--count", fmt.Sprint(read))
+	_, err := io.Copy(io.Discard, out)
+	must(t, errors.Join(err, recv.Wait()))
+	if got := fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["screen"].Unacknowledged; got > sent/2 {
+		t.Errorf("%d values still take room", got)
+	}
+	// The last hundreds were in a pipeline when its end was killed.
+	checkSum(t, fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--after", fmt.Sprint(read-500), "--count", "1"), read-499)
 }

@@ -122,6 +122,8 @@ func TestNoTokenWidensWhatAHostOffers(t *testing.T) {
 	guest.send("in", "1")
 	expect(t, 1, "only the operator of shared", "", "offer", "--add", "exec", "--member", "shared", "--dir", guest.dir)
 	owner := issue(t, guest.dir, "owner")
+	owner.expect("POST /v1/offer", `{"name": "shared", "offers": ["storage", "exec", "files"]}`, 403, "only the operator of shared")
+	shared.recordOffers(body, "storage", "exec")
 	owner.expect("POST /v1/offer", `{"name": "shared", "offers": ["storage", "exec", "files"]}`, 200, "")
 	owner.expect("PUT /v1/host/allowance", `{"open": true}`, 401, "denied")
 	guest.awaitRefusal("touch", "only its operator can offer")
@@ -143,11 +145,22 @@ func TestNoTokenWidensWhatAHostOffers(t *testing.T) {
 	})
 }
 
+// recordOffers changes only the Body's record, and not what the device's operator allows.
+func (d *device) recordOffers(body string, offers ...string) {
+	c, err := bodyline.Connect(bodyline.Options{Dir: d.dir, Body: body})
+	must(d.t, err)
+	defer c.Close()
+	must(d.t, c.Offer(d.t.Context(), d.name, offers))
+}
+
 func TestATokenCannotOfferExecEvenForAHostsOnlyBody(t *testing.T) {
 	t.Parallel()
 	pi := newDevice(t, "pi").found("storage")
 	pi.deploy("input \"in\" { type = int }\nexec \"run\" {\n from = in\n command = [\"true\"]\n}\noutput \"out\" {\n from = in\n needs = [\"lamp\"]\n}\n")
-	issue(t, pi.dir, "owner").expect("POST /v1/offer", `{"offers": ["storage", "exec", "lamp"]}`, 200, "")
+	owner := issue(t, pi.dir, "owner")
+	owner.expect("POST /v1/offer", `{"offers": ["storage", "exec", "lamp"]}`, 403, "only the operator of pi")
+	pi.recordOffers("", "storage", "exec")
+	owner.expect("POST /v1/offer", `{"offers": ["storage", "exec", "lamp"]}`, 200, "")
 	pi.await("only the output placed", func(s bodyline.Status) bool {
 		return s.Placement["out"] == "pi" && strings.Contains(s.Refused["run"], "only its operator can offer")
 	})

@@ -177,27 +177,29 @@ func showAllowance(p *page, allowed allow.Allowance) {
 
 // offerHere changes the offers of this host's own member. Only those that the operator has named
 // gain its consent: others in the Body's record may have come from a token.
-func (a *app) offerHere(ctx context.Context, c *client.Client, offer protocol.Offer, named, before []string) error {
-	edit := func(change func([]string) []string) error {
+func (a *app) offerHere(ctx context.Context, c *client.Client, change protocol.Offer, before []string) (offer *protocol.Offer, err error) {
+	edit := func(f func([]string) []string) error {
 		return a.onResources(ctx, func(p host.Resources, _ []string) error {
 			return p.Allow(func(allowed *allow.Allowance) error {
-				allowed.Capabilities = change(allowed.Capabilities)
+				allowed.Capabilities = f(allowed.Capabilities)
 				return nil
 			})
 		})
 	}
-	gone := func(capability string) bool { return !slices.Contains(offer.Offers, capability) }
-	err := edit(func(allowed []string) []string {
-		return allow.With(allowed, slices.DeleteFunc(slices.Clone(named), gone)...)
+	dropped := func(capability string) bool { return slices.Contains(change.Drop, capability) }
+	err = edit(func(allowed []string) []string {
+		return allow.With(allowed, slices.DeleteFunc(slices.Concat(change.Offers, change.Add), dropped)...)
 	})
 	if err == nil {
-		err = c.Offer(ctx, offer.Name, offer.Offers)
+		offer, err = c.EditOffers(ctx, change)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return edit(func(allowed []string) []string {
-		return slices.DeleteFunc(allowed, func(c string) bool { return gone(c) && (slices.Contains(before, c) || slices.Contains(named, c)) })
+	return offer, edit(func(allowed []string) []string {
+		return slices.DeleteFunc(allowed, func(c string) bool {
+			return !slices.Contains(offer.Offers, c) && (dropped(c) || change.Offers != nil && slices.Contains(before, c))
+		})
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 func (a *app) invite() *cobra.Command {
@@ -79,21 +78,18 @@ func (a *app) offer() *cobra.Command {
 				return fmt.Errorf("no member is named %q", name)
 			}
 			before := status.Members[i].Offers
-			offer := protocol.Offer{Name: status.Members[i].Name, Offers: before}
-			named := tidy(slices.Concat(add, drop, strings.Split(strings.Join(args, ","), ",")))
+			// Only the change is sent, since the host that gave the status may be behind.
+			change := protocol.Offer{Name: status.Members[i].Name, Add: tidy(add), Drop: tidy(drop)}
 			if len(args) > 0 {
-				offer.Offers = strings.Split(args[0], ",")
+				change.Offers = append([]string{}, tidy(strings.Split(args[0], ","))...)
 			}
-			drop = tidy(drop)
-			offer.Offers = slices.DeleteFunc(tidy(append(offer.Offers, add...)), func(o string) bool { return slices.Contains(drop, o) })
+			offer := &protocol.Offer{Name: change.Name, Offers: before}
 			switch {
-			case len(args)+len(add)+len(drop) == 0:
+			case len(args)+len(change.Add)+len(change.Drop) == 0:
 			case a.addr == "" && status.Members[i].Key == c.HomeKey():
-				err = a.offerHere(ctx, c, offer, named, before)
-			case slices.Contains(offer.Offers, allow.Exec) && !slices.Contains(before, allow.Exec):
-				err = fmt.Errorf("only the operator of %s can offer exec: run this there, with its folder", offer.Name)
+				offer, err = a.offerHere(ctx, c, change, before)
 			default:
-				err = c.Offer(ctx, offer.Name, offer.Offers)
+				offer, err = c.EditOffers(ctx, change)
 			}
 			if err != nil {
 				return err

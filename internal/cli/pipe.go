@@ -29,13 +29,10 @@ var errPipeClosed = errors.New("the pipe was closed; the next recv will get the 
 // and a batch only once the reader has come back for more. journal/pipes.md has the reasons.
 type piped struct {
 	deliveries
-	ctx  context.Context
-	pipe *os.File
+	pipe *pipe
 	ack  func(seq uint64)
 
 	printed int
-	// sent counts the bytes that went into the pipe.
-	sent int64
 	// batch ends with value batchEnd. The newest value is kept apart, so that it can go alone.
 	batch, newest       []byte
 	batchEnd, newestSeq uint64
@@ -43,14 +40,21 @@ type piped struct {
 	written, taken uint64
 }
 
-func newPiped(ctx context.Context, format deliveries, pipe *os.File, ack func(seq uint64)) *piped {
-	signal.Ignore(syscall.SIGPIPE) // It would end the process before its acknowledgements are saved.
-	return &piped{deliveries: format, ctx: ctx, pipe: pipe, ack: ack}
+// pipe is the writing end of one.
+type pipe struct {
+	ctx  context.Context
+	file *os.File
+	// sent counts the bytes that went in.
+	sent int64
 }
 
-func isPipe(file *os.File) bool {
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeNamedPipe != 0
+// pipeOf returns nil if file is none.
+func pipeOf(ctx context.Context, file *os.File) *pipe {
+	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return nil
+	}
+	signal.Ignore(syscall.SIGPIPE) // It would end the process before its acknowledgements are saved.
+	return &pipe{ctx: ctx, file: file}
 }
 
 func (p *piped) Print(d client.Delivery) error {
@@ -59,7 +63,7 @@ func (p *piped) Print(d client.Delivery) error {
 	switch p.printed++; {
 	case p.printed <= singleValues:
 		return p.Flush()
-	case int64(len(p.batch)) >= min(max(p.sent/batchShare, leastBatch), mostBatch):
+	case int64(len(p.batch)) >= min(max(p.pipe.sent/batchShare, leastBatch), mostBatch):
 		return p.flushBatch()
 	}
 	return nil
@@ -70,7 +74,7 @@ func (p *piped) flushBatch() error {
 	if err := p.awaitBatch(); err != nil || len(p.batch) == 0 {
 		return err
 	}
-	err := p.write(p.batch)
+	_, err := p.pipe.Write(p.batch)
 	p.batch, p.written = p.batch[:0], p.batchEnd
 	return err
 }
@@ -79,7 +83,7 @@ func (p *piped) awaitBatch() error {
 	if p.written == 0 {
 		return nil
 	}
-	if err := p.awaitRead(); err != nil {
+	if err := p.pipe.awaitRead(); err != nil {
 		return err
 	}
 	if p.taken != 0 {
@@ -96,10 +100,10 @@ func (p *piped) Flush() error {
 	if err := p.awaitBatch(); err != nil || len(p.newest) == 0 {
 		return err
 	}
-	if err := p.write(p.newest); err != nil {
+	if _, err := p.pipe.Write(p.newest); err != nil {
 		return err
 	}
-	if err := p.awaitRead(); err != nil {
+	if err := p.pipe.awaitRead(); err != nil {
 		return err
 	}
 	p.ack(p.newestSeq)
@@ -107,19 +111,19 @@ func (p *piped) Flush() error {
 	return nil
 }
 
-func (p *piped) write(text []byte) error {
+func (p *pipe) Write(text []byte) (int, error) {
 	p.sent += int64(len(text))
-	_, err := p.pipe.Write(text)
+	n, err := p.file.Write(text)
 	if errors.Is(err, syscall.EPIPE) {
-		return errPipeClosed
+		err = errPipeClosed
 	}
-	return err
+	return n, err
 }
 
 // awaitRead waits until the pipe is empty.
-func (p *piped) awaitRead() error {
+func (p *pipe) awaitRead() error {
 	for pause := time.Duration(0); ; pause = min(max(2*pause, firstLook), lastLook) {
-		switch unread, closed, err := lookInto(p.pipe, pause); {
+		switch unread, closed, err := lookInto(p.file, pause); {
 		case err != nil || unread == 0:
 			return err
 		case closed:

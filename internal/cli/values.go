@@ -105,7 +105,8 @@ func (a *app) recv() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "recv OUTPUT", Short: "Print an output's values and acknowledge them", Args: takes(1, 1),
 		Long: "Recv prints an output's values and acknowledges each once it is written, or read from a pipe. A second recv\n" +
-			"takes over from the first. The output named errors holds the values that made a component fail.",
+			"takes over from the first. With --after, the last 512 KiB stay unacknowledged, so that they can be asked for\n" +
+			"again. The output named errors holds the values that made a component fail.",
 		ValidArgsFunction: a.completeComponents("output"),
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "only watch new values: acknowledge nothing, and leave the reader in place")
@@ -143,10 +144,19 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 			return err
 		}
 		if count > 0 || !cmd.Flags().Changed("count") {
-			out := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}
-			if receiver.Reader() != 0 && isPipe(os.Stdout) {
-				err = receiver.Drain(ctx, count, false, newPiped(ctx, out, os.Stdout, receiver.Ack))
-			} else {
+			out, pipe := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}, (*pipe)(nil)
+			if receiver.Reader() != 0 {
+				pipe = pipeOf(ctx, os.Stdout)
+			}
+			if pipe != nil {
+				out.Reset(pipe)
+			}
+			switch {
+			case receiver.Reader() != 0 && options.After != nil:
+				err = receiver.Drain(ctx, count, false, &trailing{deliveries: out, pipe: pipe, ack: receiver.Ack})
+			case pipe != nil:
+				err = receiver.Drain(ctx, count, false, &piped{deliveries: out, pipe: pipe, ack: receiver.Ack})
+			default:
 				err = receiver.Drain(ctx, count, true, out)
 			}
 		}

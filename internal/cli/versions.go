@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ func (a *app) program() *cobra.Command {
 				return a.listVersions(ctx, c)
 			}
 			program, err := c.Program(ctx, versionNamed(args, protocol.Running))
+			warnIfStale(err == nil && program.Stale)
 			switch {
 			case err != nil:
 				return err
@@ -49,11 +51,18 @@ func (a *app) program() *cobra.Command {
 	return cmd
 }
 
+func warnIfStale(stale bool) {
+	if stale {
+		fmt.Fprintln(stderr, "bodyline: this host reaches no majority, so another program may have been deployed since")
+	}
+}
+
 func (a *app) listVersions(ctx context.Context, c *client.Client) error {
 	kept, err := c.Versions(ctx)
 	if err != nil {
 		return err
 	}
+	warnIfStale(kept.Stale)
 	return a.print(kept, func(p *page) {
 		p.line("VERSION\tFILE\tREPLACED")
 		for _, v := range kept.Versions {

@@ -180,6 +180,12 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 			c.running.Go(c.keepStandby)
 		}
 	})
+	// unsure is set once an attempt may have taken effect, which no later refusal undoes.
+	unsure := false
+	failed := func(err protocol.Error) *protocol.Error {
+		err.Unsure = err.Unsure || unsure && call.Watch == nil && call.Tap == nil
+		return &err
+	}
 	for {
 		replies := make(chan protocol.Reply, 1)
 		var changed <-chan struct{}
@@ -189,7 +195,10 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 			c.link.call(call, func(reply protocol.Reply) { replies <- reply })
 		case c.refusal != nil:
 			defer c.mu.Unlock()
-			return protocol.Reply{}, c.refusal
+			if c.refusal == ErrClosed {
+				return protocol.Reply{}, ErrClosed
+			}
+			return protocol.Reply{}, failed(*c.refusal)
 		default:
 			changed = c.changed
 		}
@@ -198,12 +207,14 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 		case reply := <-replies:
 			if reply.Err == nil {
 				return reply, nil
-			} else if reply.Err.Code != body.Unavailable {
-				return reply, reply.Err
+			} else if reply.Err.Code != body.Unavailable && reply.Err.Code != body.Stale {
+				return reply, failed(*reply.Err)
 			}
+			unsure = unsure || reply.Err.Unsure
 		case <-changed:
 		case <-ctx.Done():
-			return protocol.Reply{}, fmt.Errorf("no answer from the Body: %w", context.Cause(ctx))
+			unsure = unsure || changed == nil
+			return protocol.Reply{}, fmt.Errorf("%w: %w", failed(protocol.Error{Code: body.Unavailable, Reason: "no answer from the Body"}), context.Cause(ctx))
 		}
 	}
 }

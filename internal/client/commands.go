@@ -79,6 +79,11 @@ func (c *Client) Offer(ctx context.Context, name string, offers []string) error 
 	return c.post(ctx, "/v1/offer", protocol.Offer{Name: name, Offers: append([]string{}, offers...)})
 }
 
+// EditOffers changes what a member offers now, and returns the result.
+func (c *Client) EditOffers(ctx context.Context, change protocol.Offer) (*protocol.Offer, error) {
+	return fetch[protocol.Offer](ctx, c, http.MethodPost, "/v1/offer", change)
+}
+
 // IssueToken makes a credential for a client. Its text cannot be shown again.
 func (c *Client) IssueToken(ctx context.Context, name string, role protocol.Role) (*protocol.Token, error) {
 	return fetch[protocol.Token](ctx, c, http.MethodPost, "/v1/tokens", protocol.Token{Name: name, Role: role})

@@ -25,7 +25,7 @@ func (c *Client) SendLines(ctx context.Context, input string, options SenderOpti
 	if _, hears := out.(HeldBackPrinter); hears {
 		f.options.OnHeldBack = f.holdBack
 	}
-	if err := f.open(ctx); err != nil && !transient(err) {
+	if err := f.open(ctx); err != nil && (!transient(err) || ctx.Err() != nil) {
 		return err
 	}
 	printed := make(chan error, 1)
@@ -46,10 +46,7 @@ type HeldBackPrinter interface {
 // transient reports whether err says that the Body cannot take work just now.
 func transient(err error) bool {
 	var failure *protocol.Error
-	if errors.As(err, &failure) {
-		return failure.Code == body.Unavailable || failure.Code == body.Busy
-	}
-	return errors.Is(err, context.DeadlineExceeded)
+	return errors.As(err, &failure) && (failure.Code == body.Unavailable || failure.Code == body.Busy)
 }
 
 // feed passes lines to a sender, which it may have to open more than once.

@@ -191,3 +191,14 @@ func TestEvenlySpacedLinesAreOnlyCounted(t *testing.T) {
 		t.Errorf("%d lines take %d stretches, or leave room for a new value", n.lines, len(n.stretches))
 	}
 }
+
+func TestALineAtASkippedNumberIsLostOnlyIfALaterSumVouchesForIt(t *testing.T) {
+	play(t, func(s *stage) {
+		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, counted(6, ledger.Range{First: 3, Last: 4}))
+		sender.sendAll(1, 2, 5, 6) // The two that were refused have been deleted.
+		if err := sender.Flush(s.Context()); err != nil {
+			t.Fatal(err)
+		}
+		sender.expect("1 saved", "2 saved", "3 unknown", "4 unknown")
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -121,7 +122,8 @@ func (c *Client) senderAfter(ctx context.Context, input string, options SenderOp
 	s.replays, s.runs = reply.Sender.Cursor, s.run[:0]
 	s.pipeline.Start(pipeline.Options{
 		Input: input, Name: options.Name, Timeout: cmp.Or(options.Timeout, DefaultTimeout), Window: cmp.Or(options.Window, DefaultWindow),
-		BatchBytes: protocol.MaxBatchBytes, RefuseWhenFull: options.RefuseWhenFull, Now: c.now,
+		BatchBytes: protocol.MaxBatchBytes, RefuseWhenFull: options.RefuseWhenFull,
+		Now: nonblock.Uptime, // A value times out while the machine sleeps, too.
 	}, *reply.Sender, s.encodeAs, last)
 	c.streams[s] = struct{}{}
 	return s, nil

@@ -152,6 +152,8 @@ func (p *Pipeline) Transmit(link Link) {
 			p.giveUp(b, "a deploy changed the type of "+p.options.Input)
 		case p.options.RefuseWhenFull && !b.doubt && p.credit.hoards(b.cost):
 			p.giveUp(b, windowFull)
+		case p.options.Now()-b.began > p.options.Timeout:
+			p.giveUp(b, p.overdue(b, nil))
 		case p.credit.spent():
 			return
 		case !b.doubt && p.options.Now()-b.began > p.options.Timeout-p.options.Timeout/4:

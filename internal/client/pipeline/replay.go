@@ -25,6 +25,9 @@ type replay struct {
 	// held counts the newest values that have no verdict yet, and flaws are those of them that are bad.
 	held  uint64
 	flaws []heldFlaw
+	// unvouched counts the newest of them from a good one on whose number was skipped, with no saved value since.
+	// A skipped number adds nothing to the sum, so that value may be a saved one that has moved up.
+	unvouched uint64
 	// tended is the newest value's number at the last tick, which it has been since stillSince.
 	tended     uint64
 	stillSince time.Duration
@@ -56,6 +59,11 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 	} else if !saved && flaw != nil && len(p.flaws) < maxFlaws {
 		p.flaws = append(p.flaws, heldFlaw{n, flaw.Error()})
 	}
+	if saved {
+		p.unvouched = 0
+	} else if flaw == nil || p.unvouched > 0 {
+		p.unvouched++
+	}
 	sum, marked := p.earlier.SumAt(n)
 	switch {
 	case p.digest == nil:
@@ -65,22 +73,23 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 		p.differs = fmt.Sprintf("up to number %d, the values are not those that %q has sent before; new values need a new name", n, p.options.Name)
 		p.end(refused(p.differs))
 	case marked:
-		p.release(verdict{lost: p.earlier.Skipped})
+		p.release(p.last-p.unvouched, verdict{lost: p.earlier.Skipped})
 	case p.ended != nil:
 		p.ReleaseUnchecked()
 	}
 }
 
-// release gives the held values the verdict v, but for those that are bad.
-func (p *Pipeline) release(v verdict) {
+// release gives the held values up to last the verdict v, but for those that are bad.
+func (p *Pipeline) release(last uint64, v verdict) {
 	next := p.last - p.held + 1
-	for _, flaw := range p.flaws {
+	for ; len(p.flaws) > 0 && p.flaws[0].n <= last; p.flaws = p.flaws[1:] {
+		flaw := p.flaws[0]
 		p.addDecided(next, flaw.n-next, v)
 		p.addDecided(flaw.n, 1, refused(flaw.reason))
 		next = flaw.n + 1
 	}
-	p.addDecided(next, p.last+1-next, v)
-	p.held, p.flaws = 0, nil
+	p.addDecided(next, last+1-next, v)
+	p.held, p.unvouched = p.last-last, p.last-last
 }
 
 // ReleaseUnchecked stops waiting for a sum to vouch for the held values.
@@ -93,7 +102,7 @@ func (p *Pipeline) ReleaseUnchecked() {
 		reason = fmt.Sprintf("%q has sent a value with this number before, and to compare the two takes the values that follow; "+
 			"send all %d without waiting for outcomes", p.options.Name, p.earlier.Cursor)
 	}
-	p.release(verdict{fate: Unknown, reason: reason})
+	p.release(p.last, verdict{fate: Unknown, reason: reason})
 }
 
 // releaseIfStill ends the wait of a caller that wants outcomes before it sends more. A slow one
@@ -109,7 +118,7 @@ func (p *Pipeline) releaseIfStill(now time.Duration) {
 
 // EndReplay fails a run that ends before the earlier ones did, with values that no sum has covered.
 func (p *Pipeline) EndReplay() error {
-	if _, marked := p.earlier.SumAt(p.last); p.digest == nil || marked || p.last == 0 || p.last > p.earlier.Cursor {
+	if _, marked := p.earlier.SumAt(p.last); p.digest == nil || marked && p.held == 0 || p.last == 0 || p.last > p.earlier.Cursor {
 		return nil
 	}
 	p.digest = nil

@@ -11,6 +11,8 @@ const (
 // Versions lists the running program, then the earlier ones that the Body keeps, newest first.
 type Versions struct {
 	Versions []Version `json:"versions"`
+	// Stale is set if the host reached no leader, and answered from its own copy.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // Version is one program that the Body runs or has run.
@@ -29,4 +31,6 @@ type Program struct {
 	Files  map[string][]byte `json:"files,omitempty"`
 	// AsWritten is unset for a program of format 1, whose quoted text means its normal form C.
 	AsWritten bool `json:"as_written"`
+	// Stale is as for Versions.
+	Stale bool `json:"stale,omitempty"`
 }

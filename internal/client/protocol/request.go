@@ -11,9 +11,9 @@ type Role string
 
 // The roles. Each allows everything that the one before does.
 const (
-	Watch Role = "watch" // reports and taps
-	Use   Role = "use"   // send and recv
-	Owner Role = "owner" // everything that a member may do
+	Watch Role = "watch"          // reports and taps
+	Use   Role = "use"            // send and recv
+	Owner Role = ledger.OwnerRole // everything that a member may do
 )
 
 // Hook allows only webhooks to the input that the token is named after.
@@ -87,10 +87,13 @@ type Removal struct {
 	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 
-// Offer replaces a member's offers. Without a Name, it is about the host that answers.
+// Offer changes a member's offers: Offers, unless nil, replaces them, and then Add and Drop edit them.
+// Without a Name, it is about the host that answers. The answer has the Offers that result.
 type Offer struct {
 	Name   string   `json:"name,omitempty"`
 	Offers []string `json:"offers"`
+	Add    []string `json:"add,omitempty"`
+	Drop   []string `json:"drop,omitempty"`
 }
 
 // Token is a client's credential for one Body. Token and Hosts are shown only when it is issued.

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 )
 
 // Error says why a request failed.
@@ -16,7 +17,7 @@ type Error = body.Error
 // Codes that the API adds to those of the gateway.
 const (
 	// Denied means that the credential is missing, unknown or revoked.
-	Denied body.Code = "denied"
+	Denied = msg.Denied
 	// Forbidden means that the credential's role does not allow the request.
 	Forbidden body.Code = "forbidden"
 	// Invalid means that a program has mistakes.

@@ -19,6 +19,7 @@ type (
 	Tuning       = local.Tuning
 	Program      = local.Program
 	Condition    = msg.Condition
+	Caller       = msg.Caller
 	Code         = msg.Code
 	Error        = msg.Error
 	Wave         = msg.Wave
@@ -37,6 +38,7 @@ const (
 	Early       = msg.Early
 	Closed      = msg.Closed
 	Unavailable = msg.Unavailable
+	Stale       = msg.Stale
 )
 
 // Config is what a Member starts from.
@@ -77,15 +79,20 @@ type Gateway interface {
 
 // Submit implements Gateway.
 func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)) {
-	m.gateway.Submit(command, done)
+	m.SubmitFor(nil, command, done)
+}
+
+// SubmitFor is Submit for a client.
+func (m *Member) SubmitFor(by *Caller, command ledger.Command, done func(ledger.Result, *Error)) {
+	m.gateway.Submit(by, command, done)
 }
 
 // Send implements Gateway.
 func (m *Member) Send(wave Wave, answered msg.Answered) { m.gateway.Send(wave, answered) }
 
 // Acknowledge saves how far some readers have come, in no hurry. It gives the positions of those that had no effect.
-func (m *Member) Acknowledge(acks ledger.Acks, done func(refused []int, err *Error)) {
-	m.gateway.Acknowledge(acks, done)
+func (m *Member) Acknowledge(by *Caller, acks ledger.Acks, done func(refused []int, err *Error)) {
+	m.gateway.Acknowledge(by, acks, done)
 }
 
 // Follow implements Gateway.
@@ -94,7 +101,12 @@ func (m *Member) Follow(request Follow, deliver func(ledger.Chunk), failed func(
 }
 
 // Ask implements Gateway.
-func (m *Member) Ask(question Question, done func(Answer, *Error)) { m.gateway.Ask(question, done) }
+func (m *Member) Ask(question Question, done func(Answer, *Error)) { m.AskFor(nil, question, done) }
+
+// AskFor is Ask for a client.
+func (m *Member) AskFor(by *Caller, question Question, done func(Answer, *Error)) {
+	m.gateway.Ask(by, question, done)
+}
 
 // View implements Gateway.
 func (m *Member) View() *ledger.View { return m.local.View() }

@@ -109,3 +109,24 @@ func TestKeepHoldsForWhatWaitsForAnOutputWithoutAHost(t *testing.T) {
 		t.Errorf("the first and last values kept are %v", kept)
 	}
 }
+
+func TestAPausedLoopStaysPausedUnderNewLeaders(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }
+		delay "again" {
+		  from    = [in, back]
+		  type    = string
+		  spacing = "10ms"
+		}
+		merge "back" { from = [again] }
+		output "out" { from = again }`)
+	s.sendTo("string", text(4000))
+	s.run(20 * time.Second)
+	before := s.stored()
+	for range 10 {
+		s.member.leader.Resign()
+		s.run(5 * time.Second)
+	}
+	if s.stored() != before || !s.member.Status().Majority {
+		t.Errorf("the Body grew from %d to %d bytes", before, s.stored())
+	}
+}

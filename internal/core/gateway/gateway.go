@@ -40,6 +40,8 @@ type Gateway struct {
 	owner  Owner
 	// leaderStream is nil while there is no leader.
 	leaderStream *leaderstream.Stream
+	// caller is the last that was named on it.
+	caller *msg.Caller
 
 	lastID uint64
 	queued []*operation
@@ -64,12 +66,31 @@ func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
 }
 
 // StreamOpened gives the gateway a stream to the leader.
-func (g *Gateway) StreamOpened(to *leaderstream.Stream) { g.leaderStream = to }
+func (g *Gateway) StreamOpened(to *leaderstream.Stream) {
+	g.dropAbandoned()
+	g.leaderStream, g.caller = to, nil
+}
+
+// dropAbandoned fails what has waited for a leader while its client left. That may have sent something newer since.
+func (g *Gateway) dropAbandoned() {
+	var abandoned []*operation
+	g.queued = slices.DeleteFunc(g.queued, func(op *operation) bool {
+		gone := op.by != nil && op.by.Gone != nil && op.by.Gone()
+		if gone {
+			abandoned = append(abandoned, op)
+		}
+		return gone
+	})
+	for _, op := range abandoned {
+		g.finish(op, msg.Reply{Err: msg.Abandonment()})
+	}
+}
 
 type operation struct {
 	// A wave takes as many ids as it has batches, and any other operation one.
 	id, ids, kind uint64
 	payload       []byte
+	by            *msg.Caller
 	// order is shared by the operations that must keep theirs, and is 0 for one that need not.
 	order uint64
 	// An operation that has bulk bytes for blobs gets its payload from pack, and holds them until release.
@@ -90,11 +111,11 @@ type operation struct {
 }
 
 // Submit saves a command.
-func (g *Gateway) Submit(command ledger.Command, done func(ledger.Result, *msg.Error)) {
+func (g *Gateway) Submit(by *msg.Caller, command ledger.Command, done func(ledger.Result, *msg.Error)) {
 	if command.Continues() {
 		command.Nonce = g.member.Draw()
 	}
-	op := &operation{kind: msg.UpSubmit, order: msg.Order(&command)}
+	op := &operation{kind: msg.UpSubmit, by: by, order: msg.Order(&command)}
 	if bulk := command.Bulk(); bulk > g.member.Tuning.LargeBytes() {
 		op.bulk, op.pack = bulk, func(p *blob.Packer) []byte {
 			command.Pack(p)
@@ -113,20 +134,22 @@ func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
 
 // Acknowledge saves how far some readers have come, with a commit that is needed anyway if one comes
 // soon. It gives the positions of those that had no effect.
-func (g *Gateway) Acknowledge(acks ledger.Acks, done func(refused []int, err *msg.Error)) {
-	g.enqueue(&operation{kind: msg.UpAcks, payload: acks}, func(r msg.Reply) { done(r.Result.Refused, r.Err) })
+func (g *Gateway) Acknowledge(by *msg.Caller, acks ledger.Acks, done func(refused []int, err *msg.Error)) {
+	g.enqueue(&operation{kind: msg.UpAcks, by: by, payload: acks}, func(r msg.Reply) { done(r.Result.Refused, r.Err) })
 }
 
 // Ask answers from the leader's saved state or, failing that, this member's own.
-func (g *Gateway) Ask(question query.Question, done func(query.Answer, *msg.Error)) {
+func (g *Gateway) Ask(by *msg.Caller, question query.Question, done func(query.Answer, *msg.Error)) {
 	if question.Preview != nil {
 		question.Preview = ledger.Outline(question.Preview)
 	}
-	g.enqueue(&operation{kind: msg.UpAsk, payload: wire.MustJSON(question)}, func(r msg.Reply) {
-		if saved := g.member.Saved(); r.Err != nil && r.Err.Code == msg.Unavailable && saved != nil && !g.member.Stopped {
+	g.enqueue(&operation{kind: msg.UpAsk, by: by, payload: wire.MustJSON(question)}, func(r msg.Reply) {
+		own := r.Err != nil && r.Err.Code == msg.Unavailable && g.member.Saved() != nil && !g.member.Stopped && !question.Current
+		if own {
 			r = g.member.Answer(question)
 		}
 		answer := cmp.Or(r.Answer, &query.Answer{})
+		answer.Index, answer.Own = r.Index, own
 		g.complete(answer, func() { done(*answer, r.Err) })
 	})
 }
@@ -177,6 +200,10 @@ func (g *Gateway) launch(op *operation) {
 	at, found := g.sent.find(op.id)
 	invariant.Check(op.done != nil && !found, "only an unanswered operation is sent, once on each leader stream")
 	g.sent = slices.Insert(g.sent, at, op)
+	if op.by != g.caller {
+		g.caller = op.by
+		g.leaderStream.PutJSON(msg.UpCaller, 0, op.by)
+	}
 	g.leaderStream.Put(op.kind, op.id, op.payload)
 	g.excuse(op)
 }

@@ -17,7 +17,7 @@ const connectionBit = 1 << 63
 
 // Send saves the batches of a wave, which nobody modifies afterwards. Each gets one receipt.
 func (g *Gateway) Send(wave msg.Wave, answered msg.Answered) {
-	op := &operation{kind: msg.UpSend, payload: wave.Sends, answered: answered}
+	op := &operation{kind: msg.UpSend, payload: wave.Sends, by: wave.By, answered: answered}
 	if wave.Retry {
 		op.kind = msg.UpResend
 	}
@@ -54,7 +54,7 @@ func (op *operation) cut() []*operation {
 		send := readSend(r.Bytes())
 		batch := &operation{
 			id: op.id + uint64(len(batches)), ids: 1, kind: op.kind, payload: from[:len(from)-len(r.Rest())], order: send.Sender,
-			unsure: op.unsure, answered: op.answered, at: len(batches),
+			by: op.by, unsure: op.unsure, answered: op.answered, at: len(batches),
 		}
 		batch.ticket = credit.Ticket[*operation]{Item: batch, Sender: send.Sender, Weight: credit.Weight(send.Count, len(send.Values))}
 		batch.done, batches = batch.receive, append(batches, batch)

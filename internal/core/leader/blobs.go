@@ -51,14 +51,14 @@ func (link *streamServer) awaits(order uint64) bool {
 }
 
 // awaitSend takes a send that has been admitted, which is before its blobs travel so that a refusal costs no bulk.
-func (link *streamServer) awaitSend(send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) awaitSend(by *msg.Caller, send ledger.Send, record []byte, operation uint64) {
 	blobs := blob.AppendIDs(nil, send.Values)
 	if len(blobs) == 0 && !link.awaits(send.Sender) {
-		link.appendSend(send, record, operation)
+		link.appendSend(by, send, record, operation)
 		return
 	}
 	link.await(pending{
-		order: send.Sender, last: send.Last(), blobs: blobs, enter: func() { link.appendSend(send, record, operation) },
+		order: send.Sender, last: send.Last(), blobs: blobs, enter: func() { link.appendSend(by, send, record, operation) },
 		// Its values may come by another leader stream meanwhile.
 		moot: func() bool {
 			sender := link.leader.speculative.Senders[send.Sender]

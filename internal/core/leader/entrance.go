@@ -25,6 +25,7 @@ type entrance struct {
 
 type waitingSend struct {
 	link      *streamServer
+	by        *msg.Caller
 	operation uint64
 	send      ledger.Send
 	record    []byte
@@ -40,7 +41,7 @@ func (link *streamServer) takeWave(operation uint64, sends []byte, again bool) b
 		if !ok {
 			return false
 		}
-		if l, w := link.leader, (waitingSend{link, operation, send, record, again, link.member.Now}); !l.enter(&w) {
+		if l, w := link.leader, (waitingSend{link, link.caller, operation, send, record, again, link.member.Now}); !l.enter(&w) {
 			l.keep(w)
 		}
 	}
@@ -81,7 +82,7 @@ func (l *Leader) enter(w *waitingSend) bool {
 			return true
 		}
 	}
-	w.link.awaitSend(w.send, w.record, w.operation)
+	w.link.awaitSend(w.by, w.send, w.record, w.operation)
 	return true
 }
 

@@ -48,6 +48,7 @@ type Leader struct {
 	slowSpell lag.Spell
 
 	proposer
+	changes
 	reserver
 	lingerer
 	feeds

@@ -23,18 +23,30 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		return ok
 	case msg.UpProgram:
 		link.Put(msg.DownProgram, 0, l.saved.Source())
+	case msg.UpCaller:
+		caller, ok := msg.Decode[*msg.Caller](payload)
+		link.caller = caller
+		return ok
 	case msg.UpSubmit:
 		command, ok := msg.Decode[ledger.Command](payload)
 		link.takeSubmit(number, command)
 		return ok
 	case msg.UpAsk:
 		question, ok := msg.Decode[query.Question](payload)
-		link.reply(number, l.member.Answer(question))
+		if l.denies(link.caller) {
+			link.turnDown(number, msg.Denial())
+		} else {
+			link.reply(number, l.member.Answer(question))
+		}
 		return ok
 	case msg.UpSend, msg.UpResend:
 		return link.takeWave(number, payload, kind == msg.UpResend)
 	case msg.UpAcks:
-		l.linger(link, number, payload)
+		if l.denies(link.caller) {
+			link.turnDown(number, msg.Denial())
+		} else {
+			l.linger(link, number, payload)
+		}
 	case msg.UpFollow:
 		request, ok := msg.Decode[msg.FollowRequest](payload)
 		l.follow(link, number, request)
@@ -115,16 +127,22 @@ func errorOf(rejection *ledger.Rejection) *msg.Error {
 
 func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
 	switch {
-	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overrules:
+	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
 	default:
-		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(operation, command) }})
+		by := link.caller
+		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(by, operation, command) }})
 	}
 }
 
-func (link *streamServer) submit(operation uint64, command ledger.Command) {
+func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledger.Command) {
 	l := link.leader
+	if objection := l.objection(by, &command); objection != nil {
+		link.turnDown(operation, objection)
+		return
+	}
 	result, rejection := l.command(command, func(result ledger.Result) {
+		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
 		if command.Dismiss != nil || command.Settle != nil {
 			l.tellTroubles() // ahead of the reply, so that the caller's next look is up to date
@@ -133,12 +151,18 @@ func (link *streamServer) submit(operation uint64, command ledger.Command) {
 	})
 	if rejection != nil {
 		l.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
+		return
 	}
+	l.noteChange(&command, 1)
 }
 
 // appendSend puts the record of a send in the log, to be answered once that is saved.
-func (link *streamServer) appendSend(send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) appendSend(by *msg.Caller, send ledger.Send, record []byte, operation uint64) {
 	l := link.leader
+	if l.denies(by) {
+		link.turnDown(operation, msg.Denial())
+		return
+	}
 	w := waiter{link: link, operation: operation, sends: 1}
 	// Only values that come again can have been passed over.
 	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {

@@ -22,6 +22,8 @@ type streamServer struct {
 	leader *Leader
 	host   ledger.Host
 	hello  msg.Hello
+	// caller is that of the operations that come next.
+	caller *msg.Caller
 	// greeted is set once the hello has come, and planned once a plan has counted on this leader stream.
 	greeted, planned, closed bool
 	// plannedRank is the rank that the plan was last held against.

@@ -35,6 +35,7 @@ const (
 
 	UpTime    // asks for the time
 	UpInquire // epoch; a question of the runner's own
+	UpCaller  // the Caller of the operations that follow, or null
 )
 
 // What the leader sends down.

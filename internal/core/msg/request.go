@@ -24,6 +24,10 @@ const (
 	Closed Code = "closed"
 	// Unavailable means that this member cannot reach a majority.
 	Unavailable Code = "unavailable"
+	// Denied means that the credential is missing, unknown or revoked.
+	Denied Code = "denied"
+	// Stale means that the command would replace something newer than its Caller knows of. It had no effect.
+	Stale Code = "stale"
 )
 
 // Error says why a request failed.
@@ -52,6 +56,8 @@ type Wave struct {
 	Retry bool
 	// From tells the connections of one member apart. It matters only for a wave of several batches.
 	From uint32
+	// By is nil for a source's readings.
+	By *Caller
 }
 
 // Add appends a batch.

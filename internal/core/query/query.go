@@ -13,6 +13,8 @@ import (
 
 // Question selects the parts of an Answer.
 type Question struct {
+	// Current takes no answer but the leader's.
+	Current bool         `json:"-"`
 	History bool         `json:"history,omitempty"`
 	Losses  bool         `json:"losses,omitempty"`
 	Traffic bool         `json:"traffic,omitempty"`
@@ -27,6 +29,9 @@ type Question struct {
 
 // Answer is a report on saved state.
 type Answer struct {
+	// Index is where the log stood. Own is set if no leader answered, so the rest may be out of date.
+	Index uint64 `json:"-"`
+	Own   bool   `json:"-"`
 	// History holds the first record and the most recent ones; those between are folded away.
 	History []ledger.Link             `json:"history,omitempty"`
 	Losses  []ledger.Loss             `json:"losses,omitempty"`

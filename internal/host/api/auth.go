@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -19,6 +20,8 @@ type Grant struct {
 	Body *host.Body
 	Role protocol.Role
 	credential
+	// hook is set for a webhook.
+	hook bool
 }
 
 // credential is a token's hashed secret, or else a key, as shown to the host with the key here.
@@ -27,7 +30,7 @@ type credential struct {
 }
 
 var (
-	errDenied  = protocol.Errorf(protocol.Denied, "this needs a member's key or a token of the Body; the one shown is missing, unknown or revoked")
+	errDenied  = msg.Denial()
 	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
 	ranks      = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
@@ -37,19 +40,7 @@ func (c credential) roleIn(view *ledger.View) protocol.Role {
 	if view.MemberByKey(c.here) == nil {
 		return ""
 	}
-	if view.MemberByKey(c.key) != nil {
-		return protocol.Owner
-	}
-	for _, token := range view.Tokens {
-		shown := c.token
-		if token.IsKey {
-			shown = c.key
-		}
-		if !shown.IsZero() && token.Secret == shown {
-			return protocol.Role(token.Role)
-		}
-	}
-	return ""
+	return protocol.Role(view.RoleOf(ledger.Credential{Token: c.token, Key: c.key}))
 }
 
 // Authenticate finds the Body that a request is about: the one named by its "body" parameter, or
@@ -82,7 +73,7 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 		return Grant{}, err
 	}
 	grant := Grant{Body: s.host.Body(view.Body), Role: c.roleIn(view), credential: c}
-	if grant.Body == nil {
+	if grant.hook = grant.Role == protocol.Hook; grant.Body == nil {
 		return Grant{}, errDenied
 	}
 	return grant, nil

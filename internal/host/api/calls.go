@@ -42,19 +42,23 @@ func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply
 
 // openSender goes to the leader first, as this member's program may be behind.
 func openSender(ctx context.Context, b *host.Body, open *ledger.OpenSender) (*ledger.Sender, string, error) {
-	result, err := submit(ctx, b, ledger.Command{OpenSender: open})
+	opening := submit
+	if open.Name != "" {
+		opening = takeOver
+	}
+	result, err := opening(ctx, b, ledger.Command{OpenSender: open})
 	if err != nil {
 		return nil, "", withChoices(err, b, open.Input, shape.Input)
 	}
 	input, err := arrived(ctx, b, open.Input)
 	if err != nil {
-		return nil, "", err
+		return nil, "", withDoubt(err, open.Name != "")
 	}
 	return result.Sender, input.Inbox, nil
 }
 
 func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*body.Follow, error) {
-	result, err := submit(ctx, b, ledger.Command{OpenReader: open})
+	result, err := takeOver(ctx, b, ledger.Command{OpenReader: open})
 	if err != nil {
 		return nil, withChoices(err, b, open.Output, shape.Output)
 	}
@@ -64,10 +68,19 @@ func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*bo
 	}
 	output, err := arrived(ctx, b, open.Output)
 	if err != nil {
-		return nil, err
+		return nil, withDoubt(err, true)
 	}
 	follow.Type = output.Outbox
 	return follow, nil
+}
+
+// takeOver submits an opening that shuts out an earlier one. It is for the client to try again if that is Stale.
+func takeOver(ctx context.Context, b *host.Body, opening ledger.Command) (ledger.Result, error) {
+	ctx, err := upToDate(ctx, b)
+	if err != nil {
+		return ledger.Result{}, err
+	}
+	return submit(ctx, b, opening)
 }
 
 // arrived waits for a component that the leader has shown to exist.

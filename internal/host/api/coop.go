@@ -23,9 +23,9 @@ func (s *Server) routeCoop() {
 		census, err := s.census(r, &texts)
 		respond(w, census, err)
 	})
-	s.Handle("POST /v1/operators", protocol.Owner, admitOperator)
+	s.Handle("POST /v1/operators", protocol.Owner, changing(admitOperator))
 	s.Handle("GET /v1/labels", protocol.Watch, func(r *Request) (any, error) { return labelsOf(r.Body.View()), nil })
-	s.Handle("POST /v1/labels", protocol.Owner, setLabels)
+	s.Handle("POST /v1/labels", protocol.Owner, changing(setLabels))
 }
 
 func labelsOf(view *ledger.View) map[string]string {

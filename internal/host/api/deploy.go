@@ -57,6 +57,13 @@ func (s *Server) deploy(r *Request) (any, error) {
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
 		return nil, err
 	}
+	if request.DryRun {
+		return s.deployRequest(r, request)
+	}
+	return r.change(func(r *Request) (any, error) { return s.deployRequest(r, request) })
+}
+
+func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	asWritten := true
 	if request.Version != "" {
 		if request.Source != "" {

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -24,7 +26,7 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 			return err
 		}
 		s.owe(callWeight)
-		go func() { s.reply(id, answer(s.ctx, s.grant, call)) }()
+		go s.call(withCaller(s.ctx, s.caller), id, call)
 	case protocol.KindType:
 		return s.learnType(string(frame.Payload))
 	case protocol.KindAcks:
@@ -50,6 +52,14 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 	return nil
 }
 
+func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
+	if s.mayOpen != nil && (call.OpenSender != nil || call.OpenReader != nil) && !s.mayOpen() {
+		s.reply(id, protocol.Reply{Err: msg.Abandonment()})
+		return
+	}
+	s.reply(id, answer(ctx, s.grant, call))
+}
+
 func (s *session) reply(id uint64, reply protocol.Reply) {
 	s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
 }
@@ -63,8 +73,9 @@ func (s *session) acknowledge(id uint64, acks ledger.Acks) {
 		s.reply(id, protocol.Reply{Err: protocol.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
 		return
 	}
+	by := s.caller
 	s.gather(func(m *body.Member) {
-		m.Acknowledge(acks, func(refused []int, err *body.Error) {
+		m.Acknowledge(by, acks, func(refused []int, err *body.Error) {
 			if err != nil || len(refused) > 0 {
 				s.reply(id, protocol.Reply{Err: err, Refused: refused})
 			} else {
@@ -87,7 +98,15 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	}
 	f := new(following)
 	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) { s.deliver(id, f, m.View().NameOf(chunk.Member), chunk) }, failed)
+	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) {
+		// A member that wakes hears of a revocation just ahead of the values, and the session takes longer to end.
+		if view := m.View(); view == s.admitting || s.grant.roleIn(view) != "" {
+			s.admitting = view
+			s.deliver(id, f, view.NameOf(chunk.Member), chunk)
+		} else {
+			s.unfollow(id)
+		}
+	}, failed)
 }
 
 // deliver passes a chunk on. Each stream has a window of its own, so a client that follows many

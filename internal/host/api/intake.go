@@ -32,7 +32,8 @@ const (
 // in order of arrival, and those that wait are not read, so their values stay with them.
 type intake struct {
 	frames, lines room
-	streams       *semaphore.Weighted
+	// Webhooks have places of their own, since streams may keep theirs for ever.
+	streams, hooks *semaphore.Weighted
 }
 
 // room is a Body's own, and then the host's. No Body can fill that, so none can keep another waiting.
@@ -55,7 +56,8 @@ func (all *intakes) of(id ident.Body) intake {
 	in, known := all.bodies.Load(id)
 	if !known {
 		in, _ = all.bodies.LoadOrStore(id, intake{
-			room{semaphore.NewWeighted(frameRoom), all.frames}, room{semaphore.NewWeighted(largeLines), all.lines}, semaphore.NewWeighted(maxStreams),
+			room{semaphore.NewWeighted(frameRoom), all.frames}, room{semaphore.NewWeighted(largeLines), all.lines},
+			semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxStreams),
 		})
 	}
 	return in.(intake)

@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -34,16 +35,42 @@ type lineStream struct {
 	started bool
 }
 
+// localClient returns a client that is joined to a session on this host, and a context for its work.
+// That ends with parent or the credential, or if the caller has gone when something is to be opened.
+func localClient(parent context.Context, r *Request) (c *client.Client, ctx context.Context, done func()) {
+	ctx, abandon := context.WithCancelCause(parent)
+	ctx, cancel := r.Grant.While(ctx)
+	mayOpen := func() bool {
+		if callerOf(r.Context()).Gone() {
+			abandon(msg.Abandonment())
+		}
+		return ctx.Err() == nil
+	}
+	c = client.Over(func() net.Conn {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			// It outlasts the request, for the last acknowledgement.
+			ctx := context.WithoutCancel(r.Context())
+			if memberRun, err := alive(ctx, r.Body); err == nil {
+				serveSession(ctx, r, memberRun, far, mayOpen)
+			}
+		}()
+		return near
+	})
+	return c, ctx, func() { c.Close(); cancel(); abandon(nil) }
+}
+
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
 		return nil, errRemoved
 	}
 	if !r.intake.streams.TryAcquire(1) {
-		return nil, &protocol.Error{Code: body.Overloaded, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}
+		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}
 	}
 	defer r.intake.streams.Release(1)
-	ctx, cancel := r.Grant.While(r.Context())
-	defer cancel()
+	c, ctx, done := localClient(r.Context(), r)
+	defer done()
 	controller := http.NewResponseController(r.Writer)
 	if err := controller.EnableFullDuplex(); err != nil {
 		return nil, err
@@ -53,11 +80,10 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	defer func() { _ = controller.SetReadDeadline(time.Now().Add(lastWords)) }()
 	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(lastWords)) })()
 
-	s := &lineStream{request: r, ctx: ctx, client: client.Over(func() net.Conn { return pipe(r) })}
-	defer s.client.Close()
+	s := &lineStream{request: r, ctx: ctx, client: c}
 	err := run(s)
 	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
+		err = withDoubt(context.Cause(ctx), asFailure(err).Unsure)
 	}
 	if err == nil || s.started {
 		setType(r.Writer, "application/jsonl")
@@ -67,17 +93,6 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 		return nil, nil
 	}
 	return nil, err
-}
-
-func pipe(r *Request) net.Conn {
-	near, far := net.Pipe()
-	go func() {
-		defer far.Close()
-		if memberRun, err := alive(context.Background(), r.Body); err == nil {
-			serveSession(context.Background(), r, memberRun, far, false)
-		}
-	}()
-	return near
 }
 
 // Write sends bytes at once.

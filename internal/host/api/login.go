@@ -171,6 +171,7 @@ func (s *Server) stay(r *http.Request) (protocol.Token, error) {
 func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*catchUp)
 	defer cancel()
+	ctx = withCaller(ctx, link.issuer.caller(ctx))
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t ledger.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -39,6 +40,9 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 	if err != nil {
 		return none, err
 	}
+	if ctx.Err() != nil {
+		return none, msg.Abandonment()
+	}
 	outcomes := make(chan outcome, 1)
 	memberRun.Do(func(m *body.Member) {
 		start(m, func(result T, err *body.Error) { outcomes <- outcome{result, err} })
@@ -56,7 +60,7 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 }
 
 func submit(ctx context.Context, b *host.Body, command ledger.Command) (ledger.Result, error) {
-	return onLoop(ctx, b, func(m *body.Member, done func(ledger.Result, *body.Error)) { m.Submit(command, done) })
+	return onLoop(ctx, b, func(m *body.Member, done func(ledger.Result, *body.Error)) { m.SubmitFor(callerOf(ctx), command, done) })
 }
 
 // save submits a command, and then gives this member a moment to show it in its View.
@@ -71,7 +75,8 @@ func save(ctx context.Context, b *host.Body, command ledger.Command, shown func(
 }
 
 func ask(ctx context.Context, b *host.Body, question body.Question) (body.Answer, error) {
-	return onLoop(ctx, b, func(m *body.Member, done func(body.Answer, *body.Error)) { m.Ask(question, done) })
+	answer, err := onLoop(ctx, b, func(m *body.Member, done func(body.Answer, *body.Error)) { m.AskFor(callerOf(ctx), question, done) })
+	return answer, withDoubt(err, false)
 }
 
 // until waits for a condition on a Body's View and Program.

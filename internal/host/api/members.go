@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -121,11 +122,29 @@ func offer(r *Request) (any, error) {
 	if err := r.Decode(&offer); err != nil {
 		return nil, err
 	}
-	name, offers := cmp.Or(offer.Name, r.Grant.name()), offer.Offers
-	if offers == nil {
+	if offer.Offers == nil && offer.Add == nil && offer.Drop == nil {
 		return nil, protocol.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
 	}
-	return done, save(r.Context(), r.Body, ledger.Command{Update: &ledger.Update{Name: name, Offers: &offers}}, func(v *ledger.View) bool {
+	name := cmp.Or(offer.Name, r.Grant.name())
+	member := r.Body.View().MemberByName(name)
+	if member == nil {
+		return nil, protocol.Errorf(body.Rejected, "no member is named %q", name)
+	}
+	if offer.Offers == nil {
+		offer.Offers = member.Offers
+	}
+	offers := []string{}
+	for _, capability := range slices.Concat(offer.Offers, offer.Add) {
+		if !slices.Contains(offers, capability) && !slices.Contains(offer.Drop, capability) {
+			offers = append(offers, capability)
+		}
+	}
+	// The host may still have its operator's consent from before another member dropped the offer.
+	if slices.Contains(offers, allow.Exec) && !slices.Contains(member.Offers, allow.Exec) && r.Grant.key != member.Key {
+		return nil, protocol.Errorf(protocol.Forbidden, "only the operator of %s can offer exec: run `bodyline offer` there, with its folder", name)
+	}
+	update := ledger.Update{Name: name, Offers: &offers}
+	return protocol.Offer{Name: name, Offers: offers}, save(r.Context(), r.Body, ledger.Command{Update: &update}, func(v *ledger.View) bool {
 		member := v.MemberByName(name)
 		return member == nil || slices.Equal(member.Offers, offers)
 	})

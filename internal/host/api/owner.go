@@ -54,6 +54,9 @@ func writeBackup(r *Request) (any, error) {
 		return nil, err
 	}
 	defer image.Close()
+	if r.Grant.roleIn(r.Body.View()) == "" { // This member may only now have caught up.
+		return nil, errDenied
+	}
 	ctx, cancel := r.Grant.While(r.Context())
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(r.Writer).SetWriteDeadline(time.Now()) })()

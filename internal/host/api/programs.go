@@ -21,7 +21,7 @@ func describeVersion(kept ledger.Version) protocol.Version {
 
 func versions(r *Request) (any, error) {
 	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true})
-	report := protocol.Versions{Versions: []protocol.Version{}}
+	report := protocol.Versions{Versions: []protocol.Version{}, Stale: answer.Own}
 	for _, kept := range answer.Versions {
 		report.Versions = append(report.Versions, describeVersion(kept))
 	}
@@ -47,12 +47,21 @@ func findVersion(kept []ledger.Version, name string) (ledger.Version, error) {
 }
 
 func keptProgram(r *Request, name string) (*protocol.Program, error) {
-	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true})
+	// A rollback builds on the answer. The barrier shows that the leader who gives it has not been deposed.
+	if name == protocol.Previous {
+		if _, err := submit(r.Context(), r.Body, ledger.Command{Barrier: &struct{}{}}); err != nil {
+			return nil, withDoubt(err, false)
+		}
+	}
+	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == protocol.Previous})
 	if err != nil {
 		return nil, err
 	}
+	stale := answer.Own
 	kept, err := findVersion(answer.Versions, name)
-	if err != nil {
+	if err != nil && stale {
+		return nil, protocol.Errorf(body.Unavailable, "this host reaches no majority, and as far as it knows: %v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if answer, err = ask(r.Context(), r.Body, body.Question{Program: kept.Hash}); err != nil {
@@ -60,7 +69,7 @@ func keptProgram(r *Request, name string) (*protocol.Program, error) {
 	} else if len(answer.Program) == 0 {
 		return nil, protocol.Errorf(body.Rejected, "the Body no longer keeps the program %s", kept.Hash.Short())
 	}
-	program := &protocol.Program{Version: describeVersion(kept)}
+	program := &protocol.Program{Version: describeVersion(kept), Stale: stale}
 	return program, json.Unmarshal(answer.Program, program)
 }
 

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -34,7 +33,7 @@ type Server struct {
 	http     *http.Server
 	// open ends at Close.
 	open      context.Context
-	stop      context.CancelFunc
+	stop      context.CancelCauseFunc
 	passes    passes
 	surveyor  surveyor
 	intakes   *intakes
@@ -61,7 +60,7 @@ var done = struct{}{}
 
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancelCause(context.Background())
 	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget())}
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
@@ -77,6 +76,7 @@ func (s *Server) serverOf(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          log.New(io.Discard, "", 0),
 		BaseContext:       func(net.Listener) context.Context { return s.open },
+		ConnContext:       withConn,
 	}
 }
 
@@ -105,18 +105,18 @@ func (s *Server) route() {
 	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
 	s.Handle("GET /v1/programs", protocol.Watch, versions)
 	s.Handle("GET /v1/programs/{version}", protocol.Owner, programText)
-	s.Handle("POST /v1/invite", protocol.Owner, s.invite)
+	s.Handle("POST /v1/invite", protocol.Owner, changing(s.invite))
 	s.Handle("GET /v1/invites", protocol.Owner, invites)
-	s.Handle("POST /v1/invites/revoke", protocol.Owner, revokeInvite)
-	s.Handle("POST /v1/release", protocol.Owner, release)
-	s.Handle("POST /v1/remove", protocol.Owner, remove)
-	s.Handle("POST /v1/offer", protocol.Owner, offer)
+	s.Handle("POST /v1/invites/revoke", protocol.Owner, changing(revokeInvite))
+	s.Handle("POST /v1/release", protocol.Owner, changing(release))
+	s.Handle("POST /v1/remove", protocol.Owner, changing(remove))
+	s.Handle("POST /v1/offer", protocol.Owner, changing(offer))
 	s.Handle("GET /v1/tokens", protocol.Owner, tokens)
-	s.Handle("POST /v1/tokens", protocol.Owner, issueToken)
-	s.Handle("POST /v1/tokens/revoke", protocol.Owner, revokeToken)
-	s.Handle("POST /v1/settle", protocol.Owner, settle)
-	s.Handle("POST /v1/dismiss", protocol.Owner, dismiss)
-	s.Handle("POST /v1/settings", protocol.Owner, set)
+	s.Handle("POST /v1/tokens", protocol.Owner, changing(issueToken))
+	s.Handle("POST /v1/tokens/revoke", protocol.Owner, changing(revokeToken))
+	s.Handle("POST /v1/settle", protocol.Owner, changing(settle))
+	s.Handle("POST /v1/dismiss", protocol.Owner, changing(dismiss))
+	s.Handle("POST /v1/settings", protocol.Owner, changing(set))
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
@@ -146,6 +146,7 @@ func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string
 			if grant.Body != nil {
 				id = grant.Body.ID()
 			}
+			r = r.WithContext(withCaller(r.Context(), grant.caller(r.Context())))
 			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.of(id)})
 		}
 		respond(w, result, err)
@@ -176,8 +177,16 @@ func (s *Server) Serve() error {
 
 // Close ends every request and stream.
 func (s *Server) Close() {
-	s.stop()
-	s.http.Close()
+	s.stop(errStopping)
+	shutDown(s.http)
+}
+
+// shutDown leaves the handlers a moment to tell their clients to go elsewhere.
+func shutDown(server *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), 250*time.Millisecond)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	server.Close()
 }
 
 // health tells anyone whether the host works, and only the host's owner why not.
@@ -193,45 +202,6 @@ func (s *Server) health(w http.ResponseWriter, r *http.Request) {
 	} else {
 		reply(w, http.StatusServiceUnavailable, report)
 	}
-}
-
-var statusOf = map[body.Code]int{
-	body.Rejected:        http.StatusBadRequest,
-	body.Busy:            http.StatusTooManyRequests,
-	body.Overloaded:      http.StatusTooManyRequests,
-	body.Early:           http.StatusTooEarly,
-	body.Closed:          http.StatusGone,
-	body.Unavailable:     http.StatusServiceUnavailable,
-	protocol.Denied:      http.StatusUnauthorized,
-	protocol.Forbidden:   http.StatusForbidden,
-	protocol.Invalid:     http.StatusUnprocessableEntity,
-	protocol.Unconfirmed: http.StatusConflict,
-}
-
-func respond(w http.ResponseWriter, result any, err error) {
-	if err != nil {
-		failure := asFailure(err)
-		if failure.Code == protocol.Denied {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			// A stranger may not hold the connection by trickling the rest of its request.
-			w.Header().Set("Connection", "close")
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(lastWords))
-		}
-		if failure.RetryAfter > 0 {
-			w.Header().Set("Retry-After", strconv.Itoa(int((failure.RetryAfter+time.Second-1)/time.Second)))
-		}
-		reply(w, statusOf[failure.Code], protocol.Problem{Error: failure})
-	} else if result != nil {
-		reply(w, http.StatusOK, result)
-	}
-}
-
-func asFailure(err error) *protocol.Error {
-	var failure *protocol.Error
-	if errors.As(err, &failure) && statusOf[failure.Code] != 0 {
-		return failure
-	}
-	return protocol.Errorf(body.Rejected, "%v", err)
 }
 
 func reply(w http.ResponseWriter, status int, content any) {

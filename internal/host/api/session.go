@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/loop"
@@ -44,6 +45,8 @@ type session struct {
 	wake func()
 	// roaming is set if the client can dial other members, and so is told of them.
 	roaming bool
+	// mayOpen, unless nil, says whether the HTTP request that the session serves is still wanted.
+	mayOpen func() bool
 	number  uint32
 
 	// The reader owns these. task is nil unless it runs on the process's loop.
@@ -51,11 +54,16 @@ type session struct {
 	in       guardedReader
 	intake   intake
 	gathered []request
+	// caller is that of what has been read since the machine had been asleep for so long.
+	caller *body.Caller
+	asleep time.Duration
 	// types holds those that the client has named, by ledger.TypeTag.
 	types map[uint32]*value.Type
 
 	// The loop owns these.
-	follows   map[uint64]*following
+	follows map[uint64]*following
+	// admitting is the last View in which the credential was found good.
+	admitting *ledger.View
 	told      standing
 	reviewed  time.Time
 	following bool
@@ -97,16 +105,16 @@ func upgrade(r *Request) (any, error) {
 		return nil, nil // A client speaks only after the hello.
 	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
-		serveSession(r.Context(), r, memberRun, conn, true)
+		serveSession(r.Context(), r, memberRun, conn, nil)
 	}
 	return nil, nil
 }
 
 // serveSession returns when the connection, the credential or the member's life ends.
-func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, conn net.Conn, roaming bool) {
+func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, conn net.Conn, mayOpen func() bool) {
 	ctx, cancel := r.Grant.While(ctx)
 	s := &session{
-		roaming: roaming, grant: r.Grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
+		roaming: mayOpen == nil, mayOpen: mayOpen, grant: r.Grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
 		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
 		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
@@ -165,6 +173,9 @@ func (s *session) read(task *loop.Task) {
 		var err error
 		frames, done, err = s.readFrames(frames[:0], in)
 		s.gathered = make([]request, 0, len(frames))
+		if now := asleep(); s.caller == nil || now-s.asleep >= nap {
+			s.caller, s.asleep = s.grant.caller(s.ctx), now
+		}
 		for i := 0; i < len(frames) && err == nil; i++ {
 			err = s.take(frames[i], done)
 		}

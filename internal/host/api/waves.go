@@ -55,7 +55,7 @@ func (r *run) gather(sends []byte, kind protocol.Kind) {
 		// A large batch has had its turn at the intake. It may take long to save, and the connection must be read meanwhile.
 		r.weight = min(len(sends), protocol.LargeBytes) + r.left*batchWeight
 		s.owe(r.weight)
-		s.gathered = append(s.gathered, request{wave: body.Wave{Sends: sends, Retry: kind == protocol.KindResend, From: s.number}, run: r})
+		s.gathered = append(s.gathered, request{wave: body.Wave{Sends: sends, Retry: kind == protocol.KindResend, From: s.number, By: s.caller}, run: r})
 	}
 }
 

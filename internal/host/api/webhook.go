@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -29,7 +30,7 @@ func (s *Server) ServeWebhooks(addr string) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc(hookPattern, s.hook)
 	plain := s.serverOf(mux)
-	context.AfterFunc(s.open, func() { plain.Close() })
+	context.AfterFunc(s.open, func() { shutDown(plain) })
 	go func() { _ = plain.Serve(listener) }() // It ends only by Close.
 	return nil
 }
@@ -40,6 +41,8 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	if token := r.URL.Query().Get("token"); token != "" {
 		r.Header.Set("Authorization", "Bearer "+token)
 	}
+	// The request's own context ends when a device closes its half of the connection.
+	r = r.WithContext(context.WithoutCancel(r.Context()))
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
 		switch input := r.PathValue("input"); {
 		case !r.Grant.hooks(input):
@@ -53,7 +56,12 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 			return nil, err
 		}
 		r.Grant.Role = protocol.Use // for this one value
-		return sendOne(r, value)
+		saved, err := s.sendOne(r, value.Bytes())
+		if err != nil && asFailure(err).Unsure { // A device reads nothing but the status.
+			fail(w, http.StatusGatewayTimeout, asFailure(err))
+			return nil, nil
+		}
+		return saved, err
 	}, "token", "value", "text")(w, r)
 }
 
@@ -91,23 +99,30 @@ type lastOutcome struct{ client.Outcome }
 func (l *lastOutcome) Print(o client.Outcome) error { l.Outcome = o; return nil }
 func (*lastOutcome) Flush() error                   { return nil }
 
-// sendOne answers 200 only if the value was saved, since a device reads nothing but the status.
-func sendOne(r *Request, line *bytes.Buffer) (any, error) {
-	return streamLines(r, func(s *lineStream) error {
-		var last lastOutcome
-		err := s.client.SendLines(s.ctx, r.PathValue("input"), client.SenderOptions{}, bytes.NewReader(line.Bytes()), &last)
-		switch {
-		case last.Outcome.Outcome == client.Saved:
-			return json.NewEncoder(s).Encode(last.Outcome)
-		case last.N == 0:
-			return err
-		case last.Outcome.Outcome == client.Unknown:
-			return &protocol.Error{Code: body.Unavailable, Reason: last.Reason, Unsure: true}
-		case !misfits(r, line.Bytes()): // senders try again only after a 5xx
-			return protocol.Errorf(body.Unavailable, "%s: %s", last.Outcome.Outcome, last.Reason)
-		}
-		return protocol.Errorf(body.Rejected, "%s: %s", last.Outcome.Outcome, last.Reason)
-	})
+// sendOne fails with Unsure unless the value was saved, or certainly never will be.
+func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
+	if !r.intake.hooks.TryAcquire(1) {
+		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
+	}
+	defer r.intake.hooks.Release(1)
+	c, ctx, done := localClient(s.open, r)
+	defer done()
+	var last lastOutcome
+	err := c.SendLines(ctx, r.PathValue("input"), client.SenderOptions{}, bytes.NewReader(line), &last)
+	switch o := last.Outcome; {
+	case o.Outcome == client.Saved:
+		return o, nil
+	case o.Outcome == client.Unknown:
+		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
+	case ctx.Err() != nil:
+		return o, withDoubt(context.Cause(ctx), false)
+	case o.N == 0:
+		return o, withDoubt(err, false)
+	case misfits(r, line):
+		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
+	default: // senders try again only after a 5xx
+		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
+	}
 }
 
 // misfits reports whether a value is known not to be of its input's type.

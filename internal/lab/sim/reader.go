@@ -133,7 +133,7 @@ func (f *follower) acknowledge() {
 	ack := &ledger.Ack{Component: f.request.Component, Reader: f.request.Reader, Seq: seq}
 	via.do(func() {
 		if seq%2 == 0 {
-			via.member.Acknowledge(ledger.Acks{}.Add(ack.Component, ack.Reader, seq), func(refused []int, err *body.Error) {
+			via.member.Acknowledge(nil, ledger.Acks{}.Add(ack.Component, ack.Reader, seq), func(refused []int, err *body.Error) {
 				if len(refused) > 0 {
 					err = &body.Error{Code: body.Rejected, Reason: "it had no effect"}
 				}

@@ -1,0 +1,97 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
+
+// maxSubjects bounds what a leader remembers of recent changes.
+const maxSubjects = 4096
+
+// changes tells a command that would overtake a later one. Nothing of it is in the log: a leader
+// that does not know calls the command stale, and only a client that still waits tries again.
+type changes struct {
+	changed map[subject]change
+	// forgotten is a log index up to which any subject may have changed.
+	forgotten uint64
+}
+
+// subject is what a command replaces.
+type subject struct{ kind, name, input string }
+
+// change is the log index of a subject's last saved record, and the count of those that are not saved yet.
+type change struct {
+	index   uint64
+	unsaved int
+}
+
+func subjectOf(c *ledger.Command) (s subject, replaces bool) {
+	switch {
+	case c.OpenReader != nil:
+		s = subject{kind: "reader", name: c.OpenReader.Output}
+	case c.OpenSender != nil && c.OpenSender.Name != "":
+		s = subject{"sender", c.OpenSender.Name, c.OpenSender.Input}
+	case c.Settings != nil:
+		s.kind = "settings"
+	case c.Label != nil:
+		s.kind = "labels"
+	case c.Deploy != nil, c.Release != nil:
+		s.kind = "program"
+	case c.Update != nil && c.Update.Offers != nil:
+		s = subject{kind: "member", name: c.Update.Name}
+	case c.Retire != nil:
+		s = subject{kind: "member", name: c.Retire.Name}
+	case c.Join != nil:
+		s = subject{kind: "member", name: c.Join.Member.Name}
+	case c.Grant != nil:
+		s = subject{kind: "token", name: c.Grant.Name}
+	case c.End != nil:
+		s = subject{kind: "token", name: c.End.Name}
+	case c.Settle != nil, c.Dismiss != nil:
+		s.kind = "troubles"
+	}
+	return s, s.kind != ""
+}
+
+// objection returns why a client's command must not enter the log, or nil.
+func (l *Leader) objection(by *msg.Caller, command *ledger.Command) *msg.Error {
+	// A repeat of what is saved changes nothing, even if that ended its own credential.
+	if by == nil || command.Nonce != 0 && slices.Contains(l.speculative.Nonces, command.Nonce) {
+		return nil
+	}
+	if l.denies(by) {
+		return msg.Denial()
+	}
+	s, replaces := subjectOf(command)
+	if last := l.changed[s]; replaces && by.Since != 0 && (last.unsaved > 0 || by.Since < max(last.index, l.forgotten, l.openedIndex)) {
+		return &msg.Error{Code: msg.Stale, Reason: "the Body has changed since this request was made"}
+	}
+	return nil
+}
+
+func (l *Leader) denies(by *msg.Caller) bool {
+	return by != nil && l.speculative.View.RoleOf(by.Credential) == ""
+}
+
+// turnDown answers once all that the refusal rests on is saved.
+func (link *streamServer) turnDown(operation uint64, refusal *msg.Error) {
+	link.leader.confirm(func() { link.reply(operation, msg.Reply{Err: refusal}) })
+}
+
+// noteChange follows a command into the log, with an unsaved of 1, and then out of the unsaved part, with -1.
+func (l *Leader) noteChange(command *ledger.Command, unsaved int) {
+	s, replaces := subjectOf(command)
+	if !replaces {
+		return
+	}
+	if l.changed == nil {
+		l.changed = map[subject]change{}
+	}
+	if l.changed[s] = (change{l.saved.Index, l.changed[s].unsaved + unsaved}); len(l.changed) > maxSubjects && l.forgotten < l.saved.Index {
+		l.forgotten = l.saved.Index
+		maps.DeleteFunc(l.changed, func(_ subject, c change) bool { return c.unsaved == 0 })
+	}
+}

@@ -1,0 +1,50 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
+)
+
+func TestACommandIsStaleIfWhatItReplacesMayHaveChangedSince(t *testing.T) {
+	l, _ := looped(coretest.LedgerWithValues(t))
+	view, credential := *l.speculative.View, ledger.Credential{Token: ident.Sum(nil), Key: ident.Key{9}}
+	view.Tokens = []ledger.Token{{Secret: credential.Token, Role: "use"}}
+	l.speculative.View, l.openedIndex = &view, 10
+	reader := func(output string) *ledger.Command {
+		return &ledger.Command{OpenReader: &ledger.OpenReader{Output: output}}
+	}
+	expect := func(when string, since uint64, command *ledger.Command, want msg.Code) {
+		t.Helper()
+		var got msg.Code
+		if err := l.objection(&msg.Caller{Credential: credential, Since: since}, command); err != nil {
+			got = err.Code
+		}
+		if got != want {
+			t.Errorf("%s, a command since %d got %q, not %q", when, since, got, want)
+		}
+	}
+	expect("from an earlier leader", 9, reader("a"), msg.Stale)
+	expect("with nothing changed", 10, reader("a"), "")
+	l.noteChange(reader("a"), 1)
+	expect("behind an unsaved change", 99, reader("a"), msg.Stale)
+	l.saved.Index = 20
+	l.noteChange(reader("a"), -1)
+	expect("before a change", 19, reader("a"), msg.Stale)
+	expect("after it", 20, reader("a"), "")
+	expect("for another output", 19, reader("b"), "")
+
+	l.saved.Index = 30
+	for n := range maxSubjects {
+		l.noteChange(reader(fmt.Sprint(n)), 0)
+	}
+	expect("once that is forgotten", 19, reader("a"), msg.Stale)
+
+	view.Tokens, l.speculative.Nonces = nil, []uint64{7}
+	expect("after a revocation", 30, reader("a"), msg.Denied)
+	expect("as a repeat", 9, &ledger.Command{Nonce: 7, Settings: &ledger.Settings{}}, "")
+}

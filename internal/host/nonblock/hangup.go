@@ -1,0 +1,21 @@
+package nonblock
+
+import (
+	"net"
+	"time"
+)
+
+// HungUp asks the kernel whether the other end has closed a TCP connection, which a reader would
+// learn only after all that came before. It also says for how long no data has come, if that is known.
+func HungUp(conn net.Conn) (closed bool, silence time.Duration) {
+	closed = true // if this end has closed it
+	look := func(fd uintptr) { closed, silence = tcpState(int(fd)) }
+	if cork := CorkOf(conn); cork != nil {
+		cork.control(look)
+	} else if tcp, ok := conn.(*net.TCPConn); !ok {
+		return false, 0
+	} else if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(look)
+	}
+	return closed, silence
+}

@@ -1,0 +1,14 @@
+package nonblock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// macOS does not say when data last came.
+func tcpState(fd int) (closed bool, silence time.Duration) {
+	const established = 4 // TCPS_ESTABLISHED
+	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return err == nil && info.State != established, 0
+}

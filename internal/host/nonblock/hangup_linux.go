@@ -1,0 +1,15 @@
+package nonblock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func tcpState(fd int) (closed bool, silence time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return false, 0
+	}
+	return info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
+}
