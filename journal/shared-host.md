@@ -90,6 +90,7 @@ upstream of an effect has a value waiting or a timer due by then. An unplaced co
 I first took that for enough. It is not: of two delays in a row, the second starts afresh at the recovery, though the old Body finished
 both long ago. A queue drains late in the same way. Telling those actions from new ones would take provenance through every kind's
 state, or replaying the missed time. So `release` refuses while such timers are set, names their components, and `--with-timers` accepts them.
+Later finds added [owed present values](bugs/release-repeats-owed-present.md), [slow calendars](bugs/release-with-slow-clock.md) and [second recoveries](bugs/recover-twice-repeats-action.md).
 
 Repeatable effects are doubted as well. Their token includes the Body's identity, so a receiver could not have recognised the repeat.
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,4 +90,69 @@ func TestReleaseWaitsForWhatTheOldBodyMayHaveDone(t *testing.T) {
 	heir.do("offer", "--add", "attic")
 	expect(t, 1, "last set timers since the recovery", "", "release", "--yes", "--dir", heir.dir)
 	expect(t, 0, "1 action in doubt", "", "release", "--yes", "--with-timers", "--dir", heir.dir)
+}
+
+func TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar(t *testing.T) {
+	t.Parallel()
+	server := listen(t)
+	recovered := func(name, file string, offset time.Duration) *device {
+		d := labDevice(t, name, offset)
+		d.do("recover", file, "--listen", d.listen)
+		d.run().await("a settled Body", settled)
+		return d
+	}
+	home := labDevice(t, "home", 24*time.Hour)
+	home.found("storage").deploy(`input "in" { type = int }` + "\n" + delaying("later", "in", "1h") + delaying("last", "later", "100h") + server.calling("call", "last", ""))
+	home.send("in", "1")
+	file := home.backUp()
+	home.host.stop()
+	expect(t, 1, "the calendar was behind the backup", "", "release", "--yes", "--dir", recovered("slow", file, 0).dir)
+
+	laptop := recovered("laptop", file, 26*time.Hour)
+	eventually(t, "the second delay has the value", func() bool { return laptop.traffic().Components["last"].In == 1 })
+	expect(t, 1, "last set timers since the recovery", "", "release", "--yes", "--dir", recovered("server", laptop.backUp(), 27*time.Hour).dir)
+}
+
+func TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt(t *testing.T) {
+	t.Parallel()
+	server := listen(t)
+	const program = "input \"in\" { type = int }\nchanged \"later\" { from = in }\n"
+	home := newDevice(t, "home").found("storage")
+	home.deploy(program)
+	home.send("in", "7")
+	heir := newDevice(t, "heir")
+	heir.do("recover", home.backUp(), "--listen", heir.listen)
+	heir.run().await("a settled Body", settled)
+	heir.deploy(program + server.calling("pump", "later", `needs = ["attic"]`))
+	expect(t, 1, "pump cannot catch up", "", "release", "--yes", "--dir", heir.dir)
+
+	server.Close() // so the effect withdraws once it is released
+	heir.do("offer", "--add", "attic")
+	expect(t, 0, "1 action in doubt", "", "release", "--yes", "--dir", heir.dir)
+	if doubts := fetch[bodyline.Losses](t, "losses", "--dir", heir.dir).Doubts; len(doubts) != 1 || len(server.keys) > 0 {
+		t.Fatalf("%d actions, and in doubt: %+v", len(server.keys), doubts)
+	}
+}
+
+func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) {
+	t.Parallel()
+	all := []*device{newDevice(t, "a").found("storage")}
+	for _, name := range []string{"b", "c", "d", "e"} {
+		all = append(all, newDevice(t, name).join(all[0], "storage"))
+	}
+	a, d, e := all[0], all[3], all[4]
+	a.heldBy("a", "b", "c", "d", "e")
+	d.host.stop()
+	a.deploy("input \"in\" { type = int }\noutput \"out\" { from = in }")
+	e.send("in", "1")
+	e.await("the program", func(s bodyline.Status) bool { return len(s.Placement) == 2 })
+	e.do("backup", filepath.Join(t.TempDir(), "backup")) // which e makes from its own copy
+	killTogether(all[:3]...)
+	d.run()
+	eventually(t, "d knows that it is behind", func() bool { return strings.Contains(d.do("status"), "has less than e") })
+	d.host.stop()
+	e.host.stop()
+	expect(t, 1, "this host has less than e", "", "recover", "--yes", "--dir", d.dir)
+	e.do("recover", "--yes")
+	d.do("recover", "--yes", "--without", "e")
 }

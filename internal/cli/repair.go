@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
@@ -113,6 +115,7 @@ func writeFile(path string, mode os.FileMode, write func(io.Writer) error) error
 func (a *app) recover() *cobra.Command {
 	var e enrolling
 	var yes bool
+	var without []string
 	cmd := &cobra.Command{
 		Use: "recover [BACKUP]", Short: "Found a new Body from a backup, or from what this lone survivor has", Args: takes(0, 1),
 		Long: "Recover is for a Body whose majority is gone for good. The new Body has the old one's program, state\n" +
@@ -121,7 +124,7 @@ func (a *app) recover() *cobra.Command {
 			"Without BACKUP, it starts from this host's own data; stop the host first.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return a.recoverSurvivor(cmd, &e, yes)
+				return a.recoverSurvivor(cmd, &e, yes, without)
 			}
 			if err := e.settle(); err != nil {
 				return err
@@ -145,12 +148,13 @@ func (a *app) recover() *cobra.Command {
 	}
 	e.flags(cmd)
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body's majority is gone for good")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "survivors that had more than this host, and are gone too")
 	return cmd
 }
 
 var errStillRunning = errors.New("stop this host before recovering from its data")
 
-func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error {
+func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, without []string) error {
 	dir := a.folderGiven()
 	identity, err := client.Inspect(dir)
 	if err != nil {
@@ -178,7 +182,8 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error 
 	if host.Running(dir) {
 		return errStillRunning
 	}
-	if err := a.checkGone(cmd.Context(), dir); err != nil {
+	survivors, err := a.checkGone(cmd.Context(), dir)
+	if err != nil {
 		return err
 	}
 	warning := fmt.Sprintf("This host will leave Body %s for a new one, without anything that only the other holders saved", view.Body.Short())
@@ -188,29 +193,43 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool) error 
 	defer showProgress(func() string { return "copying this host's data" })()
 	return a.enrol(e, "Recovered",
 		func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning },
-		func(h *host.Host) (*protocol.Membership, error) { return succeed(h, view, e.Enrolment) })
+		func(h *host.Host) (*protocol.Membership, error) {
+			return succeed(h, view, e.Enrolment, survivors, without)
+		})
 }
 
-// checkGone refuses to found a second Body beside one that is seen to work.
-func (a *app) checkGone(ctx context.Context, dir string) error {
+// checkGone refuses to found a second Body beside one that is seen to work. It returns how far the survivors in reach go.
+func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Position, error) {
 	c, err := client.Connect(client.Options{Dir: dir, Body: a.body})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer c.Close()
 	ctx, cancel := a.bounded(ctx)
 	defer cancel()
-	if status, err := c.Status(ctx); err == nil && status.Majority {
-		return fmt.Errorf("the Body is alive: %s has a majority; start this host with `bodyline run` instead", status.Host)
+	status, err := c.Status(ctx)
+	if err != nil {
+		status = &protocol.Status{} // nobody is in reach
 	}
-	return nil
+	if status.Majority {
+		return nil, fmt.Errorf("the Body is alive: %s has a majority; start this host with `bodyline run` instead", status.Host)
+	}
+	return logEnds(status), nil
 }
 
 // succeed founds the new Body, and keeps the old one's data as a backup in the host's folder.
-func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
 		return nil, err
+	}
+	seen := map[string]replica.Position{}
+	maps.Copy(seen, h.Body(old.Body).Further())
+	maps.Copy(seen, survivors)
+	maps.DeleteFunc(seen, func(name string, _ replica.Position) bool { return slices.Contains(without, name) })
+	if further := furtherThan(new(protocol.LogEnd(image.End)), seen); len(further) > 0 {
+		image.Close()
+		return nil, fmt.Errorf("nothing was changed: this host has less than %s; recover there, or if that is gone too, add --without %s", list(further), strings.Join(further, ","))
 	}
 	open := h.Body(old.Body).Allowance().Open
 	var membership *protocol.Membership

@@ -112,6 +112,9 @@ func showStatus(p *page, s *protocol.Status) {
 		if m.Retiring {
 			state += ", retiring"
 		}
+		if further := furtherThan(m.Log, logEnds(s)); len(further) > 0 {
+			state += ", has less than " + list(further)
+		}
 		if m.Via != "" {
 			state += ", through " + m.Via
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
@@ -31,6 +33,8 @@ type Body struct {
 	admission admission.Chain
 	allowance atomic.Pointer[allow.Allowance]
 	reviewing sync.Mutex
+	// further is the membership's.
+	further atomic.Pointer[map[string]replica.Position]
 	usage
 
 	ctx    context.Context
@@ -63,6 +67,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 	}
 	b.ctx, b.cancel = context.WithCancel(h.ctx)
 	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})
+	b.further.Store(&m.Further)
 	b.Review()
 	b.frozen.Store(h.lab != nil && h.lab.stops(b.id))
 	return b
@@ -113,9 +118,24 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 // SaveView returns once the host's folder has all that View has shown, but for the plan.
 func (b *Body) SaveView() error { return b.host.saver.flush() }
 
+func (b *Body) save(view *ledger.View) {
+	b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission, Further: *b.further.Load()})
+}
+
+// noteFurther keeps what a recovery must know, since by then the other survivors may be stopped.
+func (b *Body) noteFurther(seen map[string]replica.Position) {
+	before := *b.further.Load()
+	further := map[string]replica.Position{}
+	maps.Copy(further, before)
+	if maps.Copy(further, seen); !maps.Equal(further, before) {
+		b.further.Store(&further)
+		b.save(b.View())
+	}
+}
+
 func (b *Body) publish(view *ledger.View, program *body.Program, running *MemberRun) {
 	if worthSaving(b.View(), view) {
-		b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission})
+		b.save(view)
 	}
 	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	close(old.replaced)

@@ -57,6 +57,7 @@ func (e *env) Changed() {
 	if e.member != nil {
 		e.changed = true
 		e.body.publish(e.member.View(), e.member.Program(), (*MemberRun)(e))
+		e.body.noteFurther(e.member.Further())
 	}
 }
 

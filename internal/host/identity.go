@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -36,6 +37,8 @@ type membership struct {
 	View  *ledger.View `json:"view"`
 	// Admission proves this host's join to members that missed it.
 	Admission admission.Chain `json:"admission,omitempty"`
+	// Further has the survivors of a lost majority that were seen to have more than this host.
+	Further map[string]replica.Position `json:"further,omitempty"`
 }
 
 // Identity is what anyone who can read a host's folder can know of it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
 // Init founds a Body whose only member is this host.
@@ -86,7 +88,7 @@ func (h *Host) adopt(m membership) *Body {
 
 // Salvage returns all that this host has of a Body whose majority is gone for good.
 // The host must not have been started, and the image must be closed before the host is.
-func (h *Host) Salvage(id ident.Body) (body.Image, error) {
+func (h *Host) Salvage(id ident.Body) (*replica.Whole, error) {
 	b := h.Body(id)
 	switch {
 	case b == nil:
@@ -102,6 +104,9 @@ func (h *Host) Salvage(id ident.Body) (body.Image, error) {
 	}
 	return body.Salvage(store.Share(b.share), body.Tuning{})
 }
+
+// Further returns where the logs ended of the survivors that this host has seen ahead of itself.
+func (b *Body) Further() map[string]replica.Position { return maps.Clone(*b.further.Load()) }
 
 // Forget stops a Body's member and deletes what this host holds of that Body.
 // It does not tell the other members, to whom the host is simply lost.

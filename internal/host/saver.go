@@ -74,7 +74,7 @@ func (s *saver) flush() error {
 			return err
 		}
 		s.mu.Lock()
-		if s.unsaved[id].View == m.View {
+		if latest := s.unsaved[id]; latest.View == m.View && maps.Equal(latest.Further, m.Further) {
 			delete(s.unsaved, id)
 		}
 		s.mu.Unlock()

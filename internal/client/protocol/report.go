@@ -71,6 +71,14 @@ type MemberStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// Via names the member through which this host reaches it, if there is no direct way.
 	Via string `json:"via,omitempty"`
+	// Log is where the member's copy ends. It is given only while those in reach are no majority.
+	Log *LogEnd `json:"log,omitempty"`
+}
+
+// LogEnd is the last entry of a log. A higher Term is further on, and within a Term a higher Index.
+type LogEnd struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
 }
 
 // Location says where a member of a host's Bodies is now.

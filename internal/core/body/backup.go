@@ -134,7 +134,7 @@ func Found(storage disk.Storage, tuning Tuning, founder ledger.Member, nonce uin
 }
 
 // Salvage returns everything that a stopped member's storage holds.
-func Salvage(storage disk.Storage, tuning Tuning) (Image, error) {
+func Salvage(storage disk.Storage, tuning Tuning) (*replica.Whole, error) {
 	image, err := replica.Salvage(storage)
 	if err != nil {
 		return nil, err

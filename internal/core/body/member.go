@@ -55,6 +55,7 @@ type Member struct {
 	// announced is what the peers were last told, and greetings counts the tellings.
 	announced msg.Presence
 	greetings uint64
+	further   map[string]replica.Position
 }
 
 // New makes a Member. It sends nothing until the first Poll.
@@ -158,6 +159,7 @@ func (m *Member) exchange() {
 // flush sends what the round has gathered.
 func (m *Member) flush() {
 	m.announce()
+	m.compareSurvivors()
 	m.streamClient.flush()
 	if m.leader != nil {
 		m.leader.Flush()

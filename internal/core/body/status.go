@@ -31,6 +31,8 @@ type Status struct {
 	Via map[ledger.MemberID]string
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[ledger.MemberID]msg.Disk
+	// LogEnds says, by name, how far the copies in reach go, while they are no majority.
+	LogEnds map[string]replica.Position
 	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it,
 	// or ends the wait that Reason tells of.
 	Disk      string
@@ -85,7 +87,7 @@ func (m *Member) Status() Status {
 		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
 	}
-	s.Running = m.worker.Running()
+	s.Running, s.LogEnds = m.worker.Running(), m.logEnds()
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	s.Vouchable = s.Vouchable || s.Leader == 0 && (m.waiting() != "" || m.accord.Waiting())
 	// Without a majority there is nobody to hand anything to.

@@ -133,6 +133,7 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 	b.reshape(k, program)
 	b.HandedOver = deploy.Edit != nil
 	next.Program, b.Void = g.Hash, true
+	next.Held = next.Held || next.Recovery != nil && g.touchesWorld()
 	return changes, nil
 }
 

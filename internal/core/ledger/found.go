@@ -34,6 +34,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
+	l.View.Recovery = old.recoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, now); err != nil {
 		return err
@@ -56,11 +57,9 @@ func (l *Ledger) doubtQueuedActions() {
 		}
 		outbox := l.Graph.Nodes[c].Outbox
 		flow := &l.Flows[outbox]
-		for ; flow.Acked < flow.Head && len(l.Doubts) < maxDoubts/2 && room > 0; flow.Acked++ {
-			seq := flow.Acked + 1
-			l.Doubts = append(l.Doubts, Doubt{Component: component.Name, Seq: seq, Host: "the old Body", Epoch: l.View.Plan.Epoch})
-			l.keepDoubt(outbox, seq)
-			room -= len(l.doubtValue(outbox, seq))
+		for flow.Acked < flow.Head && len(l.Doubts) < maxDoubts/2 && room > 0 {
+			l.doubtInherited(outbox)
+			room -= len(l.doubtValue(outbox, flow.Acked))
 		}
 		flow.Claimed = flow.Acked
 	}

@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -11,6 +14,43 @@ import (
 // that the old Body may have done since gathers in the outboxes, and the release puts it in doubt.
 
 var errHeld = reject(Invalid, "the Body is held since its recovery; release it first")
+
+// Recovery is what a release must know of how its Body began.
+type Recovery struct {
+	// Since is the last epoch of the last ancestor that acted.
+	Since uint64 `json:"since"`
+	// Undated is set if the calendar was before the ancestor's last record, so that nobody knows how long ago that was.
+	Undated bool `json:"undated,omitempty"`
+}
+
+func (v *View) recovery() Recovery {
+	if v.Recovery == nil {
+		return Recovery{Since: v.Inherited}
+	}
+	return *v.Recovery
+}
+
+// recoveryAfter is that of a Body which is recovered from this one, whose last record has the time last.
+func (v *View) recoveryAfter(last, now int64) *Recovery {
+	r := Recovery{Since: v.Plan.Epoch}
+	if v.Held || v.Recovery != nil {
+		r = v.recovery()
+	}
+	r.Undated = r.Undated || now < last-int64(timing.ClockTolerance)
+	return &r
+}
+
+// releasedDoubts bounds the values that a release copies. The effect's host puts the rest in doubt as their turn comes.
+const releasedDoubts = 1000
+
+// doubtInherited puts an outbox's next value in doubt.
+func (b *Metadata) doubtInherited(outbox int) {
+	flow, component := &b.Flows[outbox], &b.Graph.Components[b.Graph.Streams[outbox].Owner]
+	b.Doubts = append(b.Doubts, Doubt{Component: component.Name, Seq: flow.Acked + 1, Host: "the old Body", Epoch: b.View.Plan.Epoch})
+	b.shelf.keepDoubt(outbox, flow.Acked+1)
+	flow.Acked++
+	flow.Claimed = max(flow.Claimed, flow.Acked)
+}
 
 // touchesWorld reports whether the program has a source or an effect.
 func (g *Graph) touchesWorld() bool {
@@ -23,10 +63,11 @@ func (g *Graph) touchesWorld() bool {
 }
 
 func (b *Metadata) release(next *View) {
-	if !next.Held {
+	if next.Recovery = nil; !next.Held {
 		return
 	}
 	next.Held, next.Tenures = false, maps.Clone(next.Tenures)
+	most := min(len(b.Doubts)+releasedDoubts, maxDoubts)
 	for c := range b.Graph.Components {
 		component := &b.Graph.Components[c]
 		if component.Edge != shape.Effect {
@@ -34,6 +75,9 @@ func (b *Metadata) release(next *View) {
 		}
 		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
 		flow.Doubtful = flow.Head
+		for b.View.Mended() && flow.Acked < flow.Head && len(b.Doubts) < most {
+			b.doubtInherited(b.Graph.Nodes[c].Outbox)
+		}
 		if tenure, placed := next.Tenures[component.Name]; placed {
 			tenure.Doubtful = flow.Doubtful
 			next.Tenures[component.Name] = tenure
@@ -41,19 +85,29 @@ func (b *Metadata) release(next *View) {
 	}
 }
 
-// Pending describes the timers of one component of a held Body.
+// Pending describes what one component of a held Body has yet to do, apart from its queued values.
 type Pending struct {
 	// Due is when the first is due, in Unix nanoseconds, or 0.
 	Due int64
 	// Fresh counts those that were set since the recovery. The old Body may have set them sooner.
 	Fresh int
+	// Undated is set if it has timers, and the Body's time cannot tell whether the old Body reached them.
+	Undated bool
+	// Owed is set if it has yet to begin, or to act on a deploy's present values.
+	Owed bool
 }
 
 // Pending reads every timer, and sums them up by component name.
 func (l *Ledger) Pending() map[string]Pending {
-	all := map[string]Pending{}
+	all, unprimed := map[string]Pending{}, l.unprimed()
 	for c := range l.Graph.Components {
-		all[l.Graph.Components[c].Name] = l.pending(c)
+		component, p := &l.Graph.Components[c], l.pending(c)
+		p.Undated = p.Due != 0 && (l.View.recovery().Undated || l.View.Clock.Unset)
+		p.Owed = component.Begins && !l.Accounts[c].Begun
+		if part := unprimed[c]; part != nil {
+			p.Owed = p.Owed || part.Owed != 0 || slices.ContainsFunc(part.Primes, func(prime handover.Prime) bool { return prime.Acts })
+		}
+		all[component.Name] = p
 	}
 	return all
 }
@@ -66,7 +120,7 @@ func (l *Ledger) pending(c int) (p Pending) {
 		if due = max(due, l.View.Clock.Corrected(due, epoch), 1); p.Due == 0 || due < p.Due {
 			p.Due = due
 		}
-		if epoch > l.View.Inherited {
+		if epoch > l.View.recovery().Since {
 			p.Fresh++
 		}
 	}

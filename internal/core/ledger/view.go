@@ -16,6 +16,8 @@ type View struct {
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Held is set from a recovery until its owner releases the sources and effects.
 	Held bool `json:"held,omitempty"`
+	// Recovery is set for as long, also if the program has nothing to hold yet. Format 2 did not set it.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// Rules is CurrentRules once the chain has said so, and 0 before. See Mended.
 	Rules int `json:"rules,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.

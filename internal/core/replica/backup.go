@@ -17,6 +17,8 @@ type Whole struct {
 	*Image
 	Files blob.Files
 	Blobs []blob.ID
+	// End is the last entry that the image has applied.
+	End Position
 	// Lenient leaves out a blob that the disk lacks, which otherwise is an error.
 	Lenient bool
 }
@@ -27,7 +29,7 @@ func (i *Image) Whole(files blob.Files) (*Whole, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Whole{Image: i, Files: files}
+	w := &Whole{Image: i, Files: files, End: Position{Index: l.Index, Term: l.Term}}
 	for _, use := range l.Blobs() {
 		w.Blobs = append(w.Blobs, use.ID)
 	}

@@ -20,7 +20,7 @@ func release(r *Request) (any, error) {
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	if !r.Body.View().Held {
+	if view := r.Body.View(); !view.Held && view.Recovery == nil {
 		return nil, protocol.Errorf(body.Rejected, "the Body is not held")
 	}
 	// The barrier shows that this member has a leader, and so the Body's time.
@@ -45,7 +45,11 @@ func release(r *Request) (any, error) {
 		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because %s set timers since the recovery, and the old Body may have "+
 			"done what they lead to; wait until they have run out, or let them act", strings.Join(found.timed, ", "))
 	}
-	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, ledger.Command{Release: &struct{}{}}, func(v *ledger.View) bool { return !v.Held })
+	if len(found.undated) > 0 && !request.WithTimers {
+		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because the calendar was behind the backup, and the old Body may have "+
+			"reached the timers of %s; set the calendar and recover again, wait until they have run out, or let them act", strings.Join(found.undated, ", "))
+	}
+	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, ledger.Command{Release: &struct{}{}}, func(v *ledger.View) bool { return !v.Held && v.Recovery == nil })
 }
 
 func bodyTime(ctx context.Context, b *host.Body) (time.Time, error) {
@@ -57,7 +61,9 @@ type backlog struct {
 	// behind says which component has yet to handle something, if any has.
 	behind string
 	// timed names those whose values have set timers since the recovery.
-	timed   []string
+	timed []string
+	// undated names those with timers that may be overdue in truth.
+	undated []string
 	actions uint64
 }
 
@@ -79,7 +85,7 @@ func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog,
 		seen[c] = true
 		component := &program.Components[c]
 		timers := answer.Pending[component.Name]
-		if answer.Traffic[component.Name].Waiting > 0 || timers.Due != 0 && timers.Due <= now.UnixNano() {
+		if answer.Traffic[component.Name].Waiting > 0 || timers.Owed || timers.Due != 0 && timers.Due <= now.UnixNano() {
 			found.behind = component.Name + " has yet to catch up; try again"
 			if reason := b.View().Plan.Reason(c); reason != "" {
 				found.behind = fmt.Sprintf("%s cannot catch up: %s", component.Name, reason)
@@ -87,6 +93,9 @@ func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog,
 		}
 		if timers.Fresh > 0 && len(component.From) > 0 {
 			found.timed = append(found.timed, component.Name)
+		}
+		if timers.Undated {
+			found.undated = append(found.undated, component.Name)
 		}
 		return true
 	}

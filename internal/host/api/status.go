@@ -52,6 +52,9 @@ func describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		} else if m.ReplicaID != 0 {
 			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
 		}
+		if end, known := s.LogEnds[m.Name]; known {
+			member.Log = new(protocol.LogEnd(end))
+		}
 		report.Members = append(report.Members, member)
 	}
 	planned := program != nil && program.Hash == view.Plan.Program

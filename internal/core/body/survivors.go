@@ -1,0 +1,44 @@
+package body
+
+import (
+	"maps"
+
+	"github.com/hearthnet/bodyline/internal/core/replica"
+)
+
+// Survivors tell each other of the newest plan, so only the ends of their logs show which has the most.
+
+// logEnds returns, by name, where the logs of this member and those in reach end, while they are no majority.
+func (m *Member) logEnds() map[string]replica.Position {
+	if m.leader != nil || m.peers.Leading() != nil || m.peers.SoundMajority(m.View().Needed()) {
+		return nil
+	}
+	ends := map[string]replica.Position{}
+	for _, member := range m.View().Members {
+		if p := m.peers.ByKey(member.Key); p != nil && p.Present() && p.Greeting.Last.Index > 0 {
+			ends[member.Name] = p.Greeting.Last
+		}
+		if r := m.local.Replica; member.ID == m.local.Self.Member && r != nil && r.ReplicaID() != 0 {
+			ends[member.Name] = r.Last()
+		}
+	}
+	return ends
+}
+
+// Further lists the survivors whose logs were seen to go further than this member's. The map is never modified.
+func (m *Member) Further() map[string]replica.Position { return m.further }
+
+func (m *Member) compareSurvivors() {
+	if m.local.Replica == nil {
+		return
+	}
+	own := m.local.Replica.Last()
+	for name, end := range m.logEnds() {
+		if own.Before(end) && m.further[name].Before(end) {
+			further := map[string]replica.Position{}
+			maps.Copy(further, m.further)
+			further[name], m.further = end, further
+			m.local.Env.Changed()
+		}
+	}
+}
