@@ -12,6 +12,9 @@ ended the term first, and the next leader began again.
 lacks some waits. It takes no step meanwhile, so its saved timers cannot change, and no snapshot is needed. A page sifts its names out of the
 unwritten changes instead of copying and sorting them all.
 
+`release` had the same mistake, every 50 ms. Past 16,000 timers it now goes by the first one that each component's steps have saved, and asks for
+`--with-timers` if such a component has taken any step since the recovery.
+
 **What failed.** Asking for the next page as each came. The leader's own runner is answered within the turn, so several pages shared one, and the new
 story failed. It now asks once for each reading of the clock.
 

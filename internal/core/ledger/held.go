@@ -97,11 +97,17 @@ type Pending struct {
 	Owed bool
 }
 
-// Pending reads every timer, and sums them up by component name.
+// pendingTimers is how many timers Pending reads, since it does so in one turn.
+const pendingTimers = 16 << 10
+
+// Pending sums up the timers by component name.
 func (l *Ledger) Pending() map[string]Pending {
-	all, unprimed := map[string]Pending{}, l.unprimed()
+	all, unprimed, room := map[string]Pending{}, l.unprimed(), int64(pendingTimers)
 	for c := range l.Graph.Components {
-		component, p := &l.Graph.Components[c], l.pending(c)
+		component, p := &l.Graph.Components[c], l.pendingAsSaid(c)
+		if count := l.Accounts[c].Timers; count <= room {
+			p, room = l.pending(c), room-count
+		}
 		p.Undated = p.Due != 0 && (l.View.recovery().Undated || l.View.Clock.Unset)
 		p.Owed = component.Begins && !l.Accounts[c].Begun
 		if part := unprimed[c]; part != nil {
@@ -110,6 +116,15 @@ func (l *Ledger) Pending() map[string]Pending {
 		all[component.Name] = p
 	}
 	return all
+}
+
+// pendingAsSaid goes by the component's last step. Until one says otherwise, its timers are due, and after any, some may be fresh.
+func (l *Ledger) pendingAsSaid(c int) (p Pending) {
+	due, _ := l.FirstDue(c)
+	if p.Due = max(due, 1); l.Accounts[c].ClockEpoch > l.View.recovery().Since {
+		p.Fresh = 1
+	}
+	return p
 }
 
 func (l *Ledger) pending(c int) (p Pending) {

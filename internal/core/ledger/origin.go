@@ -170,7 +170,10 @@ func (g *Graph) ClosesLoop(edge int) bool {
 // FirstDue returns when a component's first timer is due, as its host last said.
 func (b *Metadata) FirstDue(c int) (due int64, known bool) {
 	account := &b.Accounts[c]
-	return b.View.Clock.Corrected(account.Due, account.ClockEpoch), account.Timers > 0 && account.Due != 0
+	if account.Timers == 0 || account.Due == 0 {
+		return 0, false
+	}
+	return b.View.Clock.Corrected(account.Due, account.ClockEpoch), true
 }
 
 // Waiting returns the origin of the first value that waits on an edge, as its reader will see that.

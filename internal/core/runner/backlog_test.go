@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // sendAt saves numbers so long after the start of a trial.
@@ -149,6 +150,10 @@ func TestTimersComeInPagesWhileOtherPathsRun(t *testing.T) {
 	}
 	w.sendAt(0, upTo(count)[count/4:]...)
 	w.rest()
+	var due int64
+	if bytes := testkit.Allocated(func() { due = w.saved.Pending()["it"].Due }); bytes > count || due != trialStart+int64(time.Minute) {
+		t.Errorf("a look at the timers took %d bytes, and found the first due after %v", bytes, time.Duration(due-trialStart))
+	}
 	w.replan(1)
 	s, before := w.sites[0], len(w.outbox("other"))
 	w.sendAt(0, -1)
@@ -211,4 +216,14 @@ func TestAValueDoesNotOvertakeAnOverdueTimer(t *testing.T) {
 	w.sendAt(time.Hour, 2)
 	w.rest()
 	w.expect("out", "1")
+}
+
+func TestAValueFromTheFutureHoldsUpNothing(t *testing.T) {
+	w := startWorld(t, `input "in" { type = int }; map "twin" {; from = in; to = -value; }; debounce "it" {; from = [in, twin]; key = value; for = "1s"; };
+		output "out" { from = it }`)
+	w.place(1, 1, 2, 2)
+	w.sendAt(time.Hour, 1)
+	w.now = trialStart
+	w.live(w.now + int64(2*time.Second))
+	w.expect("out", "-1 1")
 }

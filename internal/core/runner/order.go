@@ -158,7 +158,8 @@ func (u *unit) choose() (next choice, any bool) {
 		next.limit = u.waiting[1].head
 	}
 	careful := next.timer != nil || first.Time < max(r.planned, r.now-int64(staleAfter))
-	if len(u.waiting) == len(u.inlets) || !careful && !u.meets {
+	// A time in the future is from a clock that has since gone back. To wait for the leader to reach it could take years.
+	if len(u.waiting) == len(u.inlets) || !careful && !u.meets || first.Time > r.now+int64(staleAfter) {
 		return next, true
 	}
 	coming := u.coming()

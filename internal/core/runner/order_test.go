@@ -111,7 +111,11 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "across an outage", every: 1000, replans: 15},
 		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
 	} {
-		for seed := range *modelSeeds / 2 {
+		seeds := *modelSeeds / 2
+		if testing.Short() {
+			seeds /= 5
+		}
+		for seed := range seeds {
 			t.Run(fmt.Sprint(way.name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				random, blocks, hosts := rand.New(rand.NewPCG(seed, 0)), slices.Concat(timedBlocks, untimedBlocks), cmp.Or(way.hosts, 1)

@@ -53,7 +53,7 @@ func (s *scope) orderOf(due int64) int64 {
 	case s.ringing && wait > 0:
 		wait = max(wait, leastTick)
 	}
-	return unixNano(time.Unix(0, s.origin.Now).Add(wait))
+	return unixNano(time.Unix(0, min(s.origin.Now, s.now)).Add(wait))
 }
 
 func (s *scope) Now() time.Time { return time.Unix(0, s.now) }

@@ -97,10 +97,10 @@ func (u *unit) inheritTimer(name string, saved int64, epoch uint64) {
 	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true})
 }
 
-// checkDue takes a step if the leader would expect the first timer much too soon, since others wait for that.
-// A step of the time can move the two apart.
+// checkDue takes a step if the leader does not know the first timer, or expects it much too soon, since others wait for that.
+// Format 2 did not save it, and a step of the time can move the two apart.
 func (u *unit) checkDue() {
-	if u.checksDue = false; len(u.pending) > 0 && u.savedDue != 0 && u.pending[0].order-int64(staleAfter) > u.savedDue {
+	if u.checksDue = false; len(u.pending) > 0 && u.pending[0].order-int64(staleAfter) > u.savedDue {
 		u.touch()
 	}
 }

@@ -59,6 +59,9 @@ func tryGrowing(way string, fields, count int, constant bool) (causes []string) 
 
 // Built first and measured afterwards, the least of these takes 1.4 GB.
 func TestWideValuesFailBeforeTheyAreBuilt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the full run has it")
+	}
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, way := range slices.Sorted(maps.Keys(growing)) {
 		if causes := tryGrowing(way, 400, 10, false); len(causes) > 0 {
