@@ -87,6 +87,8 @@ func Salvage(storage disk.Storage) (*Image, error) {
 		return nil, errors.New("this host keeps no copy of the Body")
 	}
 	scratch := spareArea(m.area)
+	// The image keeps what it needs until it is closed. If this fails too, the area's next use clears it.
+	defer func() { _ = storage.State.Write([]disk.Change{clearArea(scratch)}) }()
 	if err := copyArea(storage.State, m.area, scratch); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -19,8 +21,9 @@ import (
 // judged again by the leader. journal/callers.md has the argument.
 
 type (
-	connKey   struct{}
-	callerKey struct{}
+	connKey     struct{}
+	callerKey   struct{}
+	deadlineKey struct{}
 )
 
 // nap is the least time asleep that counts. A client that gives up meanwhile cannot say so.
@@ -35,6 +38,28 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
+// A page learns the host's clock from ClockHeader, and says by it when a request is too late. That holds though
+// the host never hears of its giving up, as when a phone has left the house.
+const (
+	ClockHeader    = "Bodyline-Clock"
+	deadlineHeader = "Bodyline-Deadline"
+)
+
+// Clock is in milliseconds, and counts the time asleep.
+func Clock() int64 { return nonblock.Uptime().Milliseconds() }
+
+func withDeadline(r *http.Request) context.Context {
+	if deadline, err := strconv.ParseInt(r.Header.Get(deadlineHeader), 10, 64); err == nil {
+		return context.WithValue(r.Context(), deadlineKey{}, deadline)
+	}
+	return r.Context()
+}
+
+func overdue(ctx context.Context) bool {
+	deadline, timed := ctx.Value(deadlineKey{}).(int64)
+	return timed && Clock() > deadline
+}
+
 func withCaller(ctx context.Context, caller *body.Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, caller)
 }
@@ -45,7 +70,7 @@ func callerOf(ctx context.Context) *body.Caller {
 	return caller
 }
 
-// caller stands for the client on ctx's connection, from now until it hangs up or the machine sleeps.
+// caller stands for the client on ctx's connection, from now until it hangs up, its deadline passes or the machine sleeps.
 func (g Grant) caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(connKey{}).(net.Conn)
 	before := asleep()
@@ -56,7 +81,7 @@ func (g Grant) caller(ctx context.Context) *body.Caller {
 	}
 	return &body.Caller{Credential: ledger.Credential{Token: g.token, Key: g.key}, Gone: func() bool {
 		closed, silence := nonblock.HungUp(conn)
-		return ctx.Err() != nil || closed && silence >= grace || asleep()-before >= nap
+		return ctx.Err() != nil || closed && silence >= grace || asleep()-before >= nap || overdue(ctx)
 	}}
 }
 

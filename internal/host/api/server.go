@@ -146,8 +146,13 @@ func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string
 			if grant.Body != nil {
 				id = grant.Body.ID()
 			}
-			r = r.WithContext(withCaller(r.Context(), grant.caller(r.Context())))
-			result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.of(id)})
+			ctx := withDeadline(r)
+			r = r.WithContext(withCaller(ctx, grant.caller(ctx)))
+			if overdue(ctx) {
+				err = protocol.Errorf(body.Unavailable, "the host did not get to it in time")
+			} else {
+				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.of(id)})
+			}
 		}
 		respond(w, result, err)
 	}

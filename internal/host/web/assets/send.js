@@ -1,7 +1,7 @@
 // The form that sends a value to an input.
 
 import { byId, el, redraw, setText } from "./dom.js";
-import { call, Refusal } from "./session.js";
+import { call, deadlineIn, Refusal } from "./session.js";
 
 const input = byId("input");
 let layout = null;
@@ -56,9 +56,14 @@ export function toJSON(field, text) {
   }
 }
 
-async function send(name, value) {
+// A tap that its host has not begun on within this many milliseconds is void, so that it cannot undo a later one.
+const lifetime = 10000;
+// Each tap waits for the one before, since requests can pass each other.
+let latest = Promise.resolve();
+
+async function send(name, value, deadline) {
   try {
-    const response = await call(`/v1/send/${encodeURIComponent(name)}?timeout=10s`, { method: "POST", body: value, patience: 25000 });
+    const response = await call(`/v1/send/${encodeURIComponent(name)}?timeout=10s`, { method: "POST", body: value, patience: 25000, deadline });
     const answer = JSON.parse((await response.text()).split("\n")[0]);
     if (answer.error) throw new Error(answer.error.reason);
     return answer;
@@ -85,7 +90,9 @@ export async function deliver(name, value, at, report) {
   if (bounced(name, value, at)) return;
   report.className = "";
   setText(report, "Sending…");
-  const { outcome, reason } = await send(name, value);
+  const deadline = deadlineIn(lifetime);
+  const mine = (latest = latest.then(() => send(name, value, deadline)));
+  const { outcome, reason } = await mine;
   report.className = outcome === "saved" ? "good" : "bad";
   setText(report, outcomes[outcome] + (reason ? `: ${reason}` : ""));
 }

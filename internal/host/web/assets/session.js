@@ -10,14 +10,21 @@ export class Refusal extends Error {}
 
 export class SignedOut extends Refusal {}
 
-export async function call(path, { token = localStorage.getItem(slot), patience = 8000, ...options } = {}) {
+// ahead is how far, at least, the host's clock is ahead of this browser's, in milliseconds.
+let ahead = null;
+
+// deadlineIn gives a moment by the host's clock, after which it must not begin on a request.
+export const deadlineIn = (milliseconds) => Date.now() + ahead + milliseconds;
+
+export async function call(path, { token = localStorage.getItem(slot), patience = 8000, deadline, ...options } = {}) {
   if (!token) throw new SignedOut("This browser is not signed in.");
   const response = await fetch(path, {
     ...options,
-    headers: { Authorization: `Bearer ${token}` },
+    headers: { Authorization: `Bearer ${token}`, ...(deadline !== undefined && { "Bodyline-Deadline": deadline }) },
     credentials: "omit",
     signal: AbortSignal.timeout(patience),
   });
+  if (response.headers.has("Bodyline-Clock")) ahead = response.headers.get("Bodyline-Clock") - Date.now();
   if (response.status === 401) throw new SignedOut("This browser's sign-in has ended.");
   if (response.ok) return response;
   const { error } = await response.json();
