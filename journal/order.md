@@ -30,6 +30,7 @@ These were argued, not built.
   upstream on its own host. If that leads to a feed and the feed matters, it asks the leader, who knows the head of each stream, the first value on each edge,
   and each component's first timer, which its steps now save.
 - **No wait is circular,** since a unit waits only for those before it, and edges that close a loop are left out. Components that are not placed, or are paused, hold up nothing.
+- **A time in the future** waits for nothing, since the leader would vouch for it only once that had come.
 - **An answer goes stale.** A value that it did not promise may have a sibling in the same step, so the answer then counts only up to that value. Voiding it
   instead would starve a unit under steady load.
 - **A late timer** is the hard case. If it saw the present, a backlog behind it would be judged by that. If it saw its due time, a valve that a late timer opens
@@ -45,8 +46,18 @@ These were argued, not built.
 
 ## What it costs
 
+`BenchmarkInput`, in nanoseconds of CPU for each input through a whole runner: the median of three runs, taken in turn on four cores of a busy machine.
+Whole hosts were not measured again.
+
+| Program | One Body, before | After | 60 Bodies, before | After |
+|---|---|---|---|---|
+| `reference` | 513 | 571 | 1,249 | 1,569 |
+| `deep` | 1,432 | 1,614 | 2,097 | 1,882 |
+| `fan-in` | 649 | 699 | 1,952 | 2,200 |
+| `mixed`, which has paths that meet | 3,387 | 9,144 | 4,243 | 11,616 |
+
 - A wave's emission has 12 more bytes in the log, and a value on the way to a meeting up to about 30.
-- Components before a meeting are in no chain.
+- Components before a meeting are in no chain, which is most of the cost for `mixed`, by reading. Two tests of chains now use `merges` for that reason.
 - Off the leader, a timer is a round trip later, and so is a value at a meeting that is fed from another host.
 - A slow or large value on one path holds up the others at their meeting, and a backlog those that have waited behind it.
 

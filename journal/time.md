@@ -29,6 +29,8 @@ moved every timer, which [aged everything by the date that a board booted with](
 
 Dates must not move, so `schedule` and `during` begin again instead. A schedule [remembers what it has run](bugs/schedule-runs-twice.md).
 
+Which time a call sees, and when a due timer may fire, is in [Order](order.md).
+
 ## Times that are not timers
 
 At first only timers moved, and `delay` moved its stamps by as much as it found its timer moved. That left four wrong answers. A

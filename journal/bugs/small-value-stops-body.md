@@ -10,6 +10,8 @@ dropped and the next runner made the same step.
 **Fix.** Before a chain commits a value, it adds up all that it would write and store. Past the size of a large value it leaves that one to ordinary
 calls, which ship large values as blobs and end the round when it is full.
 
+Three real hosts that the released version had left stuck delivered the value after an upgrade.
+
 **Cost.** One more pass over the registers that are written.
 
 **Test.** `TestOneValueOfAChainMakesNoStepThatAMessageCannotCarry`, which failed before.

@@ -9,4 +9,6 @@ bound them.
 
 **Fix.** Only the texts of a short row are trusted. Any other part is checked by its size, which is never less than its items.
 
+A value that was saved so before is now [printed whole](widening-blocks-output.md), which an upgrade of a real host confirmed.
+
 **Test.** `TestAChainSavesNoValueWithTooManyItems`, which failed before.
