@@ -10,7 +10,7 @@ items.
 **Fix.** The limit on items protects memory, and neither widening nor printing needs any for an item. Both now work on the binary form, so the reader
 gets the value whole. A component that reads it fails it, to `errors`.
 
-One that grows [past 32 MiB](widening-past-a-message.md) is still open.
+A deploy that might take one [past 32 MiB](widening-past-a-message.md) is refused.
 
 **What failed.** Sending it to `errors` in its old type needs a record in the log, and reading is no place to write one. A deploy cannot find such
 values either, without reading the whole backlog.

@@ -65,6 +65,11 @@ func (l *Leader) objection(by *msg.Caller, command *ledger.Command) *msg.Error {
 	if l.denies(by) {
 		return msg.Denial()
 	}
+	if command.Deploy != nil {
+		if err := l.saved.CheckWidening(command.Deploy); err != nil {
+			return &msg.Error{Code: msg.Rejected, Reason: err.Error()}
+		}
+	}
 	s, replaces := subjectOf(command)
 	if last := l.changed[s]; replaces && by.Since != 0 && (last.unsaved > 0 || by.Since < max(last.index, l.forgotten, l.openedIndex)) {
 		return &msg.Error{Code: msg.Stale, Reason: "the Body has changed since this request was made"}

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
+// The world has no leader to refuse the deploy, so this is a value that came just before it.
 func TestAWaitingValueThatWidensPastAMessageIsKept(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "neither in the output nor in errors") {
 		return

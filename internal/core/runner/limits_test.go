@@ -7,8 +7,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -90,6 +93,22 @@ func TestAWaitingValueThatWidensPastTheLimitIsStillRead(t *testing.T) {
 	w.edit(lines(fmt.Sprintf(source, ", b = optional(int), c = optional(int), d = optional(int)")))
 	if one := `{"a":1,"b":null,"c":null,"d":null}`; w.printed("out") != "["+strings.Repeat(one+",", 399_999)+one+"] ["+one+"]" {
 		t.Errorf("the output has %.100s", w.printed("out"))
+	}
+}
+
+func TestADeployThatMightWidenAValuePastAMessageIsRefused(t *testing.T) {
+	source := `input "in" { type = list({ a = int, %s }) }; output "out" { from = in }`
+	w := startWorld(t, fmt.Sprintf(source, ""))
+	check := func(fields int) error {
+		next, err := program.Compile("it.hcl", []byte(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", fields)))), kinds.Builtin(), nil)
+		w.must(err)
+		return w.saved.CheckWidening(&ledger.Deploy{Program: next})
+	}
+	w.sendValues(records(10, 1))
+	w.must(check(80))
+	w.sendValues(records(450_000, 1))
+	if w.must(check(20)); check(80) == nil {
+		t.Error("80 more fields were let through")
 	}
 }
 

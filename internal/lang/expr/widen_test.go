@@ -22,7 +22,8 @@ func TestWideningGivesWhatConvertDoes(t *testing.T) {
 		from, to := must(value.ParseType(c.from)), must(value.ParseType(c.to))
 		v := must(from.ParseJSON([]byte(c.text)))
 		got, err := to.Widen(nil, from, from.Append(nil, v), 100)
-		if want := to.Append(nil, must(Convert(from, to)).Apply(v)); err != nil || !bytes.Equal(got, want) {
+		if want := to.Append(nil, must(Convert(from, to)).Apply(v)); err != nil || !bytes.Equal(got, want) ||
+			int64(len(got)) > to.MostWidened(from, int64(len(from.Append(nil, v)))) {
 			t.Errorf("%s as %s: %x and %v, not %x", c.text, c.to, got, err, want)
 		}
 	}

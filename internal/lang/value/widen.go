@@ -74,3 +74,45 @@ func (w *widener) record(fields []Field, to *Type) {
 		}
 	}
 }
+
+// MostWidened bounds the length, in the wider type t, of a value that has so many bytes in the type from.
+func (t *Type) MostWidened(from *Type, bytes int64) int64 {
+	once, each := growth(from, t)
+	return bytes + once + min(bytes, MaxItems)*each
+}
+
+// growth bounds the bytes that widening adds: once, and for each item of a list or map.
+func growth(from, to *Type) (once, each int64) {
+	if from.kind == KindNull {
+		return 0, 0
+	}
+	if to.kind == KindOptional && from.kind != KindOptional {
+		once++
+	}
+	switch from, to = from.Required(), to.Required(); {
+	case from.kind == KindList || from.kind == KindMap:
+		item, nested := growth(from.elem, to.elem)
+		each = item + nested
+	case from.kind == KindRecord:
+		once += int64(max(len(to.fields)-len(from.fields), 0))
+		for _, field := range from.fields {
+			wider := to.elem
+			if i, found := to.FieldIndex(field.Name); found {
+				wider = to.fields[i].Type
+			} else { // a map's key, with its length and its share of the count
+				once += int64(len(field.Name)) + 4
+			}
+			inner, nested := growth(field.Type, wider)
+			once, each = once+inner, each+nested
+		}
+	case from.kind == KindInt && to.kind == KindFloat:
+		once += 7
+	case from.kind == KindEnum && !from.Equal(to):
+		longest := 0
+		for i := 0; to.kind == KindString && i < len(from.members); i++ {
+			longest = max(longest, len(from.members[i]))
+		}
+		once += int64(longest) + 2
+	}
+	return once, each
+}
