@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -17,14 +18,14 @@ const surveyEvery = 2 * time.Second
 type surroundings struct {
 	addrs []string
 	// noRoom says why the store can take no new work, or is empty. Otherwise diskRoom is what each Body may store.
-	noRoom   string
-	diskRoom int64
-	starved  bool
+	noRoom             string
+	diskRoom, diskFree int64
+	starved            bool
 }
 
 func (h *Host) survey() *surroundings {
 	found := &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs)}
-	found.noRoom, found.diskRoom = h.storage.noRoom(), h.storage.diskRoom()
+	found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
 	return found
 }
 
@@ -40,7 +41,7 @@ func (h *Host) watchSurroundings() {
 		case <-h.ctx.Done():
 			return
 		case <-h.budget.look:
-			found.noRoom, found.diskRoom = h.storage.noRoom(), h.storage.diskRoom()
+			found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
 		case <-tick.C:
 			found = h.survey()
 			found.starved = hunger.review(h.loop.Worked(), processCPU())
@@ -48,7 +49,7 @@ func (h *Host) watchSurroundings() {
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
-			old.starved != found.starved
+			old.diskFree != found.diskFree || old.starved != found.starved
 		if changed {
 			h.surroundings.Store(found)
 		}
@@ -82,7 +83,8 @@ func (l *MemberRun) declare() {
 	condition := body.Condition{
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
-		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, Memory: portion.memory, Starved: found.starved,
+		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
+		Memory: portion.memory, Starved: found.starved,
 	}
 	switch {
 	case l.mount == nil:

@@ -164,6 +164,14 @@ func (s *storage) diskRoom() int64 {
 	return 0
 }
 
+// diskFree is about how many bytes the disk has free, or 0 if that is unknown.
+func (s *storage) diskFree() int64 {
+	if m := s.peek(); m != nil && m.store != nil {
+		return credit.DiskFree(m.store.Spare() + credit.Headroom)
+	}
+	return 0
+}
+
 func (s *storage) trouble() string {
 	switch m := s.peek(); {
 	case m == nil:

@@ -133,6 +133,9 @@ func (m *Member) SetCondition(condition Condition) {
 	} else if r != nil {
 		r.SetRoom(condition.DiskRoom)
 	}
+	if r := m.local.Replica; r != nil {
+		r.SetFree(condition.DiskFree)
+	}
 }
 
 // Mending reports whether the Body is waiting on this member for a leader, a plan or a holder, or for its first

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -93,7 +94,9 @@ func (c *Custody) fetch() (starved bool) {
 		if member := c.saved.View.Member(r.Maker); member != nil {
 			maker = member.Key
 		}
-		m.Blobs.Keep(r.ID, maker)
+		if c.hasRoom(r.ID) {
+			m.Blobs.Keep(r.ID, maker)
+		}
 	}
 	// One that nobody in touch has must not hold up the rest.
 	begun, bytes, looked, kept := 0, 0, 0, 0
@@ -102,13 +105,19 @@ func (c *Custody) fetch() (starved bool) {
 		if c.has(use) {
 			continue
 		}
-		c.lacking[kept], kept = use, kept+1
+		if c.lacking[kept], kept = use, kept+1; !c.hasRoom(use.ID) {
+			continue
+		}
 		if m.Blobs.Keep(use.ID, ident.Key{}); !m.Blobs.Starved(use.ID) {
 			begun, bytes = begun+1, bytes+use.Size
 		}
 	}
 	c.lacking = slices.Delete(c.lacking, kept, looked)
 	return kept > begun
+}
+
+func (c *Custody) hasRoom(id blob.ID) bool {
+	return credit.Fits(int64(id.Size), c.member.Condition.DiskFree)
 }
 
 func (c *Custody) has(use ledger.Use) bool {

@@ -60,7 +60,7 @@ func (l *Leader) keep(w waitingSend) {
 func (l *Leader) enter(w *waitingSend) bool {
 	sender := l.speculative.Senders[w.send.Sender]
 	if input, adds := l.inputOf(sender, w.send); adds {
-		refusal := l.obstacle(sender, input, w.again)
+		refusal := l.obstacle(sender, w.send, input, w.again)
 		if refusal == nil {
 			switch shortage := l.shortage(w.send, input); {
 			case shortage == "":
@@ -134,7 +134,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 }
 
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
-func (l *Leader) obstacle(sender *ledger.Sender, input int, again bool) *msg.Error {
+func (l *Leader) obstacle(sender *ledger.Sender, send ledger.Send, input int, again bool) *msg.Error {
 	busy := func(reason string) *msg.Error {
 		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}
@@ -143,6 +143,8 @@ func (l *Leader) obstacle(sender *ledger.Sender, input int, again bool) *msg.Err
 		return busy(l.health)
 	case l.blocked[sender.Input] != "":
 		return busy(l.blocked[sender.Input])
+	case l.tooLarge(send):
+		return busy(l.limit.reached())
 	case sender.Source || again || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash:
 		return nil
 	}

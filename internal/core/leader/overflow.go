@@ -119,13 +119,22 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 		}
 		return true
 	}
+	pauseSources := func(c int) {
+		for _, from := range graph.Components[c].From {
+			graph.Upstream(from.Component, pause)
+		}
+	}
 	for c, node := range graph.Nodes {
 		var backlog int64
 		for stream := node.Out; stream < node.Out+node.Outs; stream++ {
-			backlog += l.saved.Backlog(stream)
+			if stream != node.Outbox {
+				backlog += l.saved.Backlog(stream)
+			}
 		}
 		if backlog > slack {
 			graph.Upstream(c, pause)
+		} else if node.Outbox != ledger.None && l.saved.Backlog(node.Outbox) > slack {
+			pauseSources(c) // its own reader or device is what empties it
 		}
 	}
 	swollen, byItself := l.reviewStates(stored, slack)
@@ -134,9 +143,7 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 		return reasons
 	}
 	for _, c := range swollen {
-		for _, from := range graph.Components[c].From {
-			graph.Upstream(from.Component, pause)
-		}
+		pauseSources(c)
 	}
 	for _, c := range byItself {
 		pause(c)
@@ -170,6 +177,19 @@ func (l *Leader) reviewStates(stored, slack int64) (swollen, byItself []int) {
 		marks.Peak = max(marks.Peak, stored)
 	}
 	return swollen, byItself
+}
+
+// withholds reports whether a claim would let an effect that is paused bring in more answers.
+func (l *Leader) withholds(claim *ledger.Claim) bool {
+	if claim == nil || l.paused[claim.Component] == "" {
+		return false
+	}
+	c, found := l.speculative.Graph.Index(claim.Component)
+	if !found {
+		return false
+	}
+	node := l.speculative.Graph.Nodes[c]
+	return node.Inbox != ledger.None && node.Outbox != ledger.None && claim.Seq > l.speculative.Flows[node.Outbox].Claimed
 }
 
 // hold tells the runners which components must wait.

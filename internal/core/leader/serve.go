@@ -141,6 +141,10 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		link.turnDown(operation, objection)
 		return
 	}
+	if l.withholds(command.Claim) {
+		link.turnDown(operation, &msg.Error{Code: msg.Busy, Reason: l.paused[command.Claim.Component]})
+		return
+	}
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil

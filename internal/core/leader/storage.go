@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -16,6 +18,9 @@ const blameShare = 8
 
 // passingBytes may be stored in the disks' reserve, so that a Body whose values only pass through goes on.
 const passingBytes = 1 << 20
+
+// The error stream is apart from the limit, and holds up to 1/errorShare as much.
+const errorShare, leastErrorBytes = 8, 64 << 10
 
 // storage keeps the Body's state and backlog within its limit.
 type storage struct {
@@ -29,8 +34,9 @@ type storage struct {
 	squeezed bool
 	level    int64
 	// paused gives the reason for each component, by name, that waits for room.
-	paused   map[string]string
-	overflow overflow
+	paused     map[string]string
+	overflow   overflow
+	errorBytes int64
 }
 
 // limit is the most that a Body may store. If that is for want of room, on is whose disk lacks it.
@@ -69,8 +75,10 @@ func (l *Leader) storageLimit() limit {
 			room = l.level + passingBytes
 		}
 		switch {
+		case c.Spent && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityCan(func(c *msg.Condition) bool { return !c.Spent }):
+			return limit{0, link}
 		case c.Full && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityHasOver(0):
-			return limit{min(least.bytes, passingBytes), link}
+			least = limit{min(least.bytes, passingBytes), link}
 		case room > 0 && room < least.bytes && (c.DiskShare == 0 || room < c.DiskShare):
 			least = limit{room, link}
 		case c.DiskShare > 0 && c.DiskShare < least.bytes:
@@ -88,12 +96,31 @@ func (l *Leader) room() int64 {
 
 // majorityHasOver reports whether a majority of holders has room for more than so many bytes.
 func (l *Leader) majorityHasOver(bytes int64) bool {
+	return l.majorityCan(func(c *msg.Condition) bool { return !c.Full && (c.DiskRoom == 0 || c.DiskRoom > bytes) })
+}
+
+func (l *Leader) majorityCan(can func(*msg.Condition) bool) bool {
 	return l.saved.View.Holders.Majority(func(replicaID uint64) bool {
-		return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
-			c := &link.hello.Condition
-			return link.hello.ReplicaID == replicaID && !c.Full && (c.DiskRoom == 0 || c.DiskRoom > bytes)
-		})
+		return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.hello.ReplicaID == replicaID && can(&link.hello.Condition) })
 	})
+}
+
+// tooLarge reports whether a send would take the Body far past what its disks have room for.
+func (l *Leader) tooLarge(send ledger.Send) bool {
+	if l.limit.on == nil {
+		return false
+	}
+	var size int64
+	for _, id := range blob.AppendIDs(nil, send.Values) {
+		size += int64(id.Size)
+	}
+	return size > max(l.limit.bytes-l.stored, passingBytes)
+}
+
+// boundErrors lets the error stream grow to a share of the limit. A limit that falls stops its growth, and drops nothing by itself.
+func (l *Leader) boundErrors() {
+	backlog := l.saved.Backlog(ledger.ErrorStream)
+	l.errorBytes = max(l.storageLimit().bytes/errorShare, min(cmp.Or(l.errorBytes, backlog), backlog), leastErrorBytes)
 }
 
 func (l *Leader) noteLevel(stored int64) {
@@ -110,6 +137,7 @@ func (l *Leader) pollStorage() {
 	if l.storageLimit() == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}
+	l.boundErrors()
 	l.expire(ledger.ErrorStream)
 	l.saved.Tidy()
 	// The error stream has a bound of its own, and must never hold up the program.

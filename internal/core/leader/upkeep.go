@@ -59,6 +59,9 @@ func (l *Leader) savedTime() int64 { return l.saved.View.Clock.At(l.clock.Steady
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
 	gone := l.saved.Outlived(stream, l.savedTime())
+	if stream == ledger.ErrorStream && l.errorBytes > 0 {
+		gone = max(gone, l.saved.ErrorsBeyond(l.errorBytes))
+	}
 	id := l.saved.Flows[stream].ID
 	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f ledger.Flow) bool { return f.ID == id && f.Dropped < gone }) {
 		l.decide(ledger.Command{Expire: []ledger.Expiry{{Flow: id, Through: gone}}}, nil)

@@ -89,15 +89,20 @@ func (l *Ledger) Outlived(stream int, now int64) uint64 {
 		return gone
 	}
 	if stream == ErrorStream {
-		excess := l.Backlog(stream) - keptErrorBytes
-		return l.skipWhile(stream, gone, func(chunk Chunk) (drop bool) {
-			ref, _ := blob.First(chunk.Values)
-			drop, excess = excess > 0, excess-int64(len(chunk.Values)+ref.Bytes())
-			return drop
-		})
+		return l.ErrorsBeyond(keptErrorBytes)
 	}
 	keepFor := int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
 	return l.skipWhile(stream, gone, func(chunk Chunk) bool { return keepFor > 0 && l.olderThan(chunk, now-keepFor) })
+}
+
+// ErrorsBeyond returns the last failure that must go for the error stream to hold no more than so many bytes. The newest stays.
+func (l *Ledger) ErrorsBeyond(bytes int64) uint64 {
+	excess := l.Backlog(ErrorStream) - bytes
+	return l.skipWhile(ErrorStream, l.floor(ErrorStream), func(chunk Chunk) (drop bool) {
+		ref, _ := blob.First(chunk.Values)
+		drop, excess = excess > 0 && chunk.Last() < l.Flows[ErrorStream].Head, excess-int64(len(chunk.Values)+ref.Bytes())
+		return drop
+	})
 }
 
 func (l *Ledger) olderThan(chunk Chunk, moment int64) bool {

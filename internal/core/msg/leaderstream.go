@@ -148,6 +148,9 @@ type Condition struct {
 	DiskShare int64 `json:"disk_share,omitempty"`
 	// DiskRoom does the same for want of room on its disk; see credit.DiskLimit.
 	DiskRoom int64 `json:"disk_room,omitempty"`
+	// DiskFree is about how many bytes are free, or 0 if that is unknown. Spent says that no value at all may be added.
+	DiskFree int64 `json:"-"`
+	Spent    bool  `json:"spent,omitempty"`
 	// Memory is the Body's share of the host's.
 	Memory credit.Memory `json:"-"`
 	// Starved says that something other than its own work holds the host up.

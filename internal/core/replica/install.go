@@ -51,12 +51,15 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 	}
 	switch current, offer := r.incoming, (Position{id, term}); {
 	case number == 0 && !r.installing && term >= r.meta.term && r.offered.Before(offer):
-		r.offered = offer
-		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: int64(in.Uint())}
+		total := int64(in.Uint())
+		if r.offered = offer; r.declines(total, func() { answer(false) }) {
+			return
+		}
+		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: total}
 		if follows := in.Bool(); !follows {
 			r.survey(r.incoming, nil, nil, answer)
 		}
-	case current == nil || current.term != term || current.id != id || number > current.next:
+	case current == nil || current.term != term || current.id != id || number > current.next || number == current.next && r.outgrows(current):
 		answer(false)
 	case number == current.next:
 		r.storeChunk(current, readChunk(in), answer)

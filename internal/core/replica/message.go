@@ -101,7 +101,9 @@ func (r *Replica) accepts(message *pb.Message) bool {
 	switch message.GetType() {
 	case pb.MsgVote:
 		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.voteGuard)
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp:
+	case pb.MsgApp:
+		return !r.shuns(message)
+	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp:
 		return true
 	}
 	return false

@@ -60,6 +60,7 @@ type Replica struct {
 	writes    []write
 	writeTime time.Duration
 	pace      pace
+	room      room
 	// witnessDue is when unsaved witnesses are written on their own, or 0.
 	witnessDue time.Duration
 
@@ -289,7 +290,7 @@ func (r *Replica) guard() {
 
 // Poll does what is due, and returns when it should be called again at the latest.
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
-	next = min(r.pollConsensus(now), r.pollCheckpoint(now))
+	next = min(r.pollConsensus(now), r.pollCheckpoint(now), r.pollRoom(now))
 	switch {
 	case !r.Witnesses.changed || r.meta.replicaID == 0:
 		r.witnessDue = 0

@@ -17,7 +17,7 @@
 //	current/log/      every Body's Raft log
 //	current/state/    every Body's checkpoint and backlog, in Pebble
 //	current/blobs/    a file for each large value: its bytes, then a CRC-32C of each 64 KiB
-//	reserve           16 MiB, claimed when under 1 GiB is free and given back when the disk is full
+//	reserve           16 MiB, claimed when under 1 GiB is free and given back to open on a full disk
 //	new/              a store being created, which becomes current by one rename
 //	damaged-*/        files that were set aside, and are never deleted
 //

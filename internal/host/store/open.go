@@ -64,7 +64,7 @@ func load(dir string, opts Options, notices ...string) (*Store, error) {
 	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
 	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
 	s.appends.shareOf = func(op logOp) uint64 { return op.id }
-	s.tendReserve()
+	s.tendReserve(true)
 	err := s.attempt(s.createIfAbsent)
 	if err == nil {
 		err = s.inspect()

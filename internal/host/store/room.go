@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
 )
 
 const (
-	// headroom is the free space that new work must leave for continuity records,
-	// checkpoints and compactions.
-	headroom = 64 << 20
+	headroom = credit.Headroom
 	// reserveSize is what opening a store may need: it turns Pebble's journal into tables.
 	reserveSize = 16 << 20
 	// plenty is the free space above which no reserve is taken, so that it costs a roomy disk nothing.
@@ -37,6 +37,14 @@ func (s *Store) Room() error {
 	return nil
 }
 
+// roomFor is Room for a write of some size that need not leave all the headroom.
+func (s *Store) roomFor(bytes int) error {
+	if free := s.Spare() + headroom; !credit.Fits(int64(bytes), max(free, 1)) {
+		return fmt.Errorf("%w: %s has only %d MiB free", ErrNoRoom, s.dir, free>>20)
+	}
+	return nil
+}
+
 // Spare is the free space above what new work must leave.
 func (s *Store) Spare() int64 { return int64(min(s.freeSpace(), math.MaxInt64)) - headroom }
 
@@ -56,12 +64,12 @@ func (s *Store) freeSpace() uint64 {
 	return s.room.free
 }
 
-// tendReserve claims a little space as the disk fills, and gives it back when the disk
-// is full, so that the store can still open, checkpoint and trim. Its errors change nothing.
-func (s *Store) tendReserve() {
+// tendReserve claims a little space as the disk fills, and gives it back only for opening on a full disk,
+// so that the write which filled the disk cannot take it too. Its errors change nothing.
+func (s *Store) tendReserve(opening bool) {
 	files, path := s.opts.FS, s.path(reserveName)
 	switch free := s.freeSpace(); {
-	case free < reserveSize:
+	case opening && free < reserveSize:
 		_ = files.Remove(path)
 	case free > headroom+reserveSize && free < plenty:
 		if _, err := files.Stat(path); err == nil {

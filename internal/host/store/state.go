@@ -80,7 +80,7 @@ func (w stateWrite) stage(batch *pebble.Batch) {
 
 func (s *Store) commitState(writes []stateWrite) error {
 	return s.commit(&s.stateSyncs, func() error {
-		s.tendReserve()
+		s.tendReserve(false)
 		size := batchOverhead
 		for _, write := range writes {
 			size += write.size()

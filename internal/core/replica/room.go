@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+)
+
+// The leader's limit on a Body goes by the holders that are in touch. So one that catches up guards its own disk,
+// and stays behind rather than fill it.
+
+const (
+	// A replica on a full disk takes so many bytes of what the others have saved without it, and a copy of smallCopyBytes in any case.
+	catchUpBytes   = 4 << 20
+	smallCopyBytes = 1 << 20
+	// refusalDelay paces the offers of a copy that does not fit, each of which costs the leader a checkpoint.
+	refusalDelay = 2 * time.Second
+)
+
+// room is what a replica knows of its disk's.
+type room struct {
+	// free is 0 if it is not known. While it is short, level is the least that the replica has stored.
+	free, level int64
+	shunned     bool
+	// A copy of tooLarge bytes did not fit in hadFree.
+	tooLarge, hadFree int64
+	refuse            func()
+	refuseAt          time.Duration
+}
+
+// SetFree says how many bytes the disk has free, or 0 if that is unknown.
+func (r *Replica) SetFree(bytes int64) {
+	if !r.room.short() && r.ledger != nil && bytes > 0 && bytes < credit.Headroom {
+		r.room.level = r.ledger.StoredBytes()
+	}
+	r.room.free = bytes
+}
+
+func (m *room) short() bool { return m.free > 0 && m.free < credit.Headroom }
+
+// LacksRoom reports whether the replica stays behind for want of it.
+func (r *Replica) LacksRoom() bool { return r.room.shunned && r.room.short() || r.room.tooLarge != 0 }
+
+// shuns reports whether an append would only add to a full disk what is saved already. Raft sends it again.
+func (r *Replica) shuns(m *pb.Message) bool {
+	if len(m.Entries) == 0 || r.ledger == nil {
+		return false
+	}
+	if r.room.shunned = false; r.room.short() && m.GetCommit() >= m.GetIndex()+uint64(len(m.Entries)) {
+		stored := r.ledger.StoredBytes()
+		r.room.level = min(r.room.level, stored)
+		r.room.shunned = stored+r.log.bytesAfter(r.ledger.Index)-r.room.level > catchUpBytes
+	}
+	return r.room.shunned
+}
+
+// declines reports whether a copy of this size is as hopeless as the last, and then has it refused in a while.
+func (r *Replica) declines(total int64, refuse func()) bool {
+	m := &r.room
+	if m.tooLarge == 0 || total < m.tooLarge-m.tooLarge/8 || m.free > m.hadFree+m.hadFree/4 {
+		m.tooLarge, m.hadFree = 0, m.free
+		return false
+	}
+	m.refuse, m.refuseAt = refuse, r.Owner.Now()+refusalDelay
+	return true
+}
+
+// outgrows reports whether a copy has to stop, and then deletes what has come of it.
+func (r *Replica) outgrows(in *incoming) bool {
+	if !credit.Spent(r.room.free) || in.bytes < smallCopyBytes {
+		return false
+	}
+	r.incoming, r.room.tooLarge = nil, max(in.total, 1)
+	state, area := r.Storage.State, spareArea(r.meta.area)
+	r.enqueue(func() error { return state.Write([]disk.Change{clearArea(area)}) }, nil)
+	return true
+}
+
+func (r *Replica) pollRoom(now time.Duration) (next time.Duration) {
+	switch m := &r.room; {
+	case m.refuse == nil:
+	case now < m.refuseAt:
+		return m.refuseAt
+	default:
+		m.refuse()
+		m.refuse = nil
+	}
+	return never
+}
