@@ -74,7 +74,7 @@ func (h *Host) hasDistantPeer() bool {
 	ips := interfaceAddrs()
 	elsewhere := func(addr string) bool { return distant(addr, ips, h.identity.settings.Bound.Port()) }
 	for _, b := range h.unsortedBodies() {
-		for _, addrs := range peersOf(b.View(), h.Key()) {
+		for _, addrs := range peersOf(b.View(), nil, h.Key()) {
 			if slices.ContainsFunc(addrs, elsewhere) {
 				return true
 			}

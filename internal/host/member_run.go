@@ -222,7 +222,7 @@ func (l *MemberRun) catchUp() {
 		l.end(errRemount)
 		return
 	}
-	if peers := peersOf(view, h.Key()); !reflect.DeepEqual(peers, l.peers) {
+	if peers := peersOf(view, l.member.Former(), h.Key()); !reflect.DeepEqual(peers, l.peers) {
 		l.peers = peers
 		l.endpoint.SetPeers(peers)
 		for key, c := range l.channels {
@@ -238,9 +238,9 @@ func (l *MemberRun) catchUp() {
 
 // peersOf returns who is let in, and where to dial them. Former members are let in so that they
 // can be told, but are not dialled, and a host that knows itself removed dials nobody.
-func peersOf(view *ledger.View, self ident.Key) map[ident.Key][]string {
+func peersOf(view *ledger.View, former []ident.Key, self ident.Key) map[ident.Key][]string {
 	peers := map[ident.Key][]string{}
-	for _, key := range view.Former {
+	for _, key := range former {
 		peers[key] = nil
 	}
 	removed := view.MemberByKey(self) == nil

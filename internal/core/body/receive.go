@@ -71,6 +71,7 @@ func (m sessions) Receive(from ident.Key, message []byte) {
 	case p == nil || !p.Up || m.local.Stopped:
 	case m.View().MemberByKey(from) == nil:
 		m.tellFormer(p)
+		m.noteReturn(from, message)
 	default:
 		m.receive(p, message)
 	}

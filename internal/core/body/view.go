@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -32,6 +33,7 @@ func (m *Member) adopt(view *ledger.View) {
 		m.mendingUntil = m.local.Now + mendingQueues*timing.QueueTime
 	}
 	m.local.SetView(view)
+	m.local.Informed = nil
 	m.check.Witnesses.Prune(view)
 	m.local.Removed = m.local.Removed || view.Member(m.local.Self.Member) == nil
 	m.worker.FollowPlan(view)
@@ -70,4 +72,22 @@ func (m *Member) tellFormer(p *peers.Peer) {
 	if slices.Contains(m.View().Former, p.Key) {
 		m.sendView(p)
 	}
+}
+
+// noteReturn takes a former member's message. One that knows of a later view needs no telling, and may have joined again.
+// It proves that only to a host that shuts it out.
+func (m *Member) noteReturn(key ident.Key, message []byte) {
+	in := wire.NewReader(message)
+	if kind, _, _ := in.Uint(), in.Uint(), in.Uint(); kind != msg.KindGreeting || slices.Contains(m.local.Informed, key) {
+		return
+	}
+	if g, ok := msg.Decode[msg.Greeting](in.Rest()); ok && g.View > m.View().Height {
+		m.local.Informed = append(m.local.Informed, key)
+		m.local.Env.Changed()
+	}
+}
+
+// Former lists the removed members that are let in, so that they can be told.
+func (m *Member) Former() []ident.Key {
+	return slices.DeleteFunc(slices.Clone(m.View().Former), func(key ident.Key) bool { return slices.Contains(m.local.Informed, key) })
 }

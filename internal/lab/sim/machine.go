@@ -208,7 +208,7 @@ func (p *process) awaitsBulk() bool {
 // wants reports whether the transport lets a host in.
 func (p *process) wants(key ident.Key) bool {
 	view := p.member.View()
-	return view.MemberByKey(key) != nil || slices.Contains(view.Former, key)
+	return view.MemberByKey(key) != nil || slices.Contains(p.member.Former(), key)
 }
 
 // Now implements body.Env.
