@@ -1,0 +1,104 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// withTenant returns a device with a small disk, on which a Body of its own has saved a value, and the check that it still gives that.
+func withTenant(t *testing.T, mib int) (d *device, unharmed func()) {
+	if t.Parallel(); testkit.Raced {
+		t.Skip("the full run has it")
+	}
+	d = cramped(t, "small", mib).found("storage")
+	tenant := d.await("a Body", settled).Body
+	d.deploy(relayProgram)
+	d.send("in", `"precious"`)
+	return d, func() {
+		t.Helper()
+		d.host.stop()
+		expect(t, 0, "precious", "", "recv", "out", "--count", "1", "--body", tenant, "--dir", d.run().dir)
+	}
+}
+
+func withBacklog(t *testing.T, mib int) *device {
+	d := newDevice(t, "large").found("storage")
+	d.deploy(relayProgram)
+	var lines strings.Builder
+	for range mib * 40 {
+		lines.WriteString(noise(35_000))
+	}
+	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
+	return d
+}
+
+func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
+	small, unharmed := withTenant(t, 110)
+	large := withBacklog(t, 130)
+	small.do("join", large.invite(), "--name", "small")
+	large.await("a disk without room", func(s bodyline.Status) bool { return len(s.Members) == 2 && strings.Contains(s.Members[1].Disk, "full") })
+	unharmed()
+}
+
+func TestABackupThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
+	small, unharmed := withTenant(t, 110)
+	backup := filepath.Join(t.TempDir(), "backup")
+	withBacklog(t, 130).do("backup", backup)
+	expect(t, 1, "nearly full", "", "recover", backup, "--name", "heir", "--dir", small.dir)
+	unharmed()
+}
+
+func TestManyBodiesDoNotEachTakeTheHeadroom(t *testing.T) {
+	d, unharmed := withTenant(t, 110)
+	program := write(t, "relay.hcl", relayProgram)
+	for range 10 {
+		body := fetch[bodyline.Membership](t, "init", "--another", "--name", "small", "--dir", d.dir).Body
+		d.do("deploy", program, "--body", body)
+		attempt(t, noise(15_000_000), "send", "in", "--body", body, "--dir", d.dir, "--timeout", "1s")
+	}
+	unharmed()
+}
+
+func TestFailingValuesDoNotFillADisk(t *testing.T) {
+	d, unharmed := withTenant(t, 100)
+	body := fetch[bodyline.Membership](t, "init", "--another", "--name", "small", "--dir", d.dir).Body
+	d.do("deploy", write(t, "parse.hcl", "input \"in\" { type = string }\nparse \"read\" {\nfrom = in\ntype = int\n}"), "--body", body)
+	for range 12 {
+		var lines strings.Builder
+		for range 300 {
+			lines.WriteString(noise(30_000))
+		}
+		attempt(t, lines.String(), "send", "in", "--body", body, "--dir", d.dir, "--timeout", "1s")
+	}
+	unharmed()
+}
+
+func TestAnswersStopAtTheLimit(t *testing.T) {
+	t.Parallel()
+	const orders, limit = 400, 4 << 20
+	camera := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, strings.Repeat("x", 100_000)) }))
+	defer camera.Close()
+	d := newDevice(t, "pi").found("storage")
+	d.do("set", "limit", "4MiB")
+	d.deploy(fmt.Sprintf("input \"in\" { type = int }\nrequest \"picture\" {\nfrom = in\nurl = %q\n}\noutput \"out\" { from = picture }", camera.URL))
+	expect(t, 0, "saved", numbers(1, orders), "send", "in", "--dir", d.dir)
+	var last int64
+	d.await("a pause", func(s bodyline.Status) bool {
+		before := last
+		last = d.traffic().StoredBytes
+		return len(s.Paused) > 0 && last == before
+	})
+	if last > orders*100_000*3/4 {
+		t.Fatalf("the Body stores %d bytes, with a limit of %d", last, limit)
+	}
+	if got := strings.Count(d.do("recv", "out", "--count", fmt.Sprint(orders)), "\n"); got != orders {
+		t.Errorf("%d answers came", got)
+	}
+}
