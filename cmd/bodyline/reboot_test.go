@@ -69,7 +69,9 @@ func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
 	a.await("a majority", hasMajority)
 	sendNumbers(t, a.dir, 4, 6)
 
-	// Now that the plan has c away, a power cut needs nobody's word.
+	// Under the lax rule a power cut needs nobody's word, now that the plan has c away.
+	a.do("set", "strict-roll-call", "false")
+	b.await("the setting", func(bodyline.Status) bool { return strings.Contains(b.do("set", "--json"), `"strict_roll_call":false`) })
 	b.await("that plan", settled)
 	killTogether(a, b)
 	a.reboot()
@@ -88,7 +90,6 @@ func TestTheOwnerChoosesWhomARebootWaitsFor(t *testing.T) {
 	b.reboot().await("a majority without c", hasMajority)
 
 	b.do("set", "trust-reboots", "false")
-	b.do("set", "strict-roll-call", "true")
 	a.kill()
 	a.reboot().await("a wait for c, though it was away", func(s bodyline.Status) bool { return strings.Contains(s.Reason, "waits for c") })
 	c.reboot().await("a majority", hasMajority)

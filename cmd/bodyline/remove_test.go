@@ -28,6 +28,7 @@ func TestASleeperAcceptsAHostThatWasRemovedAndJoinedAgain(t *testing.T) {
 	a.do("remove", b.name)
 	x.await("its seat", func(s bodyline.Status) bool { return len(s.Members) == 3 && slices.Contains(s.Holders, x.name) })
 	a.kill()
+	b.kill()
 	sleeper.run().await("a majority", hasMajority)
 	receiveSums(t, x.dir, 1, 3)
 }

@@ -42,8 +42,11 @@ func withBacklog(t *testing.T, mib int) *device {
 func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
 	small, unharmed := withTenant(t, 110)
 	large := withBacklog(t, 130)
-	small.do("join", large.invite(), "--name", "small")
-	large.await("a disk without room", func(s bodyline.Status) bool { return len(s.Members) == 2 && strings.Contains(s.Members[1].Disk, "full") })
+	body := fetch[bodyline.Membership](t, "join", large.invite(), "--name", "small", "--dir", small.dir).Body
+	large.await("a disk without room", func(s bodyline.Status) bool {
+		return len(s.Members) == 2 && strings.Contains(s.Members[1].Disk, "full")
+	})
+	eventually(t, "the copy has ended", func() bool { return !strings.Contains(small.do("status", "--json", "--body", body), `"copy"`) })
 	unharmed()
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 )
@@ -34,19 +35,28 @@ func TestAWebhookIsServedToADeviceThatClosesItsHalfOfTheConnection(t *testing.T)
 
 func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T) {
 	t.Parallel()
-	pi, laptop := withLaptop(t)
+	pi := labDevice(t, "pi", 0).found("storage")
+	laptop := labDevice(t, "laptop", 0).join(pi, "storage")
+	pi.deploy(passOn(1))
+	laptop.awaitUp("pi")
 	hook, watcher := hookAt(laptop), issue(t, laptop.dir, "use")
-	// The laptop is to stop between the saving of a value and its receipt. If it gets that, it starts again.
-	for n := 1; ; n++ {
-		stream, w := watcher.open("GET /v1/watch/out", ""), hook.dial()
-		laptop.impose("link", "200ms")
+	// Opening its sender takes one sync and the value another, during which the laptop goes deaf.
+	// On a busy machine that may come too soon or too late, and then the laptop starts again.
+	const sync = 600 * time.Millisecond
+	saved := func() uint64 { return pi.traffic().Components["in"].In + pi.traffic().Components["in"].Waiting }
+	for range 8 {
+		before, stream, w := saved(), watcher.open("GET /v1/watch/out", ""), hook.dial()
+		pi.impose("sync_delay", sync.String())
+		time.Sleep(sync)
 		w.ask("GET /v1/hook/in?value=1", "")
-		eventually(t, "the value is saved", func() bool { return pi.traffic().Components["out"].Unacknowledged == uint64(n) })
+		time.Sleep(sync * 3 / 2)
 		laptop.impose("deaf", []string{"*"})
+		time.Sleep(sync)
+		pi.impose("sync_delay", "0s")
 		laptop.signal(syscall.SIGTERM)
 		status, content := w.answer()
 		watcher.finish(stream, 200, `"code":"unavailable"`)
-		if status != 200 {
+		if status != 200 && saved() > before {
 			if status != 504 || !strings.Contains(content, `"unsure":true`) {
 				t.Errorf("a saved value was answered %d: %s", status, content)
 			}
@@ -56,6 +66,7 @@ func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T)
 		laptop.impose("deaf", nil)
 		laptop.run().awaitUp("pi")
 	}
+	t.Error("the laptop never went deaf at the right moment")
 }
 
 func TestWatchersLeaveRoomForWebhooks(t *testing.T) {

@@ -25,7 +25,7 @@ func (a *app) set() *cobra.Command {
 		Use: "set [SETTING VALUE]", Short: "Show or change the Body's settings", Args: takes(0, 2),
 		Long: "The settings are:\n" +
 			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
-			"  strict-roll-call true|false  makes a rebooted holder wait even for holders that were away before\n" +
+			"  strict-roll-call true|false  true by default; if false, a rebooted holder does not wait for holders that were away before\n" +
 			"  trust-reboots true|false     makes it wait for none; only if no disk image is ever restored or cloned",
 		ValidArgsFunction: completeChoices("limit", "strict-roll-call", "trust-reboots"),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {

@@ -29,7 +29,7 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	m := membership{Share: rand.Uint64()}
 	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
 	var b *Body
-	if m.View, err = body.Found(store.Share(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
+	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
 		b, err = h.enrol(m, offers)
 	}
 	if err != nil {
@@ -102,7 +102,7 @@ func (h *Host) Salvage(id ident.Body) (*replica.Whole, error) {
 	if err != nil {
 		return nil, err
 	}
-	return body.Salvage(store.Share(b.share), body.Tuning{})
+	return body.Salvage(store.BulkShare(b.share), body.Tuning{})
 }
 
 // Further returns where the logs ended of the survivors that this host has seen ahead of itself.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 // Hosts get one of portCount ports from firstPort. The next so many stand for their reservations.
@@ -32,6 +33,9 @@ func reserve(port int) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A child that was forked now would keep the port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", loopback(port))
 	if err != nil {
 		return nil, errors.Join(err, reservation.Close())

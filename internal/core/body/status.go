@@ -115,7 +115,7 @@ func (m *Member) disk() msg.Disk {
 		return msg.DiskBroken
 	case m.accord.Dissent().Index != 0:
 		return msg.DiskDiffers
-	case full:
+	case full || r != nil && r.LacksRoom():
 		return msg.DiskNearlyFull
 	case r != nil && m.local.Clogged():
 		return msg.DiskClogged

@@ -106,10 +106,10 @@ type Token struct {
 type Settings struct {
 	// LimitBytes bounds state and backlog together. Zero means DefaultLimitBytes.
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
-	// StrictRollCall makes a rebooted holder wait for holders that are recorded as away too, and
-	// TrustReboots makes it wait for none. At most one is set.
-	StrictRollCall bool `json:"strict_roll_call,omitempty"`
-	TrustReboots   bool `json:"trust_reboots,omitempty"`
+	// A rebooted holder waits for all others. With LaxRollCall it does not for those that are recorded as away,
+	// and with TrustReboots for none. Format 2 was lax unless it said otherwise; its Bodies are now strict too.
+	LaxRollCall  bool `json:"lax_roll_call,omitempty"`
+	TrustReboots bool `json:"trust_reboots,omitempty"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.

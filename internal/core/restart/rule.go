@@ -21,7 +21,7 @@ func awaited(view *ledger.View, own uint64, answered func(ledger.MemberID) bool)
 		holders := ledger.Holders{Voters: half}
 		atWork := func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) }
 		// The record means nothing if those that it leaves could not have saved it.
-		everyone := view.Settings.StrictRollCall || !holders.Majority(atWork)
+		everyone := !view.Settings.LaxRollCall || !holders.Majority(atWork)
 		var missing []string
 		if holders.Majority(func(replicaID uint64) bool {
 			member := view.MemberByReplica(replicaID)

@@ -28,6 +28,7 @@ func TestWhomARebootAwaits(t *testing.T) {
 	for name, c := range map[string]struct {
 		voters, outgoing, away, answered, want string
 		settings                               ledger.Settings
+		strict                                 bool
 	}{
 		"nobody, as the only holder":    {voters: "a"},
 		"both others of three":          {voters: "abc", answered: "b", want: "c"},
@@ -38,14 +39,17 @@ func TestWhomARebootAwaits(t *testing.T) {
 		"all, if too many are listed":   {voters: "abc", away: "bc", want: "bc"},
 		"not a replica that nobody has": {voters: "abz", answered: "b"},
 		"a third of four":               {voters: "abcde", answered: "bc", want: "de"},
-		"no fourth, even if strict":     {voters: "abcde", answered: "bcd", settings: ledger.Settings{StrictRollCall: true}},
-		"one that is away, if strict":   {voters: "abc", away: "c", answered: "b", want: "c", settings: ledger.Settings{StrictRollCall: true}},
+		"no fourth, even if strict":     {voters: "abcde", answered: "bcd", strict: true},
+		"one that is away, if strict":   {voters: "abc", away: "c", answered: "b", want: "c", strict: true},
 		"nobody, if trusting":           {voters: "abc", settings: ledger.Settings{TrustReboots: true}},
 		"either half of a joint state":  {voters: "abd", outgoing: "abc", answered: "bc", want: "d"},
 		"a majority, as a standby":      {voters: "bcd", answered: "b", want: "cd"},
 	} {
 		view := viewOf(c.voters, c.outgoing, c.away)
-		view.Settings = c.settings
+		if !c.strict { // which is the default
+			view.Settings = c.settings
+			view.Settings.LaxRollCall = true
+		}
 		got := awaited(view, 'a', func(id ledger.MemberID) bool { return strings.ContainsRune(c.answered, rune(id)) })
 		if strings.Join(got, "") != c.want {
 			t.Errorf("%s: awaits %v", name, got)
@@ -56,7 +60,9 @@ func TestWhomARebootAwaits(t *testing.T) {
 func TestTheVoteGuardIsTheShortestLogThatClearsAReboot(t *testing.T) {
 	heard := answers{'b': {Index: 9, Term: 2}, 'c': {Index: 5, Term: 3}, 'd': {Index: 7, Term: 2}, 'e': {Index: 8, Term: 3}}
 	for away, want := range map[string]replica.Position{"": heard['c'], "a": heard['b'], "bd": heard['c']} {
-		if voteGuard, known := heard.voteGuard(viewOf("abcde", "", away), 'a'); !known || voteGuard != want {
+		view := viewOf("abcde", "", away)
+		view.Settings.LaxRollCall = true
+		if voteGuard, known := heard.voteGuard(view, 'a'); !known || voteGuard != want {
 			t.Errorf("with %q away, the floor is %v", away, voteGuard)
 		}
 	}

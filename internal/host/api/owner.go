@@ -16,7 +16,7 @@ import (
 const minLimitBytes = 1 << 20
 
 func present(s ledger.Settings) protocol.Settings {
-	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, ledger.DefaultLimitBytes), StrictRollCall: s.StrictRollCall, TrustReboots: s.TrustReboots}
+	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, ledger.DefaultLimitBytes), StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots}
 }
 
 func settings(r *Request) (any, error) { return present(r.Body.View().Settings), nil }
@@ -33,12 +33,12 @@ func set(r *Request) (any, error) {
 		}
 	}
 	if change.StrictRollCall != nil {
-		next.StrictRollCall = *change.StrictRollCall
+		next.LaxRollCall = !*change.StrictRollCall
 	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}
-	if next.StrictRollCall && next.TrustReboots {
+	if change.StrictRollCall != nil && *change.StrictRollCall && next.TrustReboots {
 		return nil, protocol.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
 	return present(next), save(r.Context(), r.Body, ledger.Command{Settings: &next}, func(v *ledger.View) bool { return v.Settings == next })

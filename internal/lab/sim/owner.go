@@ -28,6 +28,10 @@ func (w *world) tell(s story) {
 	if s.storers == 0 && w.oneIn(8) {
 		w.decline(pick(&w.timeline, w.machines...))
 	}
+	// Under the lax rule fewer waits after a reboot are excused, so half of the seeds keep to it.
+	if w.lax {
+		w.choose(ledger.Settings{LaxRollCall: true})
+	}
 	w.startClients()
 	w.wait(w.between(200*ms, time.Second))
 	if s.play(w); !w.outsidePromises {

@@ -20,7 +20,7 @@ func (m *machine) mayWait(clique []*machine) bool {
 	}
 	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
 		working := filter(half, func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) })
-		if view.Settings.StrictRollCall || 2*len(working) <= len(half) {
+		if !view.Settings.LaxRollCall || 2*len(working) <= len(half) {
 			working = half
 		}
 		var self, missing int

@@ -166,7 +166,7 @@ func (w *world) cutLink(a, b *machine) heal {
 }
 
 func (w *world) beStrict() {
-	w.command(ledger.Command{Settings: &ledger.Settings{StrictRollCall: true}}, func(ledger.Result) {})
+	w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
 	w.wait(2 * time.Second)
 	w.settle()
 }

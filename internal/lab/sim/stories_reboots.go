@@ -39,7 +39,7 @@ func (w *world) requireRecovery() {
 
 // rebootWhileAsleep reboots one or both of the other holders while the third sleeps or cannot write.
 func (w *world) rebootWhileAsleep() {
-	w.beLax()
+	w.choose(ledger.Settings{LaxRollCall: true})
 	holders := shuffled(&w.timeline, w.holders())
 	wake := pick(&w.timeline, func(m *machine) heal { return w.pause(m, false) }, w.blackOut, w.stallDisk, w.fillDisk)(holders[0])
 	w.wait(history.RecoveryLimit)

@@ -131,6 +131,8 @@ func (r *recital) do(command string) string {
 		for _, m := range hosts {
 			r.heals[fault+" "+role(slices.Index(r.cast, m))]()
 		}
+	case "be-lax":
+		r.choose(ledger.Settings{LaxRollCall: true})
 	case "vouch":
 		r.vouch(hosts[0])
 	case "forgo-promises":

@@ -85,6 +85,8 @@ type world struct {
 	rebooting bool
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
+	// lax has the Body use the lax roll call.
+	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
 	outsidePromises bool
 	// scarce is set if a member declines to hold, so that too few may be left for three holders.
@@ -154,7 +156,9 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 		}
 		result.Elapsed = w.now
 	}()
-	w.tell(choose(w))
+	s := choose(w)
+	w.lax = config.Seed%2 == 1 && slices.Contains(Stories(), s.name)
+	w.tell(s)
 	return result
 }
 
