@@ -70,7 +70,7 @@ func passOn(version int) string {
 
 // withLaptop returns the only holder of a Body, and a member that can come and go.
 func withLaptop(t *testing.T) (pi, laptop *device) {
-	pi = newDevice(t, "pi").found("storage")
+	pi = labDevice(t, "pi", 0).found("storage")
 	laptop = labDevice(t, "laptop", 0).join(pi, "storage")
 	pi.deploy(passOn(1))
 	laptop.awaitUp("pi")

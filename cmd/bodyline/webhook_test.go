@@ -5,7 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline"
 )
@@ -35,28 +34,19 @@ func TestAWebhookIsServedToADeviceThatClosesItsHalfOfTheConnection(t *testing.T)
 
 func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T) {
 	t.Parallel()
-	pi := labDevice(t, "pi", 0).found("storage")
-	laptop := labDevice(t, "laptop", 0).join(pi, "storage")
-	pi.deploy(passOn(1))
-	laptop.awaitUp("pi")
+	pi, laptop := withLaptop(t)
 	hook, watcher := hookAt(laptop), issue(t, laptop.dir, "use")
-	// Opening its sender takes one sync and the value another, during which the laptop goes deaf.
-	// On a busy machine that may come too soon or too late, and then the laptop starts again.
-	const sync = 600 * time.Millisecond
-	saved := func() uint64 { return pi.traffic().Components["in"].In + pi.traffic().Components["in"].Waiting }
-	for range 8 {
-		before, stream, w := saved(), watcher.open("GET /v1/watch/out", ""), hook.dial()
-		pi.impose("sync_delay", sync.String())
-		time.Sleep(sync)
+	// The laptop is to stop between the saving of a value and its receipt. If it gets that, it starts again.
+	for n := 1; n <= 10; n++ {
+		stream, w := watcher.open("GET /v1/watch/out", ""), hook.dial()
+		pi.impose("link", "300ms") // It delays only what pi sends.
 		w.ask("GET /v1/hook/in?value=1", "")
-		time.Sleep(sync * 3 / 2)
+		eventually(t, "the value is saved", func() bool { return pi.traffic().Components["out"].Unacknowledged == uint64(n) })
 		laptop.impose("deaf", []string{"*"})
-		time.Sleep(sync)
-		pi.impose("sync_delay", "0s")
 		laptop.signal(syscall.SIGTERM)
 		status, content := w.answer()
 		watcher.finish(stream, 200, `"code":"unavailable"`)
-		if status != 200 && saved() > before {
+		if status != 200 {
 			if status != 504 || !strings.Contains(content, `"unsure":true`) {
 				t.Errorf("a saved value was answered %d: %s", status, content)
 			}
@@ -64,9 +54,10 @@ func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T)
 		}
 		laptop.host.wait()
 		laptop.impose("deaf", nil)
+		pi.impose("link", "0ms")
 		laptop.run().awaitUp("pi")
 	}
-	t.Error("the laptop never went deaf at the right moment")
+	t.Error("the laptop had the receipt every time")
 }
 
 func TestWatchersLeaveRoomForWebhooks(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -24,6 +25,21 @@ func TestOneDenialAmongSilentMembersIsNotFinal(t *testing.T) {
 			t.Errorf("%v gives %s, not %s", c.failures, got.Code, c.want)
 		}
 	}
+}
+
+func TestAnOpeningThatWentUnansweredStaysUnsure(t *testing.T) {
+	play(t, func(s *stage) {
+		h, failed := s.host("a", true), make(chan error)
+		go func() {
+			_, err := s.client.Receiver(s.Context(), "out", ReceiverOptions{})
+			failed <- err
+		}()
+		h.expect(protocol.KindCall)
+		h.conn.Close()
+		if failure, ok := errors.AsType[*protocol.Error](<-failed); !ok || !failure.Unsure {
+			t.Errorf("it failed with %+v", failure)
+		}
+	})
 }
 
 func TestARemovedHostDoesNotMakeItsClientForgetTheMembers(t *testing.T) {
