@@ -2,9 +2,9 @@
 
 **The decision.** A starting holder is stale, current or rebooted, and no timer decides which. A stale disk takes a new seat. A current one, which
 the machine's memory vouches for, joins Raft at once. A rebooted one counts once the holders that have not answered it could be no majority with
-its original, leaving out those that the newest plan has *away*. An answer counts only for candidates whose log is not behind the answerer's.
-Otherwise the Body waits and says so. The rule is `awaited` in `internal/core/restart/rule.go`; strict mode takes nobody as away, and
-`trust-reboots` waits for nobody.
+its original, or once the keeper that its clean stop named has answered. An answer counts only for candidates whose log is not behind the answerer's.
+Otherwise the Body waits and says so. The rule is `awaited` in `internal/core/restart/rule.go`. With `strict-roll-call` off it leaves out the holders that the
+newest plan has *away*, and `trust-reboots` waits for nobody.
 
 ## The problem
 
@@ -22,10 +22,10 @@ A design can only choose which of the look-alikes wait.
 | Trust Raft to notice | It panics if the old leader is still there, and notices nothing under a new one. |
 | A voter id for each disk; discounting empty logs | Catches an empty disk, but a restored one brings its id back. The id is one rule of several. |
 | Rejoin only through a leader's commit | A power cut of the house never ends. |
-| Always hear from enough others to meet every majority | Nothing is left, but every reboot while a laptop sleeps stops the Body. Kept as strict mode. |
+| **Always hear from enough others to meet every majority** | **The default.** Nothing is left of one image, but a power cut while a laptop sleeps stops the Body until it wakes. |
 | A majority, 1 s for the rest, and a 3 s floor on votes (`1453994`) | A timeout decides what is accepted. See below. |
 | A present member saw the disk's last sync, and saw the absent ones go before it or stay after it | Not built. Idle hosts sync marks without telling anyone, and a busy one dies between a sync and its message, so honest disks would fail. The order of losses would have to be saved too, to outlast a power cut. |
-| **The same evidence, taken from the plan** | **Chosen.** A loss brings a plan anyway, so it costs one field, `Plan.Away`. A majority has saved it, which shows that its members were not the ones cut off. |
+| The same evidence, taken from the plan | The default until [one image lost a value](bugs/one-old-image.md) under it, and now the *lax* rule. A loss brings a plan anyway, so it costs one field, `Plan.Away`. A majority has saved it, which shows that its members were not the ones cut off. |
 | A vote guard that falls when the longer log's holder is lost | The model breaks it in 17 steps (`KeepGuard`): losing a holder is a timeout too. |
 
 `Plan.Hosts` nearly serves in place of `Away`, but lists members whose disks are full or stalled. Those can never answer, so a reboot beside one would wait.
@@ -39,7 +39,7 @@ cannot be reached or cannot write now simply has not answered, and a working lea
 
 ## What each part gains, and costs
 
-Runs of the simulator, 400 seeds each. A run *waits* if a client was refused for that reason.
+Runs of the simulator under the lax rule, 400 seeds each. A run *waits* if a client was refused for that reason.
 
 | Story | As built | With one part changed |
 |---|---|---|
@@ -54,6 +54,38 @@ Runs of the simulator, 400 seeds each. A run *waits* if a client was refused for
 
 The last two rows are the price. Both lengthen an outage that had begun, and both used to end by themselves. Random faults rarely tell the rule from strict
 mode, because they heal within seconds; a laptop sleeps for hours.
+
+## A clean stop names a keeper
+
+The strict rule's worst price is the ordinary reboot, for an update, of a board while the laptop sleeps. A clean stop knows something that a power cut does not: that the disk's
+last write holds all that it ever promised. So that write names one other holder, and no start from it may take part before that keeper has saved the new boot. The keeper refuses every later start
+from the same write, so the first lacks nothing, and needs nobody else.
+
+| Option | Verdict |
+|---|---|
+| Tell the holders present the last mark | Not needed. What matters is that no copy resumes without the keeper, and that is on the disk itself. |
+| Let any of those present clear it | Two copies would each find another. |
+| Let a restart of the process skip the keeper | The original goes on with the third, and an image of the stop is then cleared by the keeper (`AskKeeper`, 17 steps). |
+| Keep the name until the disk is cleared | An image that is taken while the next start waits has that start's mark too (`OneResumption`, 18 steps). The name now lasts only through restarts that the machine's memory vouches for. |
+| Name a keeper at every clean stop | A restart of the process would wait where it never did. One is named only if the third of three has been away for 10 s, and the keeper was there within 10 s. |
+| While one is away, bind the others to each other, which would cover power cuts | When the third wakes and the keeper sleeps, a running majority would stand still. |
+| Five holders | Three of four must answer, so one sleeper already costs no wait. Not built for two. |
+
+With an image the model finds nothing in 553,263 states, nor in 2,869,511 with two entries or 6,416,156 with a restart; with a clone, nothing in 3,149,260. `clean-reboot-while-asleep` fails 100 of 100 seeds without a keeper, and none of 400 with.
+`image-of-a-clean-stop` fails none of 400, and about half with either rule off. It found nothing at first, because its sleeper had lost power, and so waited too.
+
+What it costs: if the keeper dies and the sleeper returns while the host is stopped, even a restart of the process waits for the keeper, or a `vouch`.
+
+## What no rule can catch
+
+In each of these, all that the running hosts can see is byte for byte what they would see in a sound history. A rule that stopped one would stop the other.
+
+| Case | The sound history that looks the same |
+|---|---|
+| Two of three holders go back to old images, from before values that only they had | Those values were never sent, and both lost power. Spreading marks sooner would not help, since the third may be cut off throughout. |
+| The owner vouches for an old image, or trusts reboots, or has one holder | An honest reboot, which is what the owner has said. Never accepting that would leave a Body whose holder is gone no way on but `recover`, which loses the same values. |
+| A virtual machine is restored with its memory | It was paused. |
+| A Body is released beside the living one that it was recovered from | The old one's hosts are gone. `release` could dial them, but silence would prove nothing, and the hold already asks for the owner's word. |
 
 ## The model
 
@@ -76,10 +108,10 @@ States searched, with two terms and no bad state (`go test ./internal/lab/model 
 | Image, strict, and the one away comes back | 96,732 | 1,453,532 | | 497,123 |
 | Clone, likewise | 187,519 | 4,394,005 | | 1,204,891 |
 
-Empty disks, copied files, snapshots without a reboot and clones on other hardware are safe even if every reboot is trusted. Each of fifteen rules is
+Empty disks, copied files, snapshots without a reboot and clones on other hardware are safe even if every reboot is trusted. Each of seventeen rules is
 needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
 
-**What is left** takes a holder that is recorded as away to come back and work with the original, unknown to those who answer (`TestWhatIsLeft`). The likeliest
+**What is left under the lax rule** takes a holder that is recorded as away to come back and work with the original, unknown to those who answer (`TestWhatIsLeft`). The likeliest
 way is to stop a holder, clone it, and start both across a split. The model has one bad disk, one record and no changes of holders. Five holders, swaps
 and the real code are the simulator's job.
 

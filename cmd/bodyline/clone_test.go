@@ -28,6 +28,7 @@ func TestAnImageOnOtherHardwareMakesNoMajority(t *testing.T) {
 	away := newDevice(t, "away").join(peer, "storage")
 	imaged := labDevice(t, "imaged", 0).onBoard("10a1").join(peer, "storage")
 	peer.do("deploy", sums)
+	peer.do("set", "strict-roll-call", "false") // or the wait for the third would cover for the signs
 	imaged.await("three holders", func(s bodyline.Status) bool { return s.Settled && len(s.Holders) == 3 })
 	sendNumbers(t, imaged.dir, 1, 3)
 	imaged.outlive(away)

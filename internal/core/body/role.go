@@ -76,6 +76,18 @@ func (m *Member) retireReplica(reason string) {
 	}
 }
 
+// Part is the last call before a clean stop, and calls then once the disk is ready for that.
+func (m *Member) Part(then func()) {
+	keeper := m.check.Keeper(m.Time().UnixNano())
+	if keeper == 0 {
+		then()
+		return
+	}
+	m.local.Halting = true
+	m.local.Replica.Part(keeper, then)
+	m.followRole()
+}
+
 // fork stops a member that has met another history of its Body. Both are left as they are.
 func (m *Member) fork() {
 	if m.local.Forked {

@@ -182,7 +182,7 @@ func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
 	w := l.waiters[0]
 	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
 	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
-	l.upkeep.count(&w)
+	l.count(&w)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")
 		invariant.Check(l.speculative.View.Head == l.saved.View.Head, "the tip has the saved history while nothing is unsaved")

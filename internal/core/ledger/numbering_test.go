@@ -60,7 +60,8 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 		"rename": func(r *rig) {
 			r.fill("out", 20)
 			r.fill("other", 2)
-			r.resume("other", 2)
+			_, rejection := r.resume("other", 2)
+			r.accept(rejection)
 			r.withOutputs("other")
 			r.withOutputs("out<other")
 		},

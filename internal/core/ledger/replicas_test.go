@@ -232,11 +232,11 @@ func TestARollbackOverARenameSendsToTheRightInput(t *testing.T) {
 	}
 	deploy(shape.Component{Name: "in"}, shape.Component{Name: "live"})
 	sender := r.open("meter", 1)
-	r.send(sender, 1, "first")
+	r.accept(r.send(sender, 1, "first"))
 	deploy(shape.Component{Name: "in"})
 	deploy(shape.Component{Name: "live", RenamedFrom: "in"})
 	deploy(shape.Component{Name: "in"}, shape.Component{Name: "live"})
-	r.send(sender, 2, "second")
+	r.accept(r.send(sender, 2, "second"))
 	c, _ := r.Graph.Index(r.Senders[sender].Input)
 	want(t, r.values(r.Graph.Nodes[c].Inbox), "first", "second")
 }
@@ -251,8 +251,8 @@ func TestALongerKeepBringsNothingBackOnAHolderThatReplays(t *testing.T) {
 	}
 	keep(time.Second)
 	out := r.Graph.Outbox("lamp")
-	r.send(r.open("", 1), 1, "old")
-	r.step(r.through("old"))
+	r.accept(r.send(r.open("", 1), 1, "old"))
+	r.accept(r.step(r.through("old")))
 	r.speculative.Time += int64(time.Hour)
 	r.must(Command{Barrier: &struct{}{}})
 	r.restart()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -82,7 +83,9 @@ func (w *world) pause(m *machine, frozen bool) heal {
 }
 
 // handOver stops a host as SIGTERM does.
-func (w *world) handOver(m *machine) heal {
+func (w *world) handOver(m *machine) heal { return w.shutDown(m, false) }
+
+func (w *world) shutDown(m *machine, reboots bool) heal {
 	p, on := m.process, func() {}
 	if p == nil {
 		return on
@@ -99,11 +102,16 @@ func (w *world) handOver(m *machine) heal {
 			p.After(10*ms, exit)
 			return
 		}
-		p.edges.Stop()
-		p.member.Stop()
-		m.stop(false)
-		w.after(0, m.start)
-		w.review()
+		stop := sync.OnceFunc(func() {
+			p.edges.Stop()
+			p.member.Stop()
+			m.stop(reboots)
+			w.after(0, m.start)
+			w.review()
+		})
+		p.After(500*ms, stop)
+		p.member.Part(func() { p.Post(stop) })
+		m.rebooted = m.rebooted || p.member.Status().Rebooted // its disk names a keeper
 	}
 	m.down++
 	p.do(func() { p.edges.Drain(func() { p.Post(leave) }) })

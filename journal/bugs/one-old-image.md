@@ -1,0 +1,13 @@
+# One old disk image lost a saved value on default settings
+
+**Found by** an independent tester (a model), on holders.
+
+**How it showed.** `c` slept, and `a`'s disk was imaged. `b` slept, and `a` and `c` saved a value. `c` slept again, `a` started from the image, and `b` woke. The Body went on without the value.
+
+**Cause.** A rebooted holder did not wait for one that the newest plan had away. But the newest plan that the image and `b` knew was an old one.
+
+**Fix.** `strict-roll-call` is the default. The stored setting now names the lax rule, so existing Bodies change too. A clean stop [names a keeper](../disk-rules.md#a-clean-stop-names-a-keeper), so that an ordinary reboot beside a sleeper does not wait.
+
+**Cost.** A holder that loses power while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In `reboot-while-asleep` it is every run, for as long as the sleep lasts.
+
+**Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. Odd seeds of every story keep the lax rule, under which fewer waits are excused.
