@@ -82,16 +82,3 @@ func TestABadSectorIsMendedFromAPeer(t *testing.T) {
 		t.Errorf("the reader got %d bytes, and %d pieces travelled", len(f.Data), holder.received-before)
 	}
 }
-
-func TestNoPieceIsWrittenWithoutRoom(t *testing.T) {
-	s, b := newSwarm(t, 2, 8*testPiece)
-	holder, roomy := s.members[1], false
-	holder.Room = func(int64, int64) bool { return roomy }
-	f := holder.Fetch(b.ID)
-	s.until("the fetch", func() bool { return f.Data != nil })
-	if s.tick(); len(holder.disk) > 0 {
-		t.Fatal("it was written")
-	}
-	roomy = true
-	s.untilSealed(b)
-}

@@ -133,10 +133,6 @@ func (s *Store) save(e *entry) {
 	if !seal && (fresh == nil || e.unreadable) {
 		return
 	}
-	if bytes := int64(fresh.count() * s.PieceBytes); !s.Room.Admits(max(bytes, int64(e.Size-e.stored.count()*s.PieceBytes)), bytes) {
-		s.Owner.WakeAt(s.Owner.Now() + timing.PiecePatience)
-		return
-	}
 	e.filed, e.loaded = true, true
 	s.useFile(e, func() error {
 		if err := write(e.fileName(), s.parts(e.ID, data, fresh)); err != nil || !seal {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -42,7 +41,6 @@ type Config struct {
 	Owner Owner
 	// Files has no Disk on a host without one.
 	Files
-	Room disk.Room
 	// FlightBytes bounds what is asked of peers and has not come. The bounds on memory follow from it.
 	FlightBytes int
 }

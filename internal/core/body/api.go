@@ -135,6 +135,7 @@ func (m *Member) SetCondition(condition Condition) {
 	}
 	if r := m.local.Replica; r != nil {
 		r.SetFree(condition.DiskFree)
+		r.SetShare(condition.DiskShare)
 	}
 }
 

@@ -14,7 +14,7 @@ func (m *Member) openBlobs() (err error) {
 	tuning := m.local.Tuning
 	config := blob.Config{Owner: blobOwner{owner{m}}, Files: blob.Files{PieceBytes: tuning.PieceBytes}, FlightBytes: tuning.FlightBytes}
 	if m.config.Storage != nil {
-		config.Disk, config.Room = m.config.Storage.Blobs, m.config.Storage.Room
+		config.Disk = m.config.Storage.Blobs
 	}
 	m.local.Blobs, err = blob.Open(config)
 	m.local.Unpack = &unpack.Set{Store: m.local.Blobs, WindowBytes: tuning.WindowBytes, FlightBytes: tuning.FlightBytes}

@@ -16,19 +16,11 @@ type Storage struct {
 	Log     Log
 	State   State
 	Blobs   Blobs
-	Room    Room
 	Lineage Lineage
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
 	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared.
 	Reboot uint64
 }
-
-// Room reports whether a job of so many bytes fits on the disk, and if so counts its next bytes as taken.
-// It does not block. Whatever may write much asks it first, since a write that fails stops every Body on the disk.
-type Room func(job, next int64) bool
-
-// Admits calls a Room. The nil one has no end.
-func (r Room) Admits(job, next int64) bool { return r == nil || r(job, next) }
 
 // Lineage changes, durably and before anything else is written, each time a store
 // finds evidence against its own files. A replica saves the lineage that it trusts,

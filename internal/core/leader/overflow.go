@@ -133,7 +133,7 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 		}
 		if backlog > slack {
 			graph.Upstream(c, pause)
-		} else if node.Outbox != ledger.None && l.saved.Backlog(node.Outbox) > slack {
+		} else if node.Outbox != ledger.None && l.saved.Backlog(node.Outbox)+l.saved.Doubted(c) > slack {
 			pauseSources(c) // its own reader or device is what empties it
 		}
 	}

@@ -33,6 +33,7 @@ func (l *Leader) pollReconfig() {
 		return
 	}
 	l.reconfigDue = timing.Never
+	l.recordShares()
 	replicas := l.review()
 	view := l.speculative.View
 	l.watchClosers()

@@ -40,9 +40,11 @@ type storage struct {
 }
 
 // limit is the most that a Body may store. If that is for want of room, on is whose disk lacks it.
+// If it is a host's allowance, by names that host.
 type limit struct {
 	bytes int64
 	on    *streamServer
+	by    string
 }
 
 // reached begins the reason for a refusal, and passed that for a pause.
@@ -56,6 +58,9 @@ func (b limit) explain(format string) string {
 	if b.on != nil {
 		return "the disk of " + b.on.name() + " has no room for more of this Body's state and backlog"
 	}
+	if b.by != "" {
+		return fmt.Sprintf(format+" (`bodyline allow disk` on %s)", b.bytes>>20, b.by)
+	}
 	return fmt.Sprintf(format, b.bytes>>20)
 }
 
@@ -65,8 +70,12 @@ func (b limit) explain(format string) string {
 func (l *Leader) storageLimit() limit {
 	view := l.saved.View
 	least := limit{bytes: cmp.Or(view.Settings.LimitBytes, ledger.DefaultLimitBytes)}
+	if member := view.LeastShare(); member != nil && member.DiskShare < least.bytes {
+		least = limit{bytes: member.DiskShare, by: member.Name}
+	}
 	for _, link := range l.servers {
-		if member := view.Member(link.host.Member); member == nil || member.ReplicaID == 0 {
+		member := view.Member(link.host.Member)
+		if member == nil || member.ReplicaID == 0 {
 			continue
 		}
 		c := &link.hello.Condition
@@ -76,16 +85,27 @@ func (l *Leader) storageLimit() limit {
 		}
 		switch {
 		case c.Spent && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityCan(func(c *msg.Condition) bool { return !c.Spent }):
-			return limit{0, link}
+			return limit{on: link}
 		case c.Full && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityHasOver(0):
-			least = limit{min(least.bytes, passingBytes), link}
+			least = limit{bytes: min(least.bytes, passingBytes), on: link}
 		case room > 0 && room < least.bytes && (c.DiskShare == 0 || room < c.DiskShare):
-			least = limit{room, link}
+			least = limit{bytes: room, on: link}
 		case c.DiskShare > 0 && c.DiskShare < least.bytes:
-			least = limit{bytes: c.DiskShare}
+			least = limit{bytes: c.DiskShare, by: member.Name}
 		}
 	}
 	return least
+}
+
+// recordShares puts what each host allows in the log, so that it holds while the host is away.
+func (l *Leader) recordShares() {
+	for _, link := range l.servers {
+		view, share := l.speculative.View, link.hello.Condition.DiskShare
+		// A hello without addresses is from before the host has declared anything.
+		if member := view.Member(link.host.Member); view.Mended() && member != nil && link.hello.Addrs != nil && member.DiskShare != share {
+			l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, DiskShare: &share}}, nil)
+		}
+	}
 }
 
 // room is about how much runners may emit before some would be paused. It is never none, since

@@ -11,6 +11,8 @@ import (
 const (
 	keptPrograms     = 20
 	keptProgramBytes = 64 << 20
+	// They take at most 1/programShare of what a host allows.
+	programShare = 4
 )
 
 // archived holds those programs by hash, and their list under the empty key.
@@ -52,12 +54,15 @@ func (l *Ledger) archive(k *carry) {
 	versions, next := l.Versions(), k.graph.Hash
 	versions[0].Replaced = l.Time
 	l.put(archived, versions[0].Hash[:], l.Source())
-	count, bytes := 0, 0
+	count, bytes, most := 0, 0, int64(keptProgramBytes)
+	if member := l.View.LeastShare(); member != nil {
+		most = min(most, member.DiskShare/programShare)
+	}
 	versions = slices.DeleteFunc(versions, func(v Version) bool {
 		if v.Hash != next {
 			count, bytes = count+1, bytes+v.Bytes
 		}
-		drop := v.Hash == next || count > keptPrograms || bytes > keptProgramBytes
+		drop := v.Hash == next || count > keptPrograms || int64(bytes) > most
 		if drop {
 			l.put(archived, v.Hash[:], nil)
 			l.put(lineages, v.Hash[:], nil)

@@ -33,6 +33,9 @@ type stock struct {
 	Heard []byte `json:"h,omitempty"`
 	// Lost holds the last value of each Ref whose blob was given up.
 	Lost []uint64 `json:"l,omitempty"`
+	// Doubted has the size of each value in doubt, and doubtedBytes their sum.
+	Doubted      map[uint64]int64 `json:"d,omitempty"`
+	doubtedBytes int64
 
 	recent chunks
 	// named holds the Refs among the waiting values, which stand for namedBytes.
@@ -217,6 +220,44 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 		value = ref.AppendField(nil)
 	}
 	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), value)
+	l.stocks[stream].countDoubt(seq, value)
+}
+
+func (l *Ledger) forgetDoubt(stream int, seq uint64) {
+	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), nil)
+	s := &l.stocks[stream]
+	s.doubtedBytes -= s.Doubted[seq]
+	delete(s.Doubted, seq)
+}
+
+func (s *stock) countDoubt(seq uint64, packed []byte) {
+	if s.Doubted == nil {
+		s.Doubted = map[uint64]int64{}
+	}
+	ref, _ := blob.First(packed)
+	size := int64(len(packed) + ref.Bytes())
+	s.Doubted[seq], s.doubtedBytes = size, s.doubtedBytes+size-s.Doubted[seq]
+}
+
+// measureDoubts adds up those of a checkpoint. One from before format 3 has no sizes.
+func (l *Ledger) measureDoubts() {
+	for _, d := range l.Doubts {
+		if outbox := l.Graph.Outbox(d.Component); outbox == None {
+			continue
+		} else if s := &l.stocks[outbox]; s.Doubted[d.Seq] > 0 {
+			s.doubtedBytes += s.Doubted[d.Seq]
+		} else {
+			s.countDoubt(d.Seq, l.get(folder{doubtKeys, l.Flows[outbox].ID}, numberKey(d.Seq)))
+		}
+	}
+}
+
+// Doubted is the bytes of a component's values that are in doubt.
+func (l *Ledger) Doubted(c int) int64 {
+	if outbox := l.Graph.Nodes[c].Outbox; outbox != None {
+		return l.stocks[outbox].doubtedBytes
+	}
+	return 0
 }
 
 // doubtValue returns a value in doubt, packed.

@@ -158,7 +158,7 @@ func (b *Metadata) settleLate(ack *Ack) {
 	for _, doubt := range b.Doubts {
 		if failure, known := over[doubt.Seq]; known && doubt.Tenure == ack.Reader {
 			b.appendFailures(failure)
-			b.forgetDoubt(b.Graph.Outbox(doubt.Component), doubt.Seq)
+			b.shelf.forgetDoubt(b.Graph.Outbox(doubt.Component), doubt.Seq)
 			continue
 		}
 		doubt.NotDone = doubt.NotDone || doubt.Tenure == ack.Reader && undone[doubt.Seq]

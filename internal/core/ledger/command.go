@@ -101,6 +101,8 @@ type Update struct {
 	Offers   *[]string `json:"offers,omitempty"`
 	Addrs    *[]string `json:"addrs,omitempty"`
 	Declines *bool     `json:"declines,omitempty"`
+	// DiskShare is set only under the mended rules.
+	DiskShare *int64 `json:"disk_share,omitempty"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its replica is handed over.

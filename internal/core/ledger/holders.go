@@ -93,3 +93,13 @@ func (v *View) checkSpared(member *Member, keepThree bool) *Rejection {
 	}
 	return nil
 }
+
+// LeastShare returns the member with a replica whose host allows the Body the least of its disk, or nil if none has a bound.
+func (v *View) LeastShare() (least *Member) {
+	for i := range v.Members {
+		if m := &v.Members[i]; m.ReplicaID != 0 && m.DiskShare > 0 && (least == nil || m.DiskShare < least.DiskShare) {
+			least = m
+		}
+	}
+	return least
+}

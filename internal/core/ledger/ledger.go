@@ -143,7 +143,7 @@ func (l *Ledger) DoubtsWithValues(maxBytes int) []Doubt {
 func (l *Ledger) Traffic() map[string]Traffic {
 	all := make(map[string]Traffic, len(l.Accounts))
 	for c, node := range l.Graph.Nodes {
-		traffic := Traffic{StateBytes: l.Accounts[c].Bytes, Timers: int(l.Accounts[c].Timers), Failed: l.Accounts[c].Failed}
+		traffic := Traffic{StateBytes: l.Accounts[c].Bytes + l.Doubted(c), Timers: int(l.Accounts[c].Timers), Failed: l.Accounts[c].Failed}
 		for edge := range node.edges {
 			traffic.In += l.Cursors[edge]
 			traffic.Waiting += l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge]
@@ -159,13 +159,13 @@ func (l *Ledger) Traffic() map[string]Traffic {
 	return all
 }
 
-// StoredBytes is about the size of all state and backlog, and of what is reserved.
+// StoredBytes is about the size of all state and backlog, and of what is in doubt or reserved.
 func (l *Ledger) StoredBytes() (total int64) {
 	for c := range l.Accounts {
 		total += l.Accounts[c].Bytes
 	}
 	for stream := range l.stocks {
-		total += l.Backlog(stream)
+		total += l.Backlog(stream) + l.stocks[stream].doubtedBytes
 	}
 	for _, r := range l.Reserved {
 		total += int64(r.Size)

@@ -123,9 +123,9 @@ func (l *Ledger) MeasureLoop(loop Loop) (m LoopMeasure) {
 	return m
 }
 
-// Holding is the bytes of a component's state and timers, and of the values that wait in its streams.
+// Holding is the bytes of a component's state and timers, and of the values that wait in its streams or are in doubt.
 func (l *Ledger) Holding(c int) int64 {
-	node, bytes := l.Graph.Nodes[c], l.Accounts[c].Bytes
+	node, bytes := l.Graph.Nodes[c], l.Accounts[c].Bytes+l.Doubted(c)
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 		bytes += l.Backlog(stream)
 	}

@@ -112,6 +112,9 @@ func (v *View) update(update *Update) *Rejection {
 	if update.Declines != nil {
 		member.Declines = *update.Declines
 	}
+	if update.DiskShare != nil {
+		member.DiskShare = *update.DiskShare
+	}
 	if update.Offers == nil {
 		return nil
 	}

@@ -123,6 +123,7 @@ type shelf interface {
 	write(folder folder, writes []byte, named bool)
 	// keepDoubt copies a value out of an outbox, and requeue appends such a copy as chunk.
 	keepDoubt(stream int, seq uint64)
+	forgetDoubt(stream int, seq uint64)
 	requeue(stream int, seq uint64, chunk Chunk)
 	// letGo follows the end of a reservation.
 	letGo(id blob.ID)

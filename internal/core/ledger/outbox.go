@@ -134,10 +134,6 @@ func (b *Metadata) doubt(outbox int, by Closing, seq uint64) {
 	b.troubleEdits++
 }
 
-func (b *Metadata) forgetDoubt(outbox int, seq uint64) {
-	b.shelf.put(folder{doubtKeys, b.Flows[outbox].ID}, numberKey(seq), nil)
-}
-
 func (b *Metadata) settle(settle *Settle) *Rejection {
 	stream := b.Graph.Outbox(settle.Component)
 	if stream == None || !b.isEffect(stream) {
@@ -164,7 +160,7 @@ func (b *Metadata) settle(settle *Settle) *Rejection {
 			if settle.Verdict == Retry {
 				b.shelf.requeue(stream, doubt.Seq, b.nextChunk(stream, 1, nil))
 			}
-			b.forgetDoubt(stream, doubt.Seq)
+			b.shelf.forgetDoubt(stream, doubt.Seq)
 		}
 	}
 	b.Doubts = remaining

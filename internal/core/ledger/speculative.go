@@ -106,6 +106,7 @@ func (*Speculative) leave(*carry)               {}
 func (*Speculative) put(folder, []byte, []byte) {}
 func (*Speculative) write(folder, []byte, bool) {}
 func (*Speculative) keepDoubt(int, uint64)      {}
+func (*Speculative) forgetDoubt(int, uint64)    {}
 func (*Speculative) requeue(int, uint64, Chunk) {}
 
 func carryOver[T any](before []T, kept []int) []T {

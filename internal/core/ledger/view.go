@@ -65,6 +65,8 @@ type Member struct {
 	ReplicaBoot uint64 `json:"seat_boot,omitempty"`
 	// Declines marks a member whose host does not want to keep the log.
 	Declines bool `json:"declines,omitempty"`
+	// DiskShare is the most that its host last allowed the Body to store, or 0.
+	DiskShare int64 `json:"disk_share,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.

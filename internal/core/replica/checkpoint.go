@@ -188,8 +188,8 @@ func (r *Replica) trimLog() {
 	if r.installing {
 		return // the log is about to be replaced
 	}
-	r.expireSnapshots()
 	r.storedBytes = r.ledger.StoredBytes()
+	r.expireSnapshots()
 	keep := max(r.ledger.KeepFrom, r.log.within(max(r.storedBytes, int64(r.KeptLogBytes))))
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))
 }

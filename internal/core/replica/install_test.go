@@ -91,6 +91,7 @@ func (c *snapshotRig) elect(term uint64) {
 	if r.fail(err); r.err != nil {
 		c.t.Fatal(r.err)
 	}
+	r.log.reset(Position{})
 	r.leading, c.sender = term, r
 }
 
@@ -241,5 +242,36 @@ func TestASnapshotFromAnEarlierTermIsNotAwaited(t *testing.T) {
 	}
 	if c.receiver.meta.term++; c.receiver.Installing() {
 		t.Error("it still waits for the snapshot")
+	}
+}
+
+type trimmedLog struct{ disk.Log }
+
+func (trimmedLog) Trim(uint64) {}
+
+func TestACopyThatIsNeverAnsweredLetsTheLogGo(t *testing.T) {
+	c := newSnapshotRig(t, 1)
+	r := c.sender
+	r.log.disk = trimmedLog{}
+	r.outgoing = []*outgoing{{replicaID: receiverID, attempt: &attempt{}}}
+	for range 100 {
+		r.log.extend(1, 1<<20)
+		r.checkpoint.Index = r.log.last()
+		if r.trimLog(); r.log.bytesAfter(0) > 16<<20 {
+			t.Fatalf("after %d MiB, the log has %d", r.log.last(), r.log.bytesAfter(0)>>20)
+		}
+		if r.log.last() == 1 && !r.SendingSnapshot() {
+			t.Fatal("the copy was ended at once")
+		}
+	}
+}
+
+func TestACopyFarPastTheShareIsDeclined(t *testing.T) {
+	r := newSnapshotRig(t, 1).receiver
+	if r.SetShare(64 << 20); !r.declines(1<<30, func() {}) || !r.LacksRoom() {
+		t.Error("1 GiB is taken")
+	}
+	if r.declines(96<<20, func() {}) || r.LacksRoom() {
+		t.Error("a Body that is merely full is declined")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // The leader's limit on a Body goes by the holders that are in touch. So one that catches up guards its own disk,
@@ -29,7 +30,13 @@ type room struct {
 	tooLarge, hadFree int64
 	refuse            func()
 	refuseAt          time.Duration
+	// share is what the host allows the Body, or 0, and overShare is set if the last offer was past that.
+	share     int64
+	overShare bool
 }
+
+// SetShare says how much the host allows the Body to store, or 0 if it has no bound.
+func (r *Replica) SetShare(bytes int64) { r.room.share = bytes }
 
 // SetFree says how many bytes the disk has free, or 0 if that is unknown.
 func (r *Replica) SetFree(bytes int64) {
@@ -42,14 +49,16 @@ func (r *Replica) SetFree(bytes int64) {
 func (m *room) short() bool { return m.free > 0 && m.free < credit.Headroom }
 
 // LacksRoom reports whether the replica stays behind for want of it.
-func (r *Replica) LacksRoom() bool { return r.room.shunned && r.room.short() || r.room.tooLarge != 0 }
+func (r *Replica) LacksRoom() bool {
+	return r.room.shunned && r.room.short() || r.room.tooLarge != 0 || r.room.overShare
+}
 
 // shuns reports whether an append would only add to a full disk what is saved already. Raft sends it again.
 func (r *Replica) shuns(m *pb.Message) bool {
 	if len(m.Entries) == 0 || r.ledger == nil {
 		return false
 	}
-	if r.room.shunned = false; r.room.short() && m.GetCommit() >= m.GetIndex()+uint64(len(m.Entries)) {
+	if r.room.shunned, r.room.overShare = false, false; r.room.short() && m.GetCommit() >= m.GetIndex()+uint64(len(m.Entries)) {
 		stored := r.ledger.StoredBytes()
 		r.room.level = min(r.room.level, stored)
 		r.room.shunned = stored+r.log.bytesAfter(r.ledger.Index)-r.room.level > catchUpBytes
@@ -57,10 +66,12 @@ func (r *Replica) shuns(m *pb.Message) bool {
 	return r.room.shunned
 }
 
-// declines reports whether a copy of this size is as hopeless as the last, and then has it refused in a while.
+// declines reports whether a copy of this size is past the share or as hopeless as the last, and then has it refused in a while.
 func (r *Replica) declines(total int64, refuse func()) bool {
 	m := &r.room
-	if m.tooLarge == 0 || total < m.tooLarge-m.tooLarge/8 || m.free > m.hadFree+m.hadFree/4 {
+	// A Body that keeps to its limit can be over it by a quarter, its error stream and a value.
+	m.overShare = m.share > 0 && total-total/3 > m.share+shape.MaxValueBytes
+	if !m.overShare && (m.tooLarge == 0 || total < m.tooLarge-m.tooLarge/8 || m.free > m.hadFree+m.hadFree/4) {
 		m.tooLarge, m.hadFree = 0, m.free
 		return false
 	}

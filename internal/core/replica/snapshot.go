@@ -214,10 +214,15 @@ func (r *Replica) breakSnapshot(replicaID uint64) bool {
 	return true
 }
 
-// expireSnapshots closes the broken snapshots that nobody came back for, since they hold on to the log.
+// expireSnapshots closes the broken snapshots that nobody came back for, since they hold on to the log, and
+// those that hold on to far more of it than a new one would cost. That carries on from what has arrived.
 func (r *Replica) expireSnapshots() {
 	for _, out := range slices.Clone(r.outgoing) {
-		if out.broken() && r.Owner.Now()-out.brokeAt > resumeTime {
+		switch outrun := r.log.bytesAfter(out.index) > 2*r.storedBytes+int64(r.mostUnwritten()/2); {
+		case outrun && !out.broken():
+			r.closeSnapshot(out.replicaID)
+			r.node.ReportSnapshot(out.replicaID, raft.SnapshotFailure)
+		case outrun, out.broken() && r.Owner.Now()-out.brokeAt > resumeTime:
 			r.closeSnapshot(out.replicaID)
 		}
 	}

@@ -114,7 +114,7 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 		if t.Count > 1 && t.Component != "" {
 			who += fmt.Sprintf(" and %d more", t.Count-1)
 		}
-		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read it, or raise `bodyline set limit`"
+		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read or settle it, or raise the limit: `bodyline set limit`, unless a host is named"
 	case ledger.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
 	case ledger.Overloaded:
