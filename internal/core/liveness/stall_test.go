@@ -60,7 +60,9 @@ func TestTheLastOfTwoWritesInOneInstantIsMissedIfItSticks(t *testing.T) {
 }
 
 func TestAPeerThatComesBackOnlyToGoAgainIsNotWaitedForTwice(t *testing.T) {
-	for back, most := range map[time.Duration]time.Duration{100 * ms: 1500 * ms, 2 * timing.SteadyTime: timing.MaxSilence} {
+	// The peer has pledged an idle beat, on a link without datagrams. Nothing may be added to what a flawless one of those gets.
+	const once = timing.IdleBeat + timing.Margin + timing.ResendMargin + timing.DozeMargin
+	for back, most := range map[time.Duration]time.Duration{100 * ms: once, 2 * timing.SteadyTime: timing.MaxSilence} {
 		a, b, now := openPair()
 		for until := now + 1500*ms; now < until; now += 5 * ms {
 			a.Next(now)

@@ -10,7 +10,7 @@ const (
 	// Every host is taken once in churnPeriod.
 	churnPeriod = 3 * time.Minute
 	sleepTime   = 40 * time.Second
-	// A replacement arrives after replaceAfter. A Body is given mendTime with no other holder away to make good a disk.
+	// A replacement arrives after replaceAfter. A Body must make good a disk in mendTime with no other holder away.
 	replaceAfter, mendTime = 2 * time.Second, 10 * time.Second
 	// replaceEvery is the least number of faults from one replacement to the next.
 	replaceEvery = 6
@@ -52,7 +52,7 @@ func (h *home) mendedBy(at time.Duration) bool {
 	return lost == 0 || h.mendDeadline(lost) <= at
 }
 
-// mendDeadline is when a disk that came back empty should have been made good: after the first mendTime in which no holder is away.
+// mendDeadline is when a disk that came back empty must be made good: after the first mendTime in which no holder is away.
 func (h *home) mendDeadline(emptyAt time.Duration) time.Duration {
 	for _, from := range changes(h.outages) {
 		if emptyAt <= from && !slices.ContainsFunc(h.outages, func(o outage) bool {

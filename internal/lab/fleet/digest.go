@@ -28,8 +28,6 @@ const (
 	nothingCanFlow    figure = ": nothing can flow"
 	overtaken         figure = ": overtaken"
 	holdersHadChanged figure = ": holders had changed"
-	// pastDeadline counts the replacements that took longer than the schedule allows for.
-	pastDeadline figure = ": late"
 
 	lostMajority     figure = "lost majority"
 	rebootWaitTime   figure = "reboot wait"

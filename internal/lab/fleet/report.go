@@ -220,9 +220,6 @@ func (r *Report) unmeasured(f figure) (text string) {
 	if n := r.digest.Counts[f+holdersHadChanged]; n > 0 {
 		text += fmt.Sprintf("; %d had no majority after all", n)
 	}
-	if n := r.digest.Counts[f+pastDeadline]; n > 0 {
-		text += fmt.Sprintf("; %d took over %v with every holder up", n, mendTime)
-	}
 	return text
 }
 

@@ -138,7 +138,17 @@ func (h *home) away(from, to time.Duration) (sites []*site) {
 func (h *household) majority(at time.Duration, away []*site) []*site {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var near, far []*site
+	near, far := h.sides(at, away)
+	for _, side := range [][]*site{near, far} {
+		if names := h.names(side, at); isMajority(names, h.holders.Holders) && isMajority(names, h.holders.Outgoing) {
+			return side
+		}
+	}
+	return nil
+}
+
+// sides parts the members that are not away by the split of the moment. Without one, all are far.
+func (h *home) sides(at time.Duration, away []*site) (near, far []*site) {
 	for _, s := range h.members {
 		switch {
 		case slices.Contains(away, s):
@@ -148,12 +158,7 @@ func (h *household) majority(at time.Duration, away []*site) []*site {
 			far = append(far, s)
 		}
 	}
-	for _, side := range [][]*site{near, far} {
-		if names := h.names(side, at); isMajority(names, h.holders.Holders) && isMajority(names, h.holders.Outgoing) {
-			return side
-		}
-	}
-	return nil
+	return near, far
 }
 
 func (h *home) names(sites []*site, at time.Duration) (names []string) {

@@ -55,6 +55,9 @@ func (h *household) watch(ctx context.Context) {
 		if live != nil && slices.ContainsFunc(h.outages, func(o outage) bool { return o.how == rebooted && o.to <= at }) {
 			tasks.Go(func() { h.mindReboot(ctx, at, next) })
 		}
+		if cutOff := h.outnumbered(at); len(cutOff) > 0 {
+			h.checker.Cut(h.run.now(), cutOff...)
+		}
 		switch outlook {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
@@ -94,6 +97,17 @@ func (h *household) foresee(at time.Duration, first bool) (prospect, []string) {
 		return regains, h.names(live, at)
 	}
 	return keeps, h.names(live, at)
+}
+
+// outnumbered names the members on a side of a split that has no majority, however the holders have changed.
+func (h *household) outnumbered(at time.Duration) (names []string) {
+	near, far := h.sides(at, nil)
+	for _, side := range [][]*site{near, far} {
+		if holders := slices.DeleteFunc(slices.Clone(side), func(s *site) bool { return !h.mayHold(s) }); len(holders) < 2 {
+			names = append(names, h.names(side, at)...)
+		}
+	}
+	return names
 }
 
 // without names the members that are not in live.
@@ -174,7 +188,7 @@ func (h *household) repair(ctx context.Context, at time.Duration, tasks *sync.Wa
 				}
 				h.run.digest.sampleTime(replaceTime, h.run.now()-at)
 				if h.run.now() > h.mendDeadline(at) {
-					h.run.digest.count(replaceTime+pastDeadline, 1)
+					h.checker.Report(history.Stuck, "host %d was replaced only after %v", o.site.number, h.run.now()-at)
 				}
 			})
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -183,7 +184,7 @@ mqtt_out "lamp" {
 // The example runs as it is shipped, but for its broker and the length of its wait.
 func TestWasherNotifiesOnceThoughItsHostsAreKilledMidTimer(t *testing.T) {
 	t.Parallel()
-	const wait = 5 * time.Second
+	const wait = 2 * history.RecoveryLimit
 	example, err := os.ReadFile("../../../../examples/washer/program.hcl")
 	must(t, err)
 	broker := testbroker.Start(t)
@@ -200,12 +201,15 @@ func TestWasherNotifiesOnceThoughItsHostsAreKilledMidTimer(t *testing.T) {
 	h.eventually("the timer is set", func() bool { return finished().Timers == 1 })
 
 	h.signal(h.hostOf("finished"), syscall.SIGKILL)
-	h.hostOf("finished")
+	killed := time.Now()
+	if h.hostOf("finished"); time.Since(killed) > history.RecoveryLimit {
+		t.Fatalf("it ran elsewhere only after %v", time.Since(killed))
+	}
 	for name := range h.pids {
 		h.signal(name, syscall.SIGKILL)
 	}
 	if time.Since(began) >= wait {
-		t.Skip("this machine is too slow to kill the hosts within the wait")
+		t.Fatal("the hosts were not killed within the wait")
 	}
 	for _, name := range []string{"host1", "host2", "host3"} {
 		h.restart(name)
