@@ -88,19 +88,24 @@ func (k *keys) first(f folder, n int) []Pair {
 // page returns a copy of a folder's pairs from a key on, until it has n or so many bytes. It reports whether more may follow.
 func (k *keys) page(f folder, from []byte, n, maxBytes int) (pairs []Pair, more bool) {
 	fresh, flushing, prefix, size := k.fresh.changed(f), k.flushing.changed(f), len(k.path(f, nil)), 0
+	var last []byte
+	present := 0
 	k.fail(k.state.Scan(k.path(f, from), k.end(f), func(key, value []byte) bool {
-		_, isFresh := fresh[string(key[prefix:])]
-		if _, isFlushing := flushing[string(key[prefix:])]; !isFresh && !isFlushing {
-			pairs, size = append(pairs, Pair{key[prefix:], value}.clone()), size+len(key)-prefix+len(value)
+		newer, changed := fresh[string(key[prefix:])]
+		if !changed {
+			newer, changed = flushing[string(key[prefix:])]
 		}
-		more = len(pairs) >= n || size >= maxBytes
+		if !changed {
+			pairs = append(pairs, Pair{key[prefix:], value}.clone())
+		} else if value = newer; len(value) == 0 {
+			return true
+		}
+		if present, size = present+1, size+len(key)-prefix+len(value); present >= n || size >= maxBytes {
+			last, more = bytes.Clone(key[prefix:]), true
+		}
 		return !more
 	}))
 	// Changes are in no order, so the first n are sifted out of them. Once there are more, nothing after last counts.
-	var last []byte
-	if more {
-		last = pairs[len(pairs)-1].Key
-	}
 	sift := func() {
 		if slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) }); len(pairs) > n {
 			pairs, last, more = pairs[:n], pairs[n-1].Key, true

@@ -41,6 +41,7 @@ var settings = map[string]func(*world){
 	"unheard-leader":          func(w *world) { w.patient, w.light = true, true },
 	"hand-over-fails":         func(w *world) { w.light = true },
 	"small-packets-alone":     func(w *world) { w.patient = true },
+	"many-timers":             func(w *world) { w.tuning.CheckpointBytes = 8 << 10 }, // only a checkpoint puts them on disk
 	"flapping-alone":          func(w *world) { w.patient = true },
 	"stalled-blobs":           func(w *world) { w.heavy, w.relayed = true, true },
 	"stranded-blobs":          func(w *world) { w.heavy, w.latency = true, 5*ms },

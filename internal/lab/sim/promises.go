@@ -74,8 +74,18 @@ func (w *world) advance(view *ledger.View) {
 	w.newest = view
 	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
 	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Needed().Outgoing) != len(view.Needed().Outgoing) {
-		w.review()
+		w.reviewHolders()
 	}
+}
+
+// reviewHolders is review for the Body's own change of holders, which gives it no more time for a recovery that is under way.
+func (w *world) reviewHolders() {
+	if w.recovery != nil && slices.Equal(w.reliable(), w.recoveringOn) && len(w.outcasts()) == 0 && !w.anyOutcasts {
+		if _, done := w.recovery.Took(); !done {
+			return
+		}
+	}
+	w.review()
 }
 
 func (m *machine) leave() {
@@ -94,7 +104,8 @@ func (w *world) review() {
 	w.timeRecovery()
 	w.checker.Heal()
 	w.refusedBefore = w.refusedNow
-	if outcasts := w.outcasts(); len(outcasts) > 0 {
+	outcasts := w.outcasts()
+	if w.anyOutcasts = len(outcasts) > 0; w.anyOutcasts {
 		w.checker.Cut(w.now, outcasts...)
 	}
 	w.checker.Excuse()
@@ -103,7 +114,7 @@ func (w *world) review() {
 	}
 	if live := w.reliable(); len(live) > 0 {
 		w.trace("the Body", "must recover on", live)
-		w.recovery = w.checker.Disturbed(w.now, live)
+		w.recovery, w.recoveringOn = w.checker.Disturbed(w.now, live), live
 		w.allowForTravel()
 	}
 }

@@ -55,6 +55,7 @@ func TestStories(t *testing.T) {
 // gives the seeds new meanings, so none can be named. A failure of another kind still fails the test.
 var misses = map[string]*regexp.Regexp{
 	"far-flapping":       regexp.MustCompile(`^slow-recovery:`),
+	"far-plans":          regexp.MustCompile(`^slow-recovery:`),
 	"far-large-values":   regexp.MustCompile(`^slow-recovery:`),
 	"narrow-large-state": regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for (the Body to settle|the outputs to flow)`),
 }
@@ -104,6 +105,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a lagging leader shuts out a new tenure", "slow-leader-disk", []uint64{18, 34, 106}},
 		{"a lagging leader shuts out a new tenure", "chaos", []uint64{374, 1677}},
 		{"a dead replica is kept before a live one", "chaos", []uint64{3772}},
+		{"a page of timers reads all that have changed since the checkpoint", "many-timers", []uint64{8, 32}},
 		{"a second loss restarts the copy that the Body waits for", "copy-outlasts-loss", []uint64{193, 194, 199, 200}},
 		{"holders with no state become the majority", "retire-beside-heirs", []uint64{193, 197, 199, 200}},
 		{"the only holder that can win is backing off when a floor lifts", "chaos", []uint64{204053, 209550, 19507, 52697}},

@@ -205,9 +205,10 @@ func (w *world) stateStall() {
 		w.wait(500 * ms)
 		return stalled.process.member.Status().Disks[id] == msg.DiskClogged
 	})
-	saved := w.checker.Summary().Saved
-	w.await("another leader to save values", history.RecoveryLimit-timing.StallTime, func() bool {
-		return w.leader() != stalled && w.checker.Summary().Saved > saved
+	before := w.checker.Summary()
+	w.await("another leader to save and deliver values", history.RecoveryLimit-timing.StallTime, func() bool {
+		now := w.checker.Summary()
+		return w.leader() != stalled && now.Saved > before.Saved && now.Delivered > before.Delivered && w.runsAll(0)
 	})
 	w.draining = true
 	w.review()

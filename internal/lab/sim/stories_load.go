@@ -162,7 +162,7 @@ func (w *world) manySenders() {
 	end := w.surge(40_000)
 	w.wait(8 * time.Second)
 	epoch, on := w.newest.Plan.Epoch, w.kill(w.follower())
-	w.await("a plan", history.RecoveryLimit, func() bool { return w.newest.Plan.Epoch > epoch })
+	w.await("every component of a new plan to run", history.RecoveryLimit, func() bool { return w.runsAll(epoch + 1) })
 	w.linkRate = 0
 	all(end, on, w.unload)()
 }
@@ -175,7 +175,6 @@ func (w *world) strainedHosts() {
 	w.await("senders to be slowed", settleLimit, func() bool { return w.tally().shed > 20 })
 	w.excuseAll(false)
 	w.outlast(w.kill(w.victim()))
-	w.slowness = 0
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
 	if shed := w.measure(3).shed; shed > 0 {

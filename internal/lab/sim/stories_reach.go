@@ -85,7 +85,6 @@ func (w *world) farPlans() {
 	w.keepInPlans(w.members(), 5*time.Second)
 	lost := w.leader()
 	on := w.powerCut(lost)
-	w.checker.Excuse()
 	w.keepInPlans(without(w.members(), lost), 2*history.RecoveryLimit)
 	w.spreadOut(0)
 	on()

@@ -72,6 +72,14 @@ func (w *world) runs(name string, least uint64) (*machine, *ledger.Plan) {
 	return nil, nil
 }
 
+// runsAll reports whether each component that the newest plan has placed runs, in an epoch no older than least.
+func (w *world) runsAll(least uint64) bool {
+	return w.newest.Plan.Epoch >= least && !slices.ContainsFunc(w.workload.Components, func(c workload.Component) bool {
+		host, _ := w.runs(c.Name, least)
+		return host == nil && w.refusedNow[c.Name] == ""
+	})
+}
+
 // roundTrip is the longest that distance makes one, directly or through the member that passes messages on.
 func (w *world) roundTrip(a, b *machine) time.Duration {
 	if a == b || !a.running() {

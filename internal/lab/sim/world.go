@@ -85,6 +85,9 @@ type world struct {
 	rebooting bool
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
+	// recoveringOn and anyOutcasts are as the last review found them.
+	recoveringOn []string
+	anyOutcasts  bool
 	// lax has the Body use the lax roll call.
 	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
