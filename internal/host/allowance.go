@@ -104,14 +104,14 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	// Only the first Body's allowance is open, so only the first two must take turns.
 	h.enrolling.Lock()
 	all := h.unsortedBodies()
-	others := slices.DeleteFunc(slices.Clone(all), func(b *Body) bool { return b.View().MemberByKey(h.Key()) == nil })
-	if len(others) > 1 {
+	// One that has removed this host counts too, or a tenant would decide what the next may do.
+	open := slices.DeleteFunc(slices.Clone(all), func(b *Body) bool { return !b.Allowance().Open })
+	if len(all) > 0 && len(open) == 0 {
 		h.enrolling.Unlock()
 	} else {
 		defer h.enrolling.Unlock()
 	}
-	if len(others) == 1 {
-		first := others[0]
+	for _, first := range open {
 		err := first.Resources().Allow(func(a *allow.Allowance) error {
 			a.Close(offersOf(first.View(), h.Key()))
 			return nil
@@ -125,7 +125,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	// A host that joins the same Body again keeps what its operator has decided.
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
-		a.Open, a.Capabilities = len(others) == 0 && (isNew || a.Open), offers
+		a.Open, a.Capabilities = len(all) == 0 && (isNew || a.Open), offers
 		return nil
 	})
 	if err == nil {

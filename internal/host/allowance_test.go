@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 func TestAFormat1HostsSecretsGoOnlyToItsOnlyBody(t *testing.T) {
@@ -47,4 +49,44 @@ func TestAnInviterDecidesNeitherOffersNorWhoIsDisplaced(t *testing.T) {
 	if allowed := guest.Allowance(); allowed.Open || home.Allowance().Open || !slices.Equal(allowed.Capabilities, []string{"display"}) {
 		t.Fatalf("the guest has %+v, and the first Body %+v", allowed, home.Allowance())
 	}
+}
+
+func TestALaterBodyIsConfinedThoughTheFirstHasRemovedTheHost(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 2)
+	first := form(t, hosts[:1])[0]
+	bodies := []*Body{first, join(t, first, hosts[1], storageOnly)}
+	submit(t, bodies[0], ledger.Command{Retire: &ledger.Retire{Name: "host2"}})
+	await(t, bodies[1], "it is removed", func(body.Status) bool { return bodies[1].View().MemberByName("host2") == nil })
+	later, err := hosts[1].Init("host2", storageOnly)
+	must(t, err)
+	if later.Allowance().Open || bodies[1].Allowance().Open {
+		t.Fatalf("the later Body has %+v, and the first %+v", later.Allowance(), bodies[1].Allowance())
+	}
+}
+
+func TestOnlyTheOperatorMakesAHostStoreALaterBody(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 4)
+	shared := hosts[3]
+	_, err := shared.Init("host4", storageOnly)
+	must(t, err)
+	first := form(t, hosts[:3])[0]
+	guest := join(t, first, shared, []string{"display"})
+	await(t, guest, "it has joined", hears(4))
+	replicaOf := func(name string) uint64 { return first.View().MemberByName(name).ReplicaID }
+	submit(t, first, ledger.Command{Update: &ledger.Update{Name: "host4", Offers: &storageOnly}})
+
+	// A member that joins afterwards shows that the leader has had its chance to give a copy.
+	join(t, first, run(t, testOptions(t, "host5")), storageOnly)
+	await(t, first, "the fifth has a copy", func(body.Status) bool { return first.View().MemberByName("host5") != nil && replicaOf("host5") != 0 })
+	if member := first.View().MemberByName("host4"); member.Stores() || member.ReplicaID != 0 {
+		t.Fatalf("without its operator's consent the host is %+v", member)
+	}
+	must(t, guest.Resources().Allow(func(a *allow.Allowance) error {
+		a.Capabilities = storageOnly
+		return nil
+	}))
+	guest.Review()
+	await(t, first, "the host has a copy", func(body.Status) bool { return replicaOf("host4") != 0 })
 }

@@ -84,7 +84,7 @@ func (l *MemberRun) declare() {
 		Addrs: found.addrs, Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, Starved: found.starved,
+		Memory: portion.memory, Starved: found.starved, Withholds: !l.body.Allowance().Offers(ledger.Storage),
 	}
 	switch {
 	case l.mount == nil:

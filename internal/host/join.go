@@ -167,5 +167,5 @@ func (h *Host) keepsLog(view *ledger.View) bool {
 // hasCopy reports whether this host's member offers storage or has a replica.
 func (h *Host) hasCopy(view *ledger.View) bool {
 	self := view.MemberByKey(h.Key())
-	return self != nil && (self.ReplicaID != 0 || slices.Contains(self.Offers, ledger.Storage))
+	return self != nil && (self.ReplicaID != 0 || self.OffersStorage())
 }

@@ -77,6 +77,9 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 		}
 		l.decide(ledger.Command{Update: update}, nil)
 	}
+	if h.Addrs != nil && h.Condition.Withholds != member.Withholds {
+		l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, Withholds: &h.Condition.Withholds}}, nil)
+	}
 }
 
 // reconsider follows a continuity record at the speculative state.

@@ -97,10 +97,11 @@ type Join struct {
 
 // Update replaces those facts about a member that are set.
 type Update struct {
-	Name     string    `json:"name"`
-	Offers   *[]string `json:"offers,omitempty"`
-	Addrs    *[]string `json:"addrs,omitempty"`
-	Declines *bool     `json:"declines,omitempty"`
+	Name      string    `json:"name"`
+	Offers    *[]string `json:"offers,omitempty"`
+	Addrs     *[]string `json:"addrs,omitempty"`
+	Declines  *bool     `json:"declines,omitempty"`
+	Withholds *bool     `json:"withholds,omitempty"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
 }

@@ -66,7 +66,10 @@ func (v *View) rosterHolds() bool {
 func (m *Member) MayHold() bool { return !m.Retiring && !m.Declines }
 
 // Stores reports whether a member keeps the log at all times. Others only stand in, to reach three holders.
-func (m *Member) Stores() bool { return m.MayHold() && slices.Contains(m.Offers, Storage) }
+func (m *Member) Stores() bool { return m.MayHold() && m.OffersStorage() }
+
+// OffersStorage reports whether both the Body's record and the host's operator say so.
+func (m *Member) OffersStorage() bool { return !m.Withholds && slices.Contains(m.Offers, Storage) }
 
 // Eligible counts the members that can be asked to keep the log.
 func (v *View) Eligible() (count int) {

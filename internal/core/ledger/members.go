@@ -115,6 +115,9 @@ func (v *View) update(update *Update) *Rejection {
 	if update.DiskShare != nil {
 		member.DiskShare = *update.DiskShare
 	}
+	if update.Withholds != nil {
+		member.Withholds = *update.Withholds
+	}
 	if update.Offers == nil {
 		return nil
 	}

@@ -67,6 +67,8 @@ type Member struct {
 	Declines bool `json:"declines,omitempty"`
 	// DiskShare is the most that its host last allowed the Body to store, or 0.
 	DiskShare int64 `json:"disk_share,omitempty"`
+	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
+	Withholds bool `json:"withholds,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.

@@ -142,6 +142,8 @@ type Condition struct {
 	Capacity int `json:"capacity,omitempty"`
 	// Declines says that the host does not want to keep the log. The log records that too.
 	Declines bool `json:"declines,omitempty"`
+	// Withholds says that its operator has not offered storage to this Body. The log records that too.
+	Withholds bool `json:"withholds,omitempty"`
 	// Full says that the host's disk is too full for new work.
 	Full bool `json:"full,omitempty"`
 	// DiskShare bounds the Body's state and backlog while this member keeps the log. Zero means no bound.

@@ -91,6 +91,10 @@ func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
 		return "update", c.Update.Name + " declines to hold"
 	case c.Update != nil && c.Update.Declines != nil:
 		return "update", c.Update.Name + " is willing to hold"
+	case c.Update != nil && c.Update.Withholds != nil && *c.Update.Withholds:
+		return "update", "the operator of " + c.Update.Name + " does not allow storage"
+	case c.Update != nil && c.Update.Withholds != nil:
+		return "update", "the operator of " + c.Update.Name + " allows storage"
 	case c.Update != nil:
 		return "update", c.Update.Name + " has new addresses"
 	case c.Retire != nil:
