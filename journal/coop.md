@@ -29,4 +29,7 @@ name for a program that is equal across Bodies. The program's hash is not, becau
 The first draft checked only the wave that it had just deployed. Running it again would then have passed over the troubled first wave as "unchanged" and gone on.
 It now checks every selected Body that has the program, before each wave.
 
+That was not enough for Bodies that cannot answer. The inventory now also holds the program that each was last sent, and the key that an unfinished `revoke` or `replace` meant.
+Neither says that a step is done, so neither can make a job skip one. See [the bugs](bugs/coop-reports-unchecked.md).
+
 The options were reasoned about; only the chosen ones were built.

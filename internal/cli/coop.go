@@ -44,6 +44,9 @@ func (c *coopApp) operating(f func(ctx context.Context, o *coop.Operator, job co
 		if err != nil {
 			return err
 		}
+		if start, given := selection["body"]; given && start == "" {
+			return usagef("--select body= needs the start of an identity")
+		}
 		if c.body != "" {
 			return usagef("choose Bodies with --select here, as in --select body=%s", c.body)
 		}
@@ -140,13 +143,9 @@ func (c *coopApp) add() *cobra.Command {
 			if err := key.UnmarshalText([]byte(args[1])); err != nil {
 				return usagef("the host's key: %v", err)
 			}
-			o.Add(key, args[0])
-			bodies, err := o.Survey(ctx, nil)
+			bodies, err := o.Add(ctx, key, args[0])
 			if err != nil {
 				return err
-			}
-			if !o.Met(key) {
-				return fmt.Errorf("no host at %s has that key and a Body that admits this operator", args[0])
 			}
 			return c.say(map[string]int{"bodies": len(bodies)}, "This operator now knows %s.", counted(len(bodies), "Body", "Bodies"))
 		}),

@@ -41,15 +41,14 @@ func (c *coopApp) replace() *cobra.Command {
 	var removal protocol.Removal
 	cmd := &cobra.Command{
 		Use: "replace MEMBER NEW-NAME", Short: "Put the running host in --dir in another's place, in all its Bodies", Args: takes(2, 2),
-		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did, except exec.\nWhat the old host issued ends, as with `bodyline remove`.",
+		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did and allowed, except exec.\nWhat the old host issued ends, as with `bodyline remove`.",
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
 			identity, err := client.Inspect(c.hostFolder())
 			if err != nil {
 				return err
 			}
-			heir := client.AsHost(identity, "")
-			defer heir.Close()
-			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal, Heir: heir, HeirKey: identity.Key, HeirName: args[1]})
+			heir := &coop.Heir{Dir: c.hostFolder(), Identity: identity, Name: args[1]}
+			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal, Heir: heir})
 		}),
 	}
 	keepTokensFlag(cmd, &removal.KeepTokens)

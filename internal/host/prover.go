@@ -17,6 +17,9 @@ func (b *Body) Admit(member *ledger.Member) (admission.Chain, error) {
 	return b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
 }
 
+// Admission is this host's own proof of its join.
+func (b *Body) Admission() admission.Chain { return b.admission }
+
 // prover is a Host as a transport.Prover. Its proof is its admission, and its news is its View.
 type prover Host
 

@@ -1,13 +1,12 @@
 package coop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
@@ -19,59 +18,64 @@ type Swap struct {
 	Old string
 	// Removal says what becomes of its tokens, and whether a Body may shrink. Its Name is ignored.
 	Removal protocol.Removal
-	// Heir, if set, is a client with the key of a running host, which joins first as HeirName.
-	Heir     *client.Client
-	HeirKey  ident.Key
-	HeirName string
+	// Heir, if set, takes its place first.
+	Heir *Heir
 }
 
-// Swap returns nil once no selected Body has the old host.
+// Swap returns nil once it has seen that no selected Body has the old host.
 func (o *Operator) Swap(ctx context.Context, s Swap) error {
-	bodies, err := o.Survey(ctx, s.Selection)
+	var heir protocol.Contact
+	if s.Heir != nil {
+		heir = s.Heir.contact()
+	}
+	found, bodies, err := o.begin(ctx, s.Job, heir)
 	if err != nil {
 		return err
 	}
-	old, err := findHost(bodies, s.Old)
+	job := fmt.Sprint(s.Old, " ", s.Selection)
+	old, err := findHost(bodies, s.Old, found.before.Leaving[job])
 	if err != nil {
 		return err
 	}
-	if old == s.HeirKey {
+	if old == heir.Key {
 		return fmt.Errorf("%s is the new host itself", s.Old)
 	}
-	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.member(old) == nil })
-	t := s.begin(len(bodies))
-	t.each(ctx, bodies, func(ctx context.Context, b Body) error {
-		c, member := o.connect(b, old), b.member(old)
-		defer c.Close()
-		if s.Heir != nil && b.member(s.HeirKey) == nil {
-			if err := s.join(ctx, c, member.Offers); err != nil {
-				return err
-			}
-		}
-		removal := s.Removal
-		removal.Name = member.Name
-		_, err := c.Retire(ctx, removal)
-		return err
-	})
-	return t.verdict()
-}
-
-// join offers what the old host did, but for commands, which only the new host's operator may allow.
-func (s Swap) join(ctx context.Context, c *client.Client, offers []string) error {
-	invite, err := c.Invite(ctx, s.Timeout+time.Minute)
-	if err != nil {
+	if err := o.note(func(known *inventory) { known.Leaving[job] = old }); err != nil {
 		return err
 	}
-	offers = slices.DeleteFunc(slices.Clone(offers), func(offer string) bool { return offer == "exec" })
-	_, err = s.Heir.Join(ctx, protocol.Enrolment{Code: invite.Code, Name: s.HeirName, Offers: offers})
-	return err
+	// The host may have joined a Body that cannot say so now.
+	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.member(old) == nil })
+	t := s.count(len(bodies))
+	t.each(ctx, bodies, func(ctx context.Context, b Body) (remark string, err error) {
+		member := *b.member(old)
+		if s.Heir != nil {
+			if b, remark, err = o.bequeath(ctx, s, b, member); err != nil {
+				return "", err
+			}
+		}
+		c, removal := o.connect(b, old), s.Removal
+		defer c.Close()
+		removal.Name = member.Name
+		_, err = c.Retire(ctx, removal)
+		return remark, err
+	})
+	if s.Heir != nil { // The heir may now be the only way to a Body.
+		_, err = o.survey(ctx, heir)
+	}
+	if err := cmp.Or(t.verdict(), err); err != nil {
+		return err
+	}
+	return o.note(func(known *inventory) { delete(known.Leaving, job) })
 }
 
-// findHost insists on one key, since unrelated Bodies may each have a "laptop".
-func findHost(bodies []Body, name string) (ident.Key, error) {
+// findHost insists on one key, since unrelated Bodies may each have a "laptop". An earlier run may have meant one.
+func findHost(bodies []Body, name string, meant ident.Key) (ident.Key, error) {
 	const shortestPrefix = 8
 	var keys []ident.Key
 	var short []string
+	if !meant.IsZero() {
+		keys, short = append(keys, meant), append(short, meant.Short())
+	}
 	for _, b := range bodies {
 		for _, m := range b.Members {
 			if (m.Name == name || len(name) >= shortestPrefix && strings.HasPrefix(m.Key.String(), name)) && !slices.Contains(keys, m.Key) {
@@ -81,6 +85,9 @@ func findHost(bodies []Body, name string) (ident.Key, error) {
 	}
 	switch len(keys) {
 	case 0:
+		if i := slices.IndexFunc(bodies, func(b Body) bool { return !b.current() }); i >= 0 {
+			return ident.Key{}, fmt.Errorf("no selected Body is known to have a member %q, but %s could not be checked: %s", name, bodies[i].Name(), bodies[i].Problem())
+		}
 		return ident.Key{}, fmt.Errorf("no selected Body has a member %q", name)
 	case 1:
 		return keys[0], nil

@@ -3,13 +3,19 @@ package coop
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
-const bodiesAtOnce = 32
+const (
+	bodiesAtOnce     = 32
+	electionPatience = 10 * time.Second
+)
 
 // Outcome is what became of one Body in a job.
 type Outcome string
@@ -42,6 +48,20 @@ type Job struct {
 	Progress func(Result)
 }
 
+// begin surveys for a job. It gives Bodies that are between leaders time to choose one.
+func (o *Operator) begin(ctx context.Context, j Job, also protocol.Contact) (*survey, []Body, error) {
+	for deadline := time.Now().Add(min(j.Timeout, electionPatience)); ; time.Sleep(200 * time.Millisecond) {
+		s, err := o.survey(ctx, also)
+		if err != nil {
+			return nil, nil, err
+		}
+		bodies := s.pick(j.Selection)
+		if time.Now().After(deadline) || !slices.ContainsFunc(bodies, func(b Body) bool { return b.Reached && !b.Majority }) {
+			return s, bodies, nil
+		}
+	}
+}
+
 // tally counts a job's results.
 type tally struct {
 	Job
@@ -51,7 +71,7 @@ type tally struct {
 	counts map[Outcome]int
 }
 
-func (j Job) begin(total int) *tally { return &tally{Job: j, total: total, counts: map[Outcome]int{}} }
+func (j Job) count(total int) *tally { return &tally{Job: j, total: total, counts: map[Outcome]int{}} }
 
 func (t *tally) report(b Body, outcome Outcome, reason string) {
 	t.mu.Lock()
@@ -61,20 +81,20 @@ func (t *tally) report(b Body, outcome Outcome, reason string) {
 	t.Progress(Result{N: t.n, Total: t.total, Body: b.Body, Name: b.Name(), Outcome: outcome, Reason: reason})
 }
 
-// each changes Bodies side by side.
-func (t *tally) each(ctx context.Context, bodies []Body, change func(context.Context, Body) error) {
+// each changes Bodies side by side. A change that succeeds may return a remark.
+func (t *tally) each(ctx context.Context, bodies []Body, change func(context.Context, Body) (string, error)) {
 	var working errgroup.Group
 	working.SetLimit(bodiesAtOnce)
 	for _, b := range bodies {
 		working.Go(func() error {
 			ctx, cancel := context.WithTimeoutCause(ctx, t.Timeout, fmt.Errorf("gave up after %v", t.Timeout))
 			defer cancel()
-			if !b.Reached {
+			if !b.current() {
 				t.report(b, Unreached, b.Problem())
-			} else if err := change(ctx, b); err != nil {
+			} else if remark, err := change(ctx, b); err != nil {
 				t.report(b, Failed, err.Error())
 			} else {
-				t.report(b, Done, "")
+				t.report(b, Done, remark)
 			}
 			return nil
 		})

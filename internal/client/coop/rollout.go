@@ -28,22 +28,25 @@ type Rollout struct {
 // Deploy stops as soon as a deploy fails, or a Body that runs the program is in trouble. So a rollout
 // that has stopped stays stopped until that is dealt with.
 func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
-	bodies, err := o.Survey(ctx, r.Selection)
+	found, bodies, err := o.begin(ctx, r.Job, protocol.Contact{})
 	if err != nil {
 		return err
 	}
 	if len(bodies) == 0 {
 		return errors.New("no Body is selected")
 	}
-	text, t := protocol.TextDigest(r.Request.Source, r.Request.Files), r.begin(len(bodies))
+	text, t := protocol.TextDigest(r.Request.Source, r.Request.Files), r.count(len(bodies))
 	var waiting, changed []Body
 	for _, b := range bodies {
+		// The program may be why a Body cannot say what it runs.
+		if silent := !b.current() || b.Text == "" && b.Program != ""; b.Text == text || silent && found.before.Texts[b.Body] == text {
+			changed = append(changed, b)
+		}
 		switch {
-		case !b.Reached:
+		case !b.current():
 			t.report(b, Unreached, b.Problem())
 		case b.Text == text:
 			t.report(b, Unchanged, "")
-			changed = append(changed, b)
 		case b.Problem() != "" && !r.DespiteTrouble:
 			t.report(b, Skipped, "it is in trouble already: "+b.Problem())
 		default:
@@ -59,11 +62,18 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		}
 		wave := waiting[:min(size, len(waiting))]
 		waiting, changed = waiting[len(wave):], append(changed, wave...)
-		t.each(ctx, wave, func(ctx context.Context, b Body) error {
+		if err := o.note(func(known *inventory) {
+			for _, b := range wave {
+				known.Texts[b.Body] = text
+			}
+		}); err != nil {
+			return err
+		}
+		t.each(ctx, wave, func(ctx context.Context, b Body) (string, error) {
 			c := o.connect(b, ident.Key{})
 			defer c.Close()
 			_, err := c.Deploy(ctx, r.Request)
-			return err
+			return "", err
 		})
 		if t.counts[Failed] > 0 && !r.DespiteTrouble {
 			return fmt.Errorf("stopped with %d Bodies to go, because a deploy failed", len(waiting))
@@ -78,11 +88,11 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 	}
 }
 
-// check finds a Body that is in trouble now, among those that have the program.
+// check finds a Body that is in trouble now, among those that were given the program.
 func (r Rollout) check(now, changed []Body) error {
 	for _, b := range now {
 		if b.Problem() != "" && !r.DespiteTrouble && slices.ContainsFunc(changed, func(c Body) bool { return c.Body == b.Body }) {
-			return fmt.Errorf("%s has the program and is in trouble: %s", b.Name(), b.Problem())
+			return fmt.Errorf("%s was given the program and is in trouble: %s", b.Name(), b.Problem())
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
@@ -42,9 +43,14 @@ func (b Body) Problem() string {
 		return "no member answers"
 	case len(b.Troubles) > 0:
 		return b.Troubles[0].Summary
+	case !b.Majority:
+		return "no member that answers reaches a majority"
 	}
 	return ""
 }
+
+// current reports whether the Summary can be built on. Otherwise anything may have happened since.
+func (b Body) current() bool { return b.Reached && b.Majority }
 
 func (b Body) member(key ident.Key) *protocol.MemberSummary {
 	if i := slices.IndexFunc(b.Members, func(m protocol.MemberSummary) bool { return m.Key == key }); i >= 0 {
@@ -58,7 +64,7 @@ type Selection map[string]string
 
 func (s Selection) picks(b Body) bool {
 	for key, value := range s {
-		if b.Labels[key] != value && (key != "body" || !strings.HasPrefix(b.Body, value)) {
+		if key == "body" && !strings.HasPrefix(b.Body, value) || key != "body" && b.Labels[key] != value {
 			return false
 		}
 	}
@@ -68,56 +74,79 @@ func (s Selection) picks(b Body) bool {
 // Survey asks every known host about its Bodies, and then the hosts that those name. It returns the
 // selected Bodies in order of name, reached or not.
 func (o *Operator) Survey(ctx context.Context, selection Selection) ([]Body, error) {
-	s := survey{bodies: map[string]Body{}, versions: map[ident.Key]string{}}
-	asked := map[ident.Key][]string{}
-	for hosts := o.known.Hosts; len(hosts) > 0 && ctx.Err() == nil; {
+	s, err := o.survey(ctx, protocol.Contact{})
+	if err != nil {
+		return nil, err
+	}
+	return s.pick(selection), nil
+}
+
+// Add is a Survey that also starts from this host. It fails unless all the host's Bodies are then known through it.
+func (o *Operator) Add(ctx context.Context, key ident.Key, addr string) ([]Body, error) {
+	s, err := o.survey(ctx, protocol.Contact{Key: key, Addrs: []string{addr}})
+	if err != nil {
+		return nil, err
+	}
+	if _, answered := s.versions[key]; !answered {
+		return nil, fmt.Errorf("no host at %s has that key and a Body that admits this operator", addr)
+	}
+	for _, id := range s.disbelieved[key] {
+		if !s.bodies[id].Reached {
+			return nil, fmt.Errorf("the host at %s cannot show that it belongs to %s; if you trust it, run `bodyline coop forget --select body=%s` and add it again",
+				addr, s.bodies[id].Name(), id)
+		}
+	}
+	return s.pick(nil), nil
+}
+
+type survey struct {
+	// before is the inventory that the survey began with.
+	before inventory
+	asked  map[ident.Key][]string
+
+	mu          sync.Mutex
+	bodies      map[string]Body
+	versions    map[ident.Key]string
+	consents    map[membership]*protocol.Consent
+	disbelieved map[ident.Key][]string
+}
+
+type membership struct {
+	body string
+	host ident.Key
+}
+
+func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, error) {
+	before, err := o.recall()
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{
+		before: before, asked: map[ident.Key][]string{}, bodies: map[string]Body{}, versions: map[ident.Key]string{},
+		consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{},
+	}
+	hosts := maps.Clone(before.Hosts)
+	if len(also.Addrs) > 0 {
+		hosts[also.Key] = slices.Concat(hosts[also.Key], also.Addrs)
+	}
+	for len(hosts) > 0 && ctx.Err() == nil {
 		var asking errgroup.Group
 		asking.SetLimit(hostsAtOnce)
 		for key, addrs := range hosts {
-			asked[key] = append(asked[key], addrs...)
+			s.asked[key] = append(s.asked[key], addrs...)
 			asking.Go(func() error { return s.ask(ctx, o, protocol.Contact{Key: key, Addrs: addrs}) })
 		}
 		_ = asking.Wait() // A host that fails shows in the Bodies that nobody reports.
 		hosts = hostsOf(s.bodies)
 		maps.DeleteFunc(hosts, func(key ident.Key, addrs []string) bool {
 			_, answered := s.versions[key]
-			return answered || !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(asked[key], addr) })
+			return answered || !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.asked[key], addr) })
 		})
 	}
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	for id, last := range o.known.Bodies {
-		// A removed host that has not heard so must not take the Body back to its day.
-		if now, heard := s.bodies[id]; !heard || now.Height < last.Height && !now.Majority {
-			s.bodies[id] = Body{Summary: last}
-		}
-	}
-	var picked []Body
-	for id, b := range s.bodies {
-		o.known.Bodies[id], b.Versions = b.Summary, map[string]string{}
-		for _, member := range b.Members {
-			if version, answered := s.versions[member.Key]; answered {
-				b.Versions[member.Name] = version
-			}
-		}
-		if selection.picks(b) {
-			picked = append(picked, b)
-		}
-	}
-	slices.SortFunc(picked, func(a, b Body) int { return cmp.Or(cmp.Compare(a.Name(), b.Name()), cmp.Compare(a.Body, b.Body)) })
-	hosts := hostsOf(s.bodies)
-	for key := range s.versions {
-		hosts[key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts[key], asked[key][len(asked[key])-1:]))))
-	}
-	o.known.Hosts = hosts
-	return picked, o.save()
-}
-
-type survey struct {
-	mu       sync.Mutex
-	bodies   map[string]Body
-	versions map[ident.Key]string
+	return s, o.note(s.merge)
 }
 
 func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) error {
@@ -134,14 +163,95 @@ func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) er
 	s.versions[host.Key] = census.Version
 	for _, summary := range census.Bodies {
 		// Only a member speaks for a Body, or one Body's host could pass for another's.
-		b, last := Body{Summary: summary, Reached: true}, Body{Summary: o.known.Bodies[summary.Body]}
+		b, last := Body{Summary: summary, Reached: true}, Body{Summary: s.before.Bodies[summary.Body]}
 		best, heard := s.bodies[b.Body]
-		vouched := last.Body == "" && !heard || last.member(host.Key) != nil || best.member(host.Key) != nil
-		if vouched && (!heard || b.better(best)) {
+		if (last.Body != "" || heard) && !last.has(host.Key, b.Admission) && !best.has(host.Key, b.Admission) {
+			s.disbelieved[host.Key] = append(s.disbelieved[host.Key], b.Body)
+			continue
+		}
+		if self := b.member(host.Key); self != nil {
+			s.consents[membership{b.Body, host.Key}] = self.Consent
+		}
+		if b.Admission = nil; !heard || b.better(best) {
 			s.bodies[b.Body] = b
 		}
 	}
 	return nil
+}
+
+// has reports whether a host is among the members, or proves that they have let it in since.
+func (b Body) has(key ident.Key, proof admission.Chain) bool {
+	if b.member(key) != nil {
+		return true
+	}
+	view := ledger.View{Height: b.Height}
+	for _, member := range b.Members {
+		view.Members = append(view.Members, ledger.Member{Key: member.Key})
+	}
+	return view.Body.UnmarshalText([]byte(b.Body)) == nil && proof.Verify(&view, key) == nil
+}
+
+// merge puts the answers into an inventory that other commands may have changed meanwhile.
+func (s *survey) merge(known *inventory) {
+	for id, last := range s.before.Bodies {
+		// A removed host that has not heard so must not take the Body back to its day.
+		if now, heard := s.bodies[id]; !heard || now.Height < last.Height && !now.Majority {
+			delete(s.bodies, id)
+			if last, kept := known.Bodies[id]; kept {
+				s.bodies[id] = Body{Summary: last}
+			}
+		}
+	}
+	for id, b := range s.bodies {
+		last := Body{Summary: known.Bodies[id]}
+		s.fillConsents(b, last)
+		if overtaken := last.Height > max(b.Height, s.before.Bodies[id].Height); overtaken {
+			continue
+		}
+		if known.Bodies[id] = b.Summary; b.Text != "" && b.Text != last.Text {
+			known.Texts[id] = b.Text
+		}
+	}
+	hosts := hostsOf(s.bodies)
+	for key := range s.versions {
+		hosts[key] = append(hosts[key], s.asked[key][len(s.asked[key])-1])
+	}
+	for key, addrs := range known.Hosts {
+		if !slices.Equal(addrs, s.before.Hosts[key]) {
+			hosts[key] = append(hosts[key], addrs...)
+		}
+	}
+	for key, addrs := range hosts {
+		hosts[key] = slices.Compact(slices.Sorted(slices.Values(addrs)))
+	}
+	known.Hosts = hosts
+}
+
+// fillConsents gives each member the consent that it last reported itself.
+func (s *survey) fillConsents(b, last Body) {
+	for i, member := range b.Members {
+		consent := s.consents[membership{b.Body, member.Key}]
+		if earlier := last.member(member.Key); consent == nil && earlier != nil {
+			consent = earlier.Consent
+		}
+		b.Members[i].Consent = consent
+	}
+}
+
+func (s *survey) pick(selection Selection) (picked []Body) {
+	for _, b := range s.bodies {
+		b.Versions = map[string]string{}
+		for _, member := range b.Members {
+			if version, answered := s.versions[member.Key]; answered {
+				b.Versions[member.Name] = version
+			}
+		}
+		if selection.picks(b) {
+			picked = append(picked, b)
+		}
+	}
+	slices.SortFunc(picked, func(a, b Body) int { return cmp.Or(cmp.Compare(a.Name(), b.Name()), cmp.Compare(a.Body, b.Body)) })
+	return picked
 }
 
 func (b Body) better(other Body) bool {

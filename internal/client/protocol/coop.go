@@ -28,6 +28,8 @@ type Summary struct {
 	Survives int             `json:"survives"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
 	Members  []MemberSummary `json:"members"`
+	// Admission proves the reporting host's join to one who knows only earlier members.
+	Admission []byte `json:"admission,omitempty"`
 }
 
 // MemberSummary describes a member in a Summary.
@@ -35,6 +37,14 @@ type MemberSummary struct {
 	Contact
 	Offers []string `json:"offers,omitempty"`
 	Up     bool     `json:"up"`
+	// Consent is given only by the member itself.
+	Consent *Consent `json:"consent,omitempty"`
+}
+
+// Consent is what a host's operator lets a Body count on there. If Open, that is anything but exec.
+type Consent struct {
+	Open         bool     `json:"open,omitempty"`
+	Capabilities []string `json:"capabilities,omitempty"`
 }
 
 // Admission lets whoever holds a key act in a role.

@@ -104,13 +104,16 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 	report := describe(status, r.Body.Links, program)
 	summary := protocol.Summary{
 		Body: report.Body, Labels: view.Labels, Height: view.Height, Program: report.Program,
-		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: report.Troubles,
+		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: report.Troubles, Admission: r.Body.Admission(),
 	}
 	if report.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)
 	}
 	for i, contact := range protocol.Contacts(view) {
 		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: report.Members[i].Up})
+		if allowed := r.Body.Allowance(); contact.Key == r.Grant.here && allowed != nil {
+			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities}
+		}
 	}
 	return summary
 }

@@ -1,0 +1,111 @@
+package coop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/allow"
+)
+
+// Heir is a running host on this machine. It joins as Name, or keeps the name that it has in a Body.
+type Heir struct {
+	Dir      string
+	Identity *host.Identity
+	Name     string
+}
+
+func (h *Heir) contact() protocol.Contact {
+	return protocol.Contact{Key: h.Identity.Key, Addrs: []string{h.Identity.Local}}
+}
+
+// bequeath returns the Body with the heir in it, once that is at work there and offers what the old host did.
+// Any step may have been done before, or have been cut short.
+func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.MemberSummary) (_ Body, remark string, err error) {
+	offers, withheld := inheritance(old)
+	if len(withheld) > 0 {
+		remark = fmt.Sprintf("without %s, which %s was not seen to allow", strings.Join(withheld, ", "), old.Name)
+	}
+	name, listed := s.Heir.Name, b.member(s.Heir.Identity.Key)
+	if listed != nil {
+		name = listed.Name
+	}
+	c, heir := o.connect(b, old.Key), client.AsHost(s.Heir.Identity, b.Body)
+	defer c.Close()
+	defer heir.Close()
+	// A Body lists a joiner before the joiner knows, so even one that is listed joins again.
+	invite, err := c.Invite(ctx, s.Timeout+time.Minute)
+	if err != nil {
+		return b, "", err
+	}
+	if _, err = heir.Join(ctx, protocol.Enrolment{Code: invite.Code, Name: name, Offers: offers}); err != nil || listed != nil {
+		err = errors.Join(err, c.RevokeInvite(ctx, invite.ID)) // It was not used up.
+	}
+	if err == nil && listed != nil {
+		err = s.Heir.offer(ctx, heir, c, b, protocol.Offer{Name: name, Add: offers})
+	}
+	if err == nil {
+		err = awaitHeir(ctx, heir, name)
+	}
+	if listed == nil {
+		b.Members = append(slices.Clone(b.Members), protocol.MemberSummary{Contact: s.Heir.contact(), Up: true})
+	}
+	return b, remark, err
+}
+
+// inheritance leaves out commands, which only the new host's operator may allow, and what a token
+// has put in the Body's record against the old host's will.
+func inheritance(old protocol.MemberSummary) (offers, withheld []string) {
+	for _, offer := range old.Offers {
+		switch {
+		case offer == allow.Exec:
+		case old.Consent == nil || old.Consent.Open || slices.Contains(old.Consent.Capabilities, offer):
+			offers = append(offers, offer)
+		default:
+			withheld = append(withheld, offer)
+		}
+	}
+	return offers, withheld
+}
+
+// offer does for a host that is a member already what a join does for a new one.
+func (h *Heir) offer(ctx context.Context, heir, others *client.Client, b Body, change protocol.Offer) error {
+	var id ident.Body
+	if err := id.UnmarshalText([]byte(b.Body)); err != nil || len(change.Add) == 0 {
+		return err
+	}
+	resources, err := host.ResourcesOf(h.Dir, id)
+	if err == nil {
+		err = resources.Allow(func(a *allow.Allowance) error {
+			a.Capabilities = allow.With(a.Capabilities, change.Add...)
+			return nil
+		})
+	}
+	if err == nil {
+		err = heir.Review(ctx)
+	}
+	if err == nil {
+		_, err = others.EditOffers(ctx, change)
+	}
+	return err
+}
+
+func awaitHeir(ctx context.Context, heir *client.Client, name string) error {
+	for {
+		if status, err := heir.Status(ctx); err == nil && status.Majority && status.Host == name {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s has joined, but is not in touch with the Body: %w", name, context.Cause(ctx))
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package coop
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+const inventoryFile = "inventory.json"
+
+// inventory holds what a job needs to know of those that no longer answer.
+type inventory struct {
+	Hosts  map[ident.Key][]string      `json:"hosts"`
+	Bodies map[string]protocol.Summary `json:"bodies"`
+	// Texts gives the program that each Body was last sent, or seen to take up.
+	Texts map[string]string `json:"texts"`
+	// Leaving gives the host that each unfinished Swap meant, whose name may be gone by now.
+	Leaving map[string]ident.Key `json:"leaving"`
+}
+
+func (o *Operator) recall() (inventory, error) {
+	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}}
+	path := filepath.Join(o.dir, inventoryFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return known, nil
+	} else if err != nil {
+		return known, err
+	}
+	if err := json.Unmarshal(text, &known); err != nil {
+		return known, fmt.Errorf("%s: %w", path, err)
+	}
+	return known, nil
+}
+
+// note edits the inventory as it is now. The commands that share a folder take turns.
+func (o *Operator) note(edit func(*inventory)) error {
+	folder, err := os.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	known, err := o.recall()
+	if err != nil {
+		return err
+	}
+	edit(&known)
+	text, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	return write(filepath.Join(o.dir, inventoryFile), text)
+}
+
+// Forget drops Bodies that have ended, or that no longer admit this operator.
+func (o *Operator) Forget(bodies []Body) error {
+	return o.note(func(known *inventory) {
+		for _, b := range bodies {
+			delete(known.Bodies, b.Body)
+			delete(known.Texts, b.Body)
+		}
+	})
+}
