@@ -54,11 +54,10 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		}
 	}
 	for size := r.First; ; size *= waveGrowth {
-		if err := r.check(bodies, changed); err != nil {
-			return fmt.Errorf("stopped with %d Bodies to go, because %w", len(waiting), err)
-		}
-		if len(waiting) == 0 {
-			return t.verdict()
+		if trouble := r.check(bodies, changed); len(waiting) == 0 {
+			return errors.Join(trouble, t.verdict())
+		} else if trouble != nil {
+			return fmt.Errorf("stopped with %d Bodies to go, because %w", len(waiting), trouble)
 		}
 		wave := waiting[:min(size, len(waiting))]
 		waiting, changed = waiting[len(wave):], append(changed, wave...)
