@@ -128,6 +128,12 @@ type Prober interface {
 	Probe(site Site) error
 }
 
+// Shutter is a Processor that can say whether it would pass no value at all, which `bodyline why` reports.
+type Shutter interface {
+	// Shut is given the state that has no key. If there is none, stored is false.
+	Shut(now time.Time, state Value, stored bool) bool
+}
+
 // Instance is one component, built and ready to run.
 type Instance struct {
 	Processor Processor

@@ -165,7 +165,7 @@ func TestThePageSendsOnceForADoubleClickAndMeasuresSlowRates(t *testing.T) {
 		document.getElementsByName("field.value")[0].value = 2;
 		for (const timeStamp of [0, 200]) {
 			form.onsubmit({ preventDefault() {}, timeStamp });
-			while (outcome.textContent !== "Saved") await new Promise((resolve) => setTimeout(resolve));
+			while (!outcome.textContent.startsWith("Saved")) await new Promise((resolve) => setTimeout(resolve));
 		}
 		window.tapped = true;
 	})()`)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -31,6 +33,9 @@ type Glance struct {
 	More    bool              `json:"more,omitempty"`
 	Layouts []handover.Layout `json:"layouts,omitempty"`
 	Timers  []Alarm           `json:"timers,omitempty"`
+	// Taken counts the values that it has consumed, by link, and Passed those that left by its first port.
+	Taken  []uint64 `json:"taken,omitempty"`
+	Passed uint64   `json:"passed,omitempty"`
 }
 
 // Alarm is a timer, and when it is due in Unix nanoseconds as the time stood in Epoch.
@@ -58,6 +63,10 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	}
 	if node.Outbox != None {
 		g.Handed = l.heard[node.Outbox]
+	}
+	g.Taken = slices.Clone(l.Cursors[node.In : node.In+len(l.Graph.Components[c].From)])
+	if len(l.Graph.Components[c].Ports) > 0 {
+		g.Passed = l.Flows[node.Out].Head
 	}
 	switch {
 	case account.Bytes == 0:

@@ -62,13 +62,13 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 	if !status.Majority {
 		return nil, answer, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
 	}
-	hindrances := hindrancesOf(status, b.Links, program)
+	hindrances, now := hindrancesOf(status, b.Links, program), time.Now()
 	for c := range program.Components {
 		name := program.Components[c].Name
 		if glance, looked := answer.Glances[name]; looked {
 			standing := standingOf(program, c, glance, status.View.Clock)
 			standing.Flow = protocol.Flow(answer.Traffic[name])
-			standing.Why = whyValuesStop(standing, &program.Components[c], hindrances[name])
+			standing.Why = whyValuesStop(standing, &program.Components[c], passageOf(program, c, glance, now), hindrances[name])
 			report.Components = append(report.Components, standing)
 		}
 	}
@@ -115,16 +115,8 @@ func readState(instance component.Instance, layouts []handover.Layout, stored []
 	if _, large := blob.Read(stored); large || len(stored) == 0 {
 		return tooLarge, nil
 	}
-	if instance.State == nil {
-		return nil, nil
-	}
-	converter, err := handover.NewConverter(layouts, instance.State)
-	layout, data := handover.Unmark(stored)
-	if err != nil || layout < 0 || layout > len(layouts) {
-		return nil, nil
-	}
-	v, err := converter.Decode(layout, data)
-	if err != nil {
+	v, ok := decodeState(instance, layouts, stored)
+	if !ok {
 		return nil, nil
 	}
 	if instance.Present != nil {
@@ -133,4 +125,17 @@ func readState(instance component.Instance, layouts []handover.Layout, stored []
 		}
 	}
 	return instance.State.AppendJSON(nil, v), present
+}
+
+func decodeState(instance component.Instance, layouts []handover.Layout, stored []byte) (v component.Value, ok bool) {
+	if _, large := blob.Read(stored); large || len(stored) == 0 || instance.State == nil {
+		return v, false
+	}
+	converter, err := handover.NewConverter(layouts, instance.State)
+	layout, data := handover.Unmark(stored)
+	if err != nil || layout < 0 || layout > len(layouts) {
+		return v, false
+	}
+	v, err = converter.Decode(layout, data)
+	return v, err == nil
 }

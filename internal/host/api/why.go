@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -52,31 +54,61 @@ func hindrancesOf(status body.Status, links dials, program *body.Program) map[st
 
 // holdsBack says why a kind passes on fewer values than it takes.
 var holdsBack = map[string]string{
-	"filter":    "its `when` was false",
-	"changed":   "they equalled the one before",
-	"threshold": "they did not change its state",
-	"debounce":  "a newer one came within its `for`",
-	"delay":     "their time has not come",
+	"filter":     "its `when` was false",
+	"changed":    "they equalled the one before",
+	"threshold":  "they did not change its state",
+	"debounce":   "a newer one came within its `for`",
+	"delay":      "their time has not come",
+	"rate_limit": "they were over its `count`",
+	"gate":       "it was shut to them when they came",
+}
+
+// passage is how values fare at one component.
+type passage struct {
+	// held counts those that it took, and did not pass by its main port.
+	held uint64
+	// shut is set if it would pass none now.
+	shut bool
+}
+
+func passageOf(program *body.Program, c int, glance ledger.Glance, now time.Time) (p passage) {
+	spec, instance := &program.Components[c], program.Instances[c]
+	for link, taken := range glance.Taken {
+		if spec.Slot(link) == "" { // The others only steer it.
+			p.held += taken
+		}
+	}
+	p.held -= min(p.held, glance.Passed)
+	shutter, ok := instance.Processor.(component.Shutter)
+	if !ok {
+		return p
+	}
+	if len(glance.State) == 0 {
+		p.shut = shutter.Shut(now, component.Value{}, false)
+	} else if state, ok := decodeState(instance, glance.Layouts, glance.State[0].Value); ok {
+		p.shut = shutter.Shut(now, state, true)
+	}
+	return p
 }
 
 // whyValuesStop works from counts and present state, since the Body keeps no trace of single values.
-func whyValuesStop(s protocol.Standing, spec *shape.Component, hindrances []string) string {
+func whyValuesStop(s protocol.Standing, spec *shape.Component, p passage, hindrances []string) string {
 	reasons, flow := hindrances, s.Flow
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
-	kept := flow.In - min(flow.In, flow.Out+flow.Failed)
+	kept := p.held - min(p.held, flow.Failed)
 	switch {
 	case flow.In+flow.Out+flow.Waiting == 0:
 		add("no value has reached it")
-	case s.Kind == "gate" && s.State == nil:
-		add("its `by` has given no value yet")
-	case s.Kind == "gate" && string(s.State) != "true":
-		add("its `by` last gave %.80s", s.State)
+	case p.shut && s.State == nil:
+		add("it is shut, and its `by` has given no value yet")
+	case p.shut:
+		add("it is shut, because its `by` last gave %.80s", s.State)
 	case s.Kind == "combine" && s.Value == nil:
 		add("a source has given no value yet; it has %.200s", s.State)
 	case kept > 0 && holdsBack[s.Kind] != "":
 		add("it did not pass %s, because %s", values(kept), holdsBack[s.Kind])
-	case flow.Out == 0 && flow.In > flow.Failed && spec.Edge == shape.Inner:
+	case flow.Out == 0 && flow.In > flow.Failed && spec.Edge == shape.Inner && s.Kind != "gate":
 		add("it has taken %s and passed none on", values(flow.In))
 	}
 	if flow.Waiting > 0 {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ const (
 type display struct {
 	Name   string    `json:"name"`
 	Values []showing `json:"values"`
+	// Old is set if the Body may have newer ones.
+	Old bool `json:"old,omitempty"`
 }
 
 // showing is one value as text: a record field by field, and anything else whole.
@@ -62,6 +65,8 @@ type tile struct {
 	typ       *value.Type
 	seen      uint64
 	restUntil time.Time
+	// current is when it last took a value, or was known to lack none.
+	current   time.Time
 	following body.Subscription
 }
 
@@ -133,6 +138,7 @@ func (t *tile) unfollow() {
 }
 
 func (t *tile) take(chunk ledger.Chunk) {
+	t.current = time.Now()
 	t.restUntil = time.Now().Add(time.Duration(len(chunk.Values)) * time.Second / tileBytesPerSecond)
 	t.seen = chunk.Last()
 	chunk = chunk.From(t.seen - min(t.seen, valuesShown) + 1)
@@ -152,7 +158,9 @@ func (t *tile) take(chunk ledger.Chunk) {
 	t.Values = slices.Delete(t.Values, 0, max(0, len(t.Values)-valuesShown))
 }
 
-func (d *displays) shown() []display {
+// shown marks the tiles that have been behind for longer than lag, by the traffic that a majority
+// has vouched for. If that is nil, it marks them all.
+func (d *displays) shown(traffic *protocol.Traffic, lag time.Duration) []display {
 	list := []display{}
 	if d == nil {
 		return list
@@ -160,7 +168,10 @@ func (d *displays) shown() []display {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, t := range d.tiles {
-		list = append(list, display{t.Name, append([]showing{}, t.Values...)})
+		if traffic != nil && traffic.Components[t.Name].Waiting == 0 && traffic.Components[t.Name].Out <= t.seen {
+			t.current = time.Now()
+		}
+		list = append(list, display{t.Name, append([]showing{}, t.Values...), traffic == nil || time.Since(t.current) > lag})
 	}
 	return list
 }
@@ -203,13 +214,13 @@ func sized(bytes int) showing {
 	return showing{Text: fmt.Sprintf("(a value of %s)", humanize.IBytes(uint64(bytes)))}
 }
 
-// plain is JSON as a person would write it: text without quotes, and a dash for nothing.
+// plain is JSON as a person would write it: text without quotes, and words for null and for no text.
 func plain(raw json.RawMessage) string {
-	text := "–"
+	text := "(none)"
 	if len(raw) > 0 && json.Unmarshal(raw, &text) != nil {
 		text = string(raw)
 	}
-	return clip(text)
+	return clip(cmp.Or(text, "(empty)"))
 }
 
 func clip(text string) string {

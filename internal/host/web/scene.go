@@ -135,12 +135,13 @@ func (s *scene) refresh() error {
 	}
 	pace := basePace
 	next := pulse{Layout: s.version, Status: status}
+	var vouched *protocol.Traffic
 	if program != nil {
 		pace += time.Duration(len(program.Components)) * pacePerComponent
-		var traffic *protocol.Traffic
 		if status.Majority {
-			next.Values, traffic = standings(ctx, s.body)
+			next.Values, vouched = standings(ctx, s.body, program)
 		}
+		traffic := vouched
 		if traffic == nil {
 			traffic, _ = api.Traffic(ctx, s.body) // the page does without
 		}
@@ -150,7 +151,7 @@ func (s *scene) refresh() error {
 		}
 	}
 	s.reports.refresh(ctx, s.body, view.Height)
-	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(), s.reports
+	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(vouched, 3*pace), s.reports
 	s.frame.stale = time.Now().Add(pace)
 	s.frame.pulse, err = json.Marshal(next)
 	return err

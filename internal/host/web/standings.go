@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
@@ -18,24 +21,37 @@ import (
 type standing struct {
 	// Text is its value, made here because a browser would round integers above 2^53.
 	Text *string `json:"text,omitempty"`
+	// Remark stands in where there is no one value to show.
+	Remark string `json:"remark,omitempty"`
 	// Due is when its next timer is, in Unix milliseconds.
 	Due int64  `json:"due,omitempty"`
 	Why string `json:"why,omitempty"`
 }
 
 // standings is nil without a majority, so that no old value passes for the present one.
-func standings(ctx context.Context, b *host.Body) (map[string]standing, *protocol.Traffic) {
+func standings(ctx context.Context, b *host.Body, program *body.Program) (map[string]standing, *protocol.Traffic) {
 	values, traffic, err := api.Values(ctx, b, ledger.Look{})
 	if err != nil {
 		return nil, nil
 	}
 	all := map[string]standing{}
+	edges := make(map[string]shape.Edge, len(program.Components))
+	for i := range program.Components {
+		edges[program.Components[i].Name] = program.Components[i].Edge
+	}
 	for _, c := range values.Components {
 		s := standing{Why: c.Why}
-		if c.Kind == "gate" && c.State != nil {
+		switch raw := cmp.Or(string(c.Value), string(c.State)); {
+		case edges[c.Name] == shape.Effect:
+			s.Remark = progress(c) // Its values are its own orders and answers, which mean nothing to a person.
+		case c.Kind == "gate" && c.State != nil:
 			s.Text = new("by: " + plain(c.State)) // A bare true could pass for a value that went through.
-		} else if raw := cmp.Or(string(c.Value), string(c.State)); raw != "" {
+		case raw != "":
 			s.Text = new(spelled(json.RawMessage(raw)))
+		case c.Flow.StateBytes > 0:
+			s.Remark = "has state for each key; see bodyline show " + c.Name
+		case (edges[c.Name] == shape.Input || edges[c.Name] == shape.Source) && c.Flow.In > 0:
+			s.Remark = "too large to show"
 		}
 		if len(c.Timers) > 0 {
 			s.Due = c.Timers[0].Due.UnixMilli()
@@ -45,6 +61,18 @@ func standings(ctx context.Context, b *host.Body) (map[string]standing, *protoco
 		}
 	}
 	return all, traffic
+}
+
+// progress says how an effect is doing, once a value has reached it.
+func progress(effect protocol.Standing) string {
+	if effect.Flow.In+effect.Flow.Waiting == 0 {
+		return ""
+	}
+	done := "nothing left to do"
+	if effect.Flow.Failed > 0 {
+		done += fmt.Sprintf("; %d failed", effect.Flow.Failed)
+	}
+	return clip(cmp.Or(effect.Why, done))
 }
 
 // spelled is plain, with a line for each field of a record.

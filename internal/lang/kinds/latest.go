@@ -2,6 +2,7 @@ package kinds
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
@@ -54,33 +55,63 @@ func buildThreshold(b component.Builder) component.Processor {
 	})
 }
 
+// gate passes values while the latest from another connection lets it.
+type gate struct {
+	control      component.Links
+	when, result *component.Expr
+	start        component.Value
+	started      bool
+	// selective is set if when looks at each value.
+	selective bool
+}
+
 func buildGate(b component.Builder) component.Processor {
-	in, control := valueOf(b.From()), b.Link("by")
-	latest := component.Var{Name: "latest", Type: control.Type}
-	when, result := optionalExpr(b, "when", component.BoolType, in, latest), emitted(b, 0, in, latest)
-	if when == nil && !control.Type.Equal(component.BoolType) {
-		b.Fail("by", "this emits %s, not bool; say when the gate is open, as in when = latest == ...", control.Type)
+	in := valueOf(b.From())
+	g := &gate{control: b.Link("by")}
+	latest := component.Var{Name: "latest", Type: g.control.Type}
+	g.when, g.result = optionalExpr(b, "when", component.BoolType, in, latest), emitted(b, 0, in, latest)
+	if g.when != nil {
+		uses, _ := b.Reads("when", in.Name)
+		g.selective = len(uses) > 0
+	} else if !g.control.Type.Equal(component.BoolType) {
+		b.Fail("by", "this emits %s, not bool; say when the gate is open, as in when = latest == ...", g.control.Type)
 	}
-	start, started := optionalConstant(b, "start", control.Type)
-	b.State(control.Type)
-	b.Latest(control, "by")
-	return component.ProcessFunc(func(ctx component.Context, input int, v component.Value) error {
-		if control.Has(input) {
-			ctx.Store("", v)
-			return nil
-		}
-		latest, known := ctx.Load("")
-		if !known {
-			latest, known = start, started
-		}
-		if !known || when == nil && !latest.Bool() {
-			return nil
-		}
-		if open, err := holds(ctx, when, v, latest); !open {
-			return err
-		}
-		return emit(ctx, result, v, latest)
-	})
+	g.start, g.started = optionalConstant(b, "start", g.control.Type)
+	b.State(g.control.Type)
+	b.Latest(g.control, "by")
+	return g
+}
+
+// admits gives the latest value, and whether anything is left for when to decide.
+func (g *gate) admits(latest component.Value, known bool) (component.Value, bool) {
+	if !known {
+		latest, known = g.start, g.started
+	}
+	return latest, known && (g.when != nil || latest.Bool())
+}
+
+func (g *gate) Process(ctx component.Context, input int, v component.Value) error {
+	if g.control.Has(input) {
+		ctx.Store("", v)
+		return nil
+	}
+	latest, admitted := g.admits(ctx.Load(""))
+	if !admitted {
+		return nil
+	}
+	if open, err := holds(ctx, g.when, v, latest); !open {
+		return err
+	}
+	return emit(ctx, g.result, v, latest)
+}
+
+func (g *gate) Shut(now time.Time, state component.Value, stored bool) bool {
+	latest, admitted := g.admits(state, stored)
+	if !admitted || g.when == nil || g.selective {
+		return !admitted
+	}
+	open, err := g.when.Eval(now, component.Value{}, latest)
+	return err == nil && !open.Bool()
 }
 
 // variable holds one value. It emits it when first deployed, when set, and when asked.

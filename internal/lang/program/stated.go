@@ -62,6 +62,11 @@ func (s *stated) Wake(ctx component.Context, name string, due time.Time) error {
 	return nil
 }
 
+func (s *stated) Shut(now time.Time, state component.Value, stored bool) bool {
+	shutter, ok := s.inner.(component.Shutter)
+	return ok && shutter.Shut(now, state, stored)
+}
+
 type statedContext struct {
 	component.Context
 	*stated

@@ -30,6 +30,15 @@ export function redraw(element, facts, build) {
   element.replaceChildren(...build().filter(Boolean));
 }
 
+// arrange gives an element these children, and never moves the one that has the focus, which would lose it.
+export function arrange(element, children) {
+  for (const child of [...element.children]) if (!children.includes(child)) child.remove();
+  children.forEach((child, i) => {
+    if (child.contains(document.activeElement)) while (element.children[i] !== child) element.children[i].remove();
+    else if (element.children[i] !== child) element.insertBefore(child, element.children[i] ?? null);
+  });
+}
+
 // Neighbours in this order are far apart on the wheel, and none is the red that marks trouble.
 const hues = [215, 38, 150, 290, 185, 325, 80, 255];
 

@@ -1,6 +1,6 @@
 // The household's view: present values and timers, and a control for each input.
 
-import { button, byId, counted, el, redraw, setText, when } from "./dom.js";
+import { arrange, button, byId, counted, el, setText, when } from "./dom.js";
 import { control, deliver, toJSON } from "./send.js";
 
 const few = 12;
@@ -23,20 +23,20 @@ export function showHome(layout, values, allowed) {
   // A card lasts as long as its control does, so that a pulse or a plan takes nothing from a field.
   const keyed = shown.map((c) => [JSON.stringify([c.name, allowed && layout.forms?.[c.form]]), c]);
   cards = new Map(keyed.map(([key, c]) => [key, cards.get(key) ?? card(c.name, allowed && layout.forms?.[c.form])]));
-  redraw(byId("home"), [...cards.keys()], () => [...cards.values()].map(({ element }) => element));
+  arrange(byId("home"), [...cards.values()].map(({ element }) => element));
   for (const [key, c] of keyed) cards.get(key).update(values ? (values[c.name] ?? {}) : { unknown: true });
 }
 
-const told = (standing) => standing && ("text" in standing || standing.due);
+const told = (standing) => standing && ("text" in standing || standing.remark || standing.due);
 
 function card(name, form) {
   const [now, timer, outcome] = [el("p.now"), el("p.quiet"), el("output")];
-  const controls = form ? controlsFor(name, form, (value, event) => event.detail >= 2 || deliver(name, value, event.timeStamp, outcome)) : null;
+  const controls = form ? controlsFor(name, form, (value, event) => deliver(name, value, event.timeStamp, outcome)) : null;
   const element = el("div.card.thing", el("h3", name), now, timer, controls?.element, outcome);
   element.dataset.name = name;
-  const update = ({ text, due, unknown }) => {
-    setText(now, unknown ? "not known just now" : (text ?? "–"));
-    now.classList.toggle("quiet", Boolean(unknown));
+  const update = ({ text, remark, due, unknown }) => {
+    setText(now, unknown ? "not known just now" : (text ?? remark ?? (due ? "" : "no value yet")));
+    now.classList.toggle("quiet", text === undefined);
     setText(timer, due ? `Timer at ${when(due)}` : "");
     controls?.update?.(text);
   };
@@ -51,13 +51,18 @@ function controlsFor(name, form, send) {
     const update = (text) => buttons.forEach((each, i) => each.setAttribute("aria-pressed", text === choices[i][1]));
     return { element: el("div.actions.choices", buttons), update };
   }
-  const field = control(form);
+  const { field, option, read } = control(form);
   field.name = "";
   field.setAttribute("aria-label", name);
-  const element = el("form.submit", field, el("button.plain", "Set"));
+  if (choices) {
+    // A card is made anew when its choices change, and must not then offer one that nobody picked.
+    field.selectedIndex = -1;
+    field.required = !form.optional;
+  }
+  const element = el("form.submit", field, el("button.plain", "Set"), option);
   element.onsubmit = (event) => {
     event.preventDefault();
-    send(toJSON(form, field.value), event);
+    send(read(), event);
   };
   return { element };
 }

@@ -3,19 +3,22 @@
 import { byId, setText } from "./dom.js";
 import { showGraph, showTraffic } from "./graph.js";
 import { showHome } from "./home.js";
-import { showAttention, showDisplays, showMembers, showSilence, showTimeline, showVerdict } from "./panels.js";
+import { showAttention, showDisplays, showMembers, showSilence, showTimeline, showVerdict, showWait } from "./panels.js";
 import { showInputs } from "./send.js";
 import { call, SignedOut, signIn, signOut, stay } from "./session.js";
 
 let layout = null;
 let pulse = null;
+// heard is when the pulse was asked for. It counts as old once the next is overdue by this many milliseconds.
 let heard = 0;
+const overdue = 2500;
 
 async function poll() {
+  const asked = Date.now();
   const response = await call("/v1/page/pulse");
   const next = await response.json();
   if (next.layout !== layout?.version) layout = await (await call("/v1/page/layout")).json();
-  [pulse, heard] = [next, Date.now()];
+  [pulse, heard] = [next, asked];
 
   const name = layout.program || "Bodyline";
   document.title = name;
@@ -35,6 +38,13 @@ async function poll() {
   showTraffic(pulse);
   showTimeline(pulse.events ?? []);
   if (watching && pulse.status.majority) await stay();
+}
+
+// markIfOld does not wait for a poll to fail: that takes long, and a hidden tab makes none.
+function markIfOld() {
+  if (!pulse || Date.now() - heard < pulse.pace + overdue || byId("main").classList.contains("stale")) return;
+  byId("main").classList.add("stale");
+  showWait(pulse.status, heard);
 }
 
 function showSignedOut(reason) {
@@ -69,6 +79,8 @@ byId("sign-out").onclick = async () => {
   showSignedOut("You have signed out.");
   if (!(await signOut())) showSignedOut("This browser has forgotten its token, but the Body could not revoke it. `bodyline token list` shows it.");
 };
+setInterval(markIfOld, 250);
+document.addEventListener("visibilitychange", markIfOld);
 // A link that is pasted into this tab changes only the fragment, which loads nothing.
 addEventListener("hashchange", () => location.reload());
 watch().catch((error) => showSignedOut(error.message));

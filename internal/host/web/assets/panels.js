@@ -47,6 +47,10 @@ export function showVerdict(layout, { status }) {
   else announce(status.survives ? "good" : "warn", "Everything is running", margin);
 }
 
+export function showWait(status, heard) {
+  announce("warn", `Waiting for ${status.host}`, `This is what it knew at ${when(heard)}.`);
+}
+
 // showSilence offers the members that were up when last heard of. The policy lets the page ask no other host.
 export function showSilence(status, heard) {
   if (!status) return announce("bad", "This host is not answering", "Still trying.");
@@ -133,13 +137,14 @@ export function showDisplays(displays) {
   shown.forEach((display, i) => redraw(byId("displays").children[i], display, () => tile(display)));
 }
 
-function tile({ name, values }) {
+function tile({ name, values, old }) {
   const [latest, ...earlier] = [...values].reverse();
   const heading = el("h3", el("bdi", name), latest && el("time", when(latest.time)));
   if (!latest) return [heading, el("p.quiet", "Nothing to show")];
-  if (latest.fields) return [heading, el("dl", latest.fields.flatMap(([field, text]) => [el("dt", field), el("dd", el("bdi", text))]))];
+  const top = [heading, old && el("p.old", "May be out of date")];
+  if (latest.fields) return [...top, el("dl", latest.fields.flatMap(([field, text]) => [el("dt", field), el("dd", el("bdi", text))]))];
   return [
-    heading,
+    ...top,
     el(latest.text.length > 12 ? "p.value" : "p.value.short", el("bdi", latest.text)),
     el("ul.quiet", earlier.map((value) => el("li", el("bdi", value.text)))),
   ];

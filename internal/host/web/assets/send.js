@@ -1,52 +1,62 @@
 // The form that sends a value to an input.
 
-import { byId, el, redraw, setText } from "./dom.js";
-import { call, deadlineIn, Refusal } from "./session.js";
+import { byId, el, redraw, when } from "./dom.js";
+import { call, deadlineIn, Refusal, Unsure } from "./session.js";
 
 const input = byId("input");
-let layout = null;
+// forms has the form of each input, by name.
+let forms = new Map();
 // read returns the form's value as JSON. It is put together as text, so that no digit is rounded.
 let read = null;
 
-export function showInputs(current, allowed) {
-  layout = current;
-  const names = layout.components.filter((component) => "form" in component).map((component) => component.name);
+export function showInputs(layout, allowed) {
+  const before = forms;
+  forms = new Map(layout.components.filter((c) => "form" in c).map((c) => [c.name, layout.forms[c.form]]));
+  const names = [...forms.keys()];
+  const chosen = input.options.length ? input.value : names[0];
   byId("send-part").hidden = !allowed || !names.length;
-  const chosen = input.value;
-  redraw(input, names, () => names.map((name) => new Option(name, name, false, name === chosen)));
-  if (names.length) showForm();
+  redraw(input, names, () => names.map((name) => new Option(name, name)));
+  // What was entered for one input is never offered to another, or as another type.
+  const changed = before.has(chosen) && JSON.stringify(before.get(chosen)) !== JSON.stringify(forms.get(chosen));
+  if (changed || input.value !== chosen) input.value = changed ? "" : chosen;
+  showForm();
+  if (changed) byId("fields").append(el("p.quiet", el("bdi", chosen), forms.has(chosen) ? " now takes another type." : " is no longer an input.", " Choose again."));
 }
 
 function showForm() {
-  const form = layout.forms[layout.components.find((component) => component.name === input.value).form];
+  const form = forms.get(input.value);
   redraw(byId("fields"), [input.value, form], () => {
+    tidy(byId("outcome"));
+    if (!form) return [];
     const fields = form.fields ?? [form];
     const controls = fields.map(control);
-    const texts = () => fields.map((field, i) => toJSON(field, controls[i].value));
-    read = () => (form.fields ? `{${texts().map((text, i) => `${JSON.stringify(fields[i].name)}:${text}`)}}` : texts()[0]);
-    setText(byId("outcome"), "");
-    return fields.map((field, i) => el("label", el("span", field.name ?? "Value"), controls[i]));
+    read = () => (form.fields ? `{${controls.map(({ read }, i) => `${JSON.stringify(fields[i].name)}:${read()}`)}}` : controls[0].read());
+    return controls.flatMap(({ field, option }, i) => [el("label", el("span", fields[i].name ?? "Value"), field), option]);
   });
 }
 
 const hints = { int: "a whole number", float: "a number", string: "text", time: "2027-01-31T18:30:00Z", duration: "90s", bytes: "base64" };
 
-export function control(field) {
-  const choices = field.kind === "bool" ? ["true", "false"] : field.choices;
-  const element = choices
-    ? el("select", field.optional && new Option("(none)", ""), choices.map((choice) => new Option(choice, choice)))
+// control makes a field for a value, and a function that reads it as JSON.
+// Where an empty field could mean either nothing or empty text, an option says which.
+export function control(form) {
+  const choices = form.kind === "bool" ? ["true", "false"] : form.choices;
+  const mayBeEmpty = ["string", "bytes"].includes(form.kind);
+  const field = choices
+    ? el("select", form.optional && new Option("(none)", ""), choices.map((choice) => new Option(choice, choice)))
     : Object.assign(el("input"), {
-        placeholder: (hints[field.kind] ?? `JSON: ${field.type}`) + (field.optional ? ", or nothing" : ""),
-        required: !field.optional && field.kind !== "string",
+        placeholder: (hints[form.kind] ?? `JSON: ${form.type}`) + (form.optional ? ", or nothing" : ""),
+        required: !form.optional && !mayBeEmpty,
         autocomplete: "off",
         autocapitalize: "off",
       });
-  element.name = `field.${field.name ?? "value"}`;
-  return element;
+  field.name = `field.${form.name ?? "value"}`;
+  const empty = form.optional && mayBeEmpty && Object.assign(el("input"), { type: "checkbox" });
+  const read = () => (form.optional && field.value === "" && !empty?.checked ? "null" : toJSON(form, field.value));
+  return { field, option: empty && el("label.option", empty, "Send a blank as empty text"), read };
 }
 
 export function toJSON(field, text) {
-  if (field.optional && text === "") return "null";
   if (["string", "enum", "time", "duration", "bytes"].includes(field.kind)) return JSON.stringify(text);
   try {
     JSON.parse(text);
@@ -65,44 +75,56 @@ async function send(name, value, deadline) {
   try {
     const response = await call(`/v1/send/${encodeURIComponent(name)}?timeout=10s`, { method: "POST", body: value, patience: 25000, deadline });
     const answer = JSON.parse((await response.text()).split("\n")[0]);
-    if (answer.error) throw new Error(answer.error.reason);
+    if (answer.error) throw new Unsure(answer.error.reason);
     return answer;
   } catch (error) {
-    return { outcome: error instanceof Refusal ? "refused" : "unknown", reason: error.message };
+    if (error instanceof Refusal) return { outcome: "refused", reason: error.message };
+    return { outcome: "unknown", reason: error instanceof Unsure ? error.message : "the host did not answer" };
   }
 }
 
 const outcomes = { saved: "Saved", refused: "Refused", lost: "Lost", unknown: "It may or may not have been saved" };
 
-// The host often answers between the halves of a double click, so disabling the button is not
-// enough. The same value again within this many milliseconds is taken for a bounce.
+// The same value again is taken for a bounce while the first is unanswered, or within this many milliseconds.
 const bounce = 500;
-let last = { what: null, at: 0 };
+// taps has the last tap on each input.
+const taps = new Map();
+// "Saved" goes after this many milliseconds, since others may set the value too. A failure stays until the next tap.
+const savedFor = 5000;
 
-function bounced(name, value, at) {
-  const [before, what] = [last, JSON.stringify([name, value])];
-  last = { what, at };
-  return what === before.what && at - before.at < bounce;
+const tidy = (report) => report.querySelectorAll(".good, .bad").forEach((line) => line.remove());
+
+// deliver sends a value that was asked for at a moment, and adds a line to report that says what became of it.
+export async function deliver(name, value, at, report) {
+  const before = taps.get(name);
+  if (before?.value === value && (before.unanswered || at - before.at < bounce)) return void (before.at = at);
+  const tap = { value, at, unanswered: true };
+  taps.set(name, tap);
+
+  const what = el("bdi.quiet", `${value.length > 60 ? `${value.slice(0, 60)}…` : value} to ${name} at ${when(Date.now())}`);
+  const line = el("span", "Sending… ", what);
+  tidy(report);
+  report.append(line);
+  const deadline = deadlineIn(lifetime);
+  const { outcome, reason } = await (latest = latest.then(() => send(name, value, deadline)));
+  tap.unanswered = false;
+  line.className = outcome === "saved" ? "good" : "bad";
+  line.replaceChildren(`${outcomes[outcome]}${reason ? `: ${reason}` : ""} `, what);
+  if (outcome === "saved") setTimeout(() => (line.style.visibility = "hidden"), savedFor); // Removing it would move buttons under a finger.
 }
 
-// deliver sends a value that was asked for at a moment, and says in report what became of it.
-export async function deliver(name, value, at, report) {
-  if (bounced(name, value, at)) return;
-  report.className = "";
-  setText(report, "Sending…");
-  const deadline = deadlineIn(lifetime);
-  const mine = (latest = latest.then(() => send(name, value, deadline)));
-  const { outcome, reason } = await mine;
-  report.className = outcome === "saved" ? "good" : "bad";
-  setText(report, outcomes[outcome] + (reason ? `: ${reason}` : ""));
+// The system may allow a double click longer than a bounce, and a key that is held down repeats later still.
+function refuse(event) {
+  event.preventDefault();
+  event.stopPropagation();
+}
+for (const part of [byId("home"), byId("send")]) {
+  part.addEventListener("click", (event) => event.detail >= 2 && event.target.closest("button") && refuse(event), true);
+  part.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && refuse(event), true);
 }
 
 input.onchange = showForm;
-// The system may allow a double click longer than that.
-byId("submit").onclick = (event) => event.detail < 2;
-byId("send").onsubmit = async (event) => {
+byId("send").onsubmit = (event) => {
   event.preventDefault();
-  byId("submit").disabled = true;
-  await deliver(input.value, read(), event.timeStamp, byId("outcome"));
-  byId("submit").disabled = false;
+  deliver(input.value, read(), event.timeStamp, byId("outcome"));
 };

@@ -8,6 +8,9 @@ const handOver = "continue";
 // Refusal is a failure that is sure to have had no effect.
 export class Refusal extends Error {}
 
+// Unsure is a failure that the host has explained, and that may have had an effect.
+export class Unsure extends Error {}
+
 export class SignedOut extends Refusal {}
 
 // ahead is how far, at least, the host's clock is ahead of this browser's, in milliseconds.
@@ -28,7 +31,7 @@ export async function call(path, { token = localStorage.getItem(slot), patience 
   if (response.status === 401) throw new SignedOut("This browser's sign-in has ended.");
   if (response.ok) return response;
   const { error } = await response.json();
-  throw error.unsure ? new Error(error.reason) : new Refusal(error.reason);
+  throw error.unsure ? new Unsure(error.reason) : new Refusal(error.reason);
 }
 
 function keep(token) {
