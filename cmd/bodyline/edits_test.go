@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -113,5 +114,54 @@ func TestRollingBack(t *testing.T) {
 	values(t, dir, "counts", "101")
 	if succeed(t, "program", "previous", "--dir", dir) != second {
 		t.Error("the rollback cannot be undone")
+	}
+}
+
+func TestARollbackUndoesARenameThatWasTidiedAway(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	first := fetch[bodyline.Versions](t, "program", "--list", "--dir", dir).Versions[0].Version
+	expect(t, 0, "saved", numbers(1, 3), "send", "numbers", "--sender", "meter", "--dir", dir)
+	receiveSums(t, dir, 1, 3)
+	tidied := strings.ReplaceAll(read(t, sums), "numbers", "ticks")
+	succeed(t, "deploy", write(t, "2.hcl", strings.Replace(tidied, `input "ticks" {`, "input \"ticks\" {\nrenamed_from = \"numbers\"\n", 1)), "--dir", dir)
+	succeed(t, "deploy", write(t, "3.hcl", tidied), "--dir", dir)
+	expect(t, 0, "ticks to numbers", "", "rollback", first, "--dir", dir)
+	expect(t, 0, "saved", numbers(1, 4), "send", "numbers", "--sender", "meter", "--dir", dir)
+	receiveSums(t, dir, 4, 4)
+}
+
+func TestATapEndsWithItsConnection(t *testing.T) {
+	t.Parallel()
+	const clean = `map "clean" {; from = in; to = value;};output "out" { from = clean }`
+	for name, edited := range map[string]string{
+		"rewired":  `map "clean" {; from = in; to = value;};map "more" {; from = clean; to = value;};output "out" { from = more }`,
+		"replaced": `map "raw" {; renamed_from = "clean"; from = in; to = value;};` + strings.Replace(clean, "= in", "= raw", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, _ := alone(t)
+			deploy := func(source string) {
+				succeed(t, "deploy", write(t, "p.hcl", strings.ReplaceAll(`input "in" { type = int };`+source, ";", "\n")), "--dir", dir)
+			}
+			deploy(clean)
+			c, err := bodyline.Connect(bodyline.Options{Dir: dir})
+			must(t, err)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			tap, err := c.Tap(ctx, "clean", "out", bodyline.ReceiverOptions{})
+			must(t, err)
+			deploy(strings.Replace(clean, "to = value", "to = value + 1", 1))
+			expect(t, 0, "saved", "1\n", "send", "in", "--dir", dir)
+			if d, err := tap.Next(ctx); err != nil || string(d.Value) != "2" {
+				t.Fatalf("after a plain edit, the tap gave %s: %v", d.Value, err)
+			}
+			deploy(edited)
+			expect(t, 0, "saved", numbers(2, 4), "send", "in", "--dir", dir)
+			if d, err := tap.Next(ctx); err == nil || !strings.Contains(err.Error(), "a deploy") {
+				t.Fatalf("the tap gave %s: %v", d.Value, err)
+			}
+		})
 	}
 }

@@ -13,6 +13,8 @@ Every deploy updates them. The deploying host asks for it, and puts the matching
 **What failed.** An id for each component would have to be stored with each program, for all 10,000, and could not be part of its hash. Differences by
 name are as exact, and mostly empty.
 
+The first fix passed its test, but the tester's script still failed: the test asked the ledger for the lineage itself, and no host did. The request is now made, and an end-to-end test covers it.
+
 **Cost.** Programs that were replaced before format 3 have no lineage, and are still matched by attributes.
 
-**Test.** `TestRenamesAndRollbacksChangeNoOutput`, which failed before.
+**Test.** `TestRenamesAndRollbacksChangeNoOutput` and `TestARollbackUndoesARenameThatWasTidiedAway`, which failed before.

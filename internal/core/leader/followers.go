@@ -36,14 +36,15 @@ func (l *Leader) resolve(f *feed) {
 
 func (l *Leader) tryFollow(f *feed) (refusal string) {
 	graph, follow := l.saved.Graph, f.follow
-	if f.stream = graph.Port(follow.Component, follow.Port); follow.Outbox {
-		f.stream = graph.Outbox(follow.Component)
-	}
-	switch {
+	switch f.stream = follow.Name().In(graph); {
 	case f.stream == ledger.None:
 		return "the program has no such stream from " + follow.Component
 	case graph.Streams[f.stream].Type != follow.Type:
 		return "a deploy changed the type of " + follow.Component
+	case follow.Stream != 0 && l.saved.Flows[f.stream].ID != follow.Stream:
+		return "a deploy replaced " + follow.Component
+	case follow.To != "" && !graph.Reads(follow.To, f.stream):
+		return "a deploy removed the connection from " + follow.Component + " to " + follow.To
 	case follow.Reader != 0 && l.saved.Flows[f.stream].Reader != follow.Reader:
 		return "another reader has taken over " + follow.Component
 	}

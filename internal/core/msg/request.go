@@ -98,8 +98,17 @@ type Follow struct {
 	// Type is the text of the type that the follower decodes. If a deploy changes it, the
 	// subscription fails with Closed. It is empty for the error stream.
 	Type string
+	// Stream, unless 0, is the identity of the stream in which Next counts. To, unless empty, names a component
+	// that reads it. The subscription fails with Closed once a deploy makes either untrue.
+	Stream uint64 `json:",omitempty"`
+	To     string `json:",omitempty"`
 	// Glance has a large value delivered as its blob.Ref, and not fetched. Only the host itself can ask that.
 	Glance bool `json:"-"`
+}
+
+// Name is what the Follow calls its stream.
+func (f Follow) Name() ledger.StreamName {
+	return ledger.StreamName{Component: f.Component, Port: f.Port, Outbox: f.Outbox}
 }
 
 // Subscription is a running Follow. Only a bounded number of bytes are delivered ahead of Done.

@@ -25,6 +25,10 @@ type Question struct {
 	// Versions lists the programs that are kept, and Program asks for one of them.
 	Versions bool       `json:"versions,omitempty"`
 	Program  ident.Hash `json:"program,omitzero"`
+	// Lineage asks what has become of a kept program's components.
+	Lineage ident.Hash `json:"lineage,omitzero"`
+	// Stream asks for the identity of a stream.
+	Stream *ledger.StreamName `json:"stream,omitempty"`
 }
 
 // Answer is a report on saved state.
@@ -37,7 +41,8 @@ type Answer struct {
 	Losses  []ledger.Loss             `json:"losses,omitempty"`
 	Doubts  []ledger.Doubt            `json:"doubts,omitempty"`
 	Pending map[string]ledger.Pending `json:"pending,omitempty"`
-	// Glances answers a Look at the program LookedAt.
+	// Glances and Lineage hold for the program LookedAt.
+	Lineage  *shape.Lineage           `json:"lineage,omitempty"`
 	Glances  map[string]ledger.Glance `json:"glances,omitempty"`
 	LookedAt ident.Hash               `json:"looked_at,omitzero"`
 	// Troubles comes with Losses.
@@ -49,6 +54,8 @@ type Answer struct {
 	Versions    []ledger.Version          `json:"versions,omitempty"`
 	// Program is a shape.Program in JSON, or is empty if it is not kept.
 	Program []byte `json:"program,omitempty"`
+	// Stream is 0 if there is none of that name.
+	Stream uint64 `json:"stream,omitempty"`
 }
 
 const (
@@ -82,6 +89,14 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if !q.Program.IsZero() {
 		answer.Program = saved.SourceOf(q.Program)
+	}
+	if !q.Lineage.IsZero() {
+		answer.Lineage, answer.LookedAt = saved.LineageOf(q.Lineage), saved.Graph.Hash
+	}
+	if q.Stream != nil {
+		if stream := q.Stream.In(saved.Graph); stream != ledger.None {
+			answer.Stream = saved.Flows[stream].ID
+		}
 	}
 	if q.Preview != nil {
 		answer.Changes, err = saved.Preview(q.Preview)

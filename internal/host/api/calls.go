@@ -153,8 +153,13 @@ func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow,
 }
 
 // fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
-// move to another member before its first.
+// move to another member before its first. The numbers are those of one stream, whatever later gets its name.
 func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (*body.Follow, error) {
+	answer, err := ask(ctx, b, body.Question{Stream: new(follow.Name()), Current: true})
+	if err != nil {
+		return nil, err
+	}
+	follow.Stream = answer.Stream
 	next, err := onLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
 	if err != nil {
 		return nil, err
@@ -182,7 +187,7 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*bod
 	}
 	source := &program.Components[reader.From[i].Component]
 	port := source.Ports[reader.From[i].Port]
-	return fromNow(ctx, b, body.Follow{Component: source.Name, Port: port.Name, Type: port.Type})
+	return fromNow(ctx, b, body.Follow{Component: source.Name, Port: port.Name, Type: port.Type, To: reader.Name})
 }
 
 // sources names the ports that a component reads, as a program would.

@@ -64,32 +64,36 @@ func (s *Server) deploy(r *Request) (any, error) {
 }
 
 func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*protocol.Deployment, error) {
-	asWritten := true
-	if request.Version != "" {
-		if request.Source != "" {
-			return nil, protocol.Errorf(protocol.Invalid, "give source or version, not both")
-		}
-		kept, err := keptProgram(r, request.Version)
-		if err != nil {
-			return nil, err
-		}
-		request.Filename, request.Source, request.Files, asWritten = kept.Filename, kept.Source, kept.Files, kept.AsWritten
+	if request.Version == "" {
+		return s.deployText(r, request, true, ident.Hash{})
 	}
-	return s.deployText(r, request, asWritten)
+	if request.Source != "" {
+		return nil, protocol.Errorf(protocol.Invalid, "give source or version, not both")
+	}
+	version, stale, err := keptVersion(r, request.Version)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := textOf(r, version, stale)
+	if err != nil {
+		return nil, err
+	}
+	request.Filename, request.Source, request.Files = kept.Filename, kept.Source, kept.Files
+	return s.deployText(r, request, kept.AsWritten, version.Hash)
 }
 
-// deployText deploys a program. It starts again if this host's program turns out to be behind.
-func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool) (*protocol.Deployment, error) {
+// deployText deploys a program, which in a rollback is the kept one named back. It starts again if this host's program turns out to be behind.
+func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool, back ident.Hash) (*protocol.Deployment, error) {
 	checked, err := s.compile(r.Context(), request, asWritten)
 	if err != nil {
 		return nil, err
 	}
 	for {
-		if checked, err = s.withEdit(r, *checked, request.Version != ""); err != nil {
-			return nil, err
+		var report *protocol.Deployment
+		if checked, err = s.withEdit(r, *checked, back); err == nil {
+			report, err = deployChecked(r, checked, request)
 		}
-		report, err := deployChecked(r, checked, request)
-		if err == nil || asFailure(err).Reason != ledger.ErrOvertaken.Reason {
+		if err == nil || checked == nil || asFailure(err).Reason != ledger.ErrOvertaken.Reason {
 			return report, err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), catchUp)
@@ -100,20 +104,31 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 	}
 }
 
-// withEdit adds to a program what becomes of the state of the deployed one.
-func (s *Server) withEdit(r *Request, next shape.Program, back bool) (*shape.Program, error) {
+// withEdit adds to a program what becomes of the state of the deployed one. It returns the program
+// also if it finds that another has been deployed since.
+func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*shape.Program, error) {
 	if next.Edit = new(shape.Edit); r.Body.View().Program.IsZero() {
 		return &next, nil
 	}
 	running, err := deployed(r.Context(), r.Body)
-	if err == nil {
-		err = s.intakes.programs.Acquire(r.Context(), 1)
-	}
 	if err != nil {
 		return nil, err
 	}
+	from := program.Deployed{Components: running.Components, Instances: running.Instances}
+	if next.Edit.From = running.Hash; !back.IsZero() {
+		answer, err := ask(r.Context(), r.Body, body.Question{Lineage: back})
+		if err != nil {
+			return nil, err
+		} else if answer.LookedAt != running.Hash {
+			return &next, protocol.Errorf(body.Rejected, "%s", ledger.ErrOvertaken.Reason)
+		}
+		from.Since = answer.Lineage
+	}
+	if err := s.intakes.programs.Acquire(r.Context(), 1); err != nil {
+		return nil, err
+	}
 	defer s.intakes.programs.Release(1)
-	if next.Edit, err = (program.Deployed{Components: running.Components, Instances: running.Instances}).Edit(&next, s.registry, back); err != nil {
+	if next.Edit, err = from.Edit(&next, s.registry, !back.IsZero()); err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
 	}
 	next.Edit.From = running.Hash

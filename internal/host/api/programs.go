@@ -47,24 +47,33 @@ func findVersion(kept []ledger.Version, name string) (ledger.Version, error) {
 }
 
 func keptProgram(r *Request, name string) (*protocol.Program, error) {
+	kept, stale, err := keptVersion(r, name)
+	if err != nil {
+		return nil, err
+	}
+	return textOf(r, kept, stale)
+}
+
+func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err error) {
 	// A rollback builds on the answer. The barrier shows that the leader who gives it has not been deposed.
 	if name == protocol.Previous {
 		if _, err := submit(r.Context(), r.Body, ledger.Command{Barrier: &struct{}{}}); err != nil {
-			return nil, withDoubt(err, false)
+			return kept, false, withDoubt(err, false)
 		}
 	}
 	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == protocol.Previous})
 	if err != nil {
-		return nil, err
+		return kept, false, err
 	}
-	stale := answer.Own
-	kept, err := findVersion(answer.Versions, name)
-	if err != nil && stale {
-		return nil, protocol.Errorf(body.Unavailable, "this host reaches no majority, and as far as it knows: %v", err)
-	} else if err != nil {
-		return nil, err
+	if kept, err = findVersion(answer.Versions, name); err != nil && answer.Own {
+		err = protocol.Errorf(body.Unavailable, "this host reaches no majority, and as far as it knows: %v", err)
 	}
-	if answer, err = ask(r.Context(), r.Body, body.Question{Program: kept.Hash}); err != nil {
+	return kept, answer.Own, err
+}
+
+func textOf(r *Request, kept ledger.Version, stale bool) (*protocol.Program, error) {
+	answer, err := ask(r.Context(), r.Body, body.Question{Program: kept.Hash})
+	if err != nil {
 		return nil, err
 	} else if len(answer.Program) == 0 {
 		return nil, protocol.Errorf(body.Rejected, "the Body no longer keeps the program %s", kept.Hash.Short())
