@@ -2,6 +2,7 @@ package component
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -24,7 +25,8 @@ type Codec[T any] struct{ *mapping }
 //	[]E, map[string]E, *E                              list, map and optional of E
 //	struct                                             a record of its exported fields
 //
-// A field is named by its json tag, or else by its name in snake case.
+// A field is named by its json tag, or else by its name in snake case. An embedded struct is a field too, unless its
+// name is unexported and it has no tag: its fields then count as the outer one's. A struct with only hidden fields is refused.
 func CodecOf[T any]() (Codec[T], error) {
 	goType := reflect.TypeFor[T]()
 	if known, ok := mappings.Load(goType); ok {
@@ -60,7 +62,7 @@ func (c Codec[T]) Decode(v Value) (item T) {
 type mapping struct {
 	of     *Type
 	parts  []*mapping // the element, or the fields in the record's order
-	fields []int      // each field's position in the struct
+	fields [][]int    // each field's index in the struct
 }
 
 var (
@@ -108,18 +110,42 @@ func mappingOf(goType reflect.Type, enclosing []reflect.Type) (*mapping, error) 
 	return &mapping{of: wrap(elem.of), parts: []*mapping{elem}}, nil
 }
 
+// savedFields lists a struct's fields that have a place in its record.
+func savedFields(goType reflect.Type) (saved []reflect.StructField, err error) {
+	opened, hidden := map[string]bool{"[]": true}, false
+	for _, field := range reflect.VisibleFields(goType) {
+		switch tag, embeds := tagOf(field), field.Anonymous && !field.IsExported(); {
+		case tag == "-" || !opened[fmt.Sprint(field.Index[:len(field.Index)-1])]:
+		case embeds && field.Type.Kind() == reflect.Pointer:
+			return nil, fmt.Errorf("the embedded %s cannot be set; export it, or embed it without the pointer", field.Type)
+		case embeds && field.Type.Kind() == reflect.Struct && tag == "":
+			opened[fmt.Sprint(field.Index)] = true
+		case field.IsExported() || embeds && field.Type.Kind() == reflect.Struct:
+			saved = append(saved, field)
+		default:
+			hidden = true
+		}
+	}
+	if hidden && len(saved) == 0 {
+		return nil, fmt.Errorf(`%s has no exported field, so nothing of it would be kept; to leave it out, tag it json:"-"`, goType)
+	}
+	return saved, nil
+}
+
+func tagOf(field reflect.StructField) string {
+	name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+	return name
+}
+
 func structMapping(goType reflect.Type, enclosing []reflect.Type) (*mapping, error) {
+	saved, err := savedFields(goType)
+	if err != nil {
+		return nil, err
+	}
 	var fields []Field
-	parts, positions := map[string]*mapping{}, map[string]int{}
-	for i := range goType.NumField() {
-		field := goType.Field(i)
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		if !field.IsExported() || name == "-" {
-			continue
-		}
-		if name == "" {
-			name = strings.ToLower(wordStart.ReplaceAllString(field.Name, "${1}_$2"))
-		}
+	parts, positions := map[string]*mapping{}, map[string][]int{}
+	for _, field := range saved {
+		name := cmp.Or(tagOf(field), strings.ToLower(wordStart.ReplaceAllString(field.Name, "${1}_$2")))
 		if parts[name] != nil {
 			return nil, fmt.Errorf("two fields are named %q", name)
 		}
@@ -127,7 +153,7 @@ func structMapping(goType reflect.Type, enclosing []reflect.Type) (*mapping, err
 		if err != nil {
 			return nil, value.AtField(name, err)
 		}
-		parts[name], positions[name] = part, i
+		parts[name], positions[name] = part, field.Index
 		fields = append(fields, Field{Name: name, Type: part.of})
 	}
 	m := &mapping{of: RecordOf(fields...)}
@@ -162,7 +188,7 @@ func (m *mapping) encode(from reflect.Value) (Value, error) {
 		items, err := encodeEach(from.Len(), func(i int) (Value, error) { return m.parts[0].encode(from.Index(i)) })
 		return List(items...), err
 	case value.KindRecord:
-		fields, err := encodeEach(len(m.parts), func(i int) (Value, error) { return m.parts[i].encode(from.Field(m.fields[i])) })
+		fields, err := encodeEach(len(m.parts), func(i int) (Value, error) { return m.parts[i].encode(from.FieldByIndex(m.fields[i])) })
 		return Record(fields...), err
 	}
 	entries := make(map[string]Value, from.Len())
@@ -224,7 +250,7 @@ func (m *mapping) decode(v Value, into reflect.Value) {
 		}
 	case value.KindRecord:
 		for i, field := range v.Items() {
-			m.parts[i].decode(field, into.Field(m.fields[i]))
+			m.parts[i].decode(field, into.FieldByIndex(m.fields[i]))
 		}
 	case value.KindMap:
 		into.Set(reflect.MakeMapWithSize(into.Type(), v.Len()))

@@ -25,6 +25,8 @@ type Part struct {
 	// Busy is set if values were queued for it, and Timed if it had timers.
 	Busy  bool `json:"busy,omitempty"`
 	Timed bool `json:"timed,omitempty"`
+	// Waits lists the inputs that values were queued on.
+	Waits []int `json:"waits,omitempty"`
 	// Queued has, by input, the Fingerprints of the values that were queued, if they stem from keys.
 	Queued map[int][]uint64 `json:"queued,omitempty"`
 	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
@@ -53,6 +55,8 @@ type Prime struct {
 	Input int `json:"input"`
 	// Acts lets the value have consequences. Otherwise the component only remembers it.
 	Acts bool `json:"acts,omitempty"`
+	// Kept is set if the slot has followed this connection, and so can be left to values that are on their way.
+	Kept bool `json:"kept,omitempty"`
 }
 
 // Change is a deploy, as far as planning needs it.
@@ -213,7 +217,7 @@ func (p *planner) primes(c int) (primes []Prime) {
 		}
 		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
 		if acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || p.mayLack(p.Was[c])) {
-			primes = append(primes, Prime{Input: input, Acts: acts})
+			primes = append(primes, Prime{Input: input, Acts: acts, Kept: p.exact() && !fresh[input] && !p.mayLack(p.Was[c])})
 		}
 	}
 	return primes

@@ -126,6 +126,10 @@ func (p *Primer) read(ctx component.Context, c, input int) present {
 func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered, acts []delivery) {
 	var last []delivery
 	for _, prime := range primes {
+		// The present value would come ahead of older ones, and steer those that wait between them.
+		if prime.Kept && p.onTheirWay(c, prime.Input) {
+			continue
+		}
 		got := p.read(ctx, c, prime.Input)
 		acting := prime.Acts && got.is == component.Lasting
 		if p.Components[c].Slot(prime.Input) == "" {
@@ -148,6 +152,21 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 		}
 	}
 	return remembered, append(last, acts...)
+}
+
+// onTheirWay reports whether values were queued between an input and where its present value stems from.
+func (p *Primer) onTheirWay(c, input int) bool {
+	seen := map[int]bool{}
+	var waits func(from int) bool
+	waits = func(from int) bool {
+		part := p.part(from)
+		if part == nil || seen[from] || !part.New && p.Components[from].Presents {
+			return false
+		}
+		seen[from] = true
+		return part.Busy || slices.ContainsFunc(p.Components[from].From, func(link shape.Link) bool { return waits(link.Component) })
+	}
+	return slices.Contains(p.part(c).Waits, input) || waits(p.Components[c].From[input].Component)
 }
 
 func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {

@@ -30,7 +30,7 @@ func (b *Metadata) applyAcks(acks Acks) (result Result, _ *Rejection) {
 	}
 	acks.Each(func(at int, ack Ack) {
 		// Only its own host confirms an effect's actions, and with a command.
-		stream := b.Graph.Outbox(ack.Component)
+		stream := b.readBy(ack.Component, ack.Reader)
 		if stream == None || b.isEffect(stream) || ack.Reader == 0 || ack.Reader != b.Flows[stream].Reader || ack.Seq > b.Flows[stream].Head {
 			result.Refused = append(result.Refused, at)
 		} else {

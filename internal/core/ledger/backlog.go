@@ -34,7 +34,9 @@ type stock struct {
 	// Lost holds the last value of each Ref whose blob was given up.
 	Lost []uint64 `json:"l,omitempty"`
 	// Doubted has the size of each value in doubt, and doubtedBytes their sum.
-	Doubted      map[uint64]int64 `json:"d,omitempty"`
+	Doubted map[uint64]int64 `json:"d,omitempty"`
+	// Attempts has the first of each, so that a retry keeps its token.
+	Attempts     map[uint64]Attempt `json:"attempts,omitempty"`
 	doubtedBytes int64
 
 	recent chunks
@@ -221,6 +223,20 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 	}
 	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), value)
 	l.stocks[stream].countDoubt(seq, value)
+	if l.View.Mended() {
+		l.stocks[stream].noteAttempt(found[0])
+	}
+}
+
+// noteAttempt keeps what the token of a chunk's first value is made from.
+func (s *stock) noteAttempt(chunk Chunk) {
+	if s.Attempts == nil {
+		s.Attempts = map[uint64]Attempt{}
+	}
+	for _, origin := range chunk.Runs() {
+		s.Attempts[chunk.First] = origin.FirstAttempt(Attempt{Epoch: chunk.Epoch, Seq: chunk.First})
+		return
+	}
 }
 
 func (l *Ledger) forgetDoubt(stream int, seq uint64) {
@@ -228,6 +244,7 @@ func (l *Ledger) forgetDoubt(stream int, seq uint64) {
 	s := &l.stocks[stream]
 	s.doubtedBytes -= s.Doubted[seq]
 	delete(s.Doubted, seq)
+	delete(s.Attempts, seq)
 }
 
 func (s *stock) countDoubt(seq uint64, packed []byte) {
@@ -269,6 +286,9 @@ func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
 func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
 	if chunk.Values = l.doubtValue(stream, seq); len(chunk.Values) == 0 {
 		chunk.Values = wire.AppendBytes(nil, "")
+	}
+	if first, known := l.stocks[stream].Attempts[seq]; known {
+		chunk.Origins = AppendRun(nil, 1, &Origin{Time: chunk.Time, Now: chunk.Time, Seq: retrySeq, Tie: first.Epoch, Depth: first.Seq})
 	}
 	l.addChunk(stream, chunk, nil)
 }

@@ -86,7 +86,10 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		part, node := plan[c], k.graph.Nodes[c]
 		for edge := range node.edges {
 			old := k.edges[edge]
-			part.Busy = part.Busy || old != None && l.Cursors[old] < l.Flows[l.Graph.Edges[old].Stream].Head
+			waits := old != None && l.Cursors[old] < l.Flows[l.Graph.Edges[old].Stream].Head
+			if part.Busy = part.Busy || waits; waits && k.edit.Exact {
+				part.Waits = append(part.Waits, edge-node.In)
+			}
 		}
 		old := k.states[c]
 		if old == None {

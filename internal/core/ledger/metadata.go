@@ -98,6 +98,8 @@ type Flow struct {
 	Reader  uint64 `json:"r,omitempty"`
 	Acked   uint64 `json:"a,omitempty"`
 	Claimed uint64 `json:"c,omitempty"`
+	// OpenedAs is the name under which an output's Reader opened it.
+	OpenedAs string `json:"o,omitempty"`
 	// Dropped is the last value that an outbox has let go, read or not, for its age or bulk or under an earlier keep.
 	Dropped uint64 `json:"x,omitempty"`
 	// Reused is the first number that a reader may know for another value. It counts until Acked reaches it.

@@ -18,6 +18,8 @@ import (
 type Origin struct {
 	// Time is when that was saved, or due. Now is the time that components see, and has no part in the order.
 	Time, Now int64
+	// Fresh is how long after Time a clock has said this of the present. What stems from that ages only from then.
+	Fresh int64
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
 	// Seq is the value's number in its inbox, TimerSeq or BeginSeq. Tie orders timers.
 	Seq int64
@@ -32,6 +34,26 @@ const (
 	BeginSeq = -2
 	TimerSeq = -1
 )
+
+// retrySeq marks a value that was put back in an effect's outbox. Tie and Depth then give its FirstAttempt.
+const retrySeq = -3
+
+// Attempt is the place in an effect's outbox from which a value's token is made.
+type Attempt struct {
+	Epoch uint64 `json:"epoch"`
+	Seq   uint64 `json:"seq"`
+}
+
+// FirstAttempt returns the place that a value first had, if it now has this one.
+func (o *Origin) FirstAttempt(now Attempt) Attempt {
+	if o.Seq == retrySeq {
+		return Attempt{Epoch: o.Tie, Seq: o.Depth}
+	}
+	return now
+}
+
+// Born is the time from which a value's age counts.
+func (o *Origin) Born() int64 { return o.Time + o.Fresh }
 
 // maxPathBytes is twenty forks. Later ones are ordered by their connections.
 const maxPathBytes = 120
@@ -80,7 +102,7 @@ func (o Origin) After(n uint64) Origin {
 }
 
 // Coarse leaves only the times.
-func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now} }
+func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh} }
 
 // Corrected is Clock.Corrected.
 func (o Origin) Corrected(clock *Clock, epoch uint64) Origin {
@@ -90,7 +112,8 @@ func (o Origin) Corrected(clock *Clock, epoch uint64) Origin {
 
 // Append encodes the origin.
 func (o *Origin) Append(dst []byte) []byte {
-	if dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, o.Time), o.Now-o.Time), o.Seq); o.Seq == 0 {
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, o.Time), o.Now-o.Time), o.Fresh)
+	if dst = wire.AppendInt(dst, o.Seq); o.Seq == 0 {
 		return dst
 	}
 	return wire.AppendBytes(wire.AppendUints(dst, o.Tie, o.Depth), o.Path)
@@ -99,7 +122,7 @@ func (o *Origin) Append(dst []byte) []byte {
 // ReadOrigin decodes what Append wrote.
 func ReadOrigin(r *wire.Reader) (o Origin) {
 	o.Time = r.Int()
-	if o.Now, o.Seq = o.Time+r.Int(), r.Int(); o.Seq != 0 {
+	if o.Now, o.Fresh, o.Seq = o.Time+r.Int(), r.Int(), r.Int(); o.Seq != 0 {
 		o.Tie, o.Depth, o.Path = r.Uint(), r.Uint(), string(r.Bytes())
 	}
 	return o

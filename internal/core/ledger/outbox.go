@@ -24,7 +24,9 @@ func (b *Metadata) openReader(open *OpenReader) (Result, *Rejection) {
 		}
 		flow.Acked = max(flow.Acked, *open.After)
 	}
-	flow.Reader = open.Reader
+	if flow.Reader = open.Reader; b.View.Mended() {
+		flow.OpenedAs = open.Output
+	}
 	return Result{Cursor: flow.Acked}, nil
 }
 
@@ -32,9 +34,23 @@ func (b *Metadata) isEffect(outbox int) bool {
 	return outbox != ErrorStream && b.Graph.Components[b.Graph.Streams[outbox].Owner].Edge == shape.Effect
 }
 
+// readBy returns the outbox of a name, or else of the output that has that one's reader and has since been renamed.
+func (b *Metadata) readBy(component string, reader uint64) int {
+	named := b.Graph.Outbox(component)
+	if reader == 0 || named != None && b.Flows[named].Reader == reader || !b.View.Mended() {
+		return named
+	}
+	for stream := range b.Flows {
+		if b.Flows[stream].Reader == reader && b.Flows[stream].OpenedAs == component {
+			return stream
+		}
+	}
+	return named
+}
+
 // heldBy returns a component's outbox if reader is the one that holds it.
 func (b *Metadata) heldBy(component string, reader uint64) (int, *Rejection) {
-	stream := b.Graph.Outbox(component)
+	stream := b.readBy(component, reader)
 	if stream == None || reader == 0 || b.Flows[stream].Reader != reader {
 		return None, reject(Superseded, "another reader has taken over %s", component)
 	}

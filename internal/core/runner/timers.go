@@ -115,7 +115,9 @@ func (u *unit) ringOf(t *timer, last, next *ledger.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	origin.Lower(*next)
-	origin.Now = now
+	if origin.Now = now; u.live && !u.instance.Paced {
+		origin.Fresh = now - origin.Time
+	}
 	return ring{t.name, t.due, t.firesAt, origin}
 }
 

@@ -65,6 +65,8 @@ type Component struct {
 	// State fingerprints the layout and meaning of saved state and timers, and is empty if
 	// there are none. A deploy keeps them while Kind and State stay the same, or its Edit converts them.
 	State string `json:"state,omitempty"`
+	// StateType is that of a custom kind's state, which a build with the kind's next version cannot work out.
+	StateType string `json:"state_type,omitempty"`
 	// Config fingerprints everything that the component was built from.
 	Config string `json:"config,omitempty"`
 

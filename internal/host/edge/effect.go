@@ -84,6 +84,7 @@ type effect struct {
 type task struct {
 	// epoch is that of the step that handed the value, and handed is when what it stems from was saved.
 	seq, epoch uint64
+	first      ledger.Attempt
 	handed     int64
 	value      []byte
 	// release is set on the last value of a chunk, and makes room for another.
@@ -162,12 +163,13 @@ func (f *effect) delivered(chunk ledger.Chunk) {
 		return
 	}
 	f.following.succeeded()
-	seq, saved := chunk.First, make([]int64, 0, chunk.Count)
+	seq, origins := chunk.First, make([]*ledger.Origin, 0, chunk.Count)
 	for count, origin := range chunk.Runs() {
-		saved = append(saved, slices.Repeat([]int64{origin.Now}, count)...)
+		origins = append(origins, slices.Repeat([]*ledger.Origin{&origin}, count)...)
 	}
 	for value := range wire.Each(chunk.Values) {
-		t := task{seq: seq, epoch: chunk.Epoch, handed: saved[seq-chunk.First], value: value}
+		origin := origins[seq-chunk.First]
+		t := task{seq: seq, epoch: chunk.Epoch, first: origin.FirstAttempt(ledger.Attempt{Epoch: chunk.Epoch, Seq: seq}), handed: origin.Born(), value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {

@@ -206,7 +206,7 @@ func (r *round) lease() error {
 
 // token names a value for all time. Its time would not do for the epoch: stored chunks merge and share one.
 func (r *round) token(t task) string {
-	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), cmp.Or(r.Origin, r.shape.Name), t.epoch, t.seq)).String()[:32]
+	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), cmp.Or(r.Origin, r.shape.Name), t.first.Epoch, t.first.Seq)).String()[:32]
 }
 
 func (r *round) succeeded(t task, results []component.Value) outcome {

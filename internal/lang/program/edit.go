@@ -54,7 +54,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		stays[old] = true
 		after := &next.Components[c]
 		e := editor{
-			outline: o, before: &from.Components[old], after: after, running: &from.Instances[old], back: back,
+			outline: o, before: &from.Components[old], after: after, running: from.instance(old), back: back,
 			sources: func() map[string]string { return from.slotSources(next.Components, was, c) },
 			built: sync.OnceValue(func() *declaration {
 				fresh := declared()[after.Name].again()
@@ -79,6 +79,16 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	return edit, o.mistakes.tidy()
 }
 
+// instance stands in for a component that this host cannot build, as far as the program tells of its state.
+func (from Deployed) instance(c int) *component.Instance {
+	if from.Instances[c].Err != nil {
+		if state, err := value.ParseType(from.Components[c].StateType); err == nil {
+			return &component.Instance{State: state, Slots: from.Components[c].Slots}
+		}
+	}
+	return &from.Instances[c]
+}
+
 // formerLink names a link as the deployed program did.
 func (o *outline) formerLink(l link) link {
 	if name := o.formerNames[l.from.Name]; name != "" {
@@ -94,7 +104,7 @@ func (from Deployed) slotSources(after []shape.Component, was []int, c int) map[
 		port string
 	}
 	old, held := was[c], map[connection][]string{}
-	for input, slot := range from.Instances[old].Slots {
+	for input, slot := range from.instance(old).Slots {
 		if link := from.Components[old].From[input]; slot != "" {
 			read := connection{link.Component, from.Components[link.Component].Ports[link.Port].Name}
 			held[read] = append(held[read], slot)
@@ -134,6 +144,8 @@ func (e editor) state() shape.StateEdit {
 	newMigrate, retyped := !sameSyntax(e.after.Migrate, e.before.Migrate), e.before.State != e.after.State
 	migrates := newMigrate && !e.back && e.after.Migrate != ""
 	switch {
+	case e.running.Err != nil && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
+		edit.Note = "the type of its saved state was not recorded; to keep it, deploy once with the kind as it was"
 	case e.before.State == "" || e.running.Err != nil:
 		return shape.StateEdit{}
 	case e.before.Kind != e.after.Kind:
@@ -149,7 +161,7 @@ func (e editor) state() shape.StateEdit {
 		edit.Dropped, edit.Void, edit.Note = true, true, "it forgets the latest value of the source that it no longer reads"
 	case retyped:
 		return e.convert(edit, migrates)
-	case e.after.Plain && isSlotted(e.running.State, e.after.Slots) && e.rewired():
+	case isSlotted(e.running.State, e.after.Slots) && e.rewired():
 		return e.convert(edit, false)
 	case migrates:
 		edit.Note = "migrate is not used, since the type of its state is the same"
@@ -240,6 +252,9 @@ func (b *builder) readEdits(processor component.Processor) {
 	}
 	if b.instance.State == nil {
 		return
+	}
+	if !b.kind.Standard {
+		b.d.StateType = b.instance.State.String()
 	}
 	if !slices.Contains(b.known, "migrate") && b.Has("migrate") {
 		t, _ := b.find("migrate")
