@@ -67,6 +67,29 @@ func TestRegistry(t *testing.T) {
 	}
 }
 
+func TestACodecDropsNothingInSilence(t *testing.T) {
+	type counts struct{ Count, Shadowed int64 }
+	type state struct {
+		counts
+		Shadowed string
+	}
+	codec, err := component.CodecOf[state]()
+	if err != nil {
+		t.Fatal(err)
+	}
+	item := state{counts{Count: 3}, "outer"}
+	if v, err := codec.Encode(item); err != nil || codec.Decode(v) != item {
+		t.Errorf("%s gives back %+v, %v", codec.Type(), codec.Decode(v), err)
+	}
+	type moment time.Time
+	if _, err := component.CodecOf[moment](); err == nil {
+		t.Error("a type with only hidden fields has a codec")
+	}
+	if _, err := component.CodecOf[struct{ *counts }](); err == nil {
+		t.Error("a pointer that cannot be set has a codec")
+	}
+}
+
 func TestCodec(t *testing.T) {
 	type everything struct {
 		Renamed     []byte `json:"data,omitempty"`

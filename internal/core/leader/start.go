@@ -29,7 +29,7 @@ func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
 		began = l.speculative.Time
 	}
 	if plan.Retiming.Moves() { // the Body was not there for the time that a step passes over
-		l.speculative.DownUntil, l.speculative.LastSent = began, 0
+		l.speculative.DownUntil = began
 	}
 	down := runner.Span{From: l.speculative.DownFrom, Until: l.speculative.DownUntil}
 	for i, link := range links {

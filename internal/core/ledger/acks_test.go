@@ -24,3 +24,16 @@ func TestEachAcknowledgementOfARecordIsJudgedByItself(t *testing.T) {
 	want(t, result.Refused, 0, 2, 3, 4)
 	want(t, []uint64{r.Flows[ErrorStream].Acked, r.Flows[effect].Acked}, 3, 0)
 }
+
+func TestAReadersLastAcknowledgementsFollowARename(t *testing.T) {
+	r := newRig(t)
+	r.withOutputs("out", "other")
+	r.fill("out", 5)
+	r.must(Command{OpenReader: &OpenReader{Output: "out", Reader: 7}})
+	r.withOutputs("new<out", "other")
+	result, rejection := r.record(Acks{}.Add("out", 7, 2).Add("other", 7, 5).Record())
+	r.accept(rejection)
+	want(t, result.Refused, 1)
+	r.must(Command{Ack: &Ack{Component: "out", Reader: 7, Seq: 3}})
+	want(t, []uint64{r.Flows[r.Graph.Outbox("new")].Acked}, 3)
+}

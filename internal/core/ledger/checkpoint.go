@@ -111,7 +111,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 		s, floor := &l.stocks[stream], l.floor(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
 		change.hasOrigins = l.Graph.HasOrigins(stream)
-		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted}
+		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(chunk.size())

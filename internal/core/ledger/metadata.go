@@ -16,6 +16,9 @@ type Metadata struct {
 	Graph *Graph `json:"-"`
 	// Time is the Body's time at the last entry, in Unix nanoseconds.
 	Time int64 `json:"time"`
+	// SentAt is when a value last entered an inbox, in the epoch SentIn.
+	SentAt int64  `json:"sent_at,omitempty"`
+	SentIn uint64 `json:"sent_in,omitempty"`
 	// LastID is the last id given to an account, flow, sender or tenure.
 	LastID uint64 `json:"last_id"`
 	// Void is set from a record that was rejected until the next plan: the leader that proposed
@@ -296,8 +299,18 @@ func (b *Metadata) nextChunk(stream, count int, values []byte) Chunk {
 		host, _ := b.View.Plan.HostOf(owner)
 		chunk.Member = host.Member
 	}
-	flow.Head += uint64(count)
+	if flow.Head += uint64(count); b.Graph.ports[stream].inbox && b.View.Mended() {
+		b.SentAt, b.SentIn = chunk.Time, chunk.Epoch
+	}
 	return chunk
+}
+
+// LastSent is when a value last entered an inbox, as the Body's time now has it, or 0.
+func (b *Metadata) LastSent() int64 {
+	if b.SentAt == 0 {
+		return 0
+	}
+	return b.View.Clock.Corrected(b.SentAt, b.SentIn)
 }
 
 // consumed returns the last value of a stream that no reader still needs.

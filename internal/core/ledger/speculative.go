@@ -17,8 +17,6 @@ type Speculative struct {
 	Handed bool
 	// DownFrom is the time of the last entry before this term, and DownUntil that of its first.
 	DownFrom, DownUntil int64
-	// LastSent is when a value last entered an inbox, in this term.
-	LastSent int64
 
 	saved   *Ledger
 	term    uint64
@@ -81,9 +79,6 @@ func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
 	if t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return
-	}
-	if t.Graph.ports[stream].inbox {
-		t.LastSent = chunk.Time
 	}
 	t.unsaved.add(stream, chunk)
 	t.touched.add(stream)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -21,24 +22,36 @@ import (
 type owner struct {
 	*world
 	// asleep names a component that does not run.
-	asleep string
+	asleep  string
+	kinds   *component.Registry
+	running *shape.Program
 }
 
-func newOwner(t *testing.T, source string) *owner {
+func newOwner(t *testing.T, source string, custom ...component.Kind) *owner {
 	o := &owner{world: newWorld(t, 1, Config{CacheBytes: 1, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})}
+	o.build(custom...)
 	o.put(source)
 	return o
 }
 
+// build gives the hosts a binary with these kinds.
+func (o *owner) build(custom ...component.Kind) {
+	o.kinds = kinds.Builtin()
+	o.must(o.kinds.Add(custom...))
+	if o.running != nil {
+		o.config.Instances = program.Load(o.running, o.kinds)
+	}
+}
+
 func (o *owner) checked(source string, back bool) *shape.Program {
 	o.Helper()
-	next, err := program.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), kinds.Builtin(), nil)
+	next, err := program.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
 	o.must(err)
 	running := program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}
 	if back {
 		running.Since = o.saved.LineageOf(ident.Sum(ledger.EncodeProgram(next)))
 	}
-	next.Edit, err = running.Edit(next, kinds.Builtin(), back)
+	next.Edit, err = running.Edit(next, o.kinds, back)
 	o.must(err)
 	next.Edit.From = o.saved.Graph.Hash
 	return next
@@ -63,7 +76,7 @@ func (o *owner) back(source string) { o.Helper(); o.replace(o.checked(source, tr
 func (o *owner) replace(next *shape.Program, discard ...string) {
 	o.Helper()
 	o.command(ledger.Command{Deploy: &ledger.Deploy{Program: next, Discard: discard}})
-	o.config.Instances = program.Load(next, kinds.Builtin())
+	o.running, o.config.Instances = next, program.Load(next, o.kinds)
 	o.now += 1e9
 	o.sleep(o.asleep)
 }

@@ -126,7 +126,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 		}
 	}
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
-	answer = wire.AppendInt(answer, log.LastSent)
+	answer = wire.AppendInt(answer, log.LastSent())
 	waiting := map[int]ledger.Origin{}
 	for in.More() {
 		c := in.Small()

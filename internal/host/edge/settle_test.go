@@ -120,7 +120,7 @@ func TestAValueAgesFromWhenItWasSavedThoughItIsHandedLater(t *testing.T) {
 	chunk := ledger.Chunk{First: 1, Count: 3, Time: int64(w.now)}
 	for n, age := range []time.Duration{time.Hour, 2 * time.Minute, time.Second} {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n+1))))
-		chunk.Origins = ledger.AppendRun(chunk.Origins, 1, &ledger.Origin{Now: int64(w.now - age)})
+		chunk.Origins = ledger.AppendRun(chunk.Origins, 1, &ledger.Origin{Time: int64(w.now - age), Now: int64(w.now)})
 	}
 	w.deliver(chunk)
 	w.run(time.Second)
