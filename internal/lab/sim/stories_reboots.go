@@ -99,7 +99,7 @@ func (w *world) imageOfACleanStop() {
 	m, keeper, third := holders[0], holders[1], holders[2]
 	on := w.awaitShutDown(w.oneIn(2), m)
 	w.takeBackups()
-	back := func() {}
+	var back heal
 	if w.oneIn(2) {
 		back = w.split(keeper)
 		on()
