@@ -272,7 +272,10 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 		}
 	})
 	r.log.release(r.ledger.Index, needed)
-	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing))
+	// Raft can take a commit for told that a follower has dropped. The next entry mends that, but an upgrade
+	// appends none until every holder has applied the log.
+	upgrading := !r.ledger.View.Mended()
+	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || upgrading))
 }
 
 // pollCommits tells followers of commits that no entry has carried to them. Under load an entry

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // scales is an Owner that weighs the last message.
@@ -37,6 +39,26 @@ func TestARepeatedProbeGoesWithoutItsEntries(t *testing.T) {
 		r.transmit(&pb.Message{Type: pb.MsgApp.Enum(), To: new(uint64(2)), Term: &probe.term, Index: &probe.index, Entries: entries})
 		if link.bytes > 1<<20 != probe.whole {
 			t.Errorf("probe %d took %d bytes", i, link.bytes)
+		}
+	}
+}
+
+func TestALeaderKeepsTellingItsCommitUntilTheUpgradeIsDone(t *testing.T) {
+	for rules, beats := range map[int]bool{0: true, ledger.CurrentRules: false} {
+		link := &scales{}
+		r := &Replica{Config: Config{Owner: link}}
+		r.log.reset(Position{})
+		node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: storage{&r.log, r}, Logger: quiet, HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 1, AsyncStorageWrites: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.ledger, err = ledger.New(testkit.Memory{}, 0, ledger.Found{Founder: ledger.Member{Name: "a"}}, 1); err != nil {
+			t.Fatal(err)
+		}
+		node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
+		r.node, r.meta.replicaID, r.leading, r.ledger.View.Rules = node, 1, 1, rules
+		if due := r.pollConsensus(time.Second); (due == time.Second+probeInterval) != beats {
+			t.Errorf("under rules %d, with nobody behind, the next heartbeat is at %v", rules, due)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -119,12 +120,15 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 	}
 	receipt, count, waited, whole := load(ctx, key(packet)), load(ctx, "count"), load(ctx, "waited"), print()
 	same, age := (receipt^whole)&^(waitedBit|arrivals) == 0, (count-receipt)&arrivals
+	// The twin of a lap ago would follow on from the last number.
+	last := int(load(ctx, "last")) & packetNumbers
+	leaps := last != 0 && gapAfter(last, packet) > recentPackets
 	switch {
 	// Format 2 kept whole fingerprints, under fewer keys.
 	case orZero(m.Duplicate) && (same && age < recentPackets || load(ctx, key(packet%recentPackets)) == whole):
 		return false // a host saved it, and did not live to acknowledge it
-	case same && age < rewoundPackets && receipt&waited != 0 && !version:
-		// It was in the queue when the broker last saved that, and the broker has crashed since.
+	case same && !version && (receipt&waited != 0 && (age < rewoundPackets || leaps) || orZero(m.Duplicate) && leaps):
+		// It was queued or under way when the broker last saved that, and the broker has crashed since.
 		if load(ctx, "rewound") == 0 {
 			s.reportLoss(ctx, wentBack)
 			ctx.Store("rewound", value.Int(1))
@@ -145,6 +149,9 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 	return true
 }
 
+// gapAfter counts the numbers between two packets.
+func gapAfter(last, packet int) int { return (packet - last - 1 + packetNumbers) % packetNumbers }
+
 const wentBack = "has gone back to an older copy of this input's session"
 
 // checkNumber reports what the broker numbered before m and never sent. The state under "last" has the Packet
@@ -152,7 +159,7 @@ const wentBack = "has gone back to an older copy of this input's session"
 func (s *subscriber) checkNumber(ctx component.Context, m message) {
 	saved, packet, version := int(load(ctx, "last")), *m.Packet&packetNumbers, string(orZero(m.Request)) == versionMessage
 	last, spared := saved&packetNumbers, saved>>packetBits
-	gap := (packet - last - 1 + packetNumbers) % packetNumbers
+	gap := gapAfter(last, packet)
 	back := gap >= packetNumbers-recentPackets
 	asked := int(load(ctx, "asked"))
 	if version {
@@ -174,7 +181,11 @@ func (s *subscriber) checkNumber(ctx component.Context, m message) {
 		if s.overlapping {
 			count = fmt.Sprintf("at least %d messages are lost, or up to %d as the topics overlap", (lost-1)/len(s.filters)+1, lost)
 		}
-		ctx.Report(fmt.Sprintf("%s: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url))
+		report := fmt.Sprintf("%s: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url)
+		if load(ctx, "waited") != 0 { // on a new connection, a step back looks the same
+			report += "; or else it has crashed and " + strings.TrimPrefix(wentBack, "has ")
+		}
+		ctx.Report(report)
 		ctx.Delete("asked")
 	}
 	ctx.Store("last", value.Int(int64(*m.Packet)))

@@ -19,7 +19,11 @@ type session struct {
 	Broker string
 	// Filters are all that it may have, or that its queued messages may have matched.
 	Filters []string
+	// Former are the latest that it has given up, which a broker that crashes may bring back.
+	Former []string `json:",omitempty"`
 }
+
+const maxFormer = 64
 
 // resume connects to the session of the bookmark, at whatever address the broker now has, or to a new one.
 func (l *listening) resume() (*mqtt.Client, error) {
@@ -81,7 +85,8 @@ func (l *listening) attach(filters []string) (*mqtt.Client, error) {
 
 // remember saves the bookmark, with these filters.
 func (l *listening) remember(filters []string) error {
-	l.session.Broker, l.session.Filters = l.url.String(), filters
+	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
+	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	if l.session.Name == l.saved.Name && l.session.Broker == l.saved.Broker && slices.Equal(filters, l.saved.Filters) {
 		return nil
 	}
@@ -97,11 +102,16 @@ func (l *listening) subscribe(client *mqtt.Client) (*mqtt.Client, error) {
 	if err := l.remember(both); err != nil {
 		return client, err
 	}
+	if len(l.session.Former) > 0 {
+		if err := client.Unsubscribe(l.ctx, l.session.Former...); err != nil {
+			return client, err
+		}
+	}
 	// Renewing a subscription brings the retained messages, with any that changed meanwhile.
 	if err := client.Subscribe(l.ctx, l.qos, l.filters...); err != nil {
 		return client, err
 	}
-	dropped := slices.DeleteFunc(slices.Clone(both), func(filter string) bool { return slices.Contains(l.filters, filter) })
+	dropped := without(both, l.filters)
 	if len(dropped) == 0 {
 		return client, nil
 	}
@@ -129,6 +139,10 @@ func (l *listening) subscribe(client *mqtt.Client) (*mqtt.Client, error) {
 
 // forgetDropped follows the last message that may have matched a filter which the input no longer has.
 func (l *listening) forgetDropped() error { return l.remember(l.hold(l.filters)) }
+
+func without(filters, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(filters), func(filter string) bool { return slices.Contains(others, filter) })
+}
 
 // overlap reports whether a topic can match two of the filters.
 func overlap(filters []string) bool {

@@ -141,6 +141,50 @@ func TestABrokerThatCrashesBackRepeatsNothing(t *testing.T) {
 	equal(t, slices.Delete(s.emitted, 6, 7), numbers(0, 6)...)
 }
 
+func TestABrokerThatCrashesBackBringsNoFilterBack(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Save()
+	broker.Publish("b", "1", true)
+	s = s.edited(`mqtt_in "it" { ; broker = %q ; topic = "+" ; type = int ; }`, broker.URL).start()
+	s.saveUntil("1")
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if mark, _ := s.Bookmark(t.Context()); strings.Contains(mark, `"Filters":["+"]`) {
+			break
+		} else if time.Since(began) > time.Minute {
+			t.Fatalf("the old filter stays in %s", mark)
+		}
+	}
+	s.stop()
+	broker.Restart()
+	broker.Publish("b", "100", true)
+	s = s.start()
+	s.saveUntil("100")
+	s.emitted = nil
+	broker.Burst("a", 1, 3)
+	s.saveUntil("3")
+	equal(t, s.emitted, numbers(1, 3)...)
+}
+
+func TestWhatWasUnderWayLongBeforeACrashIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	const message = `{"payload":"1","topic":"a","packet":%d,"duplicate":%v}`
+	r.hear(`{"payload":"","request":%q}`, base64.StdEncoding.EncodeToString([]byte("drops are numbered")))
+	r.hear(`{"payload":"","packet":1,"request":%q}`, base64.StdEncoding.EncodeToString([]byte("version message")))
+	for packet := 2; packet < 10_000; packet++ {
+		r.hear(message, packet, false)
+	}
+	r.emitted = nil
+	r.hear(message, 5, true)
+	r.hear(message, 6, true)
+	if len(r.emitted) != 1 || !strings.Contains(r.emitted[0], "older copy") {
+		t.Errorf("got %q", r.emitted)
+	}
+}
+
 // hear gives an input's Processor a message in JSON.
 func (r *rig) hear(format string, args ...any) {
 	v, err := r.Inbox.ParseJSON(fmt.Appendf(nil, format, args...))

@@ -1,0 +1,13 @@
+# A broker's crash repeated messages that had been under way long before
+
+**Found by** an independent tester (a model), on connectors and custom kinds.
+
+**How it showed.** Mosquitto saved while messages were unacknowledged, and crashed 10,000 later. Those came again, with a false report of 55,492 dropped.
+
+**Cause.** A repeat was known only among the last 8,192, since an older twin might be a new message of the next lap of packet numbers.
+
+**Fix.** A twin of the next lap follows on from the last number. One that leaps from it is a repeat. A gap on a new connection now names both possible causes.
+
+**Cost.** A twin that is sent again just after a drop of over 8,192 is taken for a repeat, under that report. Within 8,192 of a whole lap, or past it, a repeat cannot be known, and comes again.
+
+**Test.** `TestWhatWasUnderWayLongBeforeACrashIsNotRepeated`.
