@@ -85,8 +85,10 @@ func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
 
 	retyped := write(t, "retyped.hcl", `input "numbers" { type = float }`)
 	succeed(t, "deploy", retyped, "--dir", dir, "--yes")
-	if fates := send("1\n{\n2\n3\n4\n5\n6\n70\n8\n"); fates != "uruuuuuus" {
-		t.Errorf("after a change of type the lines were %s", fates)
+	for lines, want := range map[string]string{"1\n{\n2\n3\n4\n5\n6\n70\n8\n": "srssuuuur", "1\n{\n2\n3\n4\n5\n6\n7\n": "srssssss"} {
+		if fates := send(lines); fates != want {
+			t.Errorf("after a change of type, %q gave %s", lines, fates)
+		}
 	}
 }
 

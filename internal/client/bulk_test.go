@@ -20,10 +20,11 @@ func TestAClientWithLargeValuesWaitsOutAnElection(t *testing.T) {
 			if err != nil {
 				s.Fatal(err)
 			}
+			h.trust(sender)
 			// The second must not wait for the first, though that fills the window.
 			for n := range uint64(2) {
 				sender.SendJSON([]byte(strconv.Quote(strings.Repeat("x", size))))
-				h.expectBatch(7, n+1, 1, false)
+				h.expectBatch(7, n+2, 1, false)
 			}
 			s.host("b", true)
 			close(h.hush)

@@ -61,6 +61,8 @@ type Client struct {
 	running sync.WaitGroup
 	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
 	trouble, chores, roused signal
+	// delivered wakes the goroutine that calls receivers back.
+	delivered signal
 	// greeted says that the link has had a hello.
 	greeted signal
 	// scouted holds the targets that a scout is asking.
@@ -85,14 +87,16 @@ type Client struct {
 	// due holds the streams that the next wave asks, and queued the senders that wait for Dispatch.
 	due    []stream
 	queued []*Sender
-	acks   acks
+	// owed holds the receivers whose callbacks have values waiting.
+	owed []*Receiver
+	acks acks
 	// types lets streams share a type, and with it what was worked out about it.
 	types map[string]*value.Type
 	// dozing is set while no stream needs tending.
 	dozing bool
 }
 
-// stream is a Sender or a Receiver. All its methods but announce are called with Client.mu held.
+// stream is a Sender or a Receiver. Its methods are called with Client.mu held.
 type stream interface {
 	// transmit puts what is due into the link's buffer.
 	transmit(l *link)
@@ -100,9 +104,6 @@ type stream interface {
 	detach()
 	// tend is called every tick, and when the refusal changes. It reports whether it needs another tick.
 	tend(now time.Time) bool
-	// announce makes the callbacks that are owed.
-	announce()
-	owesCallbacks() bool
 	mark() *bool
 }
 
@@ -136,7 +137,7 @@ func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(),
-		trouble: newSignal(), chores: newSignal(), roused: newSignal(), greeted: newSignal(),
+		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: newSignal(), greeted: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}
 }
@@ -150,6 +151,7 @@ func (c *Client) Close() error {
 	c.drop(c.link, ErrClosed)
 	c.refuse(ErrClosed)
 	c.mu.Unlock()
+	c.housekeep(false) // A Handle may be waiting in Send.
 	c.running.Wait()
 	c.housekeep(false)
 	return nil
@@ -176,6 +178,7 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 	c.start.Do(func() {
 		c.running.Go(c.keep)
 		c.running.Go(c.keepHouse)
+		c.running.Go(c.callBack)
 		if c.open == nil {
 			c.running.Go(c.keepStandby)
 		}

@@ -40,10 +40,11 @@ func (c *Client) rouse() {
 func (c *Client) housekeep(ticked bool) (again bool) {
 	now := time.Now()
 	c.mu.Lock()
-	var streams []stream
+	var senders []*Sender
 	for s := range c.streams {
-		if again = s.tend(now) || again; s.owesCallbacks() {
-			streams = append(streams, s)
+		again = s.tend(now) || again
+		if sender, ok := s.(*Sender); ok && sender.owesCallbacks() {
+			senders = append(senders, sender)
 		}
 	}
 	if l := c.link; l.usable() {
@@ -58,7 +59,7 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 		c.dozing = true
 	}
 	c.mu.Unlock()
-	for _, s := range streams {
+	for _, s := range senders {
 		s.announce()
 	}
 	return again

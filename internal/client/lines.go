@@ -138,7 +138,7 @@ func (f *feed) send() {
 			return dst, flaw
 		}
 		return fromJSON(typ, dst, f.unsent[i].text)
-	})
+	}, func(i int) ([]byte, error) { return f.unsent[i].text, nil })
 	clear(f.unsent)
 	f.unsent = f.unsent[:0]
 }

@@ -150,7 +150,7 @@ func (l *link) brief() {
 func (l *link) read() {
 	l.detector.accuse = l.setSilent
 	var frames []protocol.Frame
-	var touched []stream
+	var touched []*Sender
 	for {
 		var err error
 		if frames, err = protocol.ReadFrames(frames[:0], l.frames); err == nil {
@@ -175,8 +175,8 @@ func (l *link) fail(err error) {
 	l.client.drop(l, err)
 }
 
-// handle takes in the frames that came together, and appends the streams that may now owe callbacks.
-func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, error) {
+// handle takes in the frames that came together, and appends the senders that may now owe callbacks.
+func (l *link) handle(frames []protocol.Frame, touched []*Sender) ([]*Sender, error) {
 	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -189,7 +189,7 @@ func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, erro
 		case protocol.KindReceipt:
 			touched, err = l.takeReceipt(frame, touched)
 		case protocol.KindChunks:
-			touched, err = l.takeChunks(frame, touched)
+			err = l.takeChunks(frame)
 		default:
 			err = l.apply(frame)
 		}
@@ -204,7 +204,7 @@ func (l *link) handle(frames []protocol.Frame, touched []stream) ([]stream, erro
 	return touched, nil
 }
 
-func (l *link) takeReceipt(frame protocol.Frame, touched []stream) ([]stream, error) {
+func (l *link) takeReceipt(frame protocol.Frame, touched []*Sender) ([]*Sender, error) {
 	count, receipt, err := protocol.ReadReceipt(frame.Payload)
 	if err != nil || count > l.flights.count {
 		return touched, wire.ErrMalformed
@@ -219,19 +219,18 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []stream) ([]stream, er
 	return touched, nil
 }
 
-func (l *link) takeChunks(frame protocol.Frame, touched []stream) ([]stream, error) {
+func (l *link) takeChunks(frame protocol.Frame) error {
 	for in := wire.NewReader(frame.Payload); in.More(); {
 		id, host, chunk, err := protocol.ReadChunk(&in)
 		if err != nil {
-			return touched, err
+			return err
 		}
 		if r := l.follows[id]; r != nil {
 			l.client.carry(chunk.Values)
 			r.arrive(host, chunk)
-			touched = append(touched, r)
 		}
 	}
-	return touched, nil
+	return nil
 }
 
 // apply takes in a frame that has no news of values.

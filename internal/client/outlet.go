@@ -72,6 +72,7 @@ func (s *Sender) tend(time.Time) bool {
 		s.pipeline.End(c.refusal.Reason)
 	}
 	again := s.pipeline.Tend(c.refusal)
+	s.room.Broadcast() // A Send that waits may now be refused, or overdue.
 	if s.tended = true; s.pipeline.Due() {
 		c.schedule(s)
 	}

@@ -20,6 +20,7 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 		if err != nil {
 			s.Fatal(err)
 		}
+		h.trust(sender)
 		for short := range 16 { // two values miss the limit by a few bytes, either way
 			// They leave together, so whether they can share a batch does not depend on the scheduler.
 			Queue(sender, slices.Repeat([]string{strings.Repeat("a", protocol.MaxBatchBytes/2-short)}, each))
@@ -38,4 +39,10 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 			s.Error("no two values shared a batch")
 		}
 	})
+}
+
+// trust has a new sender of strings save its first value, for a receipt with ample credit.
+func (a *actor) trust(sender *Sender) {
+	sender.Send("")
+	a.receipt(a.expectBatch(7, 1, 1, false), body.Receipt{Credit: credit.Exactly(64 << 20)})
 }

@@ -36,8 +36,8 @@ type ReceiverOptions struct {
 	After *uint64
 	// Watch shows an output's values without becoming its reader, or acknowledging any.
 	Watch bool
-	// Handle, if set, takes the place of Next. It is called in order on the goroutine that reads
-	// the connection, so it must not block. A value is acknowledged when Handle returns.
+	// Handle, if set, takes the place of Next. It is called in order, and may call Send. The client's
+	// other receivers wait for it, so it should not block for long. A value is acknowledged when Handle returns.
 	Handle func(Delivery)
 	// HandleAll is Handle for all the values that came together. Set only one of the two.
 	HandleAll func(Deliveries)
@@ -67,8 +67,8 @@ type Receiver struct {
 	taken int
 
 	// Client.mu guards those up to the next gap. id is 0 while there is no subscription.
-	marked, paused, acking bool
-	id                     uint64
+	marked, paused, acking, owed bool
+	id                           uint64
 	// queue starts out in near.
 	queue                 []arrival
 	near                  [1]arrival
@@ -177,10 +177,13 @@ func (r *Receiver) Buffered() bool {
 }
 
 // backlogged reports whether another chunk has arrived.
-func (r *Receiver) backlogged() bool {
+func (r *Receiver) backlogged() bool { return r.waiting() > 0 }
+
+// waiting counts the chunks that have arrived.
+func (r *Receiver) waiting() int {
 	r.client.mu.Lock()
 	defer r.client.mu.Unlock()
-	return len(r.queue) > 0
+	return len(r.queue)
 }
 
 func (r *Receiver) take() (Delivery, bool) {
@@ -197,7 +200,7 @@ func (r *Receiver) take() (Delivery, bool) {
 func (r *Receiver) refill() bool {
 	clear(r.ready)
 	r.ready, r.taken = r.ready[:0], 0
-	if chunk, ok := r.dequeue(); ok {
+	if chunk, ok := r.dequeue(true); ok {
 		r.unpack(chunk, func(d Delivery) { r.ready = append(r.ready, d) })
 	}
 	return len(r.ready) > 0
@@ -232,8 +235,8 @@ func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 	}
 }
 
-// dequeue takes the next chunk. What a callback has had before it is thereby acknowledged.
-func (r *Receiver) dequeue() (arrival, bool) {
+// dequeue takes the next chunk, if another is wanted. What a callback has had before it is thereby acknowledged.
+func (r *Receiver) dequeue(wanted bool) (arrival, bool) {
 	c := r.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -248,7 +251,7 @@ func (r *Receiver) dequeue() (arrival, bool) {
 		c.rouse()
 	}
 	r.last.size = 0
-	if len(r.queue) == 0 {
+	if len(r.queue) == 0 || !wanted {
 		return arrival{}, false
 	}
 	chunk := r.queue[0]
@@ -265,13 +268,41 @@ func (r *Receiver) dequeue() (arrival, bool) {
 	return chunk, true
 }
 
+// callBack runs the receivers' callbacks. They have a goroutine of their own because one that sends
+// may wait for receipts and timeouts, which the link's reader and the housekeeper bring.
+func (c *Client) callBack() {
+	var owed []*Receiver
+	for {
+		select {
+		case <-c.delivered:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		owed, c.owed = c.owed, owed[:0]
+		for _, r := range owed {
+			r.owed = false
+		}
+		c.mu.Unlock()
+		for _, r := range owed {
+			r.announce()
+		}
+		clear(owed)
+	}
+}
+
+// announce calls back with the chunks that wait. Those that come meanwhile take their turn after other receivers'.
 func (r *Receiver) announce() {
 	if !r.callsBack() {
 		return
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
-	for chunk, ok := r.dequeue(); ok; chunk, ok = r.dequeue() {
+	for left := r.waiting(); ; left-- {
+		chunk, ok := r.dequeue(left > 0)
+		if !ok {
+			return
+		}
 		if r.handleAll == nil {
 			r.unpack(chunk, r.handle)
 			continue
@@ -282,8 +313,6 @@ func (r *Receiver) announce() {
 }
 
 func (r *Receiver) callsBack() bool { return r.handleAll != nil || r.handle != nil }
-
-func (r *Receiver) owesCallbacks() bool { return len(r.queue) > 0 && r.callsBack() }
 
 // Ack says that everything up to seq has been dealt with. It is saved a little later.
 func (r *Receiver) Ack(seq uint64) {
@@ -347,6 +376,9 @@ func (r *Receiver) arrive(host []byte, chunk ledger.Chunk) {
 	r.queue = append(r.queue, arrival{Chunk: chunk, host: r.host, id: r.id, size: size})
 	if !r.callsBack() {
 		r.arrived.raise()
+	} else if c := r.client; !r.owed {
+		r.owed, c.owed = true, append(c.owed, r)
+		c.delivered.raise()
 	}
 }
 

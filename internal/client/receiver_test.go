@@ -134,3 +134,18 @@ func TestHandWrittenJSONMatchesTheTags(t *testing.T) {
 		t.Fatalf("got %+v and %+v (%v)", gotOutcome, gotDelivery, err)
 	}
 }
+
+func TestAHandleThatWaitsInSendStopsNeitherReceiptsNorClose(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender := h.sender(SenderOptions{Window: 1}, ledger.Sender{ID: 7})
+		h.receiver(ReceiverOptions{Handle: func(d Delivery) { sender.SendJSON(d.Value) }})
+		h.chunk(h.expectFollow(1), 1, 3)
+		go h.say(func(out *protocol.Buffer) { out.Receipt(h.expectBatch(7, 1, 1, false), 1, body.Receipt{}) })
+		time.Sleep(time.Second)
+		sender.expect("1 saved")
+		h.expectBatch(7, 2, 1, false)
+		s.client.Close()
+		sender.expect("2 unknown", "3 refused")
+	})
+}

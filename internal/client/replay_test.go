@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -201,4 +203,42 @@ func TestALineAtASkippedNumberIsLostOnlyIfALaterSumVouchesForIt(t *testing.T) {
 		}
 		sender.expect("1 saved", "2 saved", "3 unknown", "4 unknown")
 	})
+}
+
+func TestWhatTheLogHasForgottenIsProvedByItsSum(t *testing.T) {
+	for second, want := range map[any][]string{
+		"two": {"1 saved", "2 refused", "3 saved", "4 saved"},
+		2:     {"1 saved", "2 unknown", "3 unknown", "4 unknown"},
+	} {
+		play(t, func(s *stage) {
+			h, record := s.host("a", true), counted(4, ledger.Range{First: 2, Last: 2})
+			record.Skipped, record.Forgotten = nil, 2
+			sender := h.sender(SenderOptions{Name: "meter"}, record)
+			sender.sendAll(1, second, 3, 4, 5)
+			h.expectBatch(7, 5, 1, false)
+			sender.expect(want...)
+		})
+	}
+}
+
+func TestARerunMatchesASumWithOrWithoutTheSignOfAZero(t *testing.T) {
+	negative := math.Copysign(0, -1)
+	for _, summed := range []float64{0, negative} {
+		play(t, func(s *stage) {
+			h, d := s.host("a", true), &ledger.Digest{TypeTag: ledger.TypeTag("float"), UnsignedFrom: 3}
+			for _, f := range []float64{0, summed, 0} {
+				d.Add(binary.LittleEndian.AppendUint64(nil, math.Float64bits(f)))
+			}
+			go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7, Cursor: 3, Digest: d}, Type: "float"})
+			var got []Outcomes
+			sender, err := s.client.Sender(s.Context(), "in", SenderOptions{Name: "garden", OnOutcomes: func(o Outcomes) { got = append(got, o) }})
+			if err != nil {
+				t.Fatal(err)
+			}
+			Queue(sender, []float64{0, negative, negative})
+			if err := sender.Flush(s.Context()); err != nil || !slices.Equal(got, []Outcomes{{First: 1, Last: 3, Outcome: Saved}}) {
+				t.Errorf("summed with %v, the outcomes are %v (%v)", summed, got, err)
+			}
+		})
+	}
 }

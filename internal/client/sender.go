@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -44,7 +45,8 @@ type SenderOptions struct {
 	// the first on, it duplicates nothing and settles what was unknown. Other values are turned down.
 	// The earlier values are compared in stretches, so give them all before waiting for an outcome.
 	Name string
-	// Timeout bounds the wait for each value's outcome. The default is DefaultTimeout.
+	// Timeout bounds the wait for each value's outcome, and its wait in Send while nothing is saved.
+	// The default is DefaultTimeout.
 	Timeout time.Duration
 	// OnOutcome is called once for each value, in order, and OnOutcomes once for many.
 	OnOutcome  func(Outcome)
@@ -142,21 +144,24 @@ func (c *Client) senderType(reply protocol.Reply) (*value.Type, error) {
 
 // Send queues v, as encoding/json would write it, and returns its number.
 func (s *Sender) Send(v any) uint64 {
-	return s.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return typ.FromGo(dst, reflect.ValueOf(v)) })
+	encode := func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return typ.FromGo(dst, reflect.ValueOf(v)) }
+	return s.send(1, true, encode, func(int) ([]byte, error) { return json.Marshal(v) })
 }
 
 // SendJSON queues one JSON value, and returns its number. A value of the wrong type is refused,
 // and the others go on.
 func (s *Sender) SendJSON(text []byte) uint64 {
-	return s.send(1, true, func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return fromJSON(typ, dst, text) })
+	encode := func(typ *value.Type, dst []byte, _ int) ([]byte, error) { return fromJSON(typ, dst, text) }
+	return s.send(1, true, encode, func(int) ([]byte, error) { return text, nil })
 }
 
 // Queue is Send for many values, and returns the number of the first. They leave with the client's
 // next Dispatch, or after a tenth of a second without one.
 func Queue[T any](s *Sender, values []T) uint64 {
-	return s.send(len(values), false, func(typ *value.Type, dst []byte, i int) ([]byte, error) {
+	encode := func(typ *value.Type, dst []byte, i int) ([]byte, error) {
 		return value.Bind[T](typ).From(dst, &values[i])
-	})
+	}
+	return s.send(len(values), false, encode, func(i int) ([]byte, error) { return json.Marshal(values[i]) })
 }
 
 func fromJSON(typ *value.Type, dst, text []byte) ([]byte, error) {
@@ -169,8 +174,11 @@ func fromJSON(typ *value.Type, dst, text []byte) ([]byte, error) {
 // encoder appends value i.
 type encoder func(typ *value.Type, dst []byte, i int) ([]byte, error)
 
+// speller gives value i as JSON.
+type speller func(i int) ([]byte, error)
+
 // send takes count values, and returns the number of the first. Unless soon, it leaves them for Dispatch.
-func (s *Sender) send(count int, soon bool, encode encoder) (first uint64) {
+func (s *Sender) send(count int, soon bool, encode encoder, spell speller) (first uint64) {
 	c := s.client
 	s.sending.Lock()
 	defer s.sending.Unlock()
@@ -187,7 +195,9 @@ func (s *Sender) send(count int, soon bool, encode encoder) (first uint64) {
 		}
 		c.mu.Lock()
 		first = cmp.Or(first, s.pipeline.Last()+1)
-		taken += s.add(scratch, ends[:n+1], flaw)
+		if taken += s.add(scratch, ends[:n+1], flaw, func(i int) ([]byte, error) { return spell(taken + i) }); taken == count {
+			s.pipeline.Served()
+		}
 		s.stir(soon)
 		unattended := s.closed || c.refusal == ErrClosed
 		c.mu.Unlock()
@@ -201,10 +211,10 @@ func (s *Sender) send(count int, soon bool, encode encoder) (first uint64) {
 
 // add takes the values that lie between ends, and returns how many. It stops short if a deploy has
 // changed their type. It needs Client.mu, and may wait for room.
-func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error) int {
+func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error, spell speller) int {
 	p := &s.pipeline
 	for i := range len(ends) - 1 {
-		for !s.options.RefuseWhenFull && p.Full() {
+		for p.Waits(s.client.refusal) {
 			s.stir(true)
 			s.room.Wait()
 		}
@@ -216,7 +226,13 @@ func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error) int {
 		if i == len(ends)-2 {
 			flaw = lastFlaw
 		}
-		p.Add(encoded[ends[i]:ends[i+1]], flaw, s.client.refusal)
+		one := encoded[ends[i]:ends[i+1]]
+		if p.MayBeSigned(one) {
+			if text, err := spell(i); err == nil {
+				p.Signed(s.encodeAs.SignedFromJSON(text))
+			}
+		}
+		p.Add(one, flaw, s.client.refusal)
 	}
 	return len(ends) - 1
 }

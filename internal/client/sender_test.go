@@ -370,3 +370,38 @@ func TestTheSendersOfAClientShareAWaveAndItsReceipt(t *testing.T) {
 		senders[2].expect("1 saved", "2 refused")
 	})
 }
+
+// flood sends more than a new sender has credit for, and reports when Send has returned from all.
+func (w watchedSender) flood() <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		Queue(w.Sender, make([]int, 1000))
+	}()
+	return done
+}
+
+func TestSendWaitsForNoCreditOnceValuesAreRefused(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		done := h.sender(SenderOptions{}, ledger.Sender{ID: 7}).flood()
+		h.expect(protocol.KindSend)
+		h.conn.Close()
+		select {
+		case <-done:
+		case <-time.After(5 * time.Second):
+			t.Fatal("Send still waits")
+		}
+	})
+}
+
+func TestTheTimeoutOfAValueRunsWhileItWaitsForCredit(t *testing.T) {
+	play(t, func(s *stage) {
+		sender := s.host("a", true).sender(SenderOptions{Timeout: 2 * time.Second}, ledger.Sender{ID: 7})
+		sender.flood()
+		time.Sleep(2500 * time.Millisecond)
+		if len(sender.outcomes) != 1000 {
+			t.Fatalf("%d of 1000 values have an outcome", len(sender.outcomes))
+		}
+	})
+}

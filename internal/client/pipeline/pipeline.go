@@ -60,6 +60,10 @@ type Pipeline struct {
 	asking    bool
 	notBefore time.Duration
 	credit    allowance
+	// waited is set if the caller has waited for room since waitedFrom, and nothing has been saved meanwhile.
+	// The timeouts of the values that it holds count from then.
+	waited     bool
+	waitedFrom time.Duration
 	// ended is set once nothing more can be sent.
 	ended *verdict
 	// replays is the number of values that earlier runs have sent.
@@ -91,18 +95,41 @@ func (p *Pipeline) ID() uint64 {
 	return p.id
 }
 
-// Type is what Add takes. A deploy may change it.
-func (p *Pipeline) Type() *value.Type { return p.typ }
+// Type is what Add takes next. A deploy may change it, and earlier runs' values have the type that they had then.
+func (p *Pipeline) Type() *value.Type {
+	if len(p.eras) > 0 {
+		return p.eras[0].typ
+	}
+	return p.typ
+}
 
 // Last is the newest value's number.
 func (p *Pipeline) Last() uint64 { return p.last }
 
 // Full reports whether the next value would be refused for want of room.
-// One large value does not fill the window alone, or the links would idle between each and the next.
-func (p *Pipeline) Full() bool {
+func (p *Pipeline) Full() bool { return p.windowFull() || p.credit.full(!p.options.RefuseWhenFull) }
+
+// windowFull is never so for one large value alone, or the links would idle between each and the next.
+func (p *Pipeline) windowFull() bool {
 	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.LargeBytes
-	return p.weight >= p.options.Window && !alone || p.credit.full(!p.options.RefuseWhenFull)
+	return p.weight >= p.options.Window && !alone
 }
+
+// Waits reports whether the next value should wait for room. One that will be refused takes no credit.
+// The caller asks again at each Tick, and calls Served once it has added all that it holds.
+func (p *Pipeline) Waits(refusal *msg.Error) bool {
+	if p.options.RefuseWhenFull || !p.Full() {
+		return false
+	}
+	now := p.options.Now()
+	if !p.waited {
+		p.waited, p.waitedFrom = true, now
+	}
+	return p.windowFull() || refusal == nil && now-p.waitedFrom <= p.options.Timeout
+}
+
+// Served says that no more values have waited with the last.
+func (p *Pipeline) Served() { p.waited = false }
 
 // Add takes the next value, or the flaw that kept it from being encoded. refusal is set while no
 // host can take work.

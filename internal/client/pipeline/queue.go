@@ -86,7 +86,10 @@ func (p *Pipeline) addValue(encoded []byte) {
 	b := p.tail()
 	if b == nil || b.sealed || b.typ != p.typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > p.options.BatchBytes || p.credit.fills(b.cost) {
 		b = p.push(p.last)
-		if b.typ, b.began = p.typ, p.options.Now(); cap(b.values) < p.lastBytes {
+		if b.typ, b.began = p.typ, p.options.Now(); p.waited {
+			b.began = p.waitedFrom
+		}
+		if cap(b.values) < p.lastBytes {
 			b.values = make([]byte, 0, min(p.lastBytes+p.lastBytes/4, p.options.BatchBytes))
 		}
 	}
@@ -137,6 +140,7 @@ func (p *Pipeline) Take(runs []Run) []Run {
 	for ; n < len(p.batches) && p.batches[n].done; n++ {
 		b := p.batches[n]
 		runs = b.verdict.appendRuns(runs, b.first, b.last())
+		p.waited = p.waited && b.verdict.fate != ""
 		if p.weight -= b.weight; len(p.spares) < maxSpares {
 			p.spares = append(p.spares, b)
 		}

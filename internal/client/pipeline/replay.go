@@ -1,15 +1,18 @@
 package pipeline
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // maxFlaws values that were never saved are refused with their reasons. Further ones are just lost.
-const maxFlaws = 4096
+// Where the log has forgotten which those were, there is room for maxInferred, and a longer stretch is unknown.
+const maxFlaws, maxInferred = 4096, 1 << 16
 
 // replay answers for the values that earlier runs of a named sender have sent, and checks that this
 // run gives the same ones.
@@ -22,6 +25,14 @@ type replay struct {
 	// digest is of this run's values. It is nil if the two cannot be compared, and differs says why.
 	digest  *ledger.Digest
 	differs string
+	// eras are the types that the input had for the values still to come, if not its present one.
+	eras []era
+	// signed is digest with the sign of each zero kept. It is nil while that makes no difference.
+	signed     *ledger.Digest
+	nextSigned []byte
+	// inferred is set while no sum has covered all the numbers of which the log has forgotten whether they were skipped.
+	// Among those, a good value counts as saved and a bad one as skipped, which a matching sum proves.
+	inferred bool
 	// held counts the newest values that have no verdict yet, and flaws are those of them that are bad.
 	held  uint64
 	flaws []heldFlaw
@@ -35,29 +46,89 @@ type replay struct {
 	lockstep bool
 }
 
+type era struct {
+	through uint64
+	typ     *value.Type
+}
+
 type heldFlaw struct {
 	n      uint64
 	reason string
 }
 
 func (p *Pipeline) beginReplay(earlier ledger.Sender) {
-	p.earlier = earlier
-	if d := earlier.Digest; d != nil && d.TypeTag == p.tag && earlier.Forgotten == 0 && p.last == 0 {
-		p.digest = new(ledger.Digest)
-	} else {
-		p.differs = fmt.Sprintf(
-			"%q has sent a value with this number before, but the two cannot be compared, as when the input's type has changed", p.options.Name)
+	p.earlier, p.inferred = earlier, earlier.Forgotten > 0
+	if earlier.Digest == nil || earlier.Digest.TypeTag != p.tag || p.last != 0 {
+		p.stopComparing()
+		return
 	}
+	p.digest = new(ledger.Digest)
+	for _, former := range earlier.Digest.Eras {
+		typ, err := value.ParseType(former.Type)
+		if err != nil {
+			p.stopComparing()
+			return
+		}
+		p.eras = append(p.eras, era{former.Through, typ})
+	}
+}
+
+// stopComparing leaves the earlier values unknown, and lets new ones follow them.
+func (p *Pipeline) stopComparing() {
+	p.digest, p.eras = nil, nil
+	p.differs = fmt.Sprintf(
+		"%q has sent a value with this number before, but the two cannot be compared, as when the input's type has changed", p.options.Name)
+}
+
+// MayBeSigned reports whether the next value may have been summed with a negative zero, as the first release wrote it.
+// If so, give that form to Signed before Add.
+func (p *Pipeline) MayBeSigned(encoded []byte) bool {
+	return p.last < p.replays && p.digest != nil && p.earlier.Digest.MayBeSigned(p.last+1) && bytes.Contains(encoded, make([]byte, 8))
+}
+
+// Signed takes the next value with the signs of its zeros.
+func (p *Pipeline) Signed(encoded []byte) { p.nextSigned = encoded }
+
+// sum adds a saved value to this run's digest.
+func (p *Pipeline) sum(n uint64, encoded, signed []byte) {
+	if signed == nil {
+		signed = encoded
+	} else if p.signed == nil && !bytes.Equal(signed, encoded) {
+		p.signed = &ledger.Digest{Sum: p.digest.Sum}
+	}
+	if p.digest.Add(p.earlier.Digest.Summed(n, encoded)); p.signed != nil {
+		p.signed.Add(p.earlier.Digest.Summed(n, signed))
+	}
+}
+
+// matches reports whether this run's values have a sum, in either form, and goes on from it if so.
+func (p *Pipeline) matches(sum uint64) bool {
+	if p.signed != nil && p.signed.Sum == sum {
+		p.digest.Sum = sum
+	}
+	p.signed = nil
+	return p.digest.Sum == sum
 }
 
 // replayed takes the newest value, which an earlier run has dealt with.
 func (p *Pipeline) replayed(encoded []byte, flaw error) {
-	n := p.last
-	saved := p.earlier.LostAmong(n, n) == nil
-	if p.held++; saved && p.digest != nil {
-		p.digest.Add(p.earlier.Digest.Summed(n, encoded))
-	} else if !saved && flaw != nil && len(p.flaws) < maxFlaws {
+	n, signed, retyped := p.last, p.nextSigned, p.Type() != p.typ && !p.Type().Equal(p.typ)
+	if p.nextSigned = nil; len(p.eras) > 0 && p.eras[0].through == n {
+		p.eras = p.eras[1:]
+	}
+	forgotten := n <= p.earlier.Forgotten
+	saved := p.earlier.LostAmong(n, n) == nil && (!forgotten || flaw == nil)
+	switch p.held++; {
+	case saved && p.digest != nil:
+		p.sum(n, encoded, signed)
+	case saved || flaw == nil:
+	case forgotten && p.digest == nil: // It may have been saved as another type.
+	case len(p.flaws) < maxFlaws:
 		p.flaws = append(p.flaws, heldFlaw{n, flaw.Error()})
+	case forgotten && len(p.flaws) < maxInferred:
+		p.flaws = append(p.flaws, heldFlaw{n, "it is not a value of this input"})
+	case forgotten:
+		p.ReleaseUnchecked()
 	}
 	if saved {
 		p.unvouched = 0
@@ -65,14 +136,20 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 		p.unvouched++
 	}
 	sum, marked := p.earlier.SumAt(n)
+	differs := p.digest != nil && (saved && flaw != nil || marked && !p.matches(sum))
 	switch {
 	case p.digest == nil:
 		p.ReleaseUnchecked()
-	case saved && flaw != nil || marked && sum != p.digest.Sum:
-		p.digest = nil
+	case differs && (p.inferred || retyped && flaw != nil):
+		// The same lines would differ so if a good one had been lost, and the same Go values if their struct has grown with the input.
+		p.stopComparing()
+		p.ReleaseUnchecked()
+	case differs:
+		p.digest, p.eras = nil, nil
 		p.differs = fmt.Sprintf("up to number %d, the values are not those that %q has sent before; new values need a new name", n, p.options.Name)
 		p.end(refused(p.differs))
 	case marked:
+		p.inferred = n < p.earlier.Forgotten
 		p.release(p.last-p.unvouched, verdict{lost: p.earlier.Skipped})
 	case p.ended != nil:
 		p.ReleaseUnchecked()

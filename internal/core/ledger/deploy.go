@@ -179,7 +179,9 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 			cursors[edge] = b.Cursors[old]
 		}
 	}
-	b.rename(k)
+	if b.rename(k); b.View.Mended() {
+		b.retypeDigests(k.graph)
+	}
 	b.Doubts = slices.DeleteFunc(b.Doubts, func(d Doubt) bool {
 		outbox := k.graph.Outbox(d.Component)
 		return outbox == None || k.streams[outbox] == None

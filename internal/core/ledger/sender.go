@@ -108,7 +108,9 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *Rejection {
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
 	b.appendChecked(in.inbox, send.Count-known, values, last)
-	sender.digest(send.TypeTag, values)
+	if sender.digest(send.TypeTag, values); sender.Digest != nil && sender.Digest.UnsignedFrom == 0 && b.View.Mended() {
+		sender.Digest.UnsignedFrom = sender.Cursor + 1
+	}
 	sender.Cursor = send.Last()
 	b.use(sender)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,16 @@ func (t *Type) FromJSON(dst, text []byte) ([]byte, error) {
 	return dst, err
 }
 
+// SignedFromJSON is FromJSON as the first release had it, which kept the sign of a zero. It is nil for bad text.
+// The sums of what named senders saved then are of this form.
+func (t *Type) SignedFromJSON(text []byte) []byte {
+	s := scanner{signed: true}
+	if s.in.text = text; s.value(t) != nil {
+		return nil
+	}
+	return s.out
+}
+
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // scanner turns JSON into the binary form without building a Value.
@@ -58,6 +69,8 @@ type scanner struct {
 	// spans is a stack of where, in out, the fields of the objects being read have landed.
 	spans []span
 	items int
+	// signed keeps the sign of a zero.
+	signed bool
 }
 
 // count stops the scan as soon as the value is past MaxItems.
@@ -146,7 +159,9 @@ func (s *scanner) number(t *Type) error {
 		if err != nil {
 			return fmt.Errorf("%s does not fit in a float", brief(digits))
 		}
-		s.out = appendFloat(s.out, f)
+		if s.out = appendFloat(s.out, f); s.signed && math.Signbit(f) {
+			s.out[len(s.out)-1] |= 0x80
+		}
 		return nil
 	}
 	n, err := ParseWhole(digits)
