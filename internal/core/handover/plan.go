@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -33,6 +34,9 @@ type Part struct {
 	Keys    []string `json:"keys,omitempty"`
 	States  [][]byte `json:"states,omitempty"`
 	Earlier []Layout `json:"earlier,omitempty"`
+	// Untimed are the timers that Holding needs. Like Primes, they are due until the component takes a step.
+	Holding *shape.Holding `json:"holding,omitempty"`
+	Untimed []string       `json:"untimed,omitempty"`
 	// Heard is the last value in the inbox of an input or source.
 	Heard []byte `json:"heard,omitempty"`
 }
@@ -41,6 +45,13 @@ type Part struct {
 func (p *Part) Add(key string, stored []byte) {
 	if len(stored) > 0 {
 		p.Keys, p.States = append(p.Keys, key), append(p.States, stored)
+	}
+}
+
+// Hold notes a key of state, if it needs a timer.
+func (p *Part) Hold(key string) {
+	if name, found := strings.CutPrefix(key, p.Holding.Prefix); found {
+		p.Untimed = append(p.Untimed, name)
 	}
 }
 

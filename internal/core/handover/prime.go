@@ -39,11 +39,16 @@ type present struct {
 
 // Due reports whether a component, at this version, has yet to be primed.
 func (p Plan) Due(c int, version uint64) bool {
-	return p[c] != nil && (len(p[c].Primes) > 0 || p[c].Owed != 0) && p[c].Version == version
+	return p[c] != nil && (len(p[c].Primes) > 0 || p[c].Owed != 0 || len(p[c].Untimed) > 0) && p[c].Version == version
 }
 
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
+	for _, name := range p.Plan[c].Untimed {
+		if _, set := ctx.Timer(name); !set {
+			ctx.SetTimer(name, ctx.Now().Add(p.Plan[c].Holding.For))
+		}
+	}
 	primes := p.Plan[c].Primes
 	if picture := p.Plan[c].Owed; picture != 0 {
 		earlier := &Primer{Plan: p.Plan, Components: p.Components, Instances: p.Instances, picture: picture}

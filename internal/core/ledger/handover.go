@@ -113,6 +113,7 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 	if k.edit.Exact {
 		l.noteQueuedKeys(k, plan)
 		change.Carry(plan, l.Handover())
+		l.noteUntimed(k, plan, change.Unprimed)
 	}
 	return plan
 }

@@ -112,3 +112,26 @@ func (l *Ledger) widenerTo(stream int, to string) func([]byte) []byte {
 	widen := l.widener([]narrower{{Type: l.Graph.Streams[stream].Type}}, to)
 	return func(data []byte) []byte { return widen(nil, 0, data) }
 }
+
+// noteUntimed lists the keys that may lack a timer, after this deploy or one that the component has yet to run under.
+func (l *Ledger) noteUntimed(k *carry, plan, unprimed handover.Plan) {
+	room := maxHandedBytes
+	for c, old := range k.states {
+		holding := k.edit.Of(k.graph.Components[c].Name).Holding
+		if holding == nil && unprimed[old] != nil {
+			holding = unprimed[old].Holding
+		}
+		if old == None || holding == nil || holding.For == 0 || room <= 0 {
+			continue
+		}
+		if plan[c] == nil {
+			plan[c] = &handover.Part{Version: l.Accounts[old].Version}
+		}
+		plan[c].Holding = holding
+		pairs, _ := l.page(l.stateFolder(old, false), []byte(holding.Prefix), room, room)
+		for _, pair := range pairs {
+			plan[c].Hold(string(pair.Key))
+			room -= len(pair.Key) + len(pair.Value)
+		}
+	}
+}

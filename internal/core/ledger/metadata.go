@@ -105,7 +105,7 @@ type Flow struct {
 	OpenedAs string `json:"o,omitempty"`
 	// Dropped is the last value that an outbox has let go, read or not, for its age or bulk or under an earlier keep.
 	Dropped uint64 `json:"x,omitempty"`
-	// Reused is the first number that a reader may know for another value. It counts until Acked reaches it.
+	// Reused is the first number that a reader may know for another value. It is 0 once a reader has resumed.
 	Reused uint64 `json:"u,omitempty"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`

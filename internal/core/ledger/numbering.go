@@ -73,19 +73,21 @@ func (b *Metadata) renumber(k *carry, flows []Flow) {
 // distrustNumbers follows a recovery, since the old Body may have given out numbers past those that this one has.
 func (b *Metadata) distrustNumbers() {
 	for stream := range b.Flows {
-		if flow := &b.Flows[stream]; b.expires(stream) && flow.Acked >= flow.Reused {
+		if flow := &b.Flows[stream]; b.expires(stream) && flow.Reused == 0 {
 			flow.Reused = flow.Head + 1
 		}
 	}
 }
 
-// checkAfter refuses a reader whose number may be that of another value than the Body has under it.
-func (f *Flow) checkAfter(output string, after uint64) *Rejection {
-	switch sure := f.Reused - 1; {
-	case f.Acked < f.Reused && after > sure:
+// resume acknowledges up to a reader's number, unless that may be of another value than the Body has under it.
+// A reader that resumes holds sound numbers from then on. Acknowledgements show nothing, since they may be another's.
+func (f *Flow) resume(output string, after uint64) *Rejection {
+	switch sure := max(f.Reused-1, f.Acked); {
+	case f.Reused != 0 && after > sure:
 		return reject(Invalid, "the numbers of %s past %d may have meant other values before a recovery or a rename; resume after %d", output, sure, sure)
 	case after > f.Head:
 		return reject(Invalid, "%s has had only %d values, not %d", output, f.Head, after)
 	}
+	f.Acked, f.Reused = max(f.Acked, after), 0
 	return nil
 }

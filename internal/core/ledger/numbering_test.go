@@ -83,6 +83,25 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOldNumberIsRefusedAfterAnotherReaderHasRead(t *testing.T) {
+	r := newRig(t)
+	r.withOutputs("out")
+	if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+		t.Fatal(err)
+	}
+	r.fill("out", 25)
+	r.must(Command{OpenReader: &OpenReader{Output: "out", Reader: 2}})
+	r.must(Command{Ack: &Ack{Component: "out", Reader: 2, Seq: 1}})
+	if unread, rejection := r.resume("out", 20); rejection == nil && unread != 24 {
+		t.Errorf("by a number of the old Body, %d values are acknowledged unseen", 24-unread)
+	}
+	// A reader may acknowledge by nothing but its next start.
+	for after := uint64(1); after <= 3; after++ {
+		_, rejection := r.resume("out", after)
+		r.accept(rejection)
+	}
+}
+
 func TestSpentNamesAndTroublesFollowARename(t *testing.T) {
 	r := newRig(t)
 	r.SpentNames = nameHash("in", "old")

@@ -19,10 +19,9 @@ func (b *Metadata) openReader(open *OpenReader) (Result, *Rejection) {
 	}
 	flow := &b.Flows[stream]
 	if open.After != nil {
-		if rejection := flow.checkAfter(open.Output, *open.After); rejection != nil {
+		if rejection := flow.resume(open.Output, *open.After); rejection != nil {
 			return Result{}, rejection
 		}
-		flow.Acked = max(flow.Acked, *open.After)
 	}
 	if flow.Reader = open.Reader; b.View.Mended() {
 		flow.OpenedAs = open.Output

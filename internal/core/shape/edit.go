@@ -1,6 +1,10 @@
 package shape
 
-import "github.com/hearthnet/bodyline/internal/core/ident"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
 
 // Edit is what only a host that has built both programs can tell about a deploy.
 type Edit struct {
@@ -31,8 +35,17 @@ type StateEdit struct {
 	Recast bool `json:"recast,omitempty"`
 	// Same is set if the component's Config differs only in the names of its sources.
 	Same bool `json:"same,omitempty"`
+	// Holding is set if the deploy changes it.
+	Holding *Holding `json:"holding,omitempty"`
 	// Note tells the owner why the state goes, or what stays.
 	Note string `json:"note,omitempty"`
+}
+
+// Holding says that each key of state with this Prefix needs a timer, named by the rest of the key, unless For is 0.
+// A component cannot list its keys, so a deploy starts the timers that are missing.
+type Holding struct {
+	Prefix string        `json:"prefix"`
+	For    time.Duration `json:"for,omitempty"`
 }
 
 // Lineage is what the deploys since an earlier program have done to its components.

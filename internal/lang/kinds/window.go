@@ -31,10 +31,19 @@ func buildWindow(b component.Builder) component.Processor {
 	b.Port("", component.ListOf(of))
 	b.State(queueType(of))
 	if component.Optional(b, "sliding", false) {
-		return byKeyTimed(b, of, w.slide, w.forget)
+		return holding{byKeyTimed(b, of, w.slide, w.forget), w.span}
 	}
-	return byKeyTimed(b, of, w.gather, w.close)
+	return holding{byKeyTimed(b, of, w.gather, w.close), w.span}
 }
+
+// holding has a timer for each key's queue, unless its span is zero.
+type holding struct {
+	timed
+	span time.Duration
+}
+
+// Holds lets a deploy that adds a span start the timers of the queues that there are.
+func (h holding) Holds() (prefix string, span time.Duration) { return ":", h.span }
 
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)

@@ -65,6 +65,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
 			state := e.state()
+			state.Holding = e.holding()
 			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool { return edit.Was[next.Components[l.Component].Name] != "" })
 			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"maps"
@@ -75,6 +76,11 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 	for _, at := range slices.SortedFunc(maps.Keys(m.state), func(a, b slot) int { return strings.Compare(a.name, b.name) }) {
 		if part := primer.Plan[at.component]; part != nil && p.Components[at.component].Presents {
 			part.Add(at.name, append(handover.Mark(nil, 0), m.state[at]...))
+		}
+		if holding := edit.Of(p.Components[at.component].Name).Holding; holding != nil && holding.For > 0 {
+			part := cmp.Or(primer.Plan[at.component], new(handover.Part))
+			part.Holding, primer.Plan[at.component] = holding, part
+			part.Hold(at.name)
 		}
 	}
 	for c, part := range primer.Plan {
