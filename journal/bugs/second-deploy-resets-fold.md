@@ -9,12 +9,12 @@ component lost an owed action in the same way, if a newer value was queued.
 picture at all.
 
 **Fix.** A plan carries the earlier picture for each component that has yet to run, if the deploy keeps the types and links of all that its values come from or
-through (`handover/owed.go`). The queued values then follow it as they would have.
+through (`handover/owed.go`). The queued values then follow it as they would have. The component itself may be rewired or retyped: it stays owed what it was on each connection that it keeps.
 
 **What failed.** Marking the connection as owed, with the new picture, gives the newest value and then the queued older ones. It remains the fallback
 where nothing is queued.
 
-**Cost.** A plan holds up to four earlier pictures. One cannot be carried past a change of types or links on its path, since the old component is
+**Cost.** A plan holds up to four earlier pictures. One cannot be carried past a change of types or links in a component between it and the values' origin, since the old component is
 no longer built. That is open: `TestPresentValuesStayOwedThroughARewiringOnTheirWay` shows it.
 
-**Test.** `TestPresentValuesStayOwedThroughOtherDeploys`, which failed before.
+**Test.** `TestPresentValuesStayOwedThroughOtherDeploys` and `TestPresentValuesStayOwedThroughARewiringOfTheirReader`, which failed before.

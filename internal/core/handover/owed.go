@@ -17,7 +17,7 @@ const keptPictures = 4
 func at(picture, c int) int { return picture*shape.MaxComponents + c }
 
 // Carry adds to a plan, whose saved data is filled in, what is still due of the last one. It carries a picture
-// only if the deploy keeps the types and links of every component that its values come from or through.
+// only as far as the deploy keeps the types and links of every component that its values come from or through.
 func (change Change) Carry(plan, last Plan) {
 	heirs := slices.Repeat([]int{None}, len(change.Before))
 	for c, old := range change.Was {
@@ -41,21 +41,63 @@ func (change Change) Carry(plan, last Plan) {
 			}
 		}
 	}
-	for old, c := range heirs {
-		if c == None || change.Unprimed[old] == nil || broken[at(last[old].Owed, old)] {
+	for c, old := range change.Was {
+		if old == None || change.Unprimed[old] == nil {
 			continue
 		}
 		due := last[old]
+		part := last[at(due.Owed, old)]
+		if broken[at(due.Owed, old)] {
+			part = change.salvage(part, old, c, func(from int) bool { return !broken[at(due.Owed, from)] })
+		}
+		if part == nil {
+			continue
+		}
 		if pictures[due.Owed] == 0 && len(pictures) < keptPictures {
 			pictures[due.Owed] = len(pictures) + 1
 		}
-		if picture := pictures[due.Owed]; picture != 0 {
-			if keep(due.Owed, picture, old); plan[c] == nil {
-				plan[c] = &Part{New: due.New, Version: due.Version}
+		picture := pictures[due.Owed]
+		if picture == 0 {
+			continue
+		}
+		plan[at(picture, c)] = part
+		for _, link := range change.Before[old].From {
+			if !broken[at(due.Owed, link.Component)] {
+				keep(due.Owed, picture, link.Component)
 			}
-			plan[c].Owed = picture
+		}
+		if plan[c] == nil {
+			plan[c] = &Part{New: due.New, Version: due.Version}
+		}
+		plan[c].Owed = picture
+	}
+}
+
+// salvage returns what a component is still owed on the connections that it keeps from sound sources, by its
+// new inputs, or nil. No value can be worked out through the Part.
+func (change Change) salvage(owed *Part, old, c int, sound func(old int) bool) *Part {
+	before, after := &change.Before[old], &change.After[c]
+	if !KeepsState(before, after, change.Edit) {
+		return nil
+	}
+	part, taken := &Part{New: owed.New, Busy: owed.Busy, Version: owed.Version, Queued: map[int][]uint64{}}, map[int]bool{}
+	for _, prime := range owed.Primes {
+		was, link := prime.Input, before.From[prime.Input]
+		for input, now := range after.From {
+			if !taken[input] && sound(link.Component) && change.Was[now.Component] == link.Component && now.Port == link.Port && after.Slot(input) == before.Slot(was) {
+				prime.Input, taken[input] = input, true
+				part.Primes, part.Queued[input] = append(part.Primes, prime), owed.Queued[was]
+				if slices.Contains(owed.Waits, was) {
+					part.Waits = append(part.Waits, input)
+				}
+				break
+			}
 		}
 	}
+	if len(part.Primes) == 0 {
+		return nil
+	}
+	return part
 }
 
 func (change Change) keepsShape(old, c int) bool {
