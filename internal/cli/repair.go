@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -87,7 +88,11 @@ func (a *app) backup() *cobra.Command {
 			var written counter
 			copyTo := func(w io.Writer) error {
 				defer showProgress(func() string { return size(written.Load()) + " so far" })()
-				return c.Backup(ctx, io.MultiWriter(w, &written))
+				ctx, cancel := context.WithCancelCause(ctx)
+				defer cancel(nil)
+				silence := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("gave up after %v without a byte", a.timeout)) })
+				defer silence.Stop()
+				return c.Backup(ctx, awaited{io.MultiWriter(w, &written), silence, a.timeout})
 			}
 			if path == "-" {
 				return copyTo(os.Stdout)
@@ -103,6 +108,19 @@ func (a *app) backup() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
+}
+
+// awaited restarts a timer after each write. The time that a slow reader takes does not count.
+type awaited struct {
+	io.Writer
+	silence  *time.Timer
+	patience time.Duration
+}
+
+func (w awaited) Write(p []byte) (int, error) {
+	w.silence.Stop()
+	defer w.silence.Reset(w.patience)
+	return w.Writer.Write(p)
 }
 
 // writeFile replaces path only with a file that is whole and synced.

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,9 @@ import (
 type Rationed interface {
 	AwaitTurn(ctx context.Context) (done func(), err error)
 }
+
+// ErrNoTurn from AwaitTurn refuses the line. Any other error ends the text.
+var ErrNoTurn = errors.New("other large values have kept this host busy for the whole timeout")
 
 type line struct {
 	label
@@ -79,7 +83,7 @@ func readLines(ctx context.Context, text io.Reader) <-chan lineGroup {
 	return groups
 }
 
-// read passes over a line that is too long to be a value, and notes that as its flaw.
+// read passes over a line that is too long to be a value or gets no turn, and notes that as its flaw.
 func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) error {
 	for unescaped := 0; ; {
 		piece, err := r.ReadSlice('\n')
@@ -87,7 +91,7 @@ func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) err
 			l.text, unescaped = unescape(l.text, unescaped)
 		}
 		if l.flaw != nil || len(l.text)+len(piece) > maxTextBytes {
-			l.text, l.flaw = nil, errTooLong
+			l.text, l.flaw = nil, cmp.Or(l.flaw, errTooLong)
 		} else {
 			l.text = append(l.text, piece...)
 		}
@@ -95,7 +99,9 @@ func (l *line) read(ctx context.Context, r *bufio.Reader, rationed Rationed) err
 			return err
 		}
 		if rationed != nil && l.done == nil && len(l.text) > protocol.LargeBytes {
-			if l.done, err = rationed.AwaitTurn(ctx); err != nil {
+			if l.done, err = rationed.AwaitTurn(ctx); errors.Is(err, ErrNoTurn) {
+				l.text, l.flaw = nil, err
+			} else if err != nil {
 				return err
 			}
 		}

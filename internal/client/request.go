@@ -69,6 +69,7 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 	}
 	targets = slices.DeleteFunc(targets, func(t target) bool { return t.addr == "" })
 	var refusal error
+	denied := false
 	for {
 		conn, err := c.dialAny(ctx, targets)
 		if err != nil {
@@ -79,7 +80,13 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		impatient := method == http.MethodGet && len(targets) > 0
 		err = c.requestOn(ctx, conn, impatient, method, path, content, read)
 		var failure *protocol.Error
-		if !errors.As(err, &failure) || failure.Code != body.Unavailable || failure.Unsure {
+		if !errors.As(err, &failure) || failure.Unsure {
+			return err
+		}
+		// Another host may have slept through the credential's making, so its denial takes a second.
+		if failure.Code == protocol.Denied && !denied && !c.isHome(conn.target) {
+			denied, refusal = true, err
+		} else if failure.Code != body.Unavailable {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)

@@ -67,6 +67,9 @@ func (m *Member) pollBackups() {
 	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.ReplicaID())) {
 		m.failBackups("this host's copy of the Body is being replaced")
 	}
+	if len(m.backups) > 0 && m.local.Stalled() {
+		m.failBackups("this host's disk has stalled; ask another holder")
+	}
 	for _, b := range slices.Clone(m.backups) {
 		if b.image != nil {
 			m.awaitBlobs(b)

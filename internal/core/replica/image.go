@@ -24,7 +24,24 @@ func (r *Replica) image() *Image { return &Image{r.Storage.State.Snapshot(), r.m
 func (r *Replica) Backup(done func(*Image)) { r.afterCheckpoint(func() { done(r.image()) }) }
 
 // Each visits the keys and values in order. The slices are valid only during the call.
-func (i *Image) Each(visit func(key, value []byte) bool) error { return i.scan(span{}, visit) }
+// It reads a chunk at a time, since a store cannot close during a scan and visit may wait for a client.
+func (i *Image) Each(visit func(key, value []byte) bool) error {
+	const chunkBytes = 1 << 20
+	for rest := (span{}); ; {
+		pairs, next, err := i.chunk(rest, chunkBytes)
+		if err != nil {
+			return err
+		}
+		for in := wire.NewReader(pairs); in.More(); {
+			if !visit(in.Bytes(), in.Bytes()) {
+				return nil
+			}
+		}
+		if rest.from = next; next == nil {
+			return nil
+		}
+	}
+}
 
 // Close releases the image.
 func (i *Image) Close() { i.snapshot.Close() }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -32,7 +33,9 @@ type credential struct {
 var (
 	errDenied  = msg.Denial()
 	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
-	ranks      = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
+	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
+	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")
+	ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
 
 // roleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody.
@@ -60,13 +63,16 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 
 	prefix := r.URL.Query().Get("body")
 	var views []*ledger.View
+	refusal := errDenied
 	for _, b := range s.candidates(prefix) {
 		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {
 			views = append(views, view)
+		} else if view.RoleOf(ledger.Credential{Token: c.token, Key: c.key}) != "" {
+			refusal = errElsewhere
 		}
 	}
 	if len(views) == 0 && c.key != c.here {
-		return Grant{}, errDenied
+		return Grant{}, refusal
 	}
 	view, err := client.Pick(views, prefix)
 	if err != nil {
@@ -76,6 +82,7 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	if grant.hook = grant.Role == protocol.Hook; grant.Body == nil {
 		return Grant{}, errDenied
 	}
+	s.recognise(r)
 	return grant, nil
 }
 
@@ -94,7 +101,11 @@ func (s *Server) candidates(prefix string) []*host.Body {
 // isOwner reports whether a request was made with the host's own key.
 func (s *Server) isOwner(r *http.Request) bool {
 	key, ok := transport.KeyOf(r.TLS)
-	return ok && key == s.host.Key()
+	if !ok || key != s.host.Key() {
+		return false
+	}
+	s.recognise(r)
+	return true
 }
 
 // Allow fails unless the grant covers role. The owner of a removed host may still read its reports.

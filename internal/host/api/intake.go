@@ -2,17 +2,22 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host"
 )
 
 const (
@@ -26,6 +31,8 @@ const (
 	maxStreams = 256
 	// A client that stalls in its turn loses its connection. One that trickles, or reads no outcomes, loses the turn after longestTurn times as long.
 	longestTurn = 6
+	// strandedEvery is how often a turn looks whether its Body has lost its majority.
+	strandedEvery = 200 * time.Millisecond
 )
 
 // intake bounds the memory that a host gives to one Body's clients. Those with large values take turns
@@ -34,9 +41,11 @@ type intake struct {
 	frames, lines room
 	// Webhooks have places of their own, since streams may keep theirs for ever.
 	streams, hooks *semaphore.Weighted
+	// stranded, if set, reports whether the Body is known to have no majority.
+	stranded func(context.Context) bool
 }
 
-// room is a Body's own, and then the host's. No Body can fill that, so none can keep another waiting.
+// room is a Body's own, and then the host's. No one Body can fill that.
 type room [2]*semaphore.Weighted
 
 // intakes shares a host's room among its Bodies.
@@ -56,20 +65,49 @@ func (all *intakes) of(id ident.Body) intake {
 	in, known := all.bodies.Load(id)
 	if !known {
 		in, _ = all.bodies.LoadOrStore(id, intake{
-			room{semaphore.NewWeighted(frameRoom), all.frames}, room{semaphore.NewWeighted(largeLines), all.lines},
-			semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxStreams),
+			frames: room{semaphore.NewWeighted(frameRoom), all.frames}, lines: room{semaphore.NewWeighted(largeLines), all.lines},
+			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
 		})
 	}
 	return in.(intake)
 }
 
+// ofBody is for a request, which may be about no Body.
+func (all *intakes) ofBody(b *host.Body) intake {
+	if b == nil {
+		return all.of(ident.Body{})
+	}
+	in := all.of(b.ID())
+	in.stranded = func(ctx context.Context) bool {
+		majority := false
+		if run := b.Current(); run != nil && run.Call(ctx, func(m *body.Member) { majority = m.Status().Majority }) != nil {
+			return false
+		}
+		return !majority
+	}
+	return in
+}
+
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.
 func (in intake) awaitFrame(ctx context.Context, size int, memberOver <-chan struct{}) (done func(), err error) {
-	return takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
+	return in.takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
+}
+
+var errNoTurn = &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: client.ErrNoTurn.Error()}
+
+// awaitLine waits for a turn to read a large piece of JSON, which ends with ctx at the latest.
+func (in intake) awaitLine(ctx context.Context, patience time.Duration) (done func(), err error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if done, err = in.takeTurn(waiting, in.lines, 1, ctx.Done()); err != nil && ctx.Err() == nil {
+		return nil, errNoTurn
+	}
+	return done, err
 }
 
 // takeTurn waits for room, and keeps it until done is called, over is closed or the turn lapses.
-func takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}) (done func(), err error) {
+// Without a majority a value may wait for its whole timeout, so it then keeps only the Body's own room.
+func (in intake) takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}) (done func(), err error) {
 	if err := room[0].Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
@@ -79,12 +117,21 @@ func takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}
 	}
 	turn, done := context.WithTimeout(context.Background(), longestTurn*timing.LargeTurn)
 	go func() {
-		select {
-		case <-turn.Done():
-		case <-over:
+		defer room[0].Release(weight)
+		yield := sync.OnceFunc(func() { room[1].Release(weight) })
+		defer yield()
+		for {
+			select {
+			case <-turn.Done():
+				return
+			case <-over:
+				return
+			case <-time.After(strandedEvery):
+				if in.stranded != nil && in.stranded(turn) {
+					yield()
+				}
+			}
 		}
-		room[1].Release(weight)
-		room[0].Release(weight)
 	}()
 	return done, nil
 }
@@ -106,12 +153,17 @@ func (r *guardedReader) Read(p []byte) (int, error) {
 // lineSource is the lines of a request, as a client.Rationed.
 type lineSource struct {
 	guardedReader
-	intake intake
+	intake  intake
+	options client.SenderOptions
 }
 
 func (s *lineSource) AwaitTurn(ctx context.Context) (done func(), err error) {
-	done, err = takeTurn(ctx, s.intake.lines, 1, ctx.Done())
+	done, err = s.intake.awaitLine(ctx, cmp.Or(s.options.Timeout, client.DefaultTimeout))
 	s.hasTurn = err == nil
+	// An earlier run may have saved a named sender's line, so that ends its stream and is not refused.
+	if errors.Is(err, errNoTurn) && s.options.Name == "" {
+		err = client.ErrNoTurn
+	}
 	return done, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -100,7 +101,7 @@ func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 		var turns atomic.Int64
 		for range 2 * largeLines {
 			go func() {
-				if _, err := (&lineSource{guardedReader{Reader: &bytes.Buffer{}}, in}).AwaitTurn(t.Context()); err == nil {
+				if _, err := (&lineSource{guardedReader{Reader: &bytes.Buffer{}}, in, client.SenderOptions{Timeout: time.Hour}}).AwaitTurn(t.Context()); err == nil {
 					turns.Add(1)
 				}
 			}()

@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -22,9 +21,6 @@ import (
 
 // lastWords is how long a stream that was ended has to say why, and to acknowledge.
 const lastWords = 2 * time.Second
-
-// stallBytes of a large value must be read in each timing.LargeTurn.
-const stallBytes = 64 << 10
 
 // lineStream is a response of JSON lines. It is fed by the same client that programs use, joined
 // to a session on this host, so curl gets the same outcomes as they do.
@@ -102,23 +98,11 @@ func (s *lineStream) Write(p []byte) (int, error) {
 		s.started = true
 		setType(w, "application/jsonl")
 	}
-	controller := http.NewResponseController(w)
-	if len(p) <= protocol.LargeBytes {
-		n, err := w.Write(p)
-		return n, cmp.Or(err, controller.Flush())
+	if len(p) > protocol.LargeBytes { // It takes room that others wait for.
+		return pacedWriter{w, timing.LargeTurn}.Write(p)
 	}
-	// A large value takes room that others wait for, so its client must keep reading.
-	stalled := time.AfterFunc(timing.LargeTurn, func() { _ = controller.SetWriteDeadline(time.Now()) })
-	defer stalled.Stop()
-	written := 0
-	for piece := range slices.Chunk(p, stallBytes) {
-		n, err := w.Write(piece)
-		if written += n; err != nil {
-			return written, err
-		}
-		stalled.Reset(timing.LargeTurn)
-	}
-	return written, controller.Flush()
+	n, err := w.Write(p)
+	return n, cmp.Or(err, http.NewResponseController(w).Flush())
 }
 
 func send(r *Request) (any, error) {
@@ -133,8 +117,8 @@ func send(r *Request) (any, error) {
 	}
 	return streamLines(r, func(s *lineStream) error {
 		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(s, 16<<10)}
-		cut := func() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
-		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: cut}, r.intake}
+		_ = http.NewResponseController(r.Writer).SetReadDeadline(time.Time{}) // Lines may be any time apart.
+		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: r.cutReading}, r.intake, options}
 		if heldBack {
 			return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, withHeldBack{out})
 		}

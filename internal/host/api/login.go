@@ -105,6 +105,7 @@ func (s *Server) HandlePage(pattern string, handler Handler) {
 		grant, err := s.Authenticate(r)
 		if visit, ok := s.passes.find(bearerOf(r), true); ok {
 			grant, err = Grant{Body: visit.issuer.Body, Role: protocol.Watch}, nil
+			s.recognise(r)
 		}
 		if err == nil {
 			err = grant.Allow(protocol.Watch)

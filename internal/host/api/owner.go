@@ -61,7 +61,7 @@ func writeBackup(r *Request) (any, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = http.NewResponseController(r.Writer).SetWriteDeadline(time.Now()) })()
 	setType(r.Writer, "application/octet-stream")
-	if backup.Write(r.Writer, image) != nil {
+	if backup.Write(pacedWriter{r.Writer, requestTimeout}, image) != nil {
 		panic(http.ErrAbortHandler) // The caller must not take what it has for a whole file.
 	}
 	return nil, nil

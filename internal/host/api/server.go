@@ -20,8 +20,8 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/lobby"
 )
 
 // Server is the API of one host.
@@ -37,6 +37,7 @@ type Server struct {
 	passes    passes
 	surveyor  surveyor
 	intakes   *intakes
+	strangers *lobby.Lobby
 	previewed atomic.Pointer[previewed]
 }
 
@@ -61,7 +62,7 @@ var done = struct{}{}
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancelCause(context.Background())
-	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget())}
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget()), strangers: lobby.New()}
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
 	s.route()
@@ -70,13 +71,14 @@ func New(h *host.Host, registry *component.Registry) *Server {
 
 func (s *Server) serverOf(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
+		Handler:           withDeadlines(handler),
+		ReadHeaderTimeout: strangerPatience,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          log.New(io.Discard, "", 0),
 		BaseContext:       func(net.Listener) context.Context { return s.open },
 		ConnContext:       withConn,
+		ConnState:         s.track,
 	}
 }
 
@@ -142,16 +144,12 @@ func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string
 		}
 		var result any
 		if err == nil {
-			var id ident.Body // some routes are about no Body
-			if grant.Body != nil {
-				id = grant.Body.ID()
-			}
 			ctx := withDeadline(r)
 			r = r.WithContext(withCaller(ctx, grant.caller(ctx)))
 			if overdue(ctx) {
 				err = protocol.Errorf(body.Unavailable, "the host did not get to it in time")
 			} else {
-				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.of(id)})
+				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.ofBody(grant.Body)})
 			}
 		}
 		respond(w, result, err)
@@ -210,6 +208,7 @@ func (s *Server) health(w http.ResponseWriter, r *http.Request) {
 }
 
 func reply(w http.ResponseWriter, status int, content any) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(requestTimeout))
 	setType(w, "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(content) // The caller may have gone.
@@ -221,10 +220,10 @@ func setType(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Cache-Control", "no-store")
 }
 
-const (
-	maxRequestBytes = 64 << 10
-	requestTimeout  = 2 * time.Minute
-)
+const maxRequestBytes = 64 << 10
+
+// cutReading makes a read of the request's content fail.
+func (r *Request) cutReading() { _ = http.NewResponseController(r.Writer).SetReadDeadline(time.Now()) }
 
 // Decode reads the request's JSON, if it has any. Unknown fields are mistakes.
 func (r *Request) Decode(into any) error { return r.decodeUpTo(maxRequestBytes, into) }

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/lobby"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -32,6 +34,7 @@ func (t turnstile) enter(ctx context.Context) (leave func(), err error) {
 
 func (t *Transport) accept() {
 	config := serverConfig(t.config.Certificate, t.wants)
+	strangers := lobby.New()
 	for {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -42,8 +45,9 @@ func (t *Transport) accept() {
 			time.Sleep(250 * time.Millisecond)
 			continue
 		}
+		strangers.Enter(conn)
 		t.tasks.Go(func() {
-			if err := t.serve(conn, config); err != nil {
+			if err := t.serve(conn, config, strangers); err != nil {
 				conn.Close()
 				t.config.Logger.Debug("connection refused", "from", conn.RemoteAddr(), "error", err)
 			}
@@ -52,7 +56,8 @@ func (t *Transport) accept() {
 }
 
 // serve passes an accepted connection on, as a peer's, a knock or a client's.
-func (t *Transport) serve(conn net.Conn, config *tls.Config) error {
+func (t *Transport) serve(conn net.Conn, config *tls.Config, strangers *lobby.Lobby) error {
+	defer strangers.Leave(conn)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	socket, err := newSocket(conn)
@@ -97,6 +102,7 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config) error {
 	if state.NegotiatedProtocol != Protocol {
 		return t.clients.offer(ctx, secure)
 	}
+	strangers.Leave(conn) // The handshake has shown a key that is wanted.
 	if err := t.establish(ctx, socket, secure); err != nil {
 		// establish has closed the connection, through whatever wraps it.
 		t.config.Logger.Debug("peer not admitted", "from", conn.RemoteAddr(), "error", err)

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// strangerPatience is how long a request's headers may take, and its content if no handler asks for that.
+	strangerPatience = 10 * time.Second
+	// requestTimeout is the same for content that is asked for, and for a client to take an answer.
+	requestTimeout = 2 * time.Minute
+)
+
+// withDeadlines bounds what net/http itself reads and writes for a request. A route that streams lifts them.
+func withDeadlines(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		controller := http.NewResponseController(w)
+		if r.ContentLength != 0 { // Otherwise the server is reading ahead, and a deadline would end the request.
+			_ = controller.SetReadDeadline(time.Now().Add(strangerPatience))
+		}
+		_ = controller.SetWriteDeadline(time.Now().Add(requestTimeout))
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// track keeps a connection among the strangers' from its start until its end, or until it is recognised.
+func (s *Server) track(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		s.strangers.Enter(conn)
+	case http.StateClosed, http.StateHijacked:
+		s.strangers.Leave(conn)
+	case http.StateActive, http.StateIdle:
+	}
+}
+
+// recognise follows a good credential, whose answer may be a stream without end.
+func (s *Server) recognise(r *http.Request) {
+	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok {
+		s.strangers.Leave(conn)
+		_ = conn.SetWriteDeadline(time.Time{})
+	}
+}
+
+// stallBytes is how much a pacedWriter's client must read in each patience.
+const stallBytes = 64 << 10
+
+// pacedWriter cuts off a client that stops reading an answer which holds something that others need.
+type pacedWriter struct {
+	to       http.ResponseWriter
+	patience time.Duration
+}
+
+func (w pacedWriter) Write(p []byte) (written int, err error) {
+	controller := http.NewResponseController(w.to)
+	stalled := time.AfterFunc(w.patience, func() { _ = controller.SetWriteDeadline(time.Now()) })
+	defer stalled.Stop()
+	for piece := range slices.Chunk(p, stallBytes) {
+		n, err := w.to.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+		stalled.Reset(w.patience)
+	}
+	return written, controller.Flush()
+}
