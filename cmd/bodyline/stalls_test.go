@@ -90,7 +90,7 @@ func TestBodiesWithoutAMajorityLeaveTheTurnsToOthers(t *testing.T) {
 	healthy := issue(t, shared.dir, "use")
 	var cameras []wire
 	for range 3 {
-		id := fetch[struct{ Body string }](t, "init", "--name", "far", "--dir", far.dir).Body
+		id := fetch[bodyline.Membership](t, "init", "--another", "--name", "far", "--dir", far.dir).Body
 		far.do("deploy", write(t, "p.hcl", passOnText), "--body", id)
 		shared.do("join", strings.TrimSpace(far.do("invite", "--body", id)), "--name", "shared")
 		shared.do("status", "--wait", "--body", id)

@@ -8,16 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
 
 const (
 	// Values and state at hand may take 1/budgetShare of the machine's memory. Copies and garbage come on top.
-	budgetShare = 8
-	mostBudget  = 512 << 20
+	budgetShare  = 8
+	mostBudget   = 512 << 20
+	arrearsShare = 8
 	// A Body is busy if it has had busyBytes of events in a surveyEvery. The host looks at its disk
 	// after each lookBytes of any Body's, so that no burst outruns what it knows.
 	busyBytes  = 256 << 10
@@ -30,6 +34,8 @@ type budget struct {
 	bytes int64
 	// look asks for a survey.
 	look chan struct{}
+	// arrears is the part in which all Bodies catch up on large values.
+	arrears *semaphore.Weighted
 
 	// Only the survey uses these.
 	busy      int
@@ -39,6 +45,28 @@ type budget struct {
 func (b *budget) open() {
 	b.bytes = min(min(hardware.Memory(), debug.SetMemoryLimit(-1))/budgetShare, mostBudget)
 	b.look = make(chan struct{}, 1)
+	b.arrears = semaphore.NewWeighted(max(b.bytes/arrearsShare, 2*shape.MaxValueBytes))
+}
+
+// loans is what one MemberRun has of the budget's arrears, as a blob.Lender. It is used on the loop.
+type loans struct {
+	from  *semaphore.Weighted
+	bytes int
+}
+
+func (l *loans) Lend(bytes int) bool {
+	if !l.from.TryAcquire(int64(min(bytes, shape.MaxValueBytes))) {
+		return false
+	}
+	l.bytes += min(bytes, shape.MaxValueBytes)
+	return true
+}
+
+func (l *loans) Repay(bytes int) { l.release(min(bytes, shape.MaxValueBytes)) }
+
+func (l *loans) release(bytes int) {
+	l.bytes -= bytes
+	l.from.Release(int64(bytes))
 }
 
 // Budget is the memory that the host shares among its Bodies, for values on their way and state at hand.

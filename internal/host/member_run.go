@@ -53,6 +53,7 @@ type MemberRun struct {
 	changed  bool
 	unable   map[string]string
 	leaving  bool
+	loans    loans
 }
 
 // newMemberRun may take long, and is not for the loop.
@@ -61,6 +62,7 @@ func newMemberRun(b *Body, m *mount) *MemberRun {
 		body: b, worker: b.worker, mount: m,
 		done:     make(chan struct{}),
 		places:   newBodyPlaces(),
+		loans:    loans{from: b.host.budget.arrears},
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l
@@ -148,9 +150,10 @@ func (l *MemberRun) open() {
 	}
 	var self ledger.Host
 	config := body.Config{
-		Key:  h.Key(),
-		View: l.body.View(),
-		Load: func(p *shape.Program) []component.Instance { return l.build(self, p) },
+		Key:     h.Key(),
+		View:    l.body.View(),
+		Arrears: &l.loans,
+		Load:    func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
 	config.Storage, config.NoStorage = l.mount.share(l.body.share)
 	member, err := body.New(config, env)
@@ -268,6 +271,7 @@ func (l *MemberRun) finish() {
 	if l.member != nil {
 		l.contained(l.member.Stop)
 	}
+	l.loans.release(l.loans.bytes)
 	l.endpoint.Close()
 	l.body.publish(l.body.View(), l.body.Program(), nil)
 	l.member, l.edges = nil, nil

@@ -43,6 +43,8 @@ type Config struct {
 	Files
 	// FlightBytes bounds what is asked of peers and has not come. The bounds on memory follow from it.
 	FlightBytes int
+	// Arrears, if set, is the memory in which all of a host's Stores catch up.
+	Arrears Lender
 }
 
 // Store is the blobs that one member has, wants or is passing on. It is used on the member's loop.
@@ -52,6 +54,8 @@ type Store struct {
 	// active holds the entries that take memory or have something to do, by when they are due. open is scratch space.
 	active, open []*entry
 	peers        []*peer
+	// ShareBytes is FlightBytes as the Body's share of the host's memory scales it, and sizes the rooms.
+	ShareBytes int
 	// received counts the bytes that have come. It is the clock by which entries are due.
 	received int64
 	// messages numbers what is sent, so that a replay is recognised.
@@ -75,6 +79,8 @@ type entry struct {
 	cached pieces
 	// admitted is set while the entry counts against the bounds on memory.
 	admitted, verifying, verified bool
+	// lent is set while that memory is from Arrears.
+	lent bool
 
 	file
 	// busy is set while the file is in use off the loop.
@@ -117,7 +123,7 @@ type file struct {
 
 // Open lists what the disk has.
 func Open(config Config) (*Store, error) {
-	s := &Store{Config: config, entries: map[ID]*entry{}, turns: 1}
+	s := &Store{Config: config, ShareBytes: config.FlightBytes, entries: map[ID]*entry{}, turns: 1}
 	if config.Disk == nil {
 		return s, nil
 	}

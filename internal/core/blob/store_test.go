@@ -254,3 +254,42 @@ func TestMemoryIsBoundedHoweverManyBlobsAreNeeded(t *testing.T) {
 		return holder.Sealed(last.ID)
 	})
 }
+
+// purse is a Lender of so many bytes.
+type purse int
+
+func (p *purse) Repay(bytes int) { *p += purse(bytes) }
+func (p *purse) Lend(bytes int) bool {
+	if purse(bytes) > *p {
+		return false
+	}
+	*p -= purse(bytes)
+	return true
+}
+
+func TestStoresOfOneHostCatchUpInTheMemoryThatTheyShare(t *testing.T) {
+	const size = 256 * testPiece
+	s, live := newSwarm(t, 5, size)
+	shared, data := purse(0), noise(rand.New(rand.NewPCG(5, 6)), size)
+	missed := Blob{Identify(data), data}
+	s.members[0].Hold([]Blob{missed})
+	for _, m := range s.members[1:] {
+		m.Arrears = &shared
+		m.Keep(missed.ID, ident.Key{})
+	}
+	s.untilSealed(live) // with nothing to lend
+
+	shared = size
+	s.until("all have caught up", func() bool {
+		used, lacking := 0, 0
+		for _, m := range s.members[1:] {
+			if used += len(m.entries[missed.ID].data); !m.Sealed(missed.ID) {
+				lacking++
+			}
+		}
+		if used > size {
+			t.Fatalf("%d bytes are in memory", used)
+		}
+		return lacking == 0 && used == 0 && shared == size
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -49,6 +50,8 @@ type Config struct {
 	// Storage is nil on a host that has no working disk, and NoStorage then says why.
 	Storage   *disk.Storage
 	NoStorage string
+	// Arrears, if set, is the host's memory for catching up on large values.
+	Arrears blob.Lender
 	// Load builds a program's components, one Instance each. It is called off the loop.
 	Load   func(*shape.Program) []component.Instance
 	Tuning Tuning

@@ -12,7 +12,7 @@ import (
 
 func (m *Member) openBlobs() (err error) {
 	tuning := m.local.Tuning
-	config := blob.Config{Owner: blobOwner{owner{m}}, Files: blob.Files{PieceBytes: tuning.PieceBytes}, FlightBytes: tuning.FlightBytes}
+	config := blob.Config{Owner: blobOwner{owner{m}}, Files: blob.Files{PieceBytes: tuning.PieceBytes}, FlightBytes: tuning.FlightBytes, Arrears: m.config.Arrears}
 	if m.config.Storage != nil {
 		config.Disk = m.config.Storage.Blobs
 	}
@@ -33,6 +33,7 @@ func (m *Member) pollBlobs() {
 	if m.custody.Poll(); m.streamClient.leaderStream != nil {
 		m.streamClient.holdings = m.custody.Tell(m.streamClient.leaderStream, m.streamClient.holdings)
 	}
+	m.local.Blobs.ShareBytes = m.local.Condition.Memory.Of(m.local.Tuning.FlightBytes)
 	m.local.Blobs.Poll()
 	m.local.Unpack.Poll()
 }

@@ -63,16 +63,18 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 
 	prefix := r.URL.Query().Get("body")
 	var views []*ledger.View
-	refusal := errDenied
-	for _, b := range s.candidates(prefix) {
+	candidates, removals := s.candidates(prefix), 0
+	for _, b := range candidates {
 		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {
 			views = append(views, view)
-		} else if view.RoleOf(ledger.Credential{Token: c.token, Key: c.key}) != "" {
-			refusal = errElsewhere
+		} else if view.MemberByKey(c.here) == nil {
+			removals++
 		}
 	}
-	if len(views) == 0 && c.key != c.here {
-		return Grant{}, refusal
+	if removals > 0 && removals == len(candidates) {
+		return Grant{}, errElsewhere
+	} else if len(views) == 0 && c.key != c.here {
+		return Grant{}, errDenied
 	}
 	view, err := client.Pick(views, prefix)
 	if err != nil {

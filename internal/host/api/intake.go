@@ -41,12 +41,14 @@ type intake struct {
 	frames, lines room
 	// Webhooks have places of their own, since streams may keep theirs for ever.
 	streams, hooks *semaphore.Weighted
-	// stranded, if set, reports whether the Body is known to have no majority.
-	stranded func(context.Context) bool
 }
 
 // room is a Body's own, and then the host's. No one Body can fill that.
-type room [2]*semaphore.Weighted
+type room struct {
+	own, host *semaphore.Weighted
+	// stranded, if set, reports whether the Body is known to have no majority.
+	stranded func(context.Context) bool
+}
 
 // intakes shares a host's room among its Bodies.
 type intakes struct {
@@ -65,7 +67,7 @@ func (all *intakes) of(id ident.Body) intake {
 	in, known := all.bodies.Load(id)
 	if !known {
 		in, _ = all.bodies.LoadOrStore(id, intake{
-			frames: room{semaphore.NewWeighted(frameRoom), all.frames}, lines: room{semaphore.NewWeighted(largeLines), all.lines},
+			frames: room{own: semaphore.NewWeighted(frameRoom), host: all.frames}, lines: room{own: semaphore.NewWeighted(largeLines), host: all.lines},
 			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
 		})
 	}
@@ -78,19 +80,20 @@ func (all *intakes) ofBody(b *host.Body) intake {
 		return all.of(ident.Body{})
 	}
 	in := all.of(b.ID())
-	in.stranded = func(ctx context.Context) bool {
+	in.lines.stranded = func(ctx context.Context) bool {
 		majority := false
 		if run := b.Current(); run != nil && run.Call(ctx, func(m *body.Member) { majority = m.Status().Majority }) != nil {
 			return false
 		}
 		return !majority
 	}
+	in.frames.stranded = in.lines.stranded
 	return in
 }
 
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.
 func (in intake) awaitFrame(ctx context.Context, size int, memberOver <-chan struct{}) (done func(), err error) {
-	return in.takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
+	return takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
 }
 
 var errNoTurn = &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: client.ErrNoTurn.Error()}
@@ -99,7 +102,7 @@ var errNoTurn = &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason
 func (in intake) awaitLine(ctx context.Context, patience time.Duration) (done func(), err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if done, err = in.takeTurn(waiting, in.lines, 1, ctx.Done()); err != nil && ctx.Err() == nil {
+	if done, err = takeTurn(waiting, in.lines, 1, ctx.Done()); err != nil && ctx.Err() == nil {
 		return nil, errNoTurn
 	}
 	return done, err
@@ -107,18 +110,18 @@ func (in intake) awaitLine(ctx context.Context, patience time.Duration) (done fu
 
 // takeTurn waits for room, and keeps it until done is called, over is closed or the turn lapses.
 // Without a majority a value may wait for its whole timeout, so it then keeps only the Body's own room.
-func (in intake) takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}) (done func(), err error) {
-	if err := room[0].Acquire(ctx, weight); err != nil {
+func takeTurn(ctx context.Context, room room, weight int64, over <-chan struct{}) (done func(), err error) {
+	if err := room.own.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	if err := room[1].Acquire(ctx, weight); err != nil {
-		room[0].Release(weight)
+	if err := room.host.Acquire(ctx, weight); err != nil {
+		room.own.Release(weight)
 		return nil, err
 	}
 	turn, done := context.WithTimeout(context.Background(), longestTurn*timing.LargeTurn)
 	go func() {
-		defer room[0].Release(weight)
-		yield := sync.OnceFunc(func() { room[1].Release(weight) })
+		defer room.own.Release(weight)
+		yield := sync.OnceFunc(func() { room.host.Release(weight) })
 		defer yield()
 		for {
 			select {
@@ -127,7 +130,7 @@ func (in intake) takeTurn(ctx context.Context, room room, weight int64, over <-c
 			case <-over:
 				return
 			case <-time.After(strandedEvery):
-				if in.stranded != nil && in.stranded(turn) {
+				if room.stranded != nil && room.stranded(turn) {
 					yield()
 				}
 			}
