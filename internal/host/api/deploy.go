@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"io"
 	"maps"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -47,11 +48,12 @@ func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, as
 
 func (s *Server) deploy(r *Request) (any, error) {
 	if r.ContentLength < 0 || r.ContentLength > protocol.LargeBytes {
-		done, err := takeTurn(r.Context(), r.intake.lines, 1, nil)
+		done, err := r.intake.awaitLine(r.Context(), requestTimeout)
 		if err != nil {
 			return nil, err
 		}
 		defer done()
+		r.Request.Body = io.NopCloser(&guardedReader{Reader: r.Request.Body, cut: r.cutReading, hasTurn: true})
 	}
 	var request protocol.DeployRequest
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
