@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -33,7 +34,9 @@ func TestAStalledBackupDoesNotKeepTheStoreFromReopening(t *testing.T) {
 	_, err := stalled.Read(make([]byte, 1))
 	must(t, err)
 
-	saves := func() bool { return attempt(t, "\"x\"\n", "send", "in", "--timeout", "1s", "--dir", pi.dir).status == 0 }
+	saves := func() bool {
+		return attempt(t, "\"x\"\n", "send", "in", "--timeout", "1s", "--dir", pi.dir).status == 0
+	}
 	pi.impose("disk_full", true)
 	eventually(t, "the store fails", func() bool { return !saves() })
 	pi.impose("disk_full", false)
@@ -65,11 +68,18 @@ func TestALargeLineWaitsBehindStalledUploadsOnlyForItsTimeout(t *testing.T) {
 	pi := labDevice(t, "pi", 0).found("storage")
 	pi.deploy(passOnText)
 	owner := issue(t, pi.dir, "owner")
+	trickling, stall := context.WithCancel(t.Context())
+	defer stall()
 	for range 2 {
 		// The host asks for the content only once the upload has its turn.
 		w := owner.dial()
 		fmt.Fprintf(w, "POST /v1/deploy HTTP/1.1\r\nHost: body\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 900000\r\n\r\n", w.token)
 		w.answer()
+		go func() {
+			for ; trickling.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				fmt.Fprint(w, " ")
+			}
+		}()
 	}
 	if answer := owner.largeLine("timeout=200ms"); !strings.Contains(answer, `"outcome":"refused"`) {
 		t.Errorf("behind the uploads, a line got %s", answer)
@@ -78,6 +88,7 @@ func TestALargeLineWaitsBehindStalledUploadsOnlyForItsTimeout(t *testing.T) {
 	if answer := owner.largeLine("timeout=2s&sender=camera"); !strings.Contains(answer, `"code":"busy"`) {
 		t.Errorf("a named sender got %s", answer)
 	}
+	stall()
 	if answer := owner.largeLine("timeout=25s"); !strings.Contains(answer, `"saved"`) {
 		t.Errorf("once the uploads are cut, a line got %s", answer)
 	}
