@@ -73,7 +73,7 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 	}
 
 	k.signal(syscall.SIGKILL, "host2")
-	awaitHealth(t, dir, 1, "1 refused: no live member offers display")
+	awaitHealth(t, dir, 1, "1 refused: it needs display, and the leader has no answer from host2")
 	eventually(t, "the metrics name the Body", func() bool { return scrape(t, dir)["bodyline_trouble "+k.Body+" refused sums"] == 1 })
 	// The leader's plan can come before this host's own connection closes.
 	eventually(t, "the metrics miss the peer", func() bool { return scrape(t, dir)["bodyline_peers_up"] == 1 })

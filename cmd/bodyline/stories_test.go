@@ -107,8 +107,9 @@ func TestValuesWaitForADisplay(t *testing.T) {
 	t.Parallel()
 	k := up(t, t.TempDir(), sums)
 	k.signal(syscall.SIGKILL, "host2", "host4")
-	await(t, k.dir("host1"), "the screen refused", func(s bodyline.Status) bool { return s.Refused["screen"] == "no live member offers display" })
-	expect(t, 0, "no live member offers display", "", "plan", "--dir", k.dir("host1"))
+	const silent = "it needs display, and the leader has no answer from "
+	await(t, k.dir("host1"), "the screen refused", func(s bodyline.Status) bool { return strings.HasPrefix(s.Refused["screen"], silent) })
+	expect(t, 0, silent, "", "plan", "--dir", k.dir("host1"))
 	sendNumbers(t, k.dir("host1"), 1, 10)
 	runHost(t, k.dir("host4"))
 	receiveSums(t, k.dir("host1"), 1, 10)

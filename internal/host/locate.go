@@ -16,7 +16,7 @@ func (h *Host) Locate(name, addr string) error {
 	for _, b := range h.unsortedBodies() {
 		for _, member := range b.View().Members {
 			if member.Name == name && member.Key != h.Key() {
-				h.transport.Suggest(member.Key, []string{withPort(addr, DefaultPort)})
+				h.transport.Locate(member.Key, withPort(addr, DefaultPort))
 				found = true
 			}
 		}

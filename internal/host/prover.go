@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -44,6 +45,11 @@ func (p *prover) News(id ident.Body, peer ident.Key) ([]byte, error) {
 	return json.Marshal(b.View().For(peer))
 }
 
+func (p *prover) Led(ctx context.Context, id ident.Body) (led bool) {
+	b := (*Host)(p).Body(id)
+	return b != nil && b.Call(ctx, func(m *body.Member) { led = m.Led() }) == nil && led
+}
+
 func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
 	b := (*Host)(p).Body(id)
 	if b == nil {
@@ -74,4 +80,24 @@ func (b *Body) learn(ctx context.Context, judged *ledger.View, caller ident.Key,
 			}
 		}
 	})
+}
+
+// CatchUp takes the View that a member is given as it joins again, from an inviter that has proved its key.
+// Anyone can write an invite that names this Body, so the inviter must be known, or have joined since.
+func (b *Body) CatchUp(ctx context.Context, view *ledger.View, inviter ident.Key, admitted admission.Chain) error {
+	known := b.View()
+	if known.Height >= view.Height {
+		return nil
+	}
+	if known.MemberByKey(inviter) == nil && admitted.Inviter().Verify(known, inviter) != nil {
+		return fmt.Errorf("this host is a member of Body %s, and knows nobody who let the inviter in; remove it from the Body, and join from a new folder", b.id.Short())
+	}
+	if !b.host.hasStarted() {
+		b.publish(view, nil, nil)
+	} else if l, err := b.Await(ctx); err != nil {
+		return err
+	} else if err := l.Call(ctx, func(m *body.Member) { m.Learn(view) }); err != nil {
+		return err
+	}
+	return b.SaveView()
 }

@@ -73,6 +73,12 @@ func (c Chain) Verify(view *ledger.View, key ident.Key) error {
 	return ErrUnknown
 }
 
+// Inviter returns the Chain of the member that made this one.
+func (c Chain) Inviter() Chain {
+	links := c.links()
+	return encode(links[min(1, len(links)):])
+}
+
 func checkSignatures(body ident.Body, links []link, subjects []ident.Key) error {
 	for i, l := range slices.Backward(links) {
 		parsed, _ := x509.ParsePKIXPublicKey(l.signer)

@@ -58,6 +58,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 
 func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
+	now.Reach = m.router.Reach()
 	m.clock.Announce(&now)
 	m.accord.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
@@ -74,6 +75,7 @@ func (m *Member) presence() msg.Presence {
 
 // announce greets the peers that have not heard the member's presence as it is now.
 func (m *Member) announce() {
+	m.election.CompareReach()
 	now := m.presence()
 	changed := now != m.announced
 	m.announced = now

@@ -29,6 +29,8 @@ type Status struct {
 	Unfit []ledger.MemberID
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
 	Via map[ledger.MemberID]string
+	// Reaches has what those of Up say of their own sessions.
+	Reaches map[ledger.MemberID]msg.Reach
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[ledger.MemberID]msg.Disk
 	// LogEnds says, by name, how far the copies in reach go, while they are no majority.
@@ -58,8 +60,12 @@ func (m *Member) Status() Status {
 	view := m.View()
 	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	s.Disks, s.Via = map[ledger.MemberID]msg.Disk{}, map[ledger.MemberID]string{}
+	s.Reaches = map[ledger.MemberID]msg.Reach{s.Self.Member: m.router.Reach()}
 	for _, member := range view.Members {
 		p := m.peers.ByKey(member.Key)
+		if p != nil && p.Greeting.Tunnelled != "" {
+			s.Reaches[member.ID] = p.Greeting.Reach
+		}
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
 			if via, relayed := m.router.Via(member.Key); relayed && view.MemberByKey(via) != nil {
@@ -94,6 +100,9 @@ func (m *Member) Status() Status {
 	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(view.Holders) || len(s.Up) == 1
 	return s
 }
+
+// Led reports whether this member is in touch with a leader, and so hears all the news.
+func (m *Member) Led() bool { return m.streamClient.leaderStream != nil }
 
 // fit reports whether a peer, or this member if that is nil, holds the Body's data in a replica.
 func (m *Member) fit(p *peers.Peer, replicaID uint64) bool {

@@ -24,6 +24,7 @@ type Election struct {
 	member *local.Member
 	peers  *peers.Set
 	router *relay.Router
+	reach  comparison
 	campaign
 }
 
@@ -71,7 +72,7 @@ func (e *Election) Priority() msg.Priority {
 		return msg.Unable
 	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
-	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full:
+	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.reach.outreached:
 		return msg.Wary
 	case !member.Stores() || len(member.Addrs) == 0:
 		return msg.Modest

@@ -21,7 +21,7 @@ type fitness struct {
 	// mark is where the saved log ended a while ago. It stays put for that long, so one that trails steadily reaches it.
 	mark, nextMark uint64
 	markedAt       time.Duration
-	unfit          msg.ReplicaSet
+	unfit          msg.IDSet
 }
 
 // standing is that of a replica which is ready.
@@ -35,7 +35,7 @@ type standing struct {
 }
 
 // Unfit lists the replicas that fail the test.
-func (l *Leader) Unfit() msg.ReplicaSet { return l.unfit }
+func (l *Leader) Unfit() msg.IDSet { return l.unfit }
 
 // review rates every replica that could hold, and notes how much log the slowest still needs.
 func (l *Leader) review() (replicas []reconfig.Replica) {

@@ -25,7 +25,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	})
 	plan.Closers = l.closers()
 	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
-	input := planner.Input{Components: graph.Components, Late: l.late(), Previous: l.previous(links)}
+	input := planner.Input{Components: graph.Components, Silent: l.silent(links), Previous: l.previous(links)}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
 		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
@@ -50,18 +50,14 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	return plan, links
 }
 
-// late lists the members that are in touch, but that a plan has given up waiting for.
-func (l *Leader) late() (late []planner.Candidate) {
+// silent lists the members that a plan for these links leaves out, though they are not leaving the Body.
+func (l *Leader) silent(links []*streamServer) (silent []planner.Candidate) {
 	for _, member := range l.speculative.View.Members {
-		p := l.peers.ByKey(member.Key)
-		if p == nil || !p.Present() || member.Retiring {
-			continue
-		}
-		if link := l.streamServer(p); link == nil || !link.greeted {
-			late = append(late, planner.Candidate{Name: member.Name, Offers: member.Offers})
+		if !member.Retiring && !slices.ContainsFunc(links, func(link *streamServer) bool { return link.host.Member == member.ID }) {
+			silent = append(silent, planner.Candidate{Name: member.Name, Offers: member.Offers})
 		}
 	}
-	return late
+	return silent
 }
 
 // lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.

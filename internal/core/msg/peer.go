@@ -51,8 +51,9 @@ type Presence struct {
 	Leading uint64 `json:"leading,omitempty"`
 	Open    bool   `json:"open,omitempty"`
 	// Unfit is the leader's list of the replicas that could not stand in for another.
-	Unfit ReplicaSet `json:"unfit,omitempty"`
-	Disk  Disk       `json:"disk,omitempty"`
+	Unfit IDSet `json:"unfit,omitempty"`
+	Disk  Disk  `json:"disk,omitempty"`
+	Reach
 	// Absent marks a member that takes no part in the Body.
 	Absent bool `json:"absent,omitempty"`
 	// Forked says that the member has stopped because the Body has two histories.
@@ -63,17 +64,27 @@ type Presence struct {
 	TimeTerm uint64 `json:"time_term,omitempty"`
 }
 
-// ReplicaSet holds replica ids as text, so that a Presence can be compared.
-type ReplicaSet string
-
-// With returns the set with one more.
-func (s ReplicaSet) With(replicaID uint64) ReplicaSet {
-	return s + ReplicaSet(fmt.Sprintf("(%d)", replicaID))
+// Reach lists the members that one has sessions with. It is zero while all of them are direct, since
+// its neighbours then reach them too.
+type Reach struct {
+	Direct    IDSet `json:"direct,omitempty"`
+	Tunnelled IDSet `json:"tunnelled,omitempty"`
 }
 
-// Has reports whether a replica is in the set.
-func (s ReplicaSet) Has(replicaID uint64) bool {
-	return strings.Contains(string(s), string(ReplicaSet("").With(replicaID)))
+// Has reports whether a member is listed.
+func (r Reach) Has(id ledger.MemberID) bool {
+	return r.Direct.Has(uint64(id)) || r.Tunnelled.Has(uint64(id))
+}
+
+// IDSet holds the ids of replicas or of members as text, so that a Presence can be compared.
+type IDSet string
+
+// With returns the set with one more.
+func (s IDSet) With(id uint64) IDSet { return s + IDSet(fmt.Sprintf("(%d)", id)) }
+
+// Has reports whether an id is in the set.
+func (s IDSet) Has(id uint64) bool {
+	return s != "" && strings.Contains(string(s), string(IDSet("").With(id)))
 }
 
 // Ballot is a started replica's part in an election, and is zero while it has a leader.
@@ -152,7 +163,7 @@ const (
 	Unwilling
 	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
 	// the one whose links are failing now must still have someone to hand over to.
-	// So is one whose disk is slow or nearly full.
+	// So is one whose disk is slow or nearly full, and one that reaches fewer members than another holder.
 	Wary
 	// A modest holder only stands in for one that offers storage.
 	Modest

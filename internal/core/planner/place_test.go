@@ -175,13 +175,13 @@ func TestReasons(t *testing.T) {
 	}
 }
 
-func TestAReasonNamesAMemberThatIsOnlyLate(t *testing.T) {
+func TestAReasonNamesAMemberThatMayBeLive(t *testing.T) {
 	got := Place(Input{
 		Components: []shape.Component{{Name: "show", Needs: []string{"display"}}},
 		Candidates: []Candidate{{Name: "nas"}},
-		Late:       []Candidate{{Name: "pi"}, {Name: "tv", Offers: []string{"display"}}},
+		Silent:     []Candidate{{Name: "pi"}, {Name: "tv", Offers: []string{"display"}}},
 	})
-	if want := "no live member offers display (tv has not answered the leader)"; got.On[0] != Refused || got.Reasons[0] != want {
+	if want := "it needs display, and the leader has no answer from tv"; got.On[0] != Refused || got.Reasons[0] != want {
 		t.Errorf("got %v, want a refusal because %s", got, want)
 	}
 }

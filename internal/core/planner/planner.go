@@ -45,8 +45,8 @@ const Refused = -1
 type Input struct {
 	Components []shape.Component
 	Candidates []Candidate
-	// Late members are in touch but cannot be given work yet. They only figure in reasons.
-	Late []Candidate
+	// Silent members have not answered the leader. They only figure in reasons.
+	Silent []Candidate
 	// Previous has, for each component, the candidate that ran it last, or Refused.
 	Previous []int
 }

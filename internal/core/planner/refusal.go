@@ -6,19 +6,41 @@ import (
 	"strings"
 )
 
-// refusal says why c is not placed, naming the first obstacle that rules out every candidate.
+// refusal says why c is not placed. A member that is silent may well be live, so it is named, and not counted as dead.
 func (p *placer) refusal(c int) string {
+	needs := p.Components[c].Needs
+	reason, why := p.obstacle(c)
+	var silent []string
+	for _, member := range p.Silent {
+		if !slices.ContainsFunc(needs, member.lacks) {
+			silent = append(silent, member.Name)
+		}
+	}
+	switch {
+	case len(silent) > 0 && len(needs) > 0:
+		reason = fmt.Sprintf("it needs %s, and the leader has no answer from %s", strings.Join(needs, ", "), strings.Join(silent, ", "))
+	case len(silent) > 0:
+		reason = "no member in reach can run it, and the leader has no answer from " + strings.Join(silent, ", ")
+	}
+	if len(why) > 0 {
+		reason += " (" + strings.Join(why, "; ") + ")"
+	}
+	return reason
+}
+
+// obstacle names the first that rules out every candidate, and says what it is for each.
+func (p *placer) obstacle(c int) (reason string, why []string) {
 	component := &p.Components[c]
 	if p.able[c] != 0 {
 		var full []string
 		for host := range p.able[c].each {
 			full = append(full, fmt.Sprintf("%s holds %d", p.Candidates[host].Name, p.Candidates[host].Capacity))
 		}
-		return "every live member that can run it is at capacity" + details(full)
+		return "every live member that can run it is at capacity", full
 	}
 	for _, need := range component.Needs {
-		if reason := p.unmet(need); reason != "" {
-			return reason
+		if why, unmet := p.unmet(need); unmet {
+			return "no live member offers " + need, why
 		}
 	}
 	var unable []Candidate
@@ -34,9 +56,9 @@ func (p *placer) refusal(c int) string {
 	}
 	switch {
 	case len(unable) > 0 || len(component.Needs) == 0:
-		return "no live member can run it" + details(append(obstacles(component.Name, unable), leaving...))
+		return "no live member can run it", append(obstacles(component.Name, unable), leaving...)
 	default:
-		return "no single live member offers all of " + strings.Join(component.Needs, ", ") + details(leaving)
+		return "no single live member offers all of " + strings.Join(component.Needs, ", "), leaving
 	}
 }
 
@@ -57,33 +79,21 @@ func obstacles(component string, unable []Candidate) (reasons []string) {
 	return reasons
 }
 
-// unmet says why nobody offers need, or is empty if somebody does.
-func (p *placer) unmet(need string) string {
-	var why []string
+// unmet reports whether no live member can be offering need, and why.
+func (p *placer) unmet(need string) (why []string, unmet bool) {
 	for _, candidate := range p.Candidates {
 		reason, withdrawn := candidate.Withdrawn[need]
 		switch offered := !candidate.lacks(need); {
 		case offered && !candidate.Leaving:
-			return ""
+			return nil, false
 		case offered:
 			why = append(why, candidate.Name+" is leaving")
 		case withdrawn:
 			why = append(why, candidate.Name+" withdrew it: "+reason)
 		}
 	}
-	for _, late := range p.Late {
-		if !late.lacks(need) {
-			why = append(why, late.Name+" has not answered the leader")
-		}
-	}
-	return "no live member offers " + need + details(why)
+	// If a silent member offers only this of several needs, another is to blame.
+	return why, len(why) > 0 || !slices.ContainsFunc(p.Silent, func(c Candidate) bool { return !c.lacks(need) })
 }
 
 func (c Candidate) lacks(need string) bool { return !slices.Contains(c.Offers, need) }
-
-func details(list []string) string {
-	if len(list) == 0 {
-		return ""
-	}
-	return " (" + strings.Join(list, "; ") + ")"
-}

@@ -36,8 +36,9 @@ type Router struct {
 	paths    []*path
 	circuits []circuit
 	// There is nothing to review until due, unless the view is a new one.
-	due  time.Duration
-	view *ledger.View
+	due   time.Duration
+	view  *ledger.View
+	reach msg.Reach
 }
 
 // path is the way to one peer.
@@ -195,8 +196,25 @@ func (r *Router) Poll() {
 				r.closeTunnel(p)
 			}
 		}
+		r.survey()
 	}
 	r.member.WakeAt(r.due)
+}
+
+// Reach is whom this member had sessions with at the last Poll.
+func (r *Router) Reach() msg.Reach { return r.reach }
+
+func (r *Router) survey() {
+	if r.reach = (msg.Reach{}); !slices.ContainsFunc(r.paths, (*path).relayed) {
+		return
+	}
+	for _, member := range r.view.Members {
+		if p := r.find(member.Key); p != nil && p.direct {
+			r.reach.Direct = r.reach.Direct.With(uint64(member.ID))
+		} else if p != nil && p.relayed() {
+			r.reach.Tunnelled = r.reach.Tunnelled.With(uint64(member.ID))
+		}
+	}
 }
 
 // reached reports whether a moment has come, and otherwise has a review then.

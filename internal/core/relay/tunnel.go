@@ -71,7 +71,7 @@ func (r *Router) take(via *path, e envelope) bool {
 }
 
 func (r *Router) raise(p *path) {
-	p.tunnel.up = true
+	p.tunnel.up, r.due = true, 0
 	r.owner.Up(p.key, p.tunnel.opening)
 }
 

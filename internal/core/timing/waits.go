@@ -26,6 +26,9 @@ func StreamWait(trip time.Duration) time.Duration { return Slack + trip }
 // trip later, and the tunnel's opening and two greetings each cross two links.
 func TunnelWait(trip time.Duration) time.Duration { return Slack + 4*trip }
 
+// Outreach is how long a holder gives its tunnels to open before it yields to one that reaches more members.
+func Outreach(trip time.Duration) time.Duration { return Slack + TunnelWait(trip) }
+
 // Wedge is how long a leader whose links have broken goes without a commit before it resigns.
 // A session that has come back needs a trip to greet, and one to catch up.
 func Wedge(trip time.Duration) time.Duration { return WedgeTime + 2*trip }

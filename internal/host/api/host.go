@@ -99,6 +99,9 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	_, err = h.Add(&welcome.View, welcome.Admission, enrolment.Offers)
+	b, err := h.Add(&welcome.View, welcome.Admission, enrolment.Offers)
+	if err == nil {
+		err = b.CatchUp(ctx, &welcome.View, invite.Inviter, welcome.Admission)
+	}
 	return Membership(&welcome.View, h.Key()), err
 }

@@ -42,17 +42,10 @@ func count(s body.Status, holders []ledger.Holder) headcount {
 
 // margin counts the holders that can yet be lost, and says how to get one if there is none.
 func margin(s body.Status) (survives int, advice string) {
-	view, roster := s.View, s.View.Roster()
+	roster := s.View.Roster()
 	t := count(s, roster.Holders)
 	if outgoing := count(s, roster.Outgoing); len(roster.Outgoing) > 0 && outgoing.spare < t.spare {
 		t = outgoing
-	}
-	// Holders that only dial out make no majority among themselves.
-	dialable := 0
-	for _, m := range view.Members {
-		if len(m.Addrs) > 0 && view.Holders.Votes(m.ReplicaID) && slices.Contains(s.Up, m.ID) {
-			dialable++
-		}
 	}
 	switch {
 	case s.Removed:
@@ -61,12 +54,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, "choose the history to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
 	case s.Split:
 		return 0, "choose the state to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
-	case t.spare > 0 && dialable == 1:
-		return 0, "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
-	case t.spare > 0 && dialable > 1:
-		return min(t.spare, dialable-1), ""
 	case t.spare > 0:
-		return t.spare, ""
+		return linkMargin(s, t.spare)
 	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
 		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -23,6 +24,25 @@ func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
 	s.Unfit = []ledger.MemberID{2}
 	if survives, advice := margin(s); survives != 0 || !strings.Contains(advice, "nas") {
 		t.Errorf("with one holder still copying, %d losses are survived, and the advice is %q", survives, advice)
+	}
+}
+
+func TestHoldersThatMeetOnlyThroughAnotherDoNotSurviveItsLoss(t *testing.T) {
+	s := household()
+	s.Up, s.Majority = []ledger.MemberID{1, 2, 3, 4, 5}, true
+	for _, c := range []struct {
+		direct msg.IDSet
+		want   int
+	}{{"(1)", 0}, {"(1)(2)", 1}, {"(1)(2)(3)", 2}} {
+		s.Reaches = map[ledger.MemberID]msg.Reach{}
+		for _, id := range s.Up {
+			if !c.direct.Has(uint64(id)) {
+				s.Reaches[id] = msg.Reach{Direct: c.direct, Tunnelled: "(4)(5)"}
+			}
+		}
+		if survives, advice := margin(s); survives != c.want || (survives == 0) != strings.Contains(advice, "only through a") {
+			t.Errorf("with the hubs %s, %d losses are survived, and the advice is %q", c.direct, survives, advice)
+		}
 	}
 }
 

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// A host that only dials out cannot be knocked at. If it meets nobody of a Body, and finds a stranger at a
+// A host that only dials out cannot be knocked at. If it meets no leader of a Body, and finds a stranger at a
 // member's address, that may be a newcomer. So it invites the knock, on a connection of its own:
 //
 //	caller: a hash of the Body's id and the stranger's key     then a knock, from the stranger
@@ -26,7 +27,7 @@ func inquiryName(body ident.Body, stranger ident.Key) ident.Hash {
 
 // inquire follows a dial of a peer at which another key answered.
 func (t *Transport) inquire(ctx context.Context, p *peer, addr string, stranger ident.Key) {
-	for _, body := range t.adrift(p, stranger) {
+	for _, body := range t.adrift(ctx, p, stranger) {
 		socket, conn, err := t.connect(ctx, stranger, addr, inquiryProtocol)
 		if err == nil {
 			leave, name := t.visit(ctx, stranger, socket), inquiryName(body, stranger)
@@ -43,20 +44,46 @@ func (t *Transport) inquire(ctx context.Context, p *peer, addr string, stranger 
 	}
 }
 
-// adrift lists a peer's Bodies that know nothing of a stranger, and have no session with anybody.
-func (t *Transport) adrift(p *peer, stranger ident.Key) (bodies []ident.Body) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for e := range p.wanted {
-		_, known := e.peers[stranger]
-		for key := range e.peers {
-			known = known || t.peers[key].session != nil
+// search looks for strangers where a peer is said to be, while a Body of the peer's has no leader. A peer that has a
+// session is not dialled, but that session may serve other Bodies, or be with a host that this one has removed.
+func (t *Transport) search(ctx context.Context, p *peer, addr string) {
+	for round := 1; len(t.adrift(ctx, p, ident.Key{})) > 0; round++ {
+		t.mu.Lock()
+		connected := p.session != nil
+		t.mu.Unlock()
+		if connected {
+			t.visitStranger(ctx, p, addr)
 		}
-		if !known && t.config.Prover != nil && stranger != t.config.Key {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redialAfter(round)):
+		}
+	}
+}
+
+// visitStranger inquires at an address, unless the peer itself is there.
+func (t *Transport) visitStranger(ctx context.Context, p *peer, addr string) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, _, err := t.connect(ctx, p.key, addr, inquiryProtocol)
+	if stranger, met := errors.AsType[wrongKey](err); met {
+		t.inquire(ctx, p, addr, stranger.key)
+	} else if err == nil {
+		socket.Close()
+	}
+}
+
+// adrift lists a peer's Bodies that have no leader, and know nothing of a stranger.
+func (t *Transport) adrift(ctx context.Context, p *peer, stranger ident.Key) (bodies []ident.Body) {
+	t.mu.Lock()
+	for e := range p.wanted {
+		if _, known := e.peers[stranger]; !known && t.config.Prover != nil && stranger != t.config.Key {
 			bodies = append(bodies, e.body)
 		}
 	}
-	return bodies
+	t.mu.Unlock()
+	return slices.DeleteFunc(bodies, func(body ident.Body) bool { return t.config.Prover.Led(ctx, body) })
 }
 
 var errNoNews = errors.New("this host has nothing to prove to the caller")

@@ -34,6 +34,8 @@ type Prover interface {
 	Proof(body ident.Body, peer ident.Key) []byte
 	// News is what a peer that accepts the proof is told.
 	News(body ident.Body, peer ident.Key) ([]byte, error)
+	// Led reports whether a Body is in touch with its leader, and so needs no news from strangers.
+	Led(ctx context.Context, body ident.Body) bool
 	// Judge checks a caller's proof and, if it holds, returns the function that takes its news.
 	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) (take func(news []byte) error, err error)
 }

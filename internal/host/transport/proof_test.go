@@ -18,6 +18,8 @@ type password struct{ heard []byte }
 func (*password) Proof(ident.Body, ident.Key) []byte         { return []byte("friend") }
 func (*password) News(ident.Body, ident.Key) ([]byte, error) { return []byte("news"), nil }
 
+func (*password) Led(context.Context, ident.Body) bool { return false }
+
 func (p *password) Judge(_ context.Context, body ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
 	if !bytes.Equal(proof, p.Proof(body, caller)) {
 		return nil, errors.New("wrong")

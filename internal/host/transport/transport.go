@@ -95,6 +95,8 @@ type peer struct {
 	// refusedAt is the address at which the peer is running but grants no session, if any.
 	refusedAt string
 	proving   bool
+	// endSearch ends the search that Locate began, if any.
+	endSearch context.CancelFunc
 	// unwantedAt is when wanted became empty.
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.
@@ -183,6 +185,21 @@ func (t *Transport) Suggest(key ident.Key, addrs []string) {
 	if p := t.peer(key); !slices.Equal(p.suggested, addrs) {
 		p.suggested = slices.Clone(addrs)
 		t.dialSoon(p)
+	}
+}
+
+// Locate is Suggest for the owner's word, which may be of a newcomer that has taken the peer's place.
+func (t *Transport) Locate(key ident.Key, addr string) {
+	t.Suggest(key, []string{addr})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(key)
+	if p.endSearch != nil {
+		p.endSearch()
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	if p.endSearch = cancel; ctx.Err() == nil {
+		t.tasks.Go(func() { t.search(ctx, p, addr) })
 	}
 }
 

@@ -209,6 +209,11 @@ var stories = []struct {
 		claim.Live = append(claim.Live, "all")
 		s.Claimed(claim, 0)
 	}},
+	{"a refusal blames a member that nothing disturbed", history.FalseRefusal, func(s *story) {
+		claim := s.refusing(func(string) string { return "it needs it, and the leader has no answer from twin, all" })
+		claim.Undisturbed = []string{"all"}
+		s.Claimed(claim, 0)
+	}},
 	{"a refusal names the wrong need", history.FalseRefusal, func(s *story) {
 		s.Claimed(s.refusing(func(string) string { return truthful("gpu") }), 0)
 	}},

@@ -22,8 +22,9 @@ type Claim struct {
 	Epoch uint64
 	// Holders are those of the epoch, and Outgoing the set that they are replacing, if any.
 	Holders, Outgoing []string
-	// Live names the members that the plan was made for.
-	Live []string
+	// Live names the members that the plan was made for, and any others that the record of faults shows to be running.
+	// Undisturbed names those that no fault can have kept from answering the leader.
+	Live, Undisturbed []string
 	// Placement gives a host, and Refused a reason, by component. Both are empty if the host
 	// does not know the plan. Components that are not in the generated program are ignored.
 	Placement map[string]string
@@ -153,13 +154,17 @@ func (c *Checker) plan(claim *Claim) {
 	}
 }
 
-// refusal holds a reason of the form "no live member offers X" against the truth. A host may
+// refusal holds "no live member offers X" and "the leader has no answer from Y" against the truth. A host may
 // withdraw an offer for reasons that only it can see, so any other reason need only be given.
 func (c *Checker) refusal(claim *Claim, name string, needs []string) {
 	reason := claim.Refused[name]
 	lacking, blamesOffers := strings.CutPrefix(reason, "no live member offers ")
 	lacking, excuse, _ := strings.Cut(lacking, " ")
+	_, silent, _ := strings.Cut(reason, "the leader has no answer from ")
+	silent, _, _ = strings.Cut(silent, " (")
 	switch {
+	case slices.ContainsFunc(strings.Split(silent, ", "), func(host string) bool { return slices.Contains(claim.Undisturbed, host) }):
+		c.violate(FalseRefusal, "epoch %d refuses %s because %s, though no fault kept it away", claim.Epoch, name, reason)
 	case reason == "":
 		c.violate(FalseRefusal, "epoch %d neither places nor refuses %s", claim.Epoch, name)
 	case !blamesOffers || strings.Contains(excuse, "withdrew it") || strings.Contains(excuse, "is leaving"):

@@ -56,6 +56,15 @@ func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *led
 	for _, host := range plan.Hosts {
 		claim.Live = append(claim.Live, w.names[host.Member])
 	}
+	calm := w.recovery != nil && len(w.fit()) == len(w.members()) && w.now > w.reviewedAt+history.RecoveryLimit
+	for _, m := range w.fit() {
+		if plan.Epoch > w.newest.Plan.Epoch && w.newest.MemberByKey(m.key) != nil && !m.retiring {
+			claim.Live = append(claim.Live, m.name)
+			if calm && slices.Contains(w.recoveringOn, m.name) {
+				claim.Undisturbed = append(claim.Undisturbed, m.name)
+			}
+		}
+	}
 	for c, component := range graph.Components {
 		if host, placed := plan.HostOf(c); placed {
 			claim.Placement[component.Name] = w.names[host.Member]
@@ -103,7 +112,7 @@ func (m *machine) leave() {
 func (w *world) review() {
 	w.timeRecovery()
 	w.checker.Heal()
-	w.refusedBefore = w.refusedNow
+	w.refusedBefore, w.reviewedAt = w.refusedNow, w.now
 	outcasts := w.outcasts()
 	if w.anyOutcasts = len(outcasts) > 0; w.anyOutcasts {
 		w.checker.Cut(w.now, outcasts...)

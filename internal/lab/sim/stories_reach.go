@@ -20,6 +20,7 @@ var reachStories = []story{
 	{"far-link", 5, 5, (*world).farLink},
 	{"successor-behind", 3, 3, (*world).successorBehind},
 	{"far-hub", 5, 5, (*world).farHub},
+	{"line-of-four", 4, 3, (*world).lineOfFour},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
 	{"hub-dial-out", 5, 5, func(w *world) { w.throughAHub(true) }},
 	{"hub-without-seat", 5, 3, (*world).hubWithoutReplica},
@@ -145,6 +146,18 @@ func (w *world) hubWithoutReplica() {
 	w.recover()
 	w.loseWithLongestLogOn(pick(&w.timeline, left...), left, leader)
 	part()
+}
+
+// lineOfFour leaves the leader two relays from a member that the other holders reach, so one of them must lead.
+func (w *world) lineOfFour() {
+	w.relayed = true
+	leader, door, last := w.leader(), w.follower(), without(w.members(), w.holders()...)
+	rest := without(w.holders(), door)
+	ends := []*machine{leader, door}
+	mend := all(w.impair(last, rest, cutting), w.impair(rest, last, cutting), w.bring("one link cut", w.impair(ends, ends, cutting), w.members()...))
+	w.wait(history.RecoveryLimit)
+	w.keepInPlans(w.members(), history.RecoveryLimit)
+	mend()
 }
 
 // loseWithLongestLogOn lets only one of those left have the last entries of the machines that it then switches off.

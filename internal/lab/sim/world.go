@@ -85,7 +85,8 @@ type world struct {
 	rebooting bool
 	// harmed is set from when a disk loses data until the Body has made up for it.
 	harmed bool
-	// recoveringOn and anyOutcasts are as the last review found them.
+	// recoveringOn and anyOutcasts are as the last review, at reviewedAt, found them.
+	reviewedAt   time.Duration
 	recoveringOn []string
 	anyOutcasts  bool
 	// lax has the Body use the lax roll call.
