@@ -47,7 +47,7 @@ func (e *Election) reachesMore(p *peers.Peer) bool {
 		other := e.peers.ByKey(key)
 		return key == e.member.Key || other != nil && other.Up
 	}
-	if !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return !inTouch(m.Key) && p.Greeting.Reach.Has(m.ID) }) {
+	if !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return !inTouch(m.Key) && p.Greeting.Reaches(m.ID) }) {
 		return false
 	}
 	var mine, theirs []ledger.Member
@@ -55,7 +55,7 @@ func (e *Election) reachesMore(p *peers.Peer) bool {
 		if inTouch(m.Key) {
 			mine = append(mine, m)
 		}
-		if m.Key == p.Key || p.Greeting.Reach.Has(m.ID) {
+		if m.Key == p.Key || p.Greeting.Reaches(m.ID) {
 			theirs = append(theirs, m)
 		}
 	}

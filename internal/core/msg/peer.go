@@ -71,8 +71,8 @@ type Reach struct {
 	Tunnelled IDSet `json:"tunnelled,omitempty"`
 }
 
-// Has reports whether a member is listed.
-func (r Reach) Has(id ledger.MemberID) bool {
+// Reaches reports whether a member is listed.
+func (r Reach) Reaches(id ledger.MemberID) bool {
 	return r.Direct.Has(uint64(id)) || r.Tunnelled.Has(uint64(id))
 }
 
