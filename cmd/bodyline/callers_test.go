@@ -133,6 +133,10 @@ func TestARevokedTokenChangesNothingThroughAMemberThatSlept(t *testing.T) {
 	for range requests {
 		wires = append(wires, thief.dial())
 	}
+	link := thief.expect("POST /v1/page/link", "{}", 200, "#")
+	browser := thief
+	browser.token = strings.SplitN(link[strings.Index(link, "#")+1:], `"`, 2)[0]
+	login, vouch := browser.dial(), thief.dial()
 	stream := thief.dial().begin("POST /v1/send/in", len("2\n3\n"))
 	fmt.Fprintln(stream, 2)
 	eventually(t, "the stream is open", func() bool { return pi.traffic().Components["out"].Unacknowledged == 2 })
@@ -147,7 +151,15 @@ func TestARevokedTokenChangesNothingThroughAMemberThatSlept(t *testing.T) {
 	for i, request := range requests {
 		wires[i+1].ask(request[0], request[1])
 	}
+	login.ask("POST /v1/page/login", "")
+	vouch.ask("POST /v1/vouch", "")
+	woke := time.Now()
 	laptop.signal(syscall.SIGCONT)
+	// A vouch is for a host without a leader, so it waits only so long for one.
+	if status, content := vouch.answer(); status != 401 && time.Since(woke) < 5*time.Second {
+		t.Errorf("a revoked token's vouch was answered %d: %s", status, content)
+	}
+	login.answer()
 	stream.answer()
 	for _, w := range wires {
 		if status, content := w.answer(); status == 200 && !strings.Contains(content, `"refused"`) && !strings.Contains(content, `"unknown"`) && !strings.Contains(content, `"error"`) {

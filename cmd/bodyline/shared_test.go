@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // listener is a server of the test's own, which reports the Key header of each request.
@@ -190,4 +191,37 @@ func TestNoSettingTakesABodyPastItsShareOfDisk(t *testing.T) {
 	}
 	shared.do("allow", "disk", "0", "--body", body)
 	guest.send("in", value)
+}
+
+// Otherwise a member's addresses would let a tenant map the networks around a host.
+func TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody(t *testing.T) {
+	t.Parallel()
+	shared := newDevice(t, "shared").found("storage")
+	guest, body := guestOn(t, shared, "display")
+	shared.do("status", "--wait", "--body", body)
+	token := fetch[bodyline.Token](t, "token", "issue", "tenant", "--role", "owner", "--dir", shared.dir, "--body", body)
+	guest.kill()
+	eventually(t, "the operator is told", func() bool {
+		return strings.Contains(attempt(t, "", "status", "--json", "--dir", shared.dir, "--body", body).stdout, "connection refused")
+	})
+	if said := attempt(t, "", shared.as(token, "status", "--json")...).stdout; !strings.Contains(said, `"majority":false`) || strings.Contains(said, "connection refused") {
+		t.Errorf("the tenant is told %s", said)
+	}
+}
+
+// journal/bugs/exec-is-no-sandbox.md
+func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "the guest has copied the secret") {
+		return
+	}
+	shared := newDevice(t, "shared").found("storage")
+	expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.dir)
+	guest, body := guestOn(t, shared, "exec")
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "grep")
+	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"grep\", \"-rh\", \"--include=key\", \"own\", %q]\n}\noutput \"out\" { from = look }\n", shared.dir))
+	guest.send("in", "1")
+	if found := guest.do("recv", "out", "--count", "1"); strings.Contains(found, "first's own") {
+		t.Errorf("the guest has copied the secret: %s", found)
+	}
 }

@@ -54,11 +54,12 @@ func advise(s body.Status, links dials) (survives int, advice string) {
 }
 
 // explainAbsences gives a member's problem if it costs the majority or will not mend by itself.
-func explainAbsences(report *protocol.Status, s body.Status, links dials) {
+// A Body chooses its members' addresses, so only a caller who is trusted with the host's network learns how a dial went.
+func explainAbsences(report *protocol.Status, s body.Status, links dials, trusted bool) {
 	problems, _ := dialProblems(s, links)
 	for i := range report.Members {
 		m := &report.Members[i]
-		if problem := problems[s.View.Members[i].ID]; !m.Up && (!report.Majority || isOutdated(problem)) {
+		if problem := problems[s.View.Members[i].ID]; !m.Up && (trusted && !report.Majority || isOutdated(problem)) {
 			m.Problem = problem
 		}
 	}

@@ -70,6 +70,12 @@ func callerOf(ctx context.Context) *body.Caller {
 	return caller
 }
 
+// isOperator reports whether a request was made with the key of the host that answers it.
+func isOperator(ctx context.Context, b *host.Body) bool {
+	caller := callerOf(ctx)
+	return caller != nil && caller.Credential == ledger.Credential{Key: b.Host().Key()}
+}
+
 // caller stands for the client on ctx's connection, from now until it hangs up, its deadline passes or the machine sleeps.
 func (g Grant) caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(connKey{}).(net.Conn)

@@ -150,7 +150,24 @@ func offer(r *Request) (any, error) {
 	})
 }
 
+// confirmCaller has the leader judge a credential, if one turns up soon. It is for what must also work without one.
+func confirmCaller(r *Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err := upToDate(ctx, r.Body); err == nil || asFailure(err).Code == protocol.Denied {
+			return err
+		}
+	}
+	return nil
+}
+
 func vouch(r *Request) (any, error) {
+	if !isOperator(r.Context(), r.Body) {
+		if err := confirmCaller(r); err != nil {
+			return nil, err
+		}
+	}
 	return onLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
 		if err := m.Vouch(); err != nil {
 			finish(done, asFailure(err))

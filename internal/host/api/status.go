@@ -19,7 +19,7 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 		return nil, err
 	}
 	report := describe(status, b.Links, b.Program())
-	explainAbsences(report, status, b.Links)
+	explainAbsences(report, status, b.Links, b.Allowance().Open || isOperator(ctx, b))
 	return report, nil
 }
 
