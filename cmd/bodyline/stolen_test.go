@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // as gives the flags with which a token is used at a device.
@@ -65,4 +66,21 @@ func TestTheTokensOfARetiredDeviceCanBeKept(t *testing.T) {
 	pi.do("remove", "old", "--keep-tokens")
 	expect(t, 0, "by member pi", "", "token", "list", "--dir", pi.dir)
 	succeed(t, pi.as(bell, "status")...)
+}
+
+// journal/bugs/members-outlive-their-inviter.md
+func TestAMemberEndsWithTheDeviceThatLetItIn(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "the thief's other device is still a member") {
+		return
+	}
+	pi := newDevice(t, "pi").found("storage")
+	laptop := newDevice(t, "laptop").join(pi, "")
+	laptop.awaitUp("pi")
+	newDevice(t, "stranger").enrol(laptop.invite(), "")
+	laptop.kill()
+	pi.do("remove", "laptop", "--shrink")
+	if members := fetch[bodyline.Status](t, "status", "--dir", pi.dir).Members; len(members) > 1 {
+		t.Errorf("the thief's other device is still a member: %+v", members)
+	}
 }

@@ -1,0 +1,15 @@
+# Members that a stolen device let in stay (open)
+
+**Found by** the project's own reasoning, before any tester.
+
+**How it showed.** `remove` ends a device's tokens and invites. Members that have already joined through them stay, and are only named.
+
+**Cause.** The log cannot tell the members that a device's owner invited from those that its thief did.
+
+**Fix.** None was kept. Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
+
+Two relatives need no change. A token of format 1 names no issuer, but ends at any `remove`, and when any owner's token of that format is revoked, which covers all who could have issued it. Devices on one input share its webhook token, which is good only for that input; a device that must be revoked alone gets an input of its own.
+
+**Cost.** None.
+
+**Test.** `TestRemovingAStolenDeviceEndsAllThatItIssued` checks that the survivors are named. `TestAMemberEndsWithTheDeviceThatLetItIn` is an expected failure.

@@ -1,0 +1,15 @@
+# Members' addresses bypass a Body's network rules (open)
+
+**Found by** the project's own reasoning, before any tester.
+
+**How it showed.** A later Body's owner lets in a member with any address, and the shared host dials it. With no majority, `status` then told that owner how the dial went, which maps the operator's network.
+
+**Cause.** Peers are dialled without a rule. A host cannot tell a member's true address from a false one before it has sent a packet there.
+
+**Fix.** Partly. For a Body whose allowance is not open, only the host's own key is told why a dial failed, unless the peer runs another version. The tenant chooses none of the bytes of the TLS greeting.
+
+Filtering peers' addresses by the network rules was built. It stopped the dial, but a Body of three shared hosts with default allowances never formed (30 s, against 0.3 s without it). It was dropped: every operator would have to allow each member's every address in advance, and a move would cost the majority.
+
+**Cost.** A later Body's tokens, page and other members no longer see that host's dial errors.
+
+**Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody`, which failed before. `TestAConfinedBodyCannotHaveItsHostDialAnAddress` is an expected failure.
