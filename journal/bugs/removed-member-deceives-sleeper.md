@@ -1,0 +1,15 @@
+# A removed member can deceive a sleeper (open)
+
+**Found by** the project's own reasoning, before any tester.
+
+**How it showed.** A host slept through a removal, and woke with no honest member in reach. It accepted a stranger for whom the removed member had signed.
+
+**Cause.** To the sleeper, a Body that has removed that member and one that has not look the same until another member speaks.
+
+**Fix.** None was kept. Accepting newcomers only with a majority in reach was built. It refused the stranger, but all three tests of `cmd/bodyline/sleeper_test.go` then failed after 60 s: honest sleepers stayed stranded, and a majority of holders could not meet. It would not have sufficed either, since the sleeper still lists the removed member itself. Proofs that expire fail in the same two ways for a long sleep.
+
+Whatever the sleeper passes on to the real Body is [judged again by the leader](../callers.md).
+
+**Cost.** None.
+
+**Test.** `TestASleeperShunsWhomARemovedMemberSignsFor` is an expected failure.
