@@ -19,6 +19,15 @@ With `--count` it did not look at the pipe at all, so a reader that never read l
 ## What is left
 
 A reader that takes a value and then drops it, or passes it to one that does (`recv | cat | head -1`), cannot be told from one that used it.
+No rule can mend that. To `recv`, `| sort | head -1` and `| sort > file` are the same: both read every line at once, and close the pipe after it has ended.
+A rule that acknowledges the second also acknowledges the first, and one that acknowledges neither gives `recv | anything` the same values for ever.
+
+| Looked at | Why not |
+|---|---|
+| Holding acknowledgements for a while, and dropping them if the pipe breaks | `cat` breaks it only at its next write, which may never come. `recv \| head -1` would repeat its value |
+| Following the pipeline through `/proc`, and its exit statuses | `head` drops what it has read, and exits 0. Only the shell sees the statuses |
+
+Only the consumer knows what it used, and `--after` is how it says so. `TestRecvKeepsWhatALaterStageOfItsPipelineDrops` is marked as a known bug.
 Only Linux tells a writer how much is unread.
 
 With `--after` the consumer keeps its own place, so `recv` acknowledges only what lies 512 KiB behind the newest value ([the bug](bugs/after-is-not-exact.md)).

@@ -44,7 +44,7 @@ func (b *tab) holdSends() {
 
 func TestWhyNamesTheComponentThatStoppedAValue(t *testing.T) {
 	t.Parallel()
-	b, dir, _ := pageOf(t, `
+	const program = `
 input "motion" { type = int }
 input "daylight" { type = bool }
 input "enabled" { type = bool }
@@ -68,7 +68,8 @@ rate_limit "calm" {
   from  = dim
   every = "1h"
 }
-output "lamp" { from = calm }`)
+output "lamp" { from = calm }`
+	b, dir, _ := pageOf(t, program)
 	send := func(input, values string) { expect(t, 0, "saved", values, "send", input, "--dir", dir) }
 	blames := func(want string) {
 		t.Helper()
@@ -92,9 +93,14 @@ output "lamp" { from = calm }`)
 	send("daylight", "false")
 	blames("dark: it did not pass 1 value, because it was shut to them when they came")
 	send("motion", "2\n3\n4\n5")
-	blames("dark: it did not pass 1 value, because it was shut to them when they came\n" +
+	const all = "dark: it did not pass 1 value, because it was shut to them when they came\n" +
 		"dim: it did not pass 1 value, because it was shut to them when they came\n" +
-		"calm: it did not pass 2 values, because they were over its `count`")
+		"calm: it did not pass 2 values, because they were over its `count`"
+	blames(all)
+
+	// A newcomer is not blamed for the values that came before it.
+	redeploy(t, dir, strings.Replace(program, "{ from = calm }", "{ from = late }\nfilter \"late\" {\nfrom = calm\nwhen = value > 0\n}", 1))
+	blames(all)
 }
 
 func TestThePageMarksWhatMayBeOld(t *testing.T) {

@@ -6,7 +6,7 @@
 
 import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { request } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
@@ -15,60 +15,152 @@ import { fileURLToPath } from "node:url";
 /** The Body turned a request down, and no other member would do better. */
 export class Refused extends Error {}
 
+/** @typedef {{addr: string, pin: string}} Door */
+
+/** Tells when a refusal is final. One member may be out of date, cut off or removed. */
+class Refusals {
+  /** @param {number} members */
+  constructor(members) {
+    this.needed = Math.min(members, 2);
+    /** @type {Set<Door>} */
+    this.doors = new Set();
+  }
+
+  /**
+   * It takes a second member, or a round in which no other answered. A denial always takes the second.
+   * @param {Door} door
+   * @param {string} code
+   */
+  final(door, code) {
+    const again = this.doors.has(door);
+    this.doors.add(door);
+    return new Set([...this.doors].map(({ pin }) => pin)).size >= this.needed || (again && code !== "denied");
+  }
+}
+
+// These errors say nothing about the request.
+const passing = ["unavailable", "busy"];
+
+// JSON.parse rounds whole numbers above 2^53, so those pass through it as text with this mark.
+const mark = randomUUID();
+
+/**
+ * Reads JSON, with a BigInt for each 64-bit whole number that a Number could not hold.
+ * @param {string} text
+ */
+export function parse(text) {
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
+  const large = (/** @type {string} */ token) => /^-?\d{16,19}$/.test(token) && !Number.isSafeInteger(Number(token)) && BigInt.asIntN(64, BigInt(token)) === BigInt(token);
+  let quoted = false;
+  const marked = text.replace(/\\.|"|-?\d[\d.eE+-]*/g, (token) => {
+    if (token === '"') quoted = !quoted;
+    return !quoted && large(token) ? `"${mark}${token}"` : token;
+  });
+  return JSON.parse(marked, (_, value) => (typeof value === "string" && value.startsWith(mark) ? BigInt(value.slice(mark.length)) : value));
+}
+
+/**
+ * Writes JSON, BigInts included. It throws for a number that JSON would turn into null.
+ * @param {unknown} whole
+ */
+export function stringify(whole) {
+  const text = JSON.stringify(whole, (_, value) => {
+    if (typeof value === "number" && !Number.isFinite(value)) throw new RangeError(`JSON has no ${value}`);
+    return typeof value === "bigint" ? `${mark}${value}` : value;
+  });
+  if (text === undefined) throw new TypeError(`JSON has no ${typeof whole}`);
+  return text.replace(new RegExp(`"${mark}(-?\\d+)"`, "g"), "$1");
+}
+
 export class Body {
+  #latest = 0;
+
   /** @param {{token: string, hosts: {pin: string, addrs?: string[]}[]}} access */
   constructor(access, patience = 30_000) {
     this.token = access.token;
-    this.doors = access.hosts.flatMap(({ pin, addrs = [] }) => addrs.map((addr) => ({ addr, pin })));
+    // Every member's first address comes before any second one, so that a silent member is waited for once.
+    this.doors = access.hosts.flatMap(({ pin, addrs }) => (addrs ?? []).map((addr, rank) => ({ addr, pin, rank }))).sort((a, b) => a.rank - b.rank);
+    this.members = new Set(this.doors.map(({ pin }) => pin)).size;
     this.patience = patience;
   }
 
   /**
-   * Saves values, in order. The sender's name makes it safe to repeat them at another member.
+   * Saves values, in order. Give a whole number above 2^53 as a BigInt.
    * @param {string} name
    * @param {unknown[]} values
    */
   async send(name, ...values) {
-    const path = `/v1/send/${encodeURIComponent(name)}?sender=${randomUUID()}&timeout=5s`;
-    const text = values.map((value) => JSON.stringify(value) + "\n").join("");
-    for (const deadline = Date.now() + this.patience; Date.now() < deadline; await this.#move()) {
-      let saved = 0;
-      for await (const { n, outcome, reason } of this.#lines("POST", path, text)) {
-        if (outcome === "unknown") break;
-        if (outcome !== "saved") throw new Refused(`value ${n}: ${reason}`);
-        saved++;
-      }
-      if (saved === values.length) return;
-    }
-    throw new Error("no member gave an outcome, so the values may or may not be saved");
+    await this.sendJSON(name, values.map(stringify));
   }
 
   /**
-   * Yields an output's deliveries after a sequence number, each once.
+   * Saves values that are given as JSON, in order.
+   * @param {string} name
+   * @param {string[]} texts
+   */
+  async sendJSON(name, texts) {
+    for (const text of texts) JSON.parse(text); // Only to check it, since reading may round a number.
+    // The sender's name makes it safe to repeat the values at another member. With ~, it is not kept for good.
+    const path = `/v1/send/${encodeURIComponent(name)}?sender=~${randomUUID()}&timeout=5s`;
+    const content = texts.map((text) => text.replaceAll("\n", "\t") + "\n").join("");
+    const refusals = new Refusals(this.members);
+    let [deadline, unsure, most, why] = [Date.now() + this.patience, false, 0, "no member answered"];
+    for await (const door of this.#doors()) {
+      let [saved, bad] = [0, /** @type {any} */ (null)];
+      for await (const item of this.#lines(door, "POST", path, content)) {
+        if (item.outcome === "saved") saved++;
+        else if ((bad ??= item).outcome === "unknown") break;
+      }
+      if (saved === texts.length) return;
+      if (saved > most) [most, deadline] = [saved, Date.now() + this.patience];
+      if (["refused", "lost"].includes(bad?.outcome)) {
+        [why, unsure] = [`value ${bad.n}: ${bad.reason}`, true];
+        if (refusals.final(door, "rejected")) throw new Refused(why);
+      } else if (bad?.error && !saved && !bad.error.unsure) {
+        why = bad.error.reason;
+        if (!passing.includes(bad.error.code) && refusals.final(door, bad.error.code)) throw new Refused(why + (unsure ? "; some values may have been saved before" : ""));
+      } else {
+        unsure = true;
+      }
+      if (Date.now() > deadline) throw new Error(`the values may or may not be saved: ${why}`);
+    }
+  }
+
+  /**
+   * Yields an output's deliveries after a sequence number, each once. A whole number above 2^53 is a BigInt.
    * @param {string} name
    */
   async *watch(name, after = 0) {
-    for (;; await this.#move()) {
-      for await (const delivery of this.#lines("GET", `/v1/watch/${encodeURIComponent(name)}?after=${after}`)) {
-        after = delivery.seq;
-        yield delivery;
+    const refusals = new Refusals(this.members);
+    for await (const door of this.#doors()) {
+      for await (const item of this.#lines(door, "GET", `/v1/watch/${encodeURIComponent(name)}?after=${after}`)) {
+        if (!item.error) {
+          after = item.seq;
+          refusals.doors.clear();
+          yield item;
+        } else if (!passing.includes(item.error.code) && refusals.final(door, item.error.code)) {
+          throw new Refused(item.error.reason);
+        }
       }
     }
   }
 
-  #move() {
-    this.doors.push(...this.doors.splice(0, 1));
-    return sleep(50);
+  /** Goes round the members from the one last tried. Each call has a round of its own. */
+  async *#doors() {
+    for (let turn = this.#latest; ; turn++, await sleep(50)) {
+      this.#latest = turn % this.doors.length;
+      yield this.doors[turn % this.doors.length];
+    }
   }
 
   /**
    * Yields one member's answer, until that member fails or is silent for 10 s.
+   * @param {Door} door
    * @param {string} method
    * @param {string} path
    * @param {string} [content]
    */
-  async *#lines(method, path, content) {
-    const { addr, pin } = this.doors[0];
+  async *#lines({ addr, pin }, method, path, content) {
     const colon = addr.lastIndexOf(":");
     // Hosts are known by key, not by name, so the pin takes the place of the usual checks.
     const socket = connect({ host: addr.slice(0, colon).replace(/[[\]]/g, ""), port: Number(addr.slice(colon + 1)), rejectUnauthorized: false });
@@ -83,28 +175,26 @@ export class Body {
       for await (const text of response.setEncoding("utf8")) {
         const lines = (rest + text).split("\n");
         rest = lines.pop() ?? "";
-        for (const item of lines.map((line) => JSON.parse(line))) {
-          if (!item.error) yield item;
-          else if (!["unavailable", "busy"].includes(item.error.code)) throw new Refused(item.error.reason);
-        }
+        for (const line of lines) yield parse(line);
       }
-    } catch (error) {
-      if (error instanceof Refused) throw error;
+    } catch {
+      // The caller goes on to the next member.
     } finally {
       socket.destroy();
     }
   }
 }
 
-if (process.argv[1] === fileURLToPath(import.meta.url)) {
+const script = process.argv[1] ?? "";
+if (existsSync(script) && realpathSync(script) === realpathSync(fileURLToPath(import.meta.url))) {
   const [path, verb, name, ...rest] = process.argv.slice(2);
   const body = new Body(JSON.parse(readFileSync(path, "utf8")));
   if (verb === "send") {
-    await body.send(name, ...rest.map((text) => JSON.parse(text)));
+    await body.sendJSON(name, rest);
   } else {
     let left = Number(rest[0] ?? Infinity);
     for await (const delivery of body.watch(name)) {
-      console.log(JSON.stringify(delivery));
+      console.log(stringify(delivery));
       if (--left === 0) break;
     }
   }

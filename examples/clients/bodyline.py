@@ -19,8 +19,28 @@ from typing import Any
 from urllib.parse import quote
 
 
+# A request has at most this many values. It is written whole before its outcomes are read, so those must fit in the socket.
+PIECE = 1000
+# These errors say nothing about the request.
+PASSING = ("unavailable", "busy")
+
+
 class Refused(Exception):
     """The Body turned a request down, and no other member would do better."""
+
+
+class Refusals:
+    """Tells when a refusal is final. One member may be out of date, cut off or removed."""
+
+    def __init__(self, members: int) -> None:
+        self.needed = min(members, 2)
+        self.doors: set[tuple[str, str]] = set()
+
+    def final(self, door: tuple[str, str], code: str) -> bool:
+        """It takes a second member, or a round in which no other answered. A denial always takes the second."""
+        again = door in self.doors
+        self.doors.add(door)
+        return len({pin for _, pin in self.doors}) >= self.needed or again and code != "denied"
 
 
 def elements(der: bytes) -> list[bytes]:
@@ -51,39 +71,72 @@ def pin_of(certificate: bytes) -> str:
 class Body:
     def __init__(self, access: dict[str, Any], patience: float = 30) -> None:
         self.token: str = access["token"]
-        self.doors = [(addr, host["pin"]) for host in access["hosts"] for addr in host.get("addrs", [])]
-        self.patience = patience
+        members = [[(addr, host["pin"]) for addr in host["addrs"]] for host in access["hosts"] if host.get("addrs")]
+        # Every member's first address comes before any second one, so that a silent member is waited for once.
+        self.doors = [door for rank in itertools.zip_longest(*members) for door in rank if door]
+        self.members, self.patience, self.latest = len(members), patience, 0
 
     def send(self, name: str, *values: Any) -> None:
-        """Save values, in order. The sender's name makes it safe to repeat them at another member."""
-        path = f"/v1/send/{quote(name)}?sender={uuid.uuid4()}&timeout=5s"
-        text = "".join(json.dumps(value) + "\n" for value in values).encode()
-        deadline = time.monotonic() + self.patience
-        while time.monotonic() < deadline:
-            outcomes = list(self._lines("POST", path, text))
-            unsaved = [o for o in outcomes if o["outcome"] != "saved"]
-            if len(outcomes) == len(values) and not unsaved:
+        """Save values, in order."""
+        self.send_json(name, [json.dumps(value) for value in values])
+
+    def send_json(self, name: str, texts: list[str]) -> None:
+        """Save values that are given as JSON, in order. Each piece waits for the one before."""
+        for text in texts:
+            json.loads(text)  # Only to check it, since reading may round a number.
+        for start in range(0, len(texts), PIECE):
+            rest = f"; those after value {start + PIECE} were not sent" if start + PIECE < len(texts) else ""
+            self._send_piece(name, texts[start : start + PIECE], start, rest)
+
+    def _send_piece(self, name: str, texts: list[str], before: int, rest: str) -> None:
+        # The sender's name makes it safe to repeat the values at another member. With ~, it is not kept for good.
+        path = f"/v1/send/{quote(name)}?sender=~{uuid.uuid4()}&timeout=5s"
+        content = "".join(text.replace("\n", "\t") + "\n" for text in texts).encode()
+        deadline, refusals = time.monotonic() + self.patience, Refusals(self.members)
+        unsure, most, why = False, 0, "no member answered"
+        for door in self._doors():
+            answer = list(self._lines(door, "POST", path, content))
+            saved = sum(item.get("outcome") == "saved" for item in answer)
+            if saved == len(texts):
                 return
-            if unsaved and unsaved[0]["outcome"] != "unknown":
-                raise Refused(f"value {unsaved[0]['n']}: {unsaved[0]['reason']}")
-            self._move()
-        raise TimeoutError("no member gave an outcome, so the values may or may not be saved")
+            if saved > most:
+                most, deadline = saved, time.monotonic() + self.patience
+            bad: dict[str, Any] = next((item for item in answer if item.get("outcome") != "saved"), {})
+            if bad.get("outcome") in ("refused", "lost"):
+                why, unsure = f"value {before + bad['n']}: {bad['reason']}", True
+                if refusals.final(door, "rejected"):
+                    raise Refused(why + rest)
+            elif "error" in bad and len(answer) == 1 and not bad["error"].get("unsure"):
+                why = bad["error"]["reason"]
+                if bad["error"]["code"] not in PASSING and refusals.final(door, bad["error"]["code"]):
+                    raise Refused(why + ("; some values may have been saved before" if unsure or before else "") + rest)
+            else:
+                unsure = True
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the values may or may not be saved: {why}{rest}")
 
     def watch(self, name: str, after: int = 0) -> Iterator[dict[str, Any]]:
         """Yield an output's deliveries after a sequence number, each once."""
-        while True:
-            for delivery in self._lines("GET", f"/v1/watch/{quote(name)}?after={after}"):
-                after = delivery["seq"]
-                yield delivery
-            self._move()
+        refusals = Refusals(self.members)
+        for door in self._doors():
+            for item in self._lines(door, "GET", f"/v1/watch/{quote(name)}?after={after}"):
+                if "error" not in item:
+                    after = item["seq"]
+                    refusals.doors.clear()
+                    yield item
+                elif item["error"]["code"] not in PASSING and refusals.final(door, item["error"]["code"]):
+                    raise Refused(item["error"]["reason"])
 
-    def _move(self) -> None:
-        self.doors.append(self.doors.pop(0))
-        time.sleep(0.05)
+    def _doors(self) -> Iterator[tuple[str, str]]:
+        """Go round the members from the one last tried. Each call has a round of its own."""
+        for turn in itertools.count(self.latest):
+            self.latest = turn % len(self.doors)
+            yield self.doors[turn % len(self.doors)]
+            time.sleep(0.05)
 
-    def _lines(self, method: str, path: str, content: bytes | None = None) -> Iterator[dict[str, Any]]:
+    def _lines(self, door: tuple[str, str], method: str, path: str, content: bytes | None = None) -> Iterator[dict[str, Any]]:
         """Yield one member's answer, until that member fails or is silent for 10 s."""
-        addr, pin = self.doors[0]
+        addr, pin = door
         # Hosts are known by key, not by name, so the pin takes the place of the usual checks.
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
@@ -97,12 +150,8 @@ class Body:
             for line in connection.getresponse():
                 if not line.endswith(b"\n"):
                     return
-                item = json.loads(line)
-                if "error" not in item:
-                    yield item
-                elif item["error"]["code"] not in ("unavailable", "busy"):
-                    raise Refused(item["error"]["reason"])
-        except (OSError, http.client.HTTPException):
+                yield json.loads(line)
+        except (OSError, ValueError, http.client.HTTPException):
             return
         finally:
             connection.close()
@@ -112,7 +161,7 @@ def main(path: str, verb: str, name: str, *rest: str) -> None:
     with open(path, encoding="utf-8") as file:
         body = Body(json.load(file))
     if verb == "send":
-        body.send(name, *map(json.loads, rest))
+        body.send_json(name, list(rest))
         return
     for delivery in itertools.islice(body.watch(name), int(rest[0]) if rest else None):
         print(json.dumps(delivery), flush=True)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -111,6 +112,12 @@ func showTokenUse(token *protocol.Token, homeKey string) {
 		return
 	}
 	h := hosts[max(0, slices.IndexFunc(hosts, func(h protocol.Contact) bool { return h.Key.String() == homeKey }))]
+	if token.Role == protocol.Hook {
+		fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, and a value in place of JSON, try this (--json lists every member):\n"+
+			"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s --data-binary JSON\n",
+			h.Pin, shellWord("https://"+h.Addrs[0]+"/v1/hook/"+url.PathEscape(token.Name)))
+		return
+	}
 	fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
 		"  bodyline status --addr %s --key %s\n"+
 		"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s\n",

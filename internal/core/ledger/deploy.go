@@ -141,13 +141,14 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 func (b *Metadata) reshape(k *carry, program []byte) {
 	b.shelf.leave(k)
 	dropped := b.droppedFolders(k)
-	accounts := make([]Account, len(k.states))
+	accounts, held := make([]Account, len(k.states)), make([]int64, len(k.states))
 	for c, old := range k.states {
 		if old == None {
 			accounts[c].ID = b.newID()
 			continue
 		}
 		accounts[c] = b.Accounts[old]
+		held[c] = b.unpassed(old) - accounts[c].Unmet
 		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.graph.Components[c], k.edit)
 		accounts[c].Converted = accounts[c].Converted || k.edit.Of(k.graph.Components[c].Name).Converted
 	}
@@ -187,6 +188,11 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 		return outbox == None || k.streams[outbox] == None
 	})
 	b.Graph, b.Accounts, b.Flows, b.Cursors = k.graph, accounts, flows, cursors
+	if b.View.Mended() {
+		for c := range accounts {
+			accounts[c].Unmet = b.unpassed(c) - held[c]
+		}
+	}
 	b.shelf.reshape(program, k.streams, dropped)
 }
 

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -33,9 +31,8 @@ type Glance struct {
 	More    bool              `json:"more,omitempty"`
 	Layouts []handover.Layout `json:"layouts,omitempty"`
 	Timers  []Alarm           `json:"timers,omitempty"`
-	// Taken counts the values that it has consumed, by link, and Passed those that left by its first port.
-	Taken  []uint64 `json:"taken,omitempty"`
-	Passed uint64   `json:"passed,omitempty"`
+	// Held counts the values that it took, and neither passed by its first port nor failed on.
+	Held uint64 `json:"held,omitempty"`
 }
 
 // Alarm is a timer, and when it is due in Unix nanoseconds as the time stood in Epoch.
@@ -64,10 +61,7 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	if node.Outbox != None {
 		g.Handed = l.heard[node.Outbox]
 	}
-	g.Taken = slices.Clone(l.Cursors[node.In : node.In+len(l.Graph.Components[c].From)])
-	if len(l.Graph.Components[c].Ports) > 0 {
-		g.Passed = l.Flows[node.Out].Head
-	}
+	g.Held = uint64(max(0, l.unpassed(c)-account.Unmet))
 	switch {
 	case account.Bytes == 0:
 	case look.Component != "" && look.Key == nil:
@@ -99,4 +93,19 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 		}
 	}
 	return g
+}
+
+// unpassed is how far a component's first port and its failures are behind its links, leaving out those that only steer it.
+func (b *Metadata) unpassed(c int) int64 {
+	node, spec := b.Graph.Nodes[c], &b.Graph.Components[c]
+	count := -int64(b.Accounts[c].Failed)
+	for link := range spec.From {
+		if spec.Slot(link) == "" {
+			count += int64(b.Cursors[node.In+link])
+		}
+	}
+	if len(spec.Ports) > 0 {
+		count -= int64(b.Flows[node.Out].Head)
+	}
+	return count
 }

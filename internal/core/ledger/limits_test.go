@@ -109,3 +109,28 @@ func TestANewSenderNameEvictsOneThatIsThenRefused(t *testing.T) {
 		t.Errorf("the senders went from %d to %d", before, len(r.Senders))
 	}
 }
+
+func TestBriefNamesNeverRunOutAndEvictNoOthers(t *testing.T) {
+	r := newRig(t)
+	r.SpentNames, r.SpentBriefly = make(spentNames, maxSpentNames*nameHashBytes), make(spentNames, maxSpentBriefly*nameHashBytes)
+	for i := range maxNamedSenders + maxBriefSenders {
+		id, name := r.newID(), fmt.Sprint(i)
+		if i >= maxNamedSenders {
+			name = fmt.Sprint("~", i-maxNamedSenders)
+		}
+		r.Senders[id] = &Sender{ID: id, Input: "in", Name: name, Used: id}
+	}
+	r.speculative = NewSpeculative(r.Ledger, r.term)
+	open := func(name string) *Rejection {
+		_, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: 1}})
+		return rejection
+	}
+	before := len(r.Senders)
+	if rejection := open("~new"); rejection != nil || len(r.Senders) != before || len(r.SpentBriefly) != maxSpentBriefly*nameHashBytes {
+		t.Fatalf("one name more got the verdict %v, and left %d senders", rejection, len(r.Senders))
+	}
+	r.restart()
+	if evicted, lasting := open("~0"), open("0"); evicted == nil || lasting != nil {
+		t.Fatalf("the evicted name got the verdict %v, and the oldest lasting one %v", evicted, lasting)
+	}
+}

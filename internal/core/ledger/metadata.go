@@ -39,6 +39,8 @@ type Metadata struct {
 
 	Senders    map[uint64]*Sender `json:"senders"`
 	SpentNames spentNames         `json:"spent_names,omitempty"`
+	// SpentBriefly has the latest brief names that were evicted, oldest first. It is replaced, never modified.
+	SpentBriefly spentNames `json:"spent_briefly,omitempty"`
 	// SpentUnder has, by input, the earlier names under which it may have spent some. It and Numberings are replaced, never modified.
 	SpentUnder map[string][]string `json:"spent_under,omitempty"`
 	// Numberings has the names of outputs that have been higher than any that has the name now.
@@ -79,6 +81,8 @@ type Account struct {
 	Timers  int64  `json:"t,omitempty"`
 	// Failed counts what the component has put in the error stream.
 	Failed uint64 `json:"f,omitempty"`
+	// Unmet is the part of its unpassed count that deploys caused, as by giving it a source that had already emitted.
+	Unmet int64 `json:"unmet,omitempty"`
 	// Begun is set once the component has taken a step since it was last edited.
 	Begun bool `json:"g,omitempty"`
 	// Converted is set if a deploy has changed the type of the state, and kept it.

@@ -250,11 +250,11 @@ func (b *Metadata) secretID(nonce uint64) uint64 {
 	}
 }
 
-// findSender returns the sender that open refers to, if it exists. Of those alike in having a
-// name or none, it also returns the count, and the first to be evicted.
+// findSender returns the sender that open refers to, if it exists. Of those in its
+// pool, it also returns the count, and the first to be evicted.
 func (b *Metadata) findSender(open *OpenSender) (match, oldest *Sender, alike int) {
 	for _, s := range b.Senders {
-		if s.Source || (s.Name == "") != (open.Name == "") {
+		if s.Source || b.poolOf(s.Name) != b.poolOf(open.Name) {
 			continue
 		}
 		alike++

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -14,6 +15,10 @@ const (
 	maxNamedSenders = 10_000
 	maxSpentNames   = 1_000_000
 	nameHashBytes   = 8
+	// A brief name serves the retries of one call, so it need not be known for good.
+	briefMark       = "~"
+	maxBriefSenders = 4096
+	maxSpentBriefly = 1 << 16
 )
 
 // spentNames holds a hash of each name whose sender was evicted. Such a name is refused from then
@@ -35,12 +40,51 @@ func (s spentNames) has(input, name string) bool {
 	return false
 }
 
+// pool is the senders that evict each other.
+type pool uint8
+
+const (
+	anonymousPool pool = iota
+	lastingPool
+	briefPool
+)
+
+func (b *Metadata) poolOf(name string) pool {
+	switch {
+	case name == "":
+		return anonymousPool
+	case strings.HasPrefix(name, briefMark) && b.View.Mended():
+		return briefPool
+	}
+	return lastingPool
+}
+
+// admitBrief makes room for a sender with a brief name. Its hash leaves out the input, which a deploy may rename.
+func (b *Metadata) admitBrief(name string, count int, oldest *Sender) *Rejection {
+	if b.SpentBriefly.has("", name) {
+		return errSpent(name, maxBriefSenders)
+	}
+	if count >= maxBriefSenders {
+		forgotten := max(0, len(b.SpentBriefly)-(maxSpentBriefly-1)*nameHashBytes)
+		b.SpentBriefly = slices.Concat(b.SpentBriefly[forgotten:], nameHash("", oldest.Name))
+		delete(b.Senders, oldest.ID)
+	}
+	return nil
+}
+
+func errSpent(name string, others int) *Rejection {
+	return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
+		"new values need a new name", name, others)
+}
+
 // admitName makes room for a new named sender, when there are count and oldest is the first to go.
 func (b *Metadata) admitName(open *OpenSender, count int, oldest *Sender) *Rejection {
 	spent := func(input string) bool { return b.SpentNames.has(input, open.Name) }
 	if spent(open.Input) || slices.ContainsFunc(b.SpentUnder[open.Input], spent) {
-		return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
-			"new values need a new name", open.Name, maxNamedSenders)
+		return errSpent(open.Name, maxNamedSenders)
+	}
+	if b.poolOf(open.Name) == briefPool {
+		return b.admitBrief(open.Name, count, oldest)
 	}
 	if count < maxNamedSenders {
 		return nil

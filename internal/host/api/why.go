@@ -63,53 +63,37 @@ var holdsBack = map[string]string{
 	"gate":       "it was shut to them when they came",
 }
 
-// passage is how values fare at one component.
-type passage struct {
-	// held counts those that it took, and did not pass by its main port.
-	held uint64
-	// shut is set if it would pass none now.
-	shut bool
-}
-
-func passageOf(program *body.Program, c int, glance ledger.Glance, now time.Time) (p passage) {
-	spec, instance := &program.Components[c], program.Instances[c]
-	for link, taken := range glance.Taken {
-		if spec.Slot(link) == "" { // The others only steer it.
-			p.held += taken
-		}
-	}
-	p.held -= min(p.held, glance.Passed)
+// isShut reports whether a component would pass no value now.
+func isShut(instance component.Instance, glance ledger.Glance, now time.Time) bool {
 	shutter, ok := instance.Processor.(component.Shutter)
 	if !ok {
-		return p
+		return false
 	}
 	if len(glance.State) == 0 {
-		p.shut = shutter.Shut(now, component.Value{}, false)
-	} else if state, ok := decodeState(instance, glance.Layouts, glance.State[0].Value); ok {
-		p.shut = shutter.Shut(now, state, true)
+		return shutter.Shut(now, component.Value{}, false)
 	}
-	return p
+	state, ok := decodeState(instance, glance.Layouts, glance.State[0].Value)
+	return ok && shutter.Shut(now, state, true)
 }
 
 // whyValuesStop works from counts and present state, since the Body keeps no trace of single values.
-func whyValuesStop(s protocol.Standing, spec *shape.Component, p passage, hindrances []string) string {
+func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut bool, hindrances []string) string {
 	reasons, flow := hindrances, s.Flow
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
-	kept := p.held - min(p.held, flow.Failed)
 	switch {
 	case flow.In+flow.Out+flow.Waiting == 0:
 		add("no value has reached it")
-	case p.shut && s.State == nil:
+	case shut && s.State == nil:
 		add("it is shut, and its `by` has given no value yet")
-	case p.shut:
+	case shut:
 		add("it is shut, because its `by` last gave %.80s", s.State)
 	case s.Kind == "combine" && s.Value == nil:
 		add("a source has given no value yet; it has %.200s", s.State)
-	case kept > 0 && holdsBack[s.Kind] != "":
-		add("it did not pass %s, because %s", values(kept), holdsBack[s.Kind])
-	case flow.Out == 0 && flow.In > flow.Failed && spec.Edge == shape.Inner && s.Kind != "gate":
-		add("it has taken %s and passed none on", values(flow.In))
+	case held > 0 && holdsBack[s.Kind] != "":
+		add("it did not pass %s, because %s", values(held), holdsBack[s.Kind])
+	case flow.Out == 0 && held > 0 && spec.Edge == shape.Inner:
+		add("it has taken %s and passed none on", values(held))
 	}
 	if flow.Waiting > 0 {
 		add("it has yet to take %s", values(flow.Waiting))
