@@ -117,8 +117,8 @@ func TestThePythonClientSendsMoreThanASocketHolds(t *testing.T) {
 	t.Parallel()
 	dir, _ := alone(t)
 	redeploy(t, dir, `input "in" { type = string }`)
-	script(t, "python3", "-c", fmt.Sprintf(`import bodyline, json; bodyline.Body(json.load(open(%q))).send("in", *["x" * 100] * 300_000)`, accessTo(t, dir)))
-	if in := fetch[protocol.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 300_000 {
+	script(t, "python3", "-c", fmt.Sprintf(`import bodyline, json; bodyline.Body(json.load(open(%q))).send("in", *["x" * 30] * 600_000)`, accessTo(t, dir)))
+	if in := fetch[protocol.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 600_000 {
 		t.Errorf("the input has had %+v", in)
 	}
 }

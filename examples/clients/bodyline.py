@@ -6,10 +6,12 @@
 """
 
 import base64
+import contextlib
 import hashlib
-import http.client
 import itertools
 import json
+import select
+import socket
 import ssl
 import sys
 import time
@@ -19,8 +21,6 @@ from typing import Any
 from urllib.parse import quote
 
 
-# A request has at most this many values. It is written whole before its outcomes are read, so those must fit in the socket.
-PIECE = 1000
 # These errors say nothing about the request.
 PASSING = ("unavailable", "busy")
 
@@ -68,6 +68,29 @@ def pin_of(certificate: bytes) -> str:
     return "sha256//" + base64.b64encode(hashlib.sha256(key).digest()).decode()
 
 
+def exchange(sock: ssl.SSLSocket, request: bytes) -> Iterator[bytearray]:
+    """Yield an answer's whole lines. It reads while it writes, since a host takes no more values until its outcomes are read."""
+    sock.setblocking(False)
+    unsent, rest = memoryview(request), bytearray()
+    while sock.pending() or any(select.select([sock], [sock] if unsent else [], [], 10)):
+        try:
+            unsent = unsent[sock.send(unsent[:16384]) :] if unsent else unsent
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            pass
+        except OSError:  # The host may have answered before it hung up.
+            unsent = unsent[:0]
+        try:
+            received = sock.recv(1 << 16)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            continue
+        if not received:
+            return
+        rest += received
+        if b"\n" in received:
+            *lines, rest = rest.split(b"\n")
+            yield from lines
+
+
 class Body:
     def __init__(self, access: dict[str, Any], patience: float = 30) -> None:
         self.token: str = access["token"]
@@ -81,14 +104,9 @@ class Body:
         self.send_json(name, [json.dumps(value) for value in values])
 
     def send_json(self, name: str, texts: list[str]) -> None:
-        """Save values that are given as JSON, in order. Each piece waits for the one before."""
+        """Save values that are given as JSON, in order."""
         for text in texts:
             json.loads(text)  # Only to check it, since reading may round a number.
-        for start in range(0, len(texts), PIECE):
-            rest = f"; those after value {start + PIECE} were not sent" if start + PIECE < len(texts) else ""
-            self._send_piece(name, texts[start : start + PIECE], start, rest)
-
-    def _send_piece(self, name: str, texts: list[str], before: int, rest: str) -> None:
         # The sender's name makes it safe to repeat the values at another member. With ~, it is not kept for good.
         path = f"/v1/send/{quote(name)}?sender=~{uuid.uuid4()}&timeout=5s"
         content = "".join(text.replace("\n", "\t") + "\n" for text in texts).encode()
@@ -103,17 +121,17 @@ class Body:
                 most, deadline = saved, time.monotonic() + self.patience
             bad: dict[str, Any] = next((item for item in answer if item.get("outcome") != "saved"), {})
             if bad.get("outcome") in ("refused", "lost"):
-                why, unsure = f"value {before + bad['n']}: {bad['reason']}", True
+                why, unsure = f"value {bad['n']}: {bad['reason']}", True
                 if refusals.final(door, "rejected"):
-                    raise Refused(why + rest)
+                    raise Refused(why)
             elif "error" in bad and len(answer) == 1 and not bad["error"].get("unsure"):
                 why = bad["error"]["reason"]
                 if bad["error"]["code"] not in PASSING and refusals.final(door, bad["error"]["code"]):
-                    raise Refused(why + ("; some values may have been saved before" if unsure or before else "") + rest)
+                    raise Refused(why + ("; some values may have been saved before" if unsure else ""))
             else:
                 unsure = True
             if time.monotonic() > deadline:
-                raise TimeoutError(f"the values may or may not be saved: {why}{rest}")
+                raise TimeoutError(f"the values may or may not be saved: {why}")
 
     def watch(self, name: str, after: int = 0) -> Iterator[dict[str, Any]]:
         """Yield an output's deliveries after a sequence number, each once."""
@@ -134,27 +152,22 @@ class Body:
             yield self.doors[turn % len(self.doors)]
             time.sleep(0.05)
 
-    def _lines(self, door: tuple[str, str], method: str, path: str, content: bytes | None = None) -> Iterator[dict[str, Any]]:
+    def _lines(self, door: tuple[str, str], method: str, path: str, content: bytes = b"") -> Iterator[dict[str, Any]]:
         """Yield one member's answer, until that member fails or is silent for 10 s."""
         addr, pin = door
         # Hosts are known by key, not by name, so the pin takes the place of the usual checks.
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        connection = http.client.HTTPSConnection(addr, timeout=10, context=context)
-        try:
-            connection.connect()
-            certificate = connection.sock.getpeercert(binary_form=True)
-            if not certificate or pin_of(certificate) != pin:
-                return
-            connection.request(method, path, content, {"Authorization": f"Bearer {self.token}"})
-            for line in connection.getresponse():
-                if not line.endswith(b"\n"):
-                    return
-                yield json.loads(line)
-        except (OSError, ValueError, http.client.HTTPException):
-            return
-        finally:
-            connection.close()
+        host, _, port = addr.rpartition(":")
+        # HTTP/1.0 has no chunks, so the answer is plain lines.
+        head = f"{method} {path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(content)}\r\n\r\n"
+        with contextlib.suppress(OSError, ValueError), context.wrap_socket(socket.create_connection((host.strip("[]"), int(port)), 10)) as sock:
+            certificate = sock.getpeercert(binary_form=True)
+            if certificate and pin_of(certificate) == pin:
+                lines = exchange(sock, head.encode() + content)
+                for line in lines:
+                    if line == b"\r":  # The end of the headers.
+                        yield from map(json.loads, lines)
 
 
 def main(path: str, verb: str, name: str, *rest: str) -> None:

@@ -6,10 +6,12 @@
 
 **Cause.** A call needs its name only for its own retries, and the Body kept each for good. Python wrote its whole request before it read any outcome, so both ends waited.
 
-**Fix.** Under format 3, names that start with `~` have a pool of their own, of 4,096. The 65,536 before those are refused, and older ones forgotten. Python sends 1,000 values at a time, and both clients' patience starts again with each value saved.
+**Fix.** Under format 3, names that start with `~` have a pool of their own, of 4,096. The 65,536 before those are refused, and older ones forgotten. Python reads while it writes, and both clients' patience starts again with each value saved.
 
 Sending without a name lost, since a retry could save a value twice. One name for a client lost, since each call would have to repeat all earlier values. Giving a name back lost, since a request that a paused member still holds could take it again.
 
-**Cost.** Up to 512 KiB more in a checkpoint. A retry that comes after 69,632 other brief names may save its values twice. After a refused value, Python does not send the pieces behind it, and says so.
+**What failed.** A request for each 1,000 values worked, but took 12 s for 300,000, since each begins with little credit.
+
+**Cost.** Up to 512 KiB more in a checkpoint. A retry that comes after 69,632 other brief names may save its values twice.
 
 **Test.** `TestBriefNamesNeverRunOutAndEvictNoOthers` and `TestThePythonClientSendsMoreThanASocketHolds`, which failed before.
