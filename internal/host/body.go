@@ -183,7 +183,7 @@ func (b *Body) live(m *mount) error {
 	<-l.done
 	// The next Member must not find its predecessor still writing.
 	l.background.Wait()
-	return *l.cause.Load()
+	return errors.Join(*l.cause.Load(), m.disown(b.share, *l.cause.Load()))
 }
 
 // backoff spaces out attempts at something that keeps failing. The first retry is at once,

@@ -43,6 +43,7 @@ func (h *Host) watchSurroundings() {
 		case <-h.budget.look:
 			found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
 		case <-tick.C:
+			h.storage.tend()
 			found = h.survey()
 			found.starved = hunger.review(h.loop.Worked(), processCPU())
 		}

@@ -66,7 +66,6 @@ func (e *env) Restart(err error) {
 		err = errRestart
 	} else {
 		e.body.logger.Warn("the member stopped and will restart", "error", err)
-		e.mount.report(err)
 	}
 	(*MemberRun)(e).end(err)
 }

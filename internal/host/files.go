@@ -25,6 +25,7 @@ const (
 	settingsFile    = "host.json"
 	bodiesFolder    = "bodies"
 	resourcesFolder = "premises"
+	unclaimedFolder = "unclaimed"
 
 	// These are inside each Body's folder in resourcesFolder.
 	allowanceFile = "allowed.json"

@@ -21,6 +21,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -97,6 +98,8 @@ type Host struct {
 	mu      sync.Mutex
 	bodies  map[ident.Body]*Body
 	started bool
+	// founding holds the shares that Recover is filling.
+	founding map[uint64]bool
 }
 
 // Open locks the folder, making it and a key if need be, and binds the port.
@@ -111,7 +114,7 @@ func Open(options Options) (_ *Host, err error) {
 	if err := CheckAddresses(options.Listen, options.Advertise); err != nil {
 		return nil, err
 	}
-	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}}
+	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}, founding: map[uint64]bool{}}
 	h.budget.open()
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
@@ -123,6 +126,10 @@ func Open(options Options) (_ *Host, err error) {
 		return nil, err
 	}
 	listener, memberships, err := h.load()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps})
+		listener, memberships, err = h.load()
+	}
 	if err != nil {
 		h.lock.Close()
 		return nil, err
@@ -165,12 +172,12 @@ func (h *Host) assemble(listener net.Listener) {
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()
 	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h)}
-	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir}
+	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)
 	}
 	h.transport = transport.New(network)
-	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk)
+	h.storage = newStorage(filepath.Join(h.options.Dir, dataFolder), disk, h.dropUnclaimed)
 	h.builder = newBuilder(runtime.GOMAXPROCS(0))
 	h.saver = newSaver(h.identity, h.logger)
 	count := h.options.Workers
@@ -201,6 +208,7 @@ func (h *Host) Start() {
 	for _, b := range h.bodies {
 		h.tasks.Go(b.supervise)
 	}
+	h.tasks.Go(h.seekUnclaimed)
 }
 
 const (

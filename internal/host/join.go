@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,13 +27,19 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	}
 	m := membership{Share: rand.Uint64()}
 	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	end, err := h.beginFounding(m.Share)
+	defer end()
+	if err != nil {
+		return nil, err
+	}
 	var b *Body
 	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
 		b, err = h.enrol(m, offers)
 	}
 	if err != nil {
-		return nil, errors.Join(err, store.Drop(m.Share))
+		return nil, errors.Join(err, h.dropShare(store, m.Share))
 	}
+	_ = h.identity.removeNote(m.Share) // or the next start does
 	return b, nil
 }
 
@@ -136,21 +141,19 @@ func (h *Host) forget(b *Body) error {
 			return ErrStopped
 		}
 	}
+	if !exists(h.storage.dir) && h.storage.peek() == nil {
+		return h.saver.remove(b.id)
+	}
+	if err := h.identity.disclaim(b.share); err != nil {
+		return err
+	}
 	if err := h.saver.remove(b.id); err != nil {
 		return err
 	}
-	return h.dropShare(h.ctx, b)
-}
-
-func (h *Host) dropShare(ctx context.Context, b *Body) error {
-	if h.storage.peek() == nil && !h.keepsLog(b.View()) {
-		return nil
+	if store, err := h.storage.working(h.ctx); err == nil {
+		_ = h.dropShare(store, b.share) // or its next opening does
 	}
-	store, err := h.storage.working(ctx)
-	if err != nil {
-		return fmt.Errorf("the Body is forgotten, but its data could not be deleted: %w", err)
-	}
-	return store.Drop(b.share)
+	return nil
 }
 
 func (h *Host) hasStarted() bool {

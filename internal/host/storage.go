@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
@@ -17,6 +19,8 @@ import (
 type storage struct {
 	dir     string
 	options store.Options
+	// tidy is given each store before the members are.
+	tidy func(*store.Store)
 
 	start  sync.Once
 	ctx    context.Context
@@ -29,17 +33,18 @@ type storage struct {
 	problem atomic.Pointer[error]
 }
 
+var scraps = store.Scraps{Keys: replica.SpareKeys, Blob: blob.Unfinished}
+
 // mount is a period with one open store, or with none. Its members restart when it is gone.
 type mount struct {
 	store *store.Store
 	// reason says why store is nil.
-	reason  string
-	reports chan error
-	gone    chan struct{}
+	reason string
+	gone   chan struct{}
 }
 
-func newStorage(dir string, options store.Options) *storage {
-	s := &storage{dir: dir, options: options, tried: make(chan struct{}), closed: make(chan struct{})}
+func newStorage(dir string, options store.Options, tidy func(*store.Store)) *storage {
+	s := &storage{dir: dir, options: options, tidy: tidy, tried: make(chan struct{}), closed: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -86,7 +91,8 @@ func (s *storage) keep() {
 // use offers an open store until it fails or the host stops.
 func (s *storage) use(opened *store.Store) {
 	s.options.MustExist = true
-	m := &mount{store: opened, reports: make(chan error, 1)}
+	s.tidy(opened)
+	m := &mount{store: opened}
 	s.replace(m)
 	var err error
 	select {
@@ -94,10 +100,9 @@ func (s *storage) use(opened *store.Store) {
 		s.closeError = opened.Close()
 		return
 	case err = <-opened.Failed():
-	case err = <-m.reports:
 	}
 	s.fail(err)
-	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(opened.Err(), disk.ErrDamaged) {
+	if !errors.Is(err, disk.ErrDamaged) {
 		_ = opened.Close() // it can only repeat the failure
 	} else if where, err := opened.SetAside(); err != nil {
 		s.fail(err)
@@ -135,6 +140,12 @@ func (s *storage) close(limit time.Duration) error {
 		return errors.New("the disk does not answer, and the store was left open")
 	}
 	return s.closeError
+}
+
+func (s *storage) tend() {
+	if m := s.peek(); m != nil && m.store != nil {
+		m.store.Tend()
+	}
 }
 
 // noRoom says why the disk is too full for new work, or for the store to open, or is empty.
@@ -195,14 +206,11 @@ func (m *mount) share(id uint64) (*disk.Storage, string) {
 	return &share, ""
 }
 
-// report passes on damage that a member found in its storage. Any other failure of the store
-// is announced by the store itself, and a member's own is no reason to restart the rest.
-// m may be nil.
-func (m *mount) report(err error) {
-	if m != nil && errors.Is(err, disk.ErrDamaged) {
-		select {
-		case m.reports <- err:
-		default:
-		}
+// disown gives up one Body's replica if its member has ended for damage. Damage that the store itself
+// has found ends the store instead. m may be nil.
+func (m *mount) disown(id uint64, cause error) error {
+	if m == nil || m.store == nil || m.store.Err() != nil || !errors.Is(cause, disk.ErrDamaged) {
+		return nil
 	}
+	return replica.Disown(m.store.Share(id).Log)
 }

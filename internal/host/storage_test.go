@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/disk"
 )
 
 func TestAStoreThatDropsOutIsAwaited(t *testing.T) {
@@ -27,4 +28,23 @@ func TestAStoreThatDropsOutIsAwaited(t *testing.T) {
 	must(t, os.Rename(drive, data))
 	await(t, b, "the Body is back", func(s body.Status) bool { return s.Majority })
 	submit(t, b, barrier)
+}
+
+func TestOneBodysDamageSparesTheOthers(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	shared, h := form(t, hosts), hosts[2]
+	alone, err := h.Init("host3", storageOnly)
+	must(t, err)
+	opened, was := h.storage.peek().store, shared[2].View().MemberByKey(h.Key()).ReplicaID
+	must(t, opened.Share(shared[2].share).State.Write([]disk.Change{{End: []byte{}}}))
+	shared[2].Current().end(errRestart)
+	await(t, shared[2], "its copy is replaced", func(s body.Status) bool {
+		now := s.View.MemberByKey(h.Key()).ReplicaID
+		return s.Majority && now != was && s.View.Holders.Votes(now)
+	})
+	if h.storage.peek().store != opened {
+		t.Fatal("the store was set aside")
+	}
+	submit(t, alone, barrier)
 }

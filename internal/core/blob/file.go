@@ -31,6 +31,12 @@ func parseFileName(name string) (id ID, ok bool) {
 	return id, err == nil && id.Hash.UnmarshalText([]byte(hash)) == nil && id.Size > 0 && id.Size <= MaxBytes
 }
 
+// Unfinished reports whether a file that takes so many bytes is too small to have had all of its blob.
+func Unfinished(name string, bytes int64) bool {
+	id, ok := parseFileName(name)
+	return ok && bytes < int64(id.Size)
+}
+
 // whole is every piece of a blob.
 func (f Files) whole(id ID) span { return span{0, (id.Size + f.PieceBytes - 1) / f.PieceBytes} }
 

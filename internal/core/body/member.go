@@ -112,6 +112,7 @@ func (m *Member) Poll() (next time.Duration) {
 	}
 	m.router.Poll()
 	m.check.Poll()
+	m.handBack()
 	m.advance()
 	m.pollElection()
 	m.pollStreamClient()

@@ -88,6 +88,17 @@ func (m *Member) Part(then func()) {
 	m.followRole()
 }
 
+// handBack frees the disk of a member that no longer holds, and is not about to again.
+func (m *Member) handBack() {
+	r, self := m.local.Replica, m.View().Member(m.local.Self.Member)
+	if r == nil || m.local.Halting || m.local.Forked || m.leader != nil || self != nil && (self.ReplicaID != 0 || self.Stores()) {
+		return
+	}
+	if r.HandBack(m.View()) {
+		m.streamClient.stale = true
+	}
+}
+
 // fork stops a member that has met another history of its Body. Both are left as they are.
 func (m *Member) fork() {
 	if m.local.Forked {

@@ -12,3 +12,14 @@ func Fits(bytes, free int64) bool { return free == 0 || free-bytes >= Headroom/2
 
 // DiskFree is what a member is told of the free bytes. It is never 0.
 func DiskFree(free int64) int64 { return coarse(max(free, 1), 4) }
+
+// SmallWrite bytes of state are written however full the disk is, since deleting takes a write too.
+const SmallWrite = 64 << 10
+
+// StateFits reports whether a write of state could succeed at all. It goes to a journal, and then to a table.
+func StateFits(bytes, free int64) bool {
+	return free == 0 || bytes <= SmallWrite || 2*bytes+stateSlack <= free
+}
+
+// stateSlack is for earlier writes that have yet to reach their tables.
+const stateSlack = 4 << 20

@@ -31,7 +31,9 @@ type Custody struct {
 	lacking []ledger.Use
 	// swept is the checkpoint after which files were last removed.
 	swept uint64
-	audit audit
+	// emptied is set once those of a replica that was handed back have been.
+	emptied bool
+	audit   audit
 	// starvedAt is since when no member in touch has had one of the blobs that are lacking, or 0.
 	starvedAt time.Duration
 }
@@ -45,8 +47,10 @@ func (c *Custody) Needs(id blob.ID) bool { return c.current() && c.saved.NeedsBl
 // Keeps implements blob.Catalog. An earlier run may have answered for any reservation in the log,
 // so nothing goes until this one has applied as much.
 func (c *Custody) Keeps(id blob.ID) bool {
-	return !c.current() || !c.member.Replica.Replayed() || c.saved.KeepsBlob(id)
+	return !c.handedBack() && (!c.current() || !c.member.Replica.Replayed() || c.saved.KeepsBlob(id))
 }
+
+func (c *Custody) handedBack() bool { return c.member.Replica != nil && c.member.Replica.HandedBack() }
 
 func (c *Custody) current() bool { return c.saved != nil && c.saved == c.member.Saved() }
 
@@ -59,6 +63,10 @@ func (c *Custody) Damaged(id blob.ID) {
 func (c *Custody) Poll() {
 	m := c.member
 	saved := m.Saved()
+	if c.handedBack() && !c.emptied {
+		m.Blobs.Sweep()
+	}
+	c.emptied = c.handedBack()
 	if saved == nil || m.View().Retired(m.Replica.ReplicaID()) || !m.Active() {
 		c.saved, c.lacking = nil, nil
 		return

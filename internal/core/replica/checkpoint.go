@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 )
 
@@ -161,6 +162,13 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	}
 	if now < r.checkpointDue && len(r.waiters) == 0 && behind < checkpointEntries && (!r.outgrown() || r.flooded(now) && !r.cramped) {
 		return r.checkpointDue
+	}
+	// What waits in memory is safe in the log, and once it has been read the checkpoint will be small.
+	if !credit.StateFits(int64(r.ledger.Held()), r.room.free) {
+		if r.ledger.Tidy(); !credit.StateFits(int64(r.ledger.Held()), r.room.free) {
+			r.checkpointDue = now + crampedDelay
+			return r.checkpointDue
+		}
 	}
 	checkpoint, waiters := r.ledger.BeginCheckpoint(), r.waiters
 	if r.ledger.Err() != nil {

@@ -131,10 +131,11 @@ type Standing uint8
 
 // The standings.
 const (
-	Sound  Standing = iota
-	Copied          // its files are not the originals; the owner may vouch for them
-	Behind          // it has lost something that it had synced
-	Forked          // it met another history of its Body
+	Sound   Standing = iota
+	Copied           // its files are not the originals; the owner may vouch for them
+	Behind           // it has lost something that it had synced
+	Forked           // it met another history of its Body
+	Damaged          // what it has stored makes no sense, though its disk finds no fault
 )
 
 // meta is written with every change to the log, so none of its parts can get ahead of another.

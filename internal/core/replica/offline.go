@@ -28,12 +28,33 @@ func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, 
 		return nil, err
 	}
 	m := meta{replicaID: ledger.FirstReplicaID, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
+	return first.View, appendNow(storage.Log, disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true})
+}
+
+func appendNow(log disk.Log, batch disk.Batch) error {
 	done := make(chan error, 1)
-	storage.Log.Append(disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true}, func(err error) { done <- err })
-	if _, _, err := storage.Log.Load(); err != nil { // waits for the append
-		return nil, err
+	log.Append(batch, func(err error) { done <- err })
+	if _, _, err := log.Load(); err != nil { // waits for the append
+		return err
 	}
-	return first.View, <-done
+	return <-done
+}
+
+// Disown marks a stopped replica as Damaged. What it has stays until a copy has replaced it.
+func Disown(log disk.Log) error {
+	stored, _, err := log.Load()
+	if err != nil || stored == nil {
+		return err
+	}
+	var witnesses Witnesses
+	m, err := readMeta(stored, &witnesses)
+	if err != nil && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	if m.standing == Sound {
+		m.standing = Damaged
+	}
+	return appendNow(log, disk.Batch{Meta: m.append(nil, &witnesses)})
 }
 
 func firstLedger(state disk.State, files blob.Files, found ledger.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
@@ -107,6 +128,12 @@ func Salvage(storage disk.Storage) (*Image, error) {
 		salvaged.EndCheckpoint(checkpoint)
 	}
 	return &Image{storage.State.Snapshot(), scratch}, nil
+}
+
+// SpareKeys gives the deletion of what a replica that is not running can do without: part of a copy, or the state that one replaced.
+func SpareKeys(stored []byte) (deletion disk.Change, ok bool) {
+	m, err := readMeta(stored, &Witnesses{})
+	return clearArea(spareArea(m.area)), err == nil
 }
 
 func copyArea(state disk.State, from, to byte) error {

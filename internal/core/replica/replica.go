@@ -73,6 +73,8 @@ type Replica struct {
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
+	// handing is set from the start of HandBack, and handedBack from its end.
+	handing, handedBack bool
 
 	err error
 }
@@ -249,6 +251,7 @@ func (r *Replica) Take(replicaID uint64) {
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.synced, r.checkpoint, r.copied = 0, Position{}, false
+	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
 	r.write(disk.Batch{Reset: true}, nil)
 }

@@ -44,13 +44,17 @@ var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 1
 // database is a Pebble that is small, sleeps when idle, and neither exits nor hangs on errors.
 type database struct {
 	*pebble.DB
-	fuse *fuse
+	fuse        *fuse
+	compactions *scheduler
 	// startCompacting is left to the first commit, so that files are checked before they are used.
 	startCompacting func()
 	commits         uint64
 	// flushed is set when the tables have grown since tableBytes was read.
 	flushed    atomic.Bool
 	tableBytes uint64
+	// hollowed is set while any of the files in hollow, which were found emptied, is left. No compaction may then read values.
+	hollowed atomic.Bool
+	hollow   []string
 
 	worthReclaiming uint64
 	reclaims        sync.WaitGroup
@@ -59,18 +63,19 @@ type database struct {
 }
 
 func createDatabase(files *watchedFS, dir string, opts Options, first stamp) error {
-	db, err := startDatabase(files, dir, opts, false)
+	db, err := startDatabase(files, dir, opts, func(*pebble.Options) {})
 	if err != nil {
 		return err
 	}
 	return errors.Join(db.commit(db.NewBatch(), first), db.Close())
 }
 
-func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp, error) {
-	db, err := startDatabase(files, dir, opts, true)
+func openDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebble.Options)) (*database, stamp, error) {
+	db, err := startDatabase(files, dir, opts, func(o *pebble.Options) { o.ErrorIfNotExists = true; adjust(o) })
 	if err != nil {
 		return nil, stamp{}, readFailure(err)
 	}
+	db.flushed.Store(true)
 	var last stamp
 	if err = db.findBlobs(files, dir); err == nil {
 		last, err = db.lastStamp()
@@ -82,19 +87,17 @@ func openDatabase(files *watchedFS, dir string, opts Options) (*database, stamp,
 	return db, last, nil
 }
 
-func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (db *database, err error) {
+func startDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebble.Options)) (db *database, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // Pebble asserts much of what it reads
 			db, err = nil, fmt.Errorf("pebble: %v", cause)
 		}
 	}()
-	db = &database{fuse: files.fuse, worthReclaiming: 4 * uint64(opts.memTableSize)}
+	db = &database{fuse: files.fuse, compactions: &scheduler{files: files}, worthReclaiming: 4 * uint64(opts.memTableSize)}
 	db.open, db.cancel = context.WithCancel(context.Background())
-	db.flushed.Store(mustExist)
 	fail := func(err error) { files.fuse.blow(readFailure(err)) }
 	options := &pebble.Options{
-		FS:                    muffledFS{files},
-		ErrorIfNotExists:      mustExist,
+		FS:                    muffledFS{files, db.compactions},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,
@@ -107,7 +110,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 		L0StopWritesThreshold: math.MaxInt32, // see awaitCompactions
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errCramped) {
 					fail(err)
 				}
 			},
@@ -117,16 +120,22 @@ func startDatabase(files *watchedFS, dir string, opts Options, mustExist bool) (
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and so for every level
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return separation }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		policy := separation
+		if db.hollowed.Load() {
+			policy.MaxBlobReferenceDepth = math.MaxInt32
+		}
+		return policy
+	}
 	options.Experimental.SpanPolicyFunc = tableEnd
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1 // reads must not cause writes
-	compactions := &scheduler{fuse: files.fuse}
-	compactions.busy.Store(true)
-	options.Experimental.CompactionScheduler, db.startCompacting = compactions, sync.OnceFunc(compactions.Done)
+	db.compactions.busy.Store(true)
+	options.Experimental.CompactionScheduler, db.startCompacting = db.compactions, sync.OnceFunc(db.compactions.Done)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
 		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
 	})
+	adjust(options)
 	db.DB, err = pebble.Open(dir, options)
 	return db, err
 }
@@ -144,8 +153,14 @@ func tableEnd(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 // would panic later. No compaction has started yet, so the list cannot change.
 func (db *database) findBlobs(files *watchedFS, dir string) error {
 	for blob := range db.DebugCurrentVersion().BlobFiles.All() {
-		if _, err := files.Stat(files.PathJoin(dir, fmt.Sprintf("%s.blob", blob.Physical.FileNum))); err != nil {
+		path := files.PathJoin(dir, fmt.Sprintf("%s.blob", blob.Physical.FileNum))
+		info, err := files.Stat(path)
+		if err != nil {
 			return readFailure(err)
+		}
+		if info.Size() == 0 {
+			db.hollow = append(db.hollow, path)
+			db.hollowed.Store(true)
 		}
 	}
 	return nil
@@ -183,10 +198,14 @@ func (db *database) awaitCompactions() {
 		return
 	}
 	metrics := db.Metrics()
-	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil; metrics = db.Metrics() {
+	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil && !db.compactions.cramped.Load(); metrics = db.Metrics() {
 		time.Sleep(5 * time.Millisecond)
 	}
-	db.tableBytes = uint64(metrics.Total().TablesSize) + metrics.BlobFiles.LiveSize
+	db.tableBytes = storedBytes(metrics)
+}
+
+func storedBytes(m *pebble.Metrics) uint64 {
+	return uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize
 }
 
 // reclaim frees the space of a deleted range that was a large part of the database, such as
@@ -198,6 +217,18 @@ func (db *database) reclaim(lo, hi []byte) {
 	if size, err := db.EstimateDiskUsage(lo, hi); err == nil && size >= max(db.worthReclaiming, db.tableBytes/8) {
 		db.reclaims.Go(func() { _ = db.Compact(db.open, lo, hi, false) }) // a failure blows the fuse
 	}
+}
+
+// shares lists those that have any key, in order.
+func (db *database) shares() (ids []uint64, err error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{statePrefix}, UpperBound: []byte{statePrefix + 1}})
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	for more := iterator.First(); more; more = iterator.SeekGE(stateLimit(ids[len(ids)-1], nil)) {
+		ids = append(ids, binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return ids, readFailure(iterator.Close())
 }
 
 // Close abandons the reclaims that have not started.

@@ -41,6 +41,11 @@
 // Copied and behind change the lineage durably before any other write, so no restart clears them.
 // Without a marker, damage in the last frame passes for a torn write unless the state was written later.
 //
+// # A full disk
+//
+// Open first frees what nothing will read again; see MakeRoom. A compaction writes at most half of the free room,
+// a state write that cannot fit is refused without ending the Store, and Tend compacts what was deleted.
+//
 // # The log
 //
 // Segments, 0000000001.seg onwards, start at 64 KiB and double up to 4 MiB. A commit is one frame: one
@@ -55,7 +60,7 @@
 //
 // A log is its newest record, with the newest copy of each entry that it retains. A record without
 // metadata drops the log. Segments are freed oldest first; once they hold over twice the retained
-// bytes plus 8 MiB, what is still needed from the oldest is copied forward.
+// bytes plus 8 MiB, what is still needed from the oldest is copied forward. On a full disk, trimmed entries may have been emptied.
 //
 // The tests take -crash.thorough and -crash.seed, to crash in three ways at every write of another script.
 package store

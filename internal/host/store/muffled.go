@@ -16,7 +16,10 @@ import (
 // its locks held, or by retrying for ever. This is safe because the watchedFS beneath has by
 // then blown the fuse: nothing more reaches the disk, and no result reaches a caller.
 // Pebble carries on writing into the void, and so can be closed as usual.
-type muffledFS struct{ *watchedFS }
+type muffledFS struct {
+	*watchedFS
+	compactions *scheduler
+}
 
 func muffle(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
@@ -31,7 +34,23 @@ func (m muffledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob") {
 		file = bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
 	}
+	if category == "pebble-compaction" {
+		file = rationedFile{file, m.compactions}
+	}
 	return file, err
+}
+
+// rationedFile is written by a compaction, which Pebble can abandon safely.
+type rationedFile struct {
+	vfs.File
+	compactions *scheduler
+}
+
+func (f rationedFile) Write(data []byte) (int, error) {
+	if err := f.compactions.spend(len(data)); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
 }
 
 func (m muffledFS) Remove(path string) error {

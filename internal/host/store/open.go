@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/hearthnet/bodyline/internal/core/disk"
 )
 
@@ -61,10 +63,11 @@ func open(dir string, opts Options) (*Store, error) {
 
 // load opens the current files of a locked folder, creating them if there are none.
 func load(dir string, opts Options, notices ...string) (*Store, error) {
-	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
+	MakeRoom(dir, opts)
+	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(dir, opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
 	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
 	s.appends.shareOf = func(op logOp) uint64 { return op.id }
-	s.tendReserve(true)
+	s.claimReserve()
 	err := s.attempt(s.createIfAbsent)
 	if err == nil {
 		err = s.inspect()
@@ -118,7 +121,7 @@ func (s *Store) createIfAbsent() error {
 // Pebble reads tables in the background too. Damage that it meets after that is left to Failed.
 func (s *Store) inspect() error {
 	removeLeftovers := s.fs.spare()
-	if err := s.attempt(s.openEngines, s.settleLineage, s.finishDrops); err != nil {
+	if err := s.attempt(s.openEngines, s.settleLineage, s.deleteScraps, s.finishDrops); err != nil {
 		return err
 	}
 	removeLeftovers()
@@ -128,8 +131,16 @@ func (s *Store) inspect() error {
 	return nil
 }
 
-// openEngines opens the log and the state, and checks that they belong together.
-func (s *Store) openEngines() (err error) {
+func (s *Store) openEngines() error {
+	err := s.openFiles(func(*pebble.Options) {})
+	if err == nil && s.log.goDirect(s.opts) {
+		s.log.direct.task, s.leaveLoop = s.appends.moveTo(s.opts.Loop)
+	}
+	return err
+}
+
+// openFiles opens the log and the state, and checks that they belong together.
+func (s *Store) openFiles(adjust func(*pebble.Options)) (err error) {
 	home, err := findFolder(s.fs, s.path(currentName))
 	if err != nil {
 		return err
@@ -142,10 +153,7 @@ func (s *Store) openEngines() (err error) {
 	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
 	}
-	if s.log.goDirect(s.opts) {
-		s.log.direct.task, s.leaveLoop = s.appends.moveTo(s.opts.Loop)
-	}
-	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts); err != nil {
+	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts, adjust); err != nil {
 		return fmt.Errorf("state: %w", err)
 	}
 	s.logSyncs.Store(log.Log)

@@ -26,6 +26,8 @@ type Options struct {
 	MachineDir string
 	// MustExist keeps Open from founding a store in a folder that has none.
 	MustExist bool
+	// Scraps may be deleted to open the store on a full disk.
+	Scraps Scraps
 
 	// SyncDelay is added to every sync, to measure slow disks on a fast one.
 	SyncDelay time.Duration

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,8 @@ import (
 
 const (
 	headroom = credit.Headroom
+	// Below spentRoom there is room only for reading and deleting.
+	spentRoom = headroom / 2
 	// reserveSize is what opening a store may need: it turns Pebble's journal into tables.
 	reserveSize = 16 << 20
 	// plenty is the free space above which no reserve is taken, so that it costs a roomy disk nothing.
@@ -23,15 +26,16 @@ const (
 
 // room caches the disk's free space.
 type room struct {
-	mu     sync.Mutex
-	free   uint64
-	readAt time.Time
+	dir      string
+	lastFree atomic.Uint64
+	reading  sync.Mutex
+	readAt   time.Time
 }
 
 // Room returns an error that wraps ErrNoRoom if the disk is too full to take new work.
 // Writes still succeed for as long as they fit. It is cheap enough to call for each request.
 func (s *Store) Room() error {
-	if free := s.freeSpace(); free < headroom {
+	if free := s.fs.freeSpace(); free < headroom {
 		return fmt.Errorf("%w: %s has %d MiB free and needs %d", ErrNoRoom, s.dir, free>>20, headroom>>20)
 	}
 	return nil
@@ -45,39 +49,59 @@ func (s *Store) roomFor(bytes int) error {
 	return nil
 }
 
-// Spare is the free space above what new work must leave.
-func (s *Store) Spare() int64 { return int64(min(s.freeSpace(), math.MaxInt64)) - headroom }
-
-func (s *Store) freeSpace() uint64 {
-	if s.opts.Faults.full.Load() {
-		return 0
+// admit refuses a large write to the state that is sure to fill the disk, and the Store goes on.
+func (s *Store) admit(bytes int) (release func(), err error) {
+	if bytes <= credit.SmallWrite || s.opts.Faults.full.Load() {
+		return func() {}, nil
 	}
-	s.room.mu.Lock()
-	defer s.room.mu.Unlock()
-	if s.room.readAt.IsZero() || time.Since(s.room.readAt) > roomTTL {
-		s.room.free, s.room.readAt = math.MaxUint64, time.Now()
-		// A filesystem that cannot tell is found full by a failed write.
-		if usage, err := s.fs.GetDiskUsage(s.dir); err == nil && usage.TotalBytes > 0 {
-			s.room.free = usage.AvailBytes
-		}
+	release = func() { s.admitted.Add(-int64(bytes)) }
+	if free := s.Spare() + headroom; !credit.StateFits(s.admitted.Add(int64(bytes)), max(free, 1)) {
+		release()
+		return nil, fmt.Errorf("%w: %s has only %d MiB free", ErrNoRoom, s.dir, free>>20)
 	}
-	return s.room.free
+	return release, nil
 }
 
-// tendReserve claims a little space as the disk fills, and gives it back only for opening on a full disk,
+// Spare is the free space above what new work must leave.
+func (s *Store) Spare() int64 { return int64(min(s.fs.freeSpace(), math.MaxInt64)) - headroom }
+
+func (w *watchedFS) freeSpace() uint64 {
+	if w.opts.Faults.full.Load() {
+		return 0
+	}
+	w.reading.Lock()
+	defer w.reading.Unlock()
+	if w.readAt.IsZero() || time.Since(w.readAt) > roomTTL {
+		w.readAt = time.Now()
+		w.measure()
+	}
+	return w.lastFree.Load()
+}
+
+func (w *watchedFS) measure() {
+	// A filesystem that cannot tell is found full by a failed write.
+	free := uint64(math.MaxUint64)
+	if usage, err := w.GetDiskUsage(w.dir); err == nil && usage.TotalBytes > 0 {
+		free = usage.AvailBytes
+	}
+	w.lastFree.Store(free)
+}
+
+// spent goes by the last reading, and so does not block.
+func (w *watchedFS) spent() bool { return w.lastFree.Load() < spentRoom }
+
+// claimReserve takes a little space as the disk fills. It is given back only for opening on a full disk,
 // so that the write which filled the disk cannot take it too. Its errors change nothing.
-func (s *Store) tendReserve(opening bool) {
+func (s *Store) claimReserve() {
 	files, path := s.opts.FS, s.path(reserveName)
-	switch free := s.freeSpace(); {
-	case opening && free < reserveSize:
-		_ = files.Remove(path)
-	case free > headroom+reserveSize && free < plenty:
-		if _, err := files.Stat(path); err == nil {
-			return
-		}
-		if file, err := files.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			_ = file.Preallocate(0, reserveSize)
-			_ = file.Close()
-		}
+	if free := s.fs.freeSpace(); free <= headroom+reserveSize || free >= plenty {
+		return
+	}
+	if _, err := files.Stat(path); err == nil {
+		return
+	}
+	if file, err := files.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		_ = file.Preallocate(0, reserveSize)
+		_ = file.Close()
 	}
 }

@@ -1,17 +1,30 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// scheduler lets Pebble run one compaction at a time, and none after a failure.
+// errCramped ends a compaction that would fill the disk. It is the only failure that Pebble is shown.
+var errCramped = errors.New("the disk has no room for this compaction")
+
+// scheduler lets Pebble run one compaction at a time, with half the free room, and none after a failure.
 // Pebble's own wakes ten times a second, and retries a failing compaction for ever.
 type scheduler struct {
-	fuse *fuse
-	busy atomic.Bool
+	files *watchedFS
+	busy  atomic.Bool
+	// budget is what the running compaction may still write.
+	budget atomic.Int64
+	// After one has run out, the next waits for pause to pass, or for more room than hadFree.
+	cramped   atomic.Bool
+	crampedMu sync.Mutex
+	crampedAt time.Time
+	pause     time.Duration
+	hadFree   uint64
 
 	mu sync.Mutex // held while calling db
 	db pebble.DBForCompaction
@@ -27,7 +40,37 @@ func (s *scheduler) Unregister() {
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) { return s.claim(), s }
 
-func (s *scheduler) claim() bool { return s.fuse.err() == nil && s.busy.CompareAndSwap(false, true) }
+func (s *scheduler) claim() bool {
+	return s.files.fuse.err() == nil && !s.cramped.Load() && s.busy.CompareAndSwap(false, true)
+}
+
+func (s *scheduler) Started() { s.budget.Store(int64(s.files.freeSpace() / 2)) }
+
+// spend counts a write of the running compaction.
+func (s *scheduler) spend(bytes int) error {
+	if s.budget.Add(-int64(bytes)) >= 0 {
+		return nil
+	}
+	s.crampedMu.Lock()
+	defer s.crampedMu.Unlock()
+	if !s.cramped.Swap(true) {
+		s.crampedAt, s.pause, s.hadFree = time.Now(), min(max(2*s.pause, time.Second), 10*time.Minute), s.files.freeSpace()
+	}
+	return errCramped
+}
+
+// wake lets compactions go on if one might fit now.
+func (s *scheduler) wake(free uint64) {
+	s.crampedMu.Lock()
+	if free > 4*s.hadFree {
+		s.pause = 0
+	}
+	due := time.Since(s.crampedAt) >= s.pause && s.cramped.Swap(false)
+	s.crampedMu.Unlock()
+	if due && s.claim() {
+		s.Done()
+	}
+}
 
 // Done passes the turn on, because Pebble does not ask again for a compaction that it was denied.
 func (s *scheduler) Done() {
@@ -41,6 +84,5 @@ func (s *scheduler) Done() {
 }
 
 func (*scheduler) UpdateGetAllowedWithoutPermission()                {}
-func (*scheduler) Started()                                          {}
 func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

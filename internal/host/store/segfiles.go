@@ -127,7 +127,7 @@ func (s *segmentFiles) build(segment, spare uint32, bulk bool) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	if !bulk {
+	if !bulk && !s.fs.spent() {
 		err = s.extend(file, s.capacity(segment))
 	}
 	if err = errors.Join(err, file.Sync(), syncDir(s.fs, s.dir)); err != nil {
@@ -163,6 +163,18 @@ func (s *segmentFiles) retire(segment uint32) {
 		s.spares = append(s.spares, segment)
 		return
 	}
+	s.remove(segment)
+}
+
+// shed gives up the spares.
+func (s *segmentFiles) shed() {
+	for _, segment := range s.spares {
+		s.remove(segment)
+	}
+	s.spares = nil
+}
+
+func (s *segmentFiles) remove(segment uint32) {
 	s.tasks.Go(func() {
 		s.awaitReaders()
 		_ = s.fs.Remove(s.path(segment))

@@ -97,6 +97,10 @@ func (l *segmentLog) wasteful() bool {
 	for _, used := range needed {
 		total += used
 	}
+	// A disk that is spent can afford less waste, but a copy must fit.
+	if free := l.files.fs.lastFree.Load(); free < spentRoom {
+		return len(needed) > 1 && total > l.index.totalLive+l.index.totalLive/8+l.files.fullSize && 2*l.index.live[l.firstNeeded()] < int64(free)
+	}
 	return len(needed) > 1 && total > 2*l.index.totalLive+2*l.files.fullSize
 }
 
@@ -213,6 +217,9 @@ func (l *segmentLog) adopt(f *frame) {
 	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
 		l.direct.task.Aside(func() { l.files.retire(l.oldest) })
 	}
+	if len(l.files.spares) > 0 && l.files.fs.spent() {
+		l.direct.task.Aside(l.files.shed)
+	}
 	l.headFrames++
 	if *l.headUsed() += f.size(); *l.headUsed() > l.files.capacity(f.segment)/2 && l.files.next == nil {
 		l.direct.task.Aside(l.prepareNext)
@@ -220,6 +227,12 @@ func (l *segmentLog) adopt(f *frame) {
 	if *l.headUsed() > l.files.capacity(f.segment)/4*3 {
 		l.files.hurried.Store(true)
 	}
+}
+
+func (l *segmentLog) has(id uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.index.logs[id] != nil
 }
 
 func (l *segmentLog) load(id uint64) (meta []byte, extents []disk.Extent, err error) {

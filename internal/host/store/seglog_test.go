@@ -62,7 +62,7 @@ func FuzzSegment(f *testing.F) {
 		}
 		opts := Options{FS: vfs.NewMem(), MarkerDir: "unused"}.withDefaults()
 		check(t, writeFile(opts.FS, "/0000000001.seg", bytes.Join([][]byte{header.append(nil), table, data, tail}, nil)))
-		engine, _, err := openSegmentLog(newWatchedFS(opts), "/", opts)
+		engine, _, err := openSegmentLog(newWatchedFS(testDir, opts), "/", opts)
 		if errors.Is(err, disk.ErrDamaged) {
 			return
 		}

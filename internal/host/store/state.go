@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -80,7 +81,7 @@ func (w stateWrite) stage(batch *pebble.Batch) {
 
 func (s *Store) commitState(writes []stateWrite) error {
 	return s.commit(&s.stateSyncs, func() error {
-		s.tendReserve(false)
+		s.claimReserve()
 		size := batchOverhead
 		for _, write := range writes {
 			size += write.size()
@@ -96,6 +97,9 @@ func (s *Store) commitState(writes []stateWrite) error {
 			return err
 		}
 		for _, write := range writes {
+			if slices.ContainsFunc(write.changes, func(change disk.Change) bool { return change.Value == nil }) {
+				s.squeezer.note(write.id)
+			}
 			for _, change := range write.changes {
 				if change.End != nil {
 					s.state.reclaim(stateKey(write.id, change.Key), stateLimit(write.id, change.End))
@@ -161,6 +165,11 @@ func (s *stateShare) Write(changes []disk.Change) error {
 	if size > maxStateWrite {
 		return fmt.Errorf("a state write is over the limit of %d MiB", maxStateWrite>>20)
 	}
+	release, err := s.store.admit(size)
+	if err != nil {
+		return err
+	}
+	defer release()
 	return s.store.writes.wait(write, size)
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,7 +34,9 @@ type Store struct {
 	manifest manifest
 	notices  []string
 	marker   *marker
-	room     room
+	squeezer squeezer
+	// admitted counts the bytes of the large state writes that are under way.
+	admitted atomic.Int64
 
 	log     *segmentLog
 	appends committer[logOp]
@@ -77,6 +81,30 @@ func (s *Store) Drop(id uint64) error {
 		return err
 	}
 	return s.finishDrop(id)
+}
+
+// Has reports whether a share has a log.
+func (s *Store) Has(id uint64) (has bool) {
+	_ = s.use(func() error { has = s.log.has(id); return nil })
+	return has
+}
+
+// Unfounded lists the shares that have state or blobs but have never had a log.
+func (s *Store) Unfounded() (ids []uint64, err error) {
+	err = s.use(func() (err error) {
+		if ids, err = s.state.shares(); err != nil {
+			return err
+		}
+		names, _ := s.fs.List(s.path(currentName, blobsName)) // there may be none
+		for _, name := range names {
+			if id, err := strconv.ParseUint(name, 16, 64); err == nil && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+		ids = slices.DeleteFunc(ids, s.log.has)
+		return nil
+	})
+	return ids, err
 }
 
 // finishDrop deletes the blobs and the log of a share whose state is gone, and then the reminder to do so.

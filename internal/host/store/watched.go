@@ -41,6 +41,8 @@ type watchedFS struct {
 	impatient      chan struct{} // closed when the Store is closing
 	syncs, written atomic.Uint64
 
+	room
+
 	// home is the store's current folder, from the moment that it is opened.
 	home atomic.Pointer[folder]
 
@@ -49,8 +51,10 @@ type watchedFS struct {
 	spared  []string
 }
 
-func newWatchedFS(opts Options) *watchedFS {
-	return &watchedFS{FS: opts.FS, opts: opts, fuse: &fuse{notice: make(chan error, 1)}, impatient: make(chan struct{})}
+func newWatchedFS(dir string, opts Options) *watchedFS {
+	w := &watchedFS{FS: opts.FS, opts: opts, room: room{dir: dir}, fuse: &fuse{notice: make(chan error, 1)}, impatient: make(chan struct{})}
+	w.measure()
+	return w
 }
 
 func (w *watchedFS) change(verb, path string, work func() error) error {

@@ -1,0 +1,21 @@
+# A store on a full disk never opened again
+
+**Found by** independent testers (models), on disks and on shared hosts, as the end of every bug that filled a disk.
+
+**How it showed.** With 0 bytes free and the reserve used up, each start failed, and nothing in the folder could be deleted safely. After an upgrade the host could not even write its settings.
+
+**Cause.** Pebble turns its journals into tables before it takes a deletion. A store that did open was ended again by the first checkpoint or compaction that did not fit.
+
+**Fix.** With under 16 MiB free, the store is first opened without writing, and checked (`store/scavenge.go`). Then it deletes leftovers, cuts log segments at their last frame,
+and writes them anew without the entries that were trimmed. If that is too little, it deletes large values that were never whole, and empties the files that only half a copy, half a recovery or deleted keys refer to.
+Once open, a checkpoint that cannot fit is put off, since the log has it, and the log tolerates less waste.
+
+Four disks of 200 MiB that `e2db8f3` had filled were tried: with large values, with 90 Bodies, by `recover`, and by catching up. Each opened, gave its values, and came back to over 110 MiB free.
+
+**What failed.** Deleting leftovers alone freed under 100 KiB. Copying the log forward stopped at the first segment whose needed part did not fit. Holes cannot be punched in a frame, whose every entry is checked at each start.
+
+**What is left.** A disk on which every byte is needed has no room for an acknowledgement, and something else on it must go.
+
+**Cost.** Such a start may read the whole state once.
+
+**Test.** `TestAStoreOpensOnADiskWithNoByteFree`.
