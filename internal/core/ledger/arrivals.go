@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -52,7 +53,13 @@ func (l *Ledger) addChunk(stream int, chunk Chunk, last []byte) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.heard[stream] = nil
-	} else if port := &l.Graph.ports[stream]; port.inbox || port.outbox {
+	} else if port := &l.Graph.ports[stream]; port.inbox && l.Graph.Components[port.owner].HasNotices() && l.View.Mended() {
+		for value := range wire.Each(chunk.Values) {
+			if !shape.IsNotice(value) {
+				l.hear(stream, wire.AppendBytes(nil, value))
+			}
+		}
+	} else if port.inbox || port.outbox {
 		if last == nil {
 			last = wire.Skip(chunk.Values, chunk.Count-1)
 		}

@@ -96,3 +96,13 @@ func TestARangeThatHasWaitingValuesIsNotDropped(t *testing.T) {
 	r.must(Command{Settle: &Settle{Component: "lamp", First: 1, Last: 1, Verdict: Drop}})
 	want(t, r.values(r.Graph.Outbox("lamp")), "b", "c", "d")
 }
+
+func TestAnEffectThatReadsAnotherTypeGetsANewTenure(t *testing.T) {
+	r, p, tenure := busyLamp(t)
+	p.Components[count].Ports = []shape.Port{{Type: "optional(string)"}}
+	r.must(Command{Deploy: &Deploy{Program: p, Discard: []string{"lamp", "count"}}})
+	r.replan()
+	if r.View.Tenures["lamp"].ID == tenure || r.Flows[r.Graph.Outbox("lamp")].closing().Tenure != tenure {
+		t.Errorf("tenure %d is followed by %+v", tenure, r.View.Tenures["lamp"])
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func TestAnEditDoesNotLetAGateJudgeByWhatCameLater(t *testing.T) {
@@ -64,4 +65,21 @@ func TestAnActionAgesFromItsOwnOriginUnlessAClockSpokeOfThePresent(t *testing.T)
 			t.Errorf("%s: it ages from %v, not %v", source, born, want)
 		}
 	}
+}
+
+func TestAGateGetsTheLastMessageOfAnMQTTInThoughNoticesFollowedIt(t *testing.T) {
+	const inputs = `input "door" { type = string }; mqtt_in "armed" {; broker = "mqtt://hub.example"; topic = "a"; type = bool;};`
+	o := newOwner(t, inputs)
+	armed, _ := o.saved.Graph.Index("armed")
+	send := ledger.Send{Sender: o.saved.View.Tenures["armed"].ID, TypeTag: ledger.TypeTag(o.saved.Graph.Components[armed].Inbox), First: 1, Count: 2}
+	for _, text := range []string{`{"payload":"true","topic":"a"}`, `{"payload":"","request":"Y2F1Z2h0IHVw"}`} {
+		data, err := o.config.Instances[armed].Inbox.FromJSON(nil, []byte(text))
+		o.must(err)
+		send.Values = wire.AppendBytes(send.Values, data)
+	}
+	o.propose(send.Append(nil), nil)
+	o.runUntil(o.now)
+	o.put(inputs + `gate "g" {; from = door; by = armed;}; output "alarm" { from = g }`)
+	o.tell("door", `"burglar"`)
+	o.shows("alarm", `"burglar"`)
 }

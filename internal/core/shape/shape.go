@@ -100,3 +100,10 @@ type Port struct {
 	Name string `json:"name,omitempty"`
 	Type string `json:"type"`
 }
+
+// HasNotices reports whether the component's inbox also takes its own notices, which are no device's last value.
+// It goes by the kind, since programs of format 2 have such inboxes too.
+func (c *Component) HasNotices() bool { return c.Kind == "mqtt_in" }
+
+// IsNotice reports whether a value in such an inbox lacks its last field, the topic, which never ends in a zero byte.
+func IsNotice(value []byte) bool { return len(value) == 0 || value[len(value)-1] == 0 }
