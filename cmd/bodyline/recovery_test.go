@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -155,4 +157,23 @@ func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) {
 	expect(t, 1, "this host has less than e", "", "recover", "--yes", "--dir", d.dir)
 	e.do("recover", "--yes")
 	d.do("recover", "--yes", "--without", "e")
+}
+
+func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 2)
+	awaitBlobs(t, a.dir, 2)
+	a.await("the lead", func(s bodyline.Status) bool { return s.Leader == "a" })
+	killTogether(b, c)
+	a.host.stop()
+	must(t, os.Remove(blobFiles(a.dir)[0]))
+	b.run().await("its own log's end", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Log != nil })
+	})
+	expect(t, 1, "lacks large values that b may have", "", "recover", "--yes", "--dir", a.dir)
+	a.do("recover", "--yes", "--without", "b")
 }

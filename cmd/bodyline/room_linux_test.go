@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -104,4 +105,22 @@ func TestAnswersStopAtTheLimit(t *testing.T) {
 	if got := strings.Count(d.do("recv", "out", "--count", fmt.Sprint(orders)), "\n"); got != orders {
 		t.Errorf("%d answers came", got)
 	}
+}
+
+func TestASurvivorRecoversABodyThatFillsAThirdOfItsDisk(t *testing.T) {
+	if t.Parallel(); testkit.Raced {
+		t.Skip("the full run has it")
+	}
+	if known.Bug(t, "copy this folder to a larger disk") {
+		return
+	}
+	d := cramped(t, "small", 300).found("storage")
+	d.deploy(relayProgram)
+	var lines strings.Builder
+	for range 75 * 40 {
+		lines.WriteString(noise(35_000))
+	}
+	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
+	d.host.stop()
+	d.do("recover", "--yes")
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/durable"
+	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
 func (a *app) settle() *cobra.Command {
@@ -239,7 +241,7 @@ func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Pos
 func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
-		return nil, err
+		return nil, withRoomAdvice(err)
 	}
 	seen := map[string]replica.Position{}
 	maps.Copy(seen, h.Body(old.Body).Further())
@@ -251,13 +253,20 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 	}
 	open := h.Body(old.Body).Allowance().Open
 	var membership *protocol.Membership
-	err = writeFile(filepath.Join(h.Dir(), old.Body.Short()+".backup"), 0o600, func(w io.Writer) error { return backup.Write(w, image) })
-	if err == nil {
-		membership, err = api.Recover(h, enrolment, image)
+	// A large value is given up only if no other survivor may have it.
+	image.Lenient = len(seen) == 0
+	kept := filepath.Join(h.Dir(), old.Body.Short()+".backup")
+	if err = writeFile(kept, 0o600, func(w io.Writer) error { return backup.Write(w, image) }); err == nil {
+		if membership, err = api.Recover(h, enrolment, image); err != nil {
+			err = errors.Join(err, os.Remove(kept))
+		}
 	}
 	image.Close()
-	if err != nil {
-		return nil, err
+	if others := slices.Sorted(maps.Keys(seen)); errors.Is(err, replica.ErrMissing) {
+		return nil, fmt.Errorf("nothing was changed: this host lacks large values that %s may have; run them together until its status has no Fetching line, "+
+			"or if they are gone or lack those too, add --without %s", list(others), strings.Join(others, ","))
+	} else if err != nil {
+		return nil, withRoomAdvice(err)
 	}
 	var heir ident.Body
 	if err := heir.UnmarshalText([]byte(membership.Body)); err != nil {
@@ -267,4 +276,11 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 		return nil, err
 	}
 	return membership, h.Forget(old.Body)
+}
+
+func withRoomAdvice(err error) error {
+	if !errors.Is(err, store.ErrNoRoom) && !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return fmt.Errorf("nothing was changed: %w; recovery needs room for three more copies of the Body, so copy this folder to a larger disk and recover there", err)
 }

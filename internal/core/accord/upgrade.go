@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -22,7 +23,8 @@ type comparison struct {
 	// unopened says why this leader waits, and split that no wait will help.
 	unopened string
 	split    bool
-	vouched  bool
+	// forgone has the members that were out of reach when the owner vouched.
+	forgone []ident.Key
 }
 
 // holding is one holder's state.
@@ -52,9 +54,9 @@ func (a *Accord) MayOpen() (may, overrules bool) {
 		return true, false
 	}
 	states, missing := a.gather()
-	if len(missing) > 0 && !a.vouched {
+	if len(missing) > 0 {
 		a.unopened = "the upgrade waits for " + english.WordSeries(missing, "and") +
-			", to check that all holders have the same state; if one is gone for good, `bodyline vouch` goes on without it"
+			", to check that all holders have the same state; if one is gone for good, or stopped, `bodyline vouch` goes on without it"
 		return false, false
 	}
 	switch right, found := furthest(states); {
@@ -84,6 +86,7 @@ func (a *Accord) gather() (states []holding, missing []string) {
 		case p != nil && p.Present() && p.Greeting.Stateless:
 		case p != nil && p.Present() && p.Greeting.Tally.Index == own.Index:
 			states = append(states, holding{member.Name, p.Greeting.Tally})
+		case (p == nil || !p.Present()) && slices.Contains(a.forgone, member.Key):
 		default:
 			missing = append(missing, member.Name)
 		}
@@ -141,6 +144,10 @@ func (a *Accord) Vouch() bool {
 
 // Vouched takes that word.
 func (a *Accord) Vouched() {
-	a.vouched = true
+	for _, member := range a.member.View().Members {
+		if p := a.peers.ByKey(member.Key); (p == nil || !p.Present()) && !slices.Contains(a.forgone, member.Key) {
+			a.forgone = append(a.forgone, member.Key)
+		}
+	}
 	a.member.WakeAt(a.member.Now)
 }

@@ -25,7 +25,8 @@ func (m *Member) logEnds() map[string]replica.Position {
 	return ends
 }
 
-// Further lists the survivors whose logs were seen to go further than this member's. The map is never modified.
+// Further lists the survivors whose logs were seen to go further than this member's, and all that were seen
+// while it lacked large values. The map is never modified.
 func (m *Member) Further() map[string]replica.Position { return m.further }
 
 func (m *Member) compareSurvivors() {
@@ -34,7 +35,7 @@ func (m *Member) compareSurvivors() {
 	}
 	own := m.local.Replica.Last()
 	for name, end := range m.logEnds() {
-		if own.Before(end) && m.further[name].Before(end) {
+		if m.further[name].Before(end) && (own.Before(end) || name != m.View().NameOf(m.local.Self.Member) && m.custody.Lacking() > 0) {
 			further := map[string]replica.Position{}
 			maps.Copy(further, m.further)
 			further[name], m.further = end, further
