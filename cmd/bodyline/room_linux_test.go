@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -107,20 +109,24 @@ func TestAnswersStopAtTheLimit(t *testing.T) {
 	}
 }
 
-func TestASurvivorRecoversABodyThatFillsAThirdOfItsDisk(t *testing.T) {
+func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
 	if t.Parallel(); testkit.Raced {
 		t.Skip("the full run has it")
 	}
 	if known.Bug(t, "copy this folder to a larger disk") {
 		return
 	}
-	d := cramped(t, "small", 300).found("storage")
+	d := cramped(t, "small", 400).found("storage")
 	d.deploy(relayProgram)
 	var lines strings.Builder
-	for range 75 * 40 {
+	for range 40 * 30 {
 		lines.WriteString(noise(35_000))
 	}
 	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
+	disk := fmt.Sprintf("/proc/%d/root%s", d.host.cmd.Process.Pid, filepath.Dir(d.dir))
+	var room syscall.Statfs_t
+	must(t, syscall.Statfs(disk, &room))
+	must(t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-80<<20), 0o600))
 	d.host.stop()
 	d.do("recover", "--yes")
 }

@@ -9,4 +9,4 @@
 **What was done.** A failure now removes the backup, so that a second try has the same room, and names the remedy: copy the folder to a larger disk.
 Leaving out the backup would still need two copies, and a Body may fill four fifths of its disk. Only changing the identity in place would do, which would give up the old data before the new is whole.
 
-**Test.** `TestASurvivorRecoversABodyThatFillsAThirdOfItsDisk` is an expected failure.
+**Test.** `TestASurvivorRecoversWithRoomForTwoMoreCopies` is an expected failure.

@@ -130,6 +130,7 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 			b.relieve(next, old)
 		}
 	}
+	b.relieveRetyped(next, k)
 	b.reshape(k, program)
 	b.HandedOver = deploy.Edit != nil
 	next.Program, b.Void = g.Hash, true
