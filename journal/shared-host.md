@@ -57,7 +57,7 @@ Applying that to every name would break `hub.local` at each new DHCP lease, so n
 Holding is consented to like any capability ([why](bugs/token-offers-storage.md)), and a Body that has removed the host still counts as its first.
 
 Left: a command runs as the host's user, and [no list makes that a sandbox](bugs/exec-is-no-sandbox.md). Peers' addresses are [dialled without a rule](bugs/peers-bypass-network-rules.md), with only a
-TLS greeting. The `log` kind writes to the host's log without a bound. The share of memory is stored and not enforced.
+TLS greeting. The share of memory is stored and not enforced.
 
 The share of disk lowers the Body's limit while that host keeps its log, which reuses the refusal at the inputs. Withdrawing `storage`
 at the share was the other option, but with no one to take the seat the Body would have gone on growing.

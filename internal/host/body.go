@@ -36,6 +36,7 @@ type Body struct {
 	// further is the membership's.
 	further atomic.Pointer[map[string]replica.Position]
 	usage
+	logged logRation
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -170,7 +170,7 @@ func (l *MemberRun) begin() {
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
-		Resources: l.body.Resources(), Extra: h.options.Registry.Offers(),
+		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()

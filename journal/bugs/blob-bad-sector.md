@@ -7,7 +7,8 @@
 **Cause.** A failed read counted as a failed disk. It blew no fuse and marked nothing, so the next member read the same file.
 
 **Fix.** A read goes on past bad sectors, and the pieces on them count as damaged. They are fetched, and the file is written anew, since writing beside a bad sector can take reading it.
+The same sector had failed a whole `recover --yes`, which now reports that value as lost.
 
 **Cost.** None known.
 
-**Test.** `TestABadSectorIsMendedFromAPeer`.
+**Test.** `TestABadSectorIsMendedFromAPeer`, `TestARecoveryReportsAnUnreadableValueAsAGap`, and the story `large-values-rot`.

@@ -77,6 +77,8 @@ type Config struct {
 	Env       Env
 	Devices   Devices
 	Resources Resources
+	// AdmitLog, unless nil, waits for the turn of a line for the host's log, and returns as much of it as may be written.
+	AdmitLog func(ctx context.Context, line string) (string, error)
 	// Extra is body.Condition.Extra.
 	Extra []string
 	// Unable is called on the loop with each new value of body.Condition.Unable.

@@ -104,15 +104,23 @@ func (l *lane) pause(e *Edges, wait time.Duration, d driver) {
 // site is where one component runs.
 type site struct {
 	Resources
+	admitLog              func(context.Context, string) (string, error)
 	body, host, component string
 }
 
 func (e *Edges) site(name string) component.Site {
-	s := site{Resources: e.Resources, body: e.view.Body.String(), component: name}
+	s := site{Resources: e.Resources, admitLog: e.AdmitLog, body: e.view.Body.String(), component: name}
 	if self := e.view.Member(e.Member.Self().Member); self != nil {
 		s.host = self.Name
 	}
 	return s
+}
+
+func (s site) AdmitLog(ctx context.Context, line string) (string, error) {
+	if s.admitLog == nil {
+		return line, nil
+	}
+	return s.admitLog(ctx, line)
 }
 
 func (s site) Body() string      { return s.body }

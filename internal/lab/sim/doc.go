@@ -11,6 +11,8 @@
 // a script aimed at one moment. Stories named harsh-* play chaos in a world with distance, narrow links,
 // slow processors, neighbours, stalls, full disks, phones or relays. pending.go lists those that still fail.
 //
+// Disks can have a size, fail reads, have bad sectors, and keep pages that a failed sync never wrote.
+//
 // Beyond history's rules it checks that every log has the same bytes at each place, that timers fire once
 // and not early, and that no member restarts, or distrusts a disk, without cause.
 //

@@ -49,6 +49,8 @@ type drive struct {
 	ranOut bool
 	// failingRead counts down to the one read that fails, if it is above zero.
 	failingRead int
+	// failingSync fails the next sync of a blob.
+	failingSync bool
 	// keysRead counts those of the state, each of which takes keyCost, if that is set.
 	keysRead int
 	keyCost  time.Duration

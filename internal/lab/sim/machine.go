@@ -305,7 +305,7 @@ func (p *process) Changed() {
 func (p *process) Restart(err error) {
 	p.trace(p.name, "asks to restart:", err)
 	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
-	if !damaged && !errors.Is(err, errFull) && !errors.Is(err, errReadFailed) && (err != nil || !p.suspect) {
+	if !damaged && !errors.Is(err, errFull) && !errors.Is(err, errReadFailed) && !errors.Is(err, errSyncFailed) && (err != nil || !p.suspect) {
 		p.fail("%s restarted: %v", p.name, err)
 	}
 	p.dead = true

@@ -53,6 +53,7 @@ var mutants = []struct {
 	{"a keeper clears every start", "image-of-a-clean-stop", []edit{{"replica/replica.go", "if r.meta.reboot != r.Storage.Reboot {", "if false {"}}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
+	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},
 	{"holders leave without their blobs", heirsStory, []edit{
 		{"leader/blobs.go", "done := !l.saved.UsesBlobs() ||", "done := true ||"},
 		{"leader/fitness.go", " && l.hasBlobs(replicaID, mark)", ""},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -45,6 +46,33 @@ func (w *world) passToHeirs() {
 		return !slices.ContainsFunc(w.holders(), func(m *machine) bool { return m.drive.blobBytes() >= bulkBytes })
 	})
 	w.rest(0)
+}
+
+// rotStory has disks fail the syncs of large values, and then the reads.
+const rotStory = bulkStory + "-rot"
+
+// rotBlobs fails one sync on each holder in turn, and cuts the power. One holder then gets a bad sector in each
+// large value. All that were saved must still be read.
+func (w *world) rotBlobs() {
+	bulk := w.watchBulk()
+	for _, m := range w.holders() {
+		m.drive.failingSync = true
+		end := w.bring("failed sync", m.unreliable(func() {}), m)
+		w.await("a sync to fail", settleLimit, func() bool { bulk.topUp(); return !m.drive.failingSync })
+		w.wait(time.Second)
+		end()
+	}
+	read := w.stall(w.readers[0])
+	w.await("large values to wait", settleLimit, func() bool { bulk.topUp(); return len(bulk.savedPads()) >= 3 })
+	w.powerCut(w.members()...)()
+	m := pick(&w.timeline, w.holders()...)
+	for _, name := range slices.Sorted(maps.Keys(m.drive.blobs)) {
+		file := m.drive.blobs[name]
+		file.bad = []int{w.random.IntN(max(file.bytes/sectorBytes, 1)) * sectorBytes}
+		m.drive.blobs[name] = file
+	}
+	read()
+	bulk.drain()
 }
 
 // savedPads returns the different large texts that senders have been told are saved.

@@ -33,6 +33,7 @@ var bulkStories = []story{
 	{resultStory, 5, 5, (*world).largeResult},
 	{deployStory, 5, 5, (*world).largeDeploy},
 	{heirsStory, 3, 3, (*world).passToHeirs},
+	{rotStory, 3, 3, (*world).rotBlobs},
 	{"stall-during-copy", 3, 3, (*world).stallDuringCopy},
 	{steadyStory, 5, 5, func(w *world) { w.streamOfBulk(40, false) }},
 	{bulkStory + "-20", 0, 3, func(w *world) { w.streamOfBulk(20, true) }},

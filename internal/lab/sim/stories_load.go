@@ -208,6 +208,11 @@ func (w *world) fillDisks() heal {
 		w.fail("another Body's values were refused: %s", n.refusal)
 	}
 	end()
+	for _, m := range w.machines {
+		if m.drive.ranOut {
+			w.fail("the disk of %s was filled to the last byte", m.name)
+		}
+	}
 	return all(heals...)
 }
 

@@ -159,9 +159,21 @@ func buildLog(b component.Builder) component.Processor {
 // logger writes to the log of the process that it runs in.
 type logger struct{}
 
+// logRation is a Site whose log other Bodies may share.
+type logRation interface {
+	// AdmitLog waits for a line's turn, and returns as much of it as may be written.
+	AdmitLog(ctx context.Context, line string) (string, error)
+}
+
 func (logger) Probe(component.Site) error { return nil }
 
 func (logger) act(ctx context.Context, site component.Site, action component.Action, line string) (*message, error) {
-	slog.InfoContext(ctx, "log", "component", site.Component(), "seq", action.Seq, "message", line)
-	return nil, nil
+	var err error
+	if rationed, ok := site.(logRation); ok {
+		line, err = rationed.AdmitLog(ctx, line)
+	}
+	if err == nil {
+		slog.InfoContext(ctx, "log", "component", site.Component(), "seq", action.Seq, "message", line)
+	}
+	return nil, err
 }
