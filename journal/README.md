@@ -3,6 +3,8 @@
 One entry for each design decision. It opens with what stands, and goes on to the options and their numbers. Figures are from the time of the entry;
 today's are in [performance](../docs/performance.md).
 
+[`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, the fix with those that failed, its cost and its test.
+
 | Consensus and membership | Decision |
 |---|---|
 | [One log](one-log.md) | Plans and values share one Raft log. |
@@ -10,6 +12,7 @@ today's are in [performance](../docs/performance.md).
 | [Running ahead](running-ahead.md) | Only what leaves the Body waits for a commit. |
 | [Holders](holders.md) | Any member with a disk can hold. |
 | [Disk rules](disk-rules.md) | A disk is stale, current or rebooted, and no timer decides which. |
+| [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |
 | [Admissions](admissions.md) | A newcomer proves its join by signatures. |
 | [Time](time.md) | A step of the time is part of a plan. |
 | [The core's packages](core-layout.md) | One job each, around shared facts. |
@@ -49,6 +52,7 @@ today's are in [performance](../docs/performance.md).
 | Clients and operators | Decision |
 |---|---|
 | [A client's connection](client-connection.md) | One, with all state in the client. |
+| [Callers](callers.md) | The leader checks a request's credential and premise. |
 | [Senders](senders.md) | Secret ids, and checksums for names. |
 | [Send order](send-order.md) | A batch names the value that it follows. |
 | [Pipes](pipes.md) | What `recv` counts as read. |
@@ -63,6 +67,7 @@ today's are in [performance](../docs/performance.md).
 |---|---|
 | [The language](program-language.md) | HCL's parser, and our own types. |
 | [A program's cost](program-cost.md) | It is counted before it is paid. |
+| [Order](order.md) | Every value carries its origin. |
 | [Edits](edits.md) | A deploy starts from present values. |
 | [Text and numbers](text-and-numbers.md) | Text is never normalised. |
 | [The sun](sun.md) | A period's order is decided once. |
@@ -72,6 +77,7 @@ today's are in [performance](../docs/performance.md).
 
 | Checking | Decision |
 |---|---|
+| [Where the promises end](narrowings.md) | Beyond any design, the owner's choice, or a known issue. |
 | [The checker](checker.md) | Replay in the order delivered. |
 | [The simulator](simulator.md) | The product's own code, in a harsh world. |
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
