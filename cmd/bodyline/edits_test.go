@@ -165,3 +165,11 @@ func TestATapEndsWithItsConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestADryRunNeedsTheLeader(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	pi.kill()
+	laptop.await("no majority", func(s bodyline.Status) bool { return !s.Majority })
+	expect(t, 1, "no majority", "", "deploy", write(t, "p.hcl", passOn(2)), "--dry-run", "--timeout", "3s", "--dir", laptop.dir)
+}

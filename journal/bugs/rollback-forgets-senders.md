@@ -15,6 +15,6 @@ name are as exact, and mostly empty.
 
 The first fix passed its test, but the tester's script still failed: the test asked the ledger for the lineage itself, and no host did. The request is now made, and an end-to-end test covers it.
 
-**Cost.** Programs that were replaced before format 3 have no lineage, and are still matched by attributes.
+Programs that were replaced before format 3 have no lineage: see [rollback-over-upgrade.md](rollback-over-upgrade.md).
 
 **Test.** `TestRenamesAndRollbacksChangeNoOutput` and `TestARollbackUndoesARenameThatWasTidiedAway`, which failed before.

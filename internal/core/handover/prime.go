@@ -42,6 +42,12 @@ func (p Plan) Due(c int, version uint64) bool {
 	return p[c] != nil && (len(p[c].Primes) > 0 || p[c].Owed != 0 || len(p[c].Untimed) > 0) && p[c].Version == version
 }
 
+// Owes reports whether a component, at this version, has yet to be primed on one of its inputs.
+func (p Plan) Owes(c int, version uint64, input int) bool {
+	primes := func(prime Prime) bool { return prime.Input == input }
+	return p.Due(c, version) && (slices.ContainsFunc(p[c].Primes, primes) || slices.ContainsFunc(p[at(p[c].Owed, c)].Primes, primes))
+}
+
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 	for _, name := range p.Plan[c].Untimed {

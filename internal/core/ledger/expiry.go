@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 )
@@ -15,6 +16,8 @@ type Expiry struct {
 	Through uint64 `json:"through"`
 	// Queue, if set, is the Flow that Through counts in: one whose values wait for an output that has no host.
 	Queue uint64 `json:"queue,omitempty"`
+	// Presents is set if the present values that the output is still owed are older, and so go too.
+	Presents bool `json:"presents,omitempty"`
 }
 
 // expire passes over a flow that a deploy has discarded since the leader looked.
@@ -44,7 +47,9 @@ func (b *Metadata) expireQueue(outbox int, e Expiry) {
 			count := min(e.Through, queue.Head) - b.Cursors[edge]
 			b.Cursors[edge], flow.Head = b.Cursors[edge]+count, flow.Head+count
 			flow.Dropped = flow.Head
-			b.Steps++
+			if b.Steps++; e.Presents {
+				b.Accounts[c].Version++
+			}
 		}
 	}
 }
@@ -57,6 +62,7 @@ func (b *Metadata) Unplaced(c int) bool {
 
 // OutlivedInQueues returns what the outputs that have no host would not keep at the time now, of the values that wait for them.
 func (l *Ledger) OutlivedInQueues(now int64) (expiries []Expiry) {
+	handedOver := sync.OnceValue(l.Handover)
 	for c := range l.Graph.Components {
 		output, outbox := &l.Graph.Components[c], l.Graph.Nodes[c].Outbox
 		if outbox == None || output.KeepCount == 0 && output.KeepFor == 0 || !l.expires(outbox) || !l.Unplaced(c) {
@@ -70,7 +76,8 @@ func (l *Ledger) OutlivedInQueues(now int64) (expiries []Expiry) {
 				gone = l.skipWhile(stream, gone, func(chunk Chunk) bool { return l.olderThan(chunk, now-int64(output.KeepFor)) })
 			}
 			if gone > l.Cursors[edge] {
-				expiries = append(expiries, Expiry{Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone})
+				owed := handedOver().Owes(c, l.Accounts[c].Version, edge-l.Graph.Nodes[c].In)
+				expiries = append(expiries, Expiry{Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone, Presents: owed})
 			}
 		}
 	}

@@ -314,6 +314,22 @@ func TestATighterKeepCountsWhatIsStillQueued(t *testing.T) {
 	}
 }
 
+func TestAPresentValueGoesWithTheNewerOnesThatKeepDrops(t *testing.T) {
+	const mode = `variable "mode" { start = "home" };`
+	o := newOwner(t, mode)
+	o.sleep("screen")
+	o.put(mode + `display "screen" {; from = mode; keep = "2s";}`)
+	o.place(1, 0)
+	o.tell("mode", `"away"`)
+	o.now += 4e9
+	o.command(ledger.Command{Expire: o.saved.OutlivedInQueues(o.now)})
+	o.sleep("")
+	o.tell("mode", `"night"`)
+	if flow := o.saved.Flows[o.saved.Graph.Outbox("screen")]; flow.Dropped != 1 || flow.Head != 2 {
+		t.Fatalf("the display has had %d values, and has dropped %d", flow.Head, flow.Dropped)
+	}
+}
+
 const limited = `input "x" { type = int };input "y" { type = int };rate_limit "a" {; from = x; every = "1ms";};rate_limit "b" {; from = y; every = "1ms";};`
 
 func TestALatestValueFollowsItsSource(t *testing.T) {

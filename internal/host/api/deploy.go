@@ -118,13 +118,9 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	}
 	from := program.Deployed{Components: running.Components, Instances: running.Instances}
 	if next.Edit.From = running.Hash; !back.IsZero() {
-		answer, err := ask(r.Context(), r.Body, body.Question{Lineage: back})
-		if err != nil {
-			return nil, err
-		} else if answer.LookedAt != running.Hash {
-			return &next, protocol.Errorf(body.Rejected, "%s", ledger.ErrOvertaken.Reason)
+		if from.Since, err = lineageOf(r, back, running.Hash); err != nil {
+			return &next, err
 		}
-		from.Since = answer.Lineage
 	}
 	if err := s.intakes.programs.Acquire(r.Context(), 1); err != nil {
 		return nil, err
@@ -139,7 +135,7 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 
 func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	if request.DryRun {
-		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked})
+		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
 		return deployment(checked, answer.Changes), err
 	}
 	result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})

@@ -8,7 +8,10 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 func describeVersion(kept ledger.Version) protocol.Version {
@@ -72,14 +75,43 @@ func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err 
 }
 
 func textOf(r *Request, kept ledger.Version, stale bool) (*protocol.Program, error) {
-	answer, err := ask(r.Context(), r.Body, body.Question{Program: kept.Hash})
-	if err != nil {
-		return nil, err
-	} else if len(answer.Program) == 0 {
-		return nil, protocol.Errorf(body.Rejected, "the Body no longer keeps the program %s", kept.Hash.Short())
-	}
 	program := &protocol.Program{Version: describeVersion(kept), Stale: stale}
-	return program, json.Unmarshal(answer.Program, program)
+	return program, readKept(r, kept.Hash, program)
+}
+
+func readKept(r *Request, hash ident.Hash, into any) error {
+	answer, err := ask(r.Context(), r.Body, body.Question{Program: hash})
+	if err != nil {
+		return err
+	} else if len(answer.Program) == 0 {
+		return protocol.Errorf(body.Rejected, "the Body no longer keeps the program %s", hash.Short())
+	}
+	return json.Unmarshal(answer.Program, into)
+}
+
+// lineageOf says what the deploys up to the running program have done to a kept one. Those before
+// format 3 left no record, and are retraced from their programs.
+func lineageOf(r *Request, hash, running ident.Hash) (*shape.Lineage, error) {
+	var since [][]shape.Component
+	for {
+		answer, err := ask(r.Context(), r.Body, body.Question{Lineage: hash, Versions: true, Current: true})
+		if err != nil {
+			return nil, err
+		} else if answer.LookedAt != running {
+			return nil, protocol.Errorf(body.Rejected, "%s", ledger.ErrOvertaken.Reason)
+		} else if answer.Lineage != nil && since == nil {
+			return answer.Lineage, nil
+		}
+		var kept shape.Program
+		if err := readKept(r, hash, &kept); err != nil {
+			return nil, err
+		}
+		if since = append(since, kept.Components); answer.Lineage != nil {
+			return handover.Retrace(since, answer.Lineage), nil
+		}
+		age := slices.IndexFunc(answer.Versions, func(v ledger.Version) bool { return v.Hash == hash })
+		hash = answer.Versions[max(age-1, 0)].Hash
+	}
 }
 
 func programText(r *Request) (any, error) { return keptProgram(r, r.PathValue("version")) }
