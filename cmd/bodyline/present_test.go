@@ -36,8 +36,8 @@ func TestANewConnectionActsOnceThoughAnotherDeployComesFirst(t *testing.T) {
 			want := []string{"1"}
 			if meanwhile != nil {
 				expect(t, 0, "saved", strings.Join(meanwhile, "\n"), "send", "v", "--dir", dir)
-				want = meanwhile
-				values(t, dir, "seen", want...)
+				want = append(want, meanwhile...)
+				values(t, dir, "seen", meanwhile...)
 			}
 			deploy("[v, in]")
 			succeed(t, "offer", "--add", "siren", "--dir", dir)
