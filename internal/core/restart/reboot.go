@@ -48,6 +48,13 @@ func (c *Check) guard(view *ledger.View) bool {
 			}
 		}
 	}
+	// The owner may have stopped trusting reboots since this disk last heard, and those who answer would know.
+	if view.Settings.TrustReboots && !r.Started() && !view.Holders.Majority(func(replicaID uint64) bool {
+		member := view.MemberByReplica(replicaID)
+		return replicaID == r.ReplicaID() || member != nil && c.answers.has(member.ID)
+	}) {
+		return false
+	}
 	voteGuard, known := c.answers.voteGuard(view, r.ReplicaID())
 	if known && (!r.Started() || voteGuard.Before(r.VoteGuard())) {
 		r.SetVoteGuard(voteGuard)

@@ -38,6 +38,11 @@ func awaited(view *ledger.View, own uint64, answered func(ledger.MemberID) bool)
 	return slices.Compact(names)
 }
 
+func (a answers) has(id ledger.MemberID) bool {
+	_, answered := a[id]
+	return answered
+}
+
 // upTo tells which members have answered from a log that ends no later than last.
 func (a answers) upTo(last replica.Position) func(ledger.MemberID) bool {
 	return func(id ledger.MemberID) bool {

@@ -20,6 +20,7 @@ var rebootStories = []story{
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
 	{"trusted-reboots", 0, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
+	{"image-from-trusting-days", 3, 3, (*world).imageFromTrustingDays},
 	{"floor-wait", 3, 3, (*world).floorWait},
 	{"trusted-floor-wait", 3, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.floorWait() }},
 	{"old-image-majority", 3, 3, func(w *world) { w.turnBackAmongStrangers(w.reimage) }},
@@ -115,6 +116,26 @@ func (w *world) imageOfACleanStop() {
 	wake()
 	w.wait(history.RecoveryLimit)
 	rejoin := w.split(third)
+	all(w.reimage(m), back)()
+	w.outlast(rejoin)
+}
+
+// imageFromTrustingDays starts an image that was taken while reboots were trusted, beside a holder that knows that
+// they no longer are, but has not seen the original since the image.
+func (w *world) imageFromTrustingDays() {
+	holders := shuffled(&w.timeline, w.holders())
+	m, stranger, knowing := holders[0], holders[1], holders[2]
+	w.choose(ledger.Settings{TrustReboots: true})
+	w.wait(2 * time.Second)
+	on := w.kill(m)
+	w.takeBackups()
+	w.recover()
+	w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
+	w.await("the setting", settleLimit, func() bool { return !stranger.process.member.View().Settings.TrustReboots })
+	back := w.split(stranger)
+	on()
+	w.wait(history.RecoveryLimit)
+	rejoin := w.split(knowing)
 	all(w.reimage(m), back)()
 	w.outlast(rejoin)
 }
