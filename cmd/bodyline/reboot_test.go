@@ -16,6 +16,10 @@ import (
 // holdersWithSums returns a Body that has saved the numbers 1 to 3.
 func holdersWithSums(t *testing.T) (a, b, c *device) {
 	t.Parallel()
+	return sumsOnThree(t)
+}
+
+func sumsOnThree(t *testing.T) (a, b, c *device) {
 	a = labDevice(t, "a", 0).onBoard("").found("storage,sensor,display")
 	b = labDevice(t, "b", 0).onBoard("").join(a, "storage")
 	c = labDevice(t, "c", 0).onBoard("").join(a, "storage")
