@@ -196,19 +196,22 @@ func TestNeitherACompactionNorACheckpointFillsTheDisk(t *testing.T) {
 	files, opts := smallDisk(t)
 	s := mustOpen(t, files.dir, opts)
 	// Small values stay in the tables, which a compaction must write again.
-	for round := range 2 {
-		for batch := range 12 {
-			var changes []disk.Change
-			for n := range 500 {
-				changes = append(changes, disk.Change{Key: bulkKey(0, 12*n+batch)[1:], Value: bytes.Repeat([]byte{byte(round)}, 900)})
-			}
-			check(t, s.Share(1).State.Write(changes))
+	const keys = 10_000
+	var rows, deletions []disk.Change
+	for n := range keys {
+		if rows = append(rows, disk.Change{Key: bulkKey(0, n), Value: make([]byte, 900)}); n%100 == 0 {
+			deletions = append(deletions, disk.Change{Key: bulkKey(0, n)})
 		}
 	}
-	check(t, s.Share(1).State.Write([]disk.Change{{Key: []byte{0, 0}}, {Key: []byte{0xff}}}))
-	check(t, s.state.Flush())
-	tendUntil(t, s, "it is quiet", func() bool { return s.state.Metrics().Compact.NumInProgress == 0 })
+	check(t, s.Share(1).State.Write(rows))
+	check(t, s.state.Compact(t.Context(), stateKey(1, nil), stateLimit(1, nil), false))
+	for range 2 { // so that no file is still to be deleted
+		check(t, s.Close())
+		s = mustOpen(t, files.dir, opts)
+	}
 	files.leave(1 << 20)
+	s.fs.measure()
+	check(t, s.Share(1).State.Write(deletions))
 	tendUntil(t, s, "a compaction gives up", s.state.compactions.cramped.Load)
 	if err := s.Share(1).State.Write([]disk.Change{{Key: []byte{0}, Value: make([]byte, 2<<20)}}); !errors.Is(err, ErrNoRoom) {
 		t.Errorf("a write that cannot fit gave %v", err)
