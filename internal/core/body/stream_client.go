@@ -66,6 +66,9 @@ func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 
 func (m *Member) pollStreamClient() {
 	u := &m.streamClient
+	if u.welcomed {
+		m.clock.Led()
+	}
 	leader, term := m.openLeader()
 	if u.leaderStream != nil && (u.leaderStream.Peer != leader || u.leaderStream.Term != term) {
 		leaderstream.HangUp(m.peers, u.leaderStream.Peer, msg.KindToLeader, u.leaderStream.Term, u.leaderStream.ID)
@@ -96,6 +99,9 @@ func (m *Member) pollStreamClient() {
 // hangUp ends the leader stream, and with it this member's part in the epoch.
 func (m *Member) hangUp() {
 	if m.streamClient.leaderStream != nil {
+		if m.streamClient.welcomed {
+			m.clock.Led()
+		}
 		m.gateway.StreamLost(m.streamClient.welcomed)
 		m.streamClient = streamClient{streams: m.streamClient.streams}
 		m.worker.Stop()

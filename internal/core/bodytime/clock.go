@@ -38,6 +38,10 @@ type Clock struct {
 	guessed   bool
 	guessedAt time.Duration
 
+	// led is the steady time at which this member last had a leader, of the steady time that ledIn started.
+	led   int64
+	ledIn uint64
+
 	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
 	wallOffset time.Duration
 	jumps      int
@@ -61,7 +65,18 @@ func (c *Clock) Announce(p *msg.Presence) { p.WallJumps, p.TimeTerm = c.jumps, c
 func (c *Clock) Greet(g *msg.Greeting) {
 	if g.TimeTerm != 0 {
 		g.Time, g.Teller, g.Setbacks = c.Steady(c.member.Env.Now()), c.teller, c.setbacks
+		g.Led = c.lastLed(c.term)
 	}
+}
+
+// Led says that this member has a leader, or has had one until now.
+func (c *Clock) Led() { c.led, c.ledIn = c.Steady(c.member.Now), c.term }
+
+func (c *Clock) lastLed(term uint64) int64 {
+	if c.ledIn != term {
+		return 0
+	}
+	return c.led
 }
 
 // Steady is the earliest that the steady time can be, at a reading of this host's clock.

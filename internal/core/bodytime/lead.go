@@ -38,6 +38,15 @@ func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
 	c.latest, c.teller, c.setbacks, c.checked = c.earliest, term, setbacks, true
 	c.began = c.BodyTime(speculative)
 	c.gap = max(1, c.began-speculative.Time)
+	led := c.lastLed(c.term)
+	for _, p := range c.peers.All {
+		if p.Present() && p.Greeting.TimeTerm == c.term {
+			led = max(led, p.Greeting.Led)
+		}
+	}
+	if led != 0 { // an idle Body saves nothing, so its log does not show how long it was up
+		speculative.WasLed(min(kept.At(led), c.began))
+	}
 }
 
 // Prepared reports whether a leader elected at a moment should go ahead. One that would have to go by

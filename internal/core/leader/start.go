@@ -28,10 +28,8 @@ func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
 	if l.saved.View.Plan.Epoch != plan.Epoch {
 		began = l.speculative.Time
 	}
-	if plan.Retiming.Moves() { // the Body was not there for the time that a step passes over
-		l.speculative.DownUntil = began
-	}
-	down := runner.Span{From: l.speculative.DownFrom, Until: l.speculative.DownUntil}
+	var down runner.Span
+	down.From, down.Until = l.speculative.Down()
 	for i, link := range links {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
 			continue

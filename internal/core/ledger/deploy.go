@@ -149,6 +149,7 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 			continue
 		}
 		accounts[c] = b.Accounts[old]
+		accounts[c].Added = b.added(old)
 		held[c] = b.unpassed(old) - accounts[c].Unmet
 		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.graph.Components[c], k.edit)
 		accounts[c].Converted = accounts[c].Converted || k.edit.Of(k.graph.Components[c].Name).Converted
@@ -183,6 +184,7 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 	}
 	if b.rename(k); b.View.Mended() {
 		b.retypeDigests(k.graph)
+		b.Deployed, b.FormerBranches = b.noteTime(), b.carryBranches(k)
 	}
 	b.Doubts = slices.DeleteFunc(b.Doubts, func(d Doubt) bool {
 		outbox := k.graph.Outbox(d.Component)

@@ -19,6 +19,8 @@ type Metadata struct {
 	// SentAt is when a value last entered an inbox, in the epoch SentIn.
 	SentAt int64  `json:"sent_at,omitempty"`
 	SentIn uint64 `json:"sent_in,omitempty"`
+	// Deployed is when the program was.
+	Deployed Noted `json:"deployed,omitzero"`
 	// LastID is the last id given to an account, flow, sender or tenure.
 	LastID uint64 `json:"last_id"`
 	// Void is set from a record that was rejected until the next plan: the leader that proposed
@@ -36,6 +38,8 @@ type Metadata struct {
 	Accounts []Account `json:"accounts"` // by component
 	Flows    []Flow    `json:"flows"`    // by stream
 	Cursors  []uint64  `json:"cursors"`  // by edge: the last value consumed
+	// FormerBranches has, by edge, those that are not the deployed program's. It is replaced, never modified.
+	FormerBranches map[int]Branches `json:"former_branches,omitempty"`
 
 	Senders    map[uint64]*Sender `json:"senders"`
 	SpentNames spentNames         `json:"spent_names,omitempty"`
@@ -87,10 +91,13 @@ type Account struct {
 	Begun bool `json:"g,omitempty"`
 	// Converted is set if a deploy has changed the type of the state, and kept it.
 	Converted bool `json:"c,omitempty"`
-	// Clock and Due are those of the last Part that had either, which is from ClockEpoch.
+	// Clock, Due and Last are those of the last Part that had any, which is from ClockEpoch.
 	Due        int64  `json:"d,omitempty"`
 	Clock      int64  `json:"n,omitempty"`
 	ClockEpoch uint64 `json:"e,omitempty"`
+	Last       Turn   `json:"l,omitzero"`
+	// Added is the deploy that added the component, if later ones have come before it could run.
+	Added Noted `json:"a,omitzero"`
 	// Bookmark is what a source keeps from one tenure to the next.
 	Bookmark string `json:"k,omitempty"`
 }
@@ -310,12 +317,7 @@ func (b *Metadata) nextChunk(stream, count int, values []byte) Chunk {
 }
 
 // LastSent is when a value last entered an inbox, as the Body's time now has it, or 0.
-func (b *Metadata) LastSent() int64 {
-	if b.SentAt == 0 {
-		return 0
-	}
-	return b.View.Clock.Corrected(b.SentAt, b.SentIn)
-}
+func (b *Metadata) LastSent() int64 { return b.corrected(Noted{b.SentAt, b.SentIn}) }
 
 // consumed returns the last value of a stream that no reader still needs.
 func (b *Metadata) consumed(stream int) uint64 {

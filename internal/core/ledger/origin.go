@@ -101,6 +101,38 @@ func (o Origin) After(n uint64) Origin {
 	return o
 }
 
+// Turn is the part of an Origin that all which stems from one value or timer shares.
+type Turn struct {
+	Time int64  `json:"t"`
+	Seq  int64  `json:"s,omitempty"`
+	Tie  uint64 `json:"i,omitempty"`
+}
+
+// Turn returns the origin's.
+func (o *Origin) Turn() Turn { return Turn{o.Time, o.Seq, o.Tie} }
+
+// Append encodes the turn.
+func (t Turn) Append(dst []byte) []byte {
+	return wire.AppendUints(wire.AppendInt(wire.AppendInt(dst, t.Time), t.Seq), t.Tie)
+}
+
+// ReadTurn decodes what Append wrote.
+func ReadTurn(r *wire.Reader) Turn { return Turn{r.Int(), r.Int(), r.Uint()} }
+
+// Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
+func (o Origin) Behind(last *Origin) Origin {
+	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Born() - last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+}
+
+// Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
+// the stream's later values may have.
+func (o Origin) Refined(seq uint64) Origin {
+	if o.Seq == 0 {
+		o.Time, o.Fresh, o.Seq = o.Time-1, o.Fresh+1, int64(seq)
+	}
+	return o
+}
+
 // Coarse leaves only the times.
 func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh} }
 
@@ -178,12 +210,6 @@ func (g *Graph) HasOrigins(stream int) bool {
 	return !g.IsOutbox(stream) || stream != ErrorStream && g.Components[g.ports[stream].owner].Edge == shape.Effect
 }
 
-// Branch returns an edge's position among the readers of its stream.
-func (g *Graph) Branch(edge int) int {
-	branch, _ := slices.BinarySearch(g.readersOf(g.Edges[edge].Stream), int32(edge))
-	return branch
-}
-
 // ClosesLoop reports whether an edge leads back to the delay of a loop. The others make no loop.
 func (g *Graph) ClosesLoop(edge int) bool {
 	from := &g.ports[g.Edges[edge].Stream]
@@ -210,8 +236,44 @@ func (t *Speculative) Waiting(edge int) (origin Origin, waits bool) {
 	}
 	for _, chunk := range found {
 		for _, origin := range chunk.Runs() {
-			return origin.Corrected(&t.View.Clock, chunk.Epoch).Step(t.Graph.Branch(edge)), true
+			branch, _ := t.BranchesOf(edge).At(seq)
+			return origin.Corrected(&t.View.Clock, chunk.Epoch).Refined(seq).Step(branch), true
 		}
 	}
 	return origin, false
+}
+
+// Noted is a reading of the Body's time in an epoch.
+type Noted struct {
+	At    int64  `json:"at"`
+	Epoch uint64 `json:"epoch"`
+}
+
+func (b *Metadata) noteTime() Noted { return Noted{b.Time, b.View.Plan.Epoch} }
+
+// corrected is Clock.Corrected, and 0 if nothing was noted.
+func (b *Metadata) corrected(n Noted) int64 {
+	if n.At == 0 {
+		return 0
+	}
+	return b.View.Clock.Corrected(n.At, n.Epoch)
+}
+
+// Beginning returns when the deploy was that a component's first call follows, or 0 if that was before format 3.
+func (b *Metadata) Beginning(c int) int64 {
+	if account := &b.Accounts[c]; account.Version == 0 {
+		return b.corrected(cmp.Or(account.Added, b.Deployed))
+	}
+	return b.corrected(b.Deployed)
+}
+
+// added returns the Added of a component that a deploy keeps.
+func (b *Metadata) added(c int) Noted {
+	node, account := b.Graph.Nodes[c], &b.Accounts[c]
+	_, placed := b.View.Plan.HostOf(c)
+	emitted := slices.ContainsFunc(b.Flows[node.Out:node.Out+node.Outs], func(f Flow) bool { return f.Head > 0 })
+	if account.Version > 0 || emitted || placed && b.View.Plan.Program == b.View.Program {
+		return Noted{}
+	}
+	return cmp.Or(account.Added, b.Deployed)
 }

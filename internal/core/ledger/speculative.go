@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -15,8 +14,9 @@ type Speculative struct {
 	Metadata
 	// Handed is set whenever a value enters an outbox.
 	Handed bool
-	// DownFrom is the time of the last entry before this term, and DownUntil that of its first.
-	DownFrom, DownUntil int64
+
+	// downFrom is when the Body is last known to have had a leader before this term, and downUntil its first plan.
+	downFrom, downUntil Noted
 
 	saved   *Ledger
 	term    uint64
@@ -30,7 +30,7 @@ type Speculative struct {
 
 // NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
 func NewSpeculative(saved *Ledger, term uint64) *Speculative {
-	t := &Speculative{saved: saved, term: term, DownFrom: saved.Time}
+	t := &Speculative{saved: saved, term: term, downFrom: saved.noteTime()}
 	t.Metadata = saved.clone(t)
 	return t
 }
@@ -42,8 +42,20 @@ func (t *Speculative) Apply(record []byte) (Result, *Rejection) {
 		t.prefetch(t.entryBytes)
 		t.entryTime, t.entryBytes = t.Time, 0
 	}
-	t.entryBytes, t.DownUntil = t.entryBytes+len(record), cmp.Or(t.DownUntil, t.Time)
-	return t.apply(t.term, record)
+	t.entryBytes += len(record)
+	result, rejection := t.apply(t.term, record)
+	if t.downUntil.At == 0 && t.View.Plan.Term == t.term {
+		t.downUntil = t.noteTime()
+	}
+	return result, rejection
+}
+
+// WasLed says that the Body still had a leader at a time before this term, though it may have saved nothing.
+func (t *Speculative) WasLed(at int64) { t.downFrom.At = max(t.downFrom.At, at) }
+
+// Down returns the time for which the Body had no leader before this term.
+func (t *Speculative) Down() (from, until int64) {
+	return t.corrected(t.downFrom), t.corrected(t.downUntil)
 }
 
 // Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.

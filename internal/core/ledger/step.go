@@ -40,9 +40,13 @@ type Part struct {
 	// Clock, unless zero, is the latest time that its calls have seen, before which no later call may be.
 	// Due, unless zero, is when its first timer is due, as the Time of an Origin.
 	Clock, Due int64
+	// Last, unless zero, is that of its latest call, before which nothing that it emits may be.
+	Last Turn
 	// named is set by the judge if some of the state may be a blob.Ref.
 	named bool
 }
+
+func (p *Part) hasTimes() bool { return p.Clock != 0 || p.Due != 0 || p.Last != Turn{} }
 
 // Take says how many values were consumed from an edge.
 type Take struct{ Edge, Count int }
@@ -212,8 +216,8 @@ func (b *Metadata) settleStep(s *Step) *Rejection {
 		account.Version++
 		account.Bytes += part.Bytes
 		account.Timers += part.Timers
-		if account.Begun = true; part.Clock != 0 || part.Due != 0 {
-			account.Clock, account.Due, account.ClockEpoch = part.Clock, part.Due, s.Epoch
+		if account.Begun = true; part.hasTimes() {
+			account.Clock, account.Due, account.Last, account.ClockEpoch = part.Clock, part.Due, part.Last, s.Epoch
 		}
 		b.shelf.write(folder{stateKeys, account.ID}, part.StateWrites, part.named)
 		b.shelf.write(folder{timerKeys, account.ID}, part.TimerWrites, false)

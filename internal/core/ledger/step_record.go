@@ -101,8 +101,9 @@ func (s *Step) appendTimes(dst []byte) []byte {
 		}
 	}
 	for i := range s.Parts {
-		if p := &s.Parts[i]; p.Clock != 0 || p.Due != 0 {
+		if p := &s.Parts[i]; p.hasTimes() {
 			dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), p.Clock), p.Due)
+			dst = p.Last.Append(dst)
 		}
 	}
 	return dst
@@ -114,7 +115,7 @@ func (s *Step) readTimes(r *wire.Reader) {
 		case at%2 == 0 && at/2 < len(s.Emissions):
 			s.Emissions[at/2].Origins = r.Bytes()
 		case at%2 == 1 && at/2 < len(s.Parts):
-			s.Parts[at/2].Clock, s.Parts[at/2].Due = r.Int(), r.Int()
+			s.Parts[at/2].Clock, s.Parts[at/2].Due, s.Parts[at/2].Last = r.Int(), r.Int(), ReadTurn(r)
 		default:
 			return
 		}

@@ -138,6 +138,8 @@ type Greeting struct {
 	Time     int64  `json:"time,omitempty"`
 	Teller   uint64 `json:"teller,omitempty"`
 	Setbacks uint64 `json:"setbacks,omitempty"`
+	// Led is the steady time at which the sender last had a leader.
+	Led int64 `json:"led,omitempty"`
 
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`

@@ -142,7 +142,7 @@ func (u *unit) planErrand() *errand {
 // dueAlarms lists the calls for the first timer, and for those that follow it and go before an origin.
 func (u *unit) dueAlarms(limit *ledger.Origin) (alarms []ring) {
 	var taken []*timer
-	for last := u.last; len(alarms) < errandCalls && u.dueTimer() != nil; last = alarms[len(alarms)-1].origin {
+	for last := u.last; len(alarms) < errandCalls && len(u.pending) > 0 && u.pending[0].firesAt <= u.runner.now; last = alarms[len(alarms)-1].origin {
 		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && origin.Compare(limit) > 0 {
 			break
 		}

@@ -50,12 +50,6 @@ type timerUndo struct {
 	asked int64
 }
 
-// openFirst is open for a unit's beginning, which sees the present.
-func (c *call) openFirst(u *unit) *call {
-	c.open(u, new(u.beginning())).now = c.runner.now
-	return c
-}
-
 func (c *call) open(u *unit, origin *ledger.Origin) *call {
 	u.disturb()
 	c.unit, c.found, c.missed, c.long = u, noCell, false, false
@@ -82,11 +76,12 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 		c.undo()
 		return false
 	}
-	if c.origin.Compare(&c.unit.last) != 0 {
+	origin := c.unit.inTurn(c.origin)
+	if origin.Compare(&c.unit.last) != 0 {
 		c.unit.branches = 0
 	}
 	if c.unit.touch(); c.origin.Seq != ledger.BeginSeq {
-		c.unit.last, c.unit.clock = c.origin, max(c.origin.Now, c.unit.clock)
+		c.unit.last, c.unit.clock = origin, max(c.origin.Now, c.unit.clock)
 	}
 	if err != nil {
 		c.undo()
@@ -94,7 +89,6 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 		return true
 	}
 	r.produced, c.unit.emitted = r.produced+c.bytes, c.unit.emitted || len(c.emitted) > 0
-	origin := c.origin
 	if !c.unit.fine {
 		origin = origin.Coarse()
 	}

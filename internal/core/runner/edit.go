@@ -144,7 +144,7 @@ func (u *unit) begin() {
 
 // beginWith makes the first call, and returns false if it must be made again.
 func (u *unit) beginWith(first func(*call) error) bool {
-	c := u.runner.call.openFirst(u)
+	c := u.runner.call.open(u, new(u.beginning()))
 	err := first(c)
 	if !c.close(err, nil, nil) {
 		u.fetch()

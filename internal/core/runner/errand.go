@@ -134,7 +134,6 @@ func (e *errand) prepare(n int) bool {
 	switch {
 	case e.begins:
 		e.begin(new(e.unit.beginning()), e.present)
-		e.now = e.present
 		return true
 	case e.alarms != nil:
 		alarm := &e.alarms[n]

@@ -84,7 +84,9 @@ func (r *Runner) Feed(number uint64, chunk ledger.Chunk) error {
 	}
 	seq, shared := chunk.First, cmp.Or(w.shared, w)
 	for count, origin := range chunk.Runs() {
-		origin = origin.Corrected(&r.Clock, chunk.Epoch)
+		if origin = origin.Corrected(&r.Clock, chunk.Epoch); r.fine[r.graph.Streams[w.stream].Owner] {
+			origin = origin.Refined(seq) // its paths may not have met in the program that made it
+		}
 		w.runs.note(seq, origin)
 		if news := max(seq, shared.promised+1); news < seq+uint64(count) && !shared.local {
 			r.surprise.Lower(origin.After(news - seq))

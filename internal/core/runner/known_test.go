@@ -83,9 +83,7 @@ func TestManySmallKeysTravelAsABlob(t *testing.T) {
 }
 
 func TestALargeValueThatIsMadeAgainHasTheSameName(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "starts again") {
-		return
-	}
+	t.Parallel()
 	var names [2][]blob.ID
 	for i := range names { // as on two hosts, whose round trips differ
 		w := startWorld(t, `input "in" { type = int }; map "it" {; from = in; to = [for n in range(value) : now]; }; output "out" { from = it }`)

@@ -26,6 +26,8 @@ type standing struct {
 	// last is the origin of its last call, and clock the latest Now of any.
 	last  ledger.Origin
 	clock int64
+	// deployed is when the deploy was that its first call follows.
+	deployed int64
 	// branches counts what it has emitted for last. Timers that go just before a value share its origin.
 	branches int
 	// live is set if its calls see the present time instead.
@@ -47,7 +49,9 @@ type ordering struct {
 	now, planned int64
 	down         Span
 	// seen is the latest time at which a value is known to have been saved.
-	seen    int64
+	seen int64
+	// fine is that of each component, here or elsewhere.
+	fine    []bool
 	blocked []*unit
 	walks   uint64
 	inquiries
@@ -89,6 +93,7 @@ func (r *Runner) findMeetings() {
 			u.fine = fine[c]
 		}
 	}
+	r.fine = fine
 }
 
 // before gives the components that one reads, except round a loop.
@@ -102,16 +107,33 @@ func (r *Runner) before(c int) func(yield func(int) bool) {
 	}
 }
 
-// timeAt returns the time that a call sees, given the Now of its origin. That is never before the value was sent.
+// timeAt returns the time that a call sees, given the Now of its origin. That is the same on any host.
 func (u *unit) timeAt(now, present int64) int64 {
-	if lead := int64(u.runner.Margin + u.runner.Slack); !u.live && now < present-lead {
-		return now + lead
+	if u.live || inFuture(now, present) {
+		return present
 	}
-	return present
+	return now
 }
 
+// inFuture reports whether a time is from a clock that has since gone back.
+func inFuture(at, present int64) bool { return at > present+int64(staleAfter) }
+
+// beginning is the origin of a unit's first call. What that emits ages only from the plan.
 func (u *unit) beginning() ledger.Origin {
-	return ledger.Origin{Time: u.runner.planned, Now: u.runner.planned, Seq: ledger.BeginSeq}.Step(u.index)
+	at := u.deployed
+	if u.live {
+		at = u.runner.planned
+	}
+	return ledger.Origin{Time: at, Now: max(at, u.clock), Fresh: u.runner.planned - at, Seq: ledger.BeginSeq}.Step(u.index)
+}
+
+// inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
+// those after it must keep to the order that it chose.
+func (u *unit) inTurn(origin ledger.Origin) ledger.Origin {
+	if u.fine && origin.Seq != ledger.BeginSeq && origin.Compare(&u.last) < 0 && !inFuture(u.last.Time, u.runner.now) {
+		return origin.Behind(&u.last)
+	}
+	return origin
 }
 
 // queue puts an inlet among those that wait, by the origin of its next value, or takes it out if it has none.
@@ -125,7 +147,8 @@ func (in *inlet) queue() {
 		return
 	}
 	first := &in.window.runs.from(in.cursor + 1)[0]
-	in.head = first.After(in.cursor + 1 - first.first).Step(in.branch)
+	branch, _ := in.branches.At(in.cursor + 1)
+	in.head = first.After(in.cursor + 1 - first.first).Step(branch)
 	at, _ := slices.BinarySearchFunc(u.waiting, in, func(a, b *inlet) int { return cmp.Or(a.head.Compare(&b.head), a.edge-b.edge) })
 	u.waiting = slices.Insert(u.waiting, at, in)
 }
@@ -148,6 +171,9 @@ func (u *unit) choose() (next choice, any bool) {
 	}
 	first.Now = max(first.Now, u.clock)
 	if t := u.dueTimer(); t != nil && (next.inlet == nil || u.isOverdue(t.order, &first)) {
+		if t.firesAt > r.now {
+			return next, false
+		}
 		next.timer, next.inlet, next.limit = t, nil, first
 		if first.Lower(u.originOf(t, &u.last)); u.instance.Paced {
 			return next, true
@@ -158,8 +184,8 @@ func (u *unit) choose() (next choice, any bool) {
 		next.limit = u.waiting[1].head
 	}
 	careful := next.timer != nil || first.Time < max(r.planned, r.now-int64(staleAfter))
-	// A time in the future is from a clock that has since gone back. To wait for the leader to reach it could take years.
-	if len(u.waiting) == len(u.inlets) || !careful && !u.meets || first.Time > r.now+int64(staleAfter) {
+	// To wait for the leader to reach a time in the future could take years.
+	if len(u.waiting) == len(u.inlets) || !careful && !u.meets || inFuture(first.Time, r.now) {
 		return next, true
 	}
 	coming := u.coming()
@@ -199,8 +225,10 @@ func (u *unit) originOf(t *timer, last *ledger.Origin) ledger.Origin {
 	}
 	// A late timer sees the present, unless values that were saved since show that the Body was there meanwhile.
 	switch origin.Now = t.order; {
-	case u.live || t.order > r.seen:
-		origin.Now = r.now - int64(r.Margin)
+	case u.live:
+		origin.Now = max(t.due, r.now-int64(r.Margin))
+	case t.order > r.seen:
+		origin.Now = max(t.due, r.now-int64(r.Slack))
 	case r.down.From < t.order && t.order < r.down.Until:
 		origin.Now = r.down.Until
 	}

@@ -60,14 +60,14 @@ type origins struct {
 	runs runs
 	// next is the number of the value that peek tells of, and last that of the last there is.
 	next, last uint64
-	branch     int
+	branches   ledger.Branches
 	limit      ledger.Origin
 	// clock is the unit's, as of the values that were skipped.
 	clock int64
 }
 
 func (in *inlet) origins(limit ledger.Origin) origins {
-	return origins{runs: in.window.runs.from(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branch: in.branch, limit: limit, clock: in.unit.clock}
+	return origins{runs: in.window.runs.from(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, limit: limit, clock: in.unit.clock}
 }
 
 // peek returns the origin of the next value, and how many from that on have its times and are within the limit.
@@ -78,7 +78,8 @@ func (o *origins) peek() (origin ledger.Origin, count uint64) {
 	for len(o.runs) > 1 && o.runs[1].first <= o.next {
 		o.runs = o.runs[1:]
 	}
-	origin, count = o.runs[0].After(o.next-o.runs[0].first).Step(o.branch), o.last+1-o.next
+	branch, count := o.branches.At(o.next)
+	origin, count = o.runs[0].After(o.next-o.runs[0].first).Step(branch), min(count, o.last+1-o.next)
 	if origin.Now = max(origin.Now, o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].first-o.next)
 	}

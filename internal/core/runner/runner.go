@@ -47,7 +47,7 @@ type Config struct {
 	Plan      *ledger.Plan
 	Clock     ledger.Clock
 	Host      ledger.Host
-	// Margin is how far the times given to Round may be ahead of those of earlier epochs.
+	// Margin is how far the times given to Round may be ahead of the leader's, and of those of earlier epochs.
 	Margin time.Duration
 	// Slack is how long before it was sent a value's time may be, since its log entry had begun.
 	Slack time.Duration

@@ -42,18 +42,17 @@ func (s *scope) begin(origin *ledger.Origin, present int64) {
 }
 
 // ring makes the call one for a timer, which is never early.
-func (s *scope) ring(alarm *ring) { s.now, s.ringing = max(s.now, alarm.firesAt), true }
+func (s *scope) ring(alarm *ring) { s.now, s.ringing = max(s.now, alarm.earliest), true }
 
-// orderOf returns the place of a timer among the origins, as far after the call's own as it is due after now.
+// orderOf returns the place of a timer among the origins.
 func (s *scope) orderOf(due int64) int64 {
-	wait := time.Unix(0, due).Sub(s.Now())
 	switch {
-	case s.unit.live || s.origin.Seq == ledger.BeginSeq:
+	case s.unit.live:
 		return max(due, s.now) - int64(s.unit.runner.Margin)
-	case s.ringing && wait > 0:
-		wait = max(wait, leastTick)
+	case s.ringing && due > s.now:
+		return max(due, s.now+int64(leastTick))
 	}
-	return unixNano(time.Unix(0, min(s.origin.Now, s.now)).Add(wait))
+	return due
 }
 
 func (s *scope) Now() time.Time { return time.Unix(0, s.now) }
@@ -70,7 +69,7 @@ func (s *scope) Stamp(at time.Time) component.Stamp {
 func (s *scope) When(stamp component.Stamp) time.Time {
 	r, epoch := s.unit.runner, uint64(stamp.Epoch)
 	at := r.Clock.Corrected(stamp.Nanos, epoch)
-	if epoch != r.Plan.Epoch {
+	if epoch != r.Plan.Epoch && s.unit.live {
 		at = r.withMargin(at)
 	}
 	return time.Unix(0, at)

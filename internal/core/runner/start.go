@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -27,8 +28,11 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledge
 		}
 		account := saved.Accounts[c]
 		dst = wire.AppendBool(wire.AppendUints(dst, account.Version), account.Begun)
-		dst = wire.AppendUints(wire.AppendInt(dst, account.Clock), account.ClockEpoch)
-		dst = wire.AppendUints(dst, saved.Cursors[node.In:node.In+node.Ins]...)
+		dst = wire.AppendUints(account.Last.Append(wire.AppendInt(dst, account.Clock)), account.ClockEpoch)
+		dst = wire.AppendInt(dst, saved.Beginning(c))
+		for edge := node.In; edge < node.In+node.Ins; edge++ {
+			dst = appendBranches(wire.AppendUints(dst, saved.Cursors[edge]), saved.BranchesOf(edge))
+		}
 		for _, flow := range saved.Flows[node.Out : node.Out+node.Outs] {
 			dst = wire.AppendBool(wire.AppendUints(dst, flow.Head), flow.Watched)
 		}
@@ -47,6 +51,23 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledge
 	}
 	dst, _ = appendTimers(dst, saved, new(wire.NewReader(timed)), firstPageBytes)
 	return dst
+}
+
+// appendBranches leaves out how far the last one goes, which is to the end.
+func appendBranches(dst []byte, branches ledger.Branches) []byte {
+	last := len(branches) - 1
+	dst = wire.AppendUints(dst, uint64(last))
+	for _, former := range branches[:last] {
+		dst = wire.AppendUints(dst, former.Through, uint64(former.Position))
+	}
+	return wire.AppendUints(dst, uint64(branches[last].Position))
+}
+
+func readBranches(in *wire.Reader) (branches ledger.Branches) {
+	for range in.Count() {
+		branches = append(branches, ledger.Branch{Through: in.Uint(), Position: in.Small()})
+	}
+	return append(branches, ledger.Branch{Through: math.MaxUint64, Position: in.Small()})
 }
 
 func appendPairs(dst []byte, pairs []ledger.Pair) []byte {
@@ -92,12 +113,17 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	node := r.graph.Nodes[c]
 	u := newUnit(r, c)
 	u.version, u.begun = in.Uint(), in.Bool()
-	if clock, epoch := in.Int(), in.Uint(); clock != 0 && !u.live {
+	clock, last, epoch := in.Int(), ledger.ReadTurn(in), in.Uint()
+	if clock != 0 && !u.live {
 		u.clock = r.Clock.Corrected(clock, epoch)
 	}
+	if last.Seq != 0 {
+		u.last = ledger.Origin{Time: r.Clock.Corrected(last.Time, epoch), Seq: last.Seq, Tie: last.Tie}
+	}
+	u.deployed = min(cmp.Or(in.Int(), r.planned), r.planned)
 	u.inlets = make([]inlet, node.Ins)
 	for i := range u.inlets {
-		u.inlets[i] = inlet{unit: u, edge: node.In + i, branch: r.graph.Branch(node.In + i), cursor: in.Uint()}
+		u.inlets[i] = inlet{unit: u, edge: node.In + i, cursor: in.Uint(), branches: readBranches(in)}
 		u.live = u.live || r.graph.ClosesLoop(node.In+i) // or a quick loop would never catch up
 	}
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {

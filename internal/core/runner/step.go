@@ -95,6 +95,9 @@ func (r *Runner) compose(units []*unit) *ledger.Step {
 		if u.keepsClock && u.live { // an edit may end that
 			part.Clock = r.now - int64(r.Margin)
 		}
+		if u.fine && u.last.Seq != 0 {
+			part.Last = u.last.Turn()
+		}
 		if len(u.pending) > 0 {
 			part.Due = u.pending[0].order
 		}

@@ -87,9 +87,17 @@ func (u *unit) timerDue(name string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-// dueTimer returns the unit's first timer, if that is due.
+// earliest is the least that the timer's call may see as the time.
+func (t *timer) earliest() int64 {
+	if t.unit.live {
+		return t.firesAt
+	}
+	return t.due
+}
+
+// dueTimer returns the unit's first timer, if that is due. It holds its place from then on, though it may fire a little later.
 func (u *unit) dueTimer() *timer {
-	if len(u.pending) == 0 || u.pending[0].firesAt > u.runner.now {
+	if len(u.pending) == 0 || u.pending[0].earliest() > u.runner.now {
 		return nil
 	}
 	return u.pending[0]
@@ -105,9 +113,9 @@ func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {
 
 // ring is the call for one timer.
 type ring struct {
-	name         string
-	due, firesAt int64
-	origin       ledger.Origin
+	name          string
+	due, earliest int64
+	origin        ledger.Origin
 }
 
 // ringOf returns the call for a timer that follows a call of the origin last, and goes before one of the origin next.
@@ -118,7 +126,7 @@ func (u *unit) ringOf(t *timer, last, next *ledger.Origin) ring {
 	if origin.Now = now; u.live && !u.instance.Paced {
 		origin.Fresh = now - origin.Time
 	}
-	return ring{t.name, t.due, t.firesAt, origin}
+	return ring{t.name, t.due, t.earliest(), origin}
 }
 
 // fire makes the call for a timer, and returns false if it must be made again.
@@ -158,7 +166,7 @@ func (u *unit) probeTimers(origin *ledger.Origin) {
 	for n, idle := 0, 0; n < timersAhead && idle < idleProbes && len(u.pending) > 0 && c.bytes < stepBytes && r.work < r.turnEnd+2*turnSteps; n++ {
 		t, known := u.pending[0], len(r.cache.missing.keys)
 		due := t.due
-		c.now, c.evaluator.Spent = max(c.now, t.firesAt), 0
+		c.now, c.evaluator.Spent = max(c.now, t.earliest()), 0
 		_ = guard(func() error { // the calls are undone whatever they give
 			c.setTimer(t, setting{})
 			return u.wakeUp(c, t.name, due)
@@ -187,8 +195,11 @@ func (r *Runner) Hold(components []int) {
 type timerHeap []*timer
 
 func (h *timerHeap) set(t *timer, to setting) {
-	if t.setting, t.firesAt = to, to.due; to.due == t.inherited {
-		t.firesAt = t.unit.runner.withMargin(to.due)
+	t.setting, t.firesAt = to, to.due
+	if r := t.unit.runner; !t.unit.live { // its wait counts from the leader's time for a value, which may have been sent later
+		t.firesAt = unixNano(time.Unix(0, to.due).Add(r.Margin + r.Slack))
+	} else if to.due == t.inherited {
+		t.firesAt = r.withMargin(to.due)
 	}
 	switch {
 	case to.set && t.slot == 0:

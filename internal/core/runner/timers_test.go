@@ -55,8 +55,8 @@ func TestAWaitThatMovesToAnotherClockIsNotCutShort(t *testing.T) {
 	send(3 * time.Second)
 	w.config.Margin = time.Second
 	w.correct(1, 0)
-	send(6 * time.Second) // this one stays on one clock, and needs no margin
-	for before, at := range []time.Duration{12 * time.Second, 14 * time.Second, 16 * time.Second} {
+	send(6 * time.Second) // its time is the leader's, so it needs the margin too
+	for before, at := range []time.Duration{12 * time.Second, 14 * time.Second, 17 * time.Second} {
 		for i, now := range []int64{int64(at - time.Millisecond), int64(at + time.Millisecond)} {
 			w.now = now
 			if w.runUntil(now); len(w.outbox("out")) != before+i {

@@ -42,8 +42,8 @@ type inlet struct {
 	input  int
 	window *window
 	cursor uint64
-	// branch is its place among the stream's readers.
-	branch int
+	// branches has its place among the stream's readers.
+	branches ledger.Branches
 	// While it is queued, head is the origin of its next value.
 	queued bool
 	head   ledger.Origin
