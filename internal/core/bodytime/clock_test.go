@@ -78,3 +78,23 @@ func toldBy(c *Clock, term uint64, steady int64) {
 	c.StreamOpened()
 	c.Take(leaderstream.New(c.member, c.peers, &peers.Peer{}, msg.KindToLeader, term, 1), steady, 0, 0, 2)
 }
+
+func TestAnIdleBodyWasNotDownWhileItHadALeader(t *testing.T) {
+	const idle = 10 * time.Minute
+	for _, told := range []bool{false, true} {
+		clock := newClock()
+		clock.term = 1
+		saved := &ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Clock: ledger.Clock{Term: 1}}, Time: clock.Steady(clock.member.Now)}}
+		clock.member.Now += idle
+		if clock.Led(); told { // by a peer, since it has restarted
+			greeting := msg.Greeting{Presence: msg.Presence{TimeTerm: 1}, Led: clock.led}
+			clock.peers.All, clock.led = append(clock.peers.All, &peers.Peer{Greeted: true, Greeting: greeting}), 0
+		}
+		clock.member.Now += time.Second
+		log := ledger.NewSpeculative(saved, 2)
+		clock.Lead(log, 2)
+		if from, _ := log.Down(); from != saved.Time+int64(idle) {
+			t.Errorf("it was down from %v after its last record", time.Duration(from-saved.Time))
+		}
+	}
+}

@@ -12,7 +12,9 @@ import (
 // mayStartAhead reports whether the saved ledger already says where each component will stand under the
 // speculative state's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
 func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
-	return !plan.Retiming.Moves() && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
+	// They correct saved times by the saved Clock, and an outage can move those without any step.
+	sameTimes := !plan.Retiming.Moves() && slices.Equal(l.speculative.View.Clock.Outages, l.saved.View.Clock.Outages)
+	return sameTimes && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
 		l.speculative.Steps == l.saved.Steps
 }
 

@@ -177,8 +177,8 @@ func (w *world) restart() {
 }
 
 // deploy starts a program whose input is named "in".
-func (w *world) deploy(program *shape.Program, instances []component.Instance, hosts int) {
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: program}})
+func (w *world) deploy(program *shape.Program, instances []component.Instance, hosts int, discard ...string) {
+	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: discard}})
 	w.config.Instances = instances
 	w.sender = w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
 	w.replan(hosts)

@@ -130,7 +130,11 @@ func (u *unit) beginning() ledger.Origin {
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
 // those after it must keep to the order that it chose.
 func (u *unit) inTurn(origin ledger.Origin) ledger.Origin {
-	if u.fine && origin.Seq != ledger.BeginSeq && origin.Compare(&u.last) < 0 && !inFuture(u.last.Time, u.runner.now) {
+	if !u.fine || origin.Seq == ledger.BeginSeq {
+		return origin
+	}
+	origin.Seq = cmp.Or(origin.Seq, ledger.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
+	if origin.Compare(&u.last) < 0 && !inFuture(u.last.Time, u.runner.now) {
 		return origin.Behind(&u.last)
 	}
 	return origin

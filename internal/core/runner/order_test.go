@@ -71,6 +71,15 @@ func (w *world) rest() {
 	}
 }
 
+// advance takes one host a little further.
+func (w *world) advance(s *site) {
+	s.pump()
+	pass(&s.down, len(s.down))
+	s.Round(w.now)
+	pass(&s.up, len(s.up))
+	w.save(w.last())
+}
+
 // live has the runners keep up with the time until a moment.
 func (w *world) live(until int64) {
 	for w.rest(); w.now < until; w.rest() {
@@ -104,12 +113,16 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		name string
 		// The runners see to one value in so many as it comes. One component in apart runs so, and one value in replans brings a plan.
 		every, apart, replans, hosts int
+		// With edits, a plan comes with a deploy that adds or removes readers. The clocks of distant hosts are uncertain.
+		edits, distant bool
 	}{
 		{name: "singly", every: 1},
 		{name: "in batches", every: 6},
 		{name: "apart", every: 6, apart: 2},
 		{name: "across an outage", every: 1000, replans: 15},
 		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
+		{name: "on distant hosts", apart: 4, replans: 8, hosts: 3, distant: true},
+		{name: "through edits", every: 6, replans: 6, hosts: 3, edits: true},
 	} {
 		seeds := *modelSeeds / 2
 		if testing.Short() {
@@ -124,14 +137,23 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				w := newWorld(t, seed, Config{
 					CacheBytes: pick(1, 1<<20), WindowBytes: pick(32, 1<<20), UnsavedBytes: pick(1, 1<<20), LargeBytes: pick(12, 1<<20, 1<<20), SpreadValues: pick(0, 1),
 				})
-				compiled, err := program.Compile("it.hcl", []byte(randomOrderedProgram(random, blocks)), kinds.Builtin(), nil)
-				w.must(err)
-				instances := program.Load(compiled, kinds.Builtin())
-				for c := range instances {
-					instances[c].Apart = oneIn(way.apart)
+				source := randomOrderedProgram(random, blocks)
+				deploy := func(readers int) *shape.Program {
+					var unrelated strings.Builder
+					for i := range readers {
+						fmt.Fprintf(&unrelated, "merge \"unrelated%d\" { from = [in, c] }\n", i)
+					}
+					compiled, err := program.Compile("it.hcl", []byte(unrelated.String()+source), kinds.Builtin(), nil)
+					w.must(err)
+					instances := program.Load(compiled, kinds.Builtin())
+					for c := range instances {
+						instances[c].Apart = oneIn(way.apart)
+					}
+					w.deploy(compiled, instances, hosts, "unrelated0", "unrelated1")
+					return compiled
 				}
 				w.now = trialStart
-				w.deploy(compiled, instances, hosts)
+				compiled := deploy(0)
 				w.rest()
 				var steps strings.Builder
 				for range 60 {
@@ -146,13 +168,24 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 					if w.save(w.last()); oneIn(5) {
 						w.advanceCheckpoint()
 					}
-					if oneIn(way.replans) {
-						w.restart()
-						w.replan(hosts)
+					for s := 0; (way.edits || way.distant) && s < 8; s++ { // so that a plan finds values half way
+						w.advance(w.sites[random.IntN(len(w.sites))])
 					}
-					if oneIn(way.every) {
+					if oneIn(way.replans) {
+						if w.restart(); way.distant {
+							w.config.Slack, w.config.Margin = 50*time.Millisecond, time.Duration(pick(0, 30, 200))*time.Millisecond
+						}
+						if w.replan(hosts); way.edits {
+							deploy(random.IntN(3))
+						}
+					}
+					if oneIn(way.every) && !way.distant { // there the time must pass for a timer that others wait for
 						w.rest()
 					}
+				}
+				if way.distant { // with no later value, a timer that the margin makes late would see the present
+					w.config.Slack, w.config.Margin = 0, 0
+					w.replan(hosts)
 				}
 				w.live(w.now + int64(time.Minute))
 				w.agreeWithTrial(compiled, steps.String()+"wait { for = \"1m\" }\n")
