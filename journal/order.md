@@ -36,8 +36,9 @@ These were argued, not built.
 - **A late timer** is the hard case. If it saw the present, a backlog behind it would be judged by that. If it saw its due time, a valve that a late timer opens
   would be shut at once by the `delay` after it, and a script that ticks each second would replay a week's power cut. So it sees its due time only if a later
   value shows that the Body was there, and never a time in the gap before the leader's term.
-- **A wait is never cut short.** An entry has the time at which it began, up to 50 ms before a value joined it, so a call sees that much later, or the present
-  if that is sooner. A timer remembers its place without the addition, which keeps the order exact.
+- **A wait is never cut short.** An entry has the time at which it began, up to 50 ms before a value joined it. A call sees that time as it is, and its timer fires
+  50 ms and the host's margin after it is due, holding its place meanwhile. Adding those to `now` instead [made it depend on the host](bugs/now-depends-on-host.md).
+- **A stream's origins never go back** on the way to a meeting. A call that is older than its unit's last [takes the next turn](bugs/two-sources-swap-on-and-off.md).
 - **Some keep the present:** clocks, since they skip what they missed; `spacing`, which protects a device; a loop's `delay`, which could fall behind for good; and
   Go kinds, to which the manual promised it. Going by `Standard` was tried first, and failed the simulator's own timed kind.
 - **The property test shaped it.** Run with thousands of seeds, it showed that an answer for one unit could hide news from another, that a reader's own feed can be
@@ -58,9 +59,11 @@ Whole hosts were not measured again.
 
 - A wave's emission has 12 more bytes in the log, and a value on the way to a meeting up to about 30.
 - Components before a meeting are in no chain, which is most of the cost for `mixed`, by reading. Two tests of chains now use `merges` for that reason.
-- Off the leader, a timer is a round trip later, and so is a value at a meeting that is fed from another host.
+- A timer is 50 ms late, and off the leader up to two round trips more. A value at a meeting that is fed from another host is a round trip later.
 - A slow or large value on one path holds up the others at their meeting, and a backlog those that have waited behind it.
 
 ## What is left
 
 A script that ticks is replayed tick by tick through the time that its host slept, if a value waits behind. Only the last term's gap is known to have been an outage.
+A timer with no later value sees the present, so timers that it leads to can change places with others that are due within its lateness.
+Timers of one instant go by their components' positions, which a deploy can shift between the first and the second.

@@ -77,7 +77,7 @@ A round trip gives two bounds on the leader's time, and there were three ways to
 | **Run on the latest, and add the margin only to what an earlier epoch left** | Chosen. Nothing more is saved, and a timer that stays in its epoch is exact. |
 
 A better reading only lowers the latest bound, so it can delay a timer and never hurry one. The margin delays the firing, and
-is not in the `due` that a component sees, so an `interval` keeps its phase.
+is not in the `due` that a component sees, so an `interval` keeps its phase. This holds for calls that see the present. The others [see the leader's time for a value](order.md), so their timers always wait for the margin.
 
 The argument needs the steady time never to jump ahead. Two things made it do so.
 

@@ -1,6 +1,6 @@
 # A large value that differs each time it is made starts its transfer again
 
-**Open.**
+**Fixed for values that depend on `now`. Open for clients, and for calls that see the present.**
 
 **Found by** the developers (models), who listed it in [the entry on blobs](../blobs.md).
 
@@ -9,7 +9,6 @@ breaking.
 
 **Cause.** Blobs are named by their content, and an unsaved step is made again after each plan. Clients send values whole.
 
-**What was tried.** `now` is now [the time of the value](../order.md), and so the same each time on the leader. Elsewhere it includes the host's round
-trip. Nothing else was tried.
+**Fix.** `now` is [the time of the value](now-depends-on-host.md), and so the same each time, on any host. Nothing was tried for the rest.
 
-**Test.** `TestALargeValueThatIsMadeAgainHasTheSameName`, marked as expected to fail.
+**Test.** `TestALargeValueThatIsMadeAgainHasTheSameName`, which failed before.
