@@ -2,7 +2,7 @@
 
 **The decision.** A starting holder is stale, current or rebooted, and no timer decides which. A stale disk takes a new seat. A current one, which
 the machine's memory vouches for, joins Raft at once. A rebooted one counts once the holders that have not answered it could be no majority with
-its original, or once the keeper that its clean stop named has answered. An answer counts only for candidates whose log is not behind the answerer's.
+its original. An answer counts only for candidates whose log is not behind the answerer's.
 Otherwise the Body waits and says so. The rule is `awaited` in `internal/core/restart/rule.go`. With `strict-roll-call` off it leaves out the holders that the
 newest plan has *away*, and `trust-reboots` waits for nobody.
 
@@ -22,7 +22,7 @@ A design can only choose which of the look-alikes wait.
 | Trust Raft to notice | It panics if the old leader is still there, and notices nothing under a new one. |
 | A voter id for each disk; discounting empty logs | Catches an empty disk, but a restored one brings its id back. The id is one rule of several. |
 | Rejoin only through a leader's commit | A power cut of the house never ends. |
-| **Always hear from enough others to meet every majority** | **The default.** Nothing is left of one image, but a power cut while a laptop sleeps stops the Body until it wakes. |
+| **Always hear from enough others to meet every majority** | **The default.** Nothing is left of one image, but a reboot while a laptop sleeps stops the Body until it wakes. |
 | A majority, 1 s for the rest, and a 3 s floor on votes (`1453994`) | A timeout decides what is accepted. See below. |
 | A present member saw the disk's last sync, and saw the absent ones go before it or stay after it | Not built. Idle hosts sync marks without telling anyone, and a busy one dies between a sync and its message, so honest disks would fail. The order of losses would have to be saved too, to outlast a power cut. |
 | The same evidence, taken from the plan | The default until [one image lost a value](bugs/one-old-image.md) under it, and now the *lax* rule. A loss brings a plan anyway, so it costs one field, `Plan.Away`. A majority has saved it, which shows that its members were not the ones cut off. |
@@ -55,26 +55,23 @@ Runs of the simulator under the lax rule, 400 seeds each. A run *waits* if a cli
 The last two rows are the price. Both lengthen an outage that had begun, and both used to end by themselves. Random faults rarely tell the rule from strict
 mode, because they heal within seconds; a laptop sleeps for hours.
 
-## A clean stop names a keeper
+## A clean stop cannot shorten the wait
 
 The strict rule's worst price is the ordinary reboot, for an update, of a board while the laptop sleeps. A clean stop knows something that a power cut does not: that the disk's
-last write holds all that it ever promised. So that write names one other holder, and no start from it may take part before that keeper has saved the new boot. The keeper refuses every later start
-from the same write, so the first lacks nothing, and needs nobody else.
+last write holds all that it ever promised. So we had that write name one other holder as its *keeper*. No start from it took part before the keeper had saved the new boot, and the keeper
+refused every later one, so the first needed nobody else. Telling the keeper the last mark turned out not to be needed.
 
-| Option | Verdict |
+It was built, passed the model (553,263 states with an image, 3,149,260 with a clone) and 400 seeds of two stories, and **was taken out again**.
+
+| Variant | What broke it |
 |---|---|
-| Tell the holders present the last mark | Not needed. What matters is that no copy resumes without the keeper, and that is on the disk itself. |
-| Let any of those present clear it | Two copies would each find another. |
-| Let a restart of the process skip the keeper | The original goes on with the third, and an image of the stop is then cleared by the keeper (`AskKeeper`, 17 steps). |
-| Keep the name until the disk is cleared | An image that is taken while the next start waits has that start's mark too (`OneResumption`, 18 steps). The name now lasts only through restarts that the machine's memory vouches for. |
-| Name a keeper at every clean stop | A restart of the process would wait where it never did. One is named only if the third of three has been away for 10 s, and the keeper was there within 10 s. |
-| While one is away, bind the others to each other, which would cover power cuts | When the third wakes and the keeper sleeps, a running majority would stand still. |
-| Five holders | Three of four must answer, so one sleeper already costs no wait. Not built for two. |
+| Any holder present may clear it | Two copies each find another. |
+| A restart of the process skips the keeper | The model, in 17 steps: the original goes on with the third, and the keeper then clears an image of the stop. |
+| The name stays until the disk is cleared | The model, in 18: an image that is taken while the next start waits has that start's mark too. |
+| The name holds for the first start only | [A tester](bugs/keeper-outlives-vouch.md), twice in a quarter of an hour, with steps that the model lacks: a truthful `vouch`, and 40 restarts. |
+| While one is away, the others are bound to each other, which would cover power cuts | When the third wakes and one of those sleeps, a running majority stands still. Not built. |
 
-With an image the model finds nothing in 553,263 states, nor in 2,869,511 with two entries or 6,416,156 with a restart; with a clone, nothing in 3,149,260. `clean-reboot-while-asleep` fails 100 of 100 seeds without a keeper, and none of 400 with.
-`image-of-a-clean-stop` fails none of 400, and about half with either rule off. It found nothing at first, because its sleeper had lost power, and so waited too.
-
-What it costs: if the keeper dies and the sleeper returns while the host is stopped, even a restart of the process waits for the keeper, or a `vouch`.
+The `vouch` is the one that cannot be mended. A keeper may die, so the owner must be able to go on without it, and nothing then tells the keeper or the image. Under the strict rule a truthful `vouch` is harmless.
 
 ## What no rule can catch
 
@@ -108,7 +105,7 @@ States searched, with two terms and no bad state (`go test ./internal/lab/model 
 | Image, strict, and the one away comes back | 96,732 | 1,453,532 | | 497,123 |
 | Clone, likewise | 187,519 | 4,394,005 | | 1,204,891 |
 
-Empty disks, copied files, snapshots without a reboot and clones on other hardware are safe even if every reboot is trusted. Each of seventeen rules is
+Empty disks, copied files, snapshots without a reboot and clones on other hardware are safe even if every reboot is trusted. Each of fifteen rules is
 needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
 
 **What is left under the lax rule** takes a holder that is recorded as away to come back and work with the original, unknown to those who answer (`TestWhatIsLeft`). The likeliest

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -15,7 +17,7 @@ func TestAMajorityServesAfterAPowerCutWithoutTheThird(t *testing.T) {
 	killTogether(a, b, c)
 	a.reboot()
 	b.reboot()
-	if said := attempt(t, "4", "send", "numbers", "--timeout", "5s", "--dir", a.dir); said.status != 0 {
-		t.Errorf("%+v", said)
+	if s := a.await("a majority, or a wait", func(s bodyline.Status) bool { return s.Majority || strings.Contains(s.Reason, "waits for c") }); !s.Majority {
+		t.Error(s.Reason)
 	}
 }

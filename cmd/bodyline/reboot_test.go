@@ -7,10 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // holdersWithSums returns a Body that has saved the numbers 1 to 3.
@@ -84,19 +82,6 @@ func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
 	b.reboot().await("a majority", hasMajority)
 	sendNumbers(t, b.dir, 7, 9)
 	receiveSums(t, a.dir, 1, 9)
-}
-
-func TestACleanRebootDoesNotWaitForASleeper(t *testing.T) {
-	a, b, c := holdersWithSums(t)
-	c.kill()
-	a.await("c's absence", func(s bodyline.Status) bool { return s.Majority && s.Survives == 0 })
-	sendNumbers(t, a.dir, 4, 6)
-	time.Sleep(timing.SwapAfter + time.Second)
-	a.host.stop()
-	b.host.stop()
-	a.reboot()
-	b.reboot().await("a majority without c", hasMajority)
-	receiveSums(t, a.dir, 1, 6)
 }
 
 func TestTheOwnerChoosesWhomARebootWaitsFor(t *testing.T) {

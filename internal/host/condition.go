@@ -133,28 +133,6 @@ func (l *MemberRun) leave(ctx context.Context) {
 	}
 }
 
-// partLimit bounds the wait for a last write, without which a reboot only waits for more holders.
-const partLimit = 500 * time.Millisecond
-
-// part prepares each Body's disk for a clean stop.
-func (h *Host) part() {
-	ctx, cancel := context.WithTimeout(h.ctx, partLimit)
-	defer cancel()
-	var parts sync.WaitGroup
-	for _, l := range h.lives() {
-		parts.Go(func() {
-			written := make(chan struct{})
-			l.Do(func(m *body.Member) { m.Part(func() { close(written) }) })
-			select {
-			case <-written:
-			case <-l.done:
-			case <-ctx.Done():
-			}
-		})
-	}
-	parts.Wait()
-}
-
 // Resume undoes Leave.
 func (h *Host) Resume() {
 	h.leaving.Store(false)

@@ -223,7 +223,6 @@ func (h *Host) Close() error {
 	ctx, cancel := context.WithTimeout(h.ctx, handOverLimit)
 	defer cancel()
 	h.Leave(ctx)
-	h.part()
 	return h.Abort()
 }
 

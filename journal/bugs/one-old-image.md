@@ -6,8 +6,10 @@
 
 **Cause.** A rebooted holder did not wait for one that the newest plan had away. But the newest plan that the image and `b` knew was an old one.
 
-**Fix.** `strict-roll-call` is the default. The stored setting now names the lax rule, so existing Bodies change too. A clean stop [names a keeper](../disk-rules.md#a-clean-stop-names-a-keeper), so that an ordinary reboot beside a sleeper does not wait.
+**Fix.** `strict-roll-call` is the default. The stored setting now names the lax rule, so existing Bodies change too.
 
-**Cost.** A holder that loses power while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In `reboot-while-asleep` it is every run, for as long as the sleep lasts.
+**What failed.** Sparing a clean reboot the wait [let an image in again](../disk-rules.md#a-clean-stop-cannot-shorten-the-wait).
 
-**Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. Odd seeds of every story keep the lax rule, under which fewer waits are excused.
+**Cost.** A holder that reboots while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In `reboot-while-asleep` it is every run, for as long as the sleep lasts.
+
+**Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. `TestAMajorityServesAfterAPowerCutWithoutTheThird` shows the price, as an expected failure. Odd seeds of every story keep the lax rule, under which fewer waits are excused.

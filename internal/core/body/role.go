@@ -76,18 +76,6 @@ func (m *Member) retireReplica(reason string) {
 	}
 }
 
-// Part is the last call before a clean stop, and calls then once the disk is ready for that.
-func (m *Member) Part(then func()) {
-	keeper := m.check.Keeper(m.Time().UnixNano())
-	if keeper == 0 {
-		then()
-		return
-	}
-	m.local.Halting = true
-	m.local.Replica.Part(keeper, then)
-	m.followRole()
-}
-
 // handBack frees the disk of a member that no longer holds, and is not about to again.
 func (m *Member) handBack() {
 	r, self := m.local.Replica, m.View().Member(m.local.Self.Member)

@@ -151,9 +151,6 @@ type meta struct {
 	lineage  disk.Lineage
 	// reboot is the last disk.Storage.Reboot after which the replica was shown to lack nothing.
 	reboot uint64
-	// keeper is the replica that a clean stop has named, until the disk is cleared. parted is set until the next start.
-	keeper uint64
-	parted bool
 	chain  Chain
 }
 
@@ -168,7 +165,7 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	for _, seen := range witnesses.Seen {
 		dst = wire.AppendUints(dst, seen.ReplicaID, seen.Boot, seen.Count)
 	}
-	return wire.AppendBool(wire.AppendUints(dst, m.reboot, m.keeper), m.parted)
+	return wire.AppendUints(dst, m.reboot)
 }
 
 func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
@@ -192,9 +189,6 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	if format > 1 {
 		m.reboot = r.Uint()
-	}
-	if format > 2 {
-		m.keeper, m.parted = r.Uint(), r.Bool()
 	}
 	if r.Err() != nil {
 		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)

@@ -102,9 +102,6 @@ func Open(config Config) (*Replica, error) {
 			return nil, err
 		}
 	}
-	if r.meta.parted {
-		r.meta.parted, r.meta.reboot = false, r.Storage.Reboot
-	}
 	r.meta.chain = r.meta.chain.then(r.Boot)
 	r.write(disk.Batch{}, nil)
 	return r, nil
@@ -150,28 +147,12 @@ func (r *Replica) Standing() Standing {
 // Rebooted reports whether the replica is Sound as far as it can tell, but may be an image of
 // itself. That lasts through restarts, until Clear.
 func (r *Replica) Rebooted() bool {
-	return r.meta.replicaID != 0 && r.Standing() == Sound && (r.meta.reboot != r.Storage.Reboot || r.meta.keeper != 0)
-}
-
-// Keeper is the replica whose answer alone clears this one, or 0. An image that was taken after the first
-// start has that start's mark too, so a further reboot ends it.
-func (r *Replica) Keeper() uint64 {
-	if r.meta.reboot != r.Storage.Reboot {
-		return 0
-	}
-	return r.meta.keeper
-}
-
-// Part takes the replica out of Raft for a clean stop, and calls then once its disk names a keeper.
-func (r *Replica) Part(keeper uint64, then func()) {
-	r.halt()
-	r.meta.keeper, r.meta.parted = keeper, true
-	r.write(disk.Batch{}, then)
+	return r.meta.replicaID != 0 && r.Standing() == Sound && r.meta.reboot != r.Storage.Reboot
 }
 
 // Clear says that the disk lacks nothing that it had before its machine rebooted.
 func (r *Replica) Clear() {
-	r.meta.reboot, r.meta.keeper, r.voteGuard = r.Storage.Reboot, 0, Position{}
+	r.meta.reboot, r.voteGuard = r.Storage.Reboot, Position{}
 	r.write(disk.Batch{}, nil)
 }
 
@@ -241,7 +222,7 @@ func (r *Replica) Condemn(standing Standing, then func()) {
 
 // Vouch accepts copied files as this replica's own, from the next start on.
 func (r *Replica) Vouch(then func()) {
-	r.meta.lineage.Copied, r.meta.reboot, r.meta.keeper = r.Storage.Lineage.Copied, r.Storage.Reboot, 0
+	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.Storage.Reboot
 	r.write(disk.Batch{}, then)
 }
 

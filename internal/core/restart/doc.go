@@ -8,8 +8,5 @@
 //     be no majority, even with its original. A holder answers by saving the new boot's mark, after
 //     which it refuses every other. Under the lax rule, holders that the plan records as away are left out of the count.
 //
-// A clean stop may name another holder as its keeper. The next start then counts as rebooted in any case,
-// and the keeper's answer alone clears it.
-//
 // Package model checks these rules, and journal/disk-rules.md says why they were chosen.
 package restart

@@ -35,10 +35,6 @@ func (c *Check) Poll() {
 // supports no candidate below the vote guard, however long the holder with that log stays away.
 func (c *Check) guard(view *ledger.View) bool {
 	r := c.member.Replica
-	if c.keeperAnswers() {
-		c.clear()
-		return true
-	}
 	for _, p := range c.peers.All {
 		// A newer view may have fewer holders away, and is on its way.
 		if member := view.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= view.Height {
@@ -77,14 +73,6 @@ func (c *Check) Awaits() string {
 	r, view := c.member.Replica, c.member.View()
 	if r == nil || !r.Rebooted() {
 		return ""
-	}
-	if keeper := view.MemberByReplica(r.Keeper()); r.Keeper() != 0 && keeper != nil {
-		p := c.peers.ByKey(keeper.Key)
-		if p == nil || !p.Present() {
-			return keeper.Name
-		} else if p.ReplicaID == r.Keeper() {
-			return ""
-		}
 	}
 	longest := r.Last()
 	for _, p := range c.peers.All {

@@ -55,13 +55,9 @@ const (
 	KeepDoubt
 	// KeepGuard makes the guard outlast the holder that it waits for.
 	KeepGuard
-	// AskKeeper keeps a disk that has named a keeper out of Raft, even if only its process restarts.
-	AskKeeper
-	// OneResumption lets a keeper's answer clear only the first start after the stop, and restarts of that process.
-	OneResumption
 
 	// AllRules is every rule.
-	AllRules = OneResumption<<1 - 1
+	AllRules = KeepGuard<<1 - 1
 )
 
 // Policy says whose answers a rebooted holder needs.
@@ -71,7 +67,7 @@ type Policy int
 const (
 	// Recorded needs enough to meet every majority of the holders not recorded as away.
 	Recorded Policy = iota
-	// Strict, the product's default, needs enough to meet every majority, or the keeper that a clean stop has named.
+	// Strict, the product's default, needs enough to meet every majority.
 	Strict
 	// Trusting needs any one.
 	Trusting
@@ -98,8 +94,8 @@ type Config struct {
 	Records bool
 	// Returns lets the original work with a peer although one of the two is recorded as away.
 	Returns bool
-	// Terms, Entries, PowerCuts and CleanStops bound the search. Entries is at most 2.
-	Terms, Entries, PowerCuts, CleanStops uint8
+	// Terms, Entries and PowerCuts bound the search. Entries is at most 2.
+	Terms, Entries, PowerCuts uint8
 	// SyncFirst makes candidates and leaders sync before they send, unlike the product.
 	SyncFirst bool
 	// CalmCuts lets a peer lose power only once it has had time to save what it remembers.
@@ -174,15 +170,12 @@ type disk struct {
 	retired bool
 	// doubted is set from a reboot until the disk has been shown to lack nothing.
 	doubted bool
-	// keeper is named by a clean stop.
-	keeper Holder
 }
 
 type phase uint8
 
 const (
 	off phase = iota
-	parted
 	calling
 	follower
 	candidate
@@ -199,15 +192,14 @@ type machine struct {
 	witness mark
 	// answers has, for B and C, one more than the rank of its log when it answered this boot.
 	answers [2]uint8
-	keeper  Holder // whose answer is enough
-	backed  bool   // as candidate: a peer has granted its vote
-	acked   uint8  // as leader: the most entries that a peer has confirmed
+	backed  bool  // as candidate: a peer has granted its vote
+	acked   uint8 // as leader: the most entries that a peer has confirmed
 }
 
 type state struct {
-	machines                     [machines]machine
-	imaged, doubled              bool
-	boots, powerCuts, cleanStops uint8
+	machines         [machines]machine
+	imaged, doubled  bool
+	boots, powerCuts uint8
 	// leaving is the holder that a leader has proposed to record as away, and away the one whose
 	// record is saved. Everyone knows of that at once, which can only admit more.
 	leaving, away Holder

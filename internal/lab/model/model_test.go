@@ -39,8 +39,6 @@ func TestSafeWorlds(t *testing.T) {
 		"clone, another away":               {Fault: Clone, Away: C},
 		"image, strict":                     {Fault: ImageRebooted, Policy: Strict, Away: C, Returns: true},
 		"clone, strict":                     {Fault: Clone, Policy: Strict, Away: A, Returns: true},
-		"image, a clean stop":               {Fault: ImageRebooted, Policy: Strict, CleanStops: 1},
-		"clone, a clean stop":               {Fault: Clone, Policy: Strict, CleanStops: 1},
 	} {
 		config.Rules = AllRules
 		expect(t, name, true, config)
@@ -75,8 +73,6 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		"SaveBoot":          {SaveBoot, Config{Fault: Clone, PowerCuts: 1, SyncFirst: true}},
 		"KeepDoubt":         {KeepDoubt, Config{Fault: ImageRebooted, PowerCuts: 1}},
 		"KeepGuard":         {KeepGuard, Config{Fault: ImageRebooted}},
-		"AskKeeper":         {AskKeeper, Config{Fault: ImageRebooted, Policy: Strict, CleanStops: 1}},
-		"OneResumption":     {OneResumption, Config{Fault: ImageRebooted, Policy: Strict, CleanStops: 1}},
 	} {
 		without.Rules = AllRules &^ without.rule
 		expect(t, name, false, without.Config)

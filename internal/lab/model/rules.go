@@ -57,7 +57,7 @@ func (w *world) saveWitness(peer int) {
 // answer is a peer's greeting to a boot that is in doubt.
 func (w *world) answer(peer, m int) bool {
 	self, greeter := &w.machines[m], &w.machines[peer]
-	if self.phase < calling || !self.disk.doubted || self.answers[peer-peerB] != 0 {
+	if self.phase == off || !self.disk.doubted || self.answers[peer-peerB] != 0 {
 		return false
 	}
 	if w.has(Marks) && !w.covers(m, greeter.witness) {
@@ -79,9 +79,7 @@ func (w *world) answer(peer, m int) bool {
 func (w *world) enough(m int, rank uint8) bool {
 	answers := w.machines[m].answers
 	b, c := answers[0] != 0 && answers[0]-1 <= rank, answers[1] != 0 && answers[1]-1 <= rank
-	switch keeper := w.machines[m].keeper; {
-	case keeper != Nobody && answers[keeper-B] != 0:
-		return true
+	switch {
 	case w.Policy == Trusting, w.Policy == Recorded && w.away == A:
 		return b || c
 	case w.Policy == Recorded && w.away == B:
@@ -128,15 +126,6 @@ func (w *world) start(m int, rebooted bool) {
 	self := machine{disk: d, phase: follower, raft: d.raft, witness: d.witness}
 	if !isPeer(m) {
 		self.disk.retired, self.disk.doubted = false, rebooted || d.doubted && w.has(KeepDoubt)
-		if self.keeper = d.keeper; d.keeper == Nobody && !rebooted {
-			self.keeper = w.machines[m].keeper
-		}
-		if d.keeper != Nobody && w.has(AskKeeper) {
-			self.disk.doubted = true
-		}
-		if w.has(OneResumption) {
-			self.disk.keeper = Nobody
-		}
 		if self.disk.doubted {
 			self.phase = calling
 		}
@@ -154,7 +143,7 @@ func (w *world) restart(rebooted bool, victims ...int) (some bool) {
 		return false
 	}
 	for _, m := range victims {
-		if self := &w.machines[m]; self.phase > parted || self.disk.retired && !w.has(RetireForGood) {
+		if self := &w.machines[m]; self.phase != off || self.disk.retired && !w.has(RetireForGood) {
 			if w.CalmCuts && isPeer(m) {
 				w.saveWitness(m)
 			}
@@ -164,27 +153,6 @@ func (w *world) restart(rebooted bool, victims ...int) (some bool) {
 	}
 	w.powerCuts++
 	return some
-}
-
-// part stops m cleanly, and names any peer as its keeper. That peer is not told.
-func (w *world) part(m int, keeper Holder) bool {
-	self := &w.machines[m]
-	if self.phase < follower || self.disk.doubted || w.cleanStops == w.CleanStops {
-		return false
-	}
-	w.cleanStops++
-	w.count(m)
-	self.disk.raft, self.disk.keeper = self.raft, keeper
-	*self = machine{disk: self.disk, raft: self.raft, phase: parted}
-	return true
-}
-
-func (w *world) resume(m int, rebooted bool) bool {
-	if w.machines[m].phase != parted {
-		return false
-	}
-	w.start(m, rebooted)
-	return true
 }
 
 func (w *world) takeImage() bool {

@@ -35,10 +35,6 @@ func actions() []action {
 			add(func(w *world) bool { return w.restart(false, m) }, "%s's process restarts", name)
 			add(func(w *world) bool { return w.join(m) }, "%s joins Raft", name)
 			add(func(w *world) bool { return w.giveUp(m) }, "%s drops its guard", name)
-			add(func(w *world) bool { return w.part(m, B) }, "%s stops cleanly, and names B", name)
-			add(func(w *world) bool { return w.part(m, C) }, "%s stops cleanly, and names C", name)
-			add(func(w *world) bool { return w.resume(m, false) }, "%s starts again", name)
-			add(func(w *world) bool { return w.resume(m, true) }, "%s starts again after a reboot", name)
 		}
 		for to, other := range names {
 			if replicaID(to) == replicaID(m) {
@@ -97,11 +93,8 @@ func (w *world) normalise() {
 		if self.phase >= follower && w.enough(m, self.disk.raft.log.rank()) {
 			self.disk.doubted = false
 		}
-		if !self.disk.doubted && self.phase >= follower {
-			self.disk.keeper = Nobody
-		}
 		if !self.disk.doubted {
-			self.answers, self.keeper = [2]uint8{}, Nobody
+			self.answers = [2]uint8{}
 		}
 		if w.powerCuts == w.PowerCuts {
 			self.disk.witness = mark{}
@@ -124,7 +117,6 @@ func (s state) mirrored() state {
 	for m := range s.machines {
 		self := &s.machines[m]
 		self.answers[0], self.answers[1] = self.answers[1], self.answers[0]
-		self.keeper, self.disk.keeper = otherReplica[self.keeper], otherReplica[self.disk.keeper]
 		for _, r := range []*raft{&self.raft, &self.disk.raft} {
 			rename(&r.log.entries)
 			r.vote = otherReplica[r.vote]

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -83,9 +82,7 @@ func (w *world) pause(m *machine, frozen bool) heal {
 }
 
 // handOver stops a host as SIGTERM does.
-func (w *world) handOver(m *machine) heal { return w.shutDown(m, false) }
-
-func (w *world) shutDown(m *machine, reboots bool) heal {
+func (w *world) handOver(m *machine) heal {
 	p, on := m.process, func() {}
 	if p == nil {
 		return on
@@ -102,16 +99,11 @@ func (w *world) shutDown(m *machine, reboots bool) heal {
 			p.After(10*ms, exit)
 			return
 		}
-		stop := sync.OnceFunc(func() {
-			p.edges.Stop()
-			p.member.Stop()
-			m.stop(reboots)
-			w.after(0, m.start)
-			w.review()
-		})
-		p.After(500*ms, stop)
-		p.member.Part(func() { p.Post(stop) })
-		m.rebooted = m.rebooted || p.member.Status().Rebooted // its disk names a keeper
+		p.edges.Stop()
+		p.member.Stop()
+		m.stop(false)
+		w.after(0, m.start)
+		w.review()
 	}
 	m.down++
 	p.do(func() { p.edges.Drain(func() { p.Post(leave) }) })

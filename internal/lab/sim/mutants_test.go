@@ -49,8 +49,6 @@ var mutants = []struct {
 		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},
 		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
 	}},
-	{"a keeper is not asked", "image-of-a-clean-stop", []edit{{"replica/replica.go", " || r.meta.keeper != 0)", ")"}}},
-	{"a keeper clears every start", "image-of-a-clean-stop", []edit{{"replica/replica.go", "if r.meta.reboot != r.Storage.Reboot {", "if false {"}}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -15,8 +14,6 @@ var rebootStories = []story{
 	{"dark-in-swap", 3, 3, func(w *world) { w.darkInSwap(false) }},
 	{"dark-in-busy-swap", 3, 3, func(w *world) { w.darkInSwap(true) }},
 	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
-	{"clean-reboot-while-asleep", 3, 3, (*world).cleanRebootWhileAsleep},
-	{"image-of-a-clean-stop", 3, 3, (*world).imageOfACleanStop},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
 	{"trusted-reboots", 0, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
@@ -55,69 +52,6 @@ func (w *world) rebootWhileAsleep() {
 		w.requireRecovery()
 	}
 	wake()
-}
-
-// thirdSleeps has one of three holders away for long enough that the others name each other at a clean stop.
-func (w *world) thirdSleeps() (holders []*machine, wake heal) {
-	w.choose(ledger.Settings{})
-	holders = shuffled(&w.timeline, w.holders())
-	wake = w.kill(holders[2])
-	w.wait(history.RecoveryLimit + timing.SwapAfter)
-	return holders, wake
-}
-
-// awaitShutDown stops machines cleanly, and returns once they are off.
-func (w *world) awaitShutDown(reboots bool, machines ...*machine) (on heal) {
-	var ons []heal
-	for _, m := range machines {
-		ons = append(ons, w.shutDown(m, reboots))
-		w.await("the stop", settleLimit, func() bool { return !m.running() })
-	}
-	return all(ons...)
-}
-
-// cleanRebootWhileAsleep is rebootWhileAsleep under the default rule, for which the stops must be clean.
-func (w *world) cleanRebootWhileAsleep() {
-	holders, wake := w.thirdSleeps()
-	for range 2 {
-		w.flurry()
-		on := w.awaitShutDown(true, holders[:1+w.random.IntN(2)]...)
-		w.linger()
-		on()
-		w.await("both disks to count", history.RecoveryLimit, func() bool {
-			return !slices.ContainsFunc(holders[:2], func(m *machine) bool { return !m.running() || m.rebooted })
-		})
-		w.review()
-		w.requireRecovery()
-	}
-	wake()
-}
-
-// imageOfACleanStop takes an image at a clean stop, or just after the next start. The original then saves values with the
-// third holder alone, and the image meets the keeper alone.
-func (w *world) imageOfACleanStop() {
-	holders, wake := w.thirdSleeps()
-	m, keeper, third := holders[0], holders[1], holders[2]
-	on := w.awaitShutDown(w.oneIn(2), m)
-	w.takeBackups()
-	var back heal
-	if w.oneIn(2) {
-		back = w.split(keeper)
-		on()
-	} else {
-		mend := w.cutLink(m, keeper)
-		on()
-		w.wait(time.Second)
-		w.takeBackups()
-		mend()
-		w.watchFor(history.RecoveryLimit, func() bool { return !m.process.member.Status().Rebooted })
-		back = w.split(keeper)
-	}
-	wake()
-	w.wait(history.RecoveryLimit)
-	rejoin := w.split(third)
-	all(w.reimage(m), back)()
-	w.outlast(rejoin)
 }
 
 // imageFromTrustingDays starts an image that was taken while reboots were trusted, beside a holder that knows that
