@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"reflect"
 	"regexp"
 	"slices"
@@ -27,6 +26,7 @@ type Codec[T any] struct{ *mapping }
 //
 // A field is named by its json tag, or else by its name in snake case. An embedded struct is a field too, unless its
 // name is unexported and it has no tag: its fields then count as the outer one's. A struct with only hidden fields is refused.
+// The zero time.Time stays zero, also in JSON and text; expressions see it as the earliest time, in 1677.
 func CodecOf[T any]() (Codec[T], error) {
 	goType := reflect.TypeFor[T]()
 	if known, ok := mappings.Load(goType); ok {
@@ -66,9 +66,7 @@ type mapping struct {
 }
 
 var (
-	mappings sync.Map // reflect.Type to *mapping
-	// zeroTime stands for Go's zero time, which is earlier than any that a Value can hold.
-	zeroTime  = value.UnixNano(math.MinInt64)
+	mappings  sync.Map // reflect.Type to *mapping
 	wordStart = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 
 	namedTypes = map[reflect.Type]*Type{
@@ -204,7 +202,7 @@ func (m *mapping) encode(from reflect.Value) (Value, error) {
 func encodeTime(t time.Time) (Value, error) {
 	switch {
 	case t.IsZero():
-		return zeroTime, nil
+		return value.NoTime, nil
 	case !value.TimeFits(t):
 		return Value{}, fmt.Errorf("%v is outside the years 1678 to 2261", t)
 	}
@@ -235,7 +233,7 @@ func (m *mapping) decode(v Value, into reflect.Value) {
 	case value.KindBytes:
 		into.SetBytes(bytes.Clone(v.Bytes()))
 	case value.KindTime:
-		if !v.Equal(zeroTime) {
+		if !v.Equal(value.NoTime) {
 			into.Set(reflect.ValueOf(v.Time()))
 		}
 	case value.KindOptional:

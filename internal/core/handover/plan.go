@@ -21,6 +21,8 @@ type Part struct {
 	Version uint64  `json:"version,omitempty"`
 	// Owed is the number of an earlier picture, in which the component has primes that come first.
 	Owed int `json:"owed,omitempty"`
+	// Former is set, in an earlier picture, if the component has been rewired since.
+	Former *Former `json:"former,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
 	// Busy is set if values were queued for it, and Timed if it had timers.

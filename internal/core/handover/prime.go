@@ -57,7 +57,7 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 	}
 	primes := p.Plan[c].Primes
 	if picture := p.Plan[c].Owed; picture != 0 {
-		earlier := &Primer{Plan: p.Plan, Components: p.Components, Instances: p.Instances, picture: picture}
+		earlier := p.asPictured(picture, c)
 		owed := earlier.part(c).Primes
 		if err := earlier.give(ctx, c, owed, act); err != nil {
 			return err

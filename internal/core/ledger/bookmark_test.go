@@ -26,3 +26,16 @@ func TestABookmarkPassesFromTenureToTenure(t *testing.T) {
 		t.Fatalf("the bookmark is %q", got)
 	}
 }
+
+func TestADeployAsksBeforeItDiscardsACustomSourcesBookmark(t *testing.T) {
+	r, custom, edited := newRig(t), program(), program()
+	custom.Components[3].Needs = []string{"kind:sensor"}
+	edited.Components[3].Needs, edited.Components[3].State = custom.Components[3].Needs, "int"
+	r.must(Command{Deploy: &Deploy{Program: custom}})
+	r.replan()
+	r.must(Command{Bookmark: &Bookmark{Component: "sensor", Tenure: r.View.Tenures["sensor"].ID, Text: new("here")}})
+	result, rejection := r.command(Command{Deploy: &Deploy{Program: edited}})
+	if rejection == nil || len(result.Changes) != 1 || strings.Join(result.Changes[0].Discards, "") != "its bookmark" {
+		t.Fatalf("the deploy gave %v: %v", result.Changes, rejection)
+	}
+}

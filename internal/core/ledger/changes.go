@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -26,6 +27,10 @@ func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Chan
 			change.Discards = []string{state(old, edit.Type)}
 		}
 		if states[old] == None {
+			// A standard source's bookmark goes with its state, or only serves to report gaps.
+			if b.Accounts[old].Bookmark != "" && slices.Contains(before.Needs, "kind:"+before.Kind) && b.View.Mended() {
+				change.Discards = append(change.Discards, "its bookmark")
+			}
 			change.note(uint64(b.Accounts[old].Timers), "timers")
 		}
 		b.noteQueued(&change, old, edges)

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 const owedTotal = `variable "amount" { start = 5 };input "other" { type = int };map "passed" {; from = %s; to = value;};` +
@@ -31,11 +33,43 @@ func TestPresentValuesStayOwedThroughARewiringOfTheirReader(t *testing.T) {
 }
 
 func TestPresentValuesStayOwedThroughARewiringOnTheirWay(t *testing.T) {
+	for _, froms := range [][]string{{"[other, amount]"}, {"other"}, {"[amount, other]", "[other, amount]", "amount"}} {
+		o := owing(t, "passed")
+		for _, from := range froms {
+			o.put(fmt.Sprintf(owedTotal, from, "passed"))
+		}
+		o.put(`input "first" { type = int };` + fmt.Sprintf(owedTotal, froms[len(froms)-1], "passed"))
+		o.sleep("")
+		o.shows("out", "5 6")
+	}
+}
+
+func TestPresentValuesStayOwedThroughARewiringOfOneThatHasNotRunEither(t *testing.T) {
+	o := newOwner(t, `variable "amount" { start = 5 };input "other" { type = int }`)
+	for _, from := range []string{"amount", "[other, amount]", "[amount, other]"} {
+		o.running = o.checked(fmt.Sprintf(owedTotal, from, "passed"), false)
+		o.command(ledger.Command{Deploy: &ledger.Deploy{Program: o.running}})
+		o.config.Instances = program.Load(o.running, o.kinds)
+		o.place(1, 1, 0, 0, 1)
+		if from == "amount" {
+			o.tell("amount", "1")
+		}
+	}
+	o.sleep("")
+	o.shows("out", "5 6")
+}
+
+func TestPresentValuesStayOwedThroughARemovalOnTheirWay(t *testing.T) {
 	if known.Bug(t, "out has 5 1, not 5 6") {
 		return
 	}
-	o := owing(t, "passed")
-	o.put(fmt.Sprintf(owedTotal, "[other, amount]", "passed"))
+	const source = `variable "amount" { start = 5 };map "near" {; from = %s; to = value;};%s` +
+		`fold "total" {; from = near; start = 0; next = state + value;};output "out" { from = total }`
+	o := newOwner(t, `variable "amount" { start = 5 }`)
+	o.sleep("total")
+	o.put(fmt.Sprintf(source, "far", `map "far" {; from = amount; to = value;};`))
+	o.tell("amount", "1")
+	o.put(fmt.Sprintf(source, "amount", ""))
 	o.sleep("")
 	o.shows("out", "5 6")
 }

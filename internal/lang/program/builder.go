@@ -259,4 +259,7 @@ func (b *builder) Effect(effect component.Effect, spec component.EffectSpec) {
 	b.instance.Effect, b.d.Repeatable = effect, spec.Repeatable
 }
 
+// DeployedActions lets a standard effect keep the type of actions that its program was deployed with. It is empty in a check.
+func (b *builder) DeployedActions() string { return b.d.deployedOutbox }
+
 func (b *builder) Retain(count uint64, age time.Duration) { b.d.KeepCount, b.d.KeepFor = count, age }

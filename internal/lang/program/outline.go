@@ -61,6 +61,8 @@ type declaration struct {
 	layout      string // what State is the digest of
 	// feedback is set if the links are not followed while building, because they may form a loop.
 	feedback bool
+	// deployedOutbox is set as a host loads the component.
+	deployedOutbox string
 }
 
 func (d *declaration) addPort(port shape.Port) {

@@ -176,6 +176,7 @@ func (o *outline) rebuild(d *declaration, deployed shape.Component) error {
 		return fmt.Errorf("kind %q is a custom one on this host, and the program was not deployed with it as such", d.Kind)
 	}
 	fresh := d.again()
+	fresh.deployedOutbox = deployed.Outbox
 	if mistake := expr.Catch(func() { o.build(fresh) }); mistake != nil {
 		return errors.New(mistake.Error())
 	}

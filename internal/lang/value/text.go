@@ -33,7 +33,9 @@ func (t *Type) ParseText(text string) (Value, error) {
 		if err != nil {
 			return Value{}, fmt.Errorf(`expected a time such as "2026-03-02T07:15:00Z", found %.40q`, text)
 		}
-		if !TimeFits(at) {
+		if at.IsZero() {
+			return NoTime, nil
+		} else if !TimeFits(at) {
 			return Value{}, fmt.Errorf("%.40q is outside the years 1678 to 2261", text)
 		}
 		return Time(at), nil

@@ -87,7 +87,11 @@ func (p *printer) value(t *Type) {
 	case KindBool:
 		p.out = strconv.AppendBool(p.out, p.in.below(2) == 1)
 	case KindTime:
-		p.out = time.Unix(0, p.in.varint()).UTC().AppendFormat(p.out, `"`+time.RFC3339Nano+`"`)
+		var at time.Time
+		if v := UnixNano(p.in.varint()); v.word != NoTime.word {
+			at = v.Time()
+		}
+		p.out = at.AppendFormat(p.out, `"`+time.RFC3339Nano+`"`)
 	case KindDuration:
 		p.out = append(append(append(p.out, '"'), time.Duration(p.in.varint()).String()...), '"')
 	case KindEnum:

@@ -111,6 +111,9 @@ func UnixNano(nanos int64) Value {
 	return Value{head: head(KindTime) | 8<<sizeShift, word: uint64(nanos)}
 }
 
+// NoTime is the earliest time. It stands for Go's zero time, and is written as that is.
+var NoTime = UnixNano(math.MinInt64)
+
 // TimeFits reports whether a Value can hold t: the years 1678 to 2261 fit.
 func TimeFits(t time.Time) bool { return time.Unix(0, t.UnixNano()).Equal(t) }
 

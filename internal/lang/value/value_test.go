@@ -138,7 +138,7 @@ func TestJSON(t *testing.T) {
 		{"int", "1\r2\r", `invalid JSON: text follows the value (it holds a bare CR; end lines with LF or CRLF)`},
 		{"float", `NaN`, `invalid JSON: unexpected byte 78 'N' at 0`},
 		{"string", `open`, `invalid JSON: unexpected byte 111 'o' at 0 (text needs double quotes; in a shell, write '"text"')`},
-		{"time", `"0001-01-01T00:00:00Z"`, `"0001-01-01T00:00:00Z" is outside the years 1678 to 2261`},
+		{"time", `"0001-01-02T00:00:00Z"`, `"0001-01-02T00:00:00Z" is outside the years 1678 to 2261`},
 	} {
 		of := mustType(t, c.of)
 		v, err := of.ParseJSON([]byte(c.text))

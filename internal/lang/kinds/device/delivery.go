@@ -81,7 +81,15 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 
 // beginSession follows a new start of packet numbers, so that none of the old ones match.
 func beginSession(ctx component.Context) {
+	stepBack(ctx)
+	ctx.Delete("steps back")
+}
+
+// stepBack follows a broker that gives out some numbers again. Only the receipts of what it has repeated
+// still match, since its copy has those messages until it next saves.
+func stepBack(ctx component.Context) {
 	ctx.Store("session", value.Int(load(ctx, "session")+1))
+	ctx.Store("steps back", value.Int(load(ctx, "steps back")+1))
 	ctx.Delete("last")
 	ctx.Delete("rewound")
 	ctx.Delete("started")
@@ -121,11 +129,20 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 	receipt, count, waited, whole := load(ctx, key(packet)), load(ctx, "count"), load(ctx, "waited"), print()
 	same, age := (receipt^whole)&^(waitedBit|arrivals) == 0, (count-receipt)&arrivals
 	// The twin of a lap ago would follow on from the last number.
-	last := int(load(ctx, "last")) & packetNumbers
-	leaps := last != 0 && gapAfter(last, packet) > recentPackets
+	before := int(load(ctx, "last"))
+	last := before & packetNumbers
+	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= before>>packetBits
+	repeated := func() int64 {
+		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, orZero(m.Topic))
+		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
+	}
+	same = same || receipt != 0 && !follows && receipt == repeated()
 	switch {
 	// Format 2 kept whole fingerprints, under fewer keys.
 	case orZero(m.Duplicate) && (same && age < recentPackets || load(ctx, key(packet%recentPackets)) == whole):
+		if same {
+			ctx.Store(key(packet), value.Int(repeated()))
+		}
 		return false // a host saved it, and did not live to acknowledge it
 	case same && !version && (receipt&waited != 0 && (age < rewoundPackets || leaps) || orZero(m.Duplicate) && leaps):
 		// It was queued or under way when the broker last saved that, and the broker has crashed since.
@@ -133,9 +150,10 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 			s.reportLoss(ctx, wentBack)
 			ctx.Store("rewound", value.Int(1))
 		}
+		ctx.Store(key(packet), value.Int(repeated()))
 		return false
 	case load(ctx, "rewound") != 0:
-		beginSession(ctx)
+		stepBack(ctx)
 	}
 	if load(ctx, "numbered") != 0 {
 		s.checkNumber(ctx, m)
@@ -175,7 +193,8 @@ func (s *subscriber) checkNumber(ctx component.Context, m message) {
 	case packet == 1 && version:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
 	case back:
-		s.loseSession(ctx, fmt.Sprintf("%s, or dropped at least %d messages", wentBack, lost))
+		s.reportLoss(ctx, fmt.Sprintf("%s, or dropped at least %d messages", wentBack, lost))
+		stepBack(ctx)
 	default:
 		count := fmt.Sprintf("at least %d messages are lost", lost)
 		if s.overlapping {

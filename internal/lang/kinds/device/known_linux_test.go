@@ -60,15 +60,14 @@ func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	equal(t, s.emitted, "219")
 }
 
-func TestAWaitingPublicationIsCarriedOutByOneProgram(t *testing.T) {
+func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
 	t.Parallel()
-	broker := testbroker.Start(t)
-	if known.Bug(t, `got ["old on"]`) {
+	if known.Bug(t, `got ["old on\n"]`) {
 		return
 	}
-	published := broker.Subscribe("#")
-	r := waits(t, "on", `mqtt_out "it" { ; from = in ; broker = "mqtt://old.example" ; topic = "old" ; }`,
-		`mqtt_out "it" { ; from = in ; broker = "`+broker.URL+`" ; topic = "new" ; }`)
+	r := waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
 	must(t, r.carryOut())
-	equal(t, []string{receive(t, published)}, "new on")
+	text, err := os.ReadFile(filepath.Join(r.folder, "new"))
+	must(t, err)
+	equal(t, []string{string(text)}, "new on\n")
 }

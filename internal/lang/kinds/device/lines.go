@@ -11,6 +11,8 @@ type lines struct {
 	// headless is set during a line whose start was missed.
 	headless bool
 	line     []byte
+	// ended is set once the first line is over.
+	ended bool
 }
 
 func (l *lines) Write(data []byte) (int, error) {
@@ -35,12 +37,12 @@ func (l *lines) end() {
 	if line := bytes.TrimSuffix(l.line, []byte("\r")); !l.headless && len(bytes.TrimSpace(line)) > 0 {
 		l.take(line)
 	}
-	l.line, l.headless = l.line[:0], false
+	l.line, l.headless, l.ended = l.line[:0], false, true
 }
 
 // breakOff drops the line so far, whose end will never come, and reports whether there was one.
 func (l *lines) breakOff() bool {
 	begun := len(bytes.TrimSpace(l.line)) > 0
-	l.line = l.line[:0]
+	l.line, l.ended = l.line[:0], true
 	return begun
 }

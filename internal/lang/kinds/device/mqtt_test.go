@@ -458,3 +458,13 @@ func TestTheOutputsOfOneBodyShareAConnection(t *testing.T) {
 		t.Fatalf("two Bodies made %d connections", count)
 	}
 }
+
+func TestAWaitingPublicationIsCarriedOutByOneProgram(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	published := broker.Subscribe("#")
+	r := waits(t, "on", `mqtt_out "it" { ; from = in ; broker = "mqtt://old.example" ; topic = "old" ; }`,
+		`mqtt_out "it" { ; from = in ; broker = "`+broker.URL+`" ; topic = "new" ; }`)
+	must(t, r.carryOut())
+	equal(t, []string{receive(t, published)}, "new on")
+}

@@ -21,15 +21,28 @@ type publisher struct {
 }
 
 // publication is one message to publish.
-type publication struct{ Topic, Payload string }
+type publication struct {
+	Topic, Payload string
+	Request        *[]byte
+}
+
+func (p *publication) cause() **[]byte { return &p.Request }
+
+// barePublication is the order of a program that was deployed before format 3. The next deploy widens it.
+type barePublication struct{ Topic, Payload string }
+
+type barePublisher struct{ *publisher }
+
+func (p barePublisher) act(ctx context.Context, site component.Site, action component.Action, order barePublication) (*message, error) {
+	return p.publisher.act(ctx, site, action, publication{Topic: order.Topic, Payload: order.Payload})
+}
 
 func buildMQTTOut(b component.Builder) component.Processor {
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
 	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
 	oneOf(b, "topic")
 	topic, payload := text(b, "topic", from), text(b, "payload", from)
-	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
-	return (&effect[publication]{actor: p, repeatable: p.retain, parallel: parallel(b), prepare: func(now time.Time, v component.Value) (order publication, err error) {
+	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
 		}
@@ -38,7 +51,18 @@ func buildMQTTOut(b component.Builder) component.Processor {
 		}
 		order.Payload, err = payload(now, v)
 		return order, err
-	}}).declare(b)
+	}
+	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
+	repeatable := p.retain
+	if loaded, ok := b.(interface{ DeployedActions() string }); ok && loaded.DeployedActions() == codec[barePublication]().Type().String() {
+		return (&effect[barePublication]{actor: barePublisher{p}, repeatable: repeatable, parallel: parallel(b), prepare: prepare}).declare(b)
+	}
+	e := &effect[publication]{actor: p, repeatable: repeatable, parallel: parallel(b), from: from, frame: frameOf(p.url.String(), fmt.Sprint(p.retain))}
+	e.prepare = func(now time.Time, v component.Value) (publication, error) {
+		order, err := prepare(now, v)
+		return publication{Topic: order.Topic, Payload: order.Payload}, err
+	}
+	return e.declare(b)
 }
 
 // dial connects, and refuses a broker on which a denied publish would count as done.

@@ -62,10 +62,9 @@ type sensor struct {
 
 func (s *sensor) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
 	if s.every == 0 {
-		if marks, ok := site.(component.Bookmarks); ok {
-			go reportGap(ctx, marks) // listening does not wait for the Body
-		}
-		return s.stream(ctx, site, func(m message) { offer(m.value(), nil) })
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		return s.stream(ctx, site, rejoin(ctx, site, func(m message) { offer(m.value(), nil) }).take)
 	}
 	worked := false
 	return repeat(ctx, s.every, func() error {
@@ -87,17 +86,6 @@ func (s *sensor) Run(ctx context.Context, site component.Site, offer func(compon
 		}
 		return component.Failed(err)
 	})
-}
-
-const mayMissUnheard = "it was not listening for a while, as in a move, an edit or a loss of the majority"
-
-// reportGap lists the time before each run but the first as a possible loss. It fails only if the run is over, and the next then reports.
-func reportGap(ctx context.Context, marks component.Bookmarks) {
-	if mark, err := marks.Bookmark(ctx); err == nil && mark == "" {
-		_ = marks.SetBookmark(ctx, "listened")
-	} else if err == nil {
-		_ = marks.MayHaveMissed(ctx, mayMissUnheard)
-	}
 }
 
 func (s *sensor) Release(site component.Site) {

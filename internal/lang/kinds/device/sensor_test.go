@@ -149,6 +149,31 @@ func TestAPipesWriterOutlivesAPauseOfItsSensor(t *testing.T) {
 	r.eventually("the gap is reported", func() bool { return r.mayHaveMissed("not listening") })
 }
 
+func TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ first, mark, second string }{{"1013\n", "listened", "13"}, {"1013\n10", "parts", "error"}} {
+		r := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+		path := filepath.Join(r.folder, "pipe")
+		must(t, r.SetBookmark(t.Context(), ""))
+		// A new pipe with a writer at it stands for the old one, as a new process finds it.
+		run := func(text string, lines int, mark string) {
+			must(t, syscall.Mkfifo(path+".new", 0o600))
+			pipe, err := os.OpenFile(path+".new", os.O_RDWR, 0)
+			must(t, err)
+			defer pipe.Close()
+			must(t, os.Rename(path+".new", path))
+			_, _ = pipe.WriteString(text)
+			s := r.start()
+			s.save(lines)
+			r.eventually("the run is noted", func() bool { saved, _ := r.Bookmark(t.Context()); return strings.Contains(saved, mark) })
+			s.stop()
+		}
+		run(c.first, 1, c.mark)
+		run("13\n1014\n", 2, c.mark)
+		equal(t, r.emitted, "1013", c.second, "1014")
+	}
+}
+
 func TestAWritersHalfLineIsNotJoinedToTheNext(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,6 +140,37 @@ func TestABrokerThatCrashesBackRepeatsNothing(t *testing.T) {
 	s.start().saveUntil("6")
 	mentions(t, errors.New(s.emitted[6]), "older copy")
 	equal(t, slices.Delete(s.emitted, 6, 7), numbers(0, 6)...)
+}
+
+func TestABrokerThatCrashesBackTwiceRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Publish("a", "1", false)
+	broker.Publish("a", "2", true)
+	broker.Save()
+	for _, last := range []string{"2", "3", "4", "5"} {
+		if last != "2" {
+			broker.Restart()
+			broker.Publish("a", last, true)
+		}
+		s = s.start()
+		s.saveUntil(last)
+		s.stop()
+	}
+	equal(t, slices.DeleteFunc(s.emitted, func(text string) bool { return strings.Contains(text, "older copy") }), numbers(0, 5)...)
+}
+
+func TestOneHangUpDoesNotMakeABrokerOld(t *testing.T) {
+	t.Parallel()
+	var hungUp atomic.Bool
+	url := relay(t, testbroker.Start(t), func(to io.Writer, from io.Reader) {
+		if hungUp.Swap(true) {
+			_, _ = io.Copy(to, from)
+		}
+	})
+	must(t, newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; }`, url).probe())
 }
 
 func TestABrokerThatCrashesBackBringsNoFilterBack(t *testing.T) {

@@ -38,7 +38,9 @@ type listener struct {
 	bytes int
 	// skipping is set from a line that did not fit until the queue is taken.
 	skipping bool
-	news     chan struct{}
+	// warned is set once it has been told that lines come in parts.
+	warned bool
+	news   chan struct{}
 }
 
 var taps struct {
@@ -158,6 +160,16 @@ func (t *tap) deliver(m message) {
 	}
 }
 
+// warn says that the process would take the start of a line with it, if it ended now.
+func (t *tap) warn() {
+	for _, l := range t.listeners {
+		if !l.warned {
+			l.queue, l.warned = append(l.queue, notice(linesComeInParts)), true
+			l.notify()
+		}
+	}
+}
+
 func (t *tap) wanted() bool {
 	return slices.ContainsFunc(t.listeners, func(l *listener) bool { return t.port || l.bytes < listenerBytes })
 }
@@ -173,7 +185,13 @@ func (t *tap) read() error {
 		return err
 	}
 	_ = t.file.SetReadDeadline(time.Time{})
-	output := &lines{ends: "\n", headless: len(first) > 0, take: func(line []byte) { t.deliver(newMessage(line)) }}
+	output := &lines{ends: "\n", headless: len(first) > 0}
+	output.take = func(line []byte) {
+		if t.isPipe() && !output.ended {
+			t.deliver(notice(writerWasThere))
+		}
+		t.deliver(newMessage(line))
+	}
 	if port {
 		output.ends = "\r\n"
 	}
@@ -192,7 +210,9 @@ func (t *tap) read() error {
 		first = nil
 		switch n, err := unix.Read(int(fd), data); {
 		case n > 0:
-			_, _ = output.Write(data[:n])
+			if _, _ = output.Write(data[:n]); t.isPipe() && len(output.line) > 0 {
+				t.warn()
+			}
 		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, unix.EAGAIN):
 			return false

@@ -9,6 +9,7 @@ package mqtt
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +79,15 @@ type Client struct {
 // Connect dials a broker, and dials again for version 3.1.1 if it does not take 5.
 func Connect(ctx context.Context, o Options) (*Client, error) {
 	if !o.Old {
-		if c, err := connect(ctx, o, version5); !errors.Is(err, errVersion) {
+		c, err := connect(ctx, o, version5)
+		// Some old brokers only hang up, and so does any that is restarting. It counts once the broker is seen to be up.
+		if errors.Is(err, errHungUp) {
+			if err := awake(ctx, o); err != nil {
+				return nil, err
+			}
+			c, err = connect(ctx, o, version5)
+		}
+		if !errors.Is(err, errVersion) && !errors.Is(err, errHungUp) {
 			return c, err
 		}
 	}
@@ -89,7 +98,21 @@ func Connect(ctx context.Context, o Options) (*Client, error) {
 	return c, err
 }
 
-var errVersion = errors.New("the broker did not accept this version of MQTT")
+var (
+	errVersion = errors.New("the broker did not accept this version of MQTT")
+	errHungUp  = errors.New("the broker hung up without an answer")
+)
+
+// awake returns nil if a broker answers in version 3.1.1, though it be with a refusal. It touches no session.
+func awake(ctx context.Context, o Options) error {
+	c, err := connect(ctx, Options{Dial: o.Dial, ID: "bodyline" + rand.Text()[:15], Username: o.Username, Password: o.Password}, version311)
+	if err == nil {
+		c.Close()
+	} else if _, refused := errors.AsType[Refusal](err); !refused && !errors.Is(err, errVersion) {
+		return err
+	}
+	return nil
+}
 
 func connect(ctx context.Context, o Options, d dialect) (*Client, error) {
 	conn, err := o.Dial(ctx)
@@ -131,11 +154,17 @@ func (c *Client) greet() (*packets.Connack, error) {
 	if err := c.write(hello); err != nil {
 		return nil, err
 	}
-	answer, err := c.read()
+	var answer *packets.ControlPacket
+	failure := errHungUp
+	_, err := c.reader.Peek(1)
+	if err == nil {
+		failure = errVersion // an old broker answers in its own form
+		answer, err = c.read()
+	}
 	if timeout := net.Error(nil); errors.As(err, &timeout) && timeout.Timeout() {
 		return nil, errSilent
 	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", errVersion, err) // an old broker hangs up, or answers in its own form
+		return nil, fmt.Errorf("%w: %w", failure, err)
 	}
 	accepted, ok := answer.Content.(*packets.Connack)
 	switch {
