@@ -50,11 +50,7 @@ func (p Plan) Owes(c int, version uint64, input int) bool {
 
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
-	for _, name := range p.Plan[c].Untimed {
-		if _, set := ctx.Timer(name); !set {
-			ctx.SetTimer(name, ctx.Now().Add(p.Plan[c].Holding.For))
-		}
-	}
+	p.startTimers(ctx, c)
 	primes := p.Plan[c].Primes
 	if picture := p.Plan[c].Owed; picture != 0 {
 		earlier := p.asPictured(picture, c)

@@ -121,7 +121,7 @@ func (l *Ledger) noteUntimed(k *carry, plan, unprimed handover.Plan) {
 		if holding == nil && unprimed[old] != nil {
 			holding = unprimed[old].Holding
 		}
-		if old == None || holding == nil || holding.For == 0 || room <= 0 {
+		if old == None || !holding.Waits() || room <= 0 {
 			continue
 		}
 		if plan[c] == nil {

@@ -34,3 +34,19 @@ func TestAWindowThatIsGivenASpanTimesWhatItHolds(t *testing.T) {
 		})
 	}
 }
+
+func TestAScriptThatIsGivenADeadlineTimesItsState(t *testing.T) {
+	script := func(attributes string) string {
+		return `input "in" { type = int }; script "it" {; from = in; key = value; state = { n = int, until = optional(time) }; start = { n = 0, until = null };
+			next = { n = value, until = value > 0 ? now + "1m" * value : null }; send = state.until == null && previous.n > 0 ? [previous.n] : [];` +
+			attributes + `;}; output "out" { from = it }`
+	}
+	o := newOwner(t, script(""))
+	o.tell("in", "3", "0", "1", "2")
+	o.now += int64(90 * time.Second)
+	o.put(script("deadline = state.until; timeout = { n = 0, until = null }"))
+	o.shows("out", "1")
+	o.now += int64(time.Hour)
+	o.runUntil(o.now)
+	o.shows("out", "1 2 3")
+}

@@ -41,12 +41,17 @@ type StateEdit struct {
 	Note string `json:"note,omitempty"`
 }
 
-// Holding says that each key of state with this Prefix needs a timer, named by the rest of the key, unless For is 0.
+// Holding says that each key of state with this Prefix needs a timer, named by the rest of the key, if it Waits.
 // A component cannot list its keys, so a deploy starts the timers that are missing.
 type Holding struct {
 	Prefix string        `json:"prefix"`
 	For    time.Duration `json:"for,omitempty"`
+	// ByState is set in place of For if the processor is a handover.Timer.
+	ByState bool `json:"by_state,omitempty"`
 }
+
+// Waits reports whether any key needs a timer.
+func (h *Holding) Waits() bool { return h != nil && (h.For > 0 || h.ByState) }
 
 // Lineage is what the deploys since an earlier program have done to its components.
 type Lineage struct {

@@ -89,6 +89,7 @@ func buildFold(b component.Builder) component.Processor {
 // script is a state machine: a fold that can also change when time passes, and emit any number
 // of values for each change.
 type script struct {
+	timed
 	accumulator
 	send *component.Expr
 	// deadline and timeout are both nil or both set.
@@ -116,7 +117,19 @@ func buildScript(b component.Builder) component.Processor {
 		b.Fail("send", "send is a list of the values to emit, such as [state] or [], not %s", s.send.Type())
 	}
 	b.Port("", s.send.Type().Elem())
-	return byKeyTimed(b, in.Type, s.take, s.expire)
+	s.timed = byKeyTimed(b, in.Type, s.take, s.expire)
+	return s
+}
+
+// HasDeadline lets a deploy that adds one have Time called for the keys that there are.
+func (s *script) HasDeadline() bool { return s.deadline != nil }
+
+// Time sets the timer that a key's state calls for.
+func (s *script) Time(ctx component.Context, key string) error {
+	if state, found := ctx.Load(key); found {
+		return s.moveTimer(ctx, key, state)
+	}
+	return nil
 }
 
 func (s *script) take(ctx component.Context, key string, v component.Value) error {
@@ -156,6 +169,10 @@ func (s *script) announce(ctx component.Context, key string, v, state, previous 
 	for _, item := range sent.Items() {
 		ctx.Emit(0, item)
 	}
+	return s.moveTimer(ctx, key, state)
+}
+
+func (s *script) moveTimer(ctx component.Context, key string, state component.Value) error {
 	if s.deadline == nil {
 		return nil
 	}

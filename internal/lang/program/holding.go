@@ -17,6 +17,8 @@ func holdingOf(processor component.Processor) *shape.Holding {
 	}:
 		prefix, span := p.Holds()
 		return &shape.Holding{Prefix: prefix, For: span}
+	case interface{ HasDeadline() bool }:
+		return &shape.Holding{ByState: p.HasDeadline()}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
@@ -58,6 +59,13 @@ func (s *stated) Begin(ctx component.Context) error {
 func (s *stated) Wake(ctx component.Context, name string, due time.Time) error {
 	if waker, ok := s.inner.(component.Waker); ok {
 		return waker.Wake(statedContext{ctx, s}, name, due)
+	}
+	return nil
+}
+
+func (s *stated) Time(ctx component.Context, key string) error {
+	if timer, ok := s.inner.(handover.Timer); ok {
+		return timer.Time(ctx, key)
 	}
 	return nil
 }

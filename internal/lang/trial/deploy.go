@@ -77,7 +77,7 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 		if part := primer.Plan[at.component]; part != nil && p.Components[at.component].Presents {
 			part.Add(at.name, append(handover.Mark(nil, 0), m.state[at]...))
 		}
-		if holding := edit.Of(p.Components[at.component].Name).Holding; holding != nil && holding.For > 0 {
+		if holding := edit.Of(p.Components[at.component].Name).Holding; holding.Waits() {
 			part := cmp.Or(primer.Plan[at.component], new(handover.Part))
 			part.Holding, primer.Plan[at.component] = holding, part
 			part.Hold(at.name)
