@@ -66,7 +66,7 @@ func (l *Leader) objection(by *msg.Caller, command *ledger.Command) *msg.Error {
 		return msg.Denial()
 	}
 	if command.Deploy != nil {
-		if err := l.saved.CheckWidening(command.Deploy); err != nil {
+		if err := l.speculative.CheckWidening(command.Deploy); err != nil {
 			return &msg.Error{Code: msg.Rejected, Reason: err.Error()}
 		}
 	}

@@ -22,6 +22,7 @@ type Speculative struct {
 	term    uint64
 	tidied  uint64
 	unsaved tail
+	bulky   []bulkyChunk
 	// entryBytes have been applied at entryTime.
 	entryTime  int64
 	entryBytes int
@@ -79,6 +80,10 @@ func (t *Speculative) Tidy() {
 	invariant.Check(t.View.Height >= t.saved.View.Height, "the tip is not behind the saved history")
 	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
+	t.bulky = slices.DeleteFunc(t.bulky, func(c bulkyChunk) bool {
+		saved := &t.saved.Flows[c.stream]
+		return saved.ID == t.Flows[c.stream].ID && c.last <= saved.Head
+	})
 	t.unsaved.dropWhile(func(c *tailChunk) bool {
 		// Two unsaved deploys can leave the same program, with a stream that starts again from 1.
 		saved, ahead := &t.saved.Flows[c.stream], &t.Flows[c.stream]
@@ -88,7 +93,7 @@ func (t *Speculative) Tidy() {
 }
 
 func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
-	if t.Graph.IsOutbox(stream) {
+	if t.noteBulk(stream, &chunk); t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return
 	}
@@ -100,6 +105,10 @@ func (t *Speculative) reshape(_ []byte, kept []int, _ []folder) {
 	before := t.unsaved
 	t.unsaved, t.touched = tail{}, touched{}
 	moved := heirs(kept, len(before.newest)+slices.Max(kept)+1)
+	for i := range t.bulky {
+		t.bulky[i].stream = slices.Index(kept, t.bulky[i].stream)
+	}
+	t.bulky = slices.DeleteFunc(t.bulky, func(c bulkyChunk) bool { return c.stream == None })
 	before.dropWhile(func(c *tailChunk) bool {
 		if moved[c.stream] != None {
 			t.unsaved.add(moved[c.stream], c.Chunk)

@@ -36,37 +36,6 @@ func (l *Ledger) retype(stream int, to string) {
 	l.heard[stream] = l.widened(l.heard[stream], from, to)
 }
 
-// inlineBytes is more than any value has that is not named.
-const inlineBytes = 512 << 10
-
-// CheckWidening says why a deploy might make a waiting value too large to be carried, and so lose it.
-func (l *Ledger) CheckWidening(deploy *Deploy) error {
-	if deploy.Program == nil || l.editOf(deploy.Program).From != l.View.Program {
-		return nil
-	}
-	g, err := DecodeGraph(deploy.storedProgram())
-	if err != nil {
-		return nil //nolint:nilerr // its verdict says that
-	}
-	for stream, old := range l.carryTo(g, l.editOf(deploy.Program)).streams {
-		if old == None || l.Graph.Streams[old].Type == g.Streams[stream].Type || l.Backlog(old) == 0 {
-			continue
-		}
-		s, written, largest := &l.stocks[old], l.Graph.Streams[old].Type, min(l.plainBacklog(old), inlineBytes)
-		for _, n := range s.named {
-			largest = max(largest, int64(n.bytes))
-		}
-		if layout := layoutOf(s.Narrower, l.floor(old)+1); layout < len(s.Narrower) {
-			written = s.Narrower[layout].Type
-		}
-		if types, err := parseWidening([]string{written, g.Streams[stream].Type}); err == nil && types[1].MostWidened(types[0], largest) > maxEncodedBytes {
-			return fmt.Errorf("values that wait at %s might pass %d MiB in their new type, and be lost; deploy once they have been read",
-				l.Graph.Components[l.Graph.Streams[old].Owner].Name, maxEncodedBytes>>20)
-		}
-	}
-	return nil
-}
-
 // widened converts one value, which may be missing.
 func (l *Ledger) widened(data []byte, from, to string) []byte {
 	if len(data) == 0 || from == to {

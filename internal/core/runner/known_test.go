@@ -14,20 +14,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-// The world has no leader to refuse the deploy, so this is a value that came just before it.
-func TestAWaitingValueThatWidensPastAMessageIsKept(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "neither in the output nor in errors") {
-		return
-	}
-	source := `input "in" { type = list({ a = int, %s }) }; output "out" { from = in }`
-	w := startWorld(t, fmt.Sprintf(source, ""))
-	w.sendValues(records(450_000, 1))
-	w.edit(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", 80))))
-	if len(w.outbox("out")[0]) == 0 && len(w.failures()) == 0 {
-		t.Error("the value is neither in the output nor in errors")
-	}
-}
-
 func TestACallStaysWithinTheBodysMemory(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "with buffers of 13 MiB") {
 		return

@@ -102,13 +102,34 @@ func TestADeployThatMightWidenAValuePastAMessageIsRefused(t *testing.T) {
 	check := func(fields int) error {
 		next, err := program.Compile("it.hcl", []byte(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", fields)))), kinds.Builtin(), nil)
 		w.must(err)
-		return w.saved.CheckWidening(&ledger.Deploy{Program: next})
+		return w.speculative.CheckWidening(&ledger.Deploy{Program: next})
 	}
 	w.sendValues(records(10, 1))
 	w.must(check(80))
 	w.sendValues(records(450_000, 1))
 	if w.must(check(20)); check(80) == nil {
 		t.Error("80 more fields were let through")
+	}
+}
+
+func TestAWaitingValueThatWidensPastAMessageIsKept(t *testing.T) {
+	t.Parallel()
+	source := `input "in" { type = list({ a = int, %s }) }; output "out" { from = in }`
+	w := startWorld(t, fmt.Sprintf(source, ""))
+	next, err := program.Compile("it.hcl", []byte(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", 80)))), kinds.Builtin(), nil)
+	w.must(err)
+	deploy := &ledger.Deploy{Program: next}
+	w.send(w.config.Instances[0].Inbox.Append(nil, records(10, 1)))
+	w.must(w.speculative.CheckWidening(deploy))
+	// The deploy comes before the value is saved.
+	if w.send(w.config.Instances[0].Inbox.Append(nil, records(450_000, 1))); w.speculative.CheckWidening(deploy) == nil {
+		w.command(ledger.Command{Deploy: deploy})
+		w.config.Instances = program.Load(next, kinds.Builtin())
+		w.replan(1)
+	}
+	w.rest()
+	if out := w.outbox("out"); len(out) != 2 || len(out[1]) == 0 {
+		t.Errorf("the output has %d values, and lacks the large one", len(out))
 	}
 }
 

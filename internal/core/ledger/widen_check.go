@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+)
+
+// The leader refuses a deploy that might widen a value past what a message carries. It cannot read the
+// backlog for that, so it goes by the types and by the largest value that may wait.
+
+const (
+	// inlineBytes is more than any value has that is not named.
+	inlineBytes = 512 << 10
+	// An unsaved chunk is noted if it has over bulkyBytes.
+	bulkyBytes = 4 << 10
+)
+
+// bulkyChunk is one that has yet to be saved.
+type bulkyChunk struct {
+	stream, bytes int
+	last          uint64
+}
+
+func (t *Speculative) noteBulk(stream int, chunk *Chunk) {
+	bytes := len(chunk.Values)
+	if ref, named := blob.First(chunk.Values); named {
+		bytes = ref.Bytes()
+	}
+	if bytes > bulkyBytes {
+		t.bulky = append(t.bulky, bulkyChunk{stream, bytes, chunk.Last()})
+	}
+}
+
+// CheckWidening says why a deploy might lose a value that waits, whether it is saved, unsaved or in doubt.
+func (t *Speculative) CheckWidening(deploy *Deploy) error {
+	if deploy.Program == nil || t.editOf(deploy.Program).From != t.View.Program {
+		return nil
+	}
+	g, err := DecodeGraph(deploy.storedProgram())
+	if err != nil {
+		return nil //nolint:nilerr // its verdict says that
+	}
+	for stream, old := range t.carryTo(g, t.editOf(deploy.Program)).streams {
+		if old == None || t.Graph.Streams[old].Type == g.Streams[stream].Type {
+			continue
+		}
+		written, largest := t.largestWaiting(old)
+		if types, err := parseWidening([]string{written, g.Streams[stream].Type}); largest > 0 && err == nil && types[1].MostWidened(types[0], largest) > maxEncodedBytes {
+			return fmt.Errorf("values that wait at %s might pass %d MiB in their new type, and be lost; deploy once they have been read or settled",
+				t.Graph.Components[t.Graph.Streams[old].Owner].Name, maxEncodedBytes>>20)
+		}
+	}
+	return nil
+}
+
+// largestWaiting bounds the bytes of a stream's values, and gives the narrowest type that they may have.
+func (t *Speculative) largestWaiting(stream int) (written string, largest int64) {
+	written, flow, savedHead := t.Graph.Streams[stream].Type, &t.Flows[stream], uint64(0)
+	if saved := slices.IndexFunc(t.saved.Flows, func(f Flow) bool { return f.ID == flow.ID }); saved != None {
+		written, largest = t.saved.largestWaiting(saved)
+		savedHead = t.saved.Flows[saved].Head
+	}
+	if flow.Head > savedHead {
+		largest = max(largest, bulkyBytes)
+	}
+	for _, chunk := range t.bulky {
+		if chunk.stream == stream && chunk.last > savedHead {
+			largest = max(largest, int64(chunk.bytes))
+		}
+	}
+	return written, largest
+}
+
+func (l *Ledger) largestWaiting(stream int) (written string, largest int64) {
+	s, first := l.stock(stream), l.floor(stream)+1
+	if l.Backlog(stream) > 0 {
+		largest = min(l.plainBacklog(stream), inlineBytes)
+		for _, n := range s.named {
+			largest = max(largest, int64(n.bytes))
+		}
+	}
+	for seq, bytes := range s.Doubted {
+		first, largest = min(first, seq), max(largest, bytes)
+	}
+	if layout := layoutOf(s.Narrower, first); layout < len(s.Narrower) {
+		return s.Narrower[layout].Type, largest
+	}
+	return l.Graph.Streams[stream].Type, largest
+}
