@@ -9,5 +9,6 @@
 **Fix.** Where the present program needs more, such a value is numbered by its place in the stream as it is read.
 
 **What is left.** Values that had passed the fork before the deploy have no common numbering. That would take whole origins on every stream, and so in every chain. It was not built.
+`TestValuesPastAForkKeepTheirOrderWhenADeployMakesTheirPathsMeet` shows it, and is marked as expected to fail.
 
 **Test.** `TestValuesThatWaitedKeepTheirOrderWhenADeployMakesTheirPathsMeet`, which failed before.
