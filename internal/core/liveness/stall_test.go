@@ -61,7 +61,8 @@ func TestTheLastOfTwoWritesInOneInstantIsMissedIfItSticks(t *testing.T) {
 
 func TestAPeerThatComesBackOnlyToGoAgainIsNotWaitedForTwice(t *testing.T) {
 	// The peer has pledged an idle beat, on a link without datagrams. Nothing may be added to what a flawless one of those gets.
-	const once = timing.IdleBeat + timing.Margin + timing.ResendMargin + timing.DozeMargin
+	// That is IdleBeat, Margin, ResendMargin and DozeMargin, spelled out so that the limit does not grow with them.
+	const once = (1000 + 45 + 200 + 80) * ms
 	for back, most := range map[time.Duration]time.Duration{100 * ms: once, 2 * timing.SteadyTime: timing.MaxSilence} {
 		a, b, now := openPair()
 		for until := now + 1500*ms; now < until; now += 5 * ms {

@@ -12,7 +12,7 @@ import (
 // race detector, that their steps do not depend on how many goroutines take them.
 func TestWavesAtOnceMakeTheSameSteps(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, shape := range []workload.Shape{workload.Reference, workload.Merges} {
+	for _, shape := range []workload.Shape{workload.Reference, workload.Merges, workload.Wide, workload.FanIn} {
 		bodies, waves := manyAlone(t, shape, 2, 50)
 		spreads := 0
 		for i, wave := range waves[:30] {

@@ -201,7 +201,6 @@ func (w *world) stateStall() {
 	d.stateStalled, w.batchBytes = true, 4*bulkBytes
 	w.await("the state store to clog", 5*settleLimit, func() bool {
 		w.flood()
-		w.checker.Excuse() // the floods, not the stall, are what holds values up
 		w.wait(500 * ms)
 		return stalled.process.member.Status().Disks[id] == msg.DiskClogged
 	})
