@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -136,7 +137,11 @@ func TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt(t *testing.T) {
 	}
 }
 
-func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) {
+func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) { refusesBehind(t, false) }
+
+func TestASurvivorWhoseFolderWasCopiedCountsForRecover(t *testing.T) { refusesBehind(t, true) }
+
+func refusesBehind(t *testing.T, copied bool) {
 	t.Parallel()
 	all := []*device{newDevice(t, "a").found("storage")}
 	for _, name := range []string{"b", "c", "d", "e"} {
@@ -149,7 +154,13 @@ func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) {
 	e.send("in", "1")
 	e.await("the program", func(s bodyline.Status) bool { return len(s.Placement) == 2 })
 	e.do("backup", filepath.Join(t.TempDir(), "backup")) // which e makes from its own copy
-	killTogether(all[:3]...)
+	if killTogether(all[:3]...); copied {
+		e.host.stop()
+		moved := filepath.Join(t.TempDir(), "e")
+		must(t, exec.Command("cp", "-a", e.dir, moved).Run())
+		e.dir = moved
+		e.run()
+	}
 	d.run()
 	eventually(t, "d knows that it is behind", func() bool { return strings.Contains(d.do("status"), "has less than e") })
 	d.host.stop()

@@ -71,3 +71,16 @@ func TestWatchersLeaveRoomForWebhooks(t *testing.T) {
 	watcher.expect("GET /v1/watch/out", "", 429, `"busy"`)
 	hook.expect("GET /v1/hook/in?value=1", "", 200, "saved")
 }
+
+func TestAMemberWithoutAMajorityDoesNotJudgeAWebhookByItsOldProgram(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	hook := hookAt(laptop)
+	if status, content := hook.dial().ask("GET /v1/hook/in?value=1.5", "").answer(); status != 400 {
+		t.Errorf("a bad value was answered %d: %s", status, content)
+	}
+	pi.host.stop()
+	if status, content := hook.dial().ask("GET /v1/hook/in?value=1.5", "").answer(); status != 503 {
+		t.Errorf("a value that a deploy may have made good was answered %d: %s", status, content)
+	}
+}

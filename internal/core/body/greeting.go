@@ -103,6 +103,8 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	m.clock.Greet(&g)
 	if now.ReplicaID != 0 {
 		g.Chain, g.Last = m.local.Replica.Chain(), m.local.Replica.Last()
+	} else if r := m.local.Replica; r != nil && r.ReplicaID() != 0 {
+		g.Unused = r.Salvageable()
 	}
 	if saved := m.local.Saved(); saved != nil {
 		g.Height, g.Head, g.Applied = saved.View.Height, saved.View.Head, saved.Place()

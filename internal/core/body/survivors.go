@@ -1,6 +1,7 @@
 package body
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -15,11 +16,11 @@ func (m *Member) logEnds() map[string]replica.Position {
 	}
 	ends := map[string]replica.Position{}
 	for _, member := range m.View().Members {
-		if p := m.peers.ByKey(member.Key); p != nil && p.Present() && p.Greeting.Last.Index > 0 {
-			ends[member.Name] = p.Greeting.Last
+		if p := m.peers.ByKey(member.Key); p != nil && p.Present() && p.Greeting.Last.Index+p.Greeting.Unused.Index > 0 {
+			ends[member.Name] = cmp.Or(p.Greeting.Last, p.Greeting.Unused)
 		}
 		if r := m.local.Replica; member.ID == m.local.Self.Member && r != nil && r.ReplicaID() != 0 {
-			ends[member.Name] = r.Last()
+			ends[member.Name] = r.Salvageable()
 		}
 	}
 	return ends
@@ -33,7 +34,7 @@ func (m *Member) compareSurvivors() {
 	if m.local.Replica == nil {
 		return
 	}
-	own := m.local.Replica.Last()
+	own := m.local.Replica.Salvageable()
 	for name, end := range m.logEnds() {
 		if m.further[name].Before(end) && (own.Before(end) || name != m.View().NameOf(m.local.Self.Member) && m.custody.Lacking() > 0) {
 			further := map[string]replica.Position{}

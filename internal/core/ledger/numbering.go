@@ -18,6 +18,8 @@ type numbering struct {
 	Head   uint64 `json:"h"`
 	Acked  uint64 `json:"a,omitempty"`
 	Reused uint64 `json:"u,omitempty"`
+	// Inherited is set if that was before a recovery.
+	Inherited bool `json:"r,omitempty"`
 }
 
 // forgotten is the entry that stands for all names, once there have been too many.
@@ -51,7 +53,10 @@ func (b *Metadata) renumber(k *carry, flows []Flow) {
 		case k.streams[outbox] == None: // its reader is told of what was discarded
 			flow.Head = max(flow.Head, last.Head)
 			flow.Acked, flow.Dropped = last.Acked, flow.Head
-			flow.Reused = last.Reused
+			// The Body that this one was recovered from may have gone on to give the name other values.
+			if flow.Reused = last.Reused; !b.View.Ancestor.IsZero() && flow.Reused == 0 && (!known || last.Inherited) {
+				flow.Reused = flow.Head + 1
+			}
 		case flow.ID != last.Flow && flow.Acked < last.Head: // waiting values cannot change their numbers
 			flow.Reused = flow.Acked + 1
 		}
@@ -72,6 +77,11 @@ func (b *Metadata) renumber(k *carry, flows []Flow) {
 
 // distrustNumbers follows a recovery, since the old Body may have given out numbers past those that this one has.
 func (b *Metadata) distrustNumbers() {
+	b.Numberings = maps.Clone(b.Numberings)
+	for name, n := range b.Numberings {
+		n.Inherited = true
+		b.Numberings[name] = n
+	}
 	for stream := range b.Flows {
 		if flow := &b.Flows[stream]; b.expires(stream) && flow.Reused == 0 {
 			flow.Reused = flow.Head + 1

@@ -57,6 +57,15 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 			}
 			r.restart()
 		},
+		"recovery from when it had been removed": func(r *rig) {
+			r.fill("out", 2)
+			r.withOutputs("other")
+			if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+				t.Fatal(err)
+			}
+			r.restart()
+			r.withOutputs("out")
+		},
 		"rename": func(r *rig) {
 			r.fill("out", 20)
 			r.fill("other", 2)
@@ -118,5 +127,18 @@ func TestSpentNamesAndTroublesFollowARename(t *testing.T) {
 		if r.Failing[0].Component != names[1] {
 			t.Errorf("the failures of %s are listed as %v", names[1], r.Failing)
 		}
+	}
+}
+
+func TestANumberIsRefusedForAnOutputThatIsYoungerThanTheBackup(t *testing.T) {
+	r := newRig(t)
+	if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+		t.Fatal(err)
+	}
+	r.restart()
+	r.withOutputs("out")
+	r.fill("out", 25)
+	if _, rejection := r.resume("out", 20); rejection == nil || !strings.Contains(rejection.Reason, "resume after 0") {
+		t.Errorf("the old Body's number gave %v", rejection)
 	}
 }

@@ -144,6 +144,8 @@ type Greeting struct {
 	Chain     replica.Chain     `json:"chain,omitzero"`
 	Last      replica.Position  `json:"last,omitzero"`
 	Witnesses []replica.Witness `json:"witnesses,omitempty"`
+	// Unused is how far the sender's log goes, if it may not be used.
+	Unused replica.Position `json:"unused,omitzero"`
 
 	// Height and Head are those of the sender's own data, and View the height that it knows of.
 	Height uint64     `json:"height"`

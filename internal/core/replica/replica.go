@@ -9,6 +9,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,6 +74,8 @@ type Replica struct {
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
+	// unloaded is the end of a log that may not be used, but could be salvaged.
+	unloaded Position
 	// handing is set from the start of HandBack, and handedBack from its end.
 	handing, handedBack bool
 
@@ -101,6 +104,8 @@ func Open(config Config) (*Replica, error) {
 		if err := r.load(extents); err != nil {
 			return nil, err
 		}
+	} else if n := len(extents); n > 0 {
+		r.unloaded = Position{extents[n-1].Index, extents[n-1].Term}
 	}
 	r.meta.chain = r.meta.chain.then(r.Boot)
 	r.write(disk.Batch{}, nil)
@@ -207,6 +212,9 @@ func (r *Replica) Dissent() ledger.Dissent {
 // Replayed reports whether the ledger has applied all that an earlier boot may have.
 func (r *Replica) Replayed() bool { return r.ledger.Index >= min(r.loaded, r.log.last()) }
 
+// Salvageable is how far a recovery from this disk would go.
+func (r *Replica) Salvageable() Position { return cmp.Or(r.unloaded, r.Last()) }
+
 // Checkpointed is the index of the last checkpoint that is on disk.
 func (r *Replica) Checkpointed() uint64 { return r.checkpoint.Index }
 
@@ -231,7 +239,7 @@ func (r *Replica) Take(replicaID uint64) {
 	r.halt()
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
-	r.synced, r.checkpoint, r.copied = 0, Position{}, false
+	r.synced, r.checkpoint, r.unloaded, r.copied = 0, Position{}, Position{}, false
 	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
 	r.write(disk.Batch{Reset: true}, nil)

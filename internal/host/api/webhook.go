@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -118,15 +119,16 @@ func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
 		return o, withDoubt(context.Cause(ctx), false)
 	case o.N == 0:
 		return o, withDoubt(err, false)
-	case misfits(r, line):
+	case misfits(r, line, o.Reason):
 		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
 	default: // senders try again only after a 5xx
 		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
 }
 
-// misfits reports whether a value is known not to be of its input's type.
-func misfits(r *Request, text []byte) bool {
+// misfits reports whether a value was refused for not being of its input's type. Any other reason may
+// come from a member whose program is out of date.
+func misfits(r *Request, text []byte, reason string) bool {
 	program := r.Body.Program()
 	if program == nil {
 		return false
@@ -134,7 +136,7 @@ func misfits(r *Request, text []byte) bool {
 	for at, c := range program.Components {
 		if inbox := program.Instances[at].Inbox; c.Name == r.PathValue("input") && inbox != nil {
 			_, err := inbox.FromJSON(nil, text)
-			return err != nil
+			return err != nil && strings.Contains(reason, err.Error())
 		}
 	}
 	return false

@@ -296,7 +296,7 @@ func (f *effect) act() {
 	}
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
-		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
+		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, ancestor: f.edges.view.Ancestor, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.lease.expires))

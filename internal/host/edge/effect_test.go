@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -187,6 +188,21 @@ func TestAnActionThatTheAncestorMayHaveDoneIsNotRepeated(t *testing.T) {
 		t.Fatalf("it did %v, and acknowledged %+v", l.acted, w.acks)
 	}
 	equal(t, "values in doubt", w.acks[0].Unsure, []uint64{1})
+}
+
+func TestAValueKeepsItsTokenThroughARecovery(t *testing.T) {
+	var tokens []string
+	for _, recovered := range []bool{false, true} {
+		w, l := newLamp(t, true)
+		if recovered {
+			w.view.Ancestor, w.view.Body, w.view.Inherited = w.view.Body, ident.Body{99}, 100
+		}
+		w.hand(1)
+		w.place()
+		w.run(time.Second)
+		tokens = append(tokens, l.tokens...)
+	}
+	equal(t, "tokens", tokens, []string{tokens[0], tokens[0]})
 }
 
 func TestUncertainActionIsRepeatedOnlyIfRepeatable(t *testing.T) {

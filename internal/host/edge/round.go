@@ -42,6 +42,7 @@ type round struct {
 	current atomic.Pointer[underWay]
 	// inherited is the last epoch of the Body that this one was recovered from, or 0.
 	epoch, inherited uint64
+	ancestor         ident.Body
 	// doubtful is the last value that was handed before this Body's release.
 	doubtful uint64
 	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
@@ -206,7 +207,11 @@ func (r *round) lease() error {
 
 // token names a value for all time. Its time would not do for the epoch: stored chunks merge and share one.
 func (r *round) token(t task) string {
-	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", r.site.Body(), cmp.Or(r.Origin, r.shape.Name), t.first.Epoch, t.first.Seq)).String()[:32]
+	body := r.site.Body()
+	if r.inherited != 0 && t.first.Epoch <= r.inherited {
+		body = r.ancestor.String()
+	}
+	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", body, cmp.Or(r.Origin, r.shape.Name), t.first.Epoch, t.first.Seq)).String()[:32]
 }
 
 func (r *round) succeeded(t task, results []component.Value) outcome {
