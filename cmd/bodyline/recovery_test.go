@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // calling makes an effect that sends the name of what it reads as its Key.
@@ -187,4 +188,27 @@ func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
 	})
 	expect(t, 1, "lacks large values that b may have", "", "recover", "--yes", "--dir", a.dir)
 	a.do("recover", "--yes", "--without", "b")
+}
+
+func TestASurvivorThatJoinsTheRecoveredBodyIsHealthy(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "no majority") {
+		return
+	}
+	lost := newDevice(t, "lost").found("storage")
+	survivor := newDevice(t, "survivor").join(lost, "display")
+	lost.deploy(passOn(1))
+	file := filepath.Join(t.TempDir(), "backup")
+	lost.do("backup", file)
+	lost.kill()
+	survivor.await("the loss", func(s bodyline.Status) bool { return !s.Majority })
+	heir := newDevice(t, "heir")
+	heir.do("recover", file, "--offer", "storage", "--listen", heir.listen)
+	survivor.do("join", heir.run().invite(), "--name", "survivor")
+	for range 30 {
+		if attempt(t, "", "health", "--dir", survivor.dir).status == 0 {
+			return
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	survivor.do("health")
 }

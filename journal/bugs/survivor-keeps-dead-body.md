@@ -1,4 +1,4 @@
-# After a lost majority, the runbook left the other survivors in the dead Body
+# After a lost majority, the other survivors stay in the dead Body (open)
 
 **Found by** an independent tester (a model), on the operator's tools.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The runbook said to invite each other host, and not that it must join from a new folder.
 
-**Fix.** The runbook says so.
+**What was done.** The runbook says so.
 
 **What failed.** Letting `join` replace an ancestor, as `recover` does, was not built. A host of a living Body that joined a drill's would lose its replica.
 
 **Cost.** Secrets and folders must be set again on those hosts.
 
-**Test.** None in the project, since only the manual changed. The tester's control follows the new words.
+**Test.** `TestASurvivorThatJoinsTheRecoveredBodyIsHealthy` is an expected failure.
