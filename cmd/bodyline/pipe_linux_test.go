@@ -110,7 +110,7 @@ func TestACountedRecvIntoAPipeThatNobodyReadsTakesNothing(t *testing.T) {
 
 func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T) {
 	t.Parallel()
-	const sent, read = 20_000, 15_000
+	const sent, read = 160_000, 155_000
 	dir, _ := alone(t)
 	sendNumbers(t, dir, 1, sent)
 	recv, out := pipedRecv(t, dir, "--json", "--after", "0", "--count", fmt.Sprint(read))
@@ -119,6 +119,6 @@ func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T)
 	if got := fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["screen"].Unacknowledged; got > sent/2 {
 		t.Errorf("%d values still take room", got)
 	}
-	// The last hundreds were in a pipeline when its end was killed.
-	checkSum(t, fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--after", fmt.Sprint(read-500), "--count", "1"), read-499)
+	// Behind a filter that shortens the lines, that many were in a pipeline when its end was killed.
+	checkSum(t, fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--after", fmt.Sprint(read-30_000), "--count", "1"), read-29_999)
 }

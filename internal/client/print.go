@@ -18,23 +18,33 @@ type Printer[T any] interface {
 // Drain prints count deliveries, or all of them if count is 0. If ack is set it acknowledges
 // each once it has been flushed. The caller closes the Receiver.
 func (r *Receiver) Drain(ctx context.Context, count uint64, ack bool, out Printer[Delivery]) error {
+	var held uint64 // the last value that has been printed since a flush
+	flush := func() error {
+		err := out.Flush()
+		if ack && err == nil {
+			r.Ack(held)
+		}
+		held = 0
+		return err
+	}
 	for n := uint64(1); count == 0 || n <= count; n++ {
 		delivery, err := r.Next(ctx)
-		if err != nil {
+		if err != nil && held != 0 { // or the output could end in mid-line, and what was read stay unacknowledged
+			_ = flush() // err is why it ends
+			return err
+		} else if err != nil {
 			return err
 		}
 		if err := out.Print(delivery); err != nil {
 			return err
 		}
+		held = delivery.Seq
 		// An acknowledgement must not wait for the end of a backlog, but a flush alone may.
 		if n != count && (r.Buffered() || !ack && ctx.Err() == nil && r.backlogged()) {
 			continue
 		}
-		if err := out.Flush(); err != nil {
+		if err := flush(); err != nil {
 			return err
-		}
-		if ack {
-			r.Ack(delivery.Seq)
 		}
 		if err := ctx.Err(); err != nil && n != count {
 			return err

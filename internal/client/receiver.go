@@ -214,6 +214,11 @@ func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 		toJSON = r.typ.ToJSON
 	}
 	for encoded := range wire.Each(chunk.Values) {
+		select {
+		case <-r.over: // Close waits for one call of Handle, not for a chunk of them
+			return
+		default:
+		}
 		if len(encoded) == 0 { // widening has left it too large to carry, so it is missed
 			seq++
 			continue

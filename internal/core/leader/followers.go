@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -43,6 +44,8 @@ func (l *Leader) tryFollow(f *feed) (refusal string) {
 		return "a deploy changed the type of " + follow.Component
 	case follow.Stream != 0 && l.saved.Flows[f.stream].ID != follow.Stream:
 		return "a deploy replaced " + follow.Component
+	case follow.Reader == 0 && follow.Next > l.saved.Flows[f.stream].Head+1:
+		return fmt.Sprintf("%s has had only %d values, so number %d is from another stream", follow.Component, l.saved.Flows[f.stream].Head, follow.Next-1)
 	case follow.To != "" && !graph.Reads(follow.To, f.stream):
 		return "a deploy removed the connection from " + follow.Component + " to " + follow.To
 	case follow.Reader != 0 && l.saved.Flows[f.stream].Reader != follow.Reader:

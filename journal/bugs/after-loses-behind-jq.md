@@ -1,0 +1,15 @@
+# The recipe for exactly once lost thousands of values behind `jq`
+
+**Found by** an independent tester (a model), on the fixes to clients.
+
+**How it showed.** `recv --after 0 | jq … | while read` was killed after value 113, and resumed at 3,736.
+
+**Cause.** `recv` trailed by 512 KiB of its own output. A filter that shortens the lines fits many more of them into the next pipe.
+
+**Fix.** It also trails by 65,536 values, which is several pipes of bare numbers, up to 256 MiB.
+
+**What failed.** Acknowledging nothing is exact behind any pipeline, but a consumer that runs for months would fill its Body.
+
+**Cost.** Up to that much stays in the Body, and a plain `recv` gets it again. A filter that drops most lines can still read further ahead, which shows as `missed`.
+
+**Test.** `TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed`, which now goes back 30,000 values.
