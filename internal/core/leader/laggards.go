@@ -7,7 +7,7 @@ import (
 )
 
 // laggards holds a flood to the pace of the slowest holder that is keeping up. The majority could go on without
-// it, but the next loss would then wait for all that it had missed. One that is away, stuck or catching up sets no pace.
+// it, but the next loss would then wait for all that it had missed. One that is away, stuck or catching up sets no pace here; see chase.
 type laggards struct {
 	paces   map[uint64]*holderPace
 	pacedAt time.Duration
@@ -58,6 +58,9 @@ func (l *Leader) reviewLaggards() {
 	m, view := l.member, l.saved.View
 	if l.pacedAt, l.lagging, l.spared = m.Now, "", trickle; l.paces == nil {
 		l.paces = map[uint64]*holderPace{}
+	}
+	if l.outruns() {
+		l.lagging = "a holder is catching up"
 	}
 	m.Replica.Progress(func(replicaID, match uint64, flowing bool) {
 		p, member := l.peers.WithReplica(replicaID), view.MemberByReplica(replicaID)

@@ -55,6 +55,7 @@ type Leader struct {
 	entrance
 	paths
 	laggards
+	chase
 	storage
 	upkeep
 	troubleList

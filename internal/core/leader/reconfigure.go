@@ -36,6 +36,7 @@ func (l *Leader) pollReconfig() {
 	l.recordShares()
 	replicas := l.review()
 	view := l.speculative.View
+	l.noteChasers(replicas)
 	l.watchClosers()
 	if holders := view.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.

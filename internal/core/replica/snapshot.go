@@ -57,7 +57,9 @@ type attempt struct {
 	// rest is what has yet to be sent or compared. It is empty until the offer is answered.
 	rest []span
 	// skipped counts the bytes that have matched since the last chunk.
-	skipped     int
+	skipped int
+	// bytes counts what has been sent.
+	bytes       int64
 	sent, acked uint64
 	window      flight.Window
 }
@@ -161,6 +163,7 @@ func (r *Replica) sendPages(out *outgoing) {
 		if out.attempt == a && !p.idle() {
 			p.skipped, a.skipped = a.skipped, 0
 			r.Owner.SendTo(out.replicaID, p.append(r.beginPage(a, len(p.pairs))), true)
+			a.bytes += int64(len(p.pairs))
 			a.window.Sent(r.Owner.Now(), min(max(len(p.pairs)/unit, 1), chunkUnits)) // one long row must not fill the window
 		}
 		r.sendPages(out)
@@ -262,6 +265,19 @@ func (r *Replica) copiesFrom() uint64 {
 // SendingSnapshot reports whether a snapshot is on its way from this replica.
 func (r *Replica) SendingSnapshot() bool {
 	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return !out.broken() })
+}
+
+// CopiedTo counts the bytes that the snapshot under way has sent to a replica.
+func (r *Replica) CopiedTo(replicaID uint64) int64 {
+	if out := r.snapshotTo(replicaID); out != nil && !out.broken() {
+		return out.attempt.bytes
+	}
+	return 0
+}
+
+// LogBytes is the size of the entries after one index and up to another, as far as they are kept.
+func (r *Replica) LogBytes(after, upTo uint64) int64 {
+	return r.log.bytesAfter(after) - r.log.bytesAfter(upTo)
 }
 
 // WorthReplaying is the index from which a replica that has been away catches up more cheaply from

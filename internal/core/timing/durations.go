@@ -78,6 +78,9 @@ const (
 	ShrinkAfter = 5 * time.Minute
 	// A replica is caught up if it has all that was saved CatchUpTime and two round trips ago.
 	CatchUpTime = time.Second
+	// Whether it gains on the log is judged after each ChaseSpell. If slowing the log did not help, that is tried again after ChaseRetry.
+	ChaseSpell = 2500 * time.Millisecond
+	ChaseRetry = 30 * time.Second
 	// RedialTime is what any holder gets after an election, in case the new leader was the one away.
 	RedialTime = time.Second
 	// The holders are reviewed every ReconfigInterval while a standby is catching up, and every

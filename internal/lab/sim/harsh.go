@@ -37,6 +37,7 @@ var settings = map[string]func(*world){
 	"successor-behind":        func(w *world) { w.heavy = true },
 	"return-to-a-narrow-link": func(w *world) { w.tuning, w.largeState = body.Tuning{}, true },
 	"narrow-large-state":      func(w *world) { w.slowestUplink, w.largeState = 2*mbit, true },
+	"catch-up-under-load":     func(w *world) { w.slowestUplink, w.largeState = 2*mbit, true },
 	"near-flapping":           func(w *world) { w.light = true },
 	"unheard-leader":          func(w *world) { w.patient, w.light = true, true },
 	"hand-over-fails":         func(w *world) { w.light = true },

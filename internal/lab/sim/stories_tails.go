@@ -16,6 +16,7 @@ var tailStories = []story{
 	{"stalled-blobs", 4, 3, (*world).stalledBlobs},
 	{"return-to-a-narrow-link", 3, 3, (*world).returnToANarrowLink},
 	{"narrow-large-state", 0, 0, (*world).chaos},
+	{"catch-up-under-load", 7, 3, (*world).catchUpUnderLoad},
 	{"stranded-values", 0, 3, (*world).strandValues},
 	{"unheard-leader", 3, 3, (*world).unheardLeader},
 	{"near-flapping", 0, 3, (*world).nearFlapping},
@@ -59,6 +60,20 @@ func (w *world) returnToANarrowLink() {
 	w.await("an answer through the holder", 4*time.Second, func() bool { return saved })
 	w.linkRate, w.draining = 0, false
 	w.review()
+}
+
+// catchUpUnderLoad brings a holder back to links that the load keeps full. How soon values come on them is for narrow-large-state to judge.
+func (w *world) catchUpUnderLoad() {
+	w.excused = true
+	w.review()
+	on := w.kill(w.follower())
+	w.wait(15 * time.Second)
+	on()
+	w.wait(3 * time.Second)
+	w.await("three fit holders", settleLimit, func() bool {
+		status := w.leader().process.member.Status()
+		return len(status.Up) == len(w.members()) && len(status.Unfit) == 0
+	})
 }
 
 // strandValues leaves some components without a host while their inputs go on taking values.
