@@ -65,5 +65,5 @@ func (l *Leader) deaf() bool {
 		l.unheard = 0
 	}
 	carrying := time.Duration(silent*l.unsavedBytes) * time.Second / slowLink // the probes wait behind the entries
-	return l.unheard > timing.WedgeTime && l.unheard > timing.Wedge(l.peers.LongestTrip(holders))+carrying
+	return l.unheard > timing.WedgeTime && l.unheard > timing.Wedge(l.peers.TimedTrip(holders))+carrying
 }

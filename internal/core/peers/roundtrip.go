@@ -69,6 +69,16 @@ func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
 	return trip
 }
 
+// TimedTrip is LongestTrip without the trips under way, for judging a silence that would lengthen those.
+func (s *Set) TimedTrip(holders ledger.Holders) (trip time.Duration) {
+	for _, p := range s.All {
+		if p.ReplicaID != 0 && holders.Votes(p.ReplicaID) {
+			trip = max(trip, min(p.probe.took, timing.MaxRoundTrip))
+		}
+	}
+	return trip
+}
+
 // PlausibleTrip is a peer's round trip, but no longer than the longest that has been timed with anyone.
 // A peer that alone does not answer is probably not far away but failing.
 func (s *Set) PlausibleTrip(p *Peer) time.Duration {
