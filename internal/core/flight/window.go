@@ -7,6 +7,8 @@ package flight
 import (
 	"cmp"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	shares = 8
 	// One round of answers that are a little late may be jitter, and narrows the window by only 1/jitterShare.
 	jitterShare = 8
+	// A path that has been idle for rest, beyond its own delay, is timed afresh, up to what distance can explain.
+	rest = 50 * time.Millisecond
 )
 
 // Limits fit a Window to its use.
@@ -55,6 +59,10 @@ func (w *Window) Full() bool { return w.flying >= w.Size() }
 
 // Sent records a message.
 func (w *Window) Sent(now time.Duration, units int) {
+	// A path can grow longer, and every answer would then pass for late. The first after a rest has no queue of ours before it.
+	if w.flying == 0 && w.lateSince == 0 && w.quickest != 0 && now-w.answeredAt > 2*w.quickest+rest {
+		w.quickest = max(w.quickest, timing.FarTrip)
+	}
 	w.unanswered, w.flying = append(w.unanswered, message{now, units}), w.flying+units
 }
 

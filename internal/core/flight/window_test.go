@@ -95,3 +95,14 @@ func TestAWindowDoesNotGrowPastWhatItsSenderUses(t *testing.T) {
 		t.Errorf("with 4 units at a time, the window is %d", w.Size())
 	}
 }
+
+func TestAPathThatGrewLongerDuringARestIsFilledAgain(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: ms}
+	for p.run(time.Second); len(p.answers) > 0; {
+		p.answer()
+	}
+	p.now, p.trip = p.now+time.Second, 300*ms
+	if p.run(20 * p.trip); p.Size() != p.limits.Widest {
+		t.Errorf("after twenty round trips the window is %d", p.Size())
+	}
+}

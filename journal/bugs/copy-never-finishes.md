@@ -1,0 +1,23 @@
+# A holder never caught up on links that the load kept full
+
+**Found by** the simulator, in `narrow-large-state`, and left open in the last round.
+
+**How it showed.** A new or returning holder stayed a megabyte behind for minutes, so the Body survived a loss fewer, and swaps and removals never ended.
+
+**Cause.** A copy and a replay yield to the load, and the load took all that the leader's link carried. The holder read the log about as fast as it grew.
+Not yielding would not help: it already had its share of the link, which is what the others needed to keep up.
+
+**Fix.** The load yields too (`leader/chase.go`). If a replica that holds, or would, takes less than one and a half times what the log grows by, and commits are queueing, the log is held to half its pace.
+That is halved up to three more times while the replica does not gain. Then it counts as slow by itself, and is left alone for 30 s. Small values still pass.
+
+| Runs that never settled | Before | One halving | Up to four |
+|---|---|---|---|
+| `narrow-large-state` | 7 of 1,200 | 2 of 1,200 | 1 of 2,000 |
+| `catch-up-under-load` | 20 of 201 | | 0 of 401 |
+
+**Cost.** A saturated Body takes values more slowly while a holder catches up.
+
+**Left.** The one run was not traced. And a tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
+In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
+
+**Test.** The story `catch-up-under-load`. `TestKnownMisses` shows what is left.
