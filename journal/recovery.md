@@ -132,7 +132,7 @@ Its clients sat beside their host, so credit never met a distance; they now have
 ## What is left
 
 - **Large values.** One costs about four more trips at each host: to reserve, for holders to pull, to say so, and for the reader to pull. Its component stands still meanwhile, so outputs
-  fall behind with no fault, though plans are live in 1.4 to 2.3 s. `far-large-values` fails 14 of 300, and the other far stories keep real windows and light values. Without that, `far-hosts-100` fails 5 of 3,500 and `far-hub` 15 of 300.
+  fall behind with no fault, though plans are live in 1.4 to 2.3 s. `far-large-values` fails [5 of 300](bugs/far-large-values.md), and the other far stories keep real windows and light values. Without that, `far-hosts-100` fails 5 of 3,500 and `far-hub` 15 of 300.
   An allowance in the check left 25 of 1,000, and was dropped. The cure is to let a component go on while its large step lands.
 - **Not built:** committing the first entry by the ballots, and the first greeting inside the TLS handshake. Each would save a trip.
 

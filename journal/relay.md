@@ -65,7 +65,7 @@ Waiting while any neighbour lists the host needs no word from the transport, but
 | Five real hosts, one run of 135 s of cuts, statuses with a false reason | 23 | 0 |
 
 The first version also waited for a host whose links dropped large packets, which witnesses hear well (`harsh-far` 1037, 5.7 s). So the link must have been wholly silent, and a new direct session ends the wait.
-The host is still called lost if the leader itself has no silence to ask about, as when the other end closes first.
+The host is still planned out, though [with a true reason](bugs/false-refusal.md), if the leader itself has no silence to ask about, as when the other end closes first.
 
 ## What it did and did not replace
 

@@ -86,7 +86,7 @@ The sweep of `19921fc` had 1.1 million recoveries. 1,604 took over 3 s and 366 o
 
 ## What is left
 
-- `narrow-large-state` is pending. On a link that the load keeps full, a copy of the state yields to it, and may never finish.
+- `narrow-large-state` is pending. The load now [yields to a holder that catches up](bugs/copy-never-finishes.md), but recoveries on such links are still late.
 - A leader with one flapping link of several is found only when that session ends.
 - A component stands still while its blobs land, and a landing waits for the slowest of its files. A route of blobs takes 1 to 3 s after each plan.
 - The audit's wait of 5.9 s at 20 Mbit/s was a backlog at the client. Outputs never paused for more than 2.5 s. But with two holders left, commits took over a second on the one link that also

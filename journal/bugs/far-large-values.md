@@ -13,7 +13,7 @@
 | Before | 16 | 18 |
 | A wider turn for a component after each landing (not kept) | 16 | 18 |
 | Far windows widen four times as fast (not kept) | 17 | 17 |
-| Timing afresh | FLV | FP |
+| Timing afresh | 5 | 9 |
 
 **Cost.** The first answer after a rest may include another's queue, and the window then allows a longer one until it sees a quicker answer.
 

@@ -229,6 +229,9 @@ func (w *world) finish() {
 	w.draining = true
 	w.review()
 	w.await("saved values to arrive", settleLimit, w.owesNothing)
+	w.await("every replica to be fit", settleLimit, func() bool {
+		return !slices.ContainsFunc(w.members(), func(m *machine) bool { return m.running() && len(m.process.member.Status().Unfit) > 0 })
+	})
 	var answer body.Answer
 	for quiet, deadline := 0, w.now+settleLimit; quiet < 2; quiet++ {
 		if answer = w.ask(body.Question{History: true, Losses: true, Traffic: true}); !w.devicesIdle(answer) {

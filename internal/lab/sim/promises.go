@@ -236,9 +236,6 @@ func (w *world) settled() bool {
 		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned || len(status.Up) < len(view.Members) {
 			return false
 		}
-		if w.draining && len(status.Unfit) > 0 { // with nothing sent, every replica must catch up
-			return false
-		}
 	}
 	if slices.ContainsFunc(view.Holders.Voters, func(replicaID uint64) bool { return view.MemberByReplica(replicaID) == nil }) {
 		return false
