@@ -13,15 +13,18 @@ type incoming struct {
 	from, term, id uint64
 	next           uint64
 	bytes, total   int64
-	ledger         *ledger.Ledger
+	// logged is where the log ended at the last page.
+	logged uint64
+	ledger *ledger.Ledger
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
 func (r *Replica) Installing() bool { return r.Ledger() == nil || r.receiving() }
 
-// receiving reports whether a snapshot is under way. A leader that steps down drops its own without a word.
+// receiving reports whether a snapshot is under way. A leader that steps down drops its own without a word,
+// and one that has gone on to append needs none.
 func (r *Replica) receiving() bool {
-	return r.incoming != nil && (r.installing || r.incoming.term >= r.meta.term)
+	return r.incoming != nil && (r.installing || r.incoming.term >= r.meta.term && r.log.last() <= r.incoming.logged)
 }
 
 // Copying returns the bytes received so far of a snapshot, and about how many it has.
@@ -55,13 +58,14 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 		if r.offered = offer; r.declines(total, func() { answer(false) }) {
 			return
 		}
-		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: total}
+		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: total, logged: r.log.last()}
 		if follows := in.Bool(); !follows {
 			r.survey(r.incoming, nil, nil, answer)
 		}
 	case current == nil || current.term != term || current.id != id || number > current.next || number == current.next && r.outgrows(current):
 		answer(false)
 	case number == current.next:
+		current.logged = r.log.last()
 		r.storeChunk(current, readChunk(in), answer)
 	}
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // emptyHeir replaces a holder with one whose copy of the state is held back.
@@ -20,6 +22,7 @@ func (w *world) awaitHolding(heirs ...*machine) {
 // troubledHeir restarts any holders, the heir among them, while the heir has no state. Nothing is
 // promised about time while the copy is held back, but the two that remain must then carry on.
 func (w *world) troubledHeir() {
+	w.choose(ledger.Settings{LaxRollCall: true}) // or a reboot in mid-swap waits for the dead holder, and a vouch
 	old := w.follower()
 	w.kill(old)
 	heir, unchoke := w.emptyHeir(old)
