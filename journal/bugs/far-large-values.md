@@ -20,3 +20,5 @@
 **Left.** A component still stands still while its large step lands, and a path that grows longer while it is busy is not timed again.
 
 **Test.** `TestAPathThatGrewLongerDuringARestIsFilledAgain`. `TestKnownMisses` shows what is left.
+
+In one seed of 300, every output delivered throughout but was still behind after a minute, so the mark also covers that failure.

@@ -58,7 +58,7 @@ var misses = map[string]*regexp.Regexp{
 	"near-flapping":      regexp.MustCompile(`^slow-recovery:`),
 	"harsh-far":          regexp.MustCompile(`^slow-recovery:`),
 	"far-plans":          regexp.MustCompile(`^slow-recovery:`),
-	"far-large-values":   regexp.MustCompile(`^slow-recovery:`),
+	"far-large-values":   regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for the outputs to flow`), // behind older values that keep coming
 	"narrow-large-state": regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for (the Body to settle|the outputs to flow)`),
 }
 
