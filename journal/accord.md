@@ -48,6 +48,10 @@ The leader waits even for a holder that the last plan has away. The first host t
 
 The counts are totals, not a cursor for each connection, which would not fit a greeting. Every state is a true computation over the same sends, so choosing one that is behind on one connection costs repeats there, which the Body had been making already.
 
+## What it cost
+
+An upgrade stops every host, and from format 2 waits for every holder or a `vouch`. The sums were not timed by themselves; [all the fixes together](figures.md#what-the-fixes-cost-at-fa5924f) cost hosts about a tenth more CPU.
+
 ## What is left
 
 - Two holders with the same wrong state outvote a sound one, if one of them leads.

@@ -207,3 +207,18 @@ Commit `bc550b5bc3e1faa7fc5ad3bd1ed32596fe0a8335` was not run again. These are f
 | Peak, thousands | 188 | 475 |
 | Bytes to disk an input, two cores | 4,050 | |
 | 500 idle Bodies, cores | | 0.53 |
+
+## What the fixes cost, at `fa5924f`
+
+`e2db8f3` and the fixed code took turns, three times, on a VM that ran nothing else. Its cores waited 3.7 s in the first run of `e2db8f3`, and under 0.5 s in the rest.
+
+| Row | `e2db8f3` | Fixed |
+|---|---|---|
+| Two cores: p50/p99, ms | 2.0/3.7, 1.8/3.0, 1.9/3.2 | 2.1/5.1, 2.0/3.3, 1.9/4.6 |
+| CPU of hosts + client, µs | 82.2+14.1, 74.4+12.6, 73.6+12.1 | 87.6+19.4, 81.6+17.1, 80.7+17.6 |
+| Kills, ms: median and worst of 24 | 46, 140 | 40, 114 |
+| Pauses, likewise | 80, 93 | 82, 115 |
+| Peak, and the largest host's MiB there | 1,800,000; 337, 347, 341 | 1,800,000; 359, 368, 375 |
+
+Hosts take about a tenth more CPU, which [origins](order.md#what-it-costs) may explain, and the client two fifths more, which may be the goroutine that now runs `Handle`. Neither was profiled.
+The `mixed` workload, whose paths meet, makes 7,006 allocations for a wave of 1,000 values where it made under 20.
