@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -14,10 +15,15 @@ const replayUnit = 16 << 10
 
 var replayLimits = flight.Limits{Widest: inflightBytes / replayUnit, Queue: timing.PieceQueue}
 
+// replayPatience without an answer means that the follower has dropped what was sent, as one with a stalled disk does.
+// Raft would notice by a refusal, but its messages wait behind the window.
+const replayPatience = 10 * time.Second
+
 // catchUp paces the committed entries that a follower has missed. Raft would hand its link megabytes at
 // once, and the member's plans and values would wait behind them. It only delays and splits appends.
 type catchUp struct {
-	replicaID uint64
+	answeredAt time.Duration
+	replicaID  uint64
 	// held follow on from each other, up to end. sent has the last index of each part that is unanswered.
 	held   []*pb.Message
 	end    uint64
@@ -52,7 +58,7 @@ func (r *Replica) holdReplay(m *pb.Message) bool {
 		if _, rest, units := splitAppend(m, flight.Narrowest); rest == nil && units < flight.Narrowest {
 			return false
 		}
-		p = &catchUp{replicaID: to}
+		p = &catchUp{replicaID: to, answeredAt: r.Owner.Now()}
 		r.replays = append(r.replays, p)
 		r.thrift.release(to, r.transmit)
 	}
@@ -75,13 +81,18 @@ func (r *Replica) commitsWithout(behind uint64) bool {
 // replayed takes a follower's answer.
 func (r *Replica) replayed(answer *pb.Message) {
 	for p := r.replayTo(answer.GetFrom()); p != nil && len(p.sent) > 0 && p.sent[0] <= answer.GetIndex(); p.sent = p.sent[1:] {
-		p.window.Answered(r.Owner.Now(), replayLimits)
+		p.answeredAt = r.Owner.Now()
+		p.window.Answered(p.answeredAt, replayLimits)
 	}
 }
 
 // sendReplays fills the windows. A follower that commits wait for gets everything, since nothing else can go on.
 func (r *Replica) sendReplays() {
 	for _, p := range slices.Clone(r.replays) {
+		if len(p.held) > 0 && r.Owner.Now()-p.answeredAt > replayPatience {
+			r.Reconnected(p.replicaID)
+			continue
+		}
 		needed, probing := !r.commitsWithout(p.replicaID), false
 		r.Progress(func(replicaID, _ uint64, flowing bool) { probing = probing || replicaID == p.replicaID && !flowing })
 		for len(p.held) > 0 && (needed || !p.window.Full()) {

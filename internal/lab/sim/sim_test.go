@@ -109,6 +109,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a dead replica is kept before a live one", "chaos", []uint64{3772}},
 		{"a page of timers reads all that have changed since the checkpoint", "many-timers", []uint64{8, 32}},
 		{"a stale offer of a copy leaves a holder unfit", "old-line", []uint64{11, 15}},
+		{"a replay waits for answers to what was dropped", "", []uint64{41043}},
 		{"a second loss restarts the copy that the Body waits for", "copy-outlasts-loss", []uint64{193, 194, 199, 200}},
 		{"holders with no state become the majority", "retire-beside-heirs", []uint64{193, 197, 199, 200}},
 		{"the only holder that can win is backing off when a floor lifts", "chaos", []uint64{204053, 209550, 19507, 52697}},
