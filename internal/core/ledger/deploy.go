@@ -215,7 +215,14 @@ func (b *Metadata) rename(k *carry) {
 	for old, name := range names {
 		renamed[name] = name != old
 	}
-	maps.DeleteFunc(b.Senders, func(_ uint64, sender *Sender) bool { return renamed[sender.Input] && names[sender.Input] == "" })
+	for _, id := range slices.Sorted(maps.Keys(b.Senders)) {
+		if sender := b.Senders[id]; renamed[sender.Input] && names[sender.Input] == "" {
+			if b.View.Mended() && b.poolOf(sender.Name) == lastingPool { // a rollback may bring its input back
+				b.SpentNames = append(b.SpentNames, nameHash(sender.Input, sender.Name)...)
+			}
+			delete(b.Senders, id)
+		}
+	}
 	for _, sender := range b.Senders {
 		sender.Input = cmp.Or(names[sender.Input], sender.Input)
 	}

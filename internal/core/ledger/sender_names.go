@@ -73,7 +73,7 @@ func (b *Metadata) admitBrief(name string, count int, oldest *Sender) *Rejection
 }
 
 func errSpent(name string, others int) *Rejection {
-	return reject(Invalid, "the name %q has been used before, but %d others since, so the Body no longer knows how far it came; "+
+	return reject(Invalid, "the name %q has been used before, but %d others since, or another input has had its input's name, so the Body no longer knows how far it came; "+
 		"new values need a new name", name, others)
 }
 

@@ -29,3 +29,18 @@ func TestASendNeverOvertakesTheOneThatItFollows(t *testing.T) {
 		t.Errorf("the inbox holds %q, and %v were skipped", got, lost)
 	}
 }
+
+func TestASenderWhoseInputGaveUpItsNameDoesNotStartAgain(t *testing.T) {
+	r := newRig(t)
+	r.accept(r.send(r.open("file", 1), 1, "a"))
+	deploy := func(name, former string) {
+		p := program()
+		p.Components[in].Name, p.Components[in].RenamedFrom = name, former
+		r.must(Command{Deploy: &Deploy{Program: p, Discard: []string{"in", "trial", "count"}}})
+	}
+	deploy("trial", "")
+	deploy("in", "trial")
+	if result, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: "file", Nonce: 2}}); rejection == nil {
+		t.Errorf("it goes on from %d", result.Sender.Cursor)
+	}
+}
