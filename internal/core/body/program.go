@@ -33,8 +33,8 @@ func (m *Member) build(hash ident.Hash, encoded []byte) {
 			return
 		}
 		m.loading = ident.Hash{}
-		if err != nil || len(program.Instances) != len(program.Nodes) {
-			m.restart(fmt.Errorf("the program cannot be loaded: %w", errors.Join(err, errUnbuilt)))
+		if err != nil {
+			m.restart(fmt.Errorf("the program cannot be loaded: %w", err))
 			return
 		}
 		m.local.SetProgram(&program)
@@ -52,5 +52,9 @@ func (c *Config) load(encoded []byte) (Program, error) {
 	if err != nil {
 		return Program{}, err
 	}
-	return Program{Graph: graph, Instances: c.Load(whole)}, nil
+	program := Program{Graph: graph, Instances: c.Load(whole)}
+	if len(program.Instances) != len(graph.Nodes) {
+		return Program{}, errUnbuilt
+	}
+	return program, nil
 }

@@ -1,202 +1,218 @@
 package handover
 
 import (
-	"cmp"
+	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // A component that has not run since a deploy is still owed that deploy's present values: the values that have
-// queued for it since follow from those. So the next Plan keeps that picture beside its own.
+// queued for it since follow from those. So the next Plan keeps that picture beside its own, with the program of the time.
 
-// keptPictures bounds the earlier pictures in a Plan.
-const keptPictures = 4
+// These bound the earlier pictures in a Plan. The oldest are kept.
+const keptPictures, keptPictureBytes = 64, 8 << 20
 
-// at is the key of component c in a picture. The Plan's own is picture 0.
+// at is the key of component c in a picture, by its position in that picture's program. The Plan's own is picture 0.
 func at(picture, c int) int { return picture*shape.MaxComponents + c }
 
-// Former is how a component without state stood in a picture. It read only From, whose values it would now take on Input.
-type Former struct {
-	From  shape.Link `json:"from"`
-	Input int        `json:"input"`
-	Part  *Part      `json:"part"`
+// programAt is the key of the Part whose only state is an earlier picture's program.
+func programAt(picture int) int { return at(keptPictures+1, picture) }
+
+// Debt is what a component is owed from one earlier picture.
+type Debt struct {
+	Picture int `json:"picture"`
+	// Component is its position there, and Inputs maps the primed inputs that it had there to those that continue them.
+	Component int         `json:"component"`
+	Inputs    map[int]int `json:"inputs"`
 }
 
-// Carry adds to a plan, whose saved data is filled in, what is still due of the last one. It carries a picture
-// only as far as the deploy keeps the types of every component that its values come from or through, and the
-// links of those that have state or several sources.
-func (change Change) Carry(plan, last Plan) {
-	heirs := slices.Repeat([]int{None}, len(change.Before))
+func (d Debt) covers(input int) bool {
+	return slices.Contains(slices.Collect(maps.Values(d.Inputs)), input)
+}
+
+// Programs returns the stored programs of the earlier pictures, by number.
+func (p Plan) Programs() map[int][]byte {
+	programs := map[int][]byte{}
+	for picture := 1; picture <= keptPictures; picture++ {
+		if part := p[programAt(picture)]; part != nil {
+			programs[picture] = part.States[0]
+		}
+	}
+	return programs
+}
+
+// For returns the plan without the earlier pictures that these components, which are Due, have no debts in.
+func (p Plan) For(components []int) Plan {
+	named := map[int]bool{0: true}
+	for _, c := range components {
+		for _, debt := range p[c].Debts {
+			named[debt.Picture] = true
+		}
+	}
+	needed := maps.Clone(p)
+	maps.DeleteFunc(needed, func(key int, _ *Part) bool { return !named[key/shape.MaxComponents] && !named[key-programAt(0)] })
+	return needed
+}
+
+// Built is a program that is ready to be run.
+type Built struct {
+	Components []shape.Component
+	Instances  []component.Instance
+}
+
+// Carry adds to a plan, whose saved data is filled in, what is still due of the last one, which was made for the
+// stored program. Like queued values, present ones stay with a connection: continues gives the input of c that
+// takes over an old one, or None.
+func (change Change) Carry(plan, last Plan, program []byte, continues func(c, oldInput int) int) {
+	debts, programs := map[int][]Debt{}, last.Programs()
+	programs[0] = program
 	for c, old := range change.Was {
-		if old != None {
+		if old != None && change.Unprimed[old] != nil {
+			debts[c] = change.debts(last, old, c, continues)
+		}
+	}
+	numbers := change.carryPictures(plan, last, programs, debts)
+	for c, all := range debts {
+		for _, debt := range all {
+			if debt.Picture = numbers[debt.Picture]; debt.Picture == 0 {
+				continue
+			}
+			if due := last[change.Was[c]]; plan[c] == nil {
+				plan[c] = &Part{New: due.New, Version: due.Version}
+			}
+			plan[c].Debts = append(plan[c].Debts, debt)
+		}
+	}
+}
+
+// debts returns what a component is still owed, by the last plan's pictures and oldest first.
+func (change Change) debts(last Plan, old, c int, continues func(c, oldInput int) int) (kept []Debt) {
+	before, after, due := &change.Before[old], &change.After[c], last[old]
+	if !due.New && !KeepsState(before, after, change.Edit) {
+		return nil // it starts afresh, and its readers work out what it emits
+	}
+	latest := Debt{Component: old, Inputs: map[int]int{}}
+	for _, prime := range due.Primes {
+		latest.Inputs[prime.Input] = prime.Input
+	}
+	taken := map[int]bool{}
+	for _, debt := range append(slices.Clone(due.Debts), latest) {
+		inputs := map[int]int{}
+		for first, was := range debt.Inputs {
+			if now := continues(c, was); now != None && !taken[now] && after.Slot(now) == before.Slot(was) {
+				inputs[first], taken[now] = now, true
+			}
+		}
+		if debt.Inputs = inputs; len(inputs) > 0 {
+			kept = append(kept, debt)
+		}
+	}
+	return kept
+}
+
+// carryPictures copies the pictures that debts name, and returns their new numbers.
+func (change Change) carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Debt) map[int]int {
+	named, heirs := map[int]bool{}, map[int]int{}
+	for c, old := range change.Was {
+		if old != None && change.keepsShape(old, c) {
 			heirs[old] = c
 		}
-	}
-	pictures, broken, formers := map[int]int{}, map[int]bool{}, map[int]*Former{}
-	for key, part := range last {
-		switch old := key % shape.MaxComponents; {
-		case heirs[old] == None:
-			broken[key] = true
-		case part.Former != nil || !change.keepsShape(old, heirs[old]):
-			if formers[key] = change.former(part, old, heirs[old]); formers[key] == nil {
-				broken[key] = true
-			}
+		for _, debt := range debts[c] {
+			named[debt.Picture] = true
 		}
 	}
-	change.spreadBroken(last, formers, broken)
-	kept := map[int]bool{}
-	var keep func(from, to, old int)
-	keep = func(from, to, old int) {
-		part, former, key := last[at(from, old)], formers[at(from, old)], at(to, heirs[old])
-		if part == nil || kept[key] {
-			return
-		}
-		if kept[key] = true; former == nil {
-			plan[key] = cmp.Or(plan[key], part)
-			for _, link := range change.Before[old].From {
-				keep(from, to, link.Component)
-			}
-			return
-		}
-		source := former.From.Component
-		plan[key] = cmp.Or(plan[key], new(Part))
-		plan[key].Former = &Former{From: shape.Link{Component: heirs[source], Port: former.From.Port}, Input: former.Input, Part: former.Part}
-		keep(from, to, source)
-	}
-	for c, old := range change.Was {
-		if old == None || change.Unprimed[old] == nil {
+	numbers, room := map[int]int{}, keptPictureBytes
+	for age := range len(programs) {
+		picture, parts := (age+1)%len(programs), Plan{}
+		if !named[picture] || len(numbers) == keptPictures || room <= 0 {
 			continue
 		}
-		due := last[old]
-		part := last[at(due.Owed, old)]
-		if broken[at(due.Owed, old)] || formers[at(due.Owed, old)] != nil {
-			part = change.salvage(part, old, c, func(from int) bool { return !broken[at(due.Owed, from)] })
-		}
-		if part == nil {
-			continue
-		}
-		if pictures[due.Owed] == 0 && len(pictures) < keptPictures {
-			pictures[due.Owed] = len(pictures) + 1
-		}
-		picture := pictures[due.Owed]
-		if picture == 0 {
-			continue
-		}
-		if through := plan[at(picture, c)]; through != nil { // in a loop, a reader comes first
-			part.Former = through.Former
-		}
-		plan[at(picture, c)] = part
-		for _, link := range change.Before[old].From {
-			if !broken[at(due.Owed, link.Component)] {
-				keep(due.Owed, picture, link.Component)
+		number := len(numbers) + 1
+		parts[programAt(number)] = &Part{Keys: []string{""}, States: [][]byte{programs[picture]}}
+		for key, part := range last {
+			if c := key - at(picture, 0); c >= 0 && c < shape.MaxComponents {
+				parts[at(number, c)] = part.inherited(picture == 0, c, heirs)
 			}
 		}
-		if plan[c] == nil {
-			plan[c] = &Part{New: due.New, Version: due.Version}
+		for _, part := range parts {
+			for _, stored := range part.States {
+				room -= len(stored)
+			}
 		}
-		plan[c].Owed = picture
+		numbers[picture] = number
+		maps.Copy(plan, parts)
 	}
+	return numbers
 }
 
-// former returns how a component, as the deploy has rewired it, can still be run on its one source in a picture, or nil.
-// From is by the old program.
-func (change Change) former(part *Part, old, c int) *Former {
+// inherited returns a Part as it stands in an earlier picture of the next plan.
+func (p Part) inherited(latest bool, c int, heirs map[int]int) *Part {
+	if latest {
+		p.Heir = &c
+	}
+	if p.Heir != nil {
+		if heir, found := heirs[*p.Heir]; found {
+			p.Heir = &heir
+		} else {
+			p.Heir = nil
+		}
+	}
+	return &p
+}
+
+// keepsShape reports whether a component, as the deploy has edited it, could stand in its own place in the old program.
+func (change Change) keepsShape(old, c int) bool {
 	before, after := &change.Before[old], &change.After[c]
-	stateless := func(c *shape.Component) bool { return c.Plain && c.State == "" && c.Edge == shape.Inner }
-	if !stateless(before) || !stateless(after) || before.Kind != after.Kind || !slices.Equal(before.Ports, after.Ports) || part.Former == nil && len(before.From) != 1 {
-		return nil
+	sameType := func(was, is shape.Link) bool {
+		return change.Before[was.Component].Ports[was.Port].Type == change.After[is.Component].Ports[is.Port].Type
 	}
-	former := *cmp.Or(part.Former, &Former{From: before.From[0], Part: part})
-	was := change.Before[former.From.Component].Ports[former.From.Port].Type
-	former.Input = slices.IndexFunc(after.From, func(link shape.Link) bool { return change.After[link.Component].Ports[link.Port].Type == was })
-	if former.Input < 0 {
-		return nil
-	}
-	return &former
+	return KeepsState(before, after, change.Edit) && !change.Edit.Of(after.Name).Converted && slices.EqualFunc(before.From, after.From, sameType) &&
+		before.Inbox == after.Inbox && slices.Equal(before.Ports, after.Ports) && slices.Equal(before.Slots, after.Slots) &&
+		before.Presents == after.Presents && before.Keyed == after.Keyed && before.Plain == after.Plain
 }
 
-// asPictured returns a Primer for an earlier picture, in which each rewired component but c reads what it did then.
-func (p *Primer) asPictured(picture, c int) *Primer {
-	earlier := &Primer{Plan: p.Plan, Components: p.Components, Instances: p.Instances, picture: picture}
-	clone := sync.OnceFunc(func() {
-		earlier.Plan, earlier.Components, earlier.Instances = maps.Clone(p.Plan), slices.Clone(p.Components), slices.Clone(p.Instances)
-	})
-	for key, part := range p.Plan {
-		rewired, former := key%shape.MaxComponents, part.Former
-		if former == nil || key != at(picture, rewired) || rewired == c || p.Instances[rewired].Err != nil {
-			continue
-		}
-		clone()
-		now := &p.Instances[rewired]
-		earlier.Plan[key], earlier.Components[rewired].From = former.Part, []shape.Link{former.From}
-		earlier.Instances[rewired].From = now.From[former.Input:][:1]
-		earlier.Instances[rewired].Processor = component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
-			return now.Processor.Process(ctx, former.Input, v)
-		})
+// asPictured returns a Primer for an earlier picture. Its components run as they are now, where they still fit in.
+func (p *Primer) asPictured(picture int) *Primer {
+	if known := p.pictured[picture]; known != nil {
+		return known
 	}
+	then := p.Earlier[picture]
+	earlier := &Primer{Plan: p.Plan, Components: then.Components, Instances: slices.Clone(then.Instances), picture: picture}
+	for c := range then.Components {
+		if part := earlier.part(c); part != nil && part.Heir != nil {
+			earlier.Instances[c] = p.Instances[*part.Heir]
+		}
+	}
+	p.pictured = map[int]*Primer{picture: earlier} // one at a time, for the memory
 	return earlier
 }
 
-// salvage returns what a component is still owed on the connections that it keeps from sound sources, by its
-// new inputs, or nil. No value can be worked out through the Part.
-func (change Change) salvage(owed *Part, old, c int, sound func(old int) bool) *Part {
-	before, after := &change.Before[old], &change.After[c]
-	if !KeepsState(before, after, change.Edit) {
-		return nil
-	}
-	part, taken := &Part{New: owed.New, Busy: owed.Busy, Version: owed.Version, Queued: map[int][]uint64{}}, map[int]bool{}
-	for _, prime := range owed.Primes {
-		was, link := prime.Input, before.From[prime.Input]
-		for input, now := range after.From {
-			if !taken[input] && sound(link.Component) && change.Was[now.Component] == link.Component && now.Port == link.Port && after.Slot(input) == before.Slot(was) {
-				prime.Input, taken[input] = input, true
-				part.Primes, part.Queued[input] = append(part.Primes, prime), owed.Queued[was]
-				if slices.Contains(owed.Waits, was) {
-					part.Waits = append(part.Waits, input)
-				}
-				break
+// pay gives component c the present values of one earlier picture.
+func (p *Primer) pay(ctx component.Context, c int, debt Debt, act bool) error {
+	earlier := p.asPictured(debt.Picture)
+	part := earlier.part(debt.Component)
+	primes := slices.DeleteFunc(slices.Clone(part.Primes), func(prime Prime) bool {
+		_, kept := debt.Inputs[prime.Input]
+		return !kept
+	})
+	remembered, acts := earlier.sort(ctx, debt.Component, primes)
+	for _, deliveries := range [][]delivery{remembered, acts} {
+		for i := range deliveries {
+			d := &deliveries[i]
+			from := earlier.typeOf(debt.Component, d.input)
+			d.input = debt.Inputs[d.input]
+			to := p.Instances[c].From[d.input]
+			data, err := to.Widen(nil, from, from.Append(nil, d.value), shape.MaxValueBytes)
+			if err == nil {
+				d.value, err = to.Decode(data)
+			}
+			if err != nil {
+				return fmt.Errorf("with a present value of an earlier program: %w", err)
 			}
 		}
 	}
-	if len(part.Primes) == 0 {
-		return nil
-	}
-	return part
-}
-
-func (change Change) keepsShape(old, c int) bool {
-	before, after := &change.Before[old], &change.After[c]
-	return KeepsState(before, after, change.Edit) && !change.Edit.Of(after.Name).Converted &&
-		before.Inbox == after.Inbox && slices.Equal(before.Ports, after.Ports) && slices.Equal(before.Slots, after.Slots) && before.Presents == after.Presents &&
-		slices.EqualFunc(before.From, after.From, func(was, is shape.Link) bool { return change.Was[is.Component] == was.Component && is.Port == was.Port })
-}
-
-// spreadBroken also marks the parts that come after a marked one in their picture.
-func (change Change) spreadBroken(last Plan, formers map[int]*Former, broken map[int]bool) {
-	readers := map[int][]int{}
-	for key := range last {
-		links := change.Before[key%shape.MaxComponents].From
-		if former := formers[key]; former != nil {
-			links = []shape.Link{former.From}
-		}
-		for _, link := range links {
-			source := at(key/shape.MaxComponents, link.Component)
-			readers[source] = append(readers[source], key)
-		}
-		// A source that is not in the picture gives nothing, and may be gone.
-		if former := formers[key]; former != nil && last[at(key/shape.MaxComponents, former.From.Component)] == nil {
-			broken[key] = true
-		}
-	}
-	for todo := slices.Collect(maps.Keys(broken)); len(todo) > 0; todo = todo[1:] {
-		for _, key := range readers[todo[0]] {
-			if !broken[key] {
-				broken[key], todo = true, append(todo, key)
-			}
-		}
-	}
+	return p.give(ctx, c, part, remembered, acts, act)
 }

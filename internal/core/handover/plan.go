@@ -19,10 +19,10 @@ type Part struct {
 	// Primes are due until the component takes a step, which changes its Version.
 	Primes  []Prime `json:"primes,omitempty"`
 	Version uint64  `json:"version,omitempty"`
-	// Owed is the number of an earlier picture, in which the component has primes that come first.
-	Owed int `json:"owed,omitempty"`
-	// Former is set, in an earlier picture, if the component has been rewired since.
-	Former *Former `json:"former,omitempty"`
+	// Debts are primes in earlier pictures, which come first.
+	Debts []Debt `json:"debts,omitempty"`
+	// Heir is set, in an earlier picture, to the component's present position if it still has the same shape.
+	Heir *int `json:"heir,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
 	// Busy is set if values were queued for it, and Timed if it had timers.

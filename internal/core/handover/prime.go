@@ -17,9 +17,12 @@ type Primer struct {
 	Plan       Plan
 	Components []shape.Component
 	Instances  []component.Instance
+	// Earlier has the Plan's Programs.
+	Earlier map[int]Built
 
-	picture int
-	known   map[int][]present
+	picture  int
+	pictured map[int]*Primer
+	known    map[int][]present
 	// keyed lists the known components that stand at many values, oldest first, and values counts those.
 	keyed  []int
 	values int
@@ -39,40 +42,52 @@ type present struct {
 
 // Due reports whether a component, at this version, has yet to be primed.
 func (p Plan) Due(c int, version uint64) bool {
-	return p[c] != nil && (len(p[c].Primes) > 0 || p[c].Owed != 0 || len(p[c].Untimed) > 0) && p[c].Version == version
+	return p[c] != nil && (len(p[c].Primes) > 0 || len(p[c].Debts) > 0 || len(p[c].Untimed) > 0) && p[c].Version == version
 }
 
 // Owes reports whether a component, at this version, has yet to be primed on one of its inputs.
 func (p Plan) Owes(c int, version uint64, input int) bool {
-	primes := func(prime Prime) bool { return prime.Input == input }
-	return p.Due(c, version) && (slices.ContainsFunc(p[c].Primes, primes) || slices.ContainsFunc(p[at(p[c].Owed, c)].Primes, primes))
+	return p.Due(c, version) && (p[c].inDebt(input) || slices.ContainsFunc(p[c].Primes, func(prime Prime) bool { return prime.Input == input }))
+}
+
+func (p *Part) inDebt(input int) bool {
+	return slices.ContainsFunc(p.Debts, func(debt Debt) bool { return debt.covers(input) })
 }
 
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 	p.startTimers(ctx, c)
-	primes := p.Plan[c].Primes
-	if picture := p.Plan[c].Owed; picture != 0 {
-		earlier := p.asPictured(picture, c)
-		owed := earlier.part(c).Primes
-		if err := earlier.give(ctx, c, owed, act); err != nil {
+	part := p.Plan[c]
+	for _, debt := range part.Debts {
+		if err := p.pay(ctx, c, debt, act); err != nil {
 			return err
 		}
-		primes = slices.DeleteFunc(slices.Clone(primes), func(prime Prime) bool {
-			return slices.ContainsFunc(owed, func(given Prime) bool { return given.Input == prime.Input })
-		})
 	}
-	return p.give(ctx, c, primes, act)
+	// It has now followed those connections, so their slots need only what the edits since have changed.
+	primes := slices.Clone(part.Primes)
+	for i, prime := range primes {
+		if part.inDebt(prime.Input) {
+			primes[i] = Prime{Input: prime.Input, Kept: true}
+		}
+	}
+	remembered, acts := p.sort(ctx, c, primes)
+	return p.give(ctx, c, part, remembered, acts, act)
 }
 
 func (p *Primer) part(c int) *Part { return p.Plan[at(p.picture, c)] }
 
-func (p *Primer) give(ctx component.Context, c int, primes []Prime, act bool) error {
-	part, acting := p.part(c), ctx
+// typeOf is that of an input whose source has given a value, and so is built.
+func (p *Primer) typeOf(c, input int) *component.Type {
+	link := p.Components[c].From[input]
+	return p.Instances[link.Component].Ports[link.Port]
+}
+
+// give feeds component c, which stood as part in the picture that the values are from.
+func (p *Primer) give(ctx component.Context, c int, part *Part, remembered, acts []delivery, act bool) error {
+	acting := ctx
 	if part.New && p.Components[c].Plain {
 		acting = unheard{ctx} // its readers work out what it emits
 	}
-	remembered, acts := p.sort(ctx, c, primes)
 	// Queued values lead up to the present one, and will act themselves.
 	acts = slices.DeleteFunc(acts, func(d delivery) bool { return !act || d.queued || !d.keyed && part.New && part.Busy })
 	if err := p.feed(unheard{ctx}, c, remembered); err != nil {
@@ -120,7 +135,7 @@ func (p *Primer) read(ctx component.Context, c, input int) present {
 	}
 	got.queued = slices.Clone(got.queued)
 	for i, v := range got.values {
-		if fingerprint := Fingerprint(p.Instances[c].From[input].Append(nil, v)); !got.queued[i] && counts[fingerprint] > 0 {
+		if fingerprint := Fingerprint(p.typeOf(c, input).Append(nil, v)); !got.queued[i] && counts[fingerprint] > 0 {
 			got.queued[i] = true
 			counts[fingerprint]--
 		}
@@ -321,7 +336,7 @@ func (p *Primer) relay(s *scratch, c int) error {
 	// A kept component that has values queued, or that acts, will emit its present value itself.
 	// With keys, it will emit only those that are queued.
 	allKeyed := len(acts) > 0 && !slices.ContainsFunc(acts, func(d delivery) bool { return !d.keyed })
-	if (!part.Busy || allKeyed) && (part.New || len(part.Primes) == 0 && part.Owed == 0) {
+	if (!part.Busy || allKeyed) && (part.New || len(part.Primes) == 0 && len(part.Debts) == 0) {
 		s.is = component.Lasting
 	}
 	if described.State != "" && s.is == component.Lasting {
@@ -333,7 +348,7 @@ func (p *Primer) relay(s *scratch, c int) error {
 // merge runs a kept component without state on each of its sources alone, and keeps what all lead to.
 func (p *Primer) merge(s *scratch, c int) error {
 	part, is := p.part(c), component.Lasting
-	if part.Busy || len(part.Primes) > 0 || part.Owed != 0 {
+	if part.Busy || len(part.Primes) > 0 || len(part.Debts) > 0 {
 		is = component.Remembered
 	}
 	for input := range p.Components[c].From {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -112,10 +113,22 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 	}
 	if k.edit.Exact {
 		l.noteQueuedKeys(k, plan)
-		change.Carry(plan, l.Handover())
+		change.Carry(plan, l.Handover(), l.bareSource(), func(c, oldInput int) int {
+			node := k.graph.Nodes[c]
+			return slices.Index(k.edges[node.In:][:node.Ins], l.Graph.Nodes[k.components[c]].In+oldInput)
+		})
 		l.noteUntimed(k, plan, change.Unprimed)
 	}
 	return plan
+}
+
+// bareSource is Source without the outline that a blob.Ref to it carries.
+func (l *Ledger) bareSource() []byte {
+	if ref, ok := blob.Read(l.Source()); ok {
+		ref.Note = nil
+		return ref.Append(nil)
+	}
+	return l.Source()
 }
 
 // maxHeardBytes bounds the last value that is kept of each inbox and outbox, since every checkpoint repeats them.

@@ -111,7 +111,7 @@ func (l *Ledger) Pending() map[string]Pending {
 		p.Undated = p.Due != 0 && (l.View.recovery().Undated || l.View.Clock.Unset)
 		p.Owed = component.Begins && !l.Accounts[c].Begun
 		if part := unprimed[c]; part != nil {
-			p.Owed = p.Owed || part.Owed != 0 || slices.ContainsFunc(part.Primes, func(prime handover.Prime) bool { return prime.Acts })
+			p.Owed = p.Owed || len(part.Debts) > 0 || slices.ContainsFunc(part.Primes, func(prime handover.Prime) bool { return prime.Acts })
 		}
 		all[component.Name] = p
 	}

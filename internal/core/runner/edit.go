@@ -19,18 +19,21 @@ type inheritance struct {
 
 func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, host ledger.Host) []byte {
 	left, plan := inheritance{Layouts: map[int][]handover.Layout{}}, saved.Handover()
+	var due []int
 	for c := range saved.Graph.Nodes {
 		if on, _ := placed.HostOf(c); on != host {
 			continue
 		}
 		if plan.Due(c, saved.Accounts[c].Version) {
-			left.Plan = plan
+			due = append(due, c)
 		}
 		if earlier := saved.Layouts(c); earlier != nil {
 			left.Layouts[c] = earlier
 		}
 	}
-	if left.Plan == nil && len(left.Layouts) == 0 {
+	if len(due) > 0 {
+		left.Plan = plan.For(due)
+	} else if len(left.Layouts) == 0 {
 		return wire.AppendBytes(dst, "")
 	}
 	return wire.AppendBytes(dst, wire.MustJSON(left))
@@ -52,6 +55,14 @@ func Presents(start []byte) (stored []*[]byte, rewrite func() []byte) {
 		}
 		return append(wire.AppendBytes(wire.AppendUints(nil, index), wire.MustJSON(left)), in.Rest()...)
 	}
+}
+
+// EarlierPrograms returns the encoded programs that Config.Earlier must have for a start, once its Presents are whole.
+func EarlierPrograms(start []byte) map[int][]byte {
+	in := wire.NewReader(start)
+	in.Uint()
+	left, _ := readInheritance(&in) // New reports it
+	return left.Plan.Programs()
 }
 
 func readInheritance(in *wire.Reader) (left inheritance, err error) {
@@ -81,7 +92,7 @@ func (u *unit) takePrimer() bool {
 		u.block()
 		return false
 	case r.primer == nil:
-		r.primer = &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances}
+		r.primer = &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances, Earlier: r.Earlier}
 	}
 	r.primes = u
 	return true

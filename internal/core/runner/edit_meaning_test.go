@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -29,6 +30,11 @@ type owner struct {
 
 func newOwner(t *testing.T, source string, custom ...component.Kind) *owner {
 	o := &owner{world: newWorld(t, 1, Config{CacheBytes: 1, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20})}
+	o.built = func(encoded []byte) handover.Built {
+		var earlier shape.Program
+		o.must(json.Unmarshal(encoded, &earlier))
+		return handover.Built{Components: earlier.Components, Instances: program.Load(&earlier, o.kinds)}
+	}
 	o.build(custom...)
 	o.put(source)
 	return o

@@ -2,10 +2,10 @@ package runner
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -60,9 +60,6 @@ func TestPresentValuesStayOwedThroughARewiringOfOneThatHasNotRunEither(t *testin
 }
 
 func TestPresentValuesStayOwedThroughARemovalOnTheirWay(t *testing.T) {
-	if known.Bug(t, "out has 5 1, not 5 6") {
-		return
-	}
 	const source = `variable "amount" { start = 5 };map "near" {; from = %s; to = value;};%s` +
 		`fold "total" {; from = near; start = 0; next = state + value;};output "out" { from = total }`
 	o := newOwner(t, `variable "amount" { start = 5 }`)
@@ -72,4 +69,49 @@ func TestPresentValuesStayOwedThroughARemovalOnTheirWay(t *testing.T) {
 	o.put(fmt.Sprintf(source, "amount", ""))
 	o.sleep("")
 	o.shows("out", "5 6")
+}
+
+func TestPresentValuesStayOwedThroughARetypingOnTheirWay(t *testing.T) {
+	const source = `variable "amount" { start = 5 };map "near" {; from = amount; to = %s;};` +
+		`fold "total" {; from = near; start = 0; next = state + value.n;};output "out" { from = total }`
+	o := newOwner(t, `variable "amount" { start = 5 }`)
+	o.sleep("total")
+	o.put(fmt.Sprintf(source, "{ n = value }"))
+	o.tell("amount", "1")
+	o.put(fmt.Sprintf(source, "{ n = value, half = value > 2 ? value / 2 : null }"))
+	o.tell("amount", "10")
+	o.sleep("")
+	o.shows("out", "5 6 16")
+}
+
+// Each deploy connects one more variable, and a newer value queues behind its present one.
+func TestEveryDeployLeavesItsOwnDebt(t *testing.T) {
+	const deploys = 7
+	var variables, from []string
+	for i := range deploys {
+		variables = append(variables, fmt.Sprintf(`variable "v%d" { start = %d }`, i, 1<<i))
+	}
+	const reader = `;fold "total" {; from = [%s]; start = 0; next = state + value;};output "out" { from = total }`
+	o := newOwner(t, strings.Join(variables, ";")+`;input "other" { type = int }`+fmt.Sprintf(reader, "other"))
+	o.sleep("total")
+	for i := range deploys {
+		from = append(from, fmt.Sprint("v", i))
+		o.put(strings.Join(variables, ";") + fmt.Sprintf(reader, strings.Join(from, ", ")))
+		o.tell(from[i], "1000")
+	}
+	o.put(strings.Join(variables, ";") + `;input "last" { type = int }` + fmt.Sprintf(reader, strings.Join(from, ", ")))
+	o.sleep("")
+	o.shows("out", "1 3 7 15 31 63 127 1127 2127 3127 4127 5127 6127 7127")
+}
+
+func TestASlotThatIsOwedFollowsAnEditOnItsWay(t *testing.T) {
+	const source = `variable "amount" { start = 5 };variable "other" { start = 1 };%smap "near" {; from = %s; to = %s;};` +
+		`combine "both" {; from = { a = near, b = other };};map "sum" {; from = both; to = value.a + value.b;};output "out" { from = sum }`
+	o := newOwner(t, `variable "amount" { start = 5 };variable "other" { start = 1 }`)
+	o.sleep("both")
+	o.put(fmt.Sprintf(source, `map "far" {; from = amount; to = { n = value };};`, "far", "value.n"))
+	o.put(fmt.Sprintf(source, "", "amount", "value * 10"))
+	o.sleep("")
+	o.tell("other", "2")
+	o.shows("out", "6 52")
 }

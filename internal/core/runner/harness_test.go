@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -59,6 +60,8 @@ func (m memory) Write(changes []disk.Change) error {
 
 // world is a leader with a real ledger and speculative state, a replica that lags, and runners on slow lines.
 type world struct {
+	// built builds an earlier program.
+	built func(encoded []byte) handover.Built
 	testing.TB
 	random *rand.Rand
 	config Config
@@ -214,8 +217,13 @@ func (w *world) correct(hosts int, by time.Duration) {
 		s := &site{world: w, stores: w.random.IntN(2) == 0 && !w.far, supplies: map[uint64]*supply{}}
 		config := w.config
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
+		start := AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
+		config.Earlier = map[int]handover.Built{}
+		for picture, encoded := range EarlierPrograms(start) {
+			config.Earlier[picture] = w.built(encoded)
+		}
 		var err error
-		s.Runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down))
+		s.Runner, err = New(config, start)
 		w.must(err)
 		w.sites = append(w.sites, s)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
@@ -44,9 +45,11 @@ type Config struct {
 	Link      Link
 	Graph     *ledger.Graph
 	Instances []component.Instance
-	Plan      *ledger.Plan
-	Clock     ledger.Clock
-	Host      ledger.Host
+	// Earlier has the start's EarlierPrograms.
+	Earlier map[int]handover.Built
+	Plan    *ledger.Plan
+	Clock   ledger.Clock
+	Host    ledger.Host
 	// Margin is how far the times given to Round may be ahead of the leader's, and of those of earlier epochs.
 	Margin time.Duration
 	// Slack is how long before it was sent a value's time may be, since its log entry had begun.

@@ -2,11 +2,14 @@ package worker
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"maps"
+	"slices"
 )
 
 // A runner meets only whole values. Blobs are fetched before it is fed, and named after it has shipped a step.
@@ -47,7 +50,33 @@ func (b *bulk) close() {
 func (w *Worker) completeStart() {
 	stored, rewrite := runner.Presents(w.start)
 	w.start, w.reads = nil, map[int]func(){}
-	w.reads[ledger.None] = w.member.Unpack.Resolve(stored, true, func() { w.start = rewrite() })
+	ended := false
+	cancel := w.member.Unpack.Resolve(stored, true, func() { w.buildEarlier(rewrite(), &ended) })
+	w.reads[ledger.None] = func() { cancel(); ended = true }
+}
+
+// buildEarlier releases the start once the programs that its present values stem from are built.
+func (w *Worker) buildEarlier(start []byte, ended *bool) {
+	programs, earlier := runner.EarlierPrograms(start), map[int]handover.Built{}
+	if len(programs) == 0 {
+		w.start = start
+		return
+	}
+	var failed error
+	w.member.Env.Go(func() {
+		for _, picture := range slices.Sorted(maps.Keys(programs)) {
+			program, err := w.build(programs[picture])
+			if failed = err; err != nil {
+				return
+			}
+			earlier[picture] = handover.Built{Components: program.Components, Instances: program.Instances}
+		}
+	}, func() {
+		if !*ended && !w.member.Stopped {
+			w.start, w.earlier, w.broken = start, earlier, failed
+			w.member.WakeAt(w.member.Now)
+		}
+	})
 }
 
 // feed passes a chunk to the runner. From a feed's first blob on, a queue keeps its chunks in order.

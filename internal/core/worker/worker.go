@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -23,6 +24,8 @@ import (
 type Worker struct {
 	member *local.Member
 	clock  *bodytime.Clock
+	// build is called off the loop.
+	build func(encoded []byte) (local.Program, error)
 	// leaderStream is the one that started the work.
 	leaderStream *leaderstream.Stream
 	// ahead is the last plan that came before it was saved.
@@ -33,7 +36,9 @@ type Worker struct {
 }
 
 // New returns a Worker that runs nothing.
-func New(m *local.Member, clock *bodytime.Clock) *Worker { return &Worker{member: m, clock: clock} }
+func New(m *local.Member, clock *bodytime.Clock, build func(encoded []byte) (local.Program, error)) *Worker {
+	return &Worker{member: m, clock: clock, build: build}
+}
 
 // Stop ends this member's part in the epoch.
 func (w *Worker) Stop() {
@@ -52,6 +57,7 @@ type work struct {
 	plan *ledger.Plan
 	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
+	earlier map[int]handover.Built
 	first   []firstValues
 	watches []watch
 	held    []int
@@ -185,13 +191,13 @@ func (w *Worker) startRunner() error {
 	}
 	started, err := runner.New(runner.Config{
 		Link:  runnerLink{w},
-		Graph: program.Graph, Instances: program.Instances, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
+		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
 	if err != nil {
 		return err
 	}
-	w.runner, w.start = started, nil
+	w.runner, w.start, w.earlier = started, nil, nil
 	return w.feedFirst()
 }
 
