@@ -52,7 +52,7 @@ nothing downstream under the old program. Otherwise it fills slots only, and a c
 - Wrong guess: that a new variable needs no help, as it emits when it begins. In 6 of 300 seeds a gate that came in the same deploy took values first. It
   now starts from the variable's first value. A `combine` does not, or it would emit twice. A Body's very first deploy was left out at first, and kept the race; it now has a handover too.
 - A second deploy forgot a present value that a kept component had yet to act on, since the connection no longer looked new. It now stays owed, [with its
-  picture](bugs/second-deploy-resets-fold.md). Treating that connection as never heard was rejected: a rollback would then have acted a second time.
+  picture and that picture's program](bugs/second-deploy-resets-fold.md). Treating that connection as never heard was rejected: a rollback would then have acted a second time.
 
 ### Keys
 
@@ -111,5 +111,4 @@ The story `live-edits` renames, migrates, widens and adds to a branch that check
 ## Left
 
 - Keyed state past 1 MiB is not handed over, and the deploy asks first. Nor is what needs more of the last input than its key.
-- A component that is owed present values loses their action if a second deploy rewires or retypes what they come from or through while newer values are queued.
 - A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.

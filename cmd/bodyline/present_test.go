@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -141,4 +142,25 @@ output "sizes" { from = length }
 	succeed(t, "deploy", more, "--discard", "large", "--dir", dir)
 	sendLong(1)
 	values(t, dir, "more", "1")
+}
+
+// The program that the present value stems from is long enough to be stored apart from the log, and the host restarts without it in memory.
+func TestAPresentValueOutlivesTheProgramThatMadeIt(t *testing.T) {
+	t.Parallel()
+	dir, host := alone(t)
+	deploy := func(more string) {
+		succeed(t, "deploy", "--yes", "--dir", dir, write(t, "p.hcl", "variable \"v\" { start = 1 }\noutput \"seen\" { from = v }\n"+more))
+	}
+	const reader = "map \"near\" {\nfrom = %s\nto = value\n}\noutput \"passed\" { from = near }\noutput \"out\" {\nneeds = [\"siren\"]\nfrom = near\n}\n"
+	deploy("")
+	values(t, dir, "seen", "1")
+	deploy(fmt.Sprintf(reader, "far") + "map \"far\" {\nfrom = v\nto = value * 10\n}\n" + strings.Repeat("# padding\n", 40_000))
+	expect(t, 0, "saved", "2", "send", "v", "--dir", dir)
+	values(t, dir, "passed", "10", "20")
+	deploy(fmt.Sprintf(reader, "v"))
+	deploy(fmt.Sprintf(reader, "v") + "input \"other\" { type = int }")
+	host.stop()
+	runHost(t, dir)
+	succeed(t, "offer", "--add", "siren", "--dir", dir)
+	values(t, dir, "out", "10", "20")
 }

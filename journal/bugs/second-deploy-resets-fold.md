@@ -8,14 +8,20 @@ component lost an owed action in the same way, if a newer value was queued.
 **Cause.** Each deploy replaced the picture. A component that was still new was owed nothing, and a value that had been overtaken was no longer in the
 picture at all.
 
-**Fix.** A plan carries the earlier picture for each component that has yet to run, if the deploy keeps the types and links of all that its values come from or
-through (`handover/owed.go`). The queued values then follow it as they would have. The component itself may be rewired or retyped: it stays owed what it was on each connection that it keeps.
-One on the way that has no state and had one source may be rewired too: the picture keeps its former link (`Former`), and runs the present component on that.
+**Fix.** A plan keeps each earlier picture that a component is still owed values from, together with the program of that time (`handover/owed.go`). The host that runs the
+component builds that program too, works the values out in it, and widens them as it does queued ones. A debt so stays with its connection just as queued values do, whatever
+happens before it. Components that still have their shape run as they now are, so a mistake that the second deploy mends does not act.
 
-**What failed.** Marking the connection as owed, with the new picture, gives the newest value and then the queued older ones. It remains the fallback
-where nothing is queued.
+**What failed.**
 
-**Cost.** A plan holds up to four earlier pictures. One cannot be carried past a component on the way that is removed or retyped, or is rewired and has state or several sources, since the old one is
-no longer built. That is open: `TestPresentValuesStayOwedThroughARemovalOnTheirWay` shows it. Closing it needs the deploying host, which still has the old components, to work the values out and send them with the deploy.
+| Attempt | Why it lost |
+|---|---|
+| Mark the connection as owed, with the new picture | It gives the newest value, and then the queued older ones. |
+| Carry the picture by the new program's positions | It broke at each component on the way that was removed, retyped or rewired. Two patches for rewirings each left others, and a component could be owed from only one deploy. All three were deleted. |
+| Have the deploying host work the values out | It need not be a holder, so it would have to fetch the picture, and a deploy would race the component's first step. |
 
-**Test.** `TestPresentValuesStayOwedThroughOtherDeploys`, `TestPresentValuesStayOwedThroughARewiringOfTheirReader` and `TestPresentValuesStayOwedThroughARewiringOnTheirWay`, which failed before.
+**Cost.** A host on which such a component is placed builds the earlier programs before it starts anything. A plan holds up to 64 pictures, and takes no more once they have 8 MiB;
+past that, queued values stand in for the present ones.
+
+**Test.** `TestPresentValuesStayOwedThroughARemovalOnTheirWay`, `…ARetypingOnTheirWay`, `TestEveryDeployLeavesItsOwnDebt` and, on a real host, `TestAPresentValueOutlivesTheProgramThatMadeIt`
+failed under the second attempt. The other tests of `edit_owed_test.go` failed before it, or guard what it got right.
