@@ -1,11 +1,18 @@
-# After an outage, `expiry` is ignored behind a second timer (open)
+# After an outage, `expiry` was ignored behind a second timer
 
 **Found by** an independent tester (a model), on the fixes to clients.
 
-**How it shows.** Values wait in a `delay` through a power cut of 15 s. Straight behind it they expire, but behind a further `debounce`, `delay` or `spacing` they are carried out.
+**How it showed.** Values waited in a `delay` through a power cut of 15 s. Straight behind it they expired, but behind a further `debounce`, `delay` or `spacing` they were
+carried out. So was all of a spaced backlog but its head.
 
-**Cause.** A late timer sees the present, so the next wait counts from then and ends on time. An action [ages from its last timer](expiry-after-timer.md).
+**Cause.** A late timer sees the present, so the next wait counts from then and ends on time. An action [aged from its last timer](expiry-after-timer.md).
 
-**What was tried.** On paper: each timer could save how late the call was that set it. But a valve that a late timer opens would then have its closing expire, a watchdog's alarm could be dropped as old, and `spacing` has one timer for many values. It was not built.
+**Fix.** `delay`, `debounce` and `rate_limit` save how late a value came, if that is a second or more, and it leaves that much older. Under `spacing`, a late timer
+passes its lateness on, but to no value for longer than that has been due. No timer fires at another time than before.
 
-**Test.** `TestAnActionBehindTwoTimersAgesThroughAnOutage` is an expected failure.
+**What lost.** Every timer could carry the lateness of the call that set it. But a `watchdog` or `held` speaks of the present, and its alarm would be dropped as old.
+A loop would be late for ever, so its `delay` forgets.
+
+**Cost.** A late value or timer saves one more number. What was saved without it is on time, as before.
+
+**Test.** `TestAnActionBehindTwoTimersAgesThroughAnOutage` and `TestASpacedBacklogAgesThroughAnOutageAndALaterValueDoesNot`, which failed before, and `TestALoopIsLateForOneLapOnly`.

@@ -101,6 +101,7 @@ const (
 	deletes
 	sets
 	cancels
+	backdates
 	fired
 	reports
 	// loses reports a state that cannot be converted.
@@ -193,7 +194,7 @@ func (e *errand) call(n int) error {
 
 // replay carries out a result.
 func (o result) replay(c *call) error {
-	if c.now = o.now; o.err != nil {
+	if c.now, c.origin.Fresh = o.now, o.origin.Fresh; o.err != nil {
 		return o.err
 	}
 	return guard(func() error {
@@ -209,6 +210,8 @@ func (o result) replay(c *call) error {
 				c.SetTimer(a.name, time.Unix(0, a.number))
 			case cancels:
 				c.CancelTimer(a.name)
+			case backdates:
+				c.BackdateTimer(a.name, time.Duration(a.number))
 			case reports:
 				c.reports = append(c.reports, a.name)
 			case loses:

@@ -32,6 +32,8 @@ type standing struct {
 	branches int
 	// live is set if its calls see the present time instead.
 	live bool
+	// closesLoop is set for the delay of a loop.
+	closesLoop bool
 	// keepsClock is set if the clock is saved. Any other unit has the times of one stream, which never go back.
 	keepsClock bool
 	// meets is set where paths from one source meet again, and fine on the way there.

@@ -124,8 +124,9 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	u.inlets = make([]inlet, node.Ins)
 	for i := range u.inlets {
 		u.inlets[i] = inlet{unit: u, edge: node.In + i, cursor: in.Uint(), branches: readBranches(in)}
-		u.live = u.live || r.graph.ClosesLoop(node.In+i) // or a quick loop would never catch up
+		u.closesLoop = u.closesLoop || r.graph.ClosesLoop(node.In+i)
 	}
+	u.live = u.live || u.closesLoop // or a quick loop would never catch up
 	for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 		w := &window{stream: stream, local: true, writer: u}
 		w.startAfter(in.Uint())

@@ -206,10 +206,12 @@ func (r *Runner) addCells(u *unit, part *ledger.Part) {
 func (r *Runner) addTimers(u *unit, part *ledger.Part) {
 	start := len(r.buffer)
 	for _, t := range u.dirtyTimers {
-		var room [2 * binary.MaxVarintLen64]byte
+		var room [3 * binary.MaxVarintLen64]byte
 		stored := room[:0]
 		if t.set {
-			stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch)
+			if stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch); t.late != 0 {
+				stored = wire.AppendInt(stored, t.late)
+			}
 			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}
 		if t.stored {

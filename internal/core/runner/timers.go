@@ -38,6 +38,8 @@ type setting struct {
 	// order is due as the Time of an origin.
 	due, order int64
 	set        bool
+	// late is how much older than the timer its call is.
+	late int64
 }
 
 func (t *timer) size() int { return len(t.name) + timerOverhead }
@@ -126,6 +128,7 @@ func (u *unit) ringOf(t *timer, last, next *ledger.Origin) ring {
 	if origin.Now = now; u.live && !u.instance.Paced {
 		origin.Fresh = now - origin.Time
 	}
+	origin.Fresh -= t.late
 	return ring{t.name, t.due, t.earliest(), origin}
 }
 

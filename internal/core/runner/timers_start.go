@@ -58,7 +58,7 @@ func (r *Runner) readTimers(in *wire.Reader) bool {
 		for range in.Count() {
 			name, stored := wire.View(in.Bytes()), wire.NewReader(in.Bytes())
 			if u.loading {
-				u.inheritTimer(name, stored.Int(), stored.Uint())
+				u.inheritTimer(name, &stored)
 			}
 		}
 		if u.loading && !more {
@@ -91,10 +91,13 @@ func (r *Runner) askForPage() {
 	r.Link.Ask(question)
 }
 
-func (u *unit) inheritTimer(name string, saved int64, epoch uint64) {
-	t := u.timer(name)
+func (u *unit) inheritTimer(name string, stored *wire.Reader) {
+	t, saved, epoch, late := u.timer(name), stored.Int(), stored.Uint(), int64(0)
+	if stored.More() {
+		late = stored.Int()
+	}
 	t.stored, t.asked, t.inherited, u.lastLoaded = true, saved, u.corrected(saved, epoch), t
-	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true})
+	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late})
 }
 
 // checkDue takes a step if the leader does not know the first timer, or expects it much too soon, since others wait for that.

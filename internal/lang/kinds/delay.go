@@ -30,7 +30,7 @@ func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	if _, set := ctx.Timer(""); !set {
 		ctx.SetTimer("", due)
 	}
-	q.push(due, v)
+	q.pushLate(due, agesOf(ctx).Lateness(), v)
 	q.save()
 	return nil
 }
@@ -40,16 +40,22 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	if q.length() == 0 {
 		return nil
 	}
-	if due := q.oldest(); due.After(now) {
+	due := q.oldest()
+	if due.After(now) {
 		ctx.SetTimer("", due)
 		return nil
 	}
+	// A late timer holds up all that is spaced behind it, but none for longer than it has been due.
+	a := agesOf(ctx)
+	heldUp := min(a.Lateness(), now.Sub(due))
+	a.Backdate(q.lateness() + heldUp - a.Lateness())
 	if v, found := q.pop(); found {
 		ctx.Emit(0, v)
 	}
 	// The timer also keeps the spacing, so it is set even if nothing waits.
 	if d.spacing > 0 {
 		ctx.SetTimer("", later(now, d.spacing))
+		a.BackdateTimer("", heldUp.Truncate(time.Second)) // or each timer's own milliseconds would add up
 	} else if q.length() > 0 {
 		ctx.SetTimer("", q.oldest())
 	}

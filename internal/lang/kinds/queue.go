@@ -127,11 +127,25 @@ func weight(v component.Value) int64 {
 	return max(int64(v.Size()), int64(1+v.CountItems())*maxWindowBytes/value.MaxItems+1)
 }
 
-func (q *queue) push(at time.Time, v component.Value) {
-	stamp := q.ctx.Stamp(at)
-	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), v}
-	q.store(q.itemKey(q.next), item[:2], item[2:])
+func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, 0, v) }
+
+// pushLate keeps any lateness as a third number, so it is not for a queue that packs.
+func (q *queue) pushLate(at time.Time, late time.Duration, v component.Value) {
+	stamp, numbers := q.ctx.Stamp(at), 2
+	if late != 0 {
+		numbers++
+	}
+	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), component.Int(int64(late)), v}
+	q.store(q.itemKey(q.next), item[:numbers], item[3:])
 	q.next, q.bytes = q.next+1, q.bytes+weight(v)
+}
+
+// lateness is that of the oldest item.
+func (q *queue) lateness() time.Duration {
+	if stamps, _ := q.run(q.first); len(stamps) == 3 {
+		return time.Duration(stamps[2].Int())
+	}
+	return 0
 }
 
 // peek returns the oldest item, unless that is missing.

@@ -56,6 +56,7 @@ func buildDebounce(b component.Builder) component.Processor {
 	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
 		ctx.Store(key, v)
 		ctx.SetTimer(key, ctx.Now().Add(wait))
+		keepLateness(ctx, key)
 		return nil
 	}, func(ctx component.Context, key string) error {
 		defer ctx.Delete(key)
@@ -160,6 +161,7 @@ func (r *rateLimit) take(ctx component.Context, key string, v component.Value) e
 		ctx.Store(key, component.Record(component.Int(passed+1), component.List()))
 	} else {
 		ctx.Store(key, component.Record(component.Int(passed), component.List(v)))
+		keepLateness(ctx, key)
 	}
 	return nil
 }

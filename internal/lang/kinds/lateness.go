@@ -1,0 +1,33 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// ages is a Context whose values have ages, by which their actions expire.
+type ages interface {
+	Lateness() time.Duration
+	Backdate(by time.Duration)
+	BackdateTimer(name string, by time.Duration)
+}
+
+type ageless struct{}
+
+func (ageless) Lateness() time.Duration             { return 0 }
+func (ageless) Backdate(time.Duration)              {}
+func (ageless) BackdateTimer(string, time.Duration) {}
+
+func agesOf(ctx component.Context) ages {
+	if a, ok := ctx.(ages); ok {
+		return a
+	}
+	return ageless{}
+}
+
+// keepLateness makes a timer as late as the value that now waits for it.
+func keepLateness(ctx component.Context, timer string) {
+	a := agesOf(ctx)
+	a.BackdateTimer(timer, a.Lateness())
+}
