@@ -27,6 +27,8 @@ A step does not move timers from before the last guess: for them it changes how 
 all jumps since, and never less than none, so steps that cancel out change nothing. At first only a step forward was treated so, and a step back
 moved every timer, which [aged everything by the date that a board booted with](bugs/slow-clocks-at-boot.md).
 
+Where a second outage comes before the calendars are right, [what the host knows of its time service](bugs/two-cold-starts-age-timers.md) decides which one a step belongs to.
+
 Dates must not move, so `schedule` and `during` begin again instead. A schedule [remembers what it has run](bugs/schedule-runs-twice.md).
 
 Which time a call sees, and when a due timer may fire, is in [Order](order.md).

@@ -13,9 +13,16 @@ guess.
 
 **What failed.** Nothing tells how the step divides between the two outages, so the second counts as none: late, never early. A board that restores
 the time of its shutdown shows exactly what one shows that was off for a moment, so there no rule is right in both cases. After a run of under ten
-minutes, as when the power flickers, the Body takes the safe side (`Outage.Soon`). After a longer one it trusts the calendars, or downtime would
-stop counting for every Body whose boards are usually set before it starts. That case is open: `TestALongRunOnStaleCalendarsAgesNothing` shows it.
+minutes, as when the power flickers, the Body takes the safe side (`Outage.Soon`). After a longer one it cannot, or downtime would
+stop counting for every Body whose boards are usually set before it starts.
 
-**Cost.** A timer that is set in a run of under ten minutes is late by the next outage, if that ends with calendars that are behind.
+**A second fix.** The times alone cannot tell, but the host can: it knows whether a time service has answered. A plan now records when such a calendar first confirms the
+Body's time. A run that never had that, in a Body that has had it before, after an outage that looked short, is taken to have been on stale calendars (`Clock.Offline`).
+The kernel's own flag would cover every time service, but Android and hardened systemd units kill a process that asks for it. So only the mark of `systemd-timesyncd` is read,
+which is the default on the boards that restore their time. Where no host has ever had it, the two histories still look alike, and
+`TestALongRunOnStaleCalendarsAgesNothing` shows that as open.
 
-**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt`, which failed with the old rules put back.
+**Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.
+A confirmation that comes without a step costs one plan.
+
+**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.

@@ -46,6 +46,8 @@ type Clock struct {
 	wallOffset time.Duration
 	jumps      int
 	jumpedAt   time.Duration
+	// synced follows the member's Condition.
+	synced bool
 
 	asking asking
 }
@@ -59,7 +61,9 @@ func New(m *local.Member, set *peers.Set) *Clock {
 func (c *Clock) Checked() bool { return c.checked }
 
 // Announce fills in what a member's presence says of its time.
-func (c *Clock) Announce(p *msg.Presence) { p.WallJumps, p.TimeTerm = c.jumps, c.term }
+func (c *Clock) Announce(p *msg.Presence) {
+	p.WallJumps, p.TimeTerm, p.Synced = c.jumps, c.term, c.synced
+}
 
 // Greet fills in the time that a greeting passes on.
 func (c *Clock) Greet(g *msg.Greeting) {
@@ -96,12 +100,13 @@ func (c *Clock) At(now time.Duration) int64 {
 	return c.member.View().Clock.At(c.Steady(now))
 }
 
-// WatchWall reports whether the calendar clock has jumped since the last call.
-func (c *Clock) WatchWall() (jumped bool) {
+// WatchWall reports whether the calendar clock has jumped, or been confirmed, since the last call.
+func (c *Clock) WatchWall() (changed bool) {
 	m := c.member
+	changed, c.synced = c.synced != m.Condition.Synced, m.Condition.Synced
 	if offset := timing.Offset(m.Env.Wall().UnixNano(), m.Now); (offset - c.wallOffset).Abs() > timing.ClockTolerance {
 		c.wallOffset, c.jumps, c.jumpedAt = offset, c.jumps+1, m.Now
 		return true
 	}
-	return false
+	return changed
 }

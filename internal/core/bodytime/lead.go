@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -127,15 +128,16 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	kept := speculative.View.Clock
 	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
+	steady := c.Steady(c.member.Now)
 	if r.Fresh {
-		r.Gap, r.Soon = c.gap, kept.Began != 0 && c.began-kept.Began < int64(timing.LoneJumpDelay)
+		r.Gap, r.Soon = c.gap, kept.Began != 0 && c.began-kept.Began < int64(timing.LoneJumpDelay) || kept.Offline()
+		r.Mixed = kept.Offline() && c.confirms(steady+kept.Skew)
 	}
 	if r.Fresh && speculative.View.Plan.Epoch > 0 {
 		r.Began = c.began
 	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)
-	steady := c.Steady(c.member.Now)
 	switch off := time.Duration(target - steady - kept.Skew); {
 	case !found:
 		r.Unset = unset
@@ -144,7 +146,17 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}
+	r.Synced = (r.Fresh || !kept.Synced) && c.confirms(steady+kept.Skew+r.By-r.Ease)
 	return r
+}
+
+// confirms reports whether a calendar in reach that a time service has set shows about this time.
+func (c *Clock) confirms(reading int64) bool {
+	near := func(offset time.Duration) bool {
+		return (offset - timing.Offset(reading, c.member.Now)).Abs() <= timing.MaxEase
+	}
+	return c.synced && near(c.wallOffset) ||
+		slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool { return p.Present() && p.Greeting.Synced && near(p.WallOffset) })
 }
 
 // agreed returns the middle readings of the sorted clocks, if most of them, and at least two, are close together.

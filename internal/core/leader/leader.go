@@ -201,9 +201,11 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	l.reviewAway(p)
 }
 
-// reviewClock asks for a plan if the calendars find the time wrong.
+// reviewClock asks for a plan if the calendars find the time wrong, or first confirm it.
 func (l *Leader) reviewClock() {
 	if r := l.clock.Retiming(l.speculative); r.Moves() {
 		l.Replan("the time was corrected", 0)
+	} else if r.Synced {
+		l.Replan("the time was confirmed", 0)
 	}
 }

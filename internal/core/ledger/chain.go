@@ -121,7 +121,7 @@ func (b *Metadata) adoptPlan(next *View, term uint64, plan *Plan) *Rejection {
 		return reject(Invalid, "the plan does not name the true holders")
 	}
 	if plan.Retiming != nil {
-		next.Clock, b.Time = next.Clock.after(plan), b.Time+plan.Retiming.By
+		next.Clock, b.Time = next.Clock.After(plan), b.Time+plan.Retiming.By
 	}
 	b.followPlan(next)
 	b.beginVersions(plan)

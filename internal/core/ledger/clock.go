@@ -22,6 +22,9 @@ type Clock struct {
 	Began int64 `json:"began,omitempty"`
 	// Unset says that no calendar has had a say since then.
 	Unset bool `json:"unset,omitempty"`
+	// Synced says that a time service has confirmed the time since then, and Served that one ever has.
+	Synced bool `json:"synced,omitempty"`
+	Served bool `json:"served,omitempty"`
 	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
@@ -53,9 +56,12 @@ type Retiming struct {
 	Unset bool `json:"unset,omitempty"`
 	// Gap comes with Fresh, and is how far past the log's last entry the time began. It is 0 only before format 3.
 	Gap int64 `json:"gap,omitempty"`
-	// Soon comes with Fresh if the last guess was so recent that its calendars may not have been set yet.
-	Soon  bool  `json:"soon,omitempty"`
-	Began int64 `json:"began,omitempty"`
+	// Soon comes with Fresh if the calendars of the last guess may not have been set yet. Mixed adds that they now have, which Gap includes.
+	Soon  bool `json:"soon,omitempty"`
+	Mixed bool `json:"mixed,omitempty"`
+	// Synced says that a time service confirms the time.
+	Synced bool  `json:"synced,omitempty"`
+	Began  int64 `json:"began,omitempty"`
 	// Setbacks is added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
@@ -67,9 +73,11 @@ type Retiming struct {
 // Moves reports whether r, which may be nil, changes any reading of the time.
 func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) }
 
-func (c Clock) after(plan *Plan) Clock {
+// After returns the Clock as of a plan that has a Retiming.
+func (c Clock) After(plan *Plan) Clock {
 	r := plan.Retiming
 	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
+	c.Synced, c.Served = r.Synced || c.Synced && !r.Fresh, r.Synced || c.Served
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began
 	}

@@ -15,7 +15,7 @@ func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
 		{Epoch: 7, Term: 3, Retiming: &Retiming{By: 100}},
 		{Epoch: 9, Term: 4, Retiming: &Retiming{By: -30}},
 	} {
-		clock = clock.after(&plan)
+		clock = clock.After(&plan)
 	}
 	if clock.Term != 3 || clock.Unset || clock.Skew != 70 {
 		t.Errorf("the clock is %+v", clock)
@@ -33,7 +33,7 @@ func TestAnEasedTimeNeitherStepsBackNorHurries(t *testing.T) {
 	last := clock.At(0)
 	for steady := int64(1); steady <= 2000; steady++ {
 		if steady == 100 || steady == 300 {
-			clock = clock.after(&Plan{Retiming: &Retiming{Ease: 30, From: steady}})
+			clock = clock.After(&Plan{Retiming: &Retiming{Ease: 30, From: steady}})
 		}
 		now := clock.At(steady)
 		if now < last || now > last+1 {
@@ -55,7 +55,7 @@ func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 		r.must(Command{Deploy: &Deploy{Program: p}})
 		out := r.Graph.Outbox("out")
 		r.append(out, pack("kept"))
-		r.View.Clock = r.View.Clock.after(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
+		r.View.Clock = r.View.Clock.After(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
 		for _, c := range []struct {
 			age   time.Duration
 			first uint64

@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// The same plans follow from a short first outage and a long second one, for which the age is right.
+// Where no time service is known, the same plans follow from a short first outage and a long second one, for which the age is right.
 func TestALongRunOnStaleCalendarsAgesNothing(t *testing.T) {
 	if known.Bug(t, "has aged by 48h") {
 		return

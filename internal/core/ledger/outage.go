@@ -34,12 +34,22 @@ func (o Outage) moves() int64 {
 	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0)
 }
 
+// Offline reports whether the Body has run without its usual time service since an outage that its calendars
+// made out to be short, as those do that only restore the time of their shutdown.
+func (c *Clock) Offline() bool {
+	n := len(c.Outages)
+	return c.Served && !c.Synced && n > 0 && c.Outages[n-1].Jumped+c.Outages[n-1].Repaid < int64(timing.LoneJumpDelay)
+}
+
 // outagesAfter returns the outages as of a plan. The Clock is that from before it.
 func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
 		// A founding time that no calendar has confirmed is no mark to be behind.
 		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon}
+		if r.Mixed {
+			begun.Stepped = r.Gap
+		}
 		for i := range outages {
 			earlier := &outages[i]
 			if begun.Behind = max(begun.Behind, -earlier.Jumped); !r.Soon {

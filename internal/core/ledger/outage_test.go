@@ -20,7 +20,7 @@ type stamp struct {
 
 func (l *timeline) plan(r Retiming) {
 	l.epoch++
-	l.Clock, l.now = l.after(&Plan{Epoch: l.epoch, Retiming: &r}), l.now+time.Duration(r.Gap+r.By)
+	l.Clock, l.now = l.After(&Plan{Epoch: l.epoch, Retiming: &r}), l.now+time.Duration(r.Gap+r.By)
 }
 
 // start follows a run that was long enough for the calendars to be set, and startSoon one that was not.

@@ -60,6 +60,8 @@ type Presence struct {
 	Forked bool `json:"forked,omitempty"`
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
+	// Synced is its Condition's.
+	Synced bool `json:"synced,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
 }

@@ -1,0 +1,79 @@
+package bodytime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+)
+
+// boards is a Body of two whose leader's plans are applied to the Clock at once.
+type boards struct {
+	*Clock
+	log      *ledger.Speculative
+	calendar time.Duration
+}
+
+// boot starts both with calendars that have moved by so much since the power went.
+func (b *boards) boot(moved time.Duration, synced bool) {
+	term := b.log.View.Clock.Term + 1
+	b.Clock = newClock()
+	b.peers.All = append(b.peers.All, &peers.Peer{Greeted: true})
+	b.set(b.calendar+moved-b.member.Now-b.wallOffset, synced)
+	b.Lead(b.log, term)
+	b.plan(term)
+}
+
+func (b *boards) set(by time.Duration, synced bool) {
+	b.wallOffset += by
+	b.peers.All[0].WallOffset, b.peers.All[0].Greeting.Synced = b.wallOffset, synced
+}
+
+func (b *boards) plan(term uint64) {
+	r, view := b.Retiming(b.log), b.log.View
+	view.Plan = ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Retiming: &r}
+	view.Clock = view.Clock.After(&view.Plan)
+	b.run(0)
+}
+
+func (b *boards) run(d time.Duration) {
+	b.member.Now += d
+	b.log.Time, b.calendar = b.BodyTime(b.log), b.wallOffset+b.member.Now
+}
+
+func (b *boards) sync(by time.Duration) { b.set(by, true); b.plan(b.term) }
+
+func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
+	const long = 48 * time.Hour
+	restored := func(b *boards) { b.boot(0, false) }
+	for name, c := range map[string]struct {
+		first, second  func(*boards)
+		older, younger time.Duration
+	}{
+		"set after the second start":  {restored, func(b *boards) { restored(b); b.sync(long) }, long, 0},
+		"set before the second start": {restored, func(b *boards) { b.boot(long, true) }, long, 0},
+		"set after a third":           {restored, func(b *boards) { restored(b); b.run(0); restored(b); b.sync(long) }, long, 0},
+		"confirmed without a step":    {func(b *boards) { restored(b); b.sync(0) }, func(b *boards) { restored(b); b.sync(long) }, long, long},
+		"confirmed at the start":      {func(b *boards) { b.boot(0, true) }, func(b *boards) { b.boot(long, true) }, long, long},
+		"calendars that ran on":       {func(b *boards) { b.boot(long, false) }, func(b *boards) { b.boot(long, true) }, 2 * long, long},
+		"calendars that run on":       {restored, func(b *boards) { b.boot(long, false); b.sync(0) }, long, long},
+	} {
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
+		b.boot(time.Duration(earliestWall)+long, true)
+		b.run(time.Hour)
+		stamp := func() func() time.Duration {
+			at, epoch := b.log.Time, b.log.View.Plan.Epoch
+			return func() time.Duration {
+				return time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Second)
+			}
+		}
+		older := stamp()
+		c.first(b)
+		b.run(time.Hour)
+		younger := stamp()
+		if c.second(b); older() != c.older+time.Hour || younger() != c.younger {
+			t.Errorf("%s: the ages are %v and %v, not %v and %v", name, older(), younger(), c.older+time.Hour, c.younger)
+		}
+	}
+}
