@@ -53,7 +53,8 @@ func (k *carry) matchComponent(from *Graph, old, c int) {
 		}
 		k.numbering[stream] = oldStream
 		was, is := from.Streams[oldStream].Type, k.graph.Streams[stream].Type
-		if alike && (was == is || k.edit != nil && handover.Wider(was, is)) {
+		gainsCause := stream == k.graph.Nodes[c].Outbox && was == "string" && after.HandsLines()
+		if alike && (was == is || k.edit != nil && (gainsCause || handover.Wider(was, is))) {
 			k.streams[stream] = oldStream
 		}
 	}

@@ -32,6 +32,20 @@ func TestWaitingAndDoubtedValuesWiden(t *testing.T) {
 	want(t, r.values(r.Graph.Outbox("light")), "\x01"+b, "\x01"+a)
 }
 
+func TestTheBareLinesThatWaitInAFileAreKept(t *testing.T) {
+	r, p := newRig(t), program()
+	p.Components[lamp].Kind, p.Components[lamp].Outbox = "file", "string"
+	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.replan()
+	if r.send(r.open("", 1), 1, "\x01a") != nil || r.step(r.through("\x01a")) != nil {
+		t.Fatal("rejected")
+	}
+	p.Components[lamp].Outbox = shape.LineOrder
+	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.restart()
+	want(t, r.values(r.Graph.Outbox("lamp")), "\x01a\x00")
+}
+
 func TestADeployOfFormat1IsJudgedAsItWas(t *testing.T) {
 	r := newRig(t)
 	if r.send(r.open("", 1), 1, "a") != nil || r.step(r.through("a")) != nil {

@@ -107,3 +107,9 @@ func (c *Component) HasNotices() bool { return c.Kind == "mqtt_in" }
 
 // IsNotice reports whether a value in such an inbox lacks its last field, the topic, which never ends in a zero byte.
 func IsNotice(value []byte) bool { return len(value) == 0 || value[len(value)-1] == 0 }
+
+// LineOrder is the type in the outbox of a file. It was once the bare line.
+const LineOrder = "{line = string, request = optional(bytes)}"
+
+// HandsLines reports whether the component's outbox has LineOrder.
+func (c *Component) HandsLines() bool { return c.Kind == "file" && c.Outbox == LineOrder }

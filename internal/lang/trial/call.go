@@ -81,7 +81,13 @@ func (c *call) Emit(port int, v component.Value) {
 	c.put(port, c.instances[c.component].Ports[port], v)
 }
 
-func (c *call) Hand(v component.Value) { c.put(outbox, c.instances[c.component].Outbox, v) }
+func (c *call) Hand(v component.Value) {
+	of := c.instances[c.component].Outbox
+	if c.program.Components[c.component].HandsLines() {
+		of, v = value.StringType, v.Index(0)
+	}
+	c.put(outbox, of, v)
+}
 
 func (c *call) put(port int, of *component.Type, v component.Value) {
 	v = decode(of, encode(of, v, 0))

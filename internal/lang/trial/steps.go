@@ -84,6 +84,9 @@ func (s *script) index() {
 		for p, port := range described.Ports {
 			s.streams[strings.TrimSuffix(described.Name+"."+port.Name, ".")] = target{stream{Component: c, Port: p}, port.Type}
 		}
+		if described.HandsLines() {
+			described.Outbox = "string"
+		}
 		if described.Outbox != "" {
 			s.streams[described.Name] = target{stream{Component: c, Port: outbox}, described.Outbox}
 		}

@@ -48,6 +48,8 @@ func (w *widener) value(from, to *Type) {
 		}
 	case from.kind == KindRecord:
 		w.record(from.fields[:w.in.statedCount(from)], to)
+	case from.kind == KindString && to.kind == KindRecord: // only a file's waiting lines do this
+		w.record([]Field{{Name: to.fields[0].Name, Type: from}}, to)
 	default:
 		w.out = to.Append(w.out, w.in.value(from))
 	}
@@ -105,6 +107,8 @@ func growth(from, to *Type) (once, each int64) {
 			inner, nested := growth(field.Type, wider)
 			once, each = once+inner, each+nested
 		}
+	case from.kind == KindString && to.kind == KindRecord:
+		once += int64(len(to.fields))
 	case from.kind == KindInt && to.kind == KindFloat:
 		once += 7
 	case from.kind == KindEnum && !from.Equal(to):

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func echoPath(t *testing.T) string {
@@ -62,8 +65,30 @@ func TestAnOrderOfFormat2IsCarriedOutAsItWasMade(t *testing.T) {
 	equal(t, r.emitted, `"a /old"`)
 }
 
-func TestALineThatWaitedLeavesAFileOfJSONWhole(t *testing.T) {
-	r := waits(t, "on", `file "it" { ; from = in ; path = "out" ; line = value ; }`, `file "it" { ; from = in ; path = "out" ; }`)
+func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
+	r := waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
+	must(t, r.carryOut())
+	equal(t, r.lines("new"), "new on")
+	equal(t, []string{r.shape.Outbox}, shape.LineOrder)
+}
+
+func TestAProgramThatWasDeployedWithBareLinesWritesThem(t *testing.T) {
+	const block = `file "it" { ; from = in ; path = "out" ; line = value ; }`
+	r := newRig(t, block)
+	p, err := compile(block)
+	must(t, err)
+	p.Components[1].Outbox = "string"
+	r.Instance = program.Load(p, kinds.Builtin())[1]
+	must(t, r.Err)
+	must(t, r.act("on"))
+	equal(t, r.lines("out"), "on")
+}
+
+func TestALineWithoutItsCauseLeavesAFileOfJSONWhole(t *testing.T) {
+	r := newRig(t, `file "it" { ; from = in ; path = "out" ; }`)
+	order, err := r.Outbox.ParseJSON([]byte(`{"line":"on"}`))
+	must(t, err)
+	r.handed = []component.Value{order}
 	must(t, r.carryOut())
 	equal(t, r.lines("out"), `{"seq":1,"epoch":3,"token":"t0k","value":"on"}`)
 }

@@ -40,6 +40,12 @@ type effect[O any] struct {
 	expiry time.Duration
 }
 
+// wasDeployedWith reports whether the block is being loaded from a program whose orders have type O.
+func wasDeployedWith[O any](b component.Builder) bool {
+	loaded, ok := b.(interface{ DeployedActions() string })
+	return ok && loaded.DeployedActions() == codec[O]().Type().String()
+}
+
 // declare reads the attributes that every effect has, and makes the block this effect.
 func (e *effect[O]) declare(b component.Builder) component.Processor {
 	e.orders, e.expiry = codec[O](), span(b, "expiry", 0)

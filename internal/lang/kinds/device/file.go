@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -42,7 +43,29 @@ func buildFile(b component.Builder) component.Processor {
 	if !w.stamped {
 		line = text(b, "line", from)
 	}
-	return (&effect[string]{actor: w, prepare: line, repeatable: w.replace}).declare(b)
+	if wasDeployedWith[string](b) {
+		return (&effect[string]{actor: w, prepare: line, repeatable: w.replace}).declare(b)
+	}
+	e := &effect[entry]{actor: entryWriter{w}, repeatable: w.replace, from: from, frame: frameOf(w.name, fmt.Sprint(w.replace))}
+	e.prepare = func(now time.Time, v component.Value) (entry, error) {
+		text, err := line(now, v)
+		return entry{Line: text}, err
+	}
+	return e.declare(b)
+}
+
+// entry has the type shape.LineOrder. An older program's order is the bare line, which its next deploy widens.
+type entry struct {
+	Line    string
+	Request *[]byte
+}
+
+func (e *entry) cause() **[]byte { return &e.Request }
+
+type entryWriter struct{ *fileWriter }
+
+func (w entryWriter) act(ctx context.Context, site component.Site, action component.Action, order entry) (*message, error) {
+	return w.fileWriter.act(ctx, site, action, order.Line)
 }
 
 func fileName(b component.Builder, attribute string) string {
@@ -133,10 +156,24 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 			return 0, err
 		}
 	}
-	return file.WriteString(line + "\n")
+	n, err := file.WriteString(line + "\n")
+	if err != nil && n > 0 && takeBack(file, int64(n)) {
+		n = 0
+	}
+	return n, err
 }
 
-// isTorn reports whether a plain file ends in mid-line, as a full disk or a power cut can leave it.
+// takeBack removes the start of a line for which a disk had no more room, unless something else has written since.
+func takeBack(file *os.File, written int64) bool {
+	end, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular() && info.Size() == end && file.Truncate(end-written) == nil
+}
+
+// isTorn reports whether a plain file ends in mid-line, as a power cut can leave it.
 func isTorn(file *os.File) bool {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {

@@ -59,15 +59,3 @@ func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	s.save(1)
 	equal(t, s.emitted, "219")
 }
-
-func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, `got ["old on\n"]`) {
-		return
-	}
-	r := waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
-	must(t, r.carryOut())
-	text, err := os.ReadFile(filepath.Join(r.folder, "new"))
-	must(t, err)
-	equal(t, []string{string(text)}, "new on\n")
-}

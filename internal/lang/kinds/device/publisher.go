@@ -54,7 +54,7 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	}
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
 	repeatable := p.retain
-	if loaded, ok := b.(interface{ DeployedActions() string }); ok && loaded.DeployedActions() == codec[barePublication]().Type().String() {
+	if wasDeployedWith[barePublication](b) {
 		return (&effect[barePublication]{actor: barePublisher{p}, repeatable: repeatable, parallel: parallel(b), prepare: prepare}).declare(b)
 	}
 	e := &effect[publication]{actor: p, repeatable: repeatable, parallel: parallel(b), from: from, frame: frameOf(p.url.String(), fmt.Sprint(p.retain))}

@@ -20,3 +20,9 @@ format "sheet" {
   as      = "csv"
   columns = ["cafe\u0301", "n"]
 }
+
+file "written" {
+  from = sheet
+  path = "sheet.csv"
+  line = value
+}

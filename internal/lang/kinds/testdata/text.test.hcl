@@ -14,4 +14,5 @@ case "templates, keys and heredocs keep their code points" {
 case "a formula becomes text, and a number stays one" {
   send "row" { value = { "cafe\u0301" = "=1+1", n = -2.5 } }
   expect "sheet" { value = "'=1+1,-2.5" }
+  expect "written" { value = "'=1+1,-2.5" }
 }
