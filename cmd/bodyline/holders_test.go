@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -135,4 +136,22 @@ func TestWorkComesBackFromAPhone(t *testing.T) {
 	shownOn("phone")
 	laptop.run()
 	shownOn("laptop")
+}
+
+func TestAMemberWithoutRoomForTheBodyIsNotAskedToHold(t *testing.T) {
+	t.Parallel()
+	server := newDevice(t, "server").found("storage")
+	server.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
+	server.send("in", slices.Repeat([]string{strconv.Quote(strings.Repeat("x", 100_000))}, 100)...)
+	newDevice(t, "pc").join(server, "storage")
+	for name, offers := range map[string]string{"board": "display", "stick": "storage"} {
+		small := newDevice(t, name)
+		small.enrol(server.invite(), offers)
+		small.do("allow", "disk", "8MiB")
+		small.run().awaitUp("server")
+	}
+	server.await("the advice", func(s bodyline.Status) bool { return s.Settled && strings.Contains(s.Advice, "allow disk") })
+	server.send("in", `"more"`)
+	newDevice(t, "laptop").join(server, "display").heldBy("server", "pc", "laptop")
+	server.send("in", `"more"`)
 }

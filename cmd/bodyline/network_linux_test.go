@@ -134,6 +134,26 @@ func TestMembersMeetAgainAfterEveryAddressChanges(t *testing.T) {
 }
 
 // The member that stays keeps no log, so the Body's records cannot be what brings the others together.
+func TestMembersMeetAgainAfterASpellWithoutAddresses(t *testing.T) {
+	t.Parallel()
+	home := newLAN(t)
+	server, pi := home.plug("server", "192.0.2.1"), home.plug("pi", "192.0.2.2")
+	server.found("storage")
+	pi.join(server.device, "sensor").awaitUp("server")
+	server.move("169.254.7.1")
+	pi.move("169.254.7.2")
+	server.await("the loss of both addresses", func(s bodyline.Status) bool {
+		return !slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return !slices.Contains(m.Addrs, "127.0.0.1:7447") })
+	})
+	for i, m := range []machine{server, pi} {
+		m.kill()
+		m.move(fmt.Sprint("192.0.2.", i+1))
+	}
+	server.run("--mdns=false")
+	pi.run("--mdns=false")
+	pi.awaitAt(map[string]string{"server": "192.0.2.1", "pi": "192.0.2.2"})
+}
+
 func TestMembersMeetAgainThroughOneThatStayed(t *testing.T) {
 	t.Parallel()
 	home := newLAN(t)

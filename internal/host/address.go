@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 // None, as Options.Listen, makes a host that only dials out: it listens on loopback, for its
@@ -124,6 +126,18 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 		addrs[i] = withPort(name, s.Bound.Port())
 	}
 	return addrs
+}
+
+// orLastKnown adds a member's recorded addresses, if the machine has none of its own just now. They are likely to come back.
+func (s settings) orLastKnown(advertised []string, self *ledger.Member) []string {
+	if self == nil || len(s.Advertise) > 0 || !s.Bound.Addr().IsUnspecified() || !slices.Equal(advertised, []string{s.local()}) {
+		return advertised
+	}
+	known := slices.DeleteFunc(slices.Clone(self.Addrs), func(addr string) bool {
+		at, err := netip.ParseAddrPort(addr)
+		return err != nil || at.Addr().IsLoopback() || at.Port() != s.Bound.Port()
+	})
+	return append(known, advertised...)
 }
 
 // Declines reports whether the host does not want to be a holder.

@@ -90,8 +90,9 @@ func (h *Host) hasDistantPeer() bool {
 }
 
 // distant reports whether a peer's address is on another machine than the one that has these
-// addresses and listens on this port. One that is this very host's must have been handed on.
+// addresses and listens on this port. One that is this very host's has been handed on, or is the
+// loopback address of a peer that had no other.
 func distant(addr string, ips []netip.Addr, port uint16) bool {
 	at, err := netip.ParseAddrPort(addr)
-	return err == nil && !at.Addr().IsLoopback() && (!slices.Contains(ips, at.Addr()) || at.Port() == port)
+	return err == nil && (!at.Addr().IsLoopback() && !slices.Contains(ips, at.Addr()) || at.Port() == port)
 }

@@ -10,4 +10,5 @@
 
 **Cost.** A Body without a leader asks a stranger at a member's address about once a second. The stranger learns only the caller's key, as before.
 
-**Test.** `TestASessionWithARemovedHostDoesNotKeepASleeperFromTheNewcomer`.
+**Test.** `TestARemovedMemberThatComesBackDoesNotKeepASleeperFromTheNewcomer`, which fails without the fix. The first test, `TestASessionWithARemovedHostDoesNotKeepASleeperFromTheNewcomer`,
+turned out to pass without it too.

@@ -68,7 +68,7 @@ func (m *Member) presence() msg.Presence {
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
-		now.Leading, now.Open, now.Unfit = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit()
+		now.Leading, now.Open, now.Unfit, now.TooSmall = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit(), m.leader.TooSmall()
 	}
 	return now
 }

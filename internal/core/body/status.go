@@ -73,6 +73,8 @@ func (m *Member) Status() Status {
 			}
 			if disk := m.diskOf(p); disk != "" {
 				s.Disks[member.ID] = disk
+			} else if m.leaderSays().TooSmall.Has(uint64(member.ID)) {
+				s.Disks[member.ID] = msg.DiskTooSmall
 			}
 			if member.ReplicaID != 0 && !m.fit(p, member.ReplicaID) {
 				s.Unfit = append(s.Unfit, member.ID)
@@ -104,9 +106,17 @@ func (m *Member) Status() Status {
 // Led reports whether this member is in touch with a leader, and so hears all the news.
 func (m *Member) Led() bool { return m.streamClient.leaderStream != nil }
 
+// leaderSays returns the leader's presence, or this member's own if it knows of none.
+func (m *Member) leaderSays() *msg.Presence {
+	if leader := m.peers.Leading(); m.leader == nil && leader != nil {
+		return &leader.Greeting.Presence
+	}
+	return &m.announced
+}
+
 // fit reports whether a peer, or this member if that is nil, holds the Body's data in a replica.
 func (m *Member) fit(p *peers.Peer, replicaID uint64) bool {
-	if leader := m.peers.Leading(); m.announced.Unfit.Has(replicaID) || m.leader == nil && leader != nil && leader.Greeting.Unfit.Has(replicaID) {
+	if m.leaderSays().Unfit.Has(replicaID) {
 		return false
 	}
 	if p == nil {
@@ -124,6 +134,8 @@ func (m *Member) disk() msg.Disk {
 		return msg.DiskBroken
 	case m.accord.Dissent().Index != 0:
 		return msg.DiskDiffers
+	case r != nil && r.OverShare():
+		return msg.DiskTooSmall
 	case full || r != nil && r.LacksRoom():
 		return msg.DiskNearlyFull
 	case r != nil && m.local.Clogged():

@@ -191,7 +191,7 @@ func (l *Leader) storers(view *ledger.View) (count int) {
 		if member.ReplicaID == 0 {
 			since, away = l.unseen[member.ID]
 		}
-		if member.Stores() && (!away || view.Holders.Votes(member.ReplicaID) || !l.outlasted(since, timing.SwapAfter)) {
+		if member.Stores() && l.wants(member) && (!away || view.Holders.Votes(member.ReplicaID) || !l.outlasted(since, timing.SwapAfter)) {
 			count++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -19,6 +20,7 @@ type reconfigurer struct {
 	fitness
 	// standIns are the members without storage that should have replicas.
 	standIns []ledger.MemberID
+	tooSmall msg.IDSet
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int
 	// shrinkAt is when an accepted shrink stops waiting for members that are not there, or 0.

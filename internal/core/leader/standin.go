@@ -5,20 +5,26 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // wants reports whether a member, which may be nil, should have a replica.
 func (l *Leader) wants(member *ledger.Member) bool {
-	return member != nil && (member.Stores() || slices.Contains(l.standIns, member.ID))
+	return member != nil && (member.Stores() && !l.tooSmall.Has(uint64(member.ID)) || slices.Contains(l.standIns, member.ID))
 }
+
+// TooSmall lists the members that would be given a replica, if their hosts had room for the Body.
+func (l *Leader) TooSmall() msg.IDSet { return l.tooSmall }
 
 // chooseStandIns decides which members without storage should have replicas, and when to think again.
 func (l *Leader) chooseStandIns() {
 	view, now := l.speculative.View, l.member.Now
 	holders := view.Roster().Holders
 	var able []reconfig.Member
+	var small []*ledger.Member
+	stored, limit := l.saved.StoredBytes(), l.storageLimit().bytes
 	for i := range view.Members {
 		member := &view.Members[i]
 		// A holder whose disk was wiped keeps its place while it is refilled.
@@ -33,15 +39,26 @@ func (l *Leader) chooseStandIns() {
 		if !member.MayHold() || l.full(member) || !kept && !here {
 			continue
 		}
+		// With a replica it would get no copy, and yet hold the Body to its bound.
+		if member.ReplicaID == 0 && !votes && !link.allows(stored) {
+			small = append(small, member)
+			continue
+		}
 		candidate := reconfig.Member{
 			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
+			Tight: here && !link.allows(limit),
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = l.passed(link.Peer.SettledAt()), link.Peer.Flapping(now)
 		}
 		able = append(able, candidate)
 	}
-	l.eligible = view.Eligible()
+	l.eligible, l.tooSmall = view.Eligible(), ""
+	for _, member := range small {
+		if member.Stores() || len(able) < 3 {
+			l.tooSmall = l.tooSmall.With(uint64(member.ID))
+		}
+	}
 	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.ReplicaID) })
 	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
 	if !hasty {
@@ -79,4 +96,10 @@ func (l *Leader) full(member *ledger.Member) bool {
 // hasDisk reports whether the member could take a new replica id.
 func (link *streamServer) hasDisk() bool {
 	return link.hello.Stores && link.hello.Condition.Withdrawn[ledger.Storage] == ""
+}
+
+// allows reports whether the member's host lets the Body store so much.
+func (link *streamServer) allows(bytes int64) bool {
+	c := &link.hello.Condition
+	return (c.DiskShare == 0 || c.DiskShare >= bytes) && (c.DiskRoom == 0 || c.DiskRoom >= bytes)
 }

@@ -52,7 +52,9 @@ type Presence struct {
 	Open    bool   `json:"open,omitempty"`
 	// Unfit is the leader's list of the replicas that could not stand in for another.
 	Unfit IDSet `json:"unfit,omitempty"`
-	Disk  Disk  `json:"disk,omitempty"`
+	// TooSmall is its list of the members that lack the room for one.
+	TooSmall IDSet `json:"too_small,omitempty"`
+	Disk     Disk  `json:"disk,omitempty"`
 	Reach
 	// Absent marks a member that takes no part in the Body.
 	Absent bool `json:"absent,omitempty"`
@@ -183,6 +185,7 @@ type Disk string
 const (
 	DiskNearlyFull Disk = "nearly full"
 	DiskFull       Disk = "full"
+	DiskTooSmall   Disk = "too small"
 	DiskBroken     Disk = "not working"
 	DiskDiffers    Disk = "out of step"
 	DiskClogged    Disk = "not keeping up"

@@ -18,6 +18,8 @@ type Member struct {
 	Away, Settled bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
+	// Tight marks one whose host would lower the Body's limit.
+	Tight bool
 }
 
 // StandIns picks the members without storage that should have replicas, so that there are three
@@ -39,6 +41,7 @@ func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID)
 			first(a.Votes, b.Votes),
 			first(!a.Away, !b.Away),
 			first(a.HasReplica, b.HasReplica),
+			first(!a.Tight, !b.Tight),
 			cmp.Compare(a.ID, b.ID),
 		)
 	})

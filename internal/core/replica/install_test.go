@@ -268,10 +268,10 @@ func TestACopyThatIsNeverAnsweredLetsTheLogGo(t *testing.T) {
 
 func TestACopyFarPastTheShareIsDeclined(t *testing.T) {
 	r := newSnapshotRig(t, 1).receiver
-	if r.SetShare(64 << 20); !r.declines(1<<30, func() {}) || !r.LacksRoom() {
+	if r.SetShare(64 << 20); !r.declines(1<<30, func() {}) || !r.OverShare() {
 		t.Error("1 GiB is taken")
 	}
-	if r.declines(96<<20, func() {}) || r.LacksRoom() {
+	if r.declines(96<<20, func() {}) || r.OverShare() {
 		t.Error("a Body that is merely full is declined")
 	}
 }

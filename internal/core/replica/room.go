@@ -50,8 +50,11 @@ func (m *room) short() bool { return m.free > 0 && m.free < credit.Headroom }
 
 // LacksRoom reports whether the replica stays behind for want of it.
 func (r *Replica) LacksRoom() bool {
-	return r.room.shunned && r.room.short() || r.room.tooLarge != 0 || r.room.overShare
+	return r.room.shunned && r.room.short() || r.room.tooLarge != 0
 }
+
+// OverShare reports whether it stays behind because its host does not allow the Body so much.
+func (r *Replica) OverShare() bool { return r.room.overShare }
 
 // shuns reports whether an append would only add to a full disk what is saved already. Raft sends it again.
 func (r *Replica) shuns(m *pb.Message) bool {

@@ -14,8 +14,8 @@ import (
 // headcount sorts one set of holders by what can be expected of them.
 type headcount struct {
 	// spare is how many sound holders there are beyond a majority, and voting the same for all that can vote.
-	spare, voting     int
-	away, full, unfit []string
+	spare, voting            int
+	away, full, small, unfit []string
 }
 
 func count(s body.Status, holders []ledger.Holder) headcount {
@@ -31,6 +31,8 @@ func count(s body.Status, holders []ledger.Holder) headcount {
 			t.full = append(t.full, h.Name)
 		case disk == msg.DiskNearlyFull:
 			t.full, t.voting = append(t.full, h.Name), t.voting+1
+		case disk == msg.DiskTooSmall:
+			t.small, t.voting = append(t.small, h.Name), t.voting+1
 		case slices.Contains(s.Unfit, member.ID):
 			t.unfit = append(t.unfit, h.Name)
 		default:
@@ -58,6 +60,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return linkMargin(s, t.spare)
 	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
 		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
+	case len(t.small) > 0 && t.voting >= 0:
+		return 0, makeRoom(t.small)
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
 	case t.voting < 0 && len(t.unfit) > 0 && len(t.away) == 0 && !s.Majority:
@@ -74,6 +78,10 @@ func margin(s body.Status) (survives int, advice string) {
 	return 0, moreHolders(s)
 }
 
+func makeRoom(names []string) string {
+	return "make room for the Body on " + english.WordSeries(names, "or") + ", with `bodyline allow disk` or by freeing space, or add a member"
+}
+
 // someOf says that n of the names are needed.
 func someOf(names []string, n int) string {
 	switch {
@@ -87,7 +95,7 @@ func someOf(names []string, n int) string {
 
 // moreHolders says why a Body whose holders are all well has fewer than three.
 func moreHolders(s body.Status) string {
-	var declining, away, ailing []string
+	var declining, away, small, ailing []string
 	for _, m := range s.View.Members {
 		switch {
 		case m.Retiring:
@@ -95,19 +103,23 @@ func moreHolders(s body.Status) string {
 			declining = append(declining, m.Name)
 		case !slices.Contains(s.Up, m.ID):
 			away = append(away, m.Name)
+		case s.Disks[m.ID] == msg.DiskTooSmall:
+			small = append(small, m.Name)
 		case s.Disks[m.ID] != "":
 			ailing = append(ailing, m.Name)
 		}
 	}
 	missing := 3 - s.View.Eligible()
 	add := "add " + english.Plural(missing, "more member", "")
-	switch short := missing + len(away) + len(ailing); {
+	switch short := missing + len(away) + len(small) + len(ailing); {
 	case missing > 0 && len(declining) >= missing:
 		return fmt.Sprintf("%s declined to hold; %s, or run %s with --hold", english.WordSeries(declining, "and"), add, someOf(declining, missing))
 	case missing > 0:
 		return add
 	case short > 0 && len(away) > 0:
 		return "bring back " + someOf(away, short)
+	case short > 0 && len(small) > 0:
+		return makeRoom(small)
 	case short > 0:
 		return "mend the disk of " + someOf(ailing, short)
 	}
