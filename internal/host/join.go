@@ -100,7 +100,7 @@ func (h *Host) Salvage(id ident.Body) (*replica.Whole, error) {
 		return nil, errNotJoined(id)
 	case h.hasStarted():
 		return nil, errors.New("a running host cannot be salvaged; stop it first")
-	case !h.hasCopy(b.View()):
+	case !h.hasCopy(b.View()) && (b.View().MemberByKey(h.Key()) != nil || !exists(h.storage.dir)): // a removed host may have kept one
 		return nil, fmt.Errorf("this host is neither a holder nor a standby of Body %s, so it has none of its data", id.Short())
 	}
 	store, err := h.storage.working(h.ctx)

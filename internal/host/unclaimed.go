@@ -6,14 +6,16 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
 // A share is noted as unclaimed before it is founded and before its membership goes, so that whatever interrupts
-// either, the next opening of the store deletes it. One that merely has no membership stays: that file may be restored.
+// either, the next opening of the store deletes it. One that merely has no membership stays, since that file may be restored,
+// unless its Body is seen to have replaced it.
 
 func (id *identity) unclaimedPath(share uint64) string {
 	return filepath.Join(id.dir, unclaimedFolder, strconv.FormatUint(share, 16))
@@ -54,14 +56,14 @@ func (h *Host) dropShare(from *store.Store, share uint64) error {
 	return h.identity.removeNote(share)
 }
 
-// claims returns the shares that are in use, and those of the Bodies that have removed this host.
-func (h *Host) claims() (used map[uint64]bool, former []uint64) {
+// claims returns the shares that are in use, and the views by share of the Bodies that have removed this host.
+func (h *Host) claims() (used map[uint64]bool, former map[uint64]*ledger.View) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	used = maps.Clone(h.founding)
+	used, former = maps.Clone(h.founding), map[uint64]*ledger.View{}
 	for _, b := range h.bodies {
-		if b.View().MemberByKey(h.Key()) == nil {
-			former = append(former, b.share)
+		if view := b.View(); view.MemberByKey(h.Key()) == nil {
+			former[b.share] = view
 		} else {
 			used[b.share] = true
 		}
@@ -82,7 +84,17 @@ func (h *Host) dropUnclaimed(from *store.Store) {
 	shares, _ := from.Unfounded()
 	shares = append(shares, h.identity.unclaimed()...)
 	used, former := h.claims()
-	shares = append(shares, slices.DeleteFunc(former, func(share uint64) bool { return !from.Has(share) })...)
+	for _, share := range from.Founded() {
+		view := former[share]
+		if view == nil && !used[share] {
+			if b := h.Body(replica.StoredBody(from.Share(share))); b != nil {
+				view = b.View()
+			}
+		}
+		if view != nil && replica.Superseded(from.Share(share).Log, view) {
+			shares = append(shares, share)
+		}
+	}
 	for _, share := range shares {
 		if !used[share] {
 			_ = h.dropShare(from, share)

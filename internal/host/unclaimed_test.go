@@ -91,3 +91,77 @@ func TestARecoveryThatIsKilledLeavesNothing(t *testing.T) {
 		t.Error("the share or its note is still there")
 	}
 }
+
+// withoutFounder is a view from a history in which b's Body grew, and removed it.
+func withoutFounder(b *Body) *ledger.View {
+	view := *b.View()
+	view.Height, view.Members, view.Holders = view.Height+100, nil, ledger.Holders{Voters: []uint64{view.Height + 1}}
+	return &view
+}
+
+func TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn(t *testing.T) {
+	t.Parallel()
+	options := testOptions(t, "host1")
+	h := run(t, options)
+	b := form(t, []*Host{h})[0]
+	other := withoutFounder(b)
+	must(t, b.Call(t.Context(), func(m *body.Member) { m.Learn(other) }))
+	await(t, b, "it stops", func(s body.Status) bool { return s.Forked || s.Removed })
+	must(t, h.Abort())
+	image, err := open(t, options).Salvage(b.id)
+	must(t, err)
+	image.Close()
+}
+
+func TestARemovedHostKeepsACopyThatMayBeNeeded(t *testing.T) {
+	for _, name := range []string{"forked", "parting"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := testOptions(t, "host1")
+			h := run(t, options)
+			b := form(t, []*Host{h})[0]
+			removed := withoutFounder(b)
+			if name == "parting" {
+				removed.Parting = b.View().Holders.Voters
+			} else {
+				must(t, b.Call(t.Context(), func(m *body.Member) { m.Learn(removed) }))
+				_, _, err := h.storage.peek().store.Share(b.share).Log.Load() // waits for the write
+				must(t, err)
+			}
+			must(t, h.Abort())
+			must(t, h.identity.save(membership{Share: b.share, View: removed}))
+			if h = open(t, options); !holds(t, h, b.share) {
+				t.Fatal("the copy is gone")
+			}
+			image, err := h.Salvage(b.id)
+			must(t, err)
+			image.Close()
+		})
+	}
+}
+
+// Earlier versions gave a stopped host that joined again a new share, and left the old one.
+func TestACopyThatNoMembershipNamesGoesOnlyOnceItsBodyHasReplacedIt(t *testing.T) {
+	for _, name := range []string{"replaced", "still a holder", "another Body"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := testOptions(t, "host1")
+			h := run(t, options)
+			b := form(t, []*Host{h})[0]
+			must(t, h.Abort())
+			view := withoutFounder(b)
+			view.Members = []ledger.Member{{ID: 9, Name: "host1", Key: h.Key()}}
+			switch name {
+			case "still a holder":
+				view.Holders = b.View().Holders
+			case "another Body":
+				must(t, h.saver.remove(b.id))
+				view.Body[0]++
+			}
+			must(t, h.identity.save(membership{Share: b.share + 1, View: view}))
+			if kept := holds(t, open(t, options), b.share); kept != (name != "replaced") {
+				t.Errorf("kept is %v", kept)
+			}
+		})
+	}
+}

@@ -19,3 +19,5 @@ Four disks of 200 MiB that `e2db8f3` had filled were tried: with large values, w
 **Cost.** Such a start may read the whole state once.
 
 **Test.** `TestAStoreOpensOnADiskWithNoByteFree`.
+A reviewer suspected that entries are emptied before the frame that trims them is synced. They are not, since opening the log syncs it:
+`TestAPowerCutWhileSegmentsAreThinnedEmptiesNoEntryThatIsRetained` passes, and fails without that sync.

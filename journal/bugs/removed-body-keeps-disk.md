@@ -11,8 +11,8 @@ A share is noted in `identity/unclaimed` before a recovery fills it, and before 
 and those that never got a log.
 
 **What lost.** Deleting every share that no membership names. An `identity` folder that was restored from an old backup would then cost a Body its only copy.
-So an old copy that an earlier version left behind at a second join stays.
+So an old copy that an earlier version left behind at a second join goes only once the host's view of the same Body shows that replica as replaced.
 
 **Cost.** Two more small writes for each `init` or `recover`. A stand-in that is needed again fetches the whole state.
 
-**Test.** `TestAHolderThatIsLetGoDeletesItsCopy`, `TestAStoppedHostThatForgetsABodyDeletesItsCopy` and `TestARecoveryThatIsKilledLeavesNothing`.
+**Test.** `TestAHolderThatIsLetGoDeletesItsCopy`, `TestACopyThatNoMembershipNamesGoesOnlyOnceItsBodyHasReplacedIt`, `TestAStoppedHostThatForgetsABodyDeletesItsCopy` and `TestARecoveryThatIsKilledLeavesNothing`.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -31,10 +33,23 @@ func parseFileName(name string) (id ID, ok bool) {
 	return id, err == nil && id.Hash.UnmarshalText([]byte(hash)) == nil && id.Size > 0 && id.Size <= MaxBytes
 }
 
-// Unfinished reports whether a file that takes so many bytes is too small to have had all of its blob.
-func Unfinished(name string, bytes int64) bool {
+// Unfinished reports whether a file that takes so many bytes has never had all of its blob. Either sign alone
+// would mislead: a filesystem may compress a whole file, and damage may blank a checksum.
+func Unfinished(name string, bytes int64, file io.ReaderAt) bool {
 	id, ok := parseFileName(name)
-	return ok && bytes < int64(id.Size)
+	if !ok || bytes >= int64(id.Size) {
+		return false
+	}
+	sums := make([]byte, Files{PieceBytes: PieceBytes}.fileSize(id)-id.Size)
+	if _, err := file.ReadAt(sums, int64(id.Size)); err != nil {
+		return errors.Is(err, io.EOF)
+	}
+	for stored := range slices.Chunk(sums, sumBytes) {
+		if binary.LittleEndian.Uint32(stored) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // whole is every piece of a blob.

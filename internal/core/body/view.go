@@ -29,6 +29,11 @@ func (m *Member) adopt(view *ledger.View) {
 	if view.Body != known.Body || view.Height <= known.Height || m.local.Forked {
 		return
 	}
+	// Nobody can have removed a lone holder without it, so this is an image, and what it has saved is nowhere else.
+	if r := m.local.Replica; r != nil && view.MemberByKey(m.local.Key) == nil && r.Alone() {
+		m.fork()
+		return
+	}
 	if slices.ContainsFunc(known.Plan.Hosts, func(host ledger.Host) bool { return !slices.Contains(view.Plan.Hosts, host) }) {
 		m.mendingUntil = m.local.Now + mendingQueues*timing.QueueTime
 	}

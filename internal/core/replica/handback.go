@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -34,3 +37,40 @@ func (r *Replica) HandBack(view *ledger.View) bool {
 
 // HandedBack reports whether the disk has given up its replica, and needs none of its blobs.
 func (r *Replica) HandedBack() bool { return r.handedBack }
+
+// Superseded reports whether a Body, as of view, has gone on without the stopped replica in log.
+// One that has met another history never is: it may be all that is left of its own.
+func Superseded(log disk.Log, view *ledger.View) bool {
+	stored, _, err := log.Load()
+	if err != nil || stored == nil {
+		return false
+	}
+	m, err := readMeta(stored, &Witnesses{})
+	id := m.replicaID
+	return err == nil && m.standing != Forked && id <= view.Height && !view.Holders.Votes(id) && !view.Needed().Votes(id) &&
+		(id == 0 || view.MemberByReplica(id) == nil)
+}
+
+// StoredBody says whose state a stopped replica has, or is zero.
+func StoredBody(storage disk.Storage) (none ident.Body) {
+	stored, _, err := storage.Log.Load()
+	m, unreadable := readMeta(stored, &Witnesses{})
+	if err != nil || unreadable != nil || !m.hasState {
+		return none
+	}
+	l, err := ledger.Open(storage.State, m.area)
+	if err != nil {
+		return none
+	}
+	return l.View.Body
+}
+
+// Alone reports whether this replica is the only voter in its own history, which then has no record that it lacks.
+func (r *Replica) Alone() bool {
+	l := r.Ledger()
+	if l == nil || l.Index < r.meta.commit {
+		return false
+	}
+	needed := l.View.Needed()
+	return len(needed.Outgoing) == 0 && slices.Equal(needed.Voters, []uint64{r.meta.replicaID})
+}

@@ -35,7 +35,7 @@
 //   - Behind: the marker has seen more syncs than the files hold.
 //   - Rebooted: no marker from this boot matches the files.
 //   - Damaged: a checksum fails, a file is missing, or log, state and manifest disagree. The files are
-//     set aside, and the store starts empty. State tables are checked only as they are read.
+//     set aside, and the store starts empty. State tables are checked only as they are read, which is at once if a file is empty.
 //   - A newer format, or a read that the system refuses, fails Open and changes nothing.
 //
 // Copied and behind change the lineage durably before any other write, so no restart clears them.

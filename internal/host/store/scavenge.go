@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ type Scraps struct {
 	// Keys deletes a range of the state, given the metadata of the share's log.
 	Keys func(meta []byte) (deletion disk.Change, ok bool)
 	// Blob reports whether an unsealed file that takes so many bytes has never been whole.
-	Blob func(name string, bytes int64) bool
+	Blob func(name string, bytes int64, file io.ReaderAt) bool
 }
 
 // openingSlack is what opening needs beside room for the journals' contents.
@@ -112,7 +113,7 @@ func (s *Store) cutSegments() error {
 }
 
 // thinSegments writes each but the last anew, with empty entries in place of those that no log retains.
-// The emptiest go first, and make room for the rest.
+// The emptiest go first, and make room for the rest. Opening the log has synced the frame that let those entries go.
 func (s *Store) thinSegments() error {
 	l, retained := s.log, map[place]bool{}
 	for _, log := range l.index.logs {
@@ -189,13 +190,25 @@ func (s *Store) removeUnfinished() error {
 		names, _ := s.fs.List(s.path(currentName, blobsName, share))
 		for _, name := range names {
 			path := s.path(currentName, blobsName, share, name)
-			name, partial := strings.CutSuffix(name, unsealed)
-			if info, err := s.fs.Stat(path); err == nil && partial && s.opts.Scraps.Blob != nil && s.opts.Scraps.Blob(name, allocated(info)) {
+			if name, partial := strings.CutSuffix(name, unsealed); partial && s.opts.Scraps.Blob != nil && s.unfinished(name, path) {
 				_ = s.opts.FS.Remove(path)
 			}
 		}
 	}
 	return nil
+}
+
+func (s *Store) unfinished(name, path string) bool {
+	info, err := s.fs.Stat(path)
+	if err != nil {
+		return false
+	}
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return s.opts.Scraps.Blob(name, allocated(info), file)
 }
 
 func allocated(info fs.FileInfo) int64 {
@@ -236,16 +249,8 @@ func (s *Store) hollow(reads *notingFS, journals []string) error {
 		}
 	}
 	deletions, err := s.scraps()
-	from := []byte{0}
-	read := func(to []byte) {
-		err = errors.Join(err, scan(s.state, from, to, func(_, _ []byte) bool { return true }))
-	}
-	for _, d := range deletions {
-		read(stateKey(d.id, d.changes[0].Key))
-		from = stateLimit(d.id, d.changes[0].End)
-	}
-	if read([]byte{0xff}); err != nil || s.Err() != nil {
-		return errors.Join(err, s.Err())
+	if err = errors.Join(err, s.readAllBut(deletions)); err != nil {
+		return err
 	}
 	for name := range s.state.files() {
 		if path := s.path(currentName, stateName, name); strings.HasSuffix(name, ".blob") && !reads.has(path) {
@@ -255,6 +260,19 @@ func (s *Store) hollow(reads *notingFS, journals []string) error {
 	return err
 }
 
+func (s *Store) readAllBut(deletions []stateWrite) (err error) {
+	from := []byte{0}
+	read := func(to []byte) {
+		err = errors.Join(err, scan(s.state, from, to, func(_, _ []byte) bool { return true }))
+	}
+	for _, d := range deletions {
+		read(stateKey(d.id, d.changes[0].Key))
+		from = stateLimit(d.id, d.changes[0].End)
+	}
+	read([]byte{0xff})
+	return errors.Join(err, s.Err())
+}
+
 // deleteScraps follows hollow, at every opening until its files have gone. Nothing has read or compacted the state yet.
 // A disk that is spent cannot afford scraps either.
 func (s *Store) deleteScraps() error {
@@ -262,6 +280,9 @@ func (s *Store) deleteScraps() error {
 		return nil
 	}
 	deletions, err := s.scraps()
+	if err == nil && s.state.hollowed.Load() {
+		err = s.readAllBut(deletions) // an empty file that is needed was cut by something else
+	}
 	if err != nil || len(deletions) == 0 {
 		return err
 	}

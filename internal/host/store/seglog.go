@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -233,6 +235,12 @@ func (l *segmentLog) has(id uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.index.logs[id] != nil
+}
+
+func (l *segmentLog) ids() []uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Sorted(maps.Keys(l.index.logs))
 }
 
 func (l *segmentLog) load(id uint64) (meta []byte, extents []disk.Extent, err error) {

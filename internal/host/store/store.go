@@ -83,10 +83,10 @@ func (s *Store) Drop(id uint64) error {
 	return s.finishDrop(id)
 }
 
-// Has reports whether a share has a log.
-func (s *Store) Has(id uint64) (has bool) {
-	_ = s.use(func() error { has = s.log.has(id); return nil })
-	return has
+// Founded lists the shares that have a log.
+func (s *Store) Founded() (ids []uint64) {
+	_ = s.use(func() error { ids = s.log.ids(); return nil })
+	return ids
 }
 
 // Unfounded lists the shares that have state or blobs but have never had a log.

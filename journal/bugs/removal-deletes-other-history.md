@@ -1,0 +1,17 @@
+# A removed host deleted a history that nobody else had
+
+**Found by** a reviewer (a model), reading the fix for [copies that stay](removed-body-keeps-disk.md).
+
+**How it showed.** In tests. A start deleted the copy of any Body that had removed the host, also one that had met another history, or that the holders had yet to let go.
+And a lone holder deleted its own as soon as another history said that it was removed, as happens to an early image of a founder that has since left.
+
+**Cause.** The start looked only at the list of members. Nobody compares histories with a former member, which is just sent the view.
+
+**Fix.** A start deletes a copy only if it met no other history, and no majority can need it. Nobody can remove a lone holder without it, so one that is told so stops with two histories.
+`recover` works on a removed host that has kept its copy.
+
+**What is left.** A history that several old images have made together is still deleted on those that the owner removed in the other.
+
+**Cost.** A host that was removed in the middle of a change of holders keeps its copy until it joins again.
+
+**Test.** `TestARemovedHostKeepsACopyThatMayBeNeeded` and `TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn`, which failed before.
