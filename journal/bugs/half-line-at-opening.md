@@ -1,4 +1,4 @@
-# Half a line is saved if a port pauses as it is opened (open)
+# Half a line is saved if a port pauses as it is opened (open for a device's first pause)
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,10 +6,13 @@
 
 **Cause.** A quiet first second is taken for the start of a line.
 
-**Fix.** None. The bytes and their timing are those of a quiet device that sends `8`.
+**Fix.** A device that pauses so has a habit of it, as when it prints a label and then measures. Once it has been silent in mid-line for half a second, the sensor's bookmark says so,
+and from then on the first line after each opening is a failed reading, on any host.
 
-**What failed.** Always dropping the first line would lose a button's first press after every start.
+**Why the rest cannot be fixed.** Take two devices that have never been seen to pause. One sent `21` before the port was opened and sends `8` two seconds after. The other is a button that sends `8` then.
+A closed port keeps nothing, so the host gets the same bytes at the same times, and must treat them alike: it saves half a line of the first, or refuses a whole one of the second.
+Refusing would cost every button and card reader its first line after every start, to guard against a pause that the device has never shown.
 
-**Cost.** None.
+**Cost.** A device that has paused once, or that ends its output with a prompt, has one line in `errors` after each quiet opening.
 
-**Test.** `TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart` is an expected failure.
+**Test.** `TestAPortThatHasPausedInMidLineIsNotTrustedAsItIsOpened`, which failed before. `TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart` is an expected failure.

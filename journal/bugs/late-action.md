@@ -11,7 +11,7 @@ it.
 
 **Fix.** None is possible, and the window is narrower. `file` and `exec` now check the lease last, after resolving paths, fetching secrets and waiting for a
 lock, as HTTP and MQTT did after connecting. A living host is waited for, so only a lost one is late. Tokens and epochs are passed on for receivers that can
-refuse.
+refuse. [A cut](action-outlives-cut.md) no longer has the effect of a pause.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A twin of the next lap follows on from the last number. One that leaps from it is a repeat. A gap on a new connection now names both possible causes.
 
-**Cost.** A twin that is sent again just after a drop of over 8,192 is taken for a repeat, under that report. Within 8,192 of a whole lap, or past it, a repeat cannot be known, and comes again.
+**Cost.** A twin that is sent again just after a drop of over 8,192 is taken for a repeat, under that report. Within 8,192 of a whole lap, or past it, [it may come again](mqtt-repeats-after-a-lap.md).
 
 **Test.** `TestWhatWasUnderWayLongBeforeACrashIsNotRepeated`.

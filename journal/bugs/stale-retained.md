@@ -1,4 +1,4 @@
-# A stale retained message counts again (open)
+# A stale retained message counted again (open for QoS 0)
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,12 +6,14 @@
 
 **Cause.** A retained message is compared with the last one heard, and a subscriber is not told whether a live message was retained.
 
-**Fix.** None. `retained = "first"` avoids it.
+**Fix.** A retained message comes with the QoS that it was published with. If that is 1, the session has already brought it, so it does not count on a topic that has been heard since the last *break*.
+A break is whatever may have cost the session a message: a gap in its numbers, a lost or older session, an edit of the topics, or a broker that is not known as Mosquitto.
+After one, and for QoS 0, A may have been published again unheard, and still counts. `retained = "first"` avoids that.
 
 **What failed.** Version 5 can keep the flag on live messages, but they then look like replayed ones. The plan was to subscribe without that option, take the
 replay, and renew with it. In a trial, Mosquitto 2.0.11 kept a subscription's first setting through a renewal, both ways. With it always on, a live message that
-equals the last could be dropped as a replay, which is a loss.
+equals the last could be dropped as a replay, which is a loss. A second connection that watches the flags was not built: it doubles the traffic, and misses a B that comes during the move.
 
-**Cost.** None.
+**Cost.** One more key of state for each topic.
 
-**Test.** `TestAStaleRetainedMessageDoesNotCountAgain` is an expected failure.
+**Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain` is an expected failure.

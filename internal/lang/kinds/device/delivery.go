@@ -1,7 +1,6 @@
 package device
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -23,6 +22,8 @@ const (
 	packetNumbers = math.MaxUint16
 	// A repeat is of one of the last recentPackets messages, or rewoundPackets if the broker has gone back.
 	recentPackets, rewoundPackets = 2 * window, 8 * window
+	// The receipt of a message that waited outlives its number, for lappedPackets.
+	lappedPackets = 15 * packetNumbers
 	// A receipt is a message's fingerprint, whether it had waited for the input, and when it came, by count.
 	arrivals  = 1<<20 - 1
 	waitedBit = arrivals + 1
@@ -57,11 +58,16 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	case dropsNumbered:
 		ctx.Store("numbered", value.Int(1))
 		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
+		if filters := fingerprint("", m); load(ctx, "filters") != filters {
+			ctx.Store("filters", value.Int(filters))
+			noteBreak(ctx)
+		}
 	case versionAsked:
 		ctx.Store("asked", value.Int(load(ctx, "asked")+1))
 	case uptimeMessage:
 		s.checkUptime(ctx, m)
 	case dropsUnnumbered:
+		noteBreak(ctx)
 		ctx.Delete("numbered")
 		ctx.Delete("waited")
 		ctx.Delete("last")
@@ -88,6 +94,7 @@ func beginSession(ctx component.Context) {
 // stepBack follows a broker that gives out some numbers again. Only the receipts of what it has repeated
 // still match, since its copy has those messages until it next saves.
 func stepBack(ctx component.Context) {
+	noteBreak(ctx)
 	ctx.Store("session", value.Int(load(ctx, "session")+1))
 	ctx.Store("steps back", value.Int(load(ctx, "steps back")+1))
 	ctx.Delete("last")
@@ -127,11 +134,17 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 		return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), packet, orZero(m.Topic)), m)
 	}
 	receipt, count, waited, whole := load(ctx, key(packet)), load(ctx, "count"), load(ctx, "waited"), print()
-	same, age := (receipt^whole)&^(waitedBit|arrivals) == 0, (count-receipt)&arrivals
+	fits := func(receipt int64) bool { return (receipt^whole)&^(waitedBit|arrivals) == 0 }
 	// The twin of a lap ago would follow on from the last number.
 	before := int(load(ctx, "last"))
 	last := before & packetNumbers
 	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= before>>packetBits
+	// A queue that a crash has brought back may be any number of laps old, and then starts at any number.
+	strays, lapped := last != 0 && waited != 0 && (!follows || load(ctx, "rewound") != 0), "lapped "+strconv.Itoa(packet)
+	if strays && (!fits(receipt) || receipt&waitedBit == 0) && fits(load(ctx, lapped)) && (count-load(ctx, lapped))&arrivals < lappedPackets {
+		receipt = load(ctx, lapped)
+	}
+	same, age := fits(receipt), (count-receipt)&arrivals
 	repeated := func() int64 {
 		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, orZero(m.Topic))
 		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
@@ -144,7 +157,7 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 			ctx.Store(key(packet), value.Int(repeated()))
 		}
 		return false // a host saved it, and did not live to acknowledge it
-	case same && !version && (receipt&waited != 0 && (age < rewoundPackets || leaps) || orZero(m.Duplicate) && leaps):
+	case same && !version && (receipt&waited != 0 && (age < rewoundPackets || leaps || strays) || orZero(m.Duplicate) && leaps):
 		// It was queued or under way when the broker last saved that, and the broker has crashed since.
 		if load(ctx, "rewound") == 0 {
 			s.reportLoss(ctx, wentBack)
@@ -160,6 +173,10 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 	}
 	if version {
 		ctx.Delete("waited")
+		ctx.Store("breaks passed", value.Int(load(ctx, "breaks")))
+	}
+	if old := load(ctx, key(packet)); old&waitedBit != 0 {
+		ctx.Store(lapped, value.Int(old))
 	}
 	count = (count + 1) & arrivals
 	ctx.Store("count", value.Int(count))
@@ -206,6 +223,7 @@ func (s *subscriber) checkNumber(ctx component.Context, m message) {
 		}
 		ctx.Report(report)
 		ctx.Delete("asked")
+		noteBreak(ctx)
 	}
 	ctx.Store("last", value.Int(int64(*m.Packet)))
 }
@@ -225,24 +243,4 @@ func (s *subscriber) checkUptime(ctx component.Context, m message) {
 		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))
 	}
 	ctx.Store("started", value.Int(started.UnixNano()))
-}
-
-// replayed reports whether m is a retained message that must not count. The broker sends those
-// at each subscription, so by default one counts only if it differs from the last on its topic.
-func (s *subscriber) replayed(ctx component.Context, m message) bool {
-	key := fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(orZero(m.Topic))))
-	last, heard := ctx.Load(key)
-	if s.retained == "ignore" || s.retained == "always" {
-		if heard {
-			ctx.Delete(key) // it would be out of date after another edit
-		}
-		return s.retained == "ignore" && orZero(m.Retained)
-	}
-	print := fingerprint("", m)
-	same := heard && last.Int() == print
-	if !same {
-		ctx.Store(key, value.Int(print))
-	}
-	// 0 says that something was heard, but not what.
-	return orZero(m.Retained) && heard && (same || last.Int() == 0 || s.retained == "first")
 }

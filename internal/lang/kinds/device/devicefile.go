@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -209,7 +210,7 @@ func abandoned(pipe *os.File) bool {
 }
 
 // control uses a file's descriptor. File.Fd would make its reads block.
-func control(file *os.File, use func(fd int) error) error {
+func control(file syscall.Conn, use func(fd int) error) error {
 	raw, err := file.SyscallConn()
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -252,11 +253,17 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
 	var connected bool
 	var lapsed error
+	var answered atomic.Pointer[func()]
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if lapsed = action.Lease(); lapsed != nil {
 			_ = got.Conn.Close()
 		} else {
 			connected = true
+			answered.Store(new(recall(got.Conn, action.Lease)))
+		}
+	}, GotFirstResponseByte: func() {
+		if stop := answered.Load(); stop != nil {
+			(*stop)()
 		}
 	}})
 	s := &secrets{site: site}

@@ -3,6 +3,7 @@ package device_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,23 +11,30 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-func TestAStaleRetainedMessageDoesNotCountAgain(t *testing.T) {
+func TestAStaleRetainedMessageWithQoS0DoesNotCountAgain(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
-	if known.Bug(t, `got ["0" "1" "0"]`) {
+	if known.Bug(t, `got ["0" "5" "1" "5"]`) {
 		return
 	}
 	s := listen(t, broker, broker.URL, "")
+	broker.RetainAtQoS0("a", "5")
+	s.saveUntil("5")
 	broker.Publish("a", "1", false)
 	s.saveUntil("1")
-	s.stop()
-	s = s.start()
-	for retained := false; !retained; {
-		next := s.next()
-		retained = s.field(next, "retained").Bool()
-		s.keep(next)
+	s.replay()
+	equal(t, s.emitted, "0", "5", "1")
+}
+
+func TestWhatWasUnderWayALapBeforeACrashIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	r := afterLaps(t, 70_000)
+	if known.Bug(t, "it came again") {
+		return
 	}
-	equal(t, s.emitted, "0", "1")
+	if r.hear(numberedMessage, 200, 200, true); slices.Contains(r.emitted, "200") {
+		t.Fatal("it came again")
+	}
 }
 
 func TestAMessageThatAnACLHidesIsReported(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,4 +48,19 @@ func joinPort(file *os.File, baud int) (port bool, first []byte, err error) {
 		first = waiting(file) // a host that was held up misses the deadline without looking
 	}
 	return true, first, nil
+}
+
+// hasText is false for the framing that some devices send after a line's end.
+func hasText(line []byte) bool {
+	return slices.ContainsFunc(line, func(b byte) bool { return b > ' ' })
+}
+
+// isDrained tells a device that is silent from a host that has been held up.
+func isDrained(port *os.File) (drained bool) {
+	_ = control(port, func(fd int) error {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		drained = n == 0 && err == nil
+		return nil
+	})
+	return drained
 }

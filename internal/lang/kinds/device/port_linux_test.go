@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +66,27 @@ func TestAQuietPortGivesEveryByteAndEchoesNone(t *testing.T) {
 	}
 	must(t, port.Close())
 	mentions(t, receive(t, s.ended), "port")
+}
+
+func TestAPortThatHasPausedInMidLineIsNotTrustedAsItIsOpened(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; file = "port" ; type = int ; }`)
+	port := plug(r)
+	port.Send("x\n217\n21")
+	s := r.start()
+	s.save(1)
+	r.eventually("the pause is noted", func() bool {
+		mark, _ := r.Bookmark(t.Context())
+		return strings.Contains(mark, "in parts")
+	})
+	s.stop()
+	port = plug(r)
+	s = r.start()
+	awaitRaw(t, port)
+	time.Sleep(2 * time.Second)
+	port.Send("8\n219\n220\n")
+	s.saveUntil("220")
+	equal(t, slices.DeleteFunc(s.emitted, func(text string) bool { return text == "error" }), "217", "219", "220")
 }
 
 func TestBaudIsForPorts(t *testing.T) {

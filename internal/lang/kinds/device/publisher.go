@@ -94,8 +94,10 @@ func (p *publisher) act(ctx context.Context, site component.Site, action compone
 		client.Close()
 		return nil, err
 	}
+	answered := recall(client.Conn(), action.Lease)
 	err = client.Publish(ctx, mqtt.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
 	if err == nil {
+		answered()
 		idle.put(p.account(site), client)
 		return nil, nil
 	}

@@ -9,7 +9,7 @@ import (
 
 const mayMissUnheard = "it was not listening for a while, as in a move, an edit or a loss of the majority"
 
-// A pipe's tap gives these notices, which are not saved. The first also becomes the sensor's bookmark.
+// A tap gives these notices, which are not saved. The first also becomes the sensor's bookmark.
 const (
 	linesComeInParts = "lines come in parts"
 	// writerWasThere comes before the first line of a writer that may have begun it for an earlier reader.
@@ -68,7 +68,7 @@ func (r *rejoining) take(m message) {
 		r.doubted = r.inParts
 	case r.doubted:
 		r.doubted = false
-		r.offer(failedReading(fmt.Errorf("%.200q may be only the end of a line that began before the pipe was opened", m.data())))
+		r.offer(failedReading(fmt.Errorf("%.200q may be only the end of a line that began before the pipe or port was opened", m.data())))
 	default:
 		r.offer(m)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
@@ -44,7 +45,9 @@ func (l *listening) resume() (*mqtt.Client, error) {
 		l.session.Name = l.site.Component()
 	}
 	if l.numbered {
-		l.tell(dropsNumbered)
+		news := notice(dropsNumbered)
+		news.Payload = strings.Join(l.filters, "\x00")
+		l.offer(news.value(), nil)
 	} else if l.tell(dropsUnnumbered); l.qos > 0 {
 		if err := l.marks.MayHaveMissed(l.ctx, mayMissAny); err != nil {
 			return nil, err

@@ -217,6 +217,56 @@ func TestWhatWasUnderWayLongBeforeACrashIsNotRepeated(t *testing.T) {
 	}
 }
 
+const numberedMessage = `{"payload":"%d","topic":"a","packet":%d,"duplicate":%v}`
+
+// afterLaps returns an input that has found 2 to 99 queued, has gone on to last, and has just connected again.
+func afterLaps(t *testing.T, last int) *rig {
+	if testing.Short() {
+		t.Skip("a lap is slow under the race detector")
+	}
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	connect := func() {
+		r.hear(`{"payload":"","request":%q}`, base64.StdEncoding.EncodeToString([]byte("drops are numbered")))
+	}
+	connect()
+	for n := 2; n <= last; n++ {
+		if n == 100 {
+			r.hear(`{"payload":"","packet":100,"request":%q}`, base64.StdEncoding.EncodeToString([]byte("version message")))
+		} else {
+			r.hear(numberedMessage, n, (n-1)%65535+1, false)
+		}
+	}
+	connect()
+	r.emitted = nil
+	return r
+}
+
+func TestWhatWasQueuedALapBeforeACrashIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	for _, last := range []int{60_000, 65_535 + 50} {
+		t.Run(fmt.Sprint(last), func(t *testing.T) {
+			t.Parallel()
+			r := afterLaps(t, last)
+			for n := 2; n < 100; n++ {
+				r.hear(numberedMessage, n, n, false)
+			}
+			r.hear(numberedMessage, -1, 100, false)
+			if len(r.emitted) != 2 || !strings.Contains(r.emitted[0], "older copy") || r.emitted[1] != "-1" {
+				t.Errorf("got %.200s", strings.Join(r.emitted, " "))
+			}
+		})
+	}
+}
+
+func TestTwinsOfAQueueOfALapAgoAreNewIfTheyFollowOn(t *testing.T) {
+	t.Parallel()
+	r := afterLaps(t, 65_535+1)
+	for n := 2; n < 100; n++ {
+		r.hear(numberedMessage, n, n, false)
+	}
+	equal(t, r.emitted, numbers(2, 99)...)
+}
+
 // hear gives an input's Processor a message in JSON.
 func (r *rig) hear(format string, args ...any) {
 	v, err := r.Inbox.ParseJSON(fmt.Appendf(nil, format, args...))

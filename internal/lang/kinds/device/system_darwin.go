@@ -1,6 +1,8 @@
 package device
 
 import (
+	"errors"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,3 +16,5 @@ func setSpeed(settings *unix.Termios, baud int) {
 
 // dieWithThread does nothing, since only Linux can.
 func dieWithThread(*syscall.SysProcAttr) {}
+
+func resent(*net.TCPConn) (int, error) { return 0, errors.ErrUnsupported }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,3 +21,15 @@ func setSpeed(settings *unix.Termios, baud int) {
 
 // dieWithThread has a process killed when the thread that starts it ends. Its children are not.
 func dieWithThread(process *syscall.SysProcAttr) { process.Pdeathsig = syscall.SIGKILL }
+
+// resent counts how often in a row the kernel has sent a connection's oldest bytes again.
+func resent(conn *net.TCPConn) (count int, err error) {
+	err = control(conn, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			count = int(info.Retransmits)
+		}
+		return err
+	})
+	return count, err
+}

@@ -259,6 +259,9 @@ func (c *Client) listen() error {
 	}
 }
 
+// Conn is the connection, for its socket's sake.
+func (c *Client) Conn() net.Conn { return c.conn }
+
 // Done is closed when the connection has ended, and Err then says why.
 func (c *Client) Done() <-chan struct{} { return c.life.Done() }
 

@@ -1,0 +1,49 @@
+package device
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	recallCheck = 100 * time.Millisecond
+	// A path is taken to be cut once the kernel has sent the same bytes again so many times.
+	cutAfter = 2
+)
+
+// recall keeps the kernel from delivering an action long after its host has been replaced, as it would once a cut
+// path has healed. Until answered is called, closing the connection discards what is unsent, and it is closed if
+// the path is cut and the lease is over.
+func recall(conn net.Conn, lease func() error) (answered func()) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return func() {}
+	}
+	var mu sync.Mutex
+	var check *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	over := tcp.SetLinger(0) != nil
+	check = time.AfterFunc(recallCheck, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		switch count, err := resent(tcp); {
+		case over || err != nil:
+		case count >= cutAfter && lease() != nil:
+			_ = tcp.Close()
+		default:
+			check.Reset(recallCheck)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		over, _ = true, check.Stop()
+		_ = tcp.SetLinger(-1) // it may be closed by now
+	}
+}

@@ -1,0 +1,44 @@
+package device
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// noteBreak follows anything by which the session may have missed a message with QoS 1.
+func noteBreak(ctx component.Context) { ctx.Store("breaks", value.Int(load(ctx, "breaks")+1)) }
+
+// replayed reports whether m is a retained message that must not count. The broker sends those
+// at each subscription, so by default one counts only if it differs from the last on its topic.
+func (s *subscriber) replayed(ctx component.Context, m message) bool {
+	key := fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(orZero(m.Topic))))
+	last, heard := ctx.Load(key)
+	if s.retained == "ignore" || s.retained == "always" {
+		if heard {
+			ctx.Delete(key) // it would be out of date after another edit
+		}
+		return s.retained == "ignore" && orZero(m.Retained)
+	}
+	// A retained message with a number was published with QoS 1. The session has brought each such
+	// message since the last break, so on a topic that it has heard since then, this one is old.
+	since, breaks := "since "+key, load(ctx, "breaks")
+	if orZero(m.Retained) && heard && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks {
+		return true
+	}
+	if load(ctx, "waited") != 0 { // it may be from before the break
+		breaks = load(ctx, "breaks passed")
+	}
+	if load(ctx, since) != breaks {
+		ctx.Store(since, value.Int(breaks))
+	}
+	print := fingerprint("", m)
+	same := heard && last.Int() == print
+	if !same {
+		ctx.Store(key, value.Int(print))
+	}
+	// 0 says that something was heard, but not what.
+	return orZero(m.Retained) && heard && (same || last.Int() == 0 || s.retained == "first")
+}

@@ -1,0 +1,75 @@
+package device_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+// replay moves an input, and saves what comes up to the first retained message.
+func (s *run) replay() *run {
+	s.stop()
+	s = s.start()
+	for retained := false; !retained; {
+		next := s.next()
+		retained = s.field(next, "retained").Bool()
+		s.keep(next)
+	}
+	return s
+}
+
+func TestAStaleRetainedMessageDoesNotCountAgain(t *testing.T) {
+	t.Parallel()
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		broker.Publish("a", "1", false)
+		s.saveUntil("1")
+		s = s.replay()
+		s.stop()
+		broker.Publish("a", "2", true)
+		broker.Publish("a", "3", false)
+		s.replay().replay()
+		equal(t, s.emitted, numbers(0, 3)...)
+	})
+}
+
+func TestARetainedMessageThatTheSessionMissedCounts(t *testing.T) {
+	t.Parallel()
+	for name, miss := range map[string]func(*testbroker.Broker, *run){
+		"QoS 0": func(broker *testbroker.Broker, _ *run) {
+			broker.RetainAtQoS0("a", "0")
+			broker.Publish("elsewhere", "", false)
+		},
+		"a full queue": func(broker *testbroker.Broker, _ *run) {
+			broker.Burst("a", 1, 50)
+			broker.Publish("a", "0", true)
+		},
+		"a lost session": func(broker *testbroker.Broker, _ *run) {
+			broker.Restart()
+			broker.Publish("a", "0", true)
+		},
+		"other topics": func(broker *testbroker.Broker, s *run) {
+			broker.Publish("b", "7", true)
+			other := s.edited(intInput, broker.URL, `"b"`).start()
+			other.saveUntil("7")
+			s.eventually("it gives a up", func() bool {
+				mark, _ := s.Bookmark(s.t.Context())
+				return strings.Contains(mark, `"Filters":["b"]`)
+			})
+			other.stop()
+			broker.Publish("a", "0", true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			broker := testbroker.Start(t, "max_queued_messages 10")
+			s := listen(t, broker, broker.URL, "")
+			broker.Publish("a", "1", true)
+			s.saveUntil("1")
+			s.stop()
+			miss(broker, s)
+			s.start().saveUntil("0")
+		})
+	}
+}

@@ -1,0 +1,17 @@
+# A broker's crash repeated messages of a lap ago (open for those under way)
+
+**Found by** the project's own reasoning, on [an earlier fix](mqtt-crash-repeats-in-flight.md).
+
+**How it showed.** Mosquitto saves while messages wait for the input, 57,000 or more pass, and it crashes. Those that waited came again, after a report of a loss.
+
+**Cause.** Packet numbers have 16 bits. Near a whole lap the step back looked like a small drop, and past it the receipts were overwritten.
+
+**Fix.** The receipt of a message that waited is kept for up to 15 laps. On a new connection, a match that does not follow on from the last number is a repeat.
+
+**What is left.** A message that was under way at the save can be any message, so knowing it would take a receipt for each since then, and a broker may not have saved for days.
+Within a lap there is one, but the same bytes come from a meter with a constant value, after a small drop and a host's crash. Taking those for repeats would lose up to 4,096 messages.
+A queue also comes again if its first number happens to follow on, one time in 65,535.
+
+**Cost.** Up to 65,535 more keys of state. Just after a drop, a message that equals one which once waited under its number is taken for a repeat, under a report of a loss.
+
+**Test.** `TestWhatWasQueuedALapBeforeACrashIsNotRepeated`, which failed before, and `TestTwinsOfAQueueOfALapAgoAreNewIfTheyFollowOn`. `TestWhatWasUnderWayALapBeforeACrashIsNotRepeated` is an expected failure.
