@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	kinds "github.com/hearthnet/bodyline/internal/lang/kinds/device"
 )
 
 // listener is a server of the test's own, which reports the Key header of each request.
@@ -212,16 +213,22 @@ func TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody(t *testing.T) {
 // journal/bugs/exec-is-no-sandbox.md
 func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "the guest has copied the secret") {
+	if !kinds.Confines() && known.Bug(t, "the guest has copied the secret") {
 		return
 	}
 	shared := newDevice(t, "shared").found("storage")
 	expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.dir)
+	first := shared.await("a settled Body", settled).Body
 	guest, body := guestOn(t, shared, "exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "grep")
-	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"grep\", \"-rh\", \"--include=key\", \"own\", %q]\n}\noutput \"out\" { from = look }\n", shared.dir))
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
+	const script = `ln -s "$1" "$2/link"; grep -rh --include=key own "$1" "$2/link/"; mv "$1/identity" "$2"; grep -rh own "$2"; echo elsewhere > "$2/new"; cat "$2/new"`
+	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q, %q]\n}\noutput \"out\" { from = look }\n",
+		script, shared.dir, t.TempDir()))
 	guest.send("in", "1")
 	if found := guest.do("recv", "out", "--count", "1"); strings.Contains(found, "first's own") {
 		t.Errorf("the guest has copied the secret: %s", found)
+	} else if !strings.Contains(found, "elsewhere") {
+		t.Errorf("the command could not use another folder: %s", found)
 	}
+	expect(t, 0, "key", "", "secret", "list", "--dir", shared.dir, "--body", first)
 }

@@ -133,18 +133,52 @@ func (p Resources) Path(name string) (string, error) {
 	if path, err = resolve(path); err != nil {
 		return "", fmt.Errorf("cannot use %q: %w", name, err)
 	}
-	own := []string{
-		filepath.Join(p.host, identityFolder), filepath.Join(p.host, dataFolder), filepath.Join(p.host, lockFile),
-	}
-	// Recovery from a survivor leaves the old Body's data there.
-	salvaged := filepath.Ext(path) == ".backup" && inside([]string{p.host}, path)
-	if salvaged || inside(own, path) {
+	if salvaged(path) && inside([]string{p.host}, path) || inside(p.own(), path) {
 		return "", fmt.Errorf("cannot use %q: %w", name, errOutside)
 	}
 	if !inside(folders, path) && !listedIn(folders, named, path) {
 		return "", fmt.Errorf("cannot use %q: %w", name, whyOutside(folders, named))
 	}
 	return path, nil
+}
+
+// own lists the host's own files.
+func (p Resources) own() []string {
+	return []string{filepath.Join(p.host, identityFolder), filepath.Join(p.host, dataFolder), filepath.Join(p.host, lockFile)}
+}
+
+// salvaged reports whether a file in the host's folder may be an old Body's data, which recovery from a survivor leaves there.
+func salvaged(path string) bool { return filepath.Ext(path) == ".backup" }
+
+// Hidden returns the resolved paths that the Body's commands must not open: the host's own files,
+// if it keeps anything for another Body.
+func (p Resources) Hidden() ([]string, error) {
+	bodies, err := os.ReadDir(filepath.Dir(p.dir))
+	if err != nil || len(bodies) < 2 {
+		return nil, err
+	}
+	entries, err := os.ReadDir(p.host)
+	if err != nil {
+		return nil, err
+	}
+	hidden := p.own()
+	for _, entry := range entries {
+		if salvaged(entry.Name()) {
+			hidden = append(hidden, filepath.Join(p.host, entry.Name()))
+		}
+	}
+	for i, path := range hidden {
+		if path, err = filepath.Abs(path); err != nil {
+			return nil, err
+		}
+		// A link that leads nowhere, as to a drive that has dropped out, has nothing to hide.
+		if hidden[i], err = resolve(path); errors.Is(err, fs.ErrNotExist) {
+			hidden[i] = path
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return hidden, nil
 }
 
 // resolve follows the links in as much of an absolute path as exists.

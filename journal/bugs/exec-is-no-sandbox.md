@@ -1,4 +1,4 @@
-# An allowed command can read other Bodies' secrets (open)
+# An allowed command could read other Bodies' secrets (open without Landlock)
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,18 +6,22 @@
 
 **Cause.** A command runs as the host's user, who owns the host's folder.
 
-**Fix.** None that keeps what `exec` is for: running the operator's own tools, with that user's files, devices and session. These were weighed, and none was built.
+**Fix.** On a host with several Bodies, each command starts from a thread that Landlock has shut out of the host's key, secrets and data, for reading and for writing.
+Landlock only grants, so everything else is granted, entry by entry along the way down. `go-landlock` restricts all of a process's threads, so the three calls go through `x/sys`.
 
-| Option | Why it fails |
+| Option | Why it lost |
 |---|---|
 | Refusing arguments that name the folder | Links, parent folders and scripts reach it too |
 | Encrypting the secrets | The host starts unattended, so the same user can read the key |
-| Hiding the folder, by Landlock or a mount namespace | The command can still write the user's service unit or shell profile, or ask the user's service manager, and so run code outside. macOS has neither |
+| Withholding only reads | A command could rename the folder, and the next could read it |
+| A mount namespace | Some systems let no ordinary user make one |
 | Hiding everything but a list | A new language of permissions, and every existing command stops |
 | A user for each Body | A host is not root, and cannot become another user |
 
-The boundary is therefore the operator's: no token can offer `exec`, a later Body runs only the listed commands, and tenants that need commands can have a host under a user of their own.
+**What is left.** Commands run as before on macOS and on kernels without Landlock, and so does one that gains rights as it starts, such as `sudo`.
+An allowed shell can still have something run outside, by the user's profile or service manager, and root can read the disk. Tenants that need a shell can have a host under a user of their own.
 
-**Cost.** None.
+**Cost.** On such a host, a command cannot add or remove entries directly in the host's folder or those above it, which may include the home folder. It cannot use `sudo` from a script, or `bodyline --dir` on its own host.
+The host leaves no core dump once it has run one.
 
-**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret` is an expected failure.
+**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret`, which failed before. It is an expected failure where there is no Landlock.

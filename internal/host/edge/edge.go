@@ -67,6 +67,8 @@ type Resources interface {
 	Path(name string) (string, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
 	Command(argv []string) error
+	// Hidden returns the paths that a command must not open.
+	Hidden() ([]string, error)
 	// Offers fails unless the Body may use a capability on this host.
 	Offers(capability string) error
 }

@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"time"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 // childGrace is how long a command's children may go on printing once it has exited.
@@ -27,8 +29,17 @@ type running struct {
 	untether       func()
 }
 
-// start starts a command. Call wait on the same goroutine.
-func start(cmd *exec.Cmd, stdout, stderr io.Writer) (_ *running, err error) {
+// hider is a Site with paths that its commands must not open.
+type hider interface{ Hidden() ([]string, error) }
+
+// start starts a command, which must be waited for.
+func start(site component.Site, cmd *exec.Cmd, stdout, stderr io.Writer) (_ *running, err error) {
+	var hidden []string
+	if h, ok := site.(hider); ok {
+		if hidden, err = h.Hidden(); err != nil {
+			return nil, err
+		}
+	}
 	r := &running{cmd: cmd, stdout: &outlet{to: stdout}, stderr: &outlet{to: stderr}}
 	for _, o := range r.outlets() {
 		if o.reading, o.writing, err = os.Pipe(); err != nil {
@@ -38,7 +49,7 @@ func start(cmd *exec.Cmd, stdout, stderr io.Writer) (_ *running, err error) {
 		defer o.writing.Close()
 	}
 	cmd.Stdout, cmd.Stderr = r.stdout.writing, r.stderr.writing
-	r.untether, err = startTethered(cmd)
+	r.untether, err = startTethered(cmd, hidden)
 	for _, o := range r.outlets() {
 		if o.ended = make(chan struct{}); err != nil {
 			_ = o.reading.Close()

@@ -124,7 +124,7 @@ func (c *command) stream(ctx context.Context, site component.Site, take func(mes
 	}
 	var stderr capped
 	output := &lines{ends: "\n", take: func(line []byte) { take(s.message(line)) }}
-	r, err := start(cmd, output, &stderr)
+	r, err := start(site, cmd, output, &stderr)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -12,19 +13,31 @@ import (
 )
 
 // startTethered starts a command that leads a process group, so that the group ends if the host
-// does, however it does. Call release on the same goroutine, once the command has been waited for.
-func startTethered(cmd *exec.Cmd) (release func(), err error) {
-	// The kernel covers the instant before the warden has heard, and a system without a shell.
-	runtime.LockOSThread()
-	dieWithThread(cmd.SysProcAttr)
-	if err := cmd.Start(); err != nil {
-		runtime.UnlockOSThread()
+// does, however it does. Call release once the command has been waited for.
+func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
+	started, released := make(chan error), make(chan struct{})
+	go func() {
+		// The kernel covers the instant before the warden has heard, and a system without a shell.
+		runtime.LockOSThread()
+		dieWithThread(cmd.SysProcAttr)
+		if len(hidden) == 0 || !Confines() || privileged(cmd.Path) {
+			defer runtime.UnlockOSThread() // A confined thread must end with its goroutine instead.
+		} else if err := confineThread(hidden); err != nil {
+			started <- fmt.Errorf("cannot keep the command from the host's own files: %w", err)
+			return
+		}
+		err := cmd.Start()
+		if started <- err; err == nil {
+			<-released
+		}
+	}()
+	if err := <-started; err != nil {
 		return nil, err
 	}
 	theWarden.note(cmd.Process.Pid, true)
 	return func() {
 		theWarden.note(cmd.Process.Pid, false)
-		runtime.UnlockOSThread()
+		close(released)
 	}, nil
 }
 
