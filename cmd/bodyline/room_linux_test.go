@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -113,9 +112,6 @@ func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
 	if t.Parallel(); testkit.Raced {
 		t.Skip("the full run has it")
 	}
-	if known.Bug(t, "copy this folder to a larger disk") {
-		return
-	}
 	d := cramped(t, "small", 400).found("storage")
 	d.deploy(relayProgram)
 	var lines strings.Builder
@@ -129,4 +125,7 @@ func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-80<<20), 0o600))
 	d.host.stop()
 	d.do("recover", "--yes")
+	if got := d.run().do("recv", "out", "--count", "1200"); got != lines.String() {
+		t.Errorf("%d of %d bytes came back, or others", len(got), lines.Len())
+	}
 }

@@ -237,7 +237,7 @@ func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Pos
 	return logEnds(status), nil
 }
 
-// succeed founds the new Body, and keeps the old one's data as a backup in the host's folder.
+// succeed founds the new Body, and keeps the old one's data as a backup in the host's folder if there is room.
 func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
@@ -255,9 +255,9 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 	var membership *protocol.Membership
 	// A large value is given up only if no other survivor may have it.
 	image.Lenient = len(seen) == 0
-	kept := filepath.Join(h.Dir(), old.Body.Short()+".backup")
-	if err = writeFile(kept, 0o600, func(w io.Writer) error { return backup.Write(w, image) }); err == nil {
-		if membership, err = api.Recover(h, enrolment, image); err != nil {
+	kept, err := keepBackup(h, image, old.Body)
+	if err == nil {
+		if membership, err = api.Recover(h, enrolment, image); err != nil && kept != "" {
 			err = errors.Join(err, os.Remove(kept))
 		}
 	}
@@ -267,6 +267,9 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 			"or if they are gone or lack those too, add --without %s", list(others), strings.Join(others, ","))
 	} else if err != nil {
 		return nil, withRoomAdvice(err)
+	}
+	if kept == "" {
+		fmt.Fprintln(stderr, "The disk had no room to keep the old data as a backup too; take one with `bodyline backup`.")
 	}
 	var heir ident.Body
 	if err := heir.UnmarshalText([]byte(membership.Body)); err != nil {
@@ -278,9 +281,19 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 	return membership, h.Forget(old.Body)
 }
 
+// keepBackup returns no path if the file could take room that the new Body needs.
+func keepBackup(h *host.Host, image *replica.Whole, old ident.Body) (path string, err error) {
+	var bytes counter
+	if err := backup.Write(&bytes, image); err != nil || !h.HasRoom(bytes.Load()*5/2) {
+		return "", err
+	}
+	path = filepath.Join(h.Dir(), old.Short()+".backup")
+	return path, writeFile(path, 0o600, func(w io.Writer) error { return backup.Write(w, image) })
+}
+
 func withRoomAdvice(err error) error {
 	if !errors.Is(err, store.ErrNoRoom) && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	return fmt.Errorf("nothing was changed: %w; recovery needs room for three more copies of the Body, so copy this folder to a larger disk and recover there", err)
+	return fmt.Errorf("nothing was changed: %w; recovery needs room for another copy of the Body, so copy this folder to a larger disk and recover there", err)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -109,6 +110,9 @@ func (h *Host) Salvage(id ident.Body) (*replica.Whole, error) {
 	}
 	return body.Salvage(store.BulkShare(b.share), body.Tuning{})
 }
+
+// HasRoom reports whether so many more bytes leave the open store enough to work with.
+func (h *Host) HasRoom(bytes int64) bool { return credit.Fits(bytes, h.storage.diskFree()) }
 
 // Further returns where the logs ended of the survivors that this host has seen ahead of itself.
 func (b *Body) Further() map[string]replica.Position { return maps.Clone(*b.further.Load()) }

@@ -14,6 +14,9 @@ import (
 // offlineBatchBytes bounds the memory that restoring or salvaging takes.
 const offlineBatchBytes = 4 << 20
 
+// salvageBytes of log past the checkpoint are salvaged in memory.
+const salvageBytes = 64 << 20
+
 // Found writes a new Body's first state into empty storage. If ancestor is not nil, it visits
 // the keys and values of the Whole to start from.
 func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*ledger.View, error) {
@@ -107,27 +110,59 @@ func Salvage(storage disk.Storage) (*Image, error) {
 	if m.replicaID == 0 {
 		return nil, errors.New("this host keeps no copy of the Body")
 	}
-	scratch := spareArea(m.area)
-	// The image keeps what it needs until it is closed. If this fails too, the area's next use clears it.
-	defer func() { _ = storage.State.Write([]disk.Change{clearArea(scratch)}) }()
-	if err := copyArea(storage.State, m.area, scratch); err != nil {
-		return nil, err
-	}
-	salvaged, err := ledger.Open(storage.State, scratch)
+	salvaged, err := ledger.Open(storage.State, m.area)
 	if err != nil {
 		return nil, err
 	}
-	for len(extents) > 0 && salvaged.Index < extents[len(extents)-1].Index {
-		if err := replay(storage.Log, salvaged, extents[len(extents)-1].Index); err != nil {
+	last, unapplied := salvaged.Index, 0
+	for _, extent := range extents {
+		if extent.Index > last {
+			last, unapplied = extent.Index, unapplied+extent.Size
+		}
+	}
+	if unapplied > salvageBytes {
+		return salvageOnDisk(storage, m.area, last)
+	}
+	for salvaged.Index < last {
+		if err := replay(storage.Log, salvaged, last); err != nil {
 			return nil, err
 		}
-		checkpoint := salvaged.BeginCheckpoint()
-		if err := errors.Join(salvaged.Err(), checkpoint.Write(storage.State)); err != nil {
-			return nil, err
+	}
+	state := &patched{base: storage.State.Snapshot()}
+	if err := checkpointNow(salvaged, state); err != nil {
+		state.Close()
+		return nil, err
+	}
+	return &Image{state, m.area}, nil
+}
+
+// salvageOnDisk replays a log that is too long for memory into a copy of the state.
+func salvageOnDisk(storage disk.Storage, area byte, last uint64) (*Image, error) {
+	scratch := spareArea(area)
+	// The image keeps what it needs until it is closed. If this fails too, the area's next use clears it.
+	defer func() { _ = storage.State.Write([]disk.Change{clearArea(scratch)}) }()
+	if err := copyArea(storage.State, area, scratch); err != nil {
+		return nil, err
+	}
+	salvaged, err := ledger.Open(storage.State, scratch)
+	for err == nil && salvaged.Index < last {
+		if err = replay(storage.Log, salvaged, last); err == nil {
+			err = checkpointNow(salvaged, storage.State)
 		}
-		salvaged.EndCheckpoint(checkpoint)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return &Image{storage.State.Snapshot(), scratch}, nil
+}
+
+func checkpointNow(l *ledger.Ledger, state disk.State) error {
+	checkpoint := l.BeginCheckpoint()
+	if err := errors.Join(l.Err(), checkpoint.Write(state)); err != nil {
+		return err
+	}
+	l.EndCheckpoint(checkpoint)
+	return nil
 }
 
 // SpareKeys gives the deletion of what a replica that is not running can do without: part of a copy, or the state that one replaced.
