@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -112,6 +113,20 @@ func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
 	if t.Parallel(); testkit.Raced {
 		t.Skip("the full run has it")
 	}
+	recoverWithRoom(t, 80<<20)
+}
+
+func TestASurvivorRecoversWithoutRoomForAnotherCopy(t *testing.T) {
+	if t.Parallel(); testkit.Raced {
+		t.Skip("the full run has it")
+	}
+	if !known.Bug(t, "copy this folder to a larger disk") {
+		recoverWithRoom(t, 36<<20)
+	}
+}
+
+// recoverWithRoom has a Body of 40 MiB.
+func recoverWithRoom(t *testing.T, free int) {
 	d := cramped(t, "small", 400).found("storage")
 	d.deploy(relayProgram)
 	var lines strings.Builder
@@ -122,7 +137,7 @@ func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
 	disk := fmt.Sprintf("/proc/%d/root%s", d.host.cmd.Process.Pid, filepath.Dir(d.dir))
 	var room syscall.Statfs_t
 	must(t, syscall.Statfs(disk, &room))
-	must(t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-80<<20), 0o600))
+	must(t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-free), 0o600))
 	d.host.stop()
 	d.do("recover", "--yes")
 	if got := d.run().do("recv", "out", "--count", "1200"); got != lines.String() {

@@ -207,8 +207,16 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 		return err
 	}
 	warning := fmt.Sprintf("This host will leave Body %s for a new one, without anything that only the other holders saved", view.Body.Short())
-	if !yes && !confirm(cmd.Context(), warning+". Go on?") {
-		return fmt.Errorf("nothing was changed. %s; confirm with --yes", warning)
+	if !yes {
+		gap, err := a.foreseeGap(dir, view.Body)
+		if err != nil {
+			return err
+		} else if gap != "" {
+			warning += ". Another holder may do better: " + gap
+		}
+		if !confirm(cmd.Context(), warning+". Go on?") {
+			return fmt.Errorf("nothing was changed. %s; confirm with --yes", warning)
+		}
 	}
 	defer showProgress(func() string { return "copying this host's data" })()
 	return a.enrol(e, "Recovered",
@@ -216,6 +224,21 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 		func(h *host.Host) (*protocol.Membership, error) {
 			return succeed(h, view, e.Enrolment, survivors, without)
 		})
+}
+
+// foreseeGap says what a recovery would leave out of this host's own log.
+func (a *app) foreseeGap(dir string, id ident.Body) (gap string, err error) {
+	defer showProgress(func() string { return "reading this host's data" })()
+	h, err := host.Open(host.Options{Dir: dir, Registry: a.registry})
+	if err != nil {
+		return "", nil // the recovery itself may have other addresses, and reports a gap too
+	}
+	image, err := h.Salvage(id)
+	if err == nil {
+		gap = image.Gap
+		image.Close()
+	}
+	return gap, errors.Join(withRoomAdvice(err), h.Abort())
 }
 
 // checkGone refuses to found a second Body beside one that is seen to work. It returns how far the survivors in reach go.
@@ -267,6 +290,9 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 			"or if they are gone or lack those too, add --without %s", list(others), strings.Join(others, ","))
 	} else if err != nil {
 		return nil, withRoomAdvice(err)
+	}
+	if image.Gap != "" {
+		fmt.Fprintf(stderr, "Warning: %s. Another holder may do better.\n", image.Gap)
 	}
 	if kept == "" {
 		fmt.Fprintln(stderr, "The disk had no room to keep the old data as a backup too; take one with `bodyline backup`.")

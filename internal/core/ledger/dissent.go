@@ -23,6 +23,9 @@ type Dissent struct {
 var errOtherState = reject(Invalid, "the leader had another state")
 
 func (l *Ledger) dissent(record []byte, rejection *Rejection) {
+	if l.rejected++; l.rejected == 1 {
+		l.firstRejection = rejection.Reason
+	}
 	var command Command
 	if r := wire.NewReader(record); r.Uint() == kindCommand {
 		_ = json.Unmarshal(r.Bytes(), &command) // a malformed one brings no rules

@@ -21,6 +21,9 @@ type Ledger struct {
 	KeepFrom uint64
 	// Dissent is set once a committed record has shown that this state is not the leader's. No checkpoint has it.
 	Dissent Dissent
+	// rejected counts such records since Open, under any rules.
+	rejected       int
+	firstRejection string
 
 	keys
 	blobUses

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 )
 
@@ -67,4 +69,16 @@ func (s *stock) markLost(chunks []Chunk) {
 			chunks[i].Values = blob.Ref{Run: chunk.Count}.AppendField(nil)
 		}
 	}
+}
+
+// ReportRejected leaves word in the error stream if this Ledger has rejected records of its log, and returns that word.
+// A leader proposes only what it has accepted, so they may have been reported saved.
+func (l *Ledger) ReportRejected() (cause string) {
+	if l.rejected == 0 {
+		return ""
+	}
+	cause = fmt.Sprintf("the survivor's state is out of step with its log, so recovery leaves out %s, the first because %s; "+
+		"saved values, state and edits may be missing", english.Plural(l.rejected, "record", ""), l.firstRejection)
+	l.appendFailures(Failure{Component: "recover", Cause: cause}.Append(nil))
+	return cause
 }

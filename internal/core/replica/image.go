@@ -16,9 +16,13 @@ func clearArea(area byte) disk.Change { return span{}.deletion(area) }
 type Image struct {
 	snapshot disk.Snapshot
 	area     byte
+	// Gap says what a salvaged image lacks of its log, if anything.
+	Gap string
 }
 
-func (r *Replica) image() *Image { return &Image{r.Storage.State.Snapshot(), r.meta.area} }
+func (r *Replica) image() *Image {
+	return &Image{snapshot: r.Storage.State.Snapshot(), area: r.meta.area}
+}
 
 // Backup calls done with an image of everything applied so far. It needs a Ledger.
 func (r *Replica) Backup(done func(*Image)) { r.afterCheckpoint(func() { done(r.image()) }) }

@@ -76,7 +76,7 @@ func (r *Replica) survey(current *incoming, from, held []byte, answer func(bool,
 	state, area := r.Storage.State, spareArea(r.meta.area)
 	var found span
 	r.enqueue(func() (err error) {
-		spare := &Image{state.Snapshot(), area}
+		spare := &Image{snapshot: state.Snapshot(), area: area}
 		defer spare.Close()
 		found, _, err = spare.measure(span{from: from}, r.ChunkBytes)
 		return err

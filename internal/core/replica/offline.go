@@ -97,8 +97,10 @@ func firstLedger(state disk.State, files blob.Files, found ledger.Found, now int
 
 // Salvage returns everything that a stopped replica holds, whatever its standing. That includes
 // the entries that it never saw committed, since any of them may have been reported saved.
-// The replica itself is left as it was.
-func Salvage(storage disk.Storage) (*Image, error) {
+// Records that its state rejects are a gap, which the image reports. The replica itself is left as it was.
+func Salvage(storage disk.Storage) (*Image, error) { return salvage(storage, salvageBytes) }
+
+func salvage(storage disk.Storage, memoryBytes int) (*Image, error) {
 	stored, extents, err := storage.Log.Load()
 	if err != nil {
 		return nil, err
@@ -120,7 +122,7 @@ func Salvage(storage disk.Storage) (*Image, error) {
 			last, unapplied = extent.Index, unapplied+extent.Size
 		}
 	}
-	if unapplied > salvageBytes {
+	if unapplied > memoryBytes {
 		return salvageOnDisk(storage, m.area, last)
 	}
 	for salvaged.Index < last {
@@ -129,11 +131,12 @@ func Salvage(storage disk.Storage) (*Image, error) {
 		}
 	}
 	state := &patched{base: storage.State.Snapshot()}
+	gap := salvaged.ReportRejected()
 	if err := checkpointNow(salvaged, state); err != nil {
 		state.Close()
 		return nil, err
 	}
-	return &Image{state, m.area}, nil
+	return &Image{snapshot: state, area: m.area, Gap: gap}, nil
 }
 
 // salvageOnDisk replays a log that is too long for memory into a copy of the state.
@@ -153,7 +156,11 @@ func salvageOnDisk(storage disk.Storage, area byte, last uint64) (*Image, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Image{storage.State.Snapshot(), scratch}, nil
+	gap := salvaged.ReportRejected()
+	if err := checkpointNow(salvaged, storage.State); err != nil {
+		return nil, err
+	}
+	return &Image{snapshot: storage.State.Snapshot(), area: scratch, Gap: gap}, nil
 }
 
 func checkpointNow(l *ledger.Ledger, state disk.State) error {
@@ -172,7 +179,7 @@ func SpareKeys(stored []byte) (deletion disk.Change, ok bool) {
 }
 
 func copyArea(state disk.State, from, to byte) error {
-	source := &Image{state.Snapshot(), from}
+	source := &Image{snapshot: state.Snapshot(), area: from}
 	defer source.Close()
 	changes := []disk.Change{clearArea(to)}
 	for resume := []byte{}; resume != nil; changes = nil {
