@@ -62,7 +62,7 @@ func TestAHostDeclinesAndStatusSaysWhatThatCosts(t *testing.T) {
 	newDevice(t, "laptop").join(server, "display")
 	board := newDevice(t, "board").join(server, "sensor", "--hold=false")
 	server.await("the cost", func(s bodyline.Status) bool {
-		return s.Settled && s.Survives == 0 && s.Advice == "board declined to hold; add 1 more member, or run board with --hold"
+		return s.Settled && s.Survives == 0 && s.Advice == "board declined to hold; add 1 more member, or run board with --hold, and offer storage there if it has other Bodies"
 	})
 	if _, err := os.Stat(board.dir + "/data"); err == nil {
 		t.Error("the board has a store")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const passOnText = "input \"in\" { type = string }\noutput \"out\" { from = in }\n"
@@ -151,6 +153,36 @@ func TestStrangersCannotUseUpAHostsDescriptors(t *testing.T) {
 	if _, err := io.Copy(io.Discard, last); os.IsTimeout(err) {
 		t.Error("a request whose content never came has kept its connection")
 	}
+}
+
+func TestOneTokenCannotUseUpAHostsDescriptors(t *testing.T) {
+	t.Parallel()
+	const limit = 256
+	if _, err := os.Stat("/usr/bin/prlimit"); err != nil {
+		t.Skip("needs prlimit")
+	}
+	pi := newDevice(t, "pi", "prlimit", fmt.Sprintf("--nofile=%d", limit)).found("storage")
+	greedy, user := issue(t, pi.dir, "watch"), issue(t, pi.dir, "use")
+	var held []wire
+	streams := func() bool {
+		conn := greedy.dial()
+		fmt.Fprintf(conn, "GET /v1/stream HTTP/1.1\r\nHost: pi\r\nAuthorization: Bearer %s\r\nUpgrade: %s\r\n\r\n", greedy.token, protocol.Upgrade)
+		held = append(held, conn)
+		status, _ := bufio.NewReader(conn).ReadString('\n')
+		return strings.Contains(status, " 101 ")
+	}
+	for streams() {
+		if len(held) > limit/2 {
+			t.Fatalf("one token has %d of %d descriptors", len(held), limit)
+		}
+	}
+	greedy.expect("GET /v1/status", "", 503, "no room")
+	user.expect("GET /v1/status", "", 200, "pi")
+	pi.deploy(passOnText)
+	for _, conn := range held {
+		conn.Close()
+	}
+	eventually(t, "the seats are free again", streams)
 }
 
 func TestARemovedHostSendsCallersToOtherMembers(t *testing.T) {

@@ -3,29 +3,52 @@ package main
 import (
 	"testing"
 
+	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// resumesAtAnotherOutput has a watcher that has seen three values resume once another output, with so many, has taken the name.
-func resumesAtAnotherOutput(t *testing.T, sent int) {
+// takenName has a watcher see three values of screen, and then another output, with so many, take the name.
+func takenName(t *testing.T, sent int) (d *device, stream string) {
 	const inputs = "input \"a\" { type = int }\ninput \"b\" { type = int }\n"
-	d := newDevice(t, "pi").found("storage")
+	d = newDevice(t, "pi").found("storage")
 	d.deploy(inputs + "output \"screen\" { from = a }\noutput \"next\" { from = b }")
 	expect(t, 0, "saved", numbers(1, 3), "send", "a", "--dir", d.dir)
 	expect(t, 0, "saved", numbers(1, sent), "send", "b", "--dir", d.dir)
+	stream = fetch[bodyline.Delivery](t, d.watchAfter("2")...).Stream
 	values(t, d.dir, "screen", "1", "2", "3")
 	d.deploy(inputs + "output \"next\" { from = b }")
 	d.deploy(inputs + "output \"screen\" {\nfrom = b\nrenamed_from = \"next\"\n}")
-	expect(t, 1, "another stream", "", "recv", "screen", "--watch", "--after", "3", "--count", "1", "--dir", d.dir)
+	return d, stream
+}
+
+func (d *device) watchAfter(seq string, more ...string) []string {
+	return append([]string{"recv", "screen", "--watch", "--after", seq, "--count", "1", "--dir", d.dir}, more...)
 }
 
 func TestAWatcherCannotResumePastAnOutputsEnd(t *testing.T) {
 	t.Parallel()
-	resumesAtAnotherOutput(t, 1)
+	d, _ := takenName(t, 1)
+	expect(t, 1, "another stream", "", d.watchAfter("3")...)
+	expect(t, 1, "has had only", "", d.watchAfter("3", "--stream", fetch[bodyline.Delivery](t, d.watchAfter("0")...).Stream)...)
 }
 
 func TestAWatcherCannotResumeWithAnotherOutputsNumber(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "exit 0, want 1") {
-		resumesAtAnotherOutput(t, 5)
+	t.Parallel()
+	d, old := takenName(t, 5)
+	expect(t, 1, "another stream", "", d.watchAfter("3")...)
+	watcher, present := issue(t, d.dir, "watch"), fetch[bodyline.Delivery](t, d.watchAfter("0")...).Stream
+	watcher.expect("GET /v1/watch/screen?after=3&count=1&stream="+present, "", 200, `"seq":4`)
+	d.do("recv", "screen", "--after", "0", "--count", "0")
+	expect(t, 1, "another stream", "", d.watchAfter("3", "--stream", old)...)
+	watcher.expect("GET /v1/watch/screen?after=3&count=1&stream="+old, "", 410, "another stream")
+}
+
+// journal/bugs/example-watch-skips.md
+func TestABareNumberIsStillRefusedOnceAReaderHasResumed(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "exit 0, want 1") {
+		return
 	}
+	d, _ := takenName(t, 5)
+	d.do("recv", "screen", "--after", "0", "--count", "0")
+	expect(t, 1, "another stream", "", d.watchAfter("3")...)
 }

@@ -127,15 +127,15 @@ export class Body {
   }
 
   /**
-   * Yields an output's deliveries after a sequence number, each once. A whole number above 2^53 is a BigInt.
+   * Yields an output's deliveries after one's seq and stream, each once. A whole number above 2^53 is a BigInt.
    * @param {string} name
    */
-  async *watch(name, after = 0) {
+  async *watch(name, after = 0, stream = "") {
     const refusals = new Refusals(this.members);
     for await (const door of this.#doors()) {
-      for await (const item of this.#lines(door, "GET", `/v1/watch/${encodeURIComponent(name)}?after=${after}`)) {
+      for await (const item of this.#lines(door, "GET", `/v1/watch/${encodeURIComponent(name)}?after=${after}&stream=${encodeURIComponent(stream)}`)) {
         if (!item.error) {
-          after = item.seq;
+          [after, stream] = [item.seq, item.stream ?? ""];
           refusals.doors.clear();
           yield item;
         } else if (!passing.includes(item.error.code) && refusals.final(door, item.error.code)) {

@@ -133,13 +133,13 @@ class Body:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the values may or may not be saved: {why}")
 
-    def watch(self, name: str, after: int = 0) -> Iterator[dict[str, Any]]:
-        """Yield an output's deliveries after a sequence number, each once."""
+    def watch(self, name: str, after: int = 0, stream: str = "") -> Iterator[dict[str, Any]]:
+        """Yield an output's deliveries after one's seq and stream, each once."""
         refusals = Refusals(self.members)
         for door in self._doors():
-            for item in self._lines(door, "GET", f"/v1/watch/{quote(name)}?after={after}"):
+            for item in self._lines(door, "GET", f"/v1/watch/{quote(name)}?after={after}&stream={quote(stream)}"):
                 if "error" not in item:
-                    after = item["seq"]
+                    after, stream = item["seq"], item.get("stream", "")
                     refusals.doors.clear()
                     yield item
                 elif item["error"]["code"] not in PASSING and refusals.final(door, item["error"]["code"]):

@@ -129,11 +129,12 @@ func (a *app) tap() *cobra.Command {
 // following makes cmd print what open's receiver gives.
 func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.Command {
 	var count, after uint64
+	var options client.ReceiverOptions
+	cmd.Flags().StringVar(&options.Stream, "stream", "", "for a watcher or a tap, the `stream` that --json gave with the number in --after")
 	cmd.Flags().Uint64Var(&count, "count", 0, "stop after this many `values`")
 	cmd.Flags().Uint64Var(&after, "after", 0, "resume exactly after this sequence `number`")
 	cmd.RunE = a.connected(func(ctx context.Context, c *client.Client, args []string) error {
 		defer roomyHeap()()
-		var options client.ReceiverOptions
 		if cmd.Flags().Changed("after") {
 			options.After = &after
 		}

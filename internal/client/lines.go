@@ -69,8 +69,8 @@ type feed struct {
 	mu       sync.Mutex
 	outcomes []Outcomes
 	decided  signal
-	// heldBack is the reason of the last refusal that had to wait for its turn.
-	heldBack string
+	// heldBack is the last refusal that waits for its turn.
+	heldBack Outcomes
 }
 
 func (f *feed) open(ctx context.Context) error {
@@ -153,7 +153,7 @@ func (f *feed) decide(run Outcomes) {
 func (f *feed) holdBack(run Outcomes) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.heldBack = run.Reason
+	f.heldBack = run
 	f.decided.raise()
 }
 
@@ -164,7 +164,10 @@ func (f *feed) print(out Printer[Outcome], failed func(error)) (err error) {
 	for range f.decided {
 		f.mu.Lock()
 		runs, f.outcomes = f.outcomes, runs[:0]
-		heldBack := f.heldBack
+		if len(runs) > 0 && runs[len(runs)-1].Last >= f.heldBack.Last { // Nothing waits, so the next outage is news again.
+			f.heldBack, said = Outcomes{}, ""
+		}
+		heldBack := f.heldBack.Reason
 		f.mu.Unlock()
 		for _, run := range runs {
 			for range run.Last - run.First + 1 {

@@ -37,3 +37,21 @@ func TestLinesTellOfRefusalsBehindADoubtAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestLinesTellOfRefusalsInEachOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, out := &feed{labels: numbering{shrunk: newSignal()}, decided: newSignal()}, heldBackLines{make(chan string, 8)}
+		go func() { _ = f.print(out, nil) }()
+		defer close(f.decided)
+		for n := uint64(1); n <= 2; n++ {
+			refusal := Outcomes{First: n, Last: n, Outcome: Refused, Reason: "no majority"}
+			f.labels.tryAdd(label{number: n}, false)
+			f.holdBack(refusal)
+			if synctest.Wait(); len(out.lines) != 1 || <-out.lines != "held back" {
+				t.Fatalf("nothing told of outage %d", n)
+			}
+			f.decide(refusal)
+			<-out.lines
+		}
+	})
+}

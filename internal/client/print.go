@@ -73,6 +73,9 @@ func (d Delivery) AppendJSON(dst []byte) []byte {
 	dst = appendText(append(dst, `,"host":`...), d.Host)
 	dst = appendText(append(dst, `,"body":`...), d.Body)
 	dst = appendText(append(dst, `,"connection":`...), d.Connection)
+	if d.Stream != "" {
+		dst = appendText(append(dst, `,"stream":`...), d.Stream)
+	}
 	if d.Missed != 0 {
 		dst = strconv.AppendUint(append(dst, `,"missed":`...), d.Missed, 10)
 	}

@@ -24,6 +24,8 @@ type Delivery struct {
 	Body  string `json:"body"`
 	// Connection is an output's name, or "from->to" for a tap.
 	Connection string `json:"connection"`
+	// Stream, for a watcher or a tap, names the stream in which Seq counts.
+	Stream string `json:"stream,omitempty"`
 	// Missed counts the values just before this one that were no longer kept.
 	Missed uint64          `json:"missed,omitempty"`
 	Value  json.RawMessage `json:"value"`
@@ -34,6 +36,9 @@ type ReceiverOptions struct {
 	// After resumes exactly after this sequence number. For an output's reader, it also
 	// acknowledges everything up to it.
 	After *uint64
+	// Stream, for a watcher or a tap, is that of the Delivery that After is from. Opening fails if
+	// another has its name now. Without it, a number that is known to be ambiguous is refused.
+	Stream string
 	// Watch shows an output's values without becoming its reader, or acknowledging any.
 	Watch bool
 	// Handle, if set, takes the place of Next. It is called in order, and may call Send. The client's
@@ -79,9 +84,9 @@ type Receiver struct {
 	// follow.Next is the first value that has not arrived.
 	follow body.Follow
 
-	connection, body string
-	arrived          signal
-	over             chan struct{}
+	connection, body, stream string
+	arrived                  signal
+	over                     chan struct{}
 }
 
 // arrival is a chunk that the subscription id delivered.
@@ -98,6 +103,8 @@ func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOp
 	call := protocol.Call{OpenReader: &ledger.OpenReader{Output: output, Reader: rand.Uint64() | 1, After: options.After}}
 	if options.Watch {
 		call = protocol.Call{Watch: &output}
+	} else if options.Stream != "" {
+		return nil, protocol.Errorf(body.Rejected, "only a watcher or a tap names its stream")
 	}
 	return c.receiver(ctx, call, output, options)
 }
@@ -135,10 +142,27 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 			return nil, err
 		}
 	}
-	r.body = c.body
+	if r.body = c.body; r.follow.Reader == 0 {
+		r.stream = fmt.Sprintf("%.8s-%d", r.body, r.follow.Stream)
+		if err := r.checkPlace(options, reply.Reused); err != nil {
+			return nil, err
+		}
+	}
 	c.streams[r] = struct{}{}
 	c.schedule(r)
 	return r, nil
+}
+
+// checkPlace keeps a watcher from passing over values by a number that it has from another stream.
+func (r *Receiver) checkPlace(options ReceiverOptions, reused uint64) error {
+	switch {
+	case options.Stream != "" && options.Stream != r.stream:
+		return protocol.Errorf(body.Closed, "%s is another stream than %q since a deploy or a recovery; start again without a number", r.connection, options.Stream)
+	case options.Stream == "" && options.After != nil && reused != 0 && *options.After >= reused:
+		return protocol.Errorf(body.Rejected, "number %d of %s may be from another stream, before a recovery or a rename; give the stream that came with it, which is %s now",
+			*options.After, r.connection, r.stream)
+	}
+	return nil
 }
 
 // Next waits for the next value. It carries on through other members and waits out the loss of
@@ -232,7 +256,7 @@ func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 			return
 		}
 		text := texts[start:len(texts):len(texts)]
-		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Value: text}
+		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Stream: r.stream, Value: text}
 		delivery.Missed = seq - r.expected
 		give(delivery)
 		seq++

@@ -242,3 +242,25 @@ func TestARerunMatchesASumWithOrWithoutTheSignOfAZero(t *testing.T) {
 		})
 	}
 }
+
+func TestARerunIsNotTurnedDownForAnUpgradeBetweenTwoNegativeZeros(t *testing.T) {
+	play(t, func(s *stage) {
+		negative := math.Copysign(0, -1)
+		h, d := s.host("a", true), &ledger.Digest{TypeTag: ledger.TypeTag("float"), UnsignedFrom: 3}
+		for _, f := range []float64{negative, 0} {
+			d.Add(binary.LittleEndian.AppendUint64(nil, math.Float64bits(f)))
+		}
+		go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7, Cursor: 2, Digest: d}, Type: "float"})
+		var got []Outcomes
+		sender, err := s.client.Sender(s.Context(), "in", SenderOptions{Name: "garden", OnOutcomes: func(o Outcomes) { got = append(got, o) }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		Queue(sender, []float64{negative, negative})
+		if err := sender.Flush(s.Context()); err != nil || len(got) != 1 || got[0].Outcome != Unknown {
+			t.Fatalf("the outcomes are %v (%v)", got, err)
+		}
+		sender.Send(1.5)
+		h.expectBatch(7, 3, 1, false)
+	})
+}

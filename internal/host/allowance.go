@@ -126,6 +126,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
 		a.Open, a.Capabilities = len(all) == 0 && (isNew || a.Open), offers
+		a.Guest = len(all) > 0 && (a.Guest || isNew && len(m.View.Members) > 1)
 		return nil
 	})
 	if err == nil {
@@ -204,6 +205,12 @@ func (b *Body) Resources() Resources { return b.host.identity.resources(b.id) }
 
 // Allowance is what the Body may use on this host, as of the last Review. Nobody modifies it.
 func (b *Body) Allowance() *allow.Allowance { return b.allowance.Load() }
+
+// declines reports whether the host's operator wants no copy of the Body here, not even a stand-in's.
+func (b *Body) declines() bool {
+	a := b.Allowance()
+	return b.host.Declines() || a.Guest && !a.Offers(ledger.Storage)
+}
 
 // Review follows a change to the Body's resources: what is no longer allowed stops, and what was
 // refused is tried again.

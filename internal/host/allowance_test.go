@@ -90,3 +90,26 @@ func TestOnlyTheOperatorMakesAHostStoreALaterBody(t *testing.T) {
 	guest.Review()
 	await(t, first, "the host has a copy", func(body.Status) bool { return replicaOf("host4") != 0 })
 }
+
+func TestASharedHostStandsInOnlyForItsFirstBody(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 4)
+	shared := hosts[3]
+	_, err := shared.Init("host4", storageOnly)
+	must(t, err)
+	first := form(t, hosts[:1])[0]
+	guest := join(t, first, shared, []string{"display"})
+	await(t, guest, "it has joined", hears(2))
+	join(t, first, hosts[1], []string{"display"})
+	join(t, first, hosts[2], []string{"display"})
+	await(t, first, "three hold", func(body.Status) bool { return len(first.View().Holders.Voters) == 3 })
+	if member := first.View().MemberByName("host4"); member.MayHold() || member.ReplicaID != 0 {
+		t.Fatalf("without its operator's consent the host is %+v", member)
+	}
+	must(t, guest.Resources().Allow(func(a *allow.Allowance) error {
+		a.Capabilities = storageOnly
+		return nil
+	}))
+	guest.Review()
+	await(t, first, "the host may hold", func(body.Status) bool { return first.View().MemberByName("host4").MayHold() })
+}

@@ -84,7 +84,7 @@ func (l *MemberRun) declare() {
 	maps.Copy(unable, l.unable)
 	condition := body.Condition{
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
-		Unable: unable, Leaving: l.leaving, Declines: h.identity.settings.Declines, Full: found.noRoom != "", Withdrawn: l.forbidden(),
+		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
 		Memory: portion.memory, Starved: found.starved, Synced: found.synced, Withholds: !l.body.Allowance().Offers(ledger.Storage),
 	}

@@ -9,7 +9,7 @@
 **Fix.** A member's hello says whether its operator withholds `storage`, the leader records that, and `Member.Stores` needs both. It is recorded before any token asks, so no copy can start in between.
 Treating such a member as one that declines was simpler, but a token's offer would then have cost the Body a stand-in.
 
-The host still stands in when the Body has fewer than three members with `storage`. That is the operator's `--hold`, and `allow disk` bounds it.
+Standing in [takes the same consent](later-body-gets-stand-in.md).
 
 **Cost.** One more record for each member without `storage` in a later Body. A host that held only by a token's offer hands its copy over.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A rerun keeps a second sum, with the signs, from the first value where that matters, and accepts either. The log notes where format 3 took over, and no sign counts from there. Sending signed zeros again lost: the log would no longer have one form for each value.
 
-**Cost.** A sender that saves `-0.0` with the first release, and again after the upgrade but before the Body has format 3, may still be turned down.
+**Cost.** A sender that saves `-0.0` with the first release, and again after the upgrade but before the Body has format 3, may match neither sum. Its earlier lines are then `unknown`, and new ones follow them. Trying every place for the upgrade would take a sum for each negative zero.
 
-**Test.** `TestARerunMatchesASumWithOrWithoutTheSignOfAZero`, which failed before.
+**Test.** `TestARerunMatchesASumWithOrWithoutTheSignOfAZero` and `TestARerunIsNotTurnedDownForAnUpgradeBetweenTwoNegativeZeros`, which failed before.

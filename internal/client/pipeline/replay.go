@@ -30,6 +30,8 @@ type replay struct {
 	// signed is digest with the sign of each zero kept. It is nil while that makes no difference.
 	signed     *ledger.Digest
 	nextSigned []byte
+	// signs counts the values that it makes a difference for, since the last sum that matched.
+	signs int
 	// inferred is set while no sum has covered all the numbers of which the log has forgotten whether they were skipped.
 	// Among those, a good value counts as saved and a bad one as skipped, which a matching sum proves.
 	inferred bool
@@ -93,8 +95,10 @@ func (p *Pipeline) Signed(encoded []byte) { p.nextSigned = encoded }
 func (p *Pipeline) sum(n uint64, encoded, signed []byte) {
 	if signed == nil {
 		signed = encoded
-	} else if p.signed == nil && !bytes.Equal(signed, encoded) {
-		p.signed = &ledger.Digest{Sum: p.digest.Sum}
+	} else if !bytes.Equal(signed, encoded) {
+		if p.signs++; p.signed == nil {
+			p.signed = &ledger.Digest{Sum: p.digest.Sum}
+		}
 	}
 	if p.digest.Add(p.earlier.Digest.Summed(n, encoded)); p.signed != nil {
 		p.signed.Add(p.earlier.Digest.Summed(n, signed))
@@ -140,8 +144,9 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 	switch {
 	case p.digest == nil:
 		p.ReleaseUnchecked()
-	case differs && (p.inferred || retyped && flaw != nil):
-		// The same lines would differ so if a good one had been lost, and the same Go values if their struct has grown with the input.
+	case differs && (p.inferred || p.signs > 1 || retyped && flaw != nil):
+		// The same lines would differ so if a good one had been lost or an upgrade came between two negative zeros,
+		// and the same Go values if their struct has grown with the input.
 		p.stopComparing()
 		p.ReleaseUnchecked()
 	case differs:
@@ -149,7 +154,7 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 		p.differs = fmt.Sprintf("up to number %d, the values are not those that %q has sent before; new values need a new name", n, p.options.Name)
 		p.end(refused(p.differs))
 	case marked:
-		p.inferred = n < p.earlier.Forgotten
+		p.inferred, p.signs = n < p.earlier.Forgotten, 0
 		p.release(p.last-p.unvouched, verdict{lost: p.earlier.Skipped})
 	case p.ended != nil:
 		p.ReleaseUnchecked()

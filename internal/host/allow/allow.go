@@ -21,7 +21,9 @@ const maxNoted = 256
 type Allowance struct {
 	// Open is set for a host's first Body, until a second joins or the operator denies something.
 	// Meanwhile the Body may use anything but Exec, and what it uses is added to the lists.
-	Open         bool     `json:"open,omitempty"`
+	Open bool `json:"open,omitempty"`
+	// Guest is set for a Body that the host joined when it had another. It keeps no data here without storage.
+	Guest        bool     `json:"guest,omitempty"`
 	Capabilities []string `json:"capabilities"`
 	// Commands holds the words with which a command may start.
 	Commands [][]string `json:"commands"`

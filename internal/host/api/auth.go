@@ -84,7 +84,9 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	if grant.hook = grant.Role == protocol.Hook; grant.Body == nil {
 		return Grant{}, errDenied
 	}
-	s.recognise(r)
+	if err := s.seat(r, grant); err != nil {
+		return Grant{}, err
+	}
 	return grant, nil
 }
 

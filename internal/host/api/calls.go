@@ -19,9 +19,9 @@ func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply
 	err := grant.Allow(protocol.Use)
 	switch {
 	case call.Watch != nil:
-		reply.Follow, err = followOutput(ctx, b, *call.Watch)
+		reply, err = followOutput(ctx, b, *call.Watch)
 	case call.Tap != nil:
-		reply.Follow, err = followConnection(ctx, b, *call.Tap)
+		reply, err = followConnection(ctx, b, *call.Tap)
 	case err != nil:
 	case call.OpenSender != nil:
 		reply.Sender, reply.Type, err = openSender(ctx, b, call.OpenSender)
@@ -133,49 +133,49 @@ func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	return err
 }
 
-func followOutput(ctx context.Context, b *host.Body, name string) (*body.Follow, error) {
+func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Reply, error) {
 	follow := body.Follow{Component: name, Outbox: true}
 	if name == shape.Errors {
 		return fromNow(ctx, b, follow)
 	}
 	program, err := deployed(ctx, b)
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	output, err := find(program, name)
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	if follow.Type = output.Outbox; follow.Type == "" {
-		return nil, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
+		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
 	}
 	return fromNow(ctx, b, follow)
 }
 
 // fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
 // move to another member before its first. The numbers are those of one stream, whatever later gets its name.
-func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (*body.Follow, error) {
+func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Reply, error) {
 	answer, err := ask(ctx, b, body.Question{Stream: new(follow.Name()), Current: true})
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	follow.Stream = answer.Stream
 	next, err := onLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	follow.Next = next
-	return &follow, nil
+	return protocol.Reply{Follow: &follow, Reused: answer.Reused}, nil
 }
 
-func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*body.Follow, error) {
+func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (protocol.Reply, error) {
 	program, err := deployed(ctx, b)
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	reader, err := find(program, tap.To)
 	if err != nil {
-		return nil, err
+		return protocol.Reply{}, err
 	}
 	names := sources(program, reader)
 	i := slices.Index(names, tap.From)
@@ -183,7 +183,7 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (*bod
 		i = slices.IndexFunc(reader.From, func(l shape.Link) bool { return program.Components[l.Component].Name == tap.From })
 	}
 	if i < 0 {
-		return nil, protocol.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))
+		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))
 	}
 	source := &program.Components[reader.From[i].Component]
 	port := source.Ports[reader.From[i].Port]

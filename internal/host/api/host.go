@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -94,7 +95,8 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: h.Declines()}
+	declines := h.Declines() || len(h.Bodies()) > 0 && !slices.Contains(enrolment.Offers, ledger.Storage)
+	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
 	welcome, err := client.Apply(ctx, h.Certificate(), invite, application)
 	if err != nil {
 		return nil, err

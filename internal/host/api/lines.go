@@ -182,7 +182,7 @@ func deliver(r *Request, open opener) (any, error) {
 		return nil, err
 	}
 	return streamLines(r, func(s *lineStream) error {
-		receiver, err := open(s.ctx, s.client, client.ReceiverOptions{After: after})
+		receiver, err := open(s.ctx, s.client, client.ReceiverOptions{After: after, Stream: r.URL.Query().Get("stream")})
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // A browser remembers every address that it has opened, so a link must be worthless afterwards.
@@ -36,10 +37,11 @@ var errLink = protocol.Errorf(protocol.Denied, "this link has been used or has e
 
 // pass is a link or a visit. It is good only while its issuer is an owner of the Body.
 type pass struct {
-	issuer  Grant
-	role    protocol.Role
-	visit   bool
-	expires time.Time
+	issuer Grant
+	role   protocol.Role
+	visit  bool
+	// expires is by nonblock.Uptime, since Go's own clock stands still while the machine sleeps.
+	expires time.Duration
 }
 
 // passes holds the open links and visits, by the hash of their secret.
@@ -51,7 +53,7 @@ type passes struct {
 func (p *passes) add(added pass) (secret string, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.open, func(_ ident.Hash, old pass) bool { return time.Now().After(old.expires) })
+	maps.DeleteFunc(p.open, func(_ ident.Hash, old pass) bool { return nonblock.Uptime() > old.expires })
 	ours := 0
 	for _, other := range p.open {
 		if other.issuer.Body == added.issuer.Body {
@@ -81,7 +83,7 @@ func (p *passes) find(secret string, visit bool) (pass, bool) {
 	if !visit {
 		delete(p.open, hash)
 	}
-	return found, time.Now().Before(found.expires) && found.issuer.roleIn(found.issuer.Body.View()) == protocol.Owner
+	return found, nonblock.Uptime() < found.expires && found.issuer.roleIn(found.issuer.Body.View()) == protocol.Owner
 }
 
 func (p *passes) drop(secret string) {
@@ -104,8 +106,8 @@ func (s *Server) HandlePage(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if visit, ok := s.passes.find(bearerOf(r), true); ok {
-			grant, err = Grant{Body: visit.issuer.Body, Role: protocol.Watch}, nil
-			s.recognise(r)
+			grant = Grant{Body: visit.issuer.Body, Role: protocol.Watch}
+			err = s.seat(r, Grant{Body: grant.Body, credential: credential{token: ident.Sum([]byte(bearerOf(r))), here: s.host.Key()}})
 		}
 		if err == nil {
 			err = grant.Allow(protocol.Watch)
@@ -127,7 +129,7 @@ func (s *Server) link(r *Request) (any, error) {
 	if link.Role != protocol.Watch && link.Role != protocol.Use {
 		return nil, protocol.Errorf(body.Rejected, "a browser's role is watch or use, not %q", link.Role)
 	}
-	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, expires: link.Expires})
+	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, expires: nonblock.Uptime() + linkLife})
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +153,7 @@ func (s *Server) login(r *http.Request) (protocol.Token, error) {
 	token, err := enrolBrowser(r.Context(), link)
 	if err != nil {
 		token = protocol.Token{Name: "visitor", Role: protocol.Watch}
-		token.Token, err = s.passes.add(pass{issuer: link.issuer, role: link.role, visit: true, expires: time.Now().Add(visitLife)})
+		token.Token, err = s.passes.add(pass{issuer: link.issuer, role: link.role, visit: true, expires: nonblock.Uptime() + visitLife})
 	}
 	return token, err
 }

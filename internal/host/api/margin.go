@@ -113,7 +113,7 @@ func moreHolders(s body.Status) string {
 	add := "add " + english.Plural(missing, "more member", "")
 	switch short := missing + len(away) + len(small) + len(ailing); {
 	case missing > 0 && len(declining) >= missing:
-		return fmt.Sprintf("%s declined to hold; %s, or run %s with --hold", english.WordSeries(declining, "and"), add, someOf(declining, missing))
+		return fmt.Sprintf("%s declined to hold; %s, or run %s with --hold, and offer storage there if it has other Bodies", english.WordSeries(declining, "and"), add, someOf(declining, missing))
 	case missing > 0:
 		return add
 	case short > 0 && len(away) > 0:

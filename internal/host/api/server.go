@@ -38,6 +38,7 @@ type Server struct {
 	surveyor  surveyor
 	intakes   *intakes
 	strangers *lobby.Lobby
+	guests    *lobby.Hall
 	previewed atomic.Pointer[previewed]
 }
 
@@ -62,7 +63,7 @@ var done = struct{}{}
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancelCause(context.Background())
-	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget()), strangers: lobby.New()}
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget()), strangers: lobby.New(), guests: lobby.NewHall()}
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
 	s.route()
@@ -95,9 +96,9 @@ func (s *Server) route() {
 	s.Handle("GET /v1/losses", protocol.Watch, func(r *Request) (any, error) { return Losses(r.Context(), r.Body) })
 	s.Handle("GET /v1/traffic", protocol.Watch, func(r *Request) (any, error) { return Traffic(r.Context(), r.Body) })
 	s.Handle("GET /v1/settings", protocol.Watch, settings)
-	s.Handle("GET /v1/stream", protocol.Watch, upgrade)
-	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "count")
-	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "count")
+	s.Handle("GET /v1/stream", protocol.Watch, s.upgrade)
+	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "stream", "count")
+	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "stream", "count")
 
 	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout", "held_back")
 	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")

@@ -85,7 +85,7 @@ type following struct {
 	uncredited int
 }
 
-func upgrade(r *Request) (any, error) {
+func (s *Server) upgrade(r *Request) (any, error) {
 	if r.Header.Get("Upgrade") != protocol.Upgrade {
 		return nil, protocol.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
 	}
@@ -100,6 +100,7 @@ func upgrade(r *Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.guests.Leave(conn)
 	defer conn.Close()
 	if buffered.Reader.Buffered() > 0 {
 		return nil, nil // A client speaks only after the hello.

@@ -1,10 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 )
 
 const (
@@ -31,10 +35,25 @@ func (s *Server) track(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		s.strangers.Enter(conn)
-	case http.StateClosed, http.StateHijacked:
+	case http.StateClosed:
+		s.strangers.Leave(conn)
+		s.guests.Leave(conn)
+	case http.StateHijacked:
 		s.strangers.Leave(conn)
 	case http.StateActive, http.StateIdle:
 	}
+}
+
+var errCrowded = protocol.Errorf(body.Unavailable, "this host has no room for another connection with this credential; close some, or ask another member")
+
+// seat recognises a Body's caller, if there is room. There always is for the host's own key.
+func (s *Server) seat(r *http.Request, grant Grant) error {
+	conn, ok := r.Context().Value(connKey{}).(net.Conn)
+	if ok && grant.key != grant.here && !s.guests.Seat(conn, grant.Body.ID(), cmp.Or(grant.token, grant.key)) {
+		return errCrowded
+	}
+	s.recognise(r)
+	return nil
 }
 
 // recognise follows a good credential, whose answer may be a stream without end.

@@ -1,5 +1,5 @@
-// Package lobby bounds the connections whose callers have yet to show who they are, so that
-// strangers cannot take the descriptors that the store and the members need.
+// Package lobby bounds the connections of strangers, and those of known callers, so that
+// neither can take the descriptors that the store and the members need.
 package lobby
 
 import (
@@ -20,7 +20,7 @@ const (
 	grace = time.Second
 )
 
-// Lobby is safe for concurrent use.
+// Lobby holds the connections whose callers have yet to show who they are. It is safe for concurrent use.
 type Lobby struct {
 	places int
 	// left wakes an Enter that waits.
@@ -38,10 +38,14 @@ type visitor struct {
 
 // New makes an empty Lobby.
 func New() *Lobby {
+	return &Lobby{places: share(descriptorShare, mostPlaces), left: make(chan struct{}, 1), waiting: map[net.Conn]*list.Element{}}
+}
+
+// share returns one of so many parts of the process's descriptors.
+func share(parts, most uint64) int {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	places := int(min(max(limit.Cur/descriptorShare, 1), mostPlaces))
-	return &Lobby{places: places, left: make(chan struct{}, 1), waiting: map[net.Conn]*list.Element{}}
+	return int(min(max(limit.Cur/parts, 1), most))
 }
 
 // Enter gives a connection a place. If none comes free, it closes the oldest once that has had its grace.
