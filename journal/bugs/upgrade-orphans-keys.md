@@ -15,5 +15,6 @@
 | Refuse the upgrade | Leaves no way forward but discarding every key, where only ties are affected. |
 
 No state is deleted. Only readings that lie exactly between two keys, or are -0.0, go to the neighbouring key from the upgrade on.
+The manual of `e2db8f3` promises the new rounding, so the changelog has the change as an upgrade step.
 
 **Test.** `TestAKeyThatFormat1RoundedFindsItsState`, marked as a known bug.
