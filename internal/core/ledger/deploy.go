@@ -218,7 +218,7 @@ func (b *Metadata) rename(k *carry) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(b.Senders)) {
 		if sender := b.Senders[id]; renamed[sender.Input] && names[sender.Input] == "" {
-			if b.View.Mended() && b.poolOf(sender.Name) == lastingPool { // a rollback may bring its input back
+			if k.edit != nil && k.edit.Spends && b.poolOf(sender.Name) == lastingPool { // a rollback may bring its input back
 				b.SpentNames = append(b.SpentNames, nameHash(sender.Input, sender.Name)...)
 			}
 			delete(b.Senders, id)

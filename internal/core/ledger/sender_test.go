@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 func TestASendNeverOvertakesTheOneThatItFollows(t *testing.T) {
@@ -36,6 +38,7 @@ func TestASenderWhoseInputGaveUpItsNameDoesNotStartAgain(t *testing.T) {
 	deploy := func(name, former string) {
 		p := program()
 		p.Components[in].Name, p.Components[in].RenamedFrom = name, former
+		p.Edit = &shape.Edit{From: r.View.Program, Spends: true}
 		r.must(Command{Deploy: &Deploy{Program: p, Discard: []string{"in", "trial", "count"}}})
 	}
 	deploy("trial", "")

@@ -14,6 +14,8 @@ type Edit struct {
 	// It counts if Exact is set, as it is from format 3 on. The deploy then also hands over by that format's rules.
 	Was   map[string]string `json:"was,omitempty"`
 	Exact bool              `json:"exact,omitempty"`
+	// Spends has the deploy keep the sender names of a former input whose name another takes. The first deploys of format 3 lack it.
+	Spends bool `json:"spends,omitempty"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }
