@@ -12,6 +12,7 @@ Each was small. What made them lose data is that a rejected record was only logg
 
 A fix to the judge changes verdicts, and a replica may replay a record that another has had in its checkpoint since before the upgrade. So the binary's version cannot decide how a record is judged.
 The first leader of format 3 appends a rules record, and each changed verdict asks `View.Mended`. The price is that the old faults stay in the code, for records before it.
+A later change [says in its own record that it applies](bugs/same-protocol-other-rules.md), and stored logs guard that.
 
 ## Noticing
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -191,5 +192,57 @@ func TestAnOfferThatTheOldHostRefusedIsNotPassedOn(t *testing.T) {
 	e.coop(0, "without camera", "replace", "old", "new", "--dir", e.dir("new"))
 	if offers := fetch[protocol.Offer](t, "offer", "--dir", e.dir("new")).Offers; !slices.Equal(offers, []string{"sensor"}) {
 		t.Errorf("the new host offers %v", offers)
+	}
+}
+
+func TestAnEndedBodyIsForgottenThoughAMemberStillAnswers(t *testing.T) {
+	e := newEstate(t)
+	e.found("hub")
+	e.found("maple")
+	e.join("hub", "maple", "display")
+	e.coop(0, "maple", "list", "--select", "name=maple")
+	e.hosts["maple"].stop()
+	expect(t, 1, "", "1\n", "label", "ended=yes", "--dir", e.dir("hub"), "--body", "maple", "--timeout", "3s")
+	e.coop(0, `"forgotten":1`, "forget", "--select", "name=maple")
+	if listed := e.coop(0, "hub", "list"); len(decode[coop.Body](t, listed)) != 1 {
+		t.Errorf("the list is %s", listed)
+	}
+	e.run("maple")
+	e.on("hub", "status", "--wait", "--body", "maple")
+	if listed := attempt(t, "", "coop", "--operator", e.dir("operator"), "--json", "list").stdout; len(decode[coop.Body](t, listed)) != 2 {
+		t.Errorf("once it runs again, the list is %s", listed)
+	}
+}
+
+func TestARolloutLeavesOutABodyThatIsNoLongerSelected(t *testing.T) {
+	e := newEstate(t)
+	for _, name := range []string{"maple", "oak"} {
+		e.found(name, "sensor", "display")
+		e.on(name, "label", "channel=beta")
+	}
+	job := start(t, "coop", "deploy", sums, "--select", "channel=beta", "--first", "1", "--soak", "5s", "--operator", e.dir("operator"))
+	job.lineWith("maple: done")
+	must(t, job.cmd.Process.Signal(syscall.SIGSTOP))
+	e.on("oak", "label", "channel=stable")
+	must(t, job.cmd.Process.Signal(syscall.SIGCONT))
+	if said := job.lineWith("oak"); !strings.Contains(said, "no longer selected") {
+		t.Errorf("it says %s", said)
+	}
+}
+
+func TestAHostWithAFullDiskReplacesNone(t *testing.T) {
+	e := newEstate(t)
+	e.found("maple")
+	for _, name := range []string{"oak", "elm", "ash"} {
+		e.run(name)
+		e.join(name, "maple", "storage")
+	}
+	e.listed("maple")
+	heir := labDevice(t, "new", 0)
+	heir.impose("disk_full", true)
+	heir.run("--listen", heir.listen)
+	e.coop(1, "its disk is", "replace", "oak", "new", "--dir", heir.dir)
+	if status := e.on("maple", "status"); !strings.Contains(status, "oak") {
+		t.Errorf("the old host is gone from %s", status)
 	}
 }

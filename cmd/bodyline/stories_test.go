@@ -128,3 +128,14 @@ func TestTheDemoSurvivesWhatItSuggests(t *testing.T) {
 		t.Fatalf("up exited with %d", status)
 	}
 }
+
+func TestUpGoesOnWithoutItsFirstHost(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	k := up(t, root, sums, "--hosts", "4")
+	succeed(t, "remove", "host1", "--dir", k.dir("host2"))
+	await(t, k.dir("host1"), "the news of its removal", func(s bodyline.Status) bool { return s.Host == "" })
+	k.stop()
+	k = up(t, root, sums, "--hosts", "5")
+	sendNumbers(t, k.dir("host5"), 1, 3)
+}

@@ -159,6 +159,24 @@ func TestTheUpgradeWaitsForAHolderThatMayHaveComeFurther(t *testing.T) {
 	receiveCounts(a, 6, 20)
 }
 
+func TestTheUpgradeCanGoOnWithoutARunningHolderWhoseFolderWasCopied(t *testing.T) {
+	t.Parallel()
+	_, holders := reopen(t, "2")
+	a, c := holders[0], holders[2]
+	c.await("the end of the doubt", func(s bodyline.Status) bool { return s.Disk == "" })
+	c.host.stop()
+	must(t, os.CopyFS(c.dir+"2", os.DirFS(c.dir)))
+	c.dir += "2"
+	c.run("--mdns=false")
+	introduce(holders...)
+	a.await("the wait", func(s bodyline.Status) bool {
+		return strings.Contains(s.Reason, "the upgrade waits for c,") && strings.Contains(s.Advice, "`bodyline vouch` here")
+	})
+	a.do("vouch")
+	c.await("three sound holders", whole)
+	receiveCounts(a, 6, 20)
+}
+
 // In "torn", a reader has acknowledged values on one holder, and another has then led and made more.
 func TestHoldersThatEachLackSomethingStopUntilOneIsRecovered(t *testing.T) {
 	t.Parallel()

@@ -2,7 +2,11 @@ package main
 
 import (
 	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -10,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -96,4 +101,25 @@ func answerAsAnOlderVersion(t *testing.T, addr string) {
 			conn.Close()
 		}
 	}()
+}
+
+func TestAJoinerOfAnotherVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	server, old := newDevice(t, "server").found("storage"), newDevice(t, "old").found("storage")
+	invite, err := protocol.ParseInvite(server.invite())
+	must(t, err)
+	identity, err := client.Inspect(old.dir)
+	must(t, err)
+	joiner := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, InsecureSkipVerify: true}}}
+	defer joiner.CloseIdleConnections()
+	application := fmt.Sprintf(`{"secret":%q,"name":"old"}`, base64.StdEncoding.EncodeToString(invite.Secret))
+	response, err := joiner.Post("https://"+server.listen+"/v1/join", "application/json", strings.NewReader(application))
+	must(t, err)
+	defer response.Body.Close()
+	if said, _ := io.ReadAll(response.Body); !strings.Contains(string(said), "different versions") {
+		t.Errorf("the answer is %.200s", said)
+	}
+	if s := server.await("a settled Body", settled); len(s.Members) != 1 {
+		t.Errorf("the members are %+v", s.Members)
+	}
 }

@@ -222,17 +222,16 @@ func (c *coopApp) export() *cobra.Command {
 
 func (c *coopApp) forget() *cobra.Command {
 	return &cobra.Command{
-		Use: "forget", Short: "Stop listing the selected Bodies that no longer answer", Args: takes(0, 0),
+		Use: "forget", Short: "Stop listing the selected Bodies that are unreached", Args: takes(0, 0),
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, _ []string) error {
 			if len(job.Selection) == 0 {
 				return usagef("say which with --select")
 			}
-			bodies, err := o.Survey(ctx, job.Selection)
-			bodies = slices.DeleteFunc(bodies, func(b coop.Body) bool { return b.Reached })
-			if err = cmp.Or(err, o.Forget(bodies)); err != nil {
+			count, err := o.Forget(ctx, job.Selection)
+			if err != nil {
 				return err
 			}
-			return c.say(map[string]int{"forgotten": len(bodies)}, "Forgot %s.", counted(len(bodies), "Body", "Bodies"))
+			return c.say(map[string]int{"forgotten": count}, "Forgot %s.", counted(count, "Body", "Bodies"))
 		}),
 	}
 }

@@ -41,7 +41,7 @@ func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 	if victim := k.victim(status); victim != nil {
 		p.line("  kill -9 %d\t# lose %s, and watch the Body carry on", victim.PID, victim.Name)
 	}
-	p.line("  %s status --dir %s", shellWord(os.Args[0]), shellWord(k.Hosts[0].Dir))
+	p.line("  %s status --dir %s", shellWord(os.Args[0]), shellWord(k.host(status.Host).Dir))
 	p.line("Ctrl-C stops all the hosts; run this again to resume.\n")
 }
 
@@ -66,7 +66,7 @@ func (k *cluster) victim(status *protocol.Status) *child {
 
 // narrate tells what happens to the Body until ctx ends, and plays the demo if asked to.
 func (k *cluster) narrate(ctx context.Context, last *protocol.Status, demo bool) error {
-	c, err := client.Connect(client.Options{Dir: k.Hosts[0].Dir, Body: k.Body})
+	c, err := client.Connect(client.Options{Dir: k.host(last.Host).Dir, Body: k.Body})
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 	if program == nil {
 		program = &protocol.DeployRequest{Filename: "demo.hcl", Source: demoSource}
 	}
-	err = k.Hosts[0].with(k.Body, func(c *client.Client) error {
+	err = k.host(status.Host).with(k.Body, func(c *client.Client) error {
 		_, err := c.Deploy(ctx, *program)
 		return withDiscardHint(err)
 	})
@@ -146,6 +146,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 func (k *cluster) enrol(ctx context.Context) error {
 	var member *child
 	var strangers []*child
+	removed := false
 	for _, c := range k.Hosts {
 		identity, err := client.Inspect(c.Dir)
 		if err != nil {
@@ -153,12 +154,12 @@ func (k *cluster) enrol(ctx context.Context) error {
 		}
 		if len(identity.Views) == 0 {
 			strangers = append(strangers, c)
-		} else if member == nil {
+		} else if member == nil || removed {
 			view, err := client.Pick(identity.Views, k.Body)
 			if err != nil {
 				return err
 			}
-			member, k.Body = c, view.Body.String()
+			member, k.Body, removed = c, view.Body.String(), view.MemberByKey(identity.Key) == nil
 		}
 	}
 	for _, c := range strangers {

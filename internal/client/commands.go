@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Status reports what the client's own host knows. If that host does not answer, another
@@ -160,7 +161,11 @@ func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Inv
 	defer c.Close()
 	c.certificate = &certificate
 	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
+	application.Protocol = transport.Protocol
 	welcome, err := fetch[protocol.Welcome](ctx, c, http.MethodPost, "/v1/join", application)
+	if err != nil && strings.Contains(err.Error(), `unknown field "protocol"`) {
+		return nil, protocol.ErrOtherVersion
+	}
 	if err == nil && welcome.Body != invite.Body {
 		return nil, fmt.Errorf("the inviter answered for Body %s, not %s", welcome.Body.Short(), invite.Body.Short())
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** It excuses only those that were out of reach when it was given, and still are.
 
-**Cost.** A holder that runs but cannot answer must be stopped first.
+**Cost.** It left out [a holder that runs but cannot answer](upgrade-waits-for-unfit-holder.md).
 
 **Test.** `TestAVouchExcusesOnlyThoseOutOfReach`.

@@ -11,6 +11,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -100,7 +102,7 @@ func (h *Heir) offer(ctx context.Context, heir, others *client.Client, b Body, c
 func awaitHeir(ctx context.Context, heir *client.Client, name string) error {
 	for {
 		if status, err := heir.Status(ctx); err == nil && status.Majority && status.Host == name {
-			return nil
+			return heirsDisk(status)
 		}
 		select {
 		case <-ctx.Done():
@@ -109,3 +111,15 @@ func awaitHeir(ctx context.Context, heir *client.Client, name string) error {
 		}
 	}
 }
+
+// heirsDisk keeps a host that cannot store the Body from replacing one that can.
+func heirsDisk(status *protocol.Status) error {
+	for _, m := range status.Members {
+		if m.Name == status.Host && slices.Contains(m.Offers, ledger.Storage) && slices.Contains(cannotStore, msg.Disk(m.Disk)) {
+			return fmt.Errorf("%s has joined, but its disk is %s", m.Name, m.Disk)
+		}
+	}
+	return nil
+}
+
+var cannotStore = []msg.Disk{msg.DiskNearlyFull, msg.DiskFull, msg.DiskTooSmall, msg.DiskBroken}

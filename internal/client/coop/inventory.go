@@ -1,12 +1,14 @@
 package coop
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -24,10 +26,12 @@ type inventory struct {
 	Texts map[string]string `json:"texts"`
 	// Leaving gives the host that each unfinished Swap meant, whose name may be gone by now.
 	Leaving map[string]ident.Key `json:"leaving"`
+	// Ended has the Bodies that were forgotten. A member that is left does not bring one back, unless it has a majority.
+	Ended map[string]bool `json:"ended"`
 }
 
 func (o *Operator) recall() (inventory, error) {
-	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}}
+	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}, map[string]bool{}}
 	path := filepath.Join(o.dir, inventoryFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -63,12 +67,18 @@ func (o *Operator) note(edit func(*inventory)) error {
 	return write(filepath.Join(o.dir, inventoryFile), text)
 }
 
-// Forget drops Bodies that have ended, or that no longer admit this operator.
-func (o *Operator) Forget(bodies []Body) error {
-	return o.note(func(known *inventory) {
+// Forget drops the selected Bodies that have ended, or that no longer admit this operator, and counts them.
+func (o *Operator) Forget(ctx context.Context, selection Selection) (int, error) {
+	bodies, err := o.Survey(ctx, selection)
+	if err != nil {
+		return 0, err
+	}
+	bodies = slices.DeleteFunc(bodies, Body.current)
+	return len(bodies), o.note(func(known *inventory) {
 		for _, b := range bodies {
 			delete(known.Bodies, b.Body)
 			delete(known.Texts, b.Body)
+			known.Ended[b.Body] = true
 		}
 	})
 }

@@ -36,23 +36,12 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		return errors.New("no Body is selected")
 	}
 	text, t := protocol.TextDigest(r.Request.Source, r.Request.Files), r.count(len(bodies))
-	var waiting, changed []Body
-	for _, b := range bodies {
-		// The program may be why a Body cannot say what it runs.
-		if silent := !b.current() || b.Text == "" && b.Program != ""; b.Text == text || silent && found.before.Texts[b.Body] == text {
-			changed = append(changed, b)
-		}
-		switch {
-		case !b.current():
-			t.report(b, Unreached, b.Problem())
-		case b.Text == text:
-			t.report(b, Unchanged, "")
-		case b.Problem() != "" && !r.DespiteTrouble:
-			t.report(b, Skipped, "it is in trouble already: "+b.Problem())
-		default:
-			waiting = append(waiting, b)
-		}
-	}
+	// The program may be why a Body cannot say what it runs.
+	changed := slices.DeleteFunc(slices.Clone(bodies), func(b Body) bool {
+		silent := !b.current() || b.Text == "" && b.Program != ""
+		return b.Text != text && (!silent || found.before.Texts[b.Body] != text)
+	})
+	waiting := r.sift(t, slices.Clone(bodies), text)
 	for size := r.First; ; size *= waveGrowth {
 		if trouble := r.check(bodies, changed); len(waiting) == 0 {
 			return errors.Join(trouble, t.verdict())
@@ -81,18 +70,54 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		case <-time.After(r.Soak):
 		case <-ctx.Done():
 		}
-		if bodies, err = o.Survey(ctx, r.Selection); err != nil {
+		// Labels may have changed meanwhile, and a Body that was given the program is watched whatever its are.
+		if bodies, err = o.Survey(ctx, nil); err != nil {
 			return err
 		}
+		latest := byIdentity(bodies)
+		for i, was := range waiting {
+			if now := latest[was.Body]; now.current() {
+				waiting[i] = now
+			}
+		}
+		waiting = r.sift(t, waiting, text)
 	}
+}
+
+// sift reports the Bodies that are not to be given the program, and returns the others.
+func (r Rollout) sift(t *tally, bodies []Body, text string) []Body {
+	return slices.DeleteFunc(bodies, func(b Body) bool {
+		switch {
+		case !b.current():
+			t.report(b, Unreached, b.Problem())
+		case b.Text == text:
+			t.report(b, Unchanged, "")
+		case !r.Selection.picks(b):
+			t.report(b, Unchanged, "it is no longer selected")
+		case b.Problem() != "" && !r.DespiteTrouble:
+			t.report(b, Skipped, "it is in trouble already: "+b.Problem())
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // check finds a Body that is in trouble now, among those that were given the program.
 func (r Rollout) check(now, changed []Body) error {
+	given := byIdentity(changed)
 	for _, b := range now {
-		if b.Problem() != "" && !r.DespiteTrouble && slices.ContainsFunc(changed, func(c Body) bool { return c.Body == b.Body }) {
+		if _, has := given[b.Body]; has && b.Problem() != "" && !r.DespiteTrouble {
 			return fmt.Errorf("%s was given the program and is in trouble: %s", b.Name(), b.Problem())
 		}
 	}
 	return nil
+}
+
+func byIdentity(bodies []Body) map[string]Body {
+	all := make(map[string]Body, len(bodies))
+	for _, b := range bodies {
+		all[b.Body] = b
+	}
+	return all
 }

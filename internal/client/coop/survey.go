@@ -202,7 +202,9 @@ func (s *survey) merge(known *inventory) {
 			}
 		}
 	}
+	maps.DeleteFunc(s.bodies, func(id string, b Body) bool { return known.Ended[id] && !b.current() })
 	for id, b := range s.bodies {
+		delete(known.Ended, id)
 		last := Body{Summary: known.Bodies[id]}
 		s.fillConsents(b, last)
 		if overtaken := last.Height > max(b.Height, s.before.Bodies[id].Height); overtaken {

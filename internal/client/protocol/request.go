@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
@@ -47,13 +48,18 @@ type Invitation struct {
 
 // Application is what a joiner shows the inviter. Its key comes from its TLS certificate.
 type Application struct {
-	Secret []byte   `json:"secret"`
-	Name   string   `json:"name"`
-	Offers []string `json:"offers,omitempty"`
-	Addrs  []string `json:"addrs,omitempty"`
+	// Protocol is that of the joiner's sessions. An inviter from before this field refuses it as unknown.
+	Protocol string   `json:"protocol"`
+	Secret   []byte   `json:"secret"`
+	Name     string   `json:"name"`
+	Offers   []string `json:"offers,omitempty"`
+	Addrs    []string `json:"addrs,omitempty"`
 	// Declines says that the host does not want to hold.
 	Declines bool `json:"declines,omitempty"`
 }
+
+// ErrOtherVersion refuses a joiner that could not talk to the members.
+var ErrOtherVersion = Errorf(body.Rejected, "the joiner and the inviter run different versions of Bodyline; install one version on both")
 
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's
 // proof of that, which is an admission.Chain.

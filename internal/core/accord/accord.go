@@ -99,13 +99,15 @@ func (a *Accord) chooseRefill() {
 func (a *Accord) Announce(now *msg.Presence) {
 	r := a.member.Replica
 	if r == nil || !a.member.Active() {
+		now.Mute = !a.member.View().Mended()
 		return
 	}
 	dissent := r.Dissent()
 	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill}
 	if !a.member.View().Mended() {
 		// A moved folder may yet be vouched for.
-		now.Tally, now.Stateless = a.tally(), a.member.Saved() == nil && r.Standing() != replica.Copied
+		now.Mute = r.Standing() == replica.Copied
+		now.Tally, now.Stateless = a.tally(), a.member.Saved() == nil && !now.Mute
 		now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -23,7 +24,7 @@ type comparison struct {
 	// unopened says why this leader waits, and split that no wait will help.
 	unopened string
 	split    bool
-	// forgone has the members that were out of reach when the owner vouched.
+	// forgone has the members that were silent when the owner vouched.
 	forgone []ident.Key
 }
 
@@ -56,7 +57,7 @@ func (a *Accord) MayOpen() (may, overrules bool) {
 	states, missing := a.gather()
 	if len(missing) > 0 {
 		a.unopened = "the upgrade waits for " + english.WordSeries(missing, "and") +
-			", to check that all holders have the same state; if one is gone for good, or stopped, `bodyline vouch` goes on without it"
+			", to check that all holders have the same state; `bodyline vouch` on another host goes on without one that is away or cannot read its data"
 		return false, false
 	}
 	switch right, found := furthest(states); {
@@ -86,13 +87,16 @@ func (a *Accord) gather() (states []holding, missing []string) {
 		case p != nil && p.Present() && p.Greeting.Stateless:
 		case p != nil && p.Present() && p.Greeting.Tally.Index == own.Index:
 			states = append(states, holding{member.Name, p.Greeting.Tally})
-		case (p == nil || !p.Present()) && slices.Contains(a.forgone, member.Key):
+		case silent(p) && slices.Contains(a.forgone, member.Key):
 		default:
 			missing = append(missing, member.Name)
 		}
 	}
 	return states, missing
 }
+
+// silent reports whether no wait would bring a member's state. p may be nil.
+func silent(p *peers.Peer) bool { return p == nil || !p.Present() || p.Greeting.Mute }
 
 // furthest returns the sum of the state that reaches all others. Of several, it takes one that most holders have.
 func furthest(states []holding) (sum uint64, found bool) {
@@ -127,7 +131,7 @@ func (a *Accord) Waiting() bool {
 	return leader != nil && leader.Greeting.Unopened != "" && !leader.Greeting.Split
 }
 
-// Vouch takes the owner's word that the holders out of reach are not needed, and reports whether any was awaited.
+// Vouch takes the owner's word that the silent holders are not needed, and reports whether any was awaited.
 // All members hear it, since the lead may yet move to the holder that has come furthest.
 func (a *Accord) Vouch() bool {
 	if !a.Waiting() {
@@ -145,7 +149,7 @@ func (a *Accord) Vouch() bool {
 // Vouched takes that word.
 func (a *Accord) Vouched() {
 	for _, member := range a.member.View().Members {
-		if p := a.peers.ByKey(member.Key); (p == nil || !p.Present()) && !slices.Contains(a.forgone, member.Key) {
+		if p := a.peers.ByKey(member.Key); member.Key != a.member.Key && silent(p) && !slices.Contains(a.forgone, member.Key) {
 			a.forgone = append(a.forgone, member.Key)
 		}
 	}

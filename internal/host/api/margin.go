@@ -64,6 +64,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, makeRoom(t.small)
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
+	case s.Vouchable && s.Disk == "" && len(t.unfit) > 0 && !s.View.Mended():
+		return 0, fmt.Sprintf("see `bodyline status` on %s, or run `bodyline vouch` here to go on without the data there", english.WordSeries(t.unfit, "and"))
 	case t.voting < 0 && len(t.unfit) > 0 && len(t.away) == 0 && !s.Majority:
 		return 0, fmt.Sprintf("see `bodyline status` on %s; if the data there is old or lost, no majority is left to refill it, "+
 			"and `bodyline recover` founds a new Body from a sound holder", english.WordSeries(t.unfit, "and"))

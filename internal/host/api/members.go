@@ -60,6 +60,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	if err := r.Decode(&application); err != nil {
 		return nil, err
 	}
+	if application.Protocol != transport.Protocol {
+		return nil, protocol.ErrOtherVersion
+	}
 	secret := ident.Sum(application.Secret)
 	// A joiner whose first answer went astray is a member already, and may ask again.
 	invited := func(v *ledger.View) bool {
