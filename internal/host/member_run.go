@@ -169,7 +169,7 @@ func (l *MemberRun) begin() {
 	h, env, member := l.body.host, (*env)(l), l.member
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
-		Member: member, Env: env, Devices: edge.Goroutines(env.Post),
+		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post},
 		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons

@@ -33,12 +33,15 @@ type absence struct {
 	// The last checks have found the errand at the same call, which was number seen.
 	checks, seen int
 	overdue      int
+	// heavy is the weight of its last call, unless that was light.
+	heavy int64
 }
 
 // overseer follows a Runner's errands.
 type overseer struct {
 	leaving, out []*unit
 	checkAt      time.Duration
+	hoard        hoard
 }
 
 func (u *unit) runsApart() bool {
@@ -75,13 +78,19 @@ func (u *unit) leave() {
 
 // dispatch ends a round. Nothing that an errand reads is in the round's memory any longer.
 func (r *Runner) dispatch() {
+	staying := r.leaving[:0]
 	for _, u := range r.leaving {
+		if u.heavy > 0 && !r.hoard.hasRoom() {
+			staying = append(staying, u)
+			continue
+		}
 		e := u.planErrand()
 		if e == nil {
 			u.away, u.long = false, false
 			u.setAlarm()
 			continue
 		}
+		e.grant(u.heavy)
 		e.notes = spareNotes.Get().(*notes)
 		e.room = slices.Grow(e.room[:0], e.count)[:e.count]
 		e.results = e.room[:0]
@@ -101,7 +110,7 @@ func (r *Runner) dispatch() {
 			}
 		})
 	}
-	r.leaving = r.leaving[:0]
+	r.leaving = staying
 }
 
 // planErrand returns nil if the unit has nothing to do.
@@ -158,7 +167,9 @@ func (u *unit) dueAlarms(limit *ledger.Origin) (alarms []ring) {
 func (u *unit) comeBack() {
 	r := u.runner
 	r.out = slices.DeleteFunc(r.out, func(other *unit) bool { return other == u })
-	u.away = false
+	if u.away = false; u.held {
+		u.errand.grant(0)
+	}
 	u.returnPrimer(u.errand)
 	r.wake(u)
 }
@@ -224,8 +235,14 @@ func (u *unit) takeResults() bool {
 		// An inlet that has moved to a window of its own wakes the unit when its values come.
 		if e.inlet == nil || e.inlet.available() > 0 {
 			r.wake(u)
+		} else {
+			e.grant(0)
 		}
 		return false
+	}
+	e.grant(0)
+	if u.heavy = 0; e.lastWeight > lightBytes {
+		u.heavy = e.lastWeight
 	}
 	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || len(e.needs) > 0)
 	if !e.abandoned {

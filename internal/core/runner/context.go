@@ -36,7 +36,13 @@ func (c *call) Load(key string) (component.Value, bool) {
 	}
 	// Converting state runs the owner's expression, on no allowance of this call's.
 	c.long = c.long || c.unit.cell(id).holds == stale
-	return c.unit.load(id, &c.runner.arena)
+	v, encoded, found := c.unit.load(id, &c.runner.arena)
+	if encoded != nil {
+		c.runner.work += min(len(encoded), quickSteps)
+		v, found = c.unit.unpack(encoded, &c.runner.arena, quickItems)
+		c.long = c.long || !found
+	}
+	return v, found
 }
 
 func (c *call) Store(key string, v component.Value) {

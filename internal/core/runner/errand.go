@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // errandTime is about how long an errand goes on starting calls, so that its results keep flowing.
@@ -54,6 +55,8 @@ type errand struct {
 	needs []string
 	// long is set if the last call would have been too long for the loop.
 	long bool
+	// Its results take weight bytes of memory, the last call's lastWeight, and it has granted of the hoard.
+	weight, lastWeight, granted int64
 	// abandoned is set once the loop has stopped waiting. The errand must then leave the unit alone.
 	abandoned bool
 }
@@ -122,6 +125,7 @@ var errAbandoned = errors.New("the call was given up")
 
 // run is the only part of a Runner that is not on its loop.
 func (e *errand) run() {
+	defer func() { e.scratch, e.evaluator = nil, component.Evaluator{} }()
 	clock := e.unit.runner.Link.Now
 	for n, began := 0, clock(); n < e.count && clock()-began < errandTime; n++ {
 		if !e.prepare(n) || !e.attempt(n) {
@@ -160,17 +164,25 @@ func (e *errand) attempt(n int) bool {
 		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
 		e.undo()
 	}
+	weight := weigh(e.acts[e.firstAct:], e.bytes)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch e.running = false; {
 	case e.abandoned:
 		return false
 	case e.missed:
+		if weight > lightBytes {
+			e.drop()
+		}
 		e.needs = append(e.needs, e.keys...)
 		e.lacks = nil
 		return len(e.needs) < lookAhead
 	}
-	e.results, e.long = append(e.results, result{e.acts[e.firstAct:], e.bytes, err, e.origin, e.now}), e.evaluator.Spent > quickSteps
+	if e.long = e.evaluator.Spent > quickSteps; !e.admit(weight) {
+		e.drop()
+		return false
+	}
+	e.results = append(e.results, result{e.acts[e.firstAct:], e.bytes, err, e.origin, e.now})
 	e.made += e.bytes
 	return e.made < stepBytes
 }
@@ -260,6 +272,14 @@ func (e *errand) undo() {
 	e.acts = slices.Delete(e.acts, e.firstAct, len(e.acts))
 }
 
+// drop lets go of what the call in progress has made.
+func (e *errand) drop() {
+	e.undo()
+	if len(e.results) == 0 && cap(e.acts) > 4*errandCalls {
+		e.acts = slices.Clone(e.acts)
+	}
+}
+
 func (e *errand) Emit(port int, v component.Value) { e.push(e.port(port), v) }
 func (e *errand) Hand(v component.Value)           { e.push(e.outbox(), v) }
 
@@ -273,15 +293,19 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	if n := e.state[key]; n > 0 {
 		return e.acts[n-1].value, e.acts[n-1].verb == stores
 	}
-	var unconverted []byte
+	var unconverted, encoded []byte
 	e.look(func(u *unit) {
 		if id := u.lookup(key); id != noCell {
 			u.cell(id).used, unconverted = true, u.stale[key]
-			v, found = u.load(id, nil)
+			v, encoded, found = u.load(id, nil)
 		} else if !u.whole {
 			e.missed, e.lacks = true, e.keys
 		}
 	})
+	if encoded != nil {
+		v, _ = e.unit.unpack(encoded, nil, value.MaxItems+value.Wrapping)
+		e.evaluator.Spent += int64(v.CountItems() * quickSteps / quickItems)
+	}
 	if unconverted == nil {
 		return v, found
 	}

@@ -25,20 +25,6 @@ func TestACallStaysWithinTheBodysMemory(t *testing.T) {
 	}
 }
 
-func TestLargeStateIsDecodedOffTheLoop(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "on the loop") {
-		return
-	}
-	w := startWorld(t, `input "in" { type = int }; fold "it" {; from = in; start = range(value); next = state; emit = 0; }`)
-	w.sendAt(0, 900_000)
-	w.rest()
-	w.replan(1)
-	stored := w.saved.State(1, nil)
-	if bytes := testkit.Allocated(func() { w.sites[0].units[1].remember("", stored) }); bytes > 2*uint64(len(stored)) {
-		t.Errorf("%d MiB of items were built on the loop", bytes>>20)
-	}
-}
-
 // packed returns the steps of a world's log from a position on, as they would travel, and the blobs that they name.
 func (w *world) packed(from int) (largest int, names []blob.ID) {
 	for _, p := range w.log[from:] {

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -15,7 +16,8 @@ import (
 const cellBytes, wordBytes, valueBytes = 72, 8, 32
 
 // State that is more than words is packed between waves, if it takes up to packedBytes so. It is then one
-// object, in which the collector need not look.
+// object, in which the collector need not look. So is any that may have more than quickItems, which takes
+// long to build, and many times the memory that it counts for.
 const packedBytes = 256
 
 // state is what a unit has of its component's saved state.
@@ -104,21 +106,28 @@ func (s *state) hold(id int32, stored []byte) bool {
 	return registers.Decode(s.shape.Layout, data, nil)
 }
 
-func (s *state) packs(stored []byte) bool { return s.shape.Values > 0 && len(stored) <= packedBytes }
+func (s *state) packs(stored []byte) bool {
+	return s.shape.Values > 0 && (len(stored) <= packedBytes || len(stored) > quickItems)
+}
 
-// load reads a cell that is not stale.
-func (u *unit) load(id int32, arena *value.Arena) (v component.Value, found bool) {
+// load reads a cell that is not stale. Of a packed one it gives the bytes, which never change.
+func (u *unit) load(id int32, arena *value.Arena) (v component.Value, encoded []byte, found bool) {
 	switch registers := u.registers(id); u.cell(id).holds {
 	case present:
-		return registers.Get(&u.shape.Place, arena), true
+		return registers.Get(&u.shape.Place, arena), nil, true
 	case packed:
-		v, err := u.instance.State.DecodeIn(arena, registers.Values[0].Bytes())
-		if err != nil {
-			u.misread()
-		}
-		return v, true
+		return v, registers.Values[0].Bytes(), true
 	}
-	return v, false
+	return v, nil, false
+}
+
+// unpack builds a packed state, unless it has more than so many items.
+func (u *unit) unpack(encoded []byte, arena *value.Arena, items int) (v component.Value, whole bool) {
+	v, err := u.instance.State.DecodeWithin(arena, encoded, items)
+	if err != nil && (items > value.MaxItems || !errors.Is(err, value.ErrTooManyItems)) {
+		u.misread()
+	}
+	return v, err == nil
 }
 
 // convert reads a stale cell's stored form, which may take long. The cell stays so until it is next stored.

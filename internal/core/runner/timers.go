@@ -186,7 +186,9 @@ func (r *Runner) Hold(components []int) {
 	for c, u := range r.units {
 		if u != nil {
 			u.disturb()
-			_, u.held = slices.BinarySearch(components, c)
+			if _, u.held = slices.BinarySearch(components, c); u.held && u.errand != nil && !u.away {
+				u.errand.grant(0)
+			}
 			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
 				r.wake(u)
 			}

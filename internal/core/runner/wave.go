@@ -184,7 +184,8 @@ func (w *wave) load(l *keyLoad) bool {
 	case present:
 		m.CopyFrom(u.registers(l.cell), l.layout)
 	case packed:
-		return m.Decode(l.layout, u.registers(l.cell).Values[0].Bytes(), m.Arena)
+		encoded := u.registers(l.cell).Values[0].Bytes()
+		return len(encoded) <= packedBytes && m.Decode(l.layout, encoded, m.Arena)
 	}
 	return holds != stale
 }

@@ -12,14 +12,14 @@ import (
 // bookmarks implements component.Bookmarks, for a source that runs off the loop.
 type bookmarks struct {
 	tenancy
-	post   Goroutines
+	post   func(f func())
 	source *source
 }
 
 // withBookmarks returns the site at which a source is to run.
-func (post Goroutines) withBookmarks(site component.Site, feed Feed) component.Site {
+func (g *Goroutines) withBookmarks(site component.Site, feed Feed) component.Site {
 	if s, ok := feed.(*source); ok {
-		return bookmarks{site.(tenancy), post, s}
+		return bookmarks{site.(tenancy), g.Post, s}
 	}
 	return site
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -14,29 +15,34 @@ const (
 	// counts readingOverhead more than its size, so that tiny ones are bounded too.
 	unsavedBytes    = 1 << 20
 	readingOverhead = 64
+	// Once a Body's sources have sharedBytes unsaved together, each may have only leastBytes.
+	sharedBytes, leastBytes = 8 << 20, 2 << 10
 	// stopGrace is how long a source that was told to stop may go on offering readings.
 	stopGrace = time.Second
 )
 
-// Goroutines is the Devices of a real host. It is a function that runs f on the Member's loop, in
-// order of posting, and that may be called from any goroutine.
-type Goroutines func(f func())
+// Goroutines is the Devices of a real host, for one Body.
+type Goroutines struct {
+	// Post runs f on the Member's loop, in order of posting. It may be called from any goroutine.
+	Post    func(f func())
+	unsaved atomic.Int64
+}
 
 // Go implements Devices.
-func (post Goroutines) Go(work func(context.Context), then func()) func() {
+func (g *Goroutines) Go(work func(context.Context), then func()) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
 		work(ctx)
-		post(then)
+		g.Post(then)
 	}()
 	return cancel
 }
 
 // Read implements Devices.
-func (post Goroutines) Read(instance *component.Instance, site component.Site, feed Feed) func() {
+func (g *Goroutines) Read(instance *component.Instance, site component.Site, feed Feed) func() {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	p := &pump{post: post, feed: feed, inbox: instance.Inbox, ctx: ctx, fail: cancel}
+	p := &pump{Goroutines: g, feed: feed, inbox: instance.Inbox, ctx: ctx, fail: cancel}
 	p.room.L = &p.mu
 	context.AfterFunc(ctx, func() {
 		p.mu.Lock()
@@ -45,7 +51,7 @@ func (post Goroutines) Read(instance *component.Instance, site component.Site, f
 		time.AfterFunc(stopGrace, func() { p.end(context.Cause(ctx)) })
 	})
 	go func() {
-		err := shielded(func() error { return instance.Source.Run(ctx, post.withBookmarks(site, feed), p.offer) })
+		err := shielded(func() error { return instance.Source.Run(ctx, g.withBookmarks(site, feed), p.offer) })
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -58,7 +64,7 @@ func (post Goroutines) Read(instance *component.Instance, site component.Site, f
 // pump carries a source's readings to the loop, and their fates back, in batches. The source's
 // callbacks run off the loop, since they may wait for its device.
 type pump struct {
-	post  Goroutines
+	*Goroutines
 	feed  Feed
 	inbox *component.Type
 	ctx   context.Context
@@ -66,7 +72,7 @@ type pump struct {
 
 	mu       sync.Mutex
 	room     sync.Cond
-	unsaved  int
+	own      int // its part of unsaved
 	readings []Reading
 	ended    bool
 	// callbacks are due to be called, by a goroutine that exists while calling is set.
@@ -84,7 +90,8 @@ func (p *pump) offer(v component.Value, settled func(saved bool)) {
 	reading := Reading{Value: data, Settled: func(saved bool) { p.settle(size, settled, saved) }}
 
 	p.mu.Lock()
-	p.unsaved += size
+	p.own += size
+	p.unsaved.Add(int64(size))
 	if err != nil || p.ended {
 		p.mu.Unlock()
 		reading.Settled(false)
@@ -94,12 +101,12 @@ func (p *pump) offer(v component.Value, settled func(saved bool)) {
 	first := len(p.readings) == 1
 	p.mu.Unlock()
 	if first {
-		p.post(p.flush)
+		p.Post(p.flush)
 	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.unsaved > unsavedBytes && p.ctx.Err() == nil {
+	for (p.own > unsavedBytes || p.own > leastBytes && p.unsaved.Load() > sharedBytes) && p.ctx.Err() == nil {
 		p.room.Wait()
 	}
 }
@@ -120,7 +127,7 @@ func (p *pump) end(err error) {
 	p.ended = true
 	p.mu.Unlock()
 	if !already {
-		p.post(func() {
+		p.Post(func() {
 			p.flush()
 			p.feed.End(err)
 		})
@@ -130,7 +137,8 @@ func (p *pump) end(err error) {
 func (p *pump) settle(size int, settled func(bool), saved bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unsaved -= size
+	p.own -= size
+	p.unsaved.Add(-int64(size))
 	p.room.Broadcast()
 	if settled == nil {
 		return

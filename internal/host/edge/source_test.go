@@ -164,7 +164,7 @@ func (h *heap) End(err error)         { h.ends = append(h.ends, err) }
 // read starts a source on real goroutines. Calling turn runs the loop until all are blocked.
 func read(g gadget) (h *heap, turn, stop func()) {
 	h, loop := &heap{}, make(chan func(), 100)
-	stop = Goroutines(func(f func()) { loop <- f }).Read(&component.Instance{Source: g, Inbox: value.BytesType}, nil, h)
+	stop = (&Goroutines{Post: func(f func()) { loop <- f }}).Read(&component.Instance{Source: g, Inbox: value.BytesType}, nil, h)
 	return h, func() {
 		for synctest.Wait(); len(loop) > 0; synctest.Wait() {
 			(<-loop)()
@@ -220,6 +220,30 @@ func TestReadingOfTheWrongTypeFailsTheSource(t *testing.T) {
 		turn()
 		if len(h.readings) != 0 || len(h.ends) != 1 || h.ends[0] == nil {
 			t.Fatalf("%d readings, ends %v", len(h.readings), h.ends)
+		}
+	})
+}
+
+// chatter offers readings as fast as it may.
+type chatter struct{ offered *atomic.Int64 }
+
+func (c chatter) Run(ctx context.Context, _ component.Site, offer func(component.Value, func(bool))) error {
+	for ctx.Err() == nil {
+		c.offered.Add(1)
+		offer(value.Bytes(make([]byte, 1<<10)), nil)
+	}
+	return nil
+}
+
+func TestManySourcesShareABoundOnWhatIsUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices, source := &Goroutines{Post: func(func()) {}}, chatter{new(atomic.Int64)}
+		for range 100 {
+			defer devices.Read(&component.Instance{Source: source, Inbox: value.BytesType}, nil, nil)()
+		}
+		synctest.Wait()
+		if kib := source.offered.Load(); kib > 10<<10 {
+			t.Errorf("%d MiB are unsaved", kib>>10)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"strings"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
 const (
@@ -29,6 +31,10 @@ func OwnProcess() {
 	// Samples for a heap profile are kept for ever, in a table that slowly becomes resident.
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
 		runtime.MemProfileRate = 0
+	}
+	// Garbage may be twice what is in use, which a burst of large values can take past what a board has.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(hardware.Memory() / 4 * 3)
 	}
 	if os.Getenv("GOGC") == "" {
 		retune(pacing{ebb: newEbb(debug.FreeOSMemory)})

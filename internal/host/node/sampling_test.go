@@ -2,7 +2,10 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
 func TestAllocationsAreSampledOnlyOnRequest(t *testing.T) {
@@ -14,5 +17,15 @@ func TestAllocationsAreSampledOnlyOnRequest(t *testing.T) {
 		if OwnProcess(); runtime.MemProfileRate != want {
 			t.Errorf("with GODEBUG=%s the rate is %d, want %d", settings, runtime.MemProfileRate, want)
 		}
+	}
+}
+
+func TestGarbageIsCollectedBeforeTheMachineIsFull(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(hardware.Memory()))
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	t.Setenv("GOGC", "100")
+	t.Setenv("GOMEMLIMIT", "")
+	if OwnProcess(); debug.SetMemoryLimit(-1) >= hardware.Memory() {
+		t.Error("the heap may outgrow the machine")
 	}
 }

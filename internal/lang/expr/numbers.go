@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -66,9 +65,9 @@ var numberFunctions = map[string]function{
 		return vm.Finite(roundTo(a.Float(), places.Int()))
 	})),
 	"sqrt": forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Sqrt(a.Float())) })),
-	"exp":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Exp(a.Float())) })),
-	"log":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(math.Log(a.Float())) })),
-	"pow":  forms(two(tFloat, tFloat, tFloat, func(a, b val) val { return vm.Finite(math.Pow(a.Float(), b.Float())) })),
+	"exp":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(exp(a.Float())) })),
+	"log":  forms(one(tFloat, tFloat, func(a val) val { return vm.Finite(log(a.Float())) })),
+	"pow":  forms(two(tFloat, tFloat, tFloat, func(a, b val) val { return vm.Finite(pow(a.Float(), b.Float())) })),
 	"int": forms(sameInt, toWhole(math.Trunc), one(tInt, tString, func(a val) val {
 		n, err := value.ParseWhole(strings.TrimSpace(a.Text()))
 		if err != nil {
@@ -77,8 +76,8 @@ var numberFunctions = map[string]function{
 		return value.Int(n)
 	})),
 	"float": forms(one(tFloat, tFloat, func(a val) val { return a }), one(tFloat, tString, func(a val) val {
-		f, err := strconv.ParseFloat(strings.TrimSpace(a.Text()), 64)
-		if err != nil || !value.Finite(f) {
+		f, ok := value.ParseDecimal(strings.TrimSpace(a.Text()))
+		if !ok {
 			vm.Failf("%.40q is not a number", a.Text())
 		}
 		return value.Float(f)

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -35,7 +33,7 @@ func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
 		n, err := value.ParseWhole(text)
 		return value.Int(n), err == nil
 	case value.KindFloat:
-		f, ok := number(text)
+		f, ok := value.ParseDecimal(text)
 		return value.Float(f), ok
 	case value.KindEnum:
 		name := member(t, text)
@@ -57,19 +55,8 @@ func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
 
 var truths = map[string]bool{"on": true, "true": true, "1": true, "off": false, "false": false, "0": false}
 
-// decimal leaves out what only Go would take for a number, such as "0x1p4", "1_0" and "Inf".
-var decimal = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
-
-func number(text string) (float64, bool) {
-	f, err := strconv.ParseFloat(text, 64)
-	if err != nil || !decimal.MatchString(text) {
-		return 0, false
-	}
-	return f, true
-}
-
 func seconds(text string) (time.Duration, bool) {
-	f, ok := number(text)
+	f, ok := value.ParseDecimal(text)
 	whole, fraction := math.Modf(f)
 	return time.Duration(whole)*time.Second + time.Duration(math.Round(fraction*1e9)), ok && math.Abs(f) < 9e9
 }

@@ -32,7 +32,7 @@ func moment(text string, zone *time.Location) (value.Value, bool) {
 
 // timeHint says what to do about a time that moment cannot read.
 func timeHint(text string) string {
-	if _, isNumber := number(strings.TrimSpace(text)); isNumber {
+	if _, isNumber := value.ParseDecimal(strings.TrimSpace(text)); isNumber {
 		return "; a number is seconds since 1970, so read milliseconds as an int and use fromunix(value / 1000)"
 	}
 	return "; for a layout other than 2026-03-02 07:15, read a string and use parsetime(layout, value)"

@@ -28,3 +28,12 @@ func ParseWhole(text string) (int64, error) {
 	}
 	return strconv.ParseInt(sign+significant+strings.Repeat("0", int(min(zeros, 20))), 10, 64)
 }
+
+// ParseDecimal reads a finite number. It refuses what only Go would take for one, such as "0x1p4", "1_0" and "Inf".
+func ParseDecimal(text string) (float64, bool) {
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || strings.Trim(text, "0123456789+-.eE") != "" {
+		return 0, false
+	}
+	return f, true
+}

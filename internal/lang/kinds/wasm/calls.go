@@ -46,8 +46,9 @@ func boundCalls(section []byte, imported int) ([]byte, error) {
 		if f.checks {
 			check = emptyLoop
 		}
-		bounded = append(wire.AppendUints(bounded, uint64(len(f.body)+len(check))), f.body[:len(f.body)-len(f.code)]...)
-		bounded = append(append(bounded, check...), f.code...)
+		locals, code := f.body[:len(f.body)-len(f.code)], checkBulk(f.code, imported+len(functions))
+		bounded = append(wire.AppendUints(bounded, uint64(len(locals)+len(check)+len(code))), locals...)
+		bounded = append(append(bounded, check...), code...)
 	}
 	return bounded, nil
 }

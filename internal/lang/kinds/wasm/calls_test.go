@@ -26,3 +26,15 @@ func TestEveryLongRunOfCallsLooksAtTheClock(t *testing.T) {
 		t.Errorf("the functions with a check are %s: %v", checks, err)
 	}
 }
+
+func TestOperandsAreNotTakenForBulkInstructions(t *testing.T) {
+	const fill = "\xfc\x0b\x00"
+	for _, code := range []string{
+		"\x41\xfc\x0b", "\x28\x02\xfc\x0b", "\x43\x00" + fill, "\x44\x00\x00" + fill + fill, "\x0e\x01\x00\xfc\x0b", "\x11\x00\xfc\x0b", "\x1c\x01\x7f",
+		"\xfd\x0c\x00" + strings.Repeat(fill, 5), "\xfd\x54\x00\xfc\x0b\x01", "\xfd\x15\x02", "\xfd\xfc\x01", "\xfc\x09\xfc\x0b", "\xfc\x02",
+	} {
+		if got := checkBulk([]byte(code+fill+code), 7); string(got) != code+"\x10\x07"+fill+code {
+			t.Errorf("%x became %x", code, got)
+		}
+	}
+}

@@ -10,10 +10,15 @@ import (
 	"github.com/tetratelabs/wazero/api"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // maxJSONBytes bounds one text from a guest, which is parsed outside its time limit.
 const maxJSONBytes = 32 << 20
+
+// What a guest emits and stores stays in the host's memory until its call ends. It may come to maxItems, and each value
+// counts for valueItems more than it has.
+const maxItems, valueItems = 4 * value.MaxItems, 4
 
 // call is one value's visit to the guest.
 type call struct {
@@ -21,7 +26,8 @@ type call struct {
 	ctx          component.Context
 	value, saved []byte
 	stateKey     string
-	// failure, once set, undoes the call. The guest is left to return by itself.
+	items        int
+	// failure, once set, undoes the call.
 	failure error
 }
 
@@ -71,6 +77,7 @@ func (c *call) store(text []byte) int {
 	if c.state == nil {
 		c.failure = errors.New("store: the block has no state attribute")
 	} else if len(text) == 0 {
+		c.count(component.Value{})
 		c.ctx.Delete(c.stateKey)
 		c.saved = nil
 	} else if v, ok := c.parse("store", c.state, text); ok {
@@ -91,5 +98,14 @@ func (c *call) parse(function string, of *component.Type, text []byte) (v compon
 	if err != nil {
 		c.failure = fmt.Errorf("%s: %w", function, err)
 	}
+	c.count(v)
 	return v, err == nil
+}
+
+// count stops a guest that has made too much.
+func (c *call) count(v component.Value) {
+	if c.items += valueItems + v.CountItems(); c.items > maxItems {
+		c.failure = errors.New("the module emitted and stored more than a million values, or 4 million items, for one value")
+		panic(c.failure)
+	}
 }

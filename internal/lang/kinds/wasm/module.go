@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand"
 	"runtime"
 	"slices"
 	"sync"
@@ -97,6 +98,23 @@ func (m *module) fits(offered map[string]map[string]api.FunctionDefinition) erro
 	return nil
 }
 
-func (m *module) start(ctx context.Context) (api.Module, error) {
-	return m.runtime.InstantiateModule(ctx, m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize"))
+func (m *module) start(ctx context.Context, random *noise) (api.Module, error) {
+	return m.runtime.InstantiateModule(ctx, m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize").WithRandSource(random))
+}
+
+// noise gives the bytes that wazero would, which are the same for every call. It stops a guest whose time is up,
+// since one request can take seconds.
+type noise struct {
+	limit  context.Context
+	source *rand.Rand
+}
+
+func (n *noise) Read(to []byte) (int, error) {
+	const seed, pieceBytes = 42, 64 << 10
+	if err := n.limit.Err(); err != nil {
+		panic(err)
+	} else if n.source == nil {
+		n.source = rand.New(rand.NewSource(seed))
+	}
+	return n.source.Read(to[:min(len(to), pieceBytes)])
 }

@@ -33,7 +33,7 @@ func bound(code []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: it does not start like one", errNotAModule)
 	}
 	bounded, in := append(make([]byte, 0, len(code)), preamble...), wire.NewReader(sections)
-	imported := 0
+	var imported, types int
 	for in.More() {
 		id, section := in.Uint(), in.Bytes()
 		if in.Err() != nil {
@@ -44,10 +44,15 @@ func bound(code []byte) ([]byte, error) {
 		case importSection: // which has only functions
 			imports := wire.NewReader(section)
 			imported = imports.Count()
+		case typeSection:
+			section, types = withEntry(section, checkType)
+		case functionSection:
+			section, _ = withEntry(section, string(wire.AppendUints(nil, uint64(types))))
 		case tableSection:
 			section, err = boundTables(section)
 		case codeSection:
 			section, err = boundCalls(section, imported)
+			section, _ = withEntry(section, checkBody)
 		}
 		if err != nil {
 			return nil, err

@@ -98,13 +98,15 @@ func (p *processor) run(c *call) error {
 	defer runtime.KeepAlive(p.module)
 	starting, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	guest, err := p.module.start(starting)
+	random := &noise{limit: starting}
+	guest, err := p.module.start(starting, random)
 	if err != nil {
 		return fmt.Errorf("the module did not start: %w", err)
 	}
 	defer func() { _ = guest.Close(context.Background()) }() // it holds only memory
 	limited, cancel := context.WithTimeout(context.WithValue(context.Background(), callKey{}, c), p.timeout)
 	defer cancel()
+	random.limit = limited
 	switch _, err = guest.ExportedFunction("process").Call(limited); {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("the module ran past its timeout of %v", p.timeout)

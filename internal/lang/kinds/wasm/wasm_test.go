@@ -76,6 +76,7 @@ func TestAModuleCannotAskForMuch(t *testing.T) {
 		"\x00" + field("\x04name\x01"+field(huge)):           "malformed",
 		function(1<<30, ""):                                  "the locals of one function",
 		function(1, strings.Repeat("\x01", 1<<20)):           "the bytes of one function",
+		function(1, strings.Repeat("\x03\x40\x0b", 8000)):    "the loops of one function",
 		function(1000, strings.Repeat("\x03\x40\x0b", 5000)): "variables times its branches",
 	}
 	for _, id := range "\x01\x02\x03\x06\x07\x09\x0a\x0b" {

@@ -18,6 +18,8 @@ const (
 	entryWeight       = 10
 	// Nested blocks take time that grows with the square of their number.
 	blockPairsPerWeight = 200
+	// Loops take time that grows with the cube of their number.
+	maxLoops, loopTriplesPerWeight = 2000, 4000
 )
 
 // The sections, and the instructions that join or leave blocks.
@@ -151,7 +153,7 @@ func (s *scale) signature() {
 
 // constant reads an expression of one instruction.
 func (s *scale) constant() {
-	const f32, f64, vector = 0x43, 0x44, 0xfd
+	const f32, f64 = 0x43, 0x44
 	op := s.in.Rest()
 	switch s.skip(1); {
 	case s.unknown:
@@ -159,7 +161,7 @@ func (s *scale) constant() {
 		s.skip(4)
 	case op[0] == f64:
 		s.skip(8)
-	case op[0] == vector:
+	case op[0] == opVector:
 		s.skip(1 + 16)
 	default: // a number, perhaps signed and so too long for Uint
 		s.skip(1 + len(s.in.Rest()) - len(skipContinued(s.in.Rest())))
@@ -227,5 +229,7 @@ func (s *scale) function(body []byte) {
 	shared := s.globals + s.widest
 	weight := locals + s.globals + (blocks+branches)*(locals+shared) + calls*shared + blocks*blocks/blockPairsPerWeight
 	s.limit(weight, maxFunctionWeight, "one function's variables times its branches")
-	s.in, s.weight = outer, s.weight+weight
+	loops := countLoops(s.in.Rest())
+	s.limit(loops, maxLoops, "the loops of one function")
+	s.in, s.weight = outer, s.weight+weight+loops*loops*loops/loopTriplesPerWeight
 }
