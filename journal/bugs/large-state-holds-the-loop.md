@@ -1,15 +1,13 @@
-# A state of a million items is decoded on the loop
-
-**Open.**
+# A state of a million items was decoded on the loop
 
 **Found by** the developers (models), who listed it in [the entry on slow values](../slow-values.md).
 
-**How it shows.** The first call for such a key after a plan builds all its items in one turn. On a slow board, or with a stalled disk, that can trip
-the watchdog. A custom kind with 16 stuck calls still waits for one to end.
+**How it showed.** The first call for such a key after a plan built all its items in one turn, which on a slow board can trip the watchdog.
 
-**Cause.** The cache holds state in registers, and fills them as a key arrives. Go cannot stop a goroutine.
+**Cause.** The cache held state in registers, and filled them as a key arrived. It also counted such a state at its stored bytes, where its items take 24 each.
 
-**What was tried.** The case that never ended, [a plan with many timers](many-timers-stop-body.md), is fixed, and the simulator now fails a turn that
-would trip the watchdog. Keeping large state encoded until an errand needs it was not built.
+**Fix.** A state of over 31,250 bytes stays encoded in the cache. A call on the loop decodes up to that many items, and is otherwise made apart, as for a large value.
 
-**Test.** `TestLargeStateIsDecodedOffTheLoop`, marked as expected to fail.
+**Cost.** Such a state is decoded again for each round or errand that uses it, and for each call that only reads it.
+
+**Test.** `TestLargeStateIsDecodedOffTheLoop`, which built 48 MiB on the loop before.
