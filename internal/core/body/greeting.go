@@ -31,6 +31,9 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if g.Leading != before.Leading {
 		p.LedAt = m.local.Now
 	}
+	if g.Leading != 0 {
+		m.peers.Unfit, m.peers.KnowsUnfit = g.Unfit, true
+	}
 	if g.Standing != before.Standing {
 		p.StoodAt = m.local.Now
 	}
@@ -78,7 +81,9 @@ func (m *Member) announce() {
 	m.election.CompareReach()
 	now := m.presence()
 	changed := now != m.announced
-	m.announced = now
+	if m.announced = now; m.leader != nil {
+		m.peers.Unfit, m.peers.KnowsUnfit = now.Unfit, true
+	}
 	for _, p := range m.peers.All {
 		if p.Up && (changed || p.MustGreet || !p.ToldKept && m.check.Keeps(p)) {
 			m.greet(p, now)

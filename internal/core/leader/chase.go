@@ -10,7 +10,7 @@ import (
 
 // chase makes room for a replica that the Body needs, and that cannot catch up with a log which grows as fast as it reads.
 // Its copy yields to the load, so if both share a link or a processor the load must yield too. The log is held to half
-// its pace, and then to less. If commits are quick, or that does not help, the replica is slow by itself, and sets no pace.
+// its pace, and then to less. If it loses ground while commits are quick, or that does not help, the replica is slow by itself, and sets no pace.
 type chase struct {
 	// chasers has what each such replica had taken when the spell began, at spellAt.
 	chasers map[uint64]intake
@@ -106,7 +106,8 @@ func (l *Leader) endSpell() {
 	case slowest == 0: // one that is stuck sets no pace
 		l.pace, l.vain = 0, 0
 	case l.pace == 0:
-		if l.strained && 2*slowest < 3*l.grown && m.Now >= l.retryAt {
+		// One that just keeps pace needs only the first halving, and a steady queue does not show as strain.
+		if (l.strained || 4*slowest >= 3*l.grown) && 2*slowest < 3*l.grown && m.Now >= l.retryAt {
 			l.pace = l.grown / 2
 		}
 	case 2*slowest >= 3*l.grown:

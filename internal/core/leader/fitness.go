@@ -37,21 +37,32 @@ type standing struct {
 // Unfit lists the replicas that fail the test.
 func (l *Leader) Unfit() msg.IDSet { return l.unfit }
 
+// inheritDoubts lists the replicas that the last leader found unfit or had away, or all if this process has heard no leader.
+func (l *Leader) inheritDoubts() {
+	view, last := l.member.View(), l.peers.Unfit
+	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners) {
+		if id != l.member.Replica.ReplicaID() && (!l.peers.KnowsUnfit || last.Has(id) || slices.Contains(view.Plan.Away, id)) {
+			l.unfit = l.unfit.With(id)
+		}
+	}
+}
+
 // review rates every replica that could hold, and notes how much log the slowest still needs.
 func (l *Leader) review() (replicas []reconfig.Replica) {
 	m, view := l.member, l.speculative.View
 	l.moveMark()
 	l.noteAbsences(view)
 	l.chooseStandIns()
+	doubted := l.unfit
 	l.keepFrom, l.unfit = l.saved.Index, ""
-	// A new leader has yet to hear from those that its first commit did not need.
+	// A new leader has yet to hear from those that its first commit did not need, and goes by what was known of them.
 	informed := l.passed(l.openedAt + timing.ReconfigInterval + 2*l.peers.LongestTrip(view.Holders))
 	m.Replica.Progress(func(id, match uint64, flowing bool) {
 		member, s := view.MemberByReplica(id), l.ready[id]
 		if s != nil {
 			l.judge(id, s, match, flowing)
 		}
-		if s == nil || !s.fit && informed {
+		if s == nil || !s.fit && (informed || doubted.Has(id)) {
 			l.unfit = l.unfit.With(id)
 		}
 		if l.wants(member) && s == nil {

@@ -66,7 +66,9 @@ type Leader struct {
 
 // New starts a term that Raft has just won.
 func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*ledger.View), term uint64) *Leader {
-	return &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
+	l := &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
+	l.inheritDoubts()
+	return l
 }
 
 // Term is the Raft term that is led.

@@ -40,7 +40,8 @@ func (l *Leader) limping() bool {
 	}
 	broken := 0
 	for _, p := range l.peers.All {
-		if p.Losses > 0 && p.LostAt > l.firstStall {
+		// On a full link the stalls never end, and one that was gone for long says nothing of this member's links.
+		if p.Losses > 0 && p.LostAt > max(l.firstStall, now-timing.FreshDoubt) {
 			if broken++; broken > 1 || p.Greeted && p.Resumed {
 				return true
 			}

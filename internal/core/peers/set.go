@@ -21,6 +21,9 @@ type Set struct {
 	Me *Peer
 	// YieldsAt is when it may next give up the lead for a better holder.
 	YieldsAt time.Duration
+	// Unfit is the last list of unfit replicas that any leader gave, if KnowsUnfit.
+	Unfit      msg.IDSet
+	KnowsUnfit bool
 
 	member   *local.Member
 	loopback [][]byte

@@ -43,6 +43,39 @@ func TestARepeatedProbeGoesWithoutItsEntries(t *testing.T) {
 	}
 }
 
+func TestTheRepeatsOfAProbeThatHasBeenAnsweredGoWithoutTheirEntries(t *testing.T) {
+	link, log := &scales{}, raft.NewMemoryStorage()
+	node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: log, Logger: quiet, HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 8})
+	if err != nil {
+		t.Fatal(err)
+	}
+	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
+	node.ApplyConfChange(confChange(ledger.Holders{Voters: []uint64{1}}, ledger.Holders{Voters: []uint64{1}, Learners: []uint64{2}}))
+	if err := node.Campaign(); err != nil {
+		t.Fatal(err)
+	}
+	for node.HasReady() {
+		ready := node.Ready()
+		if err := log.Append(ready.Entries); err != nil {
+			t.Fatal(err)
+		}
+		node.Advance(ready)
+	}
+	r, term := &Replica{Config: Config{Owner: link}}, node.BasicStatus().GetTerm()
+	r.node, r.leading = node, term
+	probe := func() (bytes int) {
+		r.transmit(&pb.Message{Type: pb.MsgApp.Enum(), To: new(uint64(2)), Term: &term, Entries: []*pb.Entry{{Data: make([]byte, 1<<20)}}})
+		return link.bytes
+	}
+	first := probe()
+	if err := node.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: &term, Index: new(uint64(1))}); err != nil {
+		t.Fatal(err)
+	}
+	if repeat := probe(); first < 1<<20 || repeat > repeatBytes {
+		t.Errorf("the probe took %d bytes, and its repeat %d", first, repeat)
+	}
+}
+
 func TestALeaderKeepsTellingItsCommitUntilTheUpgradeIsDone(t *testing.T) {
 	for rules, beats := range map[int]bool{0: true, ledger.CurrentRules: false} {
 		link := &scales{}

@@ -21,6 +21,8 @@ type Recovery struct {
 	since   time.Duration
 	took    time.Duration
 	limited bool
+	// missed is set once an output has been reported late.
+	missed bool
 	// waiting holds when each output that has yet to flow becomes late, or zero if not yet known.
 	waiting map[*output]time.Duration
 	// grace holds what Travel has added to those, and way the part of it that a value needs with none ahead of it.
@@ -101,6 +103,13 @@ func (r *Recovery) Took() (time.Duration, bool) {
 	return r.took, len(r.waiting) == 0
 }
 
+// Missed reports whether an output was late, and when an older value last came for one that had yet to flow.
+func (r *Recovery) Missed() (missed bool, progressAt time.Duration) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	return r.missed, max(r.since, r.drainedAt)
+}
+
 // Net is Took without each output's wait for a value that is meant for it.
 func (r *Recovery) Net() time.Duration {
 	r.checker.mutex.Lock()
@@ -153,15 +162,30 @@ func (l *lane) older() (count int) {
 	return count
 }
 
+// Overrun reports the outputs that have yet to flow as late, whatever Travel has allowed them.
+func (r *Recovery) Overrun(now time.Duration) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	for _, o := range r.checker.outputs {
+		if r.waiting[o] > 0 {
+			r.miss(o, now)
+		}
+	}
+}
+
 // judged stands in for the deadline of an output that has been reported late.
 const judged = -1
 
 func (r *Recovery) judge(o *output, now time.Duration) {
 	if due := r.waiting[o]; due > 0 && now > min(due+r.grace[o], max(due, r.drainedAt+probeWindow)+r.way[o]) {
-		r.waiting[o] = judged
-		r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
-			o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))
+		r.miss(o, now)
 	}
+}
+
+func (r *Recovery) miss(o *output, now time.Duration) {
+	r.waiting[o], r.missed = judged, true
+	r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
+		o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))
 }
 
 func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {

@@ -43,5 +43,8 @@ func (w *world) timeRecovery() {
 			run = w.main
 		}
 		run.result.Recoveries = append(run.result.Recoveries, Outage{lasted, began, w.main != nil})
+		if missed, _ := w.recovery.Missed(); missed {
+			w.longestMiss = max(w.longestMiss, lasted)
+		}
 	}
 }

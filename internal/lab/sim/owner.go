@@ -188,13 +188,14 @@ func (w *world) survey() {
 	w.awaitCopies()
 	w.followReboots()
 	w.checker.Tick(w.now)
+	w.requireProgress()
 	w.check()
 }
 
 // settle waits until the Body has made up for all past faults. None may be in force.
 func (w *world) settle() {
 	steady := 0
-	w.await("the Body to settle", settleLimit, func() bool {
+	w.awaitUnderLoad("the Body to settle", func() bool {
 		if steady++; w.chores > 0 || !w.settled() {
 			steady = 0
 		}
@@ -212,9 +213,13 @@ func (w *world) settle() {
 
 // recover waits for every output that can flow to do so. The checker bounds how long that takes.
 func (w *world) recover() {
+	began := w.now
 	w.await("the outputs to flow", settleLimit, func() bool {
 		if w.recovery == nil {
 			return true
+		}
+		if w.now > began+settleLimit/2 {
+			w.recovery.Overrun(w.now) // the checker allows for any backlog that keeps coming
 		}
 		_, flowing := w.recovery.Took()
 		return flowing

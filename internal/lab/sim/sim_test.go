@@ -2,21 +2,18 @@ package sim
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func play(t *testing.T, story string, seed uint64) Result {
 	t.Helper()
 	result := Run(Config{Seed: seed, Story: story})
-	if miss := misses[story]; miss != nil && miss.MatchString(result.Failure) {
-		result.Failure = knownMiss + result.Failure
-	}
-	if result.Failure != "" {
+	if isKnownMiss(result) {
+		t.Log(knownMiss + result.Failure)
+		requireRare(t, result.Story)
+	} else if result.Failure != "" {
 		t.Errorf("%s\nreplay it with: bodylab sim --story %s --seeds %d --trace", result.Failure, result.Story, seed)
 	}
 	return result
@@ -42,37 +39,8 @@ func TestStories(t *testing.T) {
 					if seed > 0 {
 						unlessShort(t)
 					}
-					if misses[story] == nil || !known.Rare(t, knownMiss) {
-						play(t, story, seed)
-					}
+					play(t, story, seed)
 				})
-			}
-		})
-	}
-}
-
-// misses has the stories that show an open bug in a few seeds of a hundred or a thousand, and how each then fails. Any change
-// gives the seeds new meanings, so none can be named. A failure of another kind still fails the test.
-var misses = map[string]*regexp.Regexp{
-	"far-flapping":       regexp.MustCompile(`^slow-recovery:`),
-	"near-flapping":      regexp.MustCompile(`^slow-recovery:`),
-	"harsh-far":          regexp.MustCompile(`^slow-recovery:`),
-	"far-plans":          regexp.MustCompile(`^slow-recovery:`),
-	"far-large-values":   regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for the outputs to flow`), // behind older values that keep coming
-	"narrow-large-state": regexp.MustCompile(`^slow-recovery:|^stuck: waited 1m0s for (the Body to settle|the outputs to flow)`),
-}
-
-const knownMiss = "a known miss of promise 4: "
-
-func TestKnownMisses(t *testing.T) {
-	unlessShort(t)
-	for story := range misses {
-		t.Run(story, func(t *testing.T) {
-			if t.Parallel(); known.Rare(t, knownMiss) {
-				return
-			}
-			for seed := uint64(2); seed < 60 && !t.Failed(); seed++ {
-				play(t, story, seed)
 			}
 		})
 	}

@@ -17,6 +17,7 @@ var fitnessStories = []story{
 	{"dead-standby", 6, 6, (*world).deadStandby},
 	{"join-beside-a-loss", 3, 1, (*world).joinBesideALoss},
 	{"return-behind", 3, 3, (*world).returnBehind},
+	{"return-to-an-election", 3, 3, (*world).returnToAnElection},
 	{"stuttering-leader", 0, 3, (*world).stutteringLeader},
 	{"heir-declines", 3, 3, (*world).heirDeclines},
 }
@@ -161,7 +162,17 @@ func (w *world) stutteringLeader() {
 }
 
 // returnBehind brings a holder back on a slow disk. No status may count on it before it has what it missed.
-func (w *world) returnBehind() {
+func (w *world) returnBehind() { w.bringBackBehind(func(*machine) {}) }
+
+// returnToAnElection moves the lead just then, so that the holder is judged by a leader that has yet to hear from it.
+func (w *world) returnToAnElection() {
+	w.bringBackBehind(func(leader *machine) {
+		w.wait(w.between(0, 500*ms))
+		w.kill(leader)()
+	})
+}
+
+func (w *world) bringBackBehind(meanwhile func(leader *machine)) {
 	w.settle()
 	m, leader := w.follower(), w.leader()
 	on := w.kill(m)
@@ -170,8 +181,12 @@ func (w *world) returnBehind() {
 	missed, id := leader.drive.lastIndex(), w.newest.MemberByKey(m.key).ID
 	m.drive.steady = 300 * ms
 	on()
+	meanwhile(leader)
 	counted := w.watchFor(5*time.Second, func() bool {
 		return slices.ContainsFunc(w.members(), func(other *machine) bool {
+			if !other.running() {
+				return false
+			}
 			s := other.process.member.Status()
 			return s.Majority && slices.Contains(s.Up, id) && !slices.Contains(s.Unfit, id)
 		})

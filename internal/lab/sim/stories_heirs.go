@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // emptyHeir replaces a holder with one whose copy of the state is held back.
@@ -21,8 +21,8 @@ func (w *world) awaitHolding(heirs ...*machine) {
 
 // troubledHeir restarts any holders, the heir among them, while the heir has no state. Nothing is
 // promised about time while the copy is held back, but the two that remain must then carry on.
+// Under the strict roll call, a reboot in mid-swap waits for the dead holder, and so for the owner.
 func (w *world) troubledHeir() {
-	w.choose(ledger.Settings{LaxRollCall: true}) // or a reboot in mid-swap waits for the dead holder, and a vouch
 	old := w.follower()
 	w.kill(old)
 	heir, unchoke := w.emptyHeir(old)
@@ -42,6 +42,21 @@ func (w *world) troubledHeir() {
 	w.draining = false
 	w.review()
 	w.outlast(on)
+	w.vouchIfAwaited(old)
+}
+
+// vouchIfAwaited plays the owner's part if the promises let the Body wait for a holder that is gone for good.
+// Every member must then say so.
+func (w *world) vouchIfAwaited(gone *machine) {
+	w.wait(history.RecoveryLimit)
+	present := w.fit()
+	if w.recovery != nil || !slices.ContainsFunc(present, func(m *machine) bool { return m.mayWait(present) }) {
+		return
+	}
+	if !present[0].process.member.Status().Majority {
+		w.endWait(gone, present)
+		w.requireRecovery()
+	}
 }
 
 // copyOutlastsLoss loses the other follower while an heir's copy is on its way. The Body waits

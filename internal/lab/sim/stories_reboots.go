@@ -87,17 +87,22 @@ func (w *world) oneStaysOff(stop func(*machine) heal, waits bool) {
 	}
 	if all(ons...)(); waits {
 		w.wait(3 * history.RecoveryLimit)
-		for _, m := range present {
-			if s := m.process.member.Status(); s.Majority || !s.Vouchable || !strings.Contains(s.Reason, "waits for "+missed.name) {
-				w.fail("%s does not wait for %s: %q", m.name, missed.name, s.Reason)
-			}
-		}
-		w.vouch(pick(&w.timeline, present...))
-		w.wait(100 * ms)
-		w.review()
+		w.endWait(missed, present)
 	}
 	w.requireRecovery()
 	w.outlast(last)
+}
+
+// endWait requires that all say for whom the Body waits, and vouches on any of them.
+func (w *world) endWait(missed *machine, present []*machine) {
+	for _, m := range present {
+		if s := m.process.member.Status(); s.Majority || !s.Vouchable || !strings.Contains(s.Reason, "waits for "+missed.name) {
+			w.fail("%s does not wait for %s: %q", m.name, missed.name, s.Reason)
+		}
+	}
+	w.vouch(pick(&w.timeline, present...))
+	w.wait(100 * ms)
+	w.review()
 }
 
 func (w *world) vouch(m *machine) { m.process.do(func() { w.must(m.process.member.Vouch()) }) }

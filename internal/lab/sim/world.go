@@ -31,7 +31,10 @@ type Config struct {
 type Result struct {
 	Story string
 	// Failure is the first broken promise or expectation, and is empty if there was none.
+	// A run goes on after a late recovery, which is its Failure only if it has no other.
 	Failure string
+	// Late is how long the longest of those took, if nothing else failed.
+	Late time.Duration
 	history.Summary
 	// Faults counts those that were brought on, by name.
 	Faults map[string]int
@@ -80,6 +83,7 @@ type world struct {
 	recovery *history.Recovery
 	// disturbed is when the promises were last reviewed.
 	disturbed time.Duration
+	lateness
 
 	// rebooting is set if a machine was still rebooted at the last survey.
 	rebooting bool
@@ -155,6 +159,7 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 		for _, b := range w.bodies() {
 			b.timeRecovery()
 		}
+		w.reportLateness()
 		if result = w.result; w.checker != nil {
 			result.Summary = w.checker.Summary()
 		}
@@ -185,8 +190,12 @@ func (w *world) must(err error) {
 
 func (w *world) check() {
 	if w.checker != nil && !w.outsidePromises {
-		if violations := w.checker.Summary().First; len(violations) > 0 {
-			w.fail("%v", violations[0])
+		for _, violation := range w.checker.Summary().First {
+			if violation.Rule == history.SlowRecovery {
+				w.noteLateness(violation)
+			} else {
+				w.fail("%v", violation)
+			}
 		}
 	}
 	if w.result.Failure != "" {
@@ -217,10 +226,10 @@ func (w *world) wait(d time.Duration) {
 	w.run(func() bool { return over })
 }
 
-// run plays events until done, which it asks after each.
+// run plays events until done, which it asks after each. It sees a late recovery out, since the next fault could end a deadlock.
 func (w *world) run(done func() bool) {
 	const mostEvents = 5_000_000 // a hundred times a usual run
-	for !done() {
+	for !done() || slices.ContainsFunc(w.bodies(), (*world).overdue) {
 		if w.step(); w.scheduled > mostEvents {
 			w.fail("the hosts are spinning")
 		}

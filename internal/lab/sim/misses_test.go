@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+const (
+	knownMiss = "a known miss of promise 4: "
+	// sample is how many seeds show whether a miss is rare.
+	sample = 60
+)
+
+// miss bounds the late recoveries of a story: how long one takes, and how many seeds of the sample have any.
+type miss struct {
+	longest time.Duration
+	most    int
+	// aimed is set if the story was written to show it.
+	aimed bool
+}
+
+// misses has the stories that recover late in a few seeds. Any change gives the seeds new meanings, so none can be named.
+// The run must still keep every other promise to its end. journal/bugs/late-recoveries.md has the measured rates and times.
+var misses = map[string]miss{
+	"far-flapping":       {10 * time.Second, 12, true},
+	"near-flapping":      {8 * time.Second, 3, true},
+	"harsh-far":          {8 * time.Second, 2, true},
+	"far-plans":          {30 * time.Second, 10, true},
+	"far-large-values":   {2 * time.Minute, 8, true},
+	"narrow-large-state": {2 * time.Minute, 18, true},
+
+	"chaos":               {8 * time.Second, 1, false},
+	"far-restart":         {8 * time.Second, 2, false},
+	"stalled-blobs":       {8 * time.Second, 2, false},
+	"large-values-uneven": {8 * time.Second, 2, false},
+	"flapping-leader":     {15 * time.Second, 3, false},
+}
+
+func isKnownMiss(result Result) bool {
+	return result.Late > 0 && result.Late <= misses[result.Story].longest
+}
+
+// samples holds a function for each story, which plays its sample once.
+var samples sync.Map
+
+func sampleOf(story string) []Result {
+	once, _ := samples.LoadOrStore(story, sync.OnceValue(func() (results []Result) {
+		for seed := range uint64(sample) {
+			results = append(results, Run(Config{Seed: seed, Story: story}))
+		}
+		return results
+	}))
+	return once.(func() []Result)()
+}
+
+// requireRare keeps the excuse from covering a miss that has become common.
+func requireRare(t *testing.T, story string) {
+	t.Helper()
+	if testing.Short() {
+		return // the full run plays the same seed
+	}
+	var missed []int
+	for seed, result := range sampleOf(story) {
+		if isKnownMiss(result) {
+			missed = append(missed, seed)
+		} else if result.Failure != "" {
+			t.Errorf("%s, seed %d: %s", story, seed, result.Failure)
+		}
+	}
+	if most := misses[story].most; len(missed) > most {
+		t.Errorf("seeds %v of %s miss, which is more than %d of %d", missed, story, most, sample)
+	}
+}
+
+func forAimedMisses(t *testing.T, test func(t *testing.T, story string)) {
+	unlessShort(t)
+	for story, miss := range misses {
+		if miss.aimed {
+			t.Run(story, func(t *testing.T) {
+				t.Parallel()
+				test(t, story)
+			})
+		}
+	}
+}
+
+func TestKnownMissesStayRare(t *testing.T) { forAimedMisses(t, requireRare) }
+
+func TestKnownMisses(t *testing.T) {
+	forAimedMisses(t, func(t *testing.T, story string) {
+		if known.Rare(t, knownMiss) {
+			return
+		}
+		for seed := range uint64(sample) {
+			if result := Run(Config{Seed: seed, Story: story}); isKnownMiss(result) {
+				t.Fatal(knownMiss + result.Failure)
+			}
+		}
+	})
+}
+
+// Each story holds up every link for longer than the limit, which no promise excuses.
+func TestALateRecoveryHidesNothing(t *testing.T) {
+	t.Parallel()
+	freeze := func(w *world, d time.Duration) {
+		mend := w.impairBothWays(w.machines, w.machines, flickering)
+		w.review()
+		w.after(d, mend)
+		w.wait(7 * time.Second)
+	}
+	for want, play := range map[string]func(*world){
+		"slow-recovery:": func(w *world) { freeze(w, 9*time.Second) },
+		"stuck:":         func(w *world) { freeze(w, time.Hour); w.kill(w.leader())() },
+		"a later fault":  func(w *world) { freeze(w, 9*time.Second); w.fail("a later fault") },
+	} {
+		result := runStory(Config{Seed: 1}, func(*world) story { return story{"frozen", 3, 3, play} })
+		if !strings.HasPrefix(result.Failure, want) || (result.Late > 8*time.Second) != (want == "slow-recovery:") {
+			t.Errorf("got %q, late by %v; want %q", result.Failure, result.Late, want)
+		}
+	}
+}
