@@ -45,7 +45,7 @@ func TestARepeatedProbeGoesWithoutItsEntries(t *testing.T) {
 
 func TestTheRepeatsOfAProbeThatHasBeenAnsweredGoWithoutTheirEntries(t *testing.T) {
 	link, log := &scales{}, raft.NewMemoryStorage()
-	node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: log, Logger: quiet, HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 8})
+	node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: log, Logger: quiet, HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 8, MaxSizePerMsg: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
