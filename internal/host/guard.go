@@ -81,14 +81,15 @@ func (p Resources) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if a, err := p.Allowance(); !a.Open && len(a.Network) == 0 { // not even the name is looked up
 		return nil, p.denial(err, "reach "+address, "allow network")
 	}
+	near := ownNetworks()
 	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, resolved string, _ syscall.RawConn) error {
 		addr, err := netip.ParseAddrPort(resolved)
 		if err != nil {
 			return err
 		}
 		ok, err := p.permits(
-			func(a *allow.Allowance) bool { return a.Reaches(name, addr) },
-			func(a *allow.Allowance) { a.Network = append(a.Network, allow.RuleFor(name, addr)) })
+			func(a *allow.Allowance) bool { return a.Reaches(name, addr, near) },
+			func(a *allow.Allowance) { a.Network = append(a.Network, allow.RuleFor(name, addr, near)) })
 		if !ok {
 			return p.denial(err, "reach "+address, "allow network")
 		}

@@ -27,6 +27,17 @@ func interfaceAddrs() []netip.Addr {
 	return byReach(names)
 }
 
+// ownNetworks lists the networks that this machine is on.
+func ownNetworks() (networks []netip.Prefix) {
+	addrs, _ := net.InterfaceAddrs()
+	for _, addr := range addrs {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			networks = append(networks, prefix)
+		}
+	}
+	return networks
+}
+
 // byReach orders addresses, given the name of each one's interface.
 func byReach(names map[netip.Addr]string) []netip.Addr {
 	var ranks [2][]netip.Addr

@@ -68,12 +68,23 @@ func checkNames(names []string) *Rejection {
 	return nil
 }
 
+// EndOf returns the Body's time at which an invite expires. It is 0 while nobody can tell the invite's age.
+func (v *View) EndOf(invite Invite) int64 {
+	switch {
+	case invite.Epoch == 0:
+		return invite.Expires
+	case v.Clock.untimedSince(invite.Epoch):
+		return 0
+	}
+	return v.Clock.Corrected(invite.Expires, invite.Epoch)
+}
+
 func (v *View) invite(invite *Invite, now int64) *Rejection {
 	if rejection := v.checkIssuer(invite.Issuer); rejection != nil {
 		return rejection
 	}
 	v.Invites = slices.DeleteFunc(slices.Clone(v.Invites), func(i Invite) bool {
-		return i.Expires < now || i.Secret == invite.Secret
+		return v.EndOf(i) < now || i.Secret == invite.Secret
 	})
 	if len(v.Invites) >= maxInvites {
 		return reject(Full, "a Body has at most %d open invites", maxInvites)
@@ -90,7 +101,7 @@ func (v *View) join(join *Join, now int64) *Rejection {
 		return reject(Invalid, "this host is already the member %q", member.Name)
 	}
 	i := slices.IndexFunc(v.Invites, func(i Invite) bool { return i.Secret == join.Secret })
-	if i < 0 || v.Invites[i].Expires < now {
+	if i < 0 || v.EndOf(v.Invites[i]) < now {
 		return reject(Invalid, "the invite is used, expired or not from this Body")
 	}
 	if rejection := v.admit(join.Member); rejection != nil {

@@ -41,6 +41,12 @@ func (c *Clock) Offline() bool {
 	return c.Served && !c.Synced && n > 0 && c.Outages[n-1].Jumped+c.Outages[n-1].Repaid < int64(timing.LoneJumpDelay)
 }
 
+// untimedSince reports whether there has been an outage since an epoch whose length the calendars have not shown.
+func (c *Clock) untimedSince(epoch uint64) bool {
+	return epoch < c.Since && (c.Unset || c.Offline()) ||
+		slices.ContainsFunc(c.Outages, func(o Outage) bool { return epoch < o.Before && o.Jumped < -int64(timing.ClockTolerance) })
+}
+
 // outagesAfter returns the outages as of a plan. The Clock is that from before it.
 func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)

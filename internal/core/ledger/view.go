@@ -93,6 +93,8 @@ type Invite struct {
 	// Expires is in the Body's time, as Unix nanoseconds.
 	Expires int64  `json:"expires"`
 	Issuer  Issuer `json:"issuer,omitzero"`
+	// Epoch, unless 0, is that by whose Clock Expires was reckoned.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // Token lets a client in. Secret is the hash of the token's secret.

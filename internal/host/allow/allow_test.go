@@ -35,10 +35,10 @@ func TestNetworkRules(t *testing.T) {
 		if err := CheckRule(c.rule); err != nil {
 			t.Error(err)
 		}
-		if a := (Allowance{Network: []string{c.rule}}); a.Reaches(c.name, addr) != c.want {
+		if a := (Allowance{Network: []string{c.rule}}); a.Reaches(c.name, addr, nil) != c.want {
 			t.Errorf("%+v", c)
 		}
-		if a := (Allowance{Network: []string{RuleFor(c.name, addr)}}); !a.Reaches(c.name, addr) {
+		if a := (Allowance{Network: []string{RuleFor(c.name, addr, nil)}}); !a.Reaches(c.name, addr, nil) {
 			t.Errorf("%v does not cover %+v", a.Network, c)
 		}
 	}
@@ -47,7 +47,7 @@ func TestNetworkRules(t *testing.T) {
 			t.Errorf("%q passed for a rule", wrong)
 		}
 	}
-	if rule := RuleFor("any", netip.MustParseAddrPort("10.0.0.1:80")); rule != "10.0.0.1:80" {
+	if rule := RuleFor("any", netip.MustParseAddrPort("10.0.0.1:80"), nil); rule != "10.0.0.1:80" {
 		t.Errorf("a machine named any was noted as %s", rule)
 	}
 }
@@ -57,6 +57,23 @@ func TestCommandsMatchByWholeWords(t *testing.T) {
 	for command, want := range map[string]bool{"df -h": true, "df -h /": true, "df": false, "df -hi": false, "sh": false} {
 		if a.Runs(strings.Fields(command)) != want {
 			t.Errorf("%s: want %v", command, want)
+		}
+	}
+}
+
+func TestPublicLeavesOutTheMachinesOwnNetworks(t *testing.T) {
+	near := Near{netip.MustParsePrefix("2001:db8:1::5/128"), netip.MustParsePrefix("203.0.113.5/28")}
+	a := Allowance{Network: []string{Public, "tenant.example.org"}}
+	for address, want := range map[string]bool{
+		"[2001:db8:1::5]:80": false, "[2001:db8:1::9]:80": false, "203.0.113.5:80": false, "[::ffff:203.0.113.9]:80": false,
+		"[2001:db8:2::5]:80": true, "203.0.113.99:80": true,
+	} {
+		addr := netip.MustParseAddrPort(address)
+		if a.Reaches("tenant.example.org", addr, near) != want {
+			t.Errorf("%s is reached: %v", address, !want)
+		}
+		if noted := (Allowance{Network: []string{RuleFor("nas.example.org", addr, near)}}); !noted.Reaches("nas.example.org", addr, near) {
+			t.Errorf("the rule noted for %s does not reach it", address)
 		}
 	}
 }

@@ -46,9 +46,12 @@ func CheckRule(rule string) error {
 	return nil
 }
 
+// Near holds the addresses of this machine, each with the length of its network's prefix.
+type Near []netip.Prefix
+
 // Reaches reports whether a rule lets the Body connect to addr, which it has found under name.
 // A name in the public DNS counts only for a public address, since its owner can point it anywhere.
-func (a *Allowance) Reaches(name string, addr netip.AddrPort) bool {
+func (a *Allowance) Reaches(name string, addr netip.AddrPort, near Near) bool {
 	ip := bare(addr.Addr())
 	return slices.ContainsFunc(a.Network, func(rule string) bool {
 		place, port, ok := splitRule(rule)
@@ -65,29 +68,34 @@ func (a *Allowance) Reaches(name string, addr netip.AddrPort) bool {
 		case Any:
 			return true
 		case Public:
-			return isPublic(ip)
+			return near.isPublic(ip)
 		}
-		return plain(place) == plain(name) && standsFor(name, ip)
+		return plain(place) == plain(name) && near.standsFor(name, ip)
 	})
 }
 
 // RuleFor returns the narrowest rule that lets a Body connect to addr under name again.
-func RuleFor(name string, addr netip.AddrPort) string {
+func RuleFor(name string, addr netip.AddrPort, near Near) string {
 	ip := bare(addr.Addr())
-	if name = plain(name); name == Any || name == Public || !hostName.MatchString(name) || !standsFor(name, ip) {
+	if name = plain(name); name == Any || name == Public || !hostName.MatchString(name) || !near.standsFor(name, ip) {
 		name = ip.String()
 	}
 	return net.JoinHostPort(name, strconv.Itoa(int(addr.Port())))
 }
 
-func standsFor(name string, ip netip.Addr) bool {
+func (n Near) standsFor(name string, ip netip.Addr) bool {
 	name = plain(name)
-	return isPublic(ip) || !strings.Contains(name, ".") ||
+	return n.isPublic(ip) || !strings.Contains(name, ".") ||
 		slices.ContainsFunc(localEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
 }
 
-func isPublic(ip netip.Addr) bool {
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(inner, func(p netip.Prefix) bool { return p.Contains(ip) })
+func (n Near) isPublic(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(slices.Concat(inner, n), func(p netip.Prefix) bool {
+		if p.Addr().Is6() { // DHCPv6 gives an address without its network, which is a /64.
+			p = netip.PrefixFrom(p.Addr(), min(p.Bits(), 64))
+		}
+		return p.Contains(ip)
+	})
 }
 
 func bare(ip netip.Addr) netip.Addr { return ip.Unmap().WithZone("") }

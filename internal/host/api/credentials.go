@@ -46,7 +46,7 @@ func invites(r *Request) (any, error) {
 	now, err := bodyTime(r.Context(), r.Body)
 	view, list := r.Body.View(), []protocol.Invitation{}
 	for _, invite := range view.Invites {
-		if expires := time.Unix(0, invite.Expires).UTC(); !expires.Before(now) {
+		if expires := time.Unix(0, view.EndOf(invite)).UTC(); !expires.Before(now) {
 			list = append(list, protocol.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer)})
 		}
 	}

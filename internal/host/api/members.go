@@ -36,13 +36,18 @@ func (s *Server) invite(r *Request) (any, error) {
 	if len(invite.Addrs) == 0 {
 		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
 	}
-	now, err := bodyTime(r.Context(), r.Body)
+	record, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(ledger.Invite, *body.Error)) {
+		record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
+		if view := m.Status().View; view.Mended() {
+			record.Epoch = view.Plan.Epoch
+		}
+		done(record, nil)
+	})
 	if err != nil {
 		return nil, err
 	}
-	record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: now.Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
 	err = save(r.Context(), r.Body, ledger.Command{Invite: &record}, func(v *ledger.View) bool { return slices.Contains(v.Invites, record) })
-	return protocol.Invitation{ID: record.Secret.Short(), Issuer: issuerName(r.Body.View(), record.Issuer), Code: invite.Code(), Expires: now.Add(ttl).UTC()}, err
+	return protocol.Invitation{ID: record.Secret.Short(), Issuer: issuerName(r.Body.View(), record.Issuer), Code: invite.Code(), Expires: time.Unix(0, record.Expires).UTC()}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.
