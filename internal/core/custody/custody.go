@@ -125,7 +125,7 @@ func (c *Custody) fetch() (starved bool) {
 }
 
 func (c *Custody) hasRoom(id blob.ID) bool {
-	return credit.Fits(int64(id.Size), c.member.Condition.DiskFree)
+	return credit.Fits(int64(id.Size)*int64(c.member.Tuning.DiskScale), c.member.Condition.DiskFree)
 }
 
 func (c *Custody) has(use ledger.Use) bool {

@@ -99,6 +99,24 @@ type streamChange struct {
 	hasOrigins     bool
 }
 
+// Unstored is about how many bytes a checkpoint would write now. Held is quicker, but also counts each
+// earlier value of a key, and the values that are kept only for watchers.
+func (l *Ledger) Unstored() (total int) {
+	l.file()
+	for _, changed := range l.fresh.all() {
+		for key, value := range changed {
+			total += len(key) + len(value)
+		}
+	}
+	for stream := range l.stocks {
+		s := &l.stocks[stream]
+		for _, chunk := range s.recent.from(max(l.floor(stream), s.Stored) + 1) {
+			total += chunk.size()
+		}
+	}
+	return total
+}
+
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.file()

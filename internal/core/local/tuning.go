@@ -25,6 +25,8 @@ type Tuning struct {
 	PieceBytes int
 	// FlightBytes bounds the pieces that are on their way, and with that the memory for blobs.
 	FlightBytes int
+	// DiskScale is how many bytes of a disk's free room each stored byte counts for.
+	DiskScale int
 }
 
 // WithDefaults fills in the zero fields.
@@ -38,6 +40,7 @@ func (t Tuning) WithDefaults() Tuning {
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
 		PieceBytes:      cmp.Or(t.PieceBytes, blob.PieceBytes),
 		FlightBytes:     cmp.Or(t.FlightBytes, 8<<20),
+		DiskScale:       cmp.Or(t.DiskScale, 1),
 	}
 }
 

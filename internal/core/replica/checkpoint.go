@@ -36,6 +36,8 @@ type checkpointer struct {
 	checkpointDue time.Duration
 	// floodUntil is floodGap after the last one began, and trickleUntil is trickleDelay after.
 	floodUntil, trickleUntil time.Duration
+	// unfitUntil is when a checkpoint that did not fit is measured again.
+	unfitUntil time.Duration
 	// staggered is set while the checkpoints come at moments of this replica's own.
 	staggered bool
 	// storedBytes is the size of the state and backlog at the last checkpoint.
@@ -164,9 +166,12 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return r.checkpointDue
 	}
 	// What waits in memory is safe in the log, and once it has been read the checkpoint will be small.
-	if !credit.StateFits(int64(r.ledger.Held()), r.room.free) {
-		if r.ledger.Tidy(); !credit.StateFits(int64(r.ledger.Held()), r.room.free) {
-			r.checkpointDue = now + crampedDelay
+	if fits := func(bytes int) bool { return credit.StateFits(r.scaled(int64(bytes)), r.room.free) }; !fits(r.ledger.Held()) {
+		if now < r.unfitUntil {
+			return r.unfitUntil
+		}
+		if r.ledger.Tidy(); !fits(r.ledger.Unstored()) {
+			r.checkpointDue, r.unfitUntil = now+crampedDelay, now+crampedDelay
 			return r.checkpointDue
 		}
 	}

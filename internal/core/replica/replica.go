@@ -44,6 +44,8 @@ type Config struct {
 	CheckpointBytes, KeptLogBytes, ChunkBytes int
 	// AppendBytes of entries at most share a message.
 	AppendBytes int
+	// DiskScale is that of local.Tuning.
+	DiskScale int
 }
 
 // witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.

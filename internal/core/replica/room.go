@@ -46,6 +46,8 @@ func (r *Replica) SetFree(bytes int64) {
 	r.room.free = bytes
 }
 
+func (r *Replica) scaled(bytes int64) int64 { return bytes * int64(max(r.DiskScale, 1)) }
+
 func (m *room) short() bool { return m.free > 0 && m.free < credit.Headroom }
 
 // LacksRoom reports whether the replica stays behind for want of it.
@@ -64,7 +66,7 @@ func (r *Replica) shuns(m *pb.Message) bool {
 	if r.room.shunned, r.room.overShare = false, false; r.room.short() && m.GetCommit() >= m.GetIndex()+uint64(len(m.Entries)) {
 		stored := r.ledger.StoredBytes()
 		r.room.level = min(r.room.level, stored)
-		r.room.shunned = stored+r.log.bytesAfter(r.ledger.Index)-r.room.level > catchUpBytes
+		r.room.shunned = r.scaled(stored+r.log.bytesAfter(r.ledger.Index)-r.room.level) > catchUpBytes
 	}
 	return r.room.shunned
 }
@@ -84,7 +86,7 @@ func (r *Replica) declines(total int64, refuse func()) bool {
 
 // outgrows reports whether a copy has to stop, and then deletes what has come of it.
 func (r *Replica) outgrows(in *incoming) bool {
-	if !credit.Spent(r.room.free) || in.bytes < smallCopyBytes {
+	if !credit.Spent(r.room.free) || r.scaled(in.bytes) < smallCopyBytes {
 		return false
 	}
 	r.incoming, r.room.tooLarge = nil, max(in.total, 1)

@@ -123,6 +123,7 @@ func (m *machine) start() {
 	p := &process{machine: m, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
+	config.Tuning.DiskScale = diskScale
 	if p.diskless {
 		config.NoStorage = errFull.Error()
 	} else {

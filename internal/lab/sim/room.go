@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// headroom is the free space that a host wants left, to the scale of 1 to 512.
-	headroom = 128 << 10
+	// diskScale is how many times smaller than real ones the disks are.
+	diskScale = 512
+	// headroom is the free space that a host wants left.
+	headroom = credit.Headroom / diskScale
 	// roomSurvey is how often a host that is writing looks at its free space.
 	roomSurvey = 100 * ms
 )
@@ -76,8 +78,8 @@ func (w *world) leaveRoom(m *machine, bytes int) heal {
 
 // declaration is what a process was last told of its room. One that is paused has yet to take it in.
 type declaration struct {
-	full bool
-	room int64
+	full       bool
+	room, free int64
 }
 
 // declareRoom tells the member when its disk becomes too full for new work, and when that ends, as its host would.
@@ -89,12 +91,17 @@ func (m *machine) declareRoom() {
 		return
 	}
 	room := credit.DiskLimit(int64(m.free()-headroom), headroom/4)
-	if p == nil || p.diskless || p.declared == (declaration{full, room}) {
+	var free int64
+	if m.computer().diskBytes != 0 {
+		free = credit.DiskFree(int64(m.free()) * diskScale)
+	}
+	if p == nil || p.diskless || p.declared == (declaration{full, room, free}) {
 		return
 	}
-	p.declared = declaration{full, room}
+	p.declared = declaration{full, room, free}
 	m.trace(m.name, "has room for", room)
 	m.amend(func(c *body.Condition) {
+		c.DiskFree, c.Spent = free, credit.Spent(free)
 		if c.Full, c.DiskRoom, c.Withdrawn = full, room, nil; full {
 			c.Withdrawn = map[string]string{ledger.Storage: "its disk has no room"}
 		}

@@ -75,6 +75,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a lagging leader shuts out a new tenure", "slow-leader-disk", []uint64{18, 34, 106}},
 		{"a lagging leader shuts out a new tenure", "chaos", []uint64{374, 1677}},
 		{"a dead replica is kept before a live one", "chaos", []uint64{3772}},
+		{"a checkpoint that would fit is put off for good", "disks-fill-deploy", []uint64{9, 17, 68, 186}},
 		{"a page of timers reads all that have changed since the checkpoint", "many-timers", []uint64{8, 32}},
 		{"a stale offer of a copy leaves a holder unfit", "old-line", []uint64{11, 15}},
 		{"a replay waits for answers to what was dropped", "", []uint64{41043}},
