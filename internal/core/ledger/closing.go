@@ -37,9 +37,10 @@ type Outcome struct {
 	Failure *Failure `json:"failure,omitempty"`
 }
 
-// Rest says that a device wants no actions until a moment of the Body's time, from the effect with this Config.
+// Rest says that a device wants no actions until a moment of the Body's time as of Epoch, from the effect with this Config.
 type Rest struct {
 	Until  int64  `json:"until"`
+	Epoch  uint64 `json:"epoch,omitempty"`
 	Config string `json:"config"`
 }
 

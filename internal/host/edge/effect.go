@@ -330,7 +330,7 @@ func (f *effect) acted() {
 		}
 	}
 	if wait := r.restUntil - f.edges.Env.Now(); r.restUntil > f.restUntil {
-		f.restUntil, f.rest = r.restUntil, ledger.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Config: f.shape.Config}
+		f.restUntil, f.rest = r.restUntil, ledger.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Epoch: f.edges.Member.View().Plan.Epoch, Config: f.shape.Config}
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {

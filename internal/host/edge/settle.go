@@ -162,9 +162,9 @@ func (f *effect) inherit(duty *ledger.Duty) {
 	if duty == nil || f.round != nil {
 		return
 	}
-	if f.rest == (ledger.Rest{}) && duty.Rest.Config == f.shape.Config {
-		f.rest = duty.Rest
-		f.restUntil = f.edges.Env.Now() + min(time.Unix(0, duty.Rest.Until).Sub(f.edges.Member.Time()), component.LongestRetryAfter)
+	if rest := duty.Rest; f.rest == (ledger.Rest{}) && rest.Epoch != 0 && rest.Config == f.shape.Config {
+		until := time.Unix(0, f.edges.Member.View().Clock.Corrected(rest.Until, rest.Epoch))
+		f.rest, f.restUntil = rest, f.edges.Env.Now()+min(until.Sub(f.edges.Member.Time()), component.LongestRetryAfter)
 	}
 	for _, e := range duty.Early {
 		o := outcome{seq: e.Seq, unsure: e.Unsure, results: e.Results, failure: e.Failure, kept: true}

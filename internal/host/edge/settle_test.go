@@ -93,6 +93,25 @@ func TestRetryAfterOutlivesATenure(t *testing.T) {
 	equal(t, "actions", l.acted, upTo(1))
 }
 
+func TestAStepOfTheTimeLeavesRetryAfterItsLength(t *testing.T) {
+	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		w, l := newLamp(t, false)
+		l.during = func(uint64) error {
+			l.during = nil
+			return component.RetryAfter{Err: component.NotDone(errors.New("busy")), Wait: 10 * time.Minute}
+		}
+		w.place()
+		w.hand(1)
+		w.run(time.Minute)
+		w.view.Clock = w.view.Clock.After(&ledger.Plan{Epoch: w.view.Plan.Epoch + 1, Retiming: &ledger.Retiming{By: int64(step)}})
+		w.edit()
+		w.run(8 * time.Minute)
+		equal(t, "actions during the pause", l.acted, nil)
+		w.run(2 * time.Minute)
+		equal(t, "actions", l.acted, upTo(1))
+	}
+}
+
 func TestAHugeCauseIsCutShort(t *testing.T) {
 	for _, repeatable := range []bool{false, true} {
 		w, l := newLamp(t, repeatable)

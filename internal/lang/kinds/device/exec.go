@@ -118,9 +118,21 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 		return new(s.message(stdout.kept.Bytes())), nil
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%s was stopped before it finished; its timeout is %v", c.argv[0], c.timeout)
+	case wasKilled(err):
+		return nil, fmt.Errorf("%s was stopped before it finished: %w", c.argv[0], err)
 	default:
 		return nil, component.Failed(fmt.Errorf("%s: %w%s", c.argv[0], err, s.excerpt(stderr.kept.Bytes())))
 	}
+}
+
+// wasKilled reports whether something else ended a command. One that crashed would do so again.
+func wasKilled(err error) bool {
+	exit, exited := errors.AsType[*exec.ExitError](err)
+	if !exited {
+		return false
+	}
+	status, _ := exit.Sys().(syscall.WaitStatus)
+	return slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}, status.Signal())
 }
 
 func (c *command) act(ctx context.Context, site component.Site, action component.Action, order invocation) (*message, error) {

@@ -206,7 +206,7 @@ func (e *endpoint) request(ctx context.Context, s *secrets, c call) (*http.Reque
 	if err != nil {
 		return nil, errors.New("the URL is malformed")
 	}
-	if password, ok := u.User.Password(); ok {
+	if password, _ := u.User.Password(); u.User != nil {
 		request.SetBasicAuth(u.User.Username(), password)
 	}
 	if e.contentType != "" {

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -63,9 +64,14 @@ var (
 
 // addURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
 func (s *secrets) addURL(u *url.URL) {
-	if password, ok := u.User.Password(); ok {
-		s.add(password)
+	if password, _ := u.User.Password(); u.User != nil {
+		s.add(cmp.Or(password, u.User.Username())) // some servers take a key in place of a name
 		s.add(u.User.Username() + ":" + password)
+	}
+	for label := range strings.SplitSeq(u.Hostname(), ".") {
+		if looksRandom(label) {
+			s.add(label)
+		}
 	}
 	parts := strings.Split(u.Path, "/")
 	for pair := range strings.SplitSeq(u.RawQuery, "&") {
@@ -83,12 +89,16 @@ func (s *secrets) addURL(u *url.URL) {
 		}
 	}
 	for _, part := range parts {
-		if len(part) >= 2*shortestHidden && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part)) {
+		if looksRandom(part) {
 			s.add(part)
 		} else if len(part) >= shortestHidden {
 			s.suspect = append(s.suspect, part)
 		}
 	}
+}
+
+func looksRandom(part string) bool {
+	return len(part) >= 2*shortestHidden && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
 }
 
 // hide replaces the secrets of at least some length, however they are spelt.

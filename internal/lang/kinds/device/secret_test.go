@@ -45,3 +45,15 @@ func TestEachLineOfASecretIsHidden(t *testing.T) {
 	_ = r.start().finish()
 	equal(t, r.emitted, `"[secret]"`, `"[secret]"`)
 }
+
+func TestAKeyInPlaceOfAUserIsSentAndHidden(t *testing.T) {
+	url, requests := record(t, "Authorization")
+	r := newRig(t, `http "it" { ; from = in ; url_secret = "url" ; body = "" ; }`)
+	r.secrets["url"] = strings.Replace(url, "//", "//hunter2@", 1)
+	must(t, r.act(""))
+	equal(t, receive(t, requests), "POST /", "Basic aHVudGVyMjo=", "")
+	r = newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	r.secrets["url"] = strings.Replace(echoBody(t), "//", "//hunter2@", 1)
+	must(t, r.act("hunter2"))
+	equal(t, r.emitted, `"[secret]"`)
+}
