@@ -34,18 +34,27 @@ func withTenant(t *testing.T, mib int) (d *device, unharmed func()) {
 func withBacklog(t *testing.T, mib int) *device {
 	d := newDevice(t, "large").found("storage")
 	d.deploy(relayProgram)
+	return d.hoard(mib)
+}
+
+func (d *device) hoard(mib int) *device {
 	var lines strings.Builder
 	for range mib * 40 {
 		lines.WriteString(noise(35_000))
 	}
-	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
+	expect(d.t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
 	return d
 }
 
 func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
 	small, unharmed := withTenant(t, 110)
-	large := withBacklog(t, 130)
+	// A member that is too small already is not asked to hold, so the Body grows while it is away.
+	large := withBacklog(t, 1)
 	body := fetch[bodyline.Membership](t, "join", large.invite(), "--name", "small", "--dir", small.dir).Body
+	large.await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
+	small.host.stop()
+	large.hoard(130)
+	small.run()
 	large.await("a disk without room", func(s bodyline.Status) bool {
 		return len(s.Members) == 2 && strings.Contains(s.Members[1].Disk, "full")
 	})
