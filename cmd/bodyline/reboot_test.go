@@ -52,6 +52,26 @@ func TestRestartedProcessesWaitForNobody(t *testing.T) {
 	receiveSums(t, a.dir, 1, 3)
 }
 
+func TestAWaitForAHolderWhoseStoreIsBrokenNamesItsEnd(t *testing.T) {
+	a, b, c := holdersWithSums(t)
+	killTogether(a, b, c)
+	lock := filepath.Join(c.dir, "data", "lock")
+	must(t, os.Remove(lock))
+	must(t, os.Mkdir(lock, 0o700))
+	for _, d := range []*device{a, b, c} {
+		d.reboot()
+	}
+	s := a.await("a wait", func(s bodyline.Status) bool {
+		return strings.HasPrefix(s.Reason, "a and b rebooted, so the Body waits for c") && s.Members[2].Disk != ""
+	})
+	if !strings.Contains(s.Advice, "bodyline vouch") {
+		t.Errorf("the advice is: %s", s.Advice)
+	}
+	a.do("vouch")
+	a.await("a majority", hasMajority)
+	receiveSums(t, a.dir, 1, 3)
+}
+
 func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
 	const bothWait = "a and b rebooted, so the Body waits for c"
 	a, b, c := holdersWithSums(t)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -43,8 +44,11 @@ type checkpointer struct {
 	// storedBytes is the size of the state and backlog at the last checkpoint.
 	storedBytes int64
 	cramped     bool
-	// waiters run after the next checkpoint that begins.
-	waiters []func()
+	// waiters run after the next checkpoint that begins, and served after the one that is under way.
+	waiters, served []func()
+	// pagedAt is where the log ended at the last page of a snapshot, and spareEmpty is set if none has come since the spare area was cleared.
+	pagedAt    uint64
+	spareEmpty bool
 
 	// jobs write to the state store one at a time, in order.
 	jobs    []job
@@ -87,6 +91,7 @@ func (r *Replica) work() {
 
 func (r *Replica) abandonCheckpoints() {
 	r.era++
+	r.waiters, r.served = append(r.served, r.waiters...), nil
 	r.checkpointing, r.checkpointDue, r.jobs, r.staggered = false, 0, nil, false
 }
 
@@ -182,10 +187,11 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
 	r.floodUntil = now + floodGap
 	r.trickleUntil = now + trickleDelay
-	state := r.Storage.State
-	r.enqueue(func() error { return checkpoint.Write(state) }, func() {
+	r.served = waiters
+	state, clearSpare := r.Storage.State, r.giveUpCopy()
+	r.enqueue(func() error { return errors.Join(clearSpare(), checkpoint.Write(state)) }, func() {
 		invariant.Check(r.checkpoint.Index <= checkpoint.Index && checkpoint.Index <= r.ledger.Index, "checkpoints advance, and hold only what is applied")
-		r.checkpointing, r.checkpoint = false, Position{checkpoint.Index, checkpoint.Term}
+		r.checkpointing, r.checkpoint, r.served = false, Position{checkpoint.Index, checkpoint.Term}, nil
 		r.ledger.EndCheckpoint(checkpoint)
 		for _, waiter := range waiters {
 			waiter()

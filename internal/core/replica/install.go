@@ -52,6 +52,7 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 		message := wire.AppendUints(r.Owner.Message(32+len(held)), kindPageAck, term, id, number)
 		r.Owner.SendTo(from, append(wire.AppendBool(message, ok), held...), false)
 	}
+	r.pagedAt, r.spareEmpty = r.log.last(), false
 	switch current, offer := r.incoming, (Position{id, term}); {
 	case number == 0 && !r.installing && term >= r.meta.term && r.offered.Before(offer):
 		total := int64(in.Uint())
@@ -67,6 +68,24 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 	case number == current.next:
 		current.logged = r.log.last()
 		r.storeChunk(current, readChunk(in), answer)
+	}
+}
+
+// giveUpCopy returns the deletion of what snapshots have left in the spare area, once the log has gone on without them.
+// Until then another could carry on from it.
+func (r *Replica) giveUpCopy() (work func() error) {
+	if r.spareEmpty || r.log.last() <= max(r.loaded, r.pagedAt) {
+		return func() error { return nil }
+	}
+	r.incoming, r.spareEmpty = nil, true
+	state, area := r.Storage.State, spareArea(r.meta.area)
+	return func() error {
+		left := false
+		lo, hi := span{}.bounds(area)
+		if err := state.Scan(lo, hi, func(_, _ []byte) bool { left = true; return false }); err != nil || !left {
+			return err
+		}
+		return state.Write([]disk.Change{clearArea(area)})
 	}
 }
 

@@ -275,3 +275,36 @@ func TestACopyFarPastTheShareIsDeclined(t *testing.T) {
 		t.Error("a Body that is merely full is declined")
 	}
 }
+
+// checkpoint runs one on a replica, to its end.
+func (c *snapshotRig) checkpoint(r *Replica) {
+	for r.pollCheckpoint(c.now); len(c.events) > 0; c.events = c.events[1:] {
+		c.events[0]()
+	}
+}
+
+func TestABackupOutlastsTheCheckpointThatASnapshotOvertakes(t *testing.T) {
+	c, images := newSnapshotRig(t, 1), 0
+	c.sender.log.reset(Position{c.sender.ledger.Index, c.sender.ledger.Term})
+	c.sender.Backup(func(*Image) { images++ })
+	c.sender.pollCheckpoint(c.now)
+	c.sender.abandonCheckpoints()
+	if c.checkpoint(c.sender); images != 1 {
+		t.Errorf("the backup got %d images", images)
+	}
+}
+
+func TestHalfACopyGoesOnlyOnceTheLogHasGoneOnWithoutIt(t *testing.T) {
+	c := newSnapshotRig(t, 1)
+	r := c.sender
+	r.log.reset(Position{r.ledger.Index, r.ledger.Term})
+	r.loaded = r.log.last()
+	c.source["\x01half"] = []byte("a copy")
+	for _, kept := range []int{1, 0} {
+		r.afterCheckpoint(func() {})
+		if c.checkpoint(r); len(keysIn(c.source, 1)) != kept || len(keysIn(c.source, 0)) < tableKeys {
+			t.Fatalf("the areas have %d and %d keys, and the spare one should have %d", len(keysIn(c.source, 0)), len(keysIn(c.source, 1)), kept)
+		}
+		r.log.extend(r.ledger.Term, 1)
+	}
+}

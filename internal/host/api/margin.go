@@ -16,6 +16,8 @@ type headcount struct {
 	// spare is how many sound holders there are beyond a majority, and voting the same for all that can vote.
 	spare, voting            int
 	away, full, small, unfit []string
+	// broken are those of the unfit whose stores do not open.
+	broken []string
 }
 
 func count(s body.Status, holders []ledger.Holder) headcount {
@@ -34,7 +36,9 @@ func count(s body.Status, holders []ledger.Holder) headcount {
 		case disk == msg.DiskTooSmall:
 			t.small, t.voting = append(t.small, h.Name), t.voting+1
 		case slices.Contains(s.Unfit, member.ID):
-			t.unfit = append(t.unfit, h.Name)
+			if t.unfit = append(t.unfit, h.Name); disk == msg.DiskBroken {
+				t.broken = append(t.broken, h.Name)
+			}
 		default:
 			t.spare, t.voting = t.spare+1, t.voting+1
 		}
@@ -66,6 +70,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
 	case s.Vouchable && s.Disk == "" && len(t.unfit) > 0 && !s.View.Mended():
 		return 0, fmt.Sprintf("see `bodyline status` on %s, or run `bodyline vouch` here to go on without the data there", english.WordSeries(t.unfit, "and"))
+	case s.Vouchable && s.Disk == "" && len(t.broken) > 0:
+		return 0, fmt.Sprintf("mend the disk of %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.broken, "or"))
 	case t.voting < 0 && len(t.unfit) > 0 && len(t.away) == 0 && !s.Majority:
 		return 0, fmt.Sprintf("see `bodyline status` on %s; if the data there is old or lost, no majority is left to refill it, "+
 			"and `bodyline recover` founds a new Body from a sound holder", english.WordSeries(t.unfit, "and"))
