@@ -183,6 +183,7 @@ func TestABrokerThatCrashesBackBringsNoFilterBack(t *testing.T) {
 	s = s.edited(`mqtt_in "it" { ; broker = %q ; topic = "+" ; type = int ; }`, broker.URL).start()
 	s.saveUntil("1")
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		s.save(len(s.readings)) // a lull waits for any that the second connection has brought again
 		if mark, _ := s.Bookmark(t.Context()); strings.Contains(mark, `"Filters":["+"]`) {
 			break
 		} else if time.Since(began) > time.Minute {
