@@ -52,7 +52,7 @@ to `losses`, once for each input and cause, so that they do not bury the others.
 | QoS 0, while away or behind | It has no number. Even one such publisher cannot be ruled out. | A possible loss at each reconnection, and at 64 messages or KiB in a second |
 | A broker that is not known as Mosquitto | MQTT gives packet numbers no order, and may reuse one at once, so a repeat and a twin are the same bytes | A possible loss at each connection. Refusing would stop working homes and save no message. |
 | A denied publish in 3.1.1 | The acknowledgement has no reason code. Hearing it back needs a right to read. | The output is refused: its values wait, and none is lost |
-| A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: it is a quiet topic, from the first day |
+| A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: [it is a quiet topic](bugs/mqtt-unseen-losses.md), from the first day |
 | A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence. Every count says "at least". |
 | A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by the broker's uptime |
 

@@ -1,6 +1,6 @@
 # A full disk left half a line in a `file`
 
-**Found by** reading the code, after testers had listed a full disk as untried.
+**Found by** reading the code, and separately by an independent tester (a model), on connectors.
 
 **How it showed.** The disk had room for `21` of `218`. That stayed in the file as a line of its own, and the value was in doubt.
 

@@ -9,6 +9,10 @@ all.
 
 **Fix.** None is possible for a client. A broker's restart and bursts of any QoS are now reported.
 
+**Proof for the ACL.** A bare client subscribed to `a` and `b` on Mosquitto 2.0.11, twice. First an `acl_file` hid `b`, which had a retained message and got two more between two on `a`.
+Then `b` was allowed and quiet. Both connections got the same 36 bytes: both subscriptions granted, and `a` numbered 1 and 2. So whatever reports the first also reports every quiet topic.
+Only a message of its own on the topic would tell them apart, and that would reach the devices and other readers as a true one. A broker that refuses the subscription is reported.
+
 **Cost.** None.
 
 **Test.** `TestAMessageThatAnACLHidesIsReported` is an expected failure.

@@ -82,7 +82,7 @@ func TestSensorFollowsAPipeAcrossWriters(t *testing.T) {
 }
 
 func TestSensorFollowsACommand(t *testing.T) {
-	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "echo ON; echo off; echo unplugged >&2"] ; type = bool ; }`)
+	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "echo ON; echo off; echo unplugged >&2; exit 1"] ; type = bool ; }`)
 	s := r.start()
 	s.save(2)
 	equal(t, r.emitted, "true", "false")

@@ -7,7 +7,10 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-const mayMissUnheard = "it was not listening for a while, as in a move, an edit or a loss of the majority"
+const (
+	mayMissUnheard = "it was not listening for a while, as in a move, an edit or a loss of the majority"
+	mayMissBetween = "its command exits, and nothing listens until it has been started again"
+)
 
 // A tap gives these notices, which are not saved. The first also becomes the sensor's bookmark.
 const (

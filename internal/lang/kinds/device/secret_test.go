@@ -40,7 +40,7 @@ func TestOnlyTheKeysInASecretURLAreHiddenInAnswers(t *testing.T) {
 }
 
 func TestEachLineOfASecretIsHidden(t *testing.T) {
-	r := newRig(t, `sensor "it" { ; command = ["printenv", "KEY"] ; secret_env = { KEY = "key" } ; }`)
+	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "printenv KEY; exit 1"] ; secret_env = { KEY = "key" } ; }`)
 	r.secrets["key"] = "hunter2first\nhunter2second"
 	_ = r.start().finish()
 	equal(t, r.emitted, `"[secret]"`, `"[secret]"`)

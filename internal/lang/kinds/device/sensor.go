@@ -14,6 +14,9 @@ import (
 // deadAfter is how many readings in a row must fail before a host gives its sensor up.
 const deadAfter = 5
 
+// restartGap is the least time between two starts of a sensor's command.
+const restartGap = time.Second
+
 // instrument is something that a sensor reads.
 type instrument interface {
 	component.Prober
@@ -114,7 +117,27 @@ func (c *command) sample(ctx context.Context, site component.Site) (*message, er
 	return c.run(ctx, site, invocation{}, func() error { return nil })
 }
 
+// stream starts a command again for as long as it gives lines and exits well, as one does that waits for one event.
 func (c *command) stream(ctx context.Context, site component.Site, take func(message)) error {
+	marks, untold := site.(component.Bookmarks)
+	for {
+		next := time.After(restartGap)
+		if err := c.streamOnce(ctx, site, take); err != nil {
+			return err
+		}
+		if untold {
+			untold = false
+			go func() { _ = marks.MayHaveMissed(ctx, mayMissBetween) }() // it fails only if the run is over
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *command) streamOnce(ctx context.Context, site component.Site, take func(message)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &secrets{site: site}
@@ -123,7 +146,11 @@ func (c *command) stream(ctx context.Context, site component.Site, take func(mes
 		return err
 	}
 	var stderr capped
-	output := &lines{ends: "\n", take: func(line []byte) { take(s.message(line)) }}
+	var gave atomic.Bool
+	output := &lines{ends: "\n", take: func(line []byte) {
+		gave.Store(true)
+		take(s.message(line))
+	}}
 	r, err := start(site, cmd, output, &stderr)
 	if err != nil {
 		return err
@@ -136,5 +163,8 @@ func (c *command) stream(ctx context.Context, site component.Site, take func(mes
 		output.end()
 	}
 	_ = cmd.Cancel() // for the children that it left
+	if gave.Load() && cmd.ProcessState.Success() {
+		return nil
+	}
 	return fmt.Errorf("%s: its output ended, with %v%s", c.argv[0], cmd.ProcessState, s.excerpt(stderr.kept.Bytes()))
 }

@@ -25,12 +25,20 @@ func (s *run) finish() error {
 
 func TestOnlyACleanExitEndsALine(t *testing.T) {
 	for ending, want := range map[string][]string{
-		"exit 0": {"1013.1", "10"}, "exit 1": {"1013.1"}, "kill -9 $$": {"1013.1"}, "exec >&-; sleep 60": {"1013.1"},
+		"exit 1": {"1013.1"}, "kill -9 $$": {"1013.1"}, "exec >&-; sleep 60": {"1013.1"},
 	} {
 		r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "printf '1013.1\\n10'; %s"] ; type = float ; }`, ending)
 		mentions(t, r.start().finish(), "its output ended")
 		equal(t, r.emitted, want...)
 	}
+}
+
+func TestACommandThatExitsWellIsStartedAgainUnlessItGaveNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; printf '1013.1\\n10'"] ; type = float ; }`, t.TempDir())
+	mentions(t, r.start().finish(), "its output ended")
+	equal(t, r.emitted, "1013.1", "10", "1013.1", "10")
+	r.eventually("the gap is listed", func() bool { return r.mayHaveMissed("started again") })
 }
 
 func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
@@ -50,7 +58,7 @@ func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
 }
 
 func TestALongLineHoldsNothingUp(t *testing.T) {
-	r := newRig(t, `sensor "it" { command = ["sh", "-c", "head -c 3000000 /dev/zero; printf '\\na\\rb\\r\\n'"] }`)
+	r := newRig(t, `sensor "it" { command = ["sh", "-c", "head -c 3000000 /dev/zero; printf '\\na\\rb\\r\\n'; exit 1"] }`)
 	_ = r.start().finish()
 	equal(t, r.emitted, "error", `"a\rb"`)
 }
