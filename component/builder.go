@@ -71,7 +71,8 @@ type Builder interface {
 	// Key compiles the optional "key" attribute over vars, into a string to store state under.
 	// Without the attribute the string is always "".
 	Key(vars ...Var) *Expr
-	// Present says how the state tells what the main port stands at. Only a built-in kind's is used, since a reader's host must run it.
+	// Present says how the state tells what the main port stands at. It is called on the hosts of new readers, which must
+	// have the kind unless it is StateIsPresent. That of a custom kind that uses Latest is ignored.
 	Present(present PresentFunc)
 	// Latest says that the component remembers the latest value on these links, in a slot of this
 	// name. After an edit it is given their present values, and what it emits meanwhile may be dropped.

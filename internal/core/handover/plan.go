@@ -30,6 +30,8 @@ type Part struct {
 	Timed bool `json:"timed,omitempty"`
 	// Waits lists the inputs that values were queued on.
 	Waits []int `json:"waits,omitempty"`
+	// Ahead has, by input, the number of the last of those.
+	Ahead map[int]uint64 `json:"ahead,omitempty"`
 	// Queued has, by input, the Fingerprints of the values that were queued, if they stem from keys.
 	Queued map[int][]uint64 `json:"queued,omitempty"`
 	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
@@ -48,6 +50,14 @@ func (p *Part) Add(key string, stored []byte) {
 	if len(stored) > 0 {
 		p.Keys, p.States = append(p.Keys, key), append(p.States, stored)
 	}
+}
+
+// Queue notes the last value that was queued on an input.
+func (p *Part) Queue(input int, last uint64) {
+	if p.Ahead == nil {
+		p.Ahead = map[int]uint64{}
+	}
+	p.Ahead[input] = last
 }
 
 // Hold notes a key of state, if it needs a timer.

@@ -54,8 +54,27 @@ func (p *Part) inDebt(input int) bool {
 	return slices.ContainsFunc(p.Debts, func(debt Debt) bool { return debt.covers(input) })
 }
 
+// Yields reports whether a component that is Due can take the values that were queued for it first. It cannot
+// if they need what it is given: a slot that they do not fill themselves, timers, or what an earlier deploy owes it.
+func (p Plan) Yields(c int, described *shape.Component) bool {
+	part := p[c]
+	for _, debt := range part.Debts {
+		then := p[at(debt.Picture, debt.Component)]
+		for input := range debt.Inputs {
+			if !slices.Contains(then.Primes, Prime{Input: input, Kept: true}) || !slices.Contains(then.Waits, input) {
+				return false
+			}
+		}
+	}
+	needed := func(prime Prime) bool {
+		return !prime.Kept && !part.inDebt(prime.Input) && described.Slot(prime.Input) != ""
+	}
+	return !part.New && len(part.Untimed) == 0 && !slices.ContainsFunc(part.Primes, needed)
+}
+
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
-func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
+// It has taken the values that were queued on the inputs caughtUp.
+func (p *Primer) Prime(ctx component.Context, c int, act bool, caughtUp ...int) error {
 	p.startTimers(ctx, c)
 	part := p.Plan[c]
 	for _, debt := range part.Debts {
@@ -69,6 +88,9 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 		if part.inDebt(prime.Input) {
 			primes[i] = Prime{Input: prime.Input, Kept: true}
 		}
+		if slices.Contains(caughtUp, prime.Input) {
+			primes[i].Kept = primes[i].Kept && p.waitBefore(c, prime.Input)
+		}
 	}
 	remembered, acts := p.sort(ctx, c, primes)
 	return p.give(ctx, c, part, remembered, acts, act)
@@ -76,10 +98,14 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool) error {
 
 func (p *Primer) part(c int) *Part { return p.Plan[at(p.picture, c)] }
 
-// typeOf is that of an input whose source has given a value, and so is built.
+// typeOf is that of an input whose source has given a value, and so is built or has a teller.
 func (p *Primer) typeOf(c, input int) *component.Type {
 	link := p.Components[c].From[input]
-	return p.Instances[link.Component].Ports[link.Port]
+	if from := &p.Instances[link.Component]; from.Err == nil {
+		return from.Ports[link.Port]
+	}
+	state, _, _ := p.teller(link.Component)
+	return state
 }
 
 // give feeds component c, which stood as part in the picture that the values are from.
@@ -178,6 +204,11 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 
 // onTheirWay reports whether values were queued between an input and where its present value stems from.
 func (p *Primer) onTheirWay(c, input int) bool {
+	return slices.Contains(p.part(c).Waits, input) || p.waitBefore(c, input)
+}
+
+// waitBefore is onTheirWay without those that were queued on the input itself.
+func (p *Primer) waitBefore(c, input int) bool {
 	seen := map[int]bool{}
 	var waits func(from int) bool
 	waits = func(from int) bool {
@@ -188,7 +219,7 @@ func (p *Primer) onTheirWay(c, input int) bool {
 		seen[from] = true
 		return part.Busy || slices.ContainsFunc(p.Components[from].From, func(link shape.Link) bool { return waits(link.Component) })
 	}
-	return slices.Contains(p.part(c).Waits, input) || waits(p.Components[c].From[input].Component)
+	return waits(p.Components[c].From[input].Component)
 }
 
 func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {
@@ -213,7 +244,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 		p.known = map[int][]present{}
 	}
 	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
-	if p.part(c) != nil && p.Instances[c].Err == nil {
+	if part := p.part(c); part != nil && (p.Instances[c].Err == nil || p.Components[c].Presents && !part.New) {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.remember(c, s.presents())
@@ -271,7 +302,7 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 // deployed with its variable does not race it.
 func (p *Primer) begin(s *scratch, c int) error {
 	beginner, begins := p.Instances[c].Processor.(component.Beginner)
-	if !begins || !p.Components[c].Presents || len(s.state) > 0 {
+	if !begins || !p.Components[c].Presents || p.Instances[c].Unchecked || len(s.state) > 0 {
 		return nil
 	}
 	s.is, s.coming = component.Remembered, true
@@ -280,8 +311,15 @@ func (p *Primer) begin(s *scratch, c int) error {
 
 // recall asks a kept component for its present value, once its own slots are filled.
 func (p *Primer) recall(s *scratch, c int) error {
-	part, instance := p.part(c), &p.Instances[c]
-	converter, err := NewConverter(part.Earlier, instance.State)
+	part := p.part(c)
+	state, tell, err := p.teller(c)
+	if err != nil {
+		if len(part.Keys) > 0 {
+			s.Context.Report(err.Error())
+		}
+		return err
+	}
+	converter, err := NewConverter(part.Earlier, state)
 	if err != nil {
 		return err
 	}
@@ -295,7 +333,7 @@ func (p *Primer) recall(s *scratch, c int) error {
 		case !keyed:
 			s.Store(key, v)
 		default:
-			if v, is := instance.Present(key, v); is != component.Absent {
+			if v, is := tell(key, v); is != component.Absent {
 				s.ports[0].addKeyed(v, is, false)
 			}
 		}
@@ -306,7 +344,7 @@ func (p *Primer) recall(s *scratch, c int) error {
 	remembered, acts := p.sort(s.Context, c, part.Primes)
 	err = p.feed(unheard{s}, c, remembered)
 	if state, found := s.Load(""); found {
-		v, is := instance.Present("", state)
+		v, is := tell("", state)
 		s.ports[0] = present{values: []component.Value{v}, is: is}
 	}
 	if len(remembered) > 0 && len(acts) > 0 { // it emits that value itself

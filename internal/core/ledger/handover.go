@@ -91,6 +91,9 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 			if part.Busy = part.Busy || waits; waits && k.edit.Exact {
 				part.Waits = append(part.Waits, edge-node.In)
 			}
+			if waits && k.edit.Ahead {
+				part.Queue(edge-node.In, l.Flows[l.Graph.Edges[old].Stream].Head)
+			}
 		}
 		old := k.states[c]
 		if old == None {

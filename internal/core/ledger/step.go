@@ -42,6 +42,8 @@ type Part struct {
 	Clock, Due int64
 	// Last, unless zero, is that of its latest call, before which nothing that it emits may be.
 	Last Turn
+	// Owed is set if it has yet to be given its present values, and so keeps its Version.
+	Owed bool
 	// named is set by the judge if some of the state may be a blob.Ref.
 	named bool
 }
@@ -213,7 +215,9 @@ func (b *Metadata) settleStep(s *Step) *Rejection {
 	for i := range s.Parts {
 		part := &s.Parts[i]
 		account := &b.Accounts[part.Component]
-		account.Version++
+		if !part.Owed {
+			account.Version++
+		}
 		account.Bytes += part.Bytes
 		account.Timers += part.Timers
 		if account.Begun = true; part.hasTimes() {

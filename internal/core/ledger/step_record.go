@@ -94,6 +94,7 @@ func (s *Step) Append(dst []byte) []byte {
 }
 
 // Origins and clocks come last, since format 2 had none. Each follows the position of its emission or part, and which that is.
+// Positions past the parts count them again, and mark those that are Owed.
 func (s *Step) appendTimes(dst []byte) []byte {
 	for i := range s.Emissions {
 		if origins := s.Emissions[i].Origins; len(origins) > 0 {
@@ -104,6 +105,9 @@ func (s *Step) appendTimes(dst []byte) []byte {
 		if p := &s.Parts[i]; p.hasTimes() {
 			dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), p.Clock), p.Due)
 			dst = p.Last.Append(dst)
+		}
+		if s.Parts[i].Owed {
+			dst = wire.AppendUints(dst, uint64(2*(len(s.Parts)+i)+1))
 		}
 	}
 	return dst
@@ -116,6 +120,8 @@ func (s *Step) readTimes(r *wire.Reader) {
 			s.Emissions[at/2].Origins = r.Bytes()
 		case at%2 == 1 && at/2 < len(s.Parts):
 			s.Parts[at/2].Clock, s.Parts[at/2].Due, s.Parts[at/2].Last = r.Int(), r.Int(), ReadTurn(r)
+		case at%2 == 1 && at/2 < 2*len(s.Parts):
+			s.Parts[at/2-len(s.Parts)].Owed = true
 		default:
 			return
 		}

@@ -86,7 +86,9 @@ func (r *Runner) dispatch() {
 		}
 		e := u.planErrand()
 		if e == nil {
-			u.away, u.long = false, false
+			if u.away, u.long = false, false; !u.begun {
+				r.wake(u)
+			}
 			u.setAlarm()
 			continue
 		}
@@ -124,6 +126,9 @@ func (u *unit) planErrand() *errand {
 	if !any {
 		return nil
 	}
+	if u.stopsYielding(next.inlet) { // it must first take the Primer
+		return nil
+	}
 	if next.timer != nil {
 		e.alarms = u.dueAlarms(&next.limit)
 		e.count = len(e.alarms)
@@ -134,7 +139,7 @@ func (u *unit) planErrand() *errand {
 	}
 	in := next.inlet
 	e.inlet, e.input, e.from, e.values, e.origins = in, in.input, in.window.valueType, in.window.after(in.cursor), in.origins(next.limit)
-	e.origins.last = min(e.origins.last, in.cursor+errandCalls)
+	e.origins.last = min(in.end(), in.cursor+errandCalls)
 	for ahead := e.origins; ; {
 		origin, count := ahead.peek()
 		if count == 0 || u.isOverdue(e.soonest, &origin) {

@@ -96,7 +96,7 @@ type keyStore struct {
 
 // isRoutine reports whether a unit's behaviour can be part of a chain.
 func (u *unit) isRoutine() bool {
-	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart || u.fine || u.live {
+	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart || u.fine || u.live || u.yielding {
 		return false
 	}
 	switch u.instance.Processor.(type) {

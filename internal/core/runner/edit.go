@@ -111,7 +111,9 @@ func (u *unit) returnPrimer(e *errand) {
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
 func (u *unit) inherit(left inheritance) (err error) {
 	if left.Plan.Due(u.index, u.version) {
-		u.unprimed, u.begun = true, false
+		if u.yielding = u.yields(); !u.yielding {
+			u.unprimed, u.begun = true, false
+		}
 		u.runner.unprimed++
 	}
 	if earlier := left.Layouts[u.index]; earlier != nil && u.instance.State != nil {
@@ -122,16 +124,16 @@ func (u *unit) inherit(left inheritance) (err error) {
 }
 
 // firstCall returns a component's first call after an edit. Present values are part of it, so they
-// are given exactly once, and before any other value.
+// are given exactly once, and before any later value.
 func (u *unit) firstCall() func(component.Context) error {
 	var primer *handover.Primer
 	if u.unprimed {
 		primer = u.runner.primer
 	}
-	act := !u.passive
+	act, caughtUp := !u.passive, u.caughtUp()
 	return func(ctx component.Context) error {
 		if primer != nil {
-			if err := primer.Prime(ctx, u.index, act); err != nil {
+			if err := primer.Prime(ctx, u.index, act, caughtUp...); err != nil {
 				return err
 			}
 		}
@@ -157,9 +159,13 @@ func (u *unit) begin() {
 func (u *unit) beginWith(first func(*call) error) bool {
 	c := u.runner.call.open(u, new(u.beginning()))
 	err := first(c)
+	acted := len(c.emitted) > 0 || len(c.cells) > 0 && len(u.instance.Slots) == 0
 	if !c.close(err, nil, nil) {
 		u.fetch()
 		return false
+	}
+	if u.unprimed && acted && err == nil && !u.live { // values that entered earlier may follow
+		u.clock, u.floor = c.origin.Now, c.origin.Now
 	}
 	if err != nil && u.unprimed && !u.passive {
 		u.passive = true

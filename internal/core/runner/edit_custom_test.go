@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 func tallyOf[S any](count func(*S) *int64) component.Kind {
@@ -78,11 +80,42 @@ func TestAGoKindsSlotFollowsItsSource(t *testing.T) {
 }
 
 func TestANewReaderGetsAGoKindsPresentValue(t *testing.T) {
-	if known.Bug(t, "later has , not 1") {
-		return
-	}
 	o := newOwner(t, tallied(""), firstTally)
 	o.tell("in", "0")
 	o.put(tallied("") + `output "later" { from = t }`)
 	o.shows("later", "1")
+}
+
+// addReaderWithoutTheKind deploys an output behind the component t, and runs it on a host that has only the built-in kinds.
+func (o *owner) addReaderWithoutTheKind() {
+	o.running = o.checked(tallied("")+`output "later" { from = t }`, false)
+	o.command(ledger.Command{Deploy: &ledger.Deploy{Program: o.running}})
+	o.build()
+	o.without("t")
+}
+
+func TestAStateThatIsThePresentValueNeedsNoKindOnTheReadersHost(t *testing.T) {
+	latch := component.Kind{Name: "tally", Build: func(b component.Builder) component.Processor {
+		b.State(b.From())
+		b.Port("", component.IntType)
+		b.Present(component.StateIsPresent)
+		return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+			ctx.Store("", v)
+			ctx.Emit(0, v)
+			return nil
+		})
+	}}
+	o := newOwner(t, tallied(""), latch)
+	o.tell("in", "7")
+	o.addReaderWithoutTheKind()
+	o.shows("later", "7")
+}
+
+func TestAReaderSaysSoIfItsHostCannotWorkOutAPresentValue(t *testing.T) {
+	o := newOwner(t, tallied(""), firstTally)
+	o.tell("in", "0")
+	o.addReaderWithoutTheKind()
+	if failures := fmt.Sprintf("%s", o.outbox("errors")); !strings.Contains(failures, "without the present value of t") {
+		t.Errorf("the errors are %s", failures)
+	}
 }

@@ -26,6 +26,8 @@ type standing struct {
 	// last is the origin of its last call, and clock the latest Now of any.
 	last  ledger.Origin
 	clock int64
+	// floor is the clock as it was restored, or as present values left it. It is saved until a call has passed it.
+	floor int64
 	// deployed is when the deploy was that its first call follows.
 	deployed int64
 	// branches counts what it has emitted for last. Timers that go just before a value share its origin.
@@ -189,7 +191,7 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if len(u.waiting) > 1 {
 		next.limit = u.waiting[1].head
 	}
-	careful := next.timer != nil || first.Time < max(r.planned, r.now-int64(staleAfter))
+	careful := next.timer != nil || u.yielding || first.Time < max(r.planned, r.now-int64(staleAfter))
 	// To wait for the leader to reach a time in the future could take years.
 	if len(u.waiting) == len(u.inlets) || !careful && !u.meets || inFuture(first.Time, r.now) {
 		return next, true
@@ -275,7 +277,7 @@ func (h *horizon) look(in *inlet) {
 	case from.loading:
 		h.Origin = ledger.FirstOrigin
 	default:
-		if from.walk = r.walks; !from.begun {
+		if from.walk = r.walks; !from.begun || from.yielding {
 			h.Lower(from.beginning())
 		}
 		if t := from.dueTimer(); t != nil {

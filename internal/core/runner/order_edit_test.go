@@ -83,3 +83,80 @@ func TestAGateGetsTheLastMessageOfAnMQTTInThoughNoticesFollowedIt(t *testing.T) 
 	o.tell("door", `"burglar"`)
 	o.shows("alarm", `"burglar"`)
 }
+
+// putAndPart deploys while a component sleeps, and lets that take one step before another plan.
+func (o *owner) putAndPart(sources ...string) {
+	for _, source := range sources {
+		o.now += int64(2 * time.Second)
+		o.put(source)
+	}
+	o.asleep = ""
+	o.replan(1)
+	s := o.sites[0]
+	pass(&s.up, len(s.up))
+	s.pump()
+	pass(&s.down, len(s.down))
+	for range 3 {
+		s.Round(o.now)
+		pass(&s.up, len(s.up))
+		if o.save(o.last()); s.steps > 0 {
+			break
+		}
+		pass(&s.down, len(s.down))
+	}
+	o.sleep("")
+}
+
+func TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken(t *testing.T) {
+	alarm := func(armed string) string {
+		return `input "door" { type = int }; variable "mode" { start = 0 }; map "armed" {; from = mode; to = ` + armed + `;};
+			gate "g" {; from = door; by = armed;}; output "alarm" { from = g };`
+	}
+	for _, sources := range [][]string{{alarm("value > 0")}, {alarm("value > 0"), alarm("value > 0") + `input "other" { type = int }`}} {
+		o := newOwner(t, alarm("value > 1"))
+		o.sleep("g")
+		o.tell("mode", "1")
+		o.tell("door", "1")
+		o.putAndPart(sources...)
+		o.tell("door", "2")
+		o.shows("alarm", "2")
+	}
+}
+
+func TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes(t *testing.T) {
+	lamp := func(from string) string {
+		return `input "wall" { type = int }; variable "master" { start = 0 }; output "lamp" { from = ` + from + ` }`
+	}
+	for _, parted := range []bool{false, true} {
+		o := newOwner(t, lamp("wall"))
+		o.sleep("lamp")
+		o.tell("wall", "1", "2")
+		o.tell("master", "3")
+		o.put(lamp("[wall, master]"))
+		o.tell("wall", "4")
+		o.tell("master", "5")
+		if parted {
+			o.putAndPart()
+		}
+		o.sleep("")
+		o.shows("lamp", "1 2 3 4 5")
+	}
+}
+
+func TestNowDoesNotGoBackAfterAPresentValue(t *testing.T) {
+	const power = `input "watts" { type = int }; changed "power" { from = watts }; map "near" {; from = power; to = value;};`
+	for _, replans := range []bool{false, true} {
+		o := newOwner(t, power)
+		o.tell("watts", "1")
+		o.sleep("power")
+		o.tell("watts", "2")
+		o.now += int64(4 * time.Second)
+		o.put(power + `fold "meter" {; from = near; start = now; next = now; emit = state >= previous;}; output "out" { from = meter }`)
+		if replans {
+			o.replan(1)
+		}
+		o.sites[0].Hold(nil)
+		o.runUntil(o.now)
+		o.shows("out", "true true")
+	}
+}

@@ -116,6 +116,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	clock, last, epoch := in.Int(), ledger.ReadTurn(in), in.Uint()
 	if clock != 0 && !u.live {
 		u.clock = r.Clock.Corrected(clock, epoch)
+		u.floor = u.clock
 	}
 	if last.Seq != 0 {
 		u.last = ledger.Origin{Time: r.Clock.Corrected(last.Time, epoch), Seq: last.Seq, Tie: last.Tie}

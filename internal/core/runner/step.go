@@ -88,8 +88,8 @@ func (r *Runner) compose(units []*unit) *ledger.Step {
 				r.addEmission(w)
 			}
 		}
-		part := ledger.Part{Component: u.index}
-		if u.keepsClock {
+		part := ledger.Part{Component: u.index, Owed: u.yielding || u.unprimed && !u.passive}
+		if u.keepsClock || u.clock == u.floor {
 			part.Clock = u.clock
 		}
 		if u.keepsClock && u.live { // an edit may end that

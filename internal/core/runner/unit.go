@@ -64,6 +64,8 @@ type turnState struct {
 	errand *errand
 	// unprimed is set until the unit has been given the present values of a deploy.
 	unprimed bool
+	// yielding is set before that, while it takes older values.
+	yielding bool
 	// stops counts the shipments that the unit waits for.
 	stops       int32
 	begun, held bool
@@ -103,7 +105,7 @@ func (u *unit) turn(share int) {
 	if !u.begun && !u.runsApart() {
 		u.begin()
 	}
-	if u.checksDue && u.begun {
+	if u.stopsYielding(nil); u.checksDue && u.begun {
 		u.checkDue()
 	}
 	t := taking{share: share * max(len(u.waiting), 1)}
@@ -113,8 +115,9 @@ func (u *unit) turn(share int) {
 			return
 		case next.timer != nil:
 			u.fireHere(next.timer, &next.limit)
-		default:
+		case !u.stopsYielding(next.inlet):
 			u.drain(next.inlet, next.limit, &t)
+			u.stopsYielding(nil)
 		}
 	}
 	if u.runsApart() {
@@ -146,7 +149,7 @@ func (t *taking) read(in *inlet) reading {
 		t.broken = slices.Delete(t.broken, i, i+1)
 		return rest
 	}
-	return reading{in, in.window.after(in.cursor), in.window.last()}
+	return reading{in, in.window.after(in.cursor), in.end()}
 }
 
 // drain processes values of one inlet, as far as an origin or a timer that goes first.

@@ -18,7 +18,8 @@ func (c *chain) isClear() bool {
 		return true
 	}
 	for _, u := range c.units[1:] {
-		if in := &u.inlets[0]; in.available() > 0 || in.window.shared != nil || !u.begun || !u.mayRun() || u.errand != nil || u.long {
+		if in := &u.inlets[0]; in.available() > 0 || in.window.shared != nil || !u.begun || !u.mayRun() || u.errand != nil || u.long ||
+			u.floor > c.units[0].clock {
 			return false
 		}
 	}

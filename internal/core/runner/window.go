@@ -42,6 +42,8 @@ type inlet struct {
 	input  int
 	window *window
 	cursor uint64
+	// ahead, unless zero, is the last value that goes before its unit's present values.
+	ahead uint64
 	// branches has its place among the stream's readers.
 	branches ledger.Branches
 	// While it is queued, head is the origin of its next value.

@@ -16,6 +16,8 @@ type Edit struct {
 	Exact bool              `json:"exact,omitempty"`
 	// Spends has the deploy keep the sender names of a former input whose name another takes. The first deploys of format 3 lack it.
 	Spends bool `json:"spends,omitempty"`
+	// Ahead has the deploy note which values are queued ahead of its present values. They lack that too.
+	Ahead bool `json:"ahead,omitempty"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }

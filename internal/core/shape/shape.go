@@ -81,6 +81,8 @@ type Component struct {
 	Presents bool `json:"presents,omitempty"`
 	Passes   bool `json:"passes,omitempty"`
 	Plain    bool `json:"plain,omitempty"`
+	// StateIsPresent is set if it is of a custom kind, and Presents its state as it is.
+	StateIsPresent bool `json:"state_is_present,omitempty"`
 	// Keyed is set if it Presents one value for each key.
 	Keyed bool `json:"keyed,omitempty"`
 	// Begins is set if it Presents, and emits a first value when it is new.

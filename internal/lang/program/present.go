@@ -1,6 +1,8 @@
 package program
 
 import (
+	"reflect"
+
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
@@ -50,15 +52,18 @@ func (b *builder) Latest(links component.Links, slot string) {
 }
 
 // describePresence says how the component can be run apart from the Body. Every host must
-// reach the same answer, so only standard kinds are.
+// reach the same answer, so only standard kinds are. A custom one gives its present value, unless that would take calls to fill its slots.
 func (b *builder) describePresence(processor component.Processor) {
 	_, timed := processor.(component.Waker)
-	standard := b.kind.Standard && len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
+	main := len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
+	standard := b.kind.Standard && main
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
 	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
-	b.d.Presents = standard && b.instance.Present != nil
+	b.d.Presents = main && b.instance.Present != nil && b.instance.State != nil && (standard || len(b.d.Slots) == 0)
+	b.d.StateIsPresent = b.d.Presents && !standard && b.stated.emitted == nil && b.instance.State.Equal(b.instance.Ports[0]) &&
+		reflect.ValueOf(b.instance.Present).Pointer() == reflect.ValueOf(component.StateIsPresent).Pointer()
 	_, begins := processor.(component.Beginner)
-	b.d.Begins = b.d.Presents && begins
+	b.d.Begins = b.d.Presents && standard && begins
 	b.d.Keyed = b.d.Presents && b.keyed
 	if present, convert := b.instance.Present, b.stated.emitted; present != nil && convert != nil {
 		b.instance.Present = func(key string, state component.Value) (component.Value, component.Presence) {
