@@ -51,4 +51,4 @@ race detector, and each new plan made the failure again, so a slow enough Body n
 ## What remains on the loop
 
 Encoding one value or state of a million items, the JSON of a failed value up to 1 MiB, and a window that closes over keys that must first be read from the replica. So the
-watchdog stays, for a disk that stalls under such a read. A guest can also still delay its own timeout with a long straight run of `memory.fill`.
+watchdog stays, for a disk that stalls under such a read.

@@ -8,6 +8,6 @@
 
 **Fix.** A slot that keeps its connection is left to the values that are on their way to it.
 
-**Cost.** If a component on that way was edited, the slot gets the new result only with the next value that passes it.
+**Cost.** If a component on that way was edited, the slot kept the old result. It now [gets the new one after its queued values](present-value-overtakes.md).
 
 **Test.** `TestAnEditDoesNotLetAGateJudgeByWhatCameLater`.

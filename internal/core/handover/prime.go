@@ -175,7 +175,8 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 	var last []delivery
 	for _, prime := range primes {
 		// The present value would come ahead of older ones, and steer those that wait between them.
-		if prime.Kept && p.onTheirWay(c, prime.Input) {
+		// One that emits for its slots would go back from it to those.
+		if prime.Kept && p.onTheirWay(c, prime.Input) || p.emitsFor(c, prime.Input) && p.waitBefore(c, prime.Input) {
 			continue
 		}
 		got := p.read(ctx, c, prime.Input)
@@ -200,6 +201,10 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 		}
 	}
 	return remembered, append(last, acts...)
+}
+
+func (p *Primer) emitsFor(c, input int) bool {
+	return p.Components[c].Presents && p.Components[c].Slot(input) != ""
 }
 
 // onTheirWay reports whether values were queued between an input and where its present value stems from.

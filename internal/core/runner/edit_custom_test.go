@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func tallyOf[S any](count func(*S) *int64) component.Kind {
@@ -118,4 +119,14 @@ func TestAReaderSaysSoIfItsHostCannotWorkOutAPresentValue(t *testing.T) {
 	if failures := fmt.Sprintf("%s", o.outbox("errors")); !strings.Contains(failures, "without the present value of t") {
 		t.Errorf("the errors are %s", failures)
 	}
+}
+
+func TestAGoKindsPresentValueReachesAHostThatLacksItsFunction(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "later has , not 1") {
+		return
+	}
+	o := newOwner(t, tallied(""), firstTally)
+	o.tell("in", "0")
+	o.addReaderWithoutTheKind()
+	o.shows("later", "1")
 }

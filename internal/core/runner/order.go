@@ -119,6 +119,15 @@ func (u *unit) timeAt(now, present int64) int64 {
 	return now
 }
 
+// nowBefore returns the Now of an origin that next may follow. A late clock has seen the present, but
+// must not make the values that waited behind it do so.
+func nowBefore(origin, next *ledger.Origin) int64 {
+	if origin.Fresh > int64(staleAfter) {
+		return min(origin.Now, max(origin.Time, next.Time))
+	}
+	return origin.Now
+}
+
 // inFuture reports whether a time is from a clock that has since gone back.
 func inFuture(at, present int64) bool { return at > present+int64(staleAfter) }
 
@@ -176,6 +185,9 @@ func (u *unit) choose() (next choice, any bool) {
 	r, first := u.runner, ledger.LastOrigin
 	if next.limit = ledger.LastOrigin; len(u.waiting) > 0 {
 		next.inlet, first = u.waiting[0], u.waiting[0].head
+	}
+	if len(u.waiting) > 1 {
+		first.Now = nowBefore(&first, &u.waiting[1].head)
 	}
 	first.Now = max(first.Now, u.clock)
 	if t := u.dueTimer(); t != nil && (next.inlet == nil || u.isOverdue(t.order, &first)) {

@@ -160,3 +160,27 @@ func TestNowDoesNotGoBackAfterAPresentValue(t *testing.T) {
 		o.shows("out", "true true")
 	}
 }
+
+func TestANewCombineDoesNotGoBackToValuesThatAreOnTheirWay(t *testing.T) {
+	const levels = `variable "level" { start = 1 }; variable "other" { start = 0 }; map "far" {; from = level; to = value;};`
+	o := newOwner(t, levels)
+	o.sleep("far")
+	o.tell("level", "2", "3", "4")
+	o.put(levels + `combine "both" {; from = { a = far, b = other };}; map "a" {; from = both; to = value.a;}; output "out" { from = a }`)
+	o.sleep("")
+	o.shows("out", "2 3 4")
+}
+
+func TestALateClockDoesNotMakeTheBacklogBehindItSeeThePresent(t *testing.T) {
+	o := newOwner(t, `input "door" { type = bool }; interval "tick" { every = "1m" }; map "on" {; from = tick; to = true;};
+		gate "g" {; from = door; by = on;}; held "open" {; from = g; for = "10m";}; map "one" {; from = open; to = 1;}; output "out" { from = one }`)
+	o.without()
+	o.without("tick", "on", "g", "open")
+	for _, open := range []string{"true", "false", "true", "false"} {
+		o.now += int64(15 * time.Minute)
+		o.tell("door", open)
+	}
+	o.now += int64(time.Hour)
+	o.without()
+	o.shows("out", "1 1")
+}

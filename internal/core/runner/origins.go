@@ -80,7 +80,7 @@ func (o *origins) peek() (origin ledger.Origin, count uint64) {
 	}
 	branch, count := o.branches.At(o.next)
 	origin, count = o.runs[0].After(o.next-o.runs[0].first).Step(branch), min(count, o.last+1-o.next)
-	if origin.Now = max(origin.Now, o.clock); len(o.runs) > 1 {
+	if origin.Now = max(nowBefore(&origin, &o.limit), o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].first-o.next)
 	}
 	if origin.Time >= o.limit.Time {
