@@ -37,6 +37,7 @@ type Link struct {
 	detector Detector
 	inquiry
 	voice
+	halts
 	// newest is the peer's last beat, which came at newestAt.
 	newest   Beat
 	newestAt time.Duration
@@ -181,6 +182,9 @@ func (l *Link) beatDue() time.Duration {
 
 // Progress notes that bytes of the stream have come, in the midst of a write.
 func (l *Link) Progress(at time.Duration) {
+	if at > l.flowedAt {
+		l.flow(at)
+	}
 	if l.stuckAt = 0; at > l.detector.heard {
 		l.hear(at, 0)
 	}
@@ -193,10 +197,11 @@ func (l *Link) Arrive(now time.Duration, beat Beat, datagram bool) {
 	if datagram {
 		l.datagramAt, l.hears = now, true
 	} else {
+		l.flow(now)
 		l.streamed, l.stuckAt = max(l.streamed, beat.Streamed), 0
 	}
 	if beat.Streamed > l.streamed && l.stuckAt == 0 {
-		l.stuckAt = now
+		l.stuckAt, l.haltedAt = now, min(now, l.haltBegan())
 	}
 	if beat.Asks && datagram {
 		l.answerAt, l.urgent = now, true

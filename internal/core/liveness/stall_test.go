@@ -75,3 +75,23 @@ func TestAPeerThatComesBackOnlyToGoAgainIsNotWaitedForTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamThatKeepsStandingStillEndsItsSessionButOneThatSeldomDoesIsKept(t *testing.T) {
+	const halt = 650 * ms
+	for flows, ends := range map[time.Duration]bool{60 * ms: true, 2 * time.Second: false} {
+		a, b, began := openPair()
+		var lost liveness.Loss
+		for now := began; lost == "" && now < began+map[bool]time.Duration{true: 3 * time.Second, false: time.Minute}[ends]; now += 5 * ms {
+			if write := b.Write(now, true); (now-began)%(halt+flows) >= halt {
+				a.Arrive(now, write, false)
+			}
+			a.Arrive(now, b.Datagram(now), true)
+			b.Arrive(now, a.Datagram(now), true)
+			lost = a.Poll(now, func() bool { return false }).Lost
+			a.Next(now)
+		}
+		if (lost != "") != ends {
+			t.Errorf("with %v between halts, the loss was %q", flows, lost)
+		}
+	}
+}

@@ -37,6 +37,7 @@ type Loss string
 const (
 	Confirmed Loss = "silent, and to others too"
 	Alone     Loss = "silent"
+	Halting   Loss = "its stream keeps standing still"
 	Stuck     Loss = "its heartbeats arrive, but not its stream"
 )
 
@@ -135,6 +136,9 @@ func (l *Link) end() (at time.Duration, loss Loss) {
 			at, loss = confirmed, Confirmed
 		}
 	}
+	if halted := l.haltEnd(); halted < at {
+		at, loss = halted, Halting
+	}
 	// TCP gets time to repeat a packet twice, each time waiting twice as long, and more on a link that is late.
 	resends := min(3*(timing.ResendMargin+l.roundTrip)+2*l.detector.Patience(), timing.Silence(l.roundTrip))
 	if l.stuckAt != 0 && l.stuckAt+resends < at {
@@ -215,7 +219,7 @@ func (l *Link) fillDue() time.Duration {
 
 func (l *Link) excuseStream(now, paused time.Duration) {
 	if l.stuckAt != 0 {
-		l.stuckAt = min(l.stuckAt+paused, now)
+		l.stuckAt, l.haltedAt = min(l.stuckAt+paused, now), min(l.haltedAt+paused, now)
 	}
 }
 
