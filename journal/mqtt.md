@@ -54,7 +54,7 @@ to `losses`, once for each input and cause, so that they do not bury the others.
 | A denied publish in 3.1.1 | The acknowledgement has no reason code. Hearing it back needs a right to read. | The output is refused: its values wait, and none is lost |
 | A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: [it is a quiet topic](bugs/mqtt-unseen-losses.md), from the first day |
 | A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence. Every count says "at least". |
-| A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by the broker's uptime |
+| A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by the broker's uptime. If that is hidden, a possible loss. |
 
 ## Whose session it is
 

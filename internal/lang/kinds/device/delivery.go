@@ -238,9 +238,14 @@ func (s *subscriber) checkUptime(ctx component.Context, m message) {
 	if before != 0 && orZero(m.Retained) {
 		return // it is of an unknown age
 	}
-	drift := ctx.Now().Sub(time.Unix(0, before)) / 5000
-	if before != 0 && started.Sub(time.Unix(0, before)) > restartMargin+drift {
+	earlier := time.Unix(0, before)
+	if epoch := load(ctx, "started in"); epoch != 0 { // it was once saved without one
+		earlier = ctx.When(component.Stamp{Nanos: before, Epoch: epoch})
+	}
+	if drift := ctx.Now().Sub(earlier) / 5000; before != 0 && started.Sub(earlier) > restartMargin+drift {
 		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))
 	}
-	ctx.Store("started", value.Int(started.UnixNano()))
+	stamp := ctx.Stamp(started)
+	ctx.Store("started", value.Int(stamp.Nanos))
+	ctx.Store("started in", value.Int(stamp.Epoch))
 }

@@ -39,6 +39,8 @@ type rig struct {
 	// lapsed is what an action's Lease returns.
 	lapsed  error
 	elapsed time.Duration
+	// stepped is the sum of the corrections to its time.
+	stepped time.Duration
 }
 
 func compile(block string) (*shape.Program, error) {
@@ -87,9 +89,15 @@ func (r *rig) Secret(name string) (string, error) {
 	return "", errors.New("no such secret")
 }
 
-func (r *rig) Now() time.Time                      { return time.Unix(0, 0).Add(r.elapsed) }
+func (r *rig) Now() time.Time                      { return time.Unix(0, 0).Add(r.elapsed + r.stepped) }
 func (r *rig) Hand(v component.Value)              { r.handed = append(r.handed, v) }
 func (r *rig) Store(key string, v component.Value) { r.state[key] = v }
+
+func (r *rig) Stamp(at time.Time) component.Stamp {
+	return component.Stamp{Nanos: at.Add(-r.stepped).UnixNano(), Epoch: 1}
+}
+
+func (r *rig) When(stamp component.Stamp) time.Time { return time.Unix(0, stamp.Nanos).Add(r.stepped) }
 
 func (r *rig) Load(key string) (component.Value, bool) {
 	v, ok := r.state[key]

@@ -1,18 +1,24 @@
 package device_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -300,11 +306,45 @@ func TestARestartThatKeepsTheSessionIsReported(t *testing.T) {
 	}
 	uptime(100, 40, true)
 	uptime(101, 50, false)
+	r.stepped = 2 * time.Hour
 	uptime(200, 140, true)
 	uptime(201, 150, false)
 	equal(t, r.emitted)
+	r.stepped = -2 * time.Hour
 	uptime(900, 300, false)
 	mentions(t, errors.New(strings.Join(r.emitted, "")), "has restarted")
+}
+
+func TestABrokerThatHidesItsUptimeIsAPossibleLoss(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite a\ntopic read $SYS/broker/version\n"), 0o600))
+	broker := testbroker.Start(t, "acl_file "+acl)
+	s := listen(t, broker, broker.URL, "")
+	s.eventually("a report", func() bool {
+		s.save(len(s.readings))
+		return s.mayHaveMissed("$SYS/broker/uptime")
+	})
+}
+
+func TestLargePropertiesLeaveAPayloadWhole(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	client, err := mqtt.Connect(t.Context(), mqtt.Options{ID: "device", Dial: func(ctx context.Context) (net.Conn, error) {
+		return s.Dial(ctx, strings.TrimPrefix(broker.URL, "mqtt://"))
+	}})
+	must(t, err)
+	defer client.Close()
+	for _, count := range []int{8, 30} {
+		must(t, client.Publish(t.Context(), mqtt.Message{
+			Topic: "a", QoS: 1, Payload: make([]byte, 1<<20),
+			Properties: &packets.Properties{User: slices.Repeat([]packets.User{{Key: "k", Value: strings.Repeat("v", 60_000)}}, count)},
+		}))
+		if payload := s.field(s.next(), "payload").Text(); len(payload) != 1<<20 {
+			t.Errorf("beside %d properties, the payload has %d bytes", count, len(payload))
+		}
+	}
 }
 
 func TestABurstWithQoS1MayCostMessagesWithQoS0(t *testing.T) {

@@ -16,12 +16,14 @@ const (
 	mayMissAway   = "it was away from its broker, which need not keep QoS 0 messages"
 	mayMissBehind = "messages came in a burst, during which a broker may drop those with QoS 0"
 	mayMissAny    = "its broker does not tell what it drops; Mosquitto does, if the input may read " + versionTopic
+	mayMissCrash  = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
 
 	// Mosquitto always has a retained message on versionTopic.
 	versionTopic = "$SYS/broker/version"
 	// It publishes on uptimeTopic every 10 s, by default.
 	uptimeTopic = "$SYS/broker/uptime"
-	uptimeWait  = 5 * time.Minute
+	// The retained one is awaited for uptimeWait, and a watch that fails is made again after uptimeRetry.
+	uptimeWait, uptimeRetry = 5 * time.Second, time.Minute
 	// burstBytes is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
 	burstBytes = 64 << 10
 	// burstReports is the least time between two reports of bursts.
@@ -54,13 +56,15 @@ func askVersion(ctx context.Context, client *mqtt.Client, qos byte) {
 }
 
 // watchUptime tells the Processor for how long the broker has run: first by its retained message, which
-// is some seconds old, and then by a live one.
+// is of an unknown age, and then by a live one, however long that takes.
 func (l *listening) watchUptime() {
-	ctx, cancel := context.WithTimeout(l.ctx, uptimeWait)
+	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
+	untold := time.AfterFunc(uptimeWait, func() { _ = l.marks.MayHaveMissed(l.ctx, mayMissCrash) }) // it fails only if the run is over
+	defer untold.Stop()
 	options := guest()
 	options.Receive = func(m *mqtt.Message, _ func()) {
-		if ctx.Err() != nil {
+		if untold.Stop(); ctx.Err() != nil {
 			return
 		}
 		uptime := notice(uptimeMessage)
@@ -69,12 +73,17 @@ func (l *listening) watchUptime() {
 			cancel()
 		}
 	}
-	if client, err := l.connect(ctx, l.site, options); err == nil { // or the input's own connection fails too
-		defer client.Close()
-		if client.Subscribe(ctx, 0, uptimeTopic) == nil {
-			<-ctx.Done()
+	_ = repeat(ctx, uptimeRetry, func() error {
+		if client, err := l.connect(ctx, l.site, options); err == nil {
+			defer client.Close()
+			_ = client.Subscribe(ctx, 0, uptimeTopic) // a refusal shows as silence
+			select {
+			case <-ctx.Done():
+			case <-client.Done():
+			}
 		}
-	}
+		return nil
+	})
 }
 
 // gauge notices bursts, behind which a broker drops messages that have no numbers.

@@ -188,7 +188,7 @@ func (p patient) Read(b []byte) (int, error) {
 }
 
 func (c *Client) read() (*packets.ControlPacket, error) {
-	frame, err := readFrame(c.reader, c.options.MaxPayload+maxHeaders)
+	frame, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
 	if err != nil {
 		return nil, err
 	}

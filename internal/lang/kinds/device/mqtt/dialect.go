@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/eclipse/paho.golang/packets"
 	old "github.com/eclipse/paho.mqtt.golang/packets"
@@ -13,12 +14,14 @@ import (
 
 const (
 	maxFrame = 1<<28 - 1
-	// maxHeaders is room in a packet for the longest topic, and for properties.
+	// maxHeaders is room in a packet for the longest topic, and for the properties of any but a PUBLISH.
 	maxHeaders = 256 << 10
 )
 
+var errNotMQTT = errors.New("what the broker sent is not MQTT")
+
 // readFrame reads one packet, and discards what it has past limit.
-func readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
+func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
 	first, err := r.ReadByte()
 	if err != nil {
 		return nil, err
@@ -28,19 +31,54 @@ func readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
 		return nil, err
 	}
 	if size > maxFrame {
-		return nil, errors.New("what the broker sent is not MQTT")
+		return nil, errNotMQTT
 	}
-	kept := min(int(size), limit)
-	frame := append(binary.AppendUvarint([]byte{first}, uint64(kept)), make([]byte, kept)...)
+	var head []byte
+	left := int(size)
+	if d.hasProperties && first>>4 == packets.PUBLISH && left > limit {
+		if head, left, err = skipProperties(r, first, left); err != nil {
+			return nil, err
+		}
+	}
+	kept := min(left, limit-len(head))
+	frame := slices.Concat(binary.AppendUvarint([]byte{first}, uint64(len(head)+kept)), head, make([]byte, kept))
 	if _, err := io.ReadFull(r, frame[len(frame)-kept:]); err != nil {
 		return nil, err
 	}
-	_, err = r.Discard(int(size) - kept)
+	_, err = r.Discard(left - kept)
 	return bytes.NewBuffer(frame), err
+}
+
+// skipProperties reads a PUBLISH up to its payload, whose size it returns. The head has no properties,
+// which nothing uses, and which could take the payload's room.
+func skipProperties(r *bufio.Reader, first byte, size int) (head []byte, payload int, err error) {
+	length, err := r.Peek(2)
+	if err != nil {
+		return nil, 0, err
+	}
+	count := 2 + int(binary.BigEndian.Uint16(length))
+	if qos := first >> 1 & 3; qos > 0 {
+		count += 2
+	}
+	head = make([]byte, count+1)
+	if _, err = io.ReadFull(r, head[:count]); err != nil {
+		return nil, 0, err
+	}
+	properties, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, 0, err
+	}
+	if payload = size - count - len(binary.AppendUvarint(nil, properties)) - int(min(properties, maxFrame)); payload < 0 {
+		return nil, 0, errNotMQTT
+	}
+	_, err = r.Discard(int(properties))
+	return head, payload, err
 }
 
 // dialect is a version of MQTT. The client thinks in the packets of version 5.
 type dialect struct {
+	hasProperties bool
+
 	write  func(packets.Packet, io.Writer) error
 	decode func(io.Reader) (*packets.ControlPacket, error)
 }
@@ -52,7 +90,7 @@ func (d dialect) encode(p packets.Packet) ([]byte, error) {
 }
 
 var (
-	version5 = dialect{decode: packets.ReadPacket, write: func(p packets.Packet, w io.Writer) error {
+	version5 = dialect{hasProperties: true, decode: packets.ReadPacket, write: func(p packets.Packet, w io.Writer) error {
 		_, err := p.WriteTo(w)
 		return err
 	}}
