@@ -8,7 +8,10 @@
 
 **Fix.** None for a lost host. Edits, moves, removals and failed probes no longer make any doubts.
 
-**What failed.** A commit before each action would leave one doubt, or N with `parallel`, and never none. It would bound every effect by the commit's time.
+**What failed.** The survivors know only what was committed. If k actions may begin under one commit, a loss before the first looks like a loss after the last, so all k are in doubt.
+Only a commit before each action avoids that, and even it leaves one. That was built, as a window of one, and it passed the test below. But on three hosts on loopback, in one run each of 1,000 values,
+`http` fell from 896 to 442 a second and `mqtt_out` from 3,880 to 713. In `TestEffectKeepsUpAtAnyDistance` the effect was 18 to 30 s behind, and did not keep up. Late actions are worse than doubts that are listed, so it was undone.
+An effect whose values come one at a time claims only those, and has no such doubts.
 
 **Cost.** None.
 
