@@ -166,7 +166,7 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 		}
 		closing, cancel := a.bounded(context.WithoutCancel(ctx))
 		defer cancel()
-		if closeErr := receiver.Close(closing); err == nil {
+		if closeErr := receiver.Close(closing); err == nil || closeErr != nil && errors.Is(err, errPipeClosed) {
 			return closeErr
 		}
 		return err

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -218,6 +219,22 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 		case <-ctx.Done():
 			unsure = unsure || changed == nil
 			return protocol.Reply{}, fmt.Errorf("%w: %w", failed(protocol.Error{Code: body.Unavailable, Reason: "no answer from the Body"}), context.Cause(ctx))
+		}
+	}
+}
+
+// insist is call for a request that should outlast an election, during which no member may have a majority.
+func (c *Client) insist(ctx context.Context, call protocol.Call) error {
+	for began := time.Now(); ; {
+		_, err := c.call(ctx, call)
+		failure, _ := errors.AsType[*protocol.Error](err)
+		if failure == nil || failure.Code != body.Unavailable || c.ctx.Err() != nil || time.Since(began) >= DefaultTimeout {
+			return err
+		}
+		select {
+		case <-time.After(pipeline.Tick):
+		case <-ctx.Done():
+			return err
 		}
 	}
 }

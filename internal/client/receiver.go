@@ -350,7 +350,8 @@ func (r *Receiver) Ack(seq uint64) {
 	r.acknowledge(seq)
 }
 
-// Close stops receiving, and waits until the last Ack is saved. Do not call it from Handle.
+// Close stops receiving, and waits until the last Ack is saved, for DefaultTimeout at most if there is no
+// majority. Do not call it from Handle.
 func (r *Receiver) Close(ctx context.Context) error {
 	c := r.client
 	c.mu.Lock()
@@ -363,7 +364,7 @@ func (r *Receiver) Close(ctx context.Context) error {
 	if !owed {
 		return nil
 	}
-	if _, err := c.call(ctx, protocol.Call{Ack: &ack}); err != nil {
+	if err := c.insist(ctx, protocol.Call{Ack: &ack}); err != nil {
 		return fmt.Errorf("acknowledging %s up to %d: %w", r.connection, ack.Seq, err)
 	}
 	return nil

@@ -10,6 +10,9 @@
 
 **What failed.** Acknowledging nothing is exact behind any pipeline, but a consumer that runs for months would fill its Body.
 
+No distance is enough for every pipeline. `recv` sees only that its pipe is emptied, which is the same behind a consumer that has stored each value and behind `sort`, which has passed none on.
+To keep the first from filling the Body it must acknowledge at some point, and it then does so for the second too. Only the consumer can say more, as it does through the API's `ack`.
+
 **Cost.** Up to that much stays in the Body, and a plain `recv` gets it again. A filter that drops most lines can still read further ahead, which shows as `missed`.
 
 **Test.** `TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed`, which now goes back 30,000 values.

@@ -4,7 +4,7 @@
 
 **How it showed.** `remove` ends a device's tokens and invites. Members that have already joined through them stay, and are only named.
 
-**Cause.** The log cannot tell the members that a device's owner invited from those that its thief did.
+**Cause.** The log cannot tell the members that a device's owner invited from those that its thief did. Both use the same key and leave the same records, so any rule that removes the thief's also removes the owner's.
 
 **Fix.** None was kept. Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 4 KiB of former types for each named sender. Earlier lines are still `unknown` past that, if a good line was lost among the forgotten ones, or with over 65,536 bad lines between two sums.
 
-**Test.** `TestARerunComparesEachLineInTheTypeThatItHad` and `TestWhatTheLogHasForgottenIsProvedByItsSum`, which failed before.
+**Test.** `TestARerunComparesEachLineInTheTypeThatItHad` and `TestWhatTheLogHasForgottenIsProvedByItsSum`, which failed before. `TestARerunIsComparedAfterAChangeOfAVeryLongType` is an expected failure: the bound is part of format 3, and `unknown` loses and repeats nothing.

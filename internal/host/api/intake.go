@@ -29,6 +29,8 @@ const (
 	leastBodies = 2
 	// maxStreams of JSON lines may be open for one Body. Each has a client, with buffers of its own.
 	maxStreams = 256
+	// maxReports are drawn up at once for one Body, since each takes a share of a turn of its loop.
+	maxReports = 4
 	// A client that stalls in its turn loses its connection. One that trickles, or reads no outcomes, loses the turn after longestTurn times as long.
 	longestTurn = 6
 	// strandedEvery is how often a turn looks whether its Body has lost its majority.
@@ -41,6 +43,7 @@ type intake struct {
 	frames, lines room
 	// Webhooks have places of their own, since streams may keep theirs for ever.
 	streams, hooks *semaphore.Weighted
+	reports        *semaphore.Weighted
 }
 
 // room is a Body's own, and then the host's. No one Body can fill that.
@@ -68,7 +71,7 @@ func (all *intakes) of(id ident.Body) intake {
 	if !known {
 		in, _ = all.bodies.LoadOrStore(id, intake{
 			frames: room{own: semaphore.NewWeighted(frameRoom), host: all.frames}, lines: room{own: semaphore.NewWeighted(largeLines), host: all.lines},
-			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
+			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams), reports: semaphore.NewWeighted(maxReports),
 		})
 	}
 	return in.(intake)
@@ -89,6 +92,21 @@ func (all *intakes) ofBody(b *host.Body) intake {
 	}
 	in.frames.stranded = in.lines.stranded
 	return in
+}
+
+// inTurn has a report wait for its turn, unless the host's own key asks. Its answer is written after the turn.
+func inTurn(report Handler) Handler {
+	return func(r *Request) (any, error) {
+		if r.Grant.key != r.Grant.here {
+			ctx, cancel := context.WithTimeout(r.Context(), 2*catchUp)
+			defer cancel()
+			if r.intake.reports.Acquire(ctx, 1) != nil {
+				return nil, protocol.Errorf(body.Unavailable, "too many reports are being asked of this member; another may do")
+			}
+			defer r.intake.reports.Release(1)
+		}
+		return report(r)
+	}
 }
 
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.

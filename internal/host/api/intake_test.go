@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -124,5 +125,27 @@ func TestOneBodysUploadsKeepNoOtherWaiting(t *testing.T) {
 		}
 		(<-read)()
 		time.Sleep(longestTurn * timing.LargeTurn * 10)
+	})
+}
+
+func TestReportsTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, finish := newIntakes(0).of(ident.Body{1}), make(chan struct{})
+		var begun atomic.Int32
+		report := inTurn(func(*Request) (any, error) { begun.Add(1); <-finish; return done, nil })
+		ask := func(c credential) {
+			_, _ = report(&Request{Request: new(http.Request), Grant: Grant{credential: c}, intake: in})
+		}
+		for range 3 * maxReports {
+			go ask(credential{token: ident.Hash{1}, here: ident.Hash{2}})
+		}
+		go ask(credential{key: ident.Hash{2}, here: ident.Hash{2}})
+		if synctest.Wait(); begun.Load() != maxReports+1 {
+			t.Errorf("%d reports are drawn up at once, the operator's included", begun.Load())
+		}
+		close(finish)
+		if synctest.Wait(); begun.Load() != 3*maxReports+1 {
+			t.Errorf("only %d reports had their turn", begun.Load())
+		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host"
 )
 
 // lastWords is how long a stream that was ended has to say why, and to acknowledge.
@@ -190,7 +191,12 @@ func deliver(r *Request, open opener) (any, error) {
 			r.Writer.Header().Set("Bodyline-Reader", strconv.FormatUint(reader, 10))
 		}
 		if _, err = s.Write(nil); err == nil && *count > 0 {
-			err = receiver.Drain(s.ctx, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+			inTouch, stop := whileInTouch(s.ctx, r.Body)
+			err = receiver.Drain(inTouch, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+			if err != nil && inTouch.Err() != nil {
+				err = context.Cause(inTouch)
+			}
+			stop()
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)
 		defer cancel()
@@ -199,6 +205,29 @@ func deliver(r *Request, open opener) (any, error) {
 		}
 		return err
 	})
+}
+
+// outOfTouch is how long a stream waits for a majority. That outlasts an election.
+const outOfTouch = 10 * time.Second
+
+// whileInTouch ends once the member has long been without a majority. The Body may be going on
+// elsewhere, and to the caller this silence is the same as an idle output's.
+func whileInTouch(parent context.Context, b *host.Body) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for heard := time.Now(); time.Since(heard) < outOfTouch; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second):
+			}
+			if status, err := memberStatus(ctx, b); err == nil && status.Majority {
+				heard = time.Now()
+			}
+		}
+		cancel(protocol.Errorf(body.Unavailable, "this member has reached no majority for %v; another may do", outOfTouch))
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 func ack(r *Request) (any, error) {

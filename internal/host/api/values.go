@@ -26,9 +26,9 @@ func (s *Server) routeValues() {
 		return report, err
 	}
 	for _, path := range []string{"", "/{component}", "/{component}/{key...}"} {
-		s.Handle("GET /v1/values"+path, protocol.Watch, look)
+		s.Handle("GET /v1/values"+path, protocol.Watch, inTurn(look))
 	}
-	s.Handle("GET /v1/why/{component}", protocol.Watch, why)
+	s.Handle("GET /v1/why/{component}", protocol.Watch, inTurn(why))
 }
 
 // Values reports saved values and timers, and the traffic at that moment. It needs a majority, since an old value could pass for the present one.

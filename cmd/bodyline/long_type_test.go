@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// journal/bugs/rerun-says-unknown.md
+func TestARerunIsComparedAfterAChangeOfAVeryLongType(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "cannot be compared") {
+		return
+	}
+	var fields, given []string
+	for i := range 100 {
+		name := fmt.Sprintf("%s%d", strings.Repeat("f", 40), i)
+		fields, given = append(fields, name+" = int"), append(given, fmt.Sprintf("%q:1", name))
+	}
+	const program = "input \"in\" { type = { %s, last = %s } }\noutput \"out\" { from = in }"
+	d := newDevice(t, "pi").found("storage")
+	for _, last := range []string{"int", "float"} {
+		d.deploy(fmt.Sprintf(program, strings.Join(fields, ", "), last))
+		expect(t, 0, "1 saved", "{"+strings.Join(given, ",")+`,"last":1}`, "send", "in", "--sender", "file", "--dir", d.dir)
+	}
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+)
+
+func TestAStreamEndsAtAMemberThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	user := issue(t, laptop.dir, "use")
+	stream := user.open("POST /v1/recv/out", "")
+	pi.kill()
+	user.finish(stream, 200, `"code":"unavailable"`)
+}
+
+func TestTheLastAcknowledgementOutlastsALostMajority(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	pi.send("in", "1", "2")
+	c, err := bodyline.Connect(bodyline.Options{Dir: laptop.dir})
+	must(t, err)
+	defer c.Close()
+	receiver, err := c.Receiver(t.Context(), "out", bodyline.ReceiverOptions{})
+	must(t, err)
+	first, err := receiver.Next(t.Context())
+	must(t, err)
+	pi.kill()
+	eventually(t, "the client finds no majority", func() bool {
+		_, err := c.Receiver(t.Context(), "out", bodyline.ReceiverOptions{Watch: true})
+		return err != nil
+	})
+	receiver.Ack(first.Seq)
+	closed := make(chan error, 1)
+	go func() { closed <- receiver.Close(t.Context()) }()
+	time.Sleep(100 * time.Millisecond)
+	pi.run()
+	must(t, <-closed)
+	if next := strings.TrimSpace(pi.do("recv", "out", "--count", "1")); next != "2" {
+		t.Errorf("the next reader got %s", next)
+	}
+}

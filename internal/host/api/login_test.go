@@ -1,0 +1,20 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+func TestAPassAgesByTheClockThatCountsSleep(t *testing.T) {
+	var open passes
+	for _, left := range []time.Duration{-time.Second, time.Minute, time.Minute} {
+		if _, err := open.add(pass{expires: nonblock.Uptime() + left}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(open.open) != 2 {
+		t.Errorf("%d passes are open, and two have time left", len(open.open))
+	}
+}
