@@ -43,3 +43,17 @@ func TestTheLastAcknowledgementOutlastsALostMajority(t *testing.T) {
 		t.Errorf("the next reader got %s", next)
 	}
 }
+
+func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	old := issue(t, laptop.dir, "watch")
+	laptop.kill()
+	pi.deploy(passOn(2) + `output "added" { from = in }`)
+	fresh := old
+	fresh.token = issue(t, pi.dir, "use").token
+	pi.kill()
+	laptop.run()
+	old.expect("GET /v1/watch/added", "", 503, "unavailable")
+	fresh.expect("GET /v1/status", "", 503, "ask another member")
+}

@@ -170,6 +170,7 @@ func TestThePageSendsOnceForADoubleClickAndMeasuresSlowRates(t *testing.T) {
 		window.tapped = true;
 	})()`)
 	b.await("window.tapped")
+	b.sees("#outcome", "only once")
 	b.send("numbers", "value", "3")
 	receiveSums(t, dir, 1, 3)
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -35,6 +36,7 @@ var (
 	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
 	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")
+	errUnheardOf = protocol.Errorf(body.Unavailable, "this member does not know that token, and reaches no majority that might; ask another member")
 	ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
 
@@ -50,6 +52,7 @@ func (c credential) roleIn(view *ledger.View) protocol.Role {
 // the only one that its credential is good for.
 func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	c := credential{here: s.host.Key()}
+	var issuer ident.Key
 	if header := r.Header.Get("Authorization"); header == "" {
 		c.key, _ = transport.KeyOf(r.TLS)
 	} else {
@@ -58,7 +61,7 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 		if err != nil || !strings.EqualFold(scheme, "Bearer") {
 			return Grant{}, errDenied
 		}
-		c.token = ident.Sum(bearer.Secret)
+		c.token, issuer = ident.Sum(bearer.Secret), bearer.Issuer
 	}
 
 	prefix := r.URL.Query().Get("body")
@@ -74,7 +77,7 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	if removals > 0 && removals == len(candidates) {
 		return Grant{}, errElsewhere
 	} else if len(views) == 0 && c.key != c.here {
-		return Grant{}, errDenied
+		return Grant{}, denial(r.Context(), candidates, issuer)
 	}
 	view, err := client.Pick(views, prefix)
 	if err != nil {
@@ -89,6 +92,28 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	}
 	return grant, nil
 }
+
+// denial answers an unknown credential. A token may have been issued while this member was cut off from its issuer's Body.
+func denial(ctx context.Context, bodies []*host.Body, issuer ident.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	asked := 0
+	for _, b := range bodies {
+		if view := b.View(); view.MemberByKey(issuer) == nil || view.MemberByKey(b.Host().Key()) == nil {
+			continue
+		}
+		if stranded(ctx, b) {
+			return errUnheardOf
+		}
+		if asked++; asked == maxAsked {
+			break
+		}
+	}
+	return errDenied
+}
+
+// maxAsked bounds the Bodies that a stranger's request may disturb.
+const maxAsked = 16
 
 // candidates spares a host with hundreds of Bodies from trying each.
 func (s *Server) candidates(prefix string) []*host.Body {

@@ -138,7 +138,7 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 	if name == shape.Errors {
 		return fromNow(ctx, b, follow)
 	}
-	program, err := deployed(ctx, b)
+	program, err := latest(ctx, b)
 	if err != nil {
 		return protocol.Reply{}, err
 	}
@@ -150,6 +150,14 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
 	}
 	return fromNow(ctx, b, follow)
+}
+
+// latest returns the leader's program, since a name that this member lacks may have been added without it.
+func latest(ctx context.Context, b *host.Body) (*body.Program, error) {
+	if _, err := ask(ctx, b, body.Question{Current: true}); err != nil {
+		return nil, err
+	}
+	return deployed(ctx, b)
 }
 
 // fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
@@ -169,7 +177,7 @@ func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Re
 }
 
 func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (protocol.Reply, error) {
-	program, err := deployed(ctx, b)
+	program, err := latest(ctx, b)
 	if err != nil {
 		return protocol.Reply{}, err
 	}

@@ -83,15 +83,18 @@ func (all *intakes) ofBody(b *host.Body) intake {
 		return all.of(ident.Body{})
 	}
 	in := all.of(b.ID())
-	in.lines.stranded = func(ctx context.Context) bool {
-		majority := false
-		if run := b.Current(); run != nil && run.Call(ctx, func(m *body.Member) { majority = m.Status().Majority }) != nil {
-			return false
-		}
-		return !majority
-	}
+	in.lines.stranded = func(ctx context.Context) bool { return stranded(ctx, b) }
 	in.frames.stranded = in.lines.stranded
 	return in
+}
+
+// stranded reports whether a Body is known to have no majority.
+func stranded(ctx context.Context, b *host.Body) bool {
+	majority := false
+	if run := b.Current(); run != nil && run.Call(ctx, func(m *body.Member) { majority = m.Status().Majority }) != nil {
+		return false
+	}
+	return !majority
 }
 
 // inTurn has a report wait for its turn, unless the host's own key asks. Its answer is written after the turn.

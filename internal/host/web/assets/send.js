@@ -94,14 +94,25 @@ const savedFor = 5000;
 
 const tidy = (report) => report.querySelectorAll(".good, .bad").forEach((line) => line.remove());
 
+// newest is the last tap on any input.
+let newest = null;
+// No system's double click takes longer than this many milliseconds.
+const longestDouble = 2000;
+
+// repeated says that another tap was counted with this one.
+function repeated(tap, at) {
+  if (!tap.repeated) tap.what.append(", only once");
+  [tap.repeated, tap.at] = [true, at];
+}
+
 // deliver sends a value that was asked for at a moment, and adds a line to report that says what became of it.
 export async function deliver(name, value, at, report) {
   const before = taps.get(name);
-  if (before?.value === value && (before.unanswered || at - before.at < bounce)) return void (before.at = at);
-  const tap = { value, at, unanswered: true };
+  if (before?.value === value && (before.unanswered || at - before.at < bounce)) return repeated(before, at);
+  const what = el("bdi.quiet", `${value.length > 60 ? `${value.slice(0, 60)}…` : value} to ${name} at ${when(Date.now())}`);
+  const tap = (newest = { value, at, what, unanswered: true });
   taps.set(name, tap);
 
-  const what = el("bdi.quiet", `${value.length > 60 ? `${value.slice(0, 60)}…` : value} to ${name} at ${when(Date.now())}`);
   const line = el("span", "Sending… ", what);
   tidy(report);
   report.append(line);
@@ -117,6 +128,7 @@ export async function deliver(name, value, at, report) {
 function refuse(event) {
   event.preventDefault();
   event.stopPropagation();
+  if (newest && event.timeStamp - newest.at < longestDouble) repeated(newest, newest.at);
 }
 for (const part of [byId("home"), byId("send")]) {
   part.addEventListener("click", (event) => event.detail >= 2 && event.target.closest("button") && refuse(event), true);
