@@ -168,6 +168,9 @@ func fromJSON(typ *value.Type, dst, text []byte) ([]byte, error) {
 	if len(text) > 3*maxTextBytes { // more than the largest text with every byte escaped
 		return dst, errTooLarge
 	}
+	if hasHalfPair(text) {
+		return dst, pipeline.ErrHalfPair
+	}
 	return typ.FromJSON(dst, text)
 }
 

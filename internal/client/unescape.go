@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/hex"
 	"unicode"
 	"unicode/utf16"
@@ -31,6 +32,26 @@ func unescape(text []byte, from int) ([]byte, int) {
 		rest = rest[width:]
 	}
 	return append(out, rest...), len(out)
+}
+
+// hasHalfPair reports whether JSON text escapes half of a surrogate pair, which decoding would replace.
+func hasHalfPair(text []byte) bool {
+	const unit = longestEscape / 2
+	for {
+		at := bytes.IndexByte(text, '\\')
+		if at < 0 || len(text)-at < unit {
+			return false
+		}
+		text = text[at:]
+		switch r := escaped(text); {
+		case !utf16.IsSurrogate(r):
+			text = text[2:]
+		case len(text) < longestEscape || utf16.DecodeRune(r, escaped(text[unit:])) == unicode.ReplacementChar:
+			return true
+		default:
+			text = text[longestEscape:]
+		}
+	}
 }
 
 // escaped returns the code unit of the \u escape that text starts with, or 0.

@@ -14,6 +14,9 @@ import (
 // Where the log has forgotten which those were, there is room for maxInferred, and a longer stretch is unknown.
 const maxFlaws, maxInferred = 4096, 1 << 16
 
+// ErrHalfPair is the flaw of a value that earlier releases saved, with U+FFFD in its place.
+var ErrHalfPair = errors.New("the text has half of a surrogate pair, which is no character")
+
 // replay answers for the values that earlier runs of a named sender have sent, and checks that this
 // run gives the same ones.
 //
@@ -144,7 +147,7 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 	switch {
 	case p.digest == nil:
 		p.ReleaseUnchecked()
-	case differs && (p.inferred || p.signs > 1 || retyped && flaw != nil):
+	case differs && (p.inferred || p.signs > 1 || retyped && flaw != nil || saved && errors.Is(flaw, ErrHalfPair)):
 		// The same lines would differ so if a good one had been lost or an upgrade came between two negative zeros,
 		// and the same Go values if their struct has grown with the input.
 		p.stopComparing()

@@ -65,9 +65,6 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	if err := r.Decode(&application); err != nil {
 		return nil, err
 	}
-	if application.Protocol != transport.Protocol {
-		return nil, protocol.ErrOtherVersion
-	}
 	secret := ident.Sum(application.Secret)
 	// A joiner whose first answer went astray is a member already, and may ask again.
 	invited := func(v *ledger.View) bool {
@@ -76,6 +73,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	bodies := s.candidates(r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
 		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
+	}
+	if application.Protocol != transport.Protocol {
+		return nil, protocol.ErrOtherVersion
 	}
 	b := bodies[0]
 	joined := func(v *ledger.View) bool { return v.MemberByKey(key) != nil }

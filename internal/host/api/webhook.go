@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -119,7 +120,7 @@ func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
 		return o, withDoubt(context.Cause(ctx), false)
 	case o.N == 0:
 		return o, withDoubt(err, false)
-	case misfits(r, line, o.Reason):
+	case misfits(r, line, o.Reason) || strings.Contains(o.Reason, pipeline.ErrHalfPair.Error()):
 		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
 	default: // senders try again only after a 5xx
 		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
