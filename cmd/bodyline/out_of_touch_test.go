@@ -48,12 +48,12 @@ func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
 	t.Parallel()
 	pi, laptop := withLaptop(t)
 	old := issue(t, laptop.dir, "watch")
-	laptop.kill()
+	laptop.host.stop()
 	pi.deploy(passOn(2) + `output "added" { from = in }`)
 	fresh := old
 	fresh.token = issue(t, pi.dir, "use").token
 	pi.kill()
 	laptop.run()
-	old.expect("GET /v1/watch/added", "", 503, "unavailable")
+	old.expect("GET /v1/watch/added", "", 503, "no majority of holders")
 	fresh.expect("GET /v1/status", "", 503, "ask another member")
 }
