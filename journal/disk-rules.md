@@ -81,7 +81,7 @@ In each of these, all that the running hosts can see is byte for byte what they 
 |---|---|
 | Two of three holders go back to old images, from before values that only they had | Those values were never sent, and both lost power. Spreading marks sooner would not help, since the third may be cut off throughout. |
 | The owner vouches for an old image, or trusts reboots, or has one holder | An honest reboot, which is what the owner has said. Never accepting that would leave a Body whose holder is gone no way on but `recover`, which loses the same values. |
-| An image is from when the Body had one holder, and starts out of reach of the others | That Body never grew, and its holder has rebooted. |
+| An image is from when the Body had one holder and [no standby](bugs/early-image-stops-body.md), and starts out of reach of the others | That Body never grew, and its holder has rebooted. |
 | A virtual machine is restored with its memory | It was paused. |
 | A Body is released beside the living one that it was recovered from | The old one's hosts are gone. `release` could dial them, but silence would prove nothing, and the hold already asks for the owner's word. |
 

@@ -72,6 +72,25 @@ func TestAWaitForAHolderWhoseStoreIsBrokenNamesItsEnd(t *testing.T) {
 	receiveSums(t, a.dir, 1, 3)
 }
 
+func TestALoneHolderThatRebootsWaitsForItsStandby(t *testing.T) {
+	t.Parallel()
+	a := labDevice(t, "a", 0).onBoard("").found("storage")
+	b := labDevice(t, "b", 0).onBoard("").join(a, "storage")
+	a.await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
+	b.kill()
+	for _, end := range []func(){func() { a.do("vouch") }, func() { b.reboot() }} {
+		a.kill()
+		s := a.reboot().await("a wait", func(s bodyline.Status) bool {
+			return !s.Majority && strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for b")
+		})
+		if !strings.Contains(s.Advice, "bodyline vouch") {
+			t.Errorf("the advice is: %s", s.Advice)
+		}
+		end()
+		a.await("a majority", hasMajority)
+	}
+}
+
 func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
 	const bothWait = "a and b rebooted, so the Body waits for c"
 	a, b, c := holdersWithSums(t)

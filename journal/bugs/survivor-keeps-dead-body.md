@@ -9,6 +9,7 @@
 **What was done.** The runbook says so.
 
 **What failed.** Letting `join` replace an ancestor, as `recover` does, was not built. A host of a living Body that joined a drill's would lose its replica.
+Nor was keeping the ancestor but leaving it out of `health` and of the default `--body`: any Body can name any ancestor, so commands would go to the wrong one, and a living Body's lost majority would be hidden.
 
 **Cost.** Secrets and folders must be set again on those hosts.
 

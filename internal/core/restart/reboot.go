@@ -51,6 +51,9 @@ func (c *Check) guard(view *ledger.View) bool {
 	}) {
 		return false
 	}
+	if !r.Started() && len(silentStandbys(view, r.ReplicaID(), c.answers.has)) > 0 {
+		return false
+	}
 	voteGuard, known := c.answers.voteGuard(view, r.ReplicaID())
 	if known && (!r.Started() || voteGuard.Before(r.VoteGuard())) {
 		r.SetVoteGuard(voteGuard)
@@ -83,10 +86,14 @@ func (c *Check) Awaits() string {
 	if r.Started() && !longest.Before(r.VoteGuard()) {
 		return ""
 	}
-	return strings.Join(awaited(view, r.ReplicaID(), func(id ledger.MemberID) bool {
+	answering := func(id ledger.MemberID) bool {
 		p := c.peers.ByKey(view.Member(id).Key)
 		return c.answers.upTo(longest)(id) || p != nil && p.Present() && p.Greeting.Kept
-	}), " or ")
+	}
+	if standbys := silentStandbys(view, r.ReplicaID(), answering); len(standbys) > 0 {
+		return strings.Join(standbys, " and ")
+	}
+	return strings.Join(awaited(view, r.ReplicaID(), answering), " or ")
 }
 
 // Waiting says which rebooted members are waiting for whom, or nothing.

@@ -38,6 +38,22 @@ func awaited(view *ledger.View, own uint64, answered func(ledger.MemberID) bool)
 	return slices.Compact(names)
 }
 
+// silentStandbys returns the standbys of a lone holder that have not answered it. Had the Body grown since
+// this disk's time, they would be its first new holders. Their logs set no vote guard, since they saved nothing.
+func silentStandbys(view *ledger.View, own uint64, answered func(ledger.MemberID) bool) (names []string) {
+	holders := view.Holders
+	if view.Settings.TrustReboots || view.Settings.LaxRollCall || len(holders.Outgoing) > 0 || !slices.Equal(holders.Voters, []uint64{own}) {
+		return nil
+	}
+	for _, replicaID := range holders.Learners {
+		if member := view.MemberByReplica(replicaID); member != nil && !answered(member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (a answers) has(id ledger.MemberID) bool {
 	_, answered := a[id]
 	return answered

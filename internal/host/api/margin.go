@@ -68,6 +68,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, makeRoom(t.small)
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
+	case s.Vouchable && s.Disk == "" && len(roster.Holders) == 1 && len(s.View.Holders.Learners) > 0:
+		return 0, "get the standby running, or run `bodyline vouch` if no disk was restored or cloned"
 	case s.Vouchable && s.Disk == "" && len(t.unfit) > 0 && !s.View.Mended():
 		return 0, fmt.Sprintf("see `bodyline status` on %s, or run `bodyline vouch` here to go on without the data there", english.WordSeries(t.unfit, "and"))
 	case s.Vouchable && s.Disk == "" && len(t.broken) > 0:

@@ -9,12 +9,25 @@ import (
 )
 
 func TestAnImageFromWhenTheBodyHadOneHolderForksNothing(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "fork:") {
-		return
+	t.Parallel()
+	restoreEarlyImage(t, 2)
+}
+
+func TestAnImageFromWhenTheBodyHadOneMemberForksNothing(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "fork:") {
+		restoreEarlyImage(t, 1)
 	}
-	early := story{"early-image", 2, 2, func(w *world) {
+}
+
+// restoreEarlyImage takes it while the Body has so many hosts, and starts it out of reach once there are three.
+func restoreEarlyImage(t *testing.T, hosts int) {
+	early := story{"early-image", hosts, hosts, func(w *world) {
 		founder := w.leader()
 		w.takeBackups()
+		if hosts == 1 {
+			w.join([]string{ledger.Storage}, func() {})
+			w.wait(2 * time.Second)
+		}
 		w.join([]string{ledger.Storage}, func() {})
 		w.await("three holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 3 })
 		mend := w.split(founder)
