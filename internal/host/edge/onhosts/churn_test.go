@@ -100,6 +100,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	text, _ := io.ReadAll(r.Body)
 	time.Sleep(time.Duration(len(d.taken())%7) * 5 * time.Millisecond)
 	if d.shutting.Load() { // while a request is here, no other can be on its way
+		// A child that has just been forked holds the socket open, and its queue would take a request and then reset it.
+		if raw, err := d.listener.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+		}
 		_ = d.listener.Close()
 		d.shutting.Store(false)
 	}
