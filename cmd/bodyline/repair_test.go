@@ -29,6 +29,24 @@ func TestVouchingForAMovedFolder(t *testing.T) {
 	receiveSums(t, moved, 1, 3)
 }
 
+func TestAVouchForAMovedFolderIsOnDiskWhenItReturns(t *testing.T) {
+	t.Parallel()
+	d := labDevice(t, "one", 0).found("storage")
+	d.await("a settled Body", settled)
+	d.host.stop()
+	must(t, os.Rename(d.dir, d.dir+".old"))
+	must(t, os.CopyFS(d.dir, os.DirFS(d.dir+".old")))
+	d.impose("sync_delay", "300ms")
+	d.impose("disk_volatile", true)
+	d.run().await("doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
+	d.do("vouch")
+	d.kill()
+	d.impose("sync_delay", "0s")
+	if s := d.run().await("a verdict", func(s bodyline.Status) bool { return s.Vouchable || s.Majority }); s.Vouchable {
+		t.Errorf("it still says %q", s.Disk)
+	}
+}
+
 func TestSettlingAValueInDoubt(t *testing.T) {
 	t.Parallel()
 	calls := make(chan string, 8)

@@ -76,7 +76,7 @@ func (a *app) vouch() *cobra.Command {
 			if err := c.Vouch(ctx); err != nil {
 				return err
 			}
-			return a.say(map[string]bool{"vouched": true}, "The data is back in use.")
+			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.")
 		}),
 	}
 }

@@ -86,7 +86,7 @@ func (l *MemberRun) declare() {
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, Starved: found.starved, Synced: found.synced, Withholds: !l.body.Allowance().Offers(ledger.Storage),
+		Memory: portion.memory, Starved: found.starved, Synced: found.synced || hardware.CalendarSynced(), Withholds: !l.body.Allowance().Offers(ledger.Storage),
 	}
 	switch {
 	case l.mount == nil:

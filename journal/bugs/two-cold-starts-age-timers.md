@@ -23,6 +23,6 @@ which is the default on the boards that restore their time. Where no host has ev
 `TestALongRunOnStaleCalendarsAgesNothing` shows that as open.
 
 **Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.
-A confirmation that comes without a step costs one plan.
+A confirmation that comes without a step costs one plan. On three real hosts that ran for 620 s between two outages, `be7120f` dropped all three values and the fix none.
 
 **Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.

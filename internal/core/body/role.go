@@ -101,17 +101,16 @@ func (m *Member) fork() {
 }
 
 // Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
-// in reach has started from an old image. Those replicas then count again.
-func (m *Member) Vouch() error {
+// in reach has started from an old image. Those replicas then count again. The word on a move is on disk before done.
+func (m *Member) Vouch(done func(error)) {
 	moved := m.local.Replica != nil && m.local.Replica.Standing() == replica.Copied
-	awaited := m.local.Active() && (m.check.Vouch() || !moved && m.accord.Vouch())
-	if !moved || !m.local.Active() {
-		if awaited {
-			return nil
-		}
-		return errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for")
+	switch awaited := m.local.Active() && (m.check.Vouch() || !moved && m.accord.Vouch()); {
+	case moved && m.local.Active():
+		m.local.Halting = true
+		m.local.Replica.Vouch(func() { done(nil); m.restart(nil) })
+	case awaited:
+		done(nil)
+	default:
+		done(errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for"))
 	}
-	m.local.Halting = true
-	m.local.Replica.Vouch(func() { m.restart(nil) })
-	return nil
 }

@@ -131,7 +131,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	steady := c.Steady(c.member.Now)
 	if r.Fresh {
 		r.Gap, r.Soon = c.gap, kept.Began != 0 && c.began-kept.Began < int64(timing.LoneJumpDelay) || kept.Offline()
-		r.Mixed = kept.Offline() && c.confirms(steady+kept.Skew)
+		r.Mixed = kept.Offline() && (c.confirms(steady+kept.Skew) || c.anyJumped())
 	}
 	if r.Fresh && speculative.View.Plan.Epoch > 0 {
 		r.Began = c.began
@@ -157,6 +157,11 @@ func (c *Clock) confirms(reading int64) bool {
 	}
 	return c.synced && near(c.wallOffset) ||
 		slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool { return p.Present() && p.Greeting.Synced && near(p.WallOffset) })
+}
+
+// anyJumped reports whether a calendar in reach has been set since its member started. Word of a time service comes later.
+func (c *Clock) anyJumped() bool {
+	return c.jumps > 0 || slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool { return p.Present() && p.Greeting.WallJumps > 0 })
 }
 
 // agreed returns the middle readings of the sorted clocks, if most of them, and at least two, are close together.

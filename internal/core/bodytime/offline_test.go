@@ -13,6 +13,8 @@ type boards struct {
 	*Clock
 	log      *ledger.Speculative
 	calendar time.Duration
+	// jumped is how often the follower's has, between a boot and the election.
+	jumped int
 }
 
 // boot starts both with calendars that have moved by so much since the power went.
@@ -20,6 +22,7 @@ func (b *boards) boot(moved time.Duration, synced bool) {
 	term := b.log.View.Clock.Term + 1
 	b.Clock = newClock()
 	b.peers.All = append(b.peers.All, &peers.Peer{Greeted: true})
+	b.peers.All[0].Greeting.WallJumps = b.jumped
 	b.set(b.calendar+moved-b.member.Now-b.wallOffset, synced)
 	b.Lead(b.log, term)
 	b.plan(term)
@@ -51,13 +54,14 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		first, second  func(*boards)
 		older, younger time.Duration
 	}{
-		"set after the second start":  {restored, func(b *boards) { restored(b); b.sync(long) }, long, 0},
-		"set before the second start": {restored, func(b *boards) { b.boot(long, true) }, long, 0},
-		"set after a third":           {restored, func(b *boards) { restored(b); b.run(0); restored(b); b.sync(long) }, long, 0},
-		"confirmed without a step":    {func(b *boards) { restored(b); b.sync(0) }, func(b *boards) { restored(b); b.sync(long) }, long, long},
-		"confirmed at the start":      {func(b *boards) { b.boot(0, true) }, func(b *boards) { b.boot(long, true) }, long, long},
-		"calendars that ran on":       {func(b *boards) { b.boot(long, false) }, func(b *boards) { b.boot(long, true) }, 2 * long, long},
-		"calendars that run on":       {restored, func(b *boards) { b.boot(long, false); b.sync(0) }, long, long},
+		"set after the second start":   {restored, func(b *boards) { restored(b); b.sync(long) }, long, 0},
+		"set before the second start":  {restored, func(b *boards) { b.boot(long, true) }, long, 0},
+		"set just before the election": {restored, func(b *boards) { b.jumped = 1; b.boot(long, false); b.sync(0) }, long, 0},
+		"set after a third":            {restored, func(b *boards) { restored(b); b.run(0); restored(b); b.sync(long) }, long, 0},
+		"confirmed without a step":     {func(b *boards) { restored(b); b.sync(0) }, func(b *boards) { restored(b); b.sync(long) }, long, long},
+		"confirmed at the start":       {func(b *boards) { b.boot(0, true) }, func(b *boards) { b.boot(long, true) }, long, long},
+		"calendars that ran on":        {func(b *boards) { b.boot(long, false) }, func(b *boards) { b.boot(long, true) }, 2 * long, long},
+		"calendars that run on":        {restored, func(b *boards) { b.boot(long, false); b.sync(0) }, long, long},
 	} {
 		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
 		b.boot(time.Duration(earliestWall)+long, true)

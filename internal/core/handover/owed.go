@@ -57,6 +57,36 @@ func (p Plan) For(components []int) Plan {
 	return needed
 }
 
+// Migrate gives debts to a Plan from the first builds of format 3. Its earlier pictures went by the present
+// program, which the caller gives. A component that had been rewired in one gives no value.
+func (p Plan) Migrate(program func() []byte) {
+	for c, part := range p {
+		switch {
+		case part.Owed == 0:
+		case c >= shape.MaxComponents:
+			part.Debts = []Debt{{}} // in an earlier picture, it only matters that there are some
+		case p[at(part.Owed, c)] != nil:
+			part.Debts = []Debt{{Picture: part.Owed, Component: c, Inputs: p[at(part.Owed, c)].primed()}}
+			p[programAt(part.Owed)] = programPart(program())
+		}
+	}
+	maps.DeleteFunc(p, func(_ int, part *Part) bool { return part.Former != nil && len(part.Primes) == 0 })
+	for _, part := range p {
+		part.Owed, part.Former = 0, nil
+	}
+}
+
+func programPart(stored []byte) *Part { return &Part{Keys: []string{""}, States: [][]byte{stored}} }
+
+// primed maps each input that has a prime to itself.
+func (p *Part) primed() map[int]int {
+	inputs := map[int]int{}
+	for _, prime := range p.Primes {
+		inputs[prime.Input] = prime.Input
+	}
+	return inputs
+}
+
 // Built is a program that is ready to be run.
 type Built struct {
 	Components []shape.Component
@@ -94,11 +124,7 @@ func (change Change) debts(last Plan, old, c int, continues func(c, oldInput int
 	if !due.New && !KeepsState(before, after, change.Edit) {
 		return nil // it starts afresh, and its readers work out what it emits
 	}
-	latest := Debt{Component: old, Inputs: map[int]int{}}
-	for _, prime := range due.Primes {
-		latest.Inputs[prime.Input] = prime.Input
-	}
-	taken := map[int]bool{}
+	latest, taken := Debt{Component: old, Inputs: due.primed()}, map[int]bool{}
 	for _, debt := range append(slices.Clone(due.Debts), latest) {
 		inputs := map[int]int{}
 		for first, was := range debt.Inputs {
@@ -131,7 +157,7 @@ func (change Change) carryPictures(plan, last Plan, programs map[int][]byte, deb
 			continue
 		}
 		number := len(numbers) + 1
-		parts[programAt(number)] = &Part{Keys: []string{""}, States: [][]byte{programs[picture]}}
+		parts[programAt(number)] = programPart(programs[picture])
 		for key, part := range last {
 			if c := key - at(picture, 0); c >= 0 && c < shape.MaxComponents {
 				parts[at(number, c)] = part.inherited(picture == 0, c, heirs)

@@ -21,6 +21,9 @@ type Part struct {
 	Version uint64  `json:"version,omitempty"`
 	// Debts are primes in earlier pictures, which come first.
 	Debts []Debt `json:"debts,omitempty"`
+	// Owed and Former are only read, by Migrate.
+	Owed   int       `json:"owed,omitempty"`
+	Former *struct{} `json:"former,omitempty"`
 	// Heir is set, in an earlier picture, to the component's present position if it still has the same shape.
 	Heir *int `json:"heir,omitempty"`
 	// New is set if the component starts without state.

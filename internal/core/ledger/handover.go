@@ -18,6 +18,7 @@ import (
 func (l *Ledger) Handover() (plan handover.Plan) {
 	if l.HandedOver {
 		l.getJSON(folder{kind: handoverKeys}, nil, &plan)
+		plan.Migrate(l.bareSource)
 	}
 	return plan
 }

@@ -49,14 +49,19 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 	})
 	select {
 	case o := <-outcomes:
+		outcomes <- o
+	case <-memberRun.Done():
+	case <-ctx.Done():
+	}
+	select { // An answer may have come together with the end.
+	case o := <-outcomes:
 		if o.err != nil {
 			return o.result, o.err
 		}
 		return o.result, nil
-	case <-memberRun.Done():
-	case <-ctx.Done():
+	default:
+		return none, &protocol.Error{Code: body.Unavailable, Reason: "the host stopped before the Body answered", Unsure: true}
 	}
-	return none, &protocol.Error{Code: body.Unavailable, Reason: "the host stopped before the Body answered", Unsure: true}
 }
 
 func submit(ctx context.Context, b *host.Body, command ledger.Command) (ledger.Result, error) {

@@ -177,10 +177,12 @@ func vouch(r *Request) (any, error) {
 		}
 	}
 	return onLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
-		if err := m.Vouch(); err != nil {
-			finish(done, asFailure(err))
-		} else {
-			finish(done, nil)
-		}
+		m.Vouch(func(err error) {
+			if err != nil {
+				finish(done, asFailure(err))
+			} else {
+				finish(done, nil)
+			}
+		})
 	})
 }

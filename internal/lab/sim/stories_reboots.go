@@ -105,7 +105,7 @@ func (w *world) endWait(missed *machine, present []*machine) {
 	w.review()
 }
 
-func (w *world) vouch(m *machine) { m.process.do(func() { w.must(m.process.member.Vouch()) }) }
+func (w *world) vouch(m *machine) { m.process.do(func() { m.process.member.Vouch(w.must) }) }
 
 // floorWait reboots a holder with a shorter log, and loses the holder with the longer one just then.
 func (w *world) floorWait() {

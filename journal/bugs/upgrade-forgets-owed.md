@@ -1,0 +1,13 @@
+# The upgrade from `be7120f` dropped owed present values
+
+**Found by** an independent tester (a model), on the fixes.
+
+**How it showed.** A total that was owed a value through two deploys began without it, if the plan had been in a checkpoint.
+
+**Cause.** [The last fix to such debts](second-deploy-resets-fold.md) changed how a plan is stored, and ignored the earlier fields.
+
+**Fix.** `Plan.Migrate` turns them into debts as the plan is read. That build kept no earlier program, so a value that would pass a component which it had rewired is still not given.
+
+**Cost.** None.
+
+**Test.** `TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes`.
