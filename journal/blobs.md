@@ -103,5 +103,5 @@ letting old holders go without their blobs by 2.
 - A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
 - A value that differs throughout each time that it is made starts again with each plan.
 - A client's own connection carries a value whole, and begins again if it breaks.
-- Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys.
+- Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.

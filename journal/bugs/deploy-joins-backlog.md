@@ -8,7 +8,11 @@
 
 **Fix.** Where the present program needs more, such a value is numbered by its place in the stream as it is read.
 
-**What is left.** Values that had passed the fork before the deploy have no common numbering. That would take whole origins on every stream, and so in every chain. It was not built.
+**What is left.** Values that had passed the fork before the deploy have no common numbering.
 `TestValuesPastAForkKeepTheirOrderWhenADeployMakesTheirPathsMeet` shows it, and is marked as expected to fail.
+
+**What failed.** Whole origins for every component before or after a fork, whether or not its paths meet. That was built, and the test passed. It was taken out again, since the worst
+recovery of `far-large-values` (seed 30) went from 71 to 171 s, past its bound of two minutes; why was not found. It also took those components out of chains: in one run each of `BenchmarkInput`,
+an input of `fan-out` went from 7.8 to 32 µs, and one of `mixed` from 9.1 to 21. And a call that emits very many values had to be exempt, or its origins would pass the call's limit.
 
 **Test.** `TestValuesThatWaitedKeepTheirOrderWhenADeployMakesTheirPathsMeet`, which failed before.

@@ -12,4 +12,10 @@
 **What was tried.** What could [grow without paying](wide-record-kills-hosts.md) now pays, and [a module cannot hide its
 size](wasm-escapes-allow-memory.md). A limit that follows each host's share would make answers depend on placement, and was not built.
 
+The results of [many calls together](many-large-results-kill-host.md) are now bounded, and so is [what a module emits](wasm-outruns-its-limits.md).
+
+**Why one call stays unbounded.** A value within the stated limits has a million items, which take 24 MB before any expression runs, and a share may be smaller. Its host can then do one of three things.
+It can fail the value, which another host would have passed. It can leave the value waiting, which stops the path for good if no host has more. Or it can exceed the share for the length of the call.
+The first is a wrong answer and the second a hang, so it does the third.
+
 **Test.** `TestACallStaysWithinTheBodysMemory`, marked as expected to fail.

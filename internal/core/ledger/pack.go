@@ -16,7 +16,7 @@ import (
 // Pack names the send's large values.
 func (s *Send) Pack(p *blob.Packer) { s.Values = p.Values(s.Values, false) }
 
-// Pack names the step's large values, stretches of small ones, state and failures.
+// Pack names the step's large values, stretches of small ones, state and failures, and folds its keys if they are many. It is then only for Append.
 func (s *Step) Pack(p *blob.Packer) {
 	for i := range s.Emissions {
 		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, true)
@@ -28,6 +28,11 @@ func (s *Step) Pack(p *blob.Packer) {
 				value = p.Value(value).Append(nil)
 			}
 			s.Parts[i].StateWrites = AppendWrite(s.Parts[i].StateWrites, key, value)
+		}
+		if writes := s.Parts[i].StateWrites; p.Large(len(writes)) {
+			if folded := foldKeys(writes); len(folded) < len(writes) {
+				s.Parts[i].StateWrites, s.Parts[i].folded = nil, folded
+			}
 		}
 	}
 	s.Failures = packFailures(p, s.Failures)

@@ -44,6 +44,10 @@ type Part struct {
 	Last Turn
 	// Owed is set if it has yet to be given its present values, and so keeps its Version.
 	Owed bool
+	// folded, unless nil, is what Pack made of StateWrites, which are then empty.
+	folded []byte
+	// unfolded is set if StateWrites were read from that.
+	unfolded bool
 	// named is set by the judge if some of the state may be a blob.Ref.
 	named bool
 }
@@ -222,6 +226,9 @@ func (b *Metadata) settleStep(s *Step) *Rejection {
 		account.Timers += part.Timers
 		if account.Begun = true; part.hasTimes() {
 			account.Clock, account.Due, account.Last, account.ClockEpoch = part.Clock, part.Due, part.Last, s.Epoch
+		}
+		if part.unfolded {
+			b.implied += len(part.StateWrites)
 		}
 		b.shelf.write(folder{stateKeys, account.ID}, part.StateWrites, part.named)
 		b.shelf.write(folder{timerKeys, account.ID}, part.TimerWrites, false)

@@ -94,7 +94,7 @@ func (s *Step) Append(dst []byte) []byte {
 }
 
 // Origins and clocks come last, since format 2 had none. Each follows the position of its emission or part, and which that is.
-// Positions past the parts count them again, and mark those that are Owed.
+// Positions past the emissions are those of parts with folded keys, and positions past the parts those that are Owed.
 func (s *Step) appendTimes(dst []byte) []byte {
 	for i := range s.Emissions {
 		if origins := s.Emissions[i].Origins; len(origins) > 0 {
@@ -105,6 +105,9 @@ func (s *Step) appendTimes(dst []byte) []byte {
 		if p := &s.Parts[i]; p.hasTimes() {
 			dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), p.Clock), p.Due)
 			dst = p.Last.Append(dst)
+		}
+		if folded := s.Parts[i].folded; folded != nil {
+			dst = wire.AppendBytes(wire.AppendUints(dst, uint64(2*(len(s.Emissions)+i))), folded)
 		}
 		if s.Parts[i].Owed {
 			dst = wire.AppendUints(dst, uint64(2*(len(s.Parts)+i)+1))
@@ -118,6 +121,9 @@ func (s *Step) readTimes(r *wire.Reader) {
 		switch at := r.Small(); {
 		case at%2 == 0 && at/2 < len(s.Emissions):
 			s.Emissions[at/2].Origins = r.Bytes()
+		case at%2 == 0 && at/2 < len(s.Emissions)+len(s.Parts):
+			p := &s.Parts[at/2-len(s.Emissions)]
+			p.StateWrites, p.unfolded = unfoldKeys(r.Bytes()), true
 		case at%2 == 1 && at/2 < len(s.Parts):
 			s.Parts[at/2].Clock, s.Parts[at/2].Due, s.Parts[at/2].Last = r.Int(), r.Int(), ReadTurn(r)
 		case at%2 == 1 && at/2 < 2*len(s.Parts):

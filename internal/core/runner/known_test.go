@@ -40,16 +40,14 @@ func (w *world) packed(from int) (largest int, names []blob.ID) {
 	return largest, names
 }
 
-func TestManySmallKeysTravelAsABlob(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "travels whole") {
-		return
-	}
+func TestClosingAFullWindowMakesASmallRecord(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, fmt.Sprintf(countingWindow, "int", `count = 30000; key = "`+strings.Repeat("k", 100)+`"`))
 	w.sendAt(0, upTo(29_999)...)
 	w.rest()
 	from := len(w.log)
 	w.sendValues(component.Int(0))
-	if largest, _ := w.packed(from); largest > stepBytes {
+	if largest, _ := w.packed(from); largest > blob.LargeBytes {
 		t.Errorf("a step of %d KiB travels whole", largest>>10)
 	}
 }
@@ -87,4 +85,40 @@ func TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp(t *testing.T) {
 	o.sleep("")
 	o.tell("door", "2")
 	o.shows("alarm", "2")
+}
+
+func TestManyUnlikeKeysTravelAsABlob(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "travels whole") {
+		return
+	}
+	scatter := component.Kind{Name: "scatter", Build: func(b component.Builder) component.Processor {
+		b.State(b.From())
+		return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+			for n := range 50_000 {
+				ctx.Store(blob.Identify(fmt.Append(nil, n)).Hash.String(), v)
+			}
+			return nil
+		})
+	}}
+	o := newOwner(t, `input "in" { type = int }; scatter "it" { from = in }`, scatter)
+	o.tell("in", "1")
+	if largest, _ := o.packed(0); largest > blob.LargeBytes {
+		t.Errorf("a step of %d KiB travels whole", largest>>10)
+	}
+}
+
+func TestAWaitThatALateTimerStartsKeepsItsPlace(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 2 1, not 1 2") {
+		return
+	}
+	o := newOwner(t, `input "in" { type = int }; delay "a" {; from = in; for = "10s";}; delay "b" {; from = a; for = "10s";};
+		map "twice" {; from = in; to = 2 * value;}; delay "c" {; from = twice; for = "21s";}; output "out" { from = [b, c] }`)
+	o.tell("in", "1")
+	o.now += int64(15 * time.Second)
+	o.runUntil(o.now)
+	for range 12 {
+		o.now += int64(time.Second)
+		o.runUntil(o.now)
+	}
+	o.shows("out", "1 2")
 }
