@@ -65,6 +65,9 @@ func TestLargeStateIsDecodedOffTheLoop(t *testing.T) {
 }
 
 func TestOneValueThatManyComponentsMakeMuchOfTakesBoundedMemory(t *testing.T) {
+	if testkit.Raced {
+		t.Skip("it has one goroutine, and would take long")
+	}
 	const count = 24 // each makes 12 MB
 	for _, kind := range []string{"map \"m%d\" {\n from = in\n to = range(499999 + value)\n}\n",
 		"fold \"m%d\" {\n from = in\n start = range(499999 + value)\n next = state\n emit = 0\n}\n"} {

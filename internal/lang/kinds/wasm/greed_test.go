@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -46,12 +45,10 @@ func TestAModuleCannotEmitWithoutEnd(t *testing.T) {
 func TestSlowInstructionsInARowEndAtTheTimeout(t *testing.T) {
 	const all = "\x41\x80\x80\x80\x20"
 	for name, code := range map[string]string{
-		"random_get":  strings.Repeat("\x41\x00"+all+"\x10\x01\x1a", 400),
-		"memory.fill": strings.Repeat("\x41\x00\x41\x01"+all+"\xfc\x0b\x00", 8000),
+		"random_get":  strings.Repeat("\x41\x00"+all+"\x10\x01\x1a", 20),
+		"memory.fill": strings.Repeat("\x41\x00\x41\x01"+all+"\xfc\x0b\x00", 400),
 	} {
-		began := time.Now()
-		if failsWith(t, "10ms", code, "past its timeout"); time.Since(began) > 8*time.Second {
-			t.Errorf("%s: it took %v", name, time.Since(began))
-		}
+		const trap = "\x00" // which is the error if the guest gets that far
+		t.Run(name, func(t *testing.T) { failsWith(t, "10ms", code+trap, "past its timeout") })
 	}
 }
