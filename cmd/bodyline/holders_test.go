@@ -154,4 +154,5 @@ func TestAMemberWithoutRoomForTheBodyIsNotAskedToHold(t *testing.T) {
 	server.send("in", `"more"`)
 	newDevice(t, "laptop").join(server, "display").heldBy("server", "pc", "laptop")
 	server.send("in", `"more"`)
+	expect(t, 1, "no member has room", "", "remove", "laptop", "--dir", server.dir)
 }

@@ -131,11 +131,17 @@ func TestTheDemoSurvivesWhatItSuggests(t *testing.T) {
 
 func TestUpGoesOnWithoutItsFirstHost(t *testing.T) {
 	t.Parallel()
-	root := t.TempDir()
-	k := up(t, root, sums, "--hosts", "4")
-	succeed(t, "remove", "host1", "--dir", k.dir("host2"))
-	await(t, k.dir("host1"), "the news of its removal", func(s bodyline.Status) bool { return s.Host == "" })
-	k.stop()
-	k = up(t, root, sums, "--hosts", "5")
-	sendNumbers(t, k.dir("host5"), 1, 3)
+	for _, hears := range []bool{true, false} {
+		root := t.TempDir()
+		k := up(t, root, sums, "--hosts", "4")
+		if !hears {
+			k.signal(syscall.SIGKILL, "host1")
+		}
+		if succeed(t, "remove", "host1", "--dir", k.dir("host2")); hears {
+			await(t, k.dir("host1"), "the news of its removal", func(s bodyline.Status) bool { return s.Host == "" })
+		}
+		k.stop()
+		k = up(t, root, sums, "--hosts", "5")
+		sendNumbers(t, k.dir("host5"), 1, 3)
+	}
 }

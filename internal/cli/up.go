@@ -146,7 +146,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 func (k *cluster) enrol(ctx context.Context) error {
 	var member *child
 	var strangers []*child
-	removed := false
+	var height uint64
 	for _, c := range k.Hosts {
 		identity, err := client.Inspect(c.Dir)
 		if err != nil {
@@ -154,12 +154,17 @@ func (k *cluster) enrol(ctx context.Context) error {
 		}
 		if len(identity.Views) == 0 {
 			strangers = append(strangers, c)
-		} else if member == nil || removed {
-			view, err := client.Pick(identity.Views, k.Body)
-			if err != nil {
-				return err
+			continue
+		}
+		view, err := client.Pick(identity.Views, k.Body)
+		if err != nil && member == nil {
+			return err
+		}
+		// A host that was removed while it was stopped does not know so.
+		if err == nil && (member == nil || view.Height > height && view.MemberByKey(identity.Key) != nil) {
+			if member, k.Body = c, view.Body.String(); view.MemberByKey(identity.Key) != nil {
+				height = view.Height
 			}
-			member, k.Body, removed = c, view.Body.String(), view.MemberByKey(identity.Key) == nil
 		}
 	}
 	for _, c := range strangers {

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
@@ -21,11 +22,12 @@ type surroundings struct {
 	// noRoom says why the store can take no new work, or is empty. Otherwise diskRoom is what each Body may store.
 	noRoom             string
 	diskRoom, diskFree int64
-	starved, synced    bool
+	starved            bool
+	calendar           msg.Calendar
 }
 
 func (h *Host) survey() *surroundings {
-	found := &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), synced: hardware.CalendarSynced()}
+	found := &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), calendar: hardware.Calendar()}
 	found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
 	return found
 }
@@ -37,7 +39,7 @@ func (h *Host) watchSurroundings() {
 	var hunger hunger
 	for {
 		old := h.surroundings.Load()
-		found := &surroundings{addrs: old.addrs, starved: old.starved, synced: old.synced}
+		found := &surroundings{addrs: old.addrs, starved: old.starved, calendar: old.calendar}
 		select {
 		case <-h.ctx.Done():
 			return
@@ -51,7 +53,7 @@ func (h *Host) watchSurroundings() {
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
-			old.diskFree != found.diskFree || old.starved != found.starved || old.synced != found.synced
+			old.diskFree != found.diskFree || old.starved != found.starved || old.calendar != found.calendar
 		if changed {
 			h.surroundings.Store(found)
 		}
@@ -86,7 +88,7 @@ func (l *MemberRun) declare() {
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, Starved: found.starved, Synced: found.synced || hardware.CalendarSynced(), Withholds: !l.body.Allowance().Offers(ledger.Storage),
+		Memory: portion.memory, Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(ledger.Storage),
 	}
 	switch {
 	case l.mount == nil:

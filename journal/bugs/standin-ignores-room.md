@@ -7,7 +7,7 @@
 
 **Cause.** The choice looked only at whether a disk was full. Any member with a replica id bounds the Body, whether or not it has the data.
 
-**Fix.** A member gets no replica id while its share or its room is less than the Body stores, whether it offers `storage` or not. Among the others, one that would lower the limit comes last.
+**Fix.** A member gets no replica id while its share or its room is less than the Body stores, whether it offers `storage` or not. Among the others, one that would leave it little room comes last.
 The leader announces those that it needs and cannot use, so every `status` shows their disks as *too small* and names `allow disk`.
 
 **What lost.** Leaving a replica without data out of the limit. The leader cannot see that while the member is away, so its sleep would have stopped the Body.

@@ -16,10 +16,10 @@ the time of its shutdown shows exactly what one shows that was off for a moment,
 minutes, as when the power flickers, the Body takes the safe side (`Outage.Soon`). After a longer one it cannot, or downtime would
 stop counting for every Body whose boards are usually set before it starts.
 
-**A second fix.** The times alone cannot tell, but the host can: it knows whether a time service has answered. A plan now records when such a calendar first confirms the
-Body's time. A run that never had that, in a Body that has had it before, after an outage that looked short, is taken to have been on stale calendars (`Clock.Offline`).
+**A second fix.** The times alone cannot tell, but the host can: it knows whether a time service has answered. The first plan after an outage now records whether most hosts are
+still waiting for theirs, and a later one when it answers. A run in which it never did, after an outage that looked short, is taken to have been on stale calendars (`Clock.Offline`).
 The kernel's own flag would cover every time service, but Android and hardened systemd units kill a process that asks for it. So only the mark of `systemd-timesyncd` is read,
-which is the default on the boards that restore their time. Where no host has ever had it, the two histories still look alike, and
+which is the default on the boards that restore their time. At first it was enough that any member had ever had it, which [went wrong](guest-timesyncd-freezes-outages.md). Without it, the two histories still look alike, and
 `TestALongRunOnStaleCalendarsAgesNothing` shows that as open.
 
 **Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.

@@ -6,7 +6,7 @@
 
 **Cause.** It deployed and invited through the first folder, member or not.
 
-**Fix.** It uses one that is a member.
+**Fix.** It uses the member with the newest view, since one that was removed while stopped does not know so.
 
 **Cost.** None.
 

@@ -46,8 +46,8 @@ type Clock struct {
 	wallOffset time.Duration
 	jumps      int
 	jumpedAt   time.Duration
-	// synced follows the member's Condition.
-	synced bool
+	// service follows the member's Condition.
+	service msg.Calendar
 
 	asking asking
 }
@@ -62,7 +62,7 @@ func (c *Clock) Checked() bool { return c.checked }
 
 // Announce fills in what a member's presence says of its time.
 func (c *Clock) Announce(p *msg.Presence) {
-	p.WallJumps, p.TimeTerm, p.Synced = c.jumps, c.term, c.synced
+	p.WallJumps, p.TimeTerm, p.Calendar = c.jumps, c.term, c.service
 }
 
 // Greet fills in the time that a greeting passes on.
@@ -103,7 +103,7 @@ func (c *Clock) At(now time.Duration) int64 {
 // WatchWall reports whether the calendar clock has jumped, or been confirmed, since the last call.
 func (c *Clock) WatchWall() (changed bool) {
 	m := c.member
-	changed, c.synced = c.synced != m.Condition.Synced, m.Condition.Synced
+	changed, c.service = c.service != m.Condition.Calendar, m.Condition.Calendar
 	if offset := timing.Offset(m.Env.Wall().UnixNano(), m.Now); (offset - c.wallOffset).Abs() > timing.ClockTolerance {
 		c.wallOffset, c.jumps, c.jumpedAt = offset, c.jumps+1, m.Now
 		return true

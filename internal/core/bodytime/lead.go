@@ -146,7 +146,11 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}
-	r.Synced = (r.Fresh || !kept.Synced) && c.confirms(steady+kept.Skew+r.By-r.Ease)
+	if confirmed := c.confirms(steady + kept.Skew + r.By - r.Ease); r.Fresh {
+		r.Unsynced = !confirmed && c.mostUnsynced()
+	} else {
+		r.Synced = confirmed && kept.Unsynced
+	}
 	return r
 }
 
@@ -155,8 +159,21 @@ func (c *Clock) confirms(reading int64) bool {
 	near := func(offset time.Duration) bool {
 		return (offset - timing.Offset(reading, c.member.Now)).Abs() <= timing.MaxEase
 	}
-	return c.synced && near(c.wallOffset) ||
-		slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool { return p.Present() && p.Greeting.Synced && near(p.WallOffset) })
+	return c.service == msg.CalendarSynced && near(c.wallOffset) ||
+		slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool {
+			return p.Present() && p.Greeting.Calendar == msg.CalendarSynced && near(p.WallOffset)
+		})
+}
+
+// mostUnsynced reports whether most calendars in reach are waiting for their time service.
+func (c *Clock) mostUnsynced() bool {
+	counts := map[bool]int{c.service == msg.CalendarUnsynced: 1}
+	for _, p := range c.peers.All {
+		if p.Present() {
+			counts[p.Greeting.Calendar == msg.CalendarUnsynced]++
+		}
+	}
+	return counts[true] > counts[false]
 }
 
 // anyJumped reports whether a calendar in reach has been set since its member started. Word of a time service comes later.

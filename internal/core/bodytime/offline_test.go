@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 )
 
@@ -15,6 +16,8 @@ type boards struct {
 	calendar time.Duration
 	// jumped is how often the follower's has, between a boot and the election.
 	jumped int
+	// unserved takes the time service away.
+	unserved bool
 }
 
 // boot starts both with calendars that have moved by so much since the power went.
@@ -30,7 +33,14 @@ func (b *boards) boot(moved time.Duration, synced bool) {
 
 func (b *boards) set(by time.Duration, synced bool) {
 	b.wallOffset += by
-	b.peers.All[0].WallOffset, b.peers.All[0].Greeting.Synced = b.wallOffset, synced
+	follower := b.peers.All[0]
+	follower.WallOffset, b.service = b.wallOffset, msg.CalendarUnsynced
+	if b.unserved {
+		b.service = ""
+	}
+	if follower.Greeting.Calendar = b.service; synced {
+		follower.Greeting.Calendar = msg.CalendarSynced
+	}
 }
 
 func (b *boards) plan(term uint64) {
@@ -60,6 +70,7 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		"set after a third":            {restored, func(b *boards) { restored(b); b.run(0); restored(b); b.sync(long) }, long, 0},
 		"confirmed without a step":     {func(b *boards) { restored(b); b.sync(0) }, func(b *boards) { restored(b); b.sync(long) }, long, long},
 		"confirmed at the start":       {func(b *boards) { b.boot(0, true) }, func(b *boards) { b.boot(long, true) }, long, long},
+		"another time service":         {func(b *boards) { b.unserved = true; restored(b) }, func(b *boards) { restored(b); b.set(long, false); b.plan(b.term) }, long, long},
 		"calendars that ran on":        {func(b *boards) { b.boot(long, false) }, func(b *boards) { b.boot(long, true) }, 2 * long, long},
 		"calendars that run on":        {restored, func(b *boards) { b.boot(long, false); b.sync(0) }, long, long},
 	} {

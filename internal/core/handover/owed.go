@@ -7,13 +7,14 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // A component that has not run since a deploy is still owed that deploy's present values: the values that have
 // queued for it since follow from those. So the next Plan keeps that picture beside its own, with the program of the time.
 
 // These bound the earlier pictures in a Plan. The oldest are kept.
-const keptPictures, keptPictureBytes = 64, 8 << 20
+const keptPictures, keptPictureBytes = 64, 4 << 20
 
 // at is the key of component c in a picture, by its position in that picture's program. The Plan's own is picture 0.
 func at(picture, c int) int { return picture*shape.MaxComponents + c }
@@ -104,7 +105,7 @@ func (change Change) Carry(plan, last Plan, program []byte, continues func(c, ol
 			debts[c] = change.debts(last, old, c, continues)
 		}
 	}
-	numbers := change.carryPictures(plan, last, programs, debts)
+	numbers := carryPictures(plan, last, programs, debts)
 	for c, all := range debts {
 		for _, debt := range all {
 			if debt.Picture = numbers[debt.Picture]; debt.Picture == 0 {
@@ -140,13 +141,10 @@ func (change Change) debts(last Plan, old, c int, continues func(c, oldInput int
 }
 
 // carryPictures copies the pictures that debts name, and returns their new numbers.
-func (change Change) carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Debt) map[int]int {
-	named, heirs := map[int]bool{}, map[int]int{}
-	for c, old := range change.Was {
-		if old != None && change.keepsShape(old, c) {
-			heirs[old] = c
-		}
-		for _, debt := range debts[c] {
+func carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Debt) map[int]int {
+	named := map[int]bool{}
+	for _, all := range debts {
+		for _, debt := range all {
 			named[debt.Picture] = true
 		}
 	}
@@ -160,58 +158,22 @@ func (change Change) carryPictures(plan, last Plan, programs map[int][]byte, deb
 		parts[programAt(number)] = programPart(programs[picture])
 		for key, part := range last {
 			if c := key - at(picture, 0); c >= 0 && c < shape.MaxComponents {
-				parts[at(number, c)] = part.inherited(picture == 0, c, heirs)
+				parts[at(number, c)] = part
 			}
 		}
-		for _, part := range parts {
-			for _, stored := range part.States {
-				room -= len(stored)
-			}
-		}
-		numbers[picture] = number
+		numbers[picture], room = number, room-len(wire.MustJSON(parts))
 		maps.Copy(plan, parts)
 	}
 	return numbers
 }
 
-// inherited returns a Part as it stands in an earlier picture of the next plan.
-func (p Part) inherited(latest bool, c int, heirs map[int]int) *Part {
-	if latest {
-		p.Heir = &c
-	}
-	if p.Heir != nil {
-		if heir, found := heirs[*p.Heir]; found {
-			p.Heir = &heir
-		} else {
-			p.Heir = nil
-		}
-	}
-	return &p
-}
-
-// keepsShape reports whether a component, as the deploy has edited it, could stand in its own place in the old program.
-func (change Change) keepsShape(old, c int) bool {
-	before, after := &change.Before[old], &change.After[c]
-	sameType := func(was, is shape.Link) bool {
-		return change.Before[was.Component].Ports[was.Port].Type == change.After[is.Component].Ports[is.Port].Type
-	}
-	return KeepsState(before, after, change.Edit) && !change.Edit.Of(after.Name).Converted && slices.EqualFunc(before.From, after.From, sameType) &&
-		before.Inbox == after.Inbox && slices.Equal(before.Ports, after.Ports) && slices.Equal(before.Slots, after.Slots) &&
-		before.Presents == after.Presents && before.Keyed == after.Keyed && before.Plain == after.Plain
-}
-
-// asPictured returns a Primer for an earlier picture. Its components run as they are now, where they still fit in.
+// asPictured returns a Primer for an earlier picture. Readers that were awake got what that program gave, so it runs unedited.
 func (p *Primer) asPictured(picture int) *Primer {
 	if known := p.pictured[picture]; known != nil {
 		return known
 	}
 	then := p.Earlier[picture]
-	earlier := &Primer{Plan: p.Plan, Components: then.Components, Instances: slices.Clone(then.Instances), picture: picture}
-	for c := range then.Components {
-		if part := earlier.part(c); part != nil && part.Heir != nil {
-			earlier.Instances[c] = p.Instances[*part.Heir]
-		}
-	}
+	earlier := &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
 	p.pictured = map[int]*Primer{picture: earlier} // one at a time, for the memory
 	return earlier
 }

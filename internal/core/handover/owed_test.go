@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -16,5 +17,16 @@ func TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes(t *testing.T) {
 	plan.Migrate(func() []byte { return []byte("program") })
 	if !plan.Owes(1, 0, 0) || !reflect.DeepEqual(plan.For([]int{1}).Programs(), map[int][]byte{1: []byte("program")}) {
 		t.Errorf("it has the debts %+v, in the programs %v", plan[1].Debts, plan.Programs())
+	}
+}
+
+func TestKeysCountTowardTheBoundOnPictures(t *testing.T) {
+	last, programs, debts := Plan{}, map[int][]byte{0: nil}, map[int][]Debt{}
+	for picture := 1; picture <= 10; picture++ {
+		last[at(picture, 0)] = &Part{Keys: []string{strings.Repeat("k", 1<<20)}, States: [][]byte{{1}}}
+		programs[picture], debts[picture] = nil, []Debt{{Picture: picture}}
+	}
+	if kept := carryPictures(Plan{}, last, programs, debts); len(kept) != 4 || kept[1] != 1 {
+		t.Errorf("the pictures are kept as %v", kept)
 	}
 }

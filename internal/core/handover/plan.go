@@ -24,8 +24,6 @@ type Part struct {
 	// Owed and Former are only read, by Migrate.
 	Owed   int       `json:"owed,omitempty"`
 	Former *struct{} `json:"former,omitempty"`
-	// Heir is set, in an earlier picture, to the component's present position if it still has the same shape.
-	Heir *int `json:"heir,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
 	// Busy is set if values were queued for it, and Timed if it had timers.

@@ -10,6 +10,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
+// A host that leaves a Body room to double, and ampleBytes more, is as good as any.
+const ampleBytes = 256 << 20
+
 // wants reports whether a member, which may be nil, should have a replica.
 func (l *Leader) wants(member *ledger.Member) bool {
 	return member != nil && (member.Stores() && !l.tooSmall.Has(uint64(member.ID)) || slices.Contains(l.standIns, member.ID))
@@ -46,7 +49,7 @@ func (l *Leader) chooseStandIns() {
 		}
 		candidate := reconfig.Member{
 			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
-			Tight: here && !link.allows(limit),
+			Tight: member.ReplicaID == 0 && here && !link.allows(min(limit, 2*stored+ampleBytes)),
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = l.passed(link.Peer.SettledAt()), link.Peer.Flapping(now)

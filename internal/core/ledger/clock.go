@@ -22,9 +22,8 @@ type Clock struct {
 	Began int64 `json:"began,omitempty"`
 	// Unset says that no calendar has had a say since then.
 	Unset bool `json:"unset,omitempty"`
-	// Synced says that a time service has confirmed the time since then, and Served that one ever has.
-	Synced bool `json:"synced,omitempty"`
-	Served bool `json:"served,omitempty"`
+	// Unsynced says that most calendars were then waiting for their time service, and that none has confirmed the time since.
+	Unsynced bool `json:"unsynced,omitempty"`
 	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
@@ -59,9 +58,10 @@ type Retiming struct {
 	// Soon comes with Fresh if the calendars of the last guess may not have been set yet. Mixed adds that they now have, which Gap includes.
 	Soon  bool `json:"soon,omitempty"`
 	Mixed bool `json:"mixed,omitempty"`
-	// Synced says that a time service confirms the time.
-	Synced bool  `json:"synced,omitempty"`
-	Began  int64 `json:"began,omitempty"`
+	// Unsynced comes with Fresh, and is the Clock's until a plan has Synced.
+	Unsynced bool  `json:"unsynced,omitempty"`
+	Synced   bool  `json:"synced,omitempty"`
+	Began    int64 `json:"began,omitempty"`
 	// Setbacks is added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
@@ -77,7 +77,7 @@ func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) 
 func (c Clock) After(plan *Plan) Clock {
 	r := plan.Retiming
 	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
-	c.Synced, c.Served = r.Synced || c.Synced && !r.Fresh, r.Synced || c.Served
+	c.Unsynced = r.Unsynced || c.Unsynced && !r.Fresh && !r.Synced
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began
 	}

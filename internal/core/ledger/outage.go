@@ -34,11 +34,11 @@ func (o Outage) moves() int64 {
 	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0)
 }
 
-// Offline reports whether the Body has run without its usual time service since an outage that its calendars
+// Offline reports whether the Body has run without its time service since an outage that its calendars
 // made out to be short, as those do that only restore the time of their shutdown.
 func (c *Clock) Offline() bool {
 	n := len(c.Outages)
-	return c.Served && !c.Synced && n > 0 && c.Outages[n-1].Jumped+c.Outages[n-1].Repaid < int64(timing.LoneJumpDelay)
+	return c.Unsynced && n > 0 && c.Outages[n-1].Jumped+c.Outages[n-1].Repaid < int64(timing.LoneJumpDelay)
 }
 
 // untimedSince reports whether there has been an outage since an epoch whose length the calendars have not shown.

@@ -157,8 +157,8 @@ type Condition struct {
 	Memory credit.Memory `json:"-"`
 	// Starved says that something other than its own work holds the host up.
 	Starved bool `json:"-"`
-	// Synced says that a time service is known to have set its calendar.
-	Synced bool `json:"-"`
+	// Calendar is what it knows of its time service.
+	Calendar Calendar `json:"-"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 }

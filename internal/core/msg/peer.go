@@ -62,8 +62,8 @@ type Presence struct {
 	Forked bool `json:"forked,omitempty"`
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
-	// Synced is its Condition's.
-	Synced bool `json:"synced,omitempty"`
+	// Calendar is its Condition's.
+	Calendar Calendar `json:"calendar,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
 }
@@ -178,6 +178,15 @@ const (
 	// A modest holder only stands in for one that offers storage.
 	Modest
 	Willing
+)
+
+// Calendar says how far a host's time service has come, or is empty if it knows of none.
+type Calendar string
+
+// Either it has yet to hear from a server, or it has set the calendar.
+const (
+	CalendarUnsynced Calendar = "unsynced"
+	CalendarSynced   Calendar = "synced"
 )
 
 // Disk says what is wrong with a member's disk, or is empty.

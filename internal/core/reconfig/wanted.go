@@ -18,7 +18,7 @@ type Member struct {
 	Away, Settled bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
-	// Tight marks one whose host would lower the Body's limit.
+	// Tight marks one without a replica, whose host would leave the Body little room.
 	Tight bool
 }
 
@@ -36,12 +36,12 @@ func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID)
 		return cmp.Or(
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
 			first(a.Stores, b.Stores),
+			first(!a.Tight, !b.Tight),
 			first(!a.DialOnly, !b.DialOnly),
 			first(!a.Flaps, !b.Flaps),
 			first(a.Votes, b.Votes),
 			first(!a.Away, !b.Away),
 			first(a.HasReplica, b.HasReplica),
-			first(!a.Tight, !b.Tight),
 			cmp.Compare(a.ID, b.ID),
 		)
 	})

@@ -115,3 +115,15 @@ func TestASlotThatIsOwedFollowsAnEditOnItsWay(t *testing.T) {
 	o.tell("other", "2")
 	o.shows("out", "6 52")
 }
+
+func TestAnEditDoesNotRewriteAValueThatIsOwed(t *testing.T) {
+	const source = `variable "amount" { start = 1 };map "near" {; from = amount; to = value * %d;};%s`
+	const total = `fold "total" {; from = near; start = 0; next = state + value;};output "out" { from = total }`
+	o := newOwner(t, fmt.Sprintf(source, 10, ""))
+	o.sleep("total")
+	o.put(fmt.Sprintf(source, 10, total))
+	o.tell("amount", "2")
+	o.put(fmt.Sprintf(source, 1000, total))
+	o.sleep("")
+	o.shows("out", "10 30")
+}

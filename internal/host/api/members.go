@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -105,11 +106,11 @@ func remove(r *Request) (any, error) {
 	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
-	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name)
+	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name, removal.Shrink)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
-func awaitRemoval(r *Request, name string) error {
+func awaitRemoval(r *Request, name string, shrink bool) error {
 	for r.Context().Err() == nil {
 		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
 		err := until(ctx, r.Body, func() bool { return r.Body.View().MemberByName(name) == nil })
@@ -117,12 +118,32 @@ func awaitRemoval(r *Request, name string) error {
 		if err == nil {
 			return nil
 		}
-		removed, _ := onLoop(r.Context(), r.Body, func(m *body.Member, done func(bool, *body.Error)) { done(m.Status().Removed, nil) })
-		if removed && name == r.Grant.name() {
+		status, err := memberStatus(r.Context(), r.Body)
+		if err != nil {
+			continue
+		}
+		if status.Removed && name == r.Grant.name() {
 			return nil
+		}
+		if small := tooSmallToSucceed(status, name); len(small) > 0 && !shrink {
+			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, or remove it again and accept the shrink", name, makeRoom(small))
 		}
 	}
 	return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
+}
+
+// tooSmallToSucceed names the members that lack the room, if a holder cannot leave without one of them.
+func tooSmallToSucceed(s body.Status, name string) (small []string) {
+	for _, m := range s.View.Members {
+		if m.MayHold() && s.Disks[m.ID] == msg.DiskTooSmall {
+			small = append(small, m.Name)
+		}
+	}
+	leaver, holders := s.View.MemberByName(name), s.View.Holders
+	if leaver == nil || !holders.Votes(leaver.ReplicaID) || s.View.Eligible()-len(small) >= min(len(holders.Voters), 3) {
+		return nil
+	}
+	return small
 }
 
 func offer(r *Request) (any, error) {

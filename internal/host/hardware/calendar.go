@@ -1,13 +1,22 @@
 package hardware
 
-import "os"
+import (
+	"os"
 
-// syncedMark is made by systemd-timesyncd, and lasts until the next boot. Asking the kernel would cover other
-// time services too, but Android and hardened units kill a process that calls adjtimex.
-const syncedMark = "/run/systemd/timesync/synchronized"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+)
 
-// CalendarSynced reports whether a time service is known to have set the calendar since the machine started.
-func CalendarSynced() bool {
-	_, err := os.Stat(syncedMark)
-	return err == nil
+// timesync exists while systemd-timesyncd runs. Asking the kernel would cover other time services too,
+// but Android and hardened units kill a process that calls adjtimex.
+const timesync = "/run/systemd/timesync"
+
+// Calendar says whether a time service has set the calendar since the machine started.
+func Calendar() msg.Calendar {
+	if _, err := os.Stat(timesync + "/synchronized"); err == nil {
+		return msg.CalendarSynced
+	}
+	if _, err := os.Stat(timesync); err == nil {
+		return msg.CalendarUnsynced
+	}
+	return ""
 }
