@@ -7,6 +7,7 @@
 - A late host is probed, and the others are asked. It is lost when one host suspects it, another finds it silent, and none has heard it.
 - A client's mistake is cheap, so it needs no witness. An idle reader cannot probe, so its [standby](recovery.md#a-kill-on-loopback) tells it of a plan without its host.
 - A stream that stands still has full packets sent on all the host's links, and a peer just back from an absence gets no lone margin ([why](tails.md)).
+- The standstills of a stream [add up](bugs/flapping-leader.md), so a flapping link cannot keep its session.
 - One pause of a punctual host teaches nothing. A second within 5 s does.
 
 ## The problem

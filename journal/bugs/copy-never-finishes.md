@@ -17,7 +17,10 @@ That is halved up to three more times while the replica does not gain. Then it c
 
 **Cost.** A saturated Body takes values more slowly while a holder catches up.
 
-**Left.** The one run was not traced. And a tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
+**Later.** Three more runs of 1,000 were traced. One was [a bug of its own](probe-repeats-fill-link.md). In another the replica took just what the log grew by, behind a queue too steady to show as strain:
+one that takes three quarters of that now gets the first halving regardless. In the third, slowing the log did not help, and the replica was left alone.
+
+**Left.** That case, until the load eases. And a tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
 
 **Test.** The story `catch-up-under-load`. `TestKnownMisses` shows what is left.

@@ -21,4 +21,4 @@
 
 **Test.** `TestAPathThatGrewLongerDuringARestIsFilledAgain`. `TestKnownMisses` shows what is left.
 
-In one seed of 300, every output delivered throughout but was still behind after a minute, so the mark also covers that failure.
+In one seed of 300 an output was behind for 71 s. The simulator [sees such a run out](late-recoveries.md), so a deadlock cannot pass for it.

@@ -1,8 +1,8 @@
 # A leader whose links flap is replaced late
 
-**Found by** the simulator, and left open in the last round. **It is still open.**
+**Found by** the simulator, and left open in the last round. **It is fixed in part.**
 
-**How it shows.** New values wait 5 to 7 s: in 7 of 3,000 runs of `near-flapping`, and 35 of 1,000 of `far-flapping`.
+**How it showed.** New values waited 5 to 7 s: in 7 of 3,000 runs of `near-flapping`, and 35 of 1,000 of `far-flapping`.
 
 **Cause.** Each gap in the flapping lets a little through, so no session ends, and the leader is neither deaf nor wedged for long enough. Once it resigns, that news must cross the same links.
 
@@ -15,6 +15,19 @@
 | The same for silences of over 125 ms and a trip | 3 | 35 | Busy holders are silent for that long |
 | Resign after 1 s of stalled commits at any distance, though no session broke | 1 | 35 | A full link or a busy host stalls commits too, and another leader does not cure that |
 
-Nothing that the leader does moves the far figure. The followers would have to give it up by themselves, which was not built.
+Nothing that the leader does moves the far figure, so the other end must act.
 
-**Test.** `TestKnownMisses`, as an expected failure.
+**Fix.** Each host adds up the standstills of a peer's stream, less half of the time between them, and ends the session when they come to what one silence may last (`liveness/halts.go`).
+
+| A standstill counts from | Near, of 2,000 | Far, of 600 | |
+|---|---|---|---|
+| Never | 5 | 31 | |
+| 250 ms, on far links | | 7 | One lost packet explains that much |
+| 250 ms and a round trip | 0 | 10, on far links alone | It gave up live hosts on the worst Wi-Fi of the detector's tests |
+| That, and at least 605 ms (kept) | 1 | 10 | |
+
+**Cost.** A link that stands still for over a third of the time, in spells of that length, now loses its session and costs a plan.
+
+**Left.** In the runs that were read, one holder's link got through for a second or two longer than the rest, and the leader stayed until that ended too.
+
+**Test.** `TestAStreamThatKeepsStandingStillEndsItsSessionButOneThatSeldomDoesIsKept`. `TestKnownMisses` shows what is left.

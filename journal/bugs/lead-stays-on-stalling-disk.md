@@ -11,3 +11,6 @@
 **Cost.** A burst of writes that are each 300 ms behind the followers' now moves the lead, for one plan.
 
 **Test.** The story `stuttering-leader` failed 20 of 20 seeds before, and none of 80 after. `brief-slow-disk` and `all-disks-slow` still keep the lead in place in 80 of 80.
+
+**A disk that is steadily slow** was measured afterwards, once each, on three real processes at 2,000 values a second. With 50 ms added to each of the leader's syncs, the lead left after 10 s and no value waited over 0.6 s.
+With 250 ms it left after 3.6 s, and the longest wait was 3.4 s. The audit's limit of 20 operations a second was not repeated.

@@ -32,6 +32,8 @@ type standing struct {
 	// hasLog says that it could take the next entry, and not only vote.
 	hasLog, fit bool
 	fitAt       time.Duration
+	// Until steadyAt, another absence only carries on the one that began at leftAt.
+	leftAt, steadyAt time.Duration
 }
 
 // Unfit lists the replicas that fail the test.
@@ -99,6 +101,9 @@ func (l *Leader) noteAbsences(view *ledger.View) {
 			absent[id] = l.absentSince(id)
 		case l.ready[id] == nil:
 			ready[id] = &standing{met: l.saved.Index, fitAt: l.member.Now}
+			if since, was := l.absent[id]; was {
+				ready[id].leftAt, ready[id].steadyAt = since, l.member.Now+timing.SteadyTime
+			}
 		default:
 			ready[id] = l.ready[id]
 		}
@@ -120,6 +125,9 @@ func (l *Leader) noteAbsences(view *ledger.View) {
 func (l *Leader) absentSince(replicaID uint64) time.Duration {
 	if since, known := l.absent[replicaID]; known {
 		return since
+	}
+	if s := l.ready[replicaID]; s != nil && l.member.Now < s.steadyAt {
+		return s.leftAt
 	}
 	if since, dated := l.speculative.View.Plan.AwaySince[replicaID]; dated && l.ready[replicaID] == nil {
 		return l.member.Now - max(0, time.Duration(l.clock.BodyTime(l.speculative)-since))

@@ -30,6 +30,7 @@ const (
 	holdersHadChanged figure = ": holders had changed"
 
 	lostMajority     figure = "lost majority"
+	sidesChecked     figure = "sides checked"
 	rebootWaitTime   figure = "reboot wait"
 	vouches          figure = "vouches"
 	machineBusy      figure = "machine busy"

@@ -57,6 +57,8 @@ func (h *household) watch(ctx context.Context) {
 		}
 		if cutOff := h.outnumbered(at); len(cutOff) > 0 {
 			h.checker.Cut(h.run.now(), cutOff...)
+		} else if i > 0 || h.run.actAt(at).scenario != Split {
+			tasks.Go(func() { h.cutSmallerSide(ctx, at, next) })
 		}
 		switch outlook {
 		case loses:
@@ -108,6 +110,27 @@ func (h *household) outnumbered(at time.Duration) (names []string) {
 		}
 	}
 	return names
+}
+
+// cutSmallerSide finds out which side of a split has the holders, who may have changed. The other must then save nothing.
+func (h *household) cutSmallerSide(ctx context.Context, at, next time.Duration) {
+	const noticed = 1500 * time.Millisecond
+	near, far := h.sides(at, h.away(at, at))
+	if len(near) == 0 || len(far) == 0 || at+2*noticed > next || h.run.await(ctx, at+noticed) != nil {
+		return
+	}
+	for _, sides := range [][2][]*site{{near, far}, {far, near}} {
+		status, err := h.ask(ctx, sides[0][0], at)
+		if names := h.names(sides[0], at); err != nil || !status.Majority || !isMajority(names, status.Holders) || !isMajority(names, status.Outgoing) {
+			continue
+		}
+		if h.checker.Cut(h.run.now(), h.names(sides[1], at)...); h.run.now() >= next {
+			h.checker.Heal() // the answer came too late
+		} else {
+			h.run.digest.count(sidesChecked, 1)
+		}
+		return
+	}
 }
 
 // without names the members that are not in live.

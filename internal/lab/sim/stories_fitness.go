@@ -18,6 +18,7 @@ var fitnessStories = []story{
 	{"join-beside-a-loss", 3, 1, (*world).joinBesideALoss},
 	{"return-behind", 3, 3, (*world).returnBehind},
 	{"return-to-an-election", 3, 3, (*world).returnToAnElection},
+	{"fleeting-holder", 4, 4, (*world).fleetingHolder},
 	{"stuttering-leader", 0, 3, (*world).stutteringLeader},
 	{"heir-declines", 3, 3, (*world).heirDeclines},
 }
@@ -159,6 +160,23 @@ func (w *world) stutteringLeader() {
 	if w.leader() == worn {
 		w.fail("the lead has stayed on %s", worn.name)
 	}
+}
+
+// fleetingHolder is back for a moment every few seconds. The standby must take its place all the same.
+func (w *world) fleetingHolder() {
+	w.awaitStandby()
+	m := w.follower()
+	for range 6 {
+		on := w.kill(m)
+		w.wait(4 * time.Second)
+		w.recover()
+		on()
+		w.wait(w.between(200*ms, 800*ms))
+		if !w.holds(m) {
+			return
+		}
+	}
+	w.fail("%s still holds", m.name)
 }
 
 // returnBehind brings a holder back on a slow disk. No status may count on it before it has what it missed.
