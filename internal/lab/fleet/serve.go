@@ -11,9 +11,12 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"syscall"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/node"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -39,6 +42,7 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 	if err != nil {
 		return err
 	}
+	go consent(ctx, n.Host)
 	for {
 		if err := writeCensus(census); err != nil {
 			return errors.Join(err, n.Close())
@@ -47,6 +51,24 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 		case <-asked:
 		case <-ctx.Done():
 			return n.Close()
+		}
+	}
+}
+
+// consent plays an operator who lets every Body use the host as a stand-in, as only its first Body may by default.
+func consent(ctx context.Context, h *host.Host) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		for _, b := range h.Bodies() {
+			if a := b.Allowance(); a != nil && a.Guest && !a.Offers(ledger.Storage) {
+				// A failure is tried again at the next tick.
+				_ = b.Resources().Allow(func(a *allow.Allowance) error { a.Guest = false; return nil })
+				b.Review()
+			}
 		}
 	}
 }
