@@ -26,7 +26,7 @@ type miss struct {
 // misses has the stories that recover late in a few seeds. Any change gives the seeds new meanings, so none can be named.
 // The run must still keep every other promise to its end. journal/bugs/late-recoveries.md has the measured rates and times.
 var misses = map[string]miss{
-	"far-flapping":       {10 * time.Second, 12, true},
+	"far-flapping":       {10 * time.Second, 7, true},
 	"near-flapping":      {8 * time.Second, 3, true},
 	"harsh-far":          {8 * time.Second, 2, true},
 	"far-plans":          {30 * time.Second, 10, true},

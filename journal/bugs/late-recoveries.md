@@ -1,0 +1,33 @@
+# Some recoveries take over five seconds
+
+**Found by** the simulator, in 28 of seeds 1 to 100,000 at `fa5924f`, and by earlier runs of the fleet and the audit. **It is fixed in part.**
+
+| Cause | Seeds | State |
+|---|---|---|
+| A host's links flap | 21 | [Cut to a third or less](flapping-leader.md) |
+| Large values at a distance | 3 | [Open](far-large-values.md). In the two runs that were read, the new plan came within 3.2 s, and the rest was the values' way. |
+| Every host starts at once, in one seed at round trips of 500 ms | 2 | Open, and not attempted |
+| Blobs on thin links or a stalled store, beside a second fault | 2 | Open, and not attempted |
+
+That sweep has not been repeated. Misses that only real processes have shown, in [saturated fleets](../fleet.md#the-large-run) and [the audit](../audit.md#misses), have had no attempt and have no test.
+
+**The tests could hide worse.** A run ended at its first late recovery, so a mark for that also covered whatever would have come next, and two marks accepted a Body that was stuck.
+Now the run holds its next fault until the outputs flow, and goes on to its end. It is stuck if they deliver nothing for a minute, or if the Body does not settle even without load.
+That at once showed [a link filled with repeats](probe-repeats-fill-link.md) and [a copy that never gained](copy-never-finishes.md).
+
+A test excuses a run only if lateness is its one failure, its story is listed in `misses_test.go`, the recovery is within that story's bound, and few of the story's first 60 seeds miss too.
+
+| Story | Late runs | Longest seen | Bound |
+|---|---|---|---|
+| `near-flapping` | 1 of 2,000 | 6.9 s, before the fix | 8 s |
+| `far-flapping` | 10 of 600 | | 10 s |
+| `far-plans` | 5 of 300 | 12 s | 30 s |
+| `far-large-values` | 2 of 120 | 71 s | 2 min |
+| `narrow-large-state` | 96 of 1,000 | 54 s | 2 min |
+
+The bounds of the other stories, 8 s and 15 s for `flapping-leader`, rest on the 28 seeds alone.
+
+**`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
+The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.
+
+**Test.** `TestKnownMisses` is the expected failure, and `TestKnownMissesStayRare` bounds it. `TestALateRecoveryHidesNothing` checks the simulator.
