@@ -20,7 +20,7 @@ A test excuses a run only if lateness is its one failure, its story is listed in
 | Story | Late runs | Longest seen | Bound |
 |---|---|---|---|
 | `near-flapping` | 1 of 2,000 | 6.9 s, before the fix | 8 s |
-| `far-flapping` | 10 of 600 | | 10 s |
+| `far-flapping` | 10 of 600 | 7.2 s, in a trial of the fix | 10 s |
 | `far-plans` | 5 of 300 | 12 s | 30 s |
 | `far-large-values` | 2 of 120 | 71 s | 2 min |
 | `narrow-large-state` | 96 of 1,000 | 54 s | 2 min |
