@@ -56,18 +56,18 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	case sessionBegun:
 		beginSession(ctx)
 	case dropsNumbered:
-		ctx.Store("numbered", value.Int(1))
-		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
-		if filters := fingerprint("", m); load(ctx, "filters") != filters {
+		// Without numbers, anything may have been missed up to now.
+		if filters := fingerprint("", m); load(ctx, "filters") != filters || load(ctx, "numbered") == 0 {
 			ctx.Store("filters", value.Int(filters))
 			noteBreak(ctx)
 		}
+		ctx.Store("numbered", value.Int(1))
+		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
 	case versionAsked:
 		ctx.Store("asked", value.Int(load(ctx, "asked")+1))
 	case uptimeMessage:
 		s.checkUptime(ctx, m)
 	case dropsUnnumbered:
-		noteBreak(ctx)
 		ctx.Delete("numbered")
 		ctx.Delete("waited")
 		ctx.Delete("last")

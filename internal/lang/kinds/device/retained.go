@@ -31,7 +31,7 @@ func (s *subscriber) replayed(ctx component.Context, m message) bool {
 	if load(ctx, "waited") != 0 { // it may be from before the break
 		breaks = load(ctx, "breaks passed")
 	}
-	if load(ctx, since) != breaks {
+	if m.Packet != nil && load(ctx, since) != breaks { // without a number, the subscription may still have QoS 0
 		ctx.Store(since, value.Int(breaks))
 	}
 	print := fingerprint("", m)

@@ -73,3 +73,18 @@ func TestARetainedMessageThatTheSessionMissedCounts(t *testing.T) {
 		})
 	}
 }
+
+func TestARetainedMessageThatWasMissedAtQoS0CountsAfterAnEditBack(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	lax := s.edited(`mqtt_in "it" { ; broker = %q ; topic = "a" ; type = int ; qos = 0 ; }`, broker.URL).start().replay()
+	broker.Publish("a", "1", true)
+	lax.saveUntil("1")
+	lax.stop()
+	broker.Publish("a", "2", true)
+	s = lax.edited(intInput, broker.URL, `"a"`).start()
+	s.saveUntil("2")
+	equal(t, s.replay().emitted, numbers(0, 2)...)
+}
