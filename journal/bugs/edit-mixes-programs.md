@@ -7,7 +7,7 @@
 **Cause.** The order held what the old expressions gave, and was joined to the new constants.
 
 **Fix.** `http`, `request`, `notify`, `exec`, `file` and `mqtt_out` make the order again from [its cause](request-widened.md) when they act. If the value no longer fits, or is over
-1 MiB and was left out, the old order stands while the URL, method, command, path or broker is the same, and fails otherwise. A `file` that has lost its `line` quotes the
+1 MiB and was left out, the old order stands while the URL, method, command, path or broker is the same, or, for a large one, [the expressions are](large-value-dropped-by-edit.md). It fails otherwise. A `file` that has lost its `line` quotes the
 waiting text, to keep its JSON whole. The order of an `mqtt_out` gained an optional field for the cause. A program from before format 3 is loaded with the old type, and its next deploy widens what waits.
 
 The order of a `file` was plain text, with no room for a cause. It is now a record, and the ledger widens text to it for that kind alone, by a deploy that no earlier

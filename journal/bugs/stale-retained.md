@@ -7,7 +7,7 @@
 **Cause.** A retained message is compared with the last one heard, and a subscriber is not told whether a live message was retained.
 
 **Fix.** A retained message comes with the QoS that it was published with. If that is 1, the session has already brought it, so it does not count on a topic that has been heard since the last *break*.
-A break is whatever may have cost the session a message: a gap in its numbers, a lost or older session, an edit of the topics, or a broker that is not known as Mosquitto.
+A break is whatever may have cost the session a message: a gap in its numbers, a lost or older session, an edit of the topics, [a time at `qos = 0`](retained-lost-after-qos-edit.md), or a broker that is not known as Mosquitto.
 After one, and for QoS 0, A may have been published again unheard, and still counts. `retained = "first"` avoids that.
 
 **What failed.** Version 5 can keep the flag on live messages, but they then look like replayed ones. The plan was to subscribe without that option, take the

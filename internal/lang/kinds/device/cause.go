@@ -2,9 +2,12 @@ package device
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/crc32"
+	"io"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -19,7 +22,7 @@ type cause struct {
 	now time.Time
 	// frame is that of the effect that made the order.
 	frame uint32
-	// typ is empty if the value is left out.
+	// typ is empty if the value is left out. data then has the recipe that made the order.
 	typ  string
 	data []byte
 }
@@ -34,6 +37,19 @@ var errNoCause = errors.New("the value that asked for it was not kept")
 
 // frameOf fingerprints the constants that an effect joins to its orders.
 func frameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
+
+// recipeOf fingerprints the expressions that make an effect's orders, as b goes on to compile them.
+func recipeOf(b component.Builder) hash.Hash {
+	recipe := sha256.New()
+	b.(interface{ TraceExprs(func(string) io.Writer) }).TraceExprs(func(attribute string) io.Writer {
+		if attribute == "emit" {
+			return io.Discard
+		}
+		_, _ = fmt.Fprintf(recipe, "%q\n", attribute) // a hash never fails
+		return recipe
+	})
+	return recipe
+}
 
 func (c cause) request() *[]byte {
 	data := wire.AppendUints(wire.AppendInt(bytes.Clone(causeMark), c.now.UnixNano()), uint64(c.frame))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
@@ -91,4 +92,30 @@ func TestALineWithoutItsCauseLeavesAFileOfJSONWhole(t *testing.T) {
 	r.handed = []component.Value{order}
 	must(t, r.carryOut())
 	equal(t, r.lines("out"), `{"seq":1,"epoch":3,"token":"t0k","value":"on"}`)
+}
+
+func TestAValueTooLargeToCarryOutlastsAnEditOfItsDestination(t *testing.T) {
+	large := strings.Repeat("x", 1<<20+1)
+	file := func(path, more string) string {
+		return fmt.Sprintf(`file "it" { ; from = in ; path = %q ; %s ; }`, path, more)
+	}
+	for line, want := range map[string]string{"": `{"seq":1,"epoch":3,"token":"t0k","value":"` + large + `"}`, "line = value": large} {
+		r := waits(t, large, file("old", line), file("new", line))
+		must(t, r.carryOut())
+		if got := r.lines("new"); len(got) != 1 || got[0] != want {
+			t.Errorf("with %q, the file has %.60q", line, got)
+		}
+	}
+
+	url := echoPath(t)
+	request := func(path, more string) string {
+		return fmt.Sprintf(`request "it" { ; from = in ; url = "%s%s" ; %s ; }`, url, path, more)
+	}
+	r := waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v2", `url_path = ["lamp"] ; emit = upper(value)`))
+	must(t, r.carryOut())
+	equal(t, r.emitted, `"/V2/LAMP"`)
+
+	// Half of this one would come from each program.
+	mentions(t, waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v1/lamp", "")).carryOut(), "was not kept")
+	mentions(t, waits(t, large, request("", ""), request("", `method = "POST"`)).carryOut(), "was not kept")
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,8 @@ type effect[O any] struct {
 	// from is the type of those values, and frame stands for the constants that act joins to an order.
 	from  *component.Type
 	frame uint32
+	// recipe stands for the expressions in prepare. It is nil if prepare also depends on the frame.
+	recipe []byte
 	// answers is nil if the component emits nothing.
 	answers *answers
 	// repeatable is the default of that attribute.
@@ -68,7 +71,7 @@ func (e *effect[O]) Process(ctx component.Context, input int, v component.Value)
 	if order, ok := any(&order).(caused); ok {
 		c := cause{now: ctx.Now(), frame: e.frame, typ: e.from.String(), data: e.from.Append(nil, v)}
 		if len(c.data) > carriedBytes && (e.answers == nil || !e.answers.usesRequest) {
-			c.typ, c.data = "", nil
+			c.typ, c.data = "", e.recipe
 		}
 		*order.cause() = c.request()
 	}
@@ -105,6 +108,7 @@ func (e *effect[O]) renew(order O, request *[]byte) (O, error) {
 	switch v, err := valueOf(request, e.from); {
 	case err == nil:
 		return e.prepare(c.now, v)
+	case c.typ == "" && e.recipe != nil && bytes.Equal(c.data, e.recipe): // it would come out the same
 	case c.frame != e.frame:
 		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)
 	}

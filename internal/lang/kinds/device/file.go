@@ -36,7 +36,7 @@ var oneLine = strings.NewReplacer("\n", `\n`, "\r", `\r`)
 
 func buildFile(b component.Builder) component.Processor {
 	b.Needs(needFiles)
-	from := b.From()
+	from, recipe := b.From(), recipeOf(b)
 	w := &fileWriter{name: fileName(b, "path"), replace: choice(b, "mode", "append", "append", "replace") == "replace", stamped: !b.Has("line")}
 	w.sheet = slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(w.name)))
 	line := asJSON(from)
@@ -46,7 +46,7 @@ func buildFile(b component.Builder) component.Processor {
 	if wasDeployedWith[string](b) {
 		return (&effect[string]{actor: w, prepare: line, repeatable: w.replace}).declare(b)
 	}
-	e := &effect[entry]{actor: entryWriter{w}, repeatable: w.replace, from: from, frame: frameOf(w.name, fmt.Sprint(w.replace))}
+	e := &effect[entry]{actor: entryWriter{w}, repeatable: w.replace, from: from, frame: frameOf(w.name, fmt.Sprint(w.replace)), recipe: recipe.Sum(nil)}
 	e.prepare = func(now time.Time, v component.Value) (entry, error) {
 		text, err := line(now, v)
 		return entry{Line: text}, err

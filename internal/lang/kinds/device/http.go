@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash"
 	"maps"
 	"mime"
 	"net"
@@ -27,6 +28,7 @@ import (
 // endpoint is a server that takes one request for each value. Values fill in the path's end,
 // the query and the body, each escaped, and so cannot send a request anywhere else.
 type endpoint struct {
+	recipe hash.Hash
 	// Either url is set, or urlSecret names a secret that holds it.
 	url, urlSecret         string
 	method, contentType    string
@@ -86,6 +88,7 @@ func buildNotify(b component.Builder) component.Processor {
 
 func newEndpoint(b component.Builder, method string) *endpoint {
 	e := &endpoint{
+		recipe:        recipeOf(b),
 		method:        choice(b, "method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),
 		headers:       headers(b, "headers"),
 		secretHeaders: headers(b, "secret_headers"),
@@ -153,8 +156,9 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 			names, query = append(names, name), append(query, text(b, "query."+name, from))
 		}
 	}
+	_, _ = fmt.Fprint(e.recipe, e.contentType) // without a body, the method decides what is sent
 	frame := frameOf(e.url, e.urlSecret, e.method, e.contentType)
-	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, from: from, frame: frame, prepare: func(now time.Time, v component.Value) (c call, err error) {
+	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, from: from, frame: frame, recipe: e.recipe.Sum(nil), prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
 			return c, err
 		}

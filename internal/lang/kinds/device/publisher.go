@@ -41,6 +41,7 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
 	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
 	oneOf(b, "topic")
+	recipe := recipeOf(b)
 	topic, payload := text(b, "topic", from), text(b, "payload", from)
 	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
@@ -57,7 +58,7 @@ func buildMQTTOut(b component.Builder) component.Processor {
 	if wasDeployedWith[barePublication](b) {
 		return (&effect[barePublication]{actor: barePublisher{p}, repeatable: repeatable, parallel: parallel(b), prepare: prepare}).declare(b)
 	}
-	e := &effect[publication]{actor: p, repeatable: repeatable, parallel: parallel(b), from: from, frame: frameOf(p.url.String(), fmt.Sprint(p.retain))}
+	e := &effect[publication]{actor: p, repeatable: repeatable, parallel: parallel(b), from: from, frame: frameOf(p.url.String(), fmt.Sprint(p.retain)), recipe: recipe.Sum(nil)}
 	e.prepare = func(now time.Time, v component.Value) (publication, error) {
 		order, err := prepare(now, v)
 		return publication{Topic: order.Topic, Payload: order.Payload}, err
