@@ -81,6 +81,9 @@ func (w *fileWriter) Probe(site component.Site) error {
 	if err != nil {
 		return err
 	}
+	if err := checkRoom(path); err != nil {
+		return err
+	}
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -109,32 +112,42 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 	if w.sheet {
 		line = payload.Defuse(line)
 	}
-	if w.replace {
-		if err := w.swap(site, line, action.Lease); !errors.Is(err, errInPlace) {
-			return nil, err
-		}
-	}
-	file, err := w.open(site)
+	path, err := site.Path(w.name)
 	if err != nil {
 		return nil, component.NotDone(err)
 	}
+	err = w.save(site, path, line, action.Lease)
+	noteIfFull(path, len(line)+1, err)
+	return nil, err
+}
+
+func (w *fileWriter) save(site component.Site, path, line string, lease func() error) error {
+	if w.replace {
+		if err := swap(site, path, line, lease); !errors.Is(err, errInPlace) {
+			return err
+		}
+	}
+	file, err := w.open(path)
+	if err != nil {
+		return component.NotDone(err)
+	}
 	defer file.Close()
 	_ = file.SetWriteDeadline(time.Now().Add(defaultTimeout)) // only pipes and devices can have one
-	if n, err := w.write(file, line, action.Lease); err != nil {
+	if n, err := w.write(file, line, lease); err != nil {
 		switch {
 		case n > 0:
-			return nil, err
+			return err
 		case errors.Is(err, syscall.EINVAL): // a device's way to refuse a value
-			return nil, component.Failed(err)
+			return component.Failed(err)
 		default:
-			return nil, component.NotDone(err)
+			return component.NotDone(err)
 		}
 	}
 	// The Body forgets the value once this returns. Pipes and devices have nothing to sync.
 	if err := file.Sync(); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
-		return nil, err
+		return err
 	}
-	return nil, nil
+	return nil
 }
 
 // write writes a line, on a line of its own, and returns how much of it was written.
@@ -190,11 +203,7 @@ func isTorn(file *os.File) bool {
 }
 
 // open opens the file afresh for each value, so that rotating or removing it needs no signal.
-func (w *fileWriter) open(site component.Site) (*os.File, error) {
-	path, err := site.Path(w.name)
-	if err != nil {
-		return nil, err
-	}
+func (w *fileWriter) open(path string) (*os.File, error) {
 	flags := os.O_WRONLY | syscall.O_NONBLOCK | syscall.O_NOCTTY | os.O_APPEND
 	if w.replace {
 		flags ^= os.O_APPEND | os.O_TRUNC
@@ -222,11 +231,7 @@ var errInPlace = errors.New("the file cannot be replaced by another")
 
 // swap puts a new file in the old one's place, so that a reader finds one or the other. It returns errInPlace for a
 // file that stands for a device, is offered or mounted by itself, has other names, or whose owner cannot be kept.
-func (w *fileWriter) swap(site component.Site, line string, lease func() error) error {
-	path, err := site.Path(w.name)
-	if err != nil {
-		return component.NotDone(err)
-	}
+func swap(site component.Site, path, line string, lease func() error) error {
 	var old unix.Stat_t
 	exists := unix.Stat(path, &old) == nil
 	if _, err := site.Path(filepath.Dir(path)); err != nil || exists && (old.Mode&unix.S_IFMT != unix.S_IFREG || old.Nlink > 1) {

@@ -3,6 +3,9 @@ package device_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -28,4 +31,33 @@ func TestALineThatFillsTheDiskIsTakenBackAndWaits(t *testing.T) {
 	must(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &roomy))
 	must(t, r.carryOut())
 	equal(t, r.lines("out"), "217", "218")
+}
+
+func TestAHostWithdrawsAFileWhileItsDiskIsFull(t *testing.T) {
+	if os.Getenv("BODYLINE_TEST_FULL") == "" {
+		alone := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+		alone.Env = append(os.Environ(), "BODYLINE_TEST_FULL=1")
+		alone.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		if output, err := alone.CombinedOutput(); alone.Process == nil {
+			t.Skipf("no right to make a mount namespace; run as root, or under `unshare -r`: %v", err)
+		} else if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	for _, mode := range []string{"append", "replace"} {
+		const block = `file "it" { ; from = in ; path = "out" ; line = value ; mode = %q ; }`
+		r, filler := newRig(t, block, mode), make([]byte, 768<<10)
+		must(t, unix.Mount("small", r.folder, "tmpfs", 0, "size=1m"))
+		t.Cleanup(func() { must(t, unix.Unmount(r.folder, 0)) })
+		must(t, os.WriteFile(filepath.Join(r.folder, "filler"), filler, 0o600))
+		must(t, r.probe())
+		line := strings.Repeat("x", 512<<10)
+		_ = r.expect(line, "not done")
+		mentions(t, r.edited(block, mode).probe(), "is full")
+		must(t, os.Remove(filepath.Join(r.folder, "filler")))
+		must(t, r.probe())
+		must(t, r.carryOut())
+		equal(t, r.lines("out"), line)
+	}
 }

@@ -96,19 +96,21 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 // run gives the call a guest of its own. One that was used before would bring what other calls left in it.
 func (p *processor) run(c *call) error {
 	defer runtime.KeepAlive(p.module)
-	starting, cancel := context.WithTimeout(context.Background(), startTimeout)
+	starting, cancel := withLimit(context.Background(), startTimeout)
 	defer cancel()
 	random := &noise{limit: starting}
 	guest, err := p.module.start(starting, random)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return fmt.Errorf("the module did not start within %v", startTimeout)
+	} else if err != nil {
 		return fmt.Errorf("the module did not start: %w", err)
 	}
 	defer func() { _ = guest.Close(context.Background()) }() // it holds only memory
-	limited, cancel := context.WithTimeout(context.WithValue(context.Background(), callKey{}, c), p.timeout)
+	limited, cancel := withLimit(context.WithValue(context.Background(), callKey{}, c), p.timeout)
 	defer cancel()
 	random.limit = limited
 	switch _, err = guest.ExportedFunction("process").Call(limited); {
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.Canceled):
 		return fmt.Errorf("the module ran past its timeout of %v", p.timeout)
 	case c.failure != nil:
 		return c.failure
