@@ -13,6 +13,8 @@ The standby's log sets no vote guard: a leader sends before it syncs, so after a
 so a rule that stopped it would stop every Body of one at each reboot. In the simulator, with the wait, 0 of 5 seeds fork with a standby and 5 of 5 without.
 The others could go on without the image, but it may have told clients that values were saved, and a healthy Body would hide that loss.
 
+With `strict-roll-call false` a lone holder still waits for nobody, since that setting is the released rule. A tester showed the fork there, which the manual's table had left out.
+
 **Cost.** A Body of two that both offer `storage` stands still if its holder reboots while the other is away, as one of three does.
 
 **Test.** `TestAnImageFromWhenTheBodyHadOneHolderForksNothing`, which failed before, and `TestALoneHolderThatRebootsWaitsForItsStandby`. `TestAnImageFromWhenTheBodyHadOneMemberForksNothing` is an expected failure.
