@@ -12,4 +12,5 @@ If no uptime comes in 5 s, `losses` lists a possible loss and names the topic. N
 
 **Cost.** Where the uptime is hidden, an idle connection stays open.
 
-**Test.** `TestABrokerThatHidesItsUptimeIsAPossibleLoss` and `TestARestartThatKeepsTheSessionIsReported`, which now steps the time both ways. Both failed before. A `sys_interval` over 5 minutes was not run.
+**Test.** `TestABrokerThatHidesItsUptimeIsAPossibleLoss` and `TestARestartThatKeepsTheSessionIsReported`, which now steps the time both ways. Both failed before.
+`TestALiveUptimeIsAwaitedHoweverLongItTakes` has a broker that tells it after ten minutes, and drops the connection meanwhile. With Mosquitto at `sys_interval 330`, a crash was reported after 330 s.

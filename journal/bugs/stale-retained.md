@@ -14,6 +14,6 @@ After one, and for QoS 0, A may have been published again unheard, and still cou
 replay, and renew with it. In a trial, Mosquitto 2.0.11 kept a subscription's first setting through a renewal, both ways. With it always on, a live message that
 equals the last could be dropped as a replay, which is a loss. A second connection that watches the flags was not built: it doubles the traffic, and misses a B that comes during the move.
 
-**Cost.** One more key of state for each topic.
+**Cost.** Two more keys of state for each topic. A retained message [that an ACL hid](retained-lost-behind-acl.md) can be taken for a stale one.
 
 **Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain` is an expected failure.

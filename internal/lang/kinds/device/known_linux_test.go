@@ -53,6 +53,15 @@ func TestAMessageThatAnACLHidesIsReported(t *testing.T) {
 	}
 }
 
+func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
+	t.Parallel()
+	testbroker.Start(t) // or skip
+	if known.Bug(t, `got ["0" "1"],`) {
+		return
+	}
+	equal(t, hiddenAwhile(t, "0").emitted, "0", "1", "0")
+}
+
 func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	t.Parallel()
 	if known.Rare(t, `got ["8"]`) {

@@ -24,8 +24,10 @@ func (s *subscriber) replayed(ctx component.Context, m message) bool {
 	}
 	// A retained message with a number was published with QoS 1. The session has brought each such
 	// message since the last break, so on a topic that it has heard since then, this one is old.
-	since, breaks := "since "+key, load(ctx, "breaks")
-	if orZero(m.Retained) && heard && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks {
+	// But an ACL hides messages without a break, so it must also be one that came.
+	print := fingerprint("", m)
+	since, breaks, familiar := "since "+key, load(ctx, "breaks"), notePayload(ctx, "payloads "+key, print, orZero(m.Retained))
+	if orZero(m.Retained) && heard && familiar && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks {
 		return true
 	}
 	if load(ctx, "waited") != 0 { // it may be from before the break
@@ -34,11 +36,25 @@ func (s *subscriber) replayed(ctx component.Context, m message) bool {
 	if m.Packet != nil && load(ctx, since) != breaks { // without a number, the subscription may still have QoS 0
 		ctx.Store(since, value.Int(breaks))
 	}
-	print := fingerprint("", m)
 	same := heard && last.Int() == print
 	if !same {
 		ctx.Store(key, value.Int(print))
 	}
 	// 0 says that something was heard, but not what.
 	return orZero(m.Retained) && heard && (same || last.Int() == 0 || s.retained == "first")
+}
+
+// notePayload reports whether a payload may be among those that a topic has had from its last replay on, and adds it.
+// They are kept as a Bloom filter of one word.
+func notePayload(ctx component.Context, key string, print int64, replay bool) (familiar bool) {
+	mixed := uint64(print) * 0x9e3779b97f4a7c15
+	bits, before := int64(1)<<(mixed>>58)|1<<(mixed>>52&63), load(ctx, key)
+	after := bits
+	if !replay {
+		after |= before
+	}
+	if after != before {
+		ctx.Store(key, value.Int(after))
+	}
+	return before&bits == bits
 }

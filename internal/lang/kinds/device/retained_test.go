@@ -1,6 +1,8 @@
 package device_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -87,4 +89,28 @@ func TestARetainedMessageThatWasMissedAtQoS0CountsAfterAnEditBack(t *testing.T) 
 	s = lax.edited(intInput, broker.URL, `"a"`).start()
 	s.saveUntil("2")
 	equal(t, s.replay().emitted, numbers(0, 2)...)
+}
+
+// hiddenAwhile returns an input that has heard 0 and then 1, and has moved after an ACL hid a third retained message.
+func hiddenAwhile(t *testing.T, third string) *run {
+	acl := filepath.Join(t.TempDir(), "acl")
+	allow := func(access string) {
+		must(t, os.WriteFile(acl, []byte("topic read $SYS/#\ntopic write saved\ntopic "+access+" a\n"), 0o600))
+	}
+	allow("readwrite")
+	broker := testbroker.Start(t, "acl_file "+acl)
+	s := listen(t, broker, broker.URL, "")
+	broker.Publish("a", "1", true)
+	s.saveUntil("1")
+	allow("write")
+	broker.Reload()
+	broker.Publish("a", third, true)
+	allow("readwrite")
+	broker.Reload()
+	return s.replay()
+}
+
+func TestANewRetainedMessageThatAnACLHidCounts(t *testing.T) {
+	t.Parallel()
+	equal(t, hiddenAwhile(t, "2").emitted, numbers(0, 2)...)
 }

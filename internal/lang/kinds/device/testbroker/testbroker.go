@@ -76,12 +76,17 @@ func (b *Broker) Freeze() {
 }
 
 // Save has a broker with persistence write its sessions, as it does at intervals.
-func (b *Broker) Save() {
-	saves := b.logged("Saving in-memory database")
-	if err := b.process.Process.Signal(syscall.SIGUSR1); err != nil {
+func (b *Broker) Save() { b.signal(syscall.SIGUSR1, "Saving in-memory database") }
+
+// Reload has the broker read its ACL again.
+func (b *Broker) Reload() { b.signal(syscall.SIGHUP, "Reloading config") }
+
+func (b *Broker) signal(signal syscall.Signal, words string) {
+	before := b.logged(words)
+	if err := b.process.Process.Signal(signal); err != nil {
 		b.t.Fatal(err)
 	}
-	for b.logged("Saving in-memory database") == saves {
+	for b.logged(words) == before {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.Publish("saved", "", false) // it answers once it has finished
