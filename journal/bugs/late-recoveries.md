@@ -16,6 +16,7 @@ Now the run holds its next fault until the outputs flow, and goes on to its end.
 That at once showed [a link filled with repeats](probe-repeats-fill-link.md) and [a copy that never gained](copy-never-finishes.md).
 
 A test excuses a run only if lateness is its one failure, its story is listed in `misses_test.go`, the recovery is within that story's bound, and few of the story's first 60 seeds miss too.
+Outside those samples, only the last four stories below are excused. A reviewer took out excuses for `chaos` and six more, which would have covered the seeds that are kept for earlier late recoveries.
 
 | Story | Late runs | Longest seen | Bound |
 |---|---|---|---|
@@ -25,7 +26,7 @@ A test excuses a run only if lateness is its one failure, its story is listed in
 | `far-large-values` | 2 of 120 | 71 s | 2 min |
 | `narrow-large-state` | 96 of 1,000 | 54 s | 2 min |
 
-The bounds of the other stories, 8 s and 15 s for `flapping-leader`, rest on the 28 seeds alone.
+The bound of `harsh-far`, 8 s, rests on the 28 seeds alone.
 
 **`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
 The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.

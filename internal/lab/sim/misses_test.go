@@ -2,7 +2,6 @@ package sim
 
 import (
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,56 +18,33 @@ const (
 type miss struct {
 	longest time.Duration
 	most    int
-	// aimed is set if the story was written to show it.
-	aimed bool
+	// excused is set if it is so common that the story's seeds in TestStories may show it. No other test excuses any.
+	excused bool
 }
 
 // misses has the stories that recover late in a few seeds. Any change gives the seeds new meanings, so none can be named.
 // The run must still keep every other promise to its end. journal/bugs/late-recoveries.md has the measured rates and times.
 var misses = map[string]miss{
 	"far-flapping":       {10 * time.Second, 7, true},
-	"near-flapping":      {8 * time.Second, 3, true},
-	"harsh-far":          {8 * time.Second, 2, true},
+	"near-flapping":      {8 * time.Second, 3, false},
+	"harsh-far":          {8 * time.Second, 2, false},
 	"far-plans":          {30 * time.Second, 10, true},
 	"far-large-values":   {2 * time.Minute, 8, true},
 	"narrow-large-state": {2 * time.Minute, 18, true},
-
-	"chaos":               {8 * time.Second, 1, false},
-	"far-restart":         {8 * time.Second, 2, false},
-	"stalled-blobs":       {8 * time.Second, 2, false},
-	"large-values-uneven": {8 * time.Second, 2, false},
-	"flapping-leader":     {15 * time.Second, 3, false},
 }
 
 func isKnownMiss(result Result) bool {
 	return result.Late > 0 && result.Late <= misses[result.Story].longest
 }
 
-// samples holds a function for each story, which plays its sample once.
-var samples sync.Map
-
-func sampleOf(story string) []Result {
-	once, _ := samples.LoadOrStore(story, sync.OnceValue(func() (results []Result) {
-		for seed := range uint64(sample) {
-			results = append(results, Run(Config{Seed: seed, Story: story}))
-		}
-		return results
-	}))
-	return once.(func() []Result)()
-}
-
 // requireRare keeps the excuse from covering a miss that has become common.
 func requireRare(t *testing.T, story string) {
-	t.Helper()
-	if testing.Short() {
-		return // the full run plays the same seed
-	}
-	var missed []int
-	for seed, result := range sampleOf(story) {
-		if isKnownMiss(result) {
+	var missed []uint64
+	for seed := range uint64(sample) {
+		if result := Run(Config{Seed: seed, Story: story}); isKnownMiss(result) {
 			missed = append(missed, seed)
-		} else if result.Failure != "" {
-			t.Errorf("%s, seed %d: %s", story, seed, result.Failure)
+		} else {
+			requirePass(t, result, seed)
 		}
 	}
 	if most := misses[story].most; len(missed) > most {
@@ -76,22 +52,20 @@ func requireRare(t *testing.T, story string) {
 	}
 }
 
-func forAimedMisses(t *testing.T, test func(t *testing.T, story string)) {
+func forMisses(t *testing.T, test func(t *testing.T, story string)) {
 	unlessShort(t)
-	for story, miss := range misses {
-		if miss.aimed {
-			t.Run(story, func(t *testing.T) {
-				t.Parallel()
-				test(t, story)
-			})
-		}
+	for story := range misses {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			test(t, story)
+		})
 	}
 }
 
-func TestKnownMissesStayRare(t *testing.T) { forAimedMisses(t, requireRare) }
+func TestKnownMissesStayRare(t *testing.T) { forMisses(t, requireRare) }
 
 func TestKnownMisses(t *testing.T) {
-	forAimedMisses(t, func(t *testing.T, story string) {
+	forMisses(t, func(t *testing.T, story string) {
 		if known.Rare(t, knownMiss) {
 			return
 		}

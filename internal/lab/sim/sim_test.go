@@ -10,13 +10,15 @@ import (
 func play(t *testing.T, story string, seed uint64) Result {
 	t.Helper()
 	result := Run(Config{Seed: seed, Story: story})
-	if isKnownMiss(result) {
-		t.Log(knownMiss + result.Failure)
-		requireRare(t, result.Story)
-	} else if result.Failure != "" {
+	requirePass(t, result, seed)
+	return result
+}
+
+func requirePass(t *testing.T, result Result, seed uint64) {
+	t.Helper()
+	if result.Failure != "" {
 		t.Errorf("%s\nreplay it with: bodylab sim --story %s --seeds %d --trace", result.Failure, result.Story, seed)
 	}
-	return result
 }
 
 // unlessShort skips more of the same. A run uses one goroutine, so the race detector can find only
@@ -39,7 +41,11 @@ func TestStories(t *testing.T) {
 					if seed > 0 {
 						unlessShort(t)
 					}
-					play(t, story, seed)
+					if result := Run(Config{Seed: seed, Story: story}); misses[story].excused && isKnownMiss(result) {
+						t.Log(knownMiss + result.Failure)
+					} else {
+						requirePass(t, result, seed)
+					}
 				})
 			}
 		})
