@@ -33,6 +33,11 @@ type Part struct {
 	Waits []int `json:"waits,omitempty"`
 	// Ahead has, by input, the number of the last of those.
 	Ahead map[int]uint64 `json:"ahead,omitempty"`
+	// At is the time of the deploy, as of Epoch, if it has Primes.
+	At    int64  `json:"at,omitempty"`
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Stirred is set if it has a present value, which something from before the deploy may yet change.
+	Stirred bool `json:"stirred,omitempty"`
 	// Queued has, by input, the Fingerprints of the values that were queued, if they stem from keys.
 	Queued map[int][]uint64 `json:"queued,omitempty"`
 	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
@@ -81,6 +86,8 @@ type Prime struct {
 	Acts bool `json:"acts,omitempty"`
 	// Kept is set if the slot has followed this connection, and so can be left to values that are on their way.
 	Kept bool `json:"kept,omitempty"`
+	// settled is set once none of those is left.
+	settled bool
 }
 
 // Change is a deploy, as far as planning needs it.

@@ -54,27 +54,9 @@ func (p *Part) inDebt(input int) bool {
 	return slices.ContainsFunc(p.Debts, func(debt Debt) bool { return debt.covers(input) })
 }
 
-// Yields reports whether a component that is Due can take the values that were queued for it first. It cannot
-// if they need what it is given: a slot that they do not fill themselves, timers, or what an earlier deploy owes it.
-func (p Plan) Yields(c int, described *shape.Component) bool {
-	part := p[c]
-	for _, debt := range part.Debts {
-		then := p[at(debt.Picture, debt.Component)]
-		for input := range debt.Inputs {
-			if !slices.Contains(then.Primes, Prime{Input: input, Kept: true}) || !slices.Contains(then.Waits, input) {
-				return false
-			}
-		}
-	}
-	needed := func(prime Prime) bool {
-		return !prime.Kept && !part.inDebt(prime.Input) && described.Slot(prime.Input) != ""
-	}
-	return !part.New && len(part.Untimed) == 0 && !slices.ContainsFunc(part.Primes, needed)
-}
-
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
-// It has taken the values that were queued on the inputs caughtUp.
-func (p *Primer) Prime(ctx component.Context, c int, act bool, caughtUp ...int) error {
+// Nothing from before the deploy is left on the way to the inputs settled.
+func (p *Primer) Prime(ctx component.Context, c int, act bool, settled ...int) error {
 	p.startTimers(ctx, c)
 	part := p.Plan[c]
 	for _, debt := range part.Debts {
@@ -88,9 +70,7 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool, caughtUp ...int) 
 		if part.inDebt(prime.Input) {
 			primes[i] = Prime{Input: prime.Input, Kept: true}
 		}
-		if slices.Contains(caughtUp, prime.Input) {
-			primes[i].Kept = primes[i].Kept && p.waitBefore(c, prime.Input)
-		}
+		primes[i].settled = slices.Contains(settled, prime.Input)
 	}
 	remembered, acts := p.sort(ctx, c, primes)
 	return p.give(ctx, c, part, remembered, acts, act)
@@ -175,11 +155,14 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 	var last []delivery
 	for _, prime := range primes {
 		// The present value would come ahead of older ones, and steer those that wait between them.
-		// One that emits for its slots would go back from it to those.
-		if prime.Kept && p.onTheirWay(c, prime.Input) || p.emitsFor(c, prime.Input) && p.waitBefore(c, prime.Input) {
+		if prime.Kept && !prime.settled && p.onTheirWay(c, prime.Input) {
 			continue
 		}
 		got := p.read(ctx, c, prime.Input)
+		// One that emits for its slots would go back from it to those. What waits may be of other keys, though.
+		if !prime.settled && p.emitsFor(c, prime.Input) && (!got.keyed || slices.Contains(got.queued, true)) && p.wayTo(c, prime.Input).busy {
+			continue
+		}
 		acting := prime.Acts && got.is == component.Lasting
 		if p.Components[c].Slot(prime.Input) == "" {
 			if acting {
@@ -205,26 +188,6 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 
 func (p *Primer) emitsFor(c, input int) bool {
 	return p.Components[c].Presents && p.Components[c].Slot(input) != ""
-}
-
-// onTheirWay reports whether values were queued between an input and where its present value stems from.
-func (p *Primer) onTheirWay(c, input int) bool {
-	return slices.Contains(p.part(c).Waits, input) || p.waitBefore(c, input)
-}
-
-// waitBefore is onTheirWay without those that were queued on the input itself.
-func (p *Primer) waitBefore(c, input int) bool {
-	seen := map[int]bool{}
-	var waits func(from int) bool
-	waits = func(from int) bool {
-		part := p.part(from)
-		if part == nil || seen[from] || !part.New && p.Components[from].Presents {
-			return false
-		}
-		seen[from] = true
-		return part.Busy || slices.ContainsFunc(p.Components[from].From, func(link shape.Link) bool { return waits(link.Component) })
-	}
-	return waits(p.Components[c].From[input].Component)
 }
 
 func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {

@@ -123,10 +123,7 @@ func (u *unit) planErrand() *errand {
 		return e
 	}
 	next, any := u.choose()
-	if !any {
-		return nil
-	}
-	if u.stopsYielding(next.inlet) { // it must first take the Primer
+	if !any || !u.begun { // for its present values it must first take the Primer
 		return nil
 	}
 	if next.timer != nil {

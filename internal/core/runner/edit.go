@@ -15,6 +15,8 @@ import (
 type inheritance struct {
 	Plan    handover.Plan             `json:"plan,omitempty"`
 	Layouts map[int][]handover.Layout `json:"layouts,omitempty"`
+	// Behind marks those that are due present values while other values wait for them, or further up.
+	Behind map[int]bool `json:"behind,omitempty"`
 }
 
 func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, host ledger.Host) []byte {
@@ -32,7 +34,7 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, ho
 		}
 	}
 	if len(due) > 0 {
-		left.Plan = plan.For(due)
+		left.Plan, left.Behind = plan.For(due), behind(saved, due)
 	} else if len(left.Layouts) == 0 {
 		return wire.AppendBytes(dst, "")
 	}
@@ -82,6 +84,10 @@ type priming struct {
 	unprimed int
 }
 
+func (r *Runner) newPrimer() *handover.Primer {
+	return &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances, Earlier: r.Earlier}
+}
+
 // takePrimer reports whether the unit may leave. Otherwise it is woken once it may.
 func (u *unit) takePrimer() bool {
 	r := u.runner
@@ -92,7 +98,7 @@ func (u *unit) takePrimer() bool {
 		u.block()
 		return false
 	case r.primer == nil:
-		r.primer = &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances, Earlier: r.Earlier}
+		r.primer = r.newPrimer()
 	}
 	r.primes = u
 	return true
@@ -111,7 +117,7 @@ func (u *unit) returnPrimer(e *errand) {
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
 func (u *unit) inherit(left inheritance) (err error) {
 	if left.Plan.Due(u.index, u.version) {
-		if u.yielding = u.yields(); !u.yielding {
+		if u.yielding = u.yields(left.Behind[u.index]); !u.yielding {
 			u.unprimed, u.begun = true, false
 		}
 		u.runner.unprimed++
@@ -130,10 +136,10 @@ func (u *unit) firstCall() func(component.Context) error {
 	if u.unprimed {
 		primer = u.runner.primer
 	}
-	act, caughtUp := !u.passive, u.caughtUp()
+	act, settled := !u.passive, u.settledInputs()
 	return func(ctx component.Context) error {
 		if primer != nil {
-			if err := primer.Prime(ctx, u.index, act, caughtUp...); err != nil {
+			if err := primer.Prime(ctx, u.index, act, settled...); err != nil {
 				return err
 			}
 		}

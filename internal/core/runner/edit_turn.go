@@ -1,21 +1,54 @@
 package runner
 
-// The values that were queued for a kept component at a deploy are older than its present values, and so go first.
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// The values that were on their way to a kept component at a deploy are older than its present values, and so go first.
 // Its steps say meanwhile that those are still owed.
 
-// yields reports whether the unit's first call can wait for such values.
-func (u *unit) yields() bool {
-	plan := u.runner.handover
-	if !plan.Yields(u.index, &u.runner.graph.Components[u.index]) || !u.begun && u.hasFirstCall() {
-		return false
+// behind marks those of some components that values wait for, or further up.
+func behind(saved *ledger.Ledger, components []int) map[int]bool {
+	waits, marked := make([]bool, len(saved.Graph.Nodes)), map[int]bool{}
+	for e, edge := range saved.Graph.Edges {
+		waits[edge.Reader] = waits[edge.Reader] || saved.HasWaiting(e)
 	}
-	for input, last := range plan[u.index].Ahead {
-		u.inlets[input].ahead = last
+	saved.Graph.Spread(waits)
+	for _, c := range components {
+		if waits[c] {
+			marked[c] = true
+		}
 	}
-	return u.isBehind()
+	return marked
 }
 
-func (in *inlet) isBehind() bool { return in.cursor < in.ahead }
+// yields reports whether the unit's first call can wait for such values.
+func (u *unit) yields(behind bool) bool {
+	r := u.runner
+	u.settled = !behind
+	turn, yields := r.newPrimer().Turn(u.index)
+	if !yields || !u.begun && u.hasFirstCall() {
+		return false
+	}
+	if u.place = turn; turn.At != 0 {
+		u.deployed = min(r.Clock.Corrected(turn.At, turn.Epoch), r.planned)
+	}
+	for i := range u.inlets {
+		u.inlets[i].ahead = turn.Ahead[i]
+		u.inlets[i].early = slices.Contains(turn.Early, i) || !r.handover.Owes(u.index, u.version, i)
+	}
+	return behind && turn.At != 0
+}
+
+// deploy is after all that entered the Body before the unit's deploy, and before the rest.
+func (u *unit) deploy() ledger.Origin { return through(u.deployed - 1) }
+
+// isBehind reports whether the inlet's next value goes before the present ones.
+func (in *inlet) isBehind() bool {
+	return in.cursor < in.ahead || in.early && in.queued && in.head.Time < in.unit.deployed
+}
 
 func (u *unit) isBehind() bool {
 	for i := range u.inlets {
@@ -26,28 +59,52 @@ func (u *unit) isBehind() bool {
 	return false
 }
 
-// stopsYielding has the first call follow, if those values are taken, or if the next one follows from a present value.
-func (u *unit) stopsYielding(next *inlet) bool {
-	if !u.yielding || u.isBehind() && (next == nil || next.isBehind() || !u.runner.handover.Owes(u.index, u.version, next.input)) {
+// isStalled reports whether older values for its slots cannot come for now. Later ones on other inputs then go on.
+func (u *unit) isStalled() bool {
+	return slices.ContainsFunc(u.place.Awaits, func(c int) bool {
+		_, placed := u.runner.Plan.HostOf(c)
+		return !placed || u.runner.units[c] != nil && u.runner.units[c].held
+	})
+}
+
+// presentsAreNext reports whether the unit has no older value, or if the next one follows from a present value.
+func (u *unit) presentsAreNext() bool {
+	if len(u.waiting) > 0 {
+		if next := u.waiting[0]; !next.isBehind() && u.runner.handover.Owes(u.index, u.version, next.input) {
+			return true
+		}
+	}
+	return !u.isBehind() && !u.isStalled()
+}
+
+// stopYielding has the first call follow, unless something older is yet to come.
+func (u *unit) stopYielding() bool {
+	first, limit := u.deploy(), ledger.LastOrigin
+	early := len(u.waiting) > 0 && u.waiting[0].head.Time < u.deployed
+	if early {
+		first = u.waiting[0].head
+	}
+	if !u.isFirst(&first, &limit, true) {
 		return false
 	}
+	u.settled = u.place.Latest && !early && !u.isBehind() && !u.isStalled()
 	u.yielding, u.unprimed, u.begun = false, true, false
 	return true
 }
 
 // end returns the last value of an inlet's that may be taken without another choice.
 func (in *inlet) end() uint64 {
-	if in.unit.yielding && in.isBehind() {
+	if in.unit.yielding && in.cursor < in.ahead {
 		return min(in.window.last(), in.ahead)
 	}
 	return in.window.last()
 }
 
-// caughtUp lists the inputs whose older values the unit has taken.
-func (u *unit) caughtUp() (inputs []int) {
+// settledInputs lists the inputs whose older values the unit has taken.
+func (u *unit) settledInputs() (inputs []int) {
 	for i := range u.inlets {
-		if in := &u.inlets[i]; in.ahead > 0 && !in.isBehind() {
-			inputs = append(inputs, in.input)
+		if in := &u.inlets[i]; u.settled || in.ahead > 0 && in.cursor >= in.ahead && u.runner.newPrimer().Direct(u.index, i) {
+			inputs = append(inputs, i)
 		}
 	}
 	return inputs

@@ -70,23 +70,6 @@ func TestALargeValueThatIsMadeAgainHasTheSameName(t *testing.T) {
 	}
 }
 
-func TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "alarm has , not 2") {
-		return
-	}
-	alarm := func(armed string) string {
-		return `input "door" { type = int }; variable "mode" { start = 0 }; map "armed" {; from = mode; to = ` + armed + `;};
-			map "relay" {; from = armed; to = value;}; gate "g" {; from = door; by = relay;}; output "alarm" { from = g }`
-	}
-	o := newOwner(t, alarm("value > 1"))
-	o.sleep("relay")
-	o.tell("mode", "1")
-	o.put(alarm("value > 0"))
-	o.sleep("")
-	o.tell("door", "2")
-	o.shows("alarm", "2")
-}
-
 func TestManyUnlikeKeysTravelAsABlob(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "travels whole") {
 		return

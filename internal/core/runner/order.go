@@ -170,7 +170,8 @@ func (in *inlet) queue() {
 	u.waiting = slices.Insert(u.waiting, at, in)
 }
 
-// choice is what a unit takes next: a timer, or else the values of an inlet. Nothing after limit may follow without another choice.
+// choice is what a unit takes next: a timer, or else the values of an inlet. With neither, it is its present values.
+// Nothing after limit may follow without another choice.
 type choice struct {
 	timer *timer
 	inlet *inlet
@@ -181,6 +182,9 @@ type choice struct {
 func (u *unit) choose() (next choice, any bool) {
 	for len(u.waiting) > 0 && u.waiting[0].available() == 0 { // it has moved to a window of its own
 		u.waiting[0].queue()
+	}
+	if u.yielding && u.presentsAreNext() {
+		return next, u.stopYielding()
 	}
 	r, first := u.runner, ledger.LastOrigin
 	if next.limit = ledger.LastOrigin; len(u.waiting) > 0 {
@@ -203,26 +207,34 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if len(u.waiting) > 1 {
 		next.limit = u.waiting[1].head
 	}
-	careful := next.timer != nil || u.yielding || first.Time < max(r.planned, r.now-int64(staleAfter))
+	if next.inlet != nil && u.yielding && next.inlet.cursor >= next.inlet.ahead && next.inlet.isBehind() {
+		next.limit.Lower(u.deploy())
+	}
+	careful := next.timer != nil || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(staleAfter))
+	return next, !careful && !u.meets || u.isFirst(&first, &next.limit, careful)
+}
+
+// isFirst reports whether nothing can reach the unit that is earlier than first, and lowers limit to what can. Otherwise the unit is woken.
+func (u *unit) isFirst(first, limit *ledger.Origin, careful bool) bool {
 	// To wait for the leader to reach a time in the future could take years.
-	if len(u.waiting) == len(u.inlets) || !careful && !u.meets || inFuture(first.Time, r.now) {
-		return next, true
+	if len(u.waiting) == len(u.inlets) || inFuture(first.Time, u.runner.now) {
+		return true
 	}
 	coming := u.coming()
-	if coming.Compare(&first) < 0 {
+	if coming.Compare(first) < 0 {
 		u.block()
-		return next, false
+		return false
 	}
-	if next.limit.Lower(coming.Origin); coming.remote || coming.fed && careful {
+	if limit.Lower(coming.Origin); coming.remote || coming.fed && careful {
 		told := u.toldBound()
-		if told.Compare(&first) < 0 {
+		if told.Compare(first) < 0 {
 			u.ask()
-			return next, false
+			return false
 		}
-		next.limit.Lower(told)
+		limit.Lower(told)
 		u.pause, u.askAt = 0, 0
 	}
-	return next, true
+	return true
 }
 
 // isOverdue reports whether a due timer goes before a value.
@@ -289,7 +301,7 @@ func (h *horizon) look(in *inlet) {
 	case from.loading:
 		h.Origin = ledger.FirstOrigin
 	default:
-		if from.walk = r.walks; !from.begun || from.yielding {
+		if from.walk = r.walks; !from.begun || from.yielding && from.place.Awaits == nil {
 			h.Lower(from.beginning())
 		}
 		if t := from.dueTimer(); t != nil {

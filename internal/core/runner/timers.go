@@ -189,7 +189,7 @@ func (r *Runner) Hold(components []int) {
 			if _, u.held = slices.BinarySearch(components, c); u.held && u.errand != nil && !u.away {
 				u.errand.grant(0)
 			}
-			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || !u.begun && u.instance.Err == nil {
+			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || (!u.begun || u.yielding) && u.instance.Err == nil {
 				r.wake(u)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -40,7 +41,10 @@ type unit struct {
 	// version is the account's at the start.
 	version uint64
 	// passive is set if acting on the primer's values has failed. They then only fill its slots.
-	passive    bool
+	passive bool
+	place   handover.Turn
+	// settled is set once nothing from before the deploy can reach it.
+	settled    bool
 	timers     map[string]*timer
 	timerBytes int // of their names
 	// lastLoaded is the last that came, while it is loading.
@@ -105,7 +109,7 @@ func (u *unit) turn(share int) {
 	if !u.begun && !u.runsApart() {
 		u.begin()
 	}
-	if u.stopsYielding(nil); u.checksDue && u.begun {
+	if u.checksDue && u.begun {
 		u.checkDue()
 	}
 	t := taking{share: share * max(len(u.waiting), 1)}
@@ -115,14 +119,13 @@ func (u *unit) turn(share int) {
 			return
 		case next.timer != nil:
 			u.fireHere(next.timer, &next.limit)
-		case !u.stopsYielding(next.inlet):
+		case next.inlet != nil:
 			u.drain(next.inlet, next.limit, &t)
-			u.stopsYielding(nil)
 		}
 	}
 	if u.runsApart() {
 		u.leave()
-	} else if len(u.waiting) > 0 || u.dueTimer() != nil || !u.begun {
+	} else if len(u.waiting) > 0 || u.dueTimer() != nil || !u.begun || u.yielding {
 		r.wake(u)
 	}
 }

@@ -44,6 +44,8 @@ type inlet struct {
 	cursor uint64
 	// ahead, unless zero, is the last value that goes before its unit's present values.
 	ahead uint64
+	// early is set if all that entered the Body before the deploy does so too.
+	early bool
 	// branches has its place among the stream's readers.
 	branches ledger.Branches
 	// While it is queued, head is the origin of its next value.
@@ -82,7 +84,7 @@ func (r *Runner) connect(u *unit) {
 		}
 		w.valueType, w.readers, in.window = valueType, append(w.readers, in), w
 	}
-	if !u.begun {
+	if !u.begun || u.yielding {
 		r.wake(u)
 	}
 }
