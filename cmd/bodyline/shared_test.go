@@ -211,6 +211,45 @@ func TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody(t *testing.T) {
 }
 
 // journal/bugs/exec-is-no-sandbox.md
+func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
+	t.Parallel()
+	shared := newDevice(t, "shared").found("storage")
+	expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.dir)
+	guest, body := guestOn(t, shared, "sensor,exec")
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
+	log := filepath.Join(filepath.Dir(shared.dir), "app.log")
+	must(t, os.WriteFile(log, []byte("old\n"), 0o600))
+	script := `grep -rh --include=key own "$1"; exec tail -F "$2"`
+	if !kinds.Confines() {
+		script = `exec tail -F "$2"`
+	}
+	guest.deploy(fmt.Sprintf("sensor \"log\" { command = [\"sh\", \"-c\", %q, \"script\", %q, %q] }\noutput \"out\" { from = log }\n", script, shared.dir, log))
+	for _, want := range []string{"old", "new"} {
+		if got := guest.do("recv", "out", "--count", "1"); !strings.Contains(got, want) {
+			t.Fatalf("the sensor gave %s, want %s", got, want)
+		}
+		must(t, os.WriteFile(log+".next", []byte("new\n"), 0o600))
+		must(t, os.Rename(log+".next", log))
+	}
+}
+
+func TestTheFirstBodysScriptsWorkOnASharedHost(t *testing.T) {
+	t.Parallel()
+	shared := newDevice(t, "shared").found("storage,exec")
+	const script = `echo made > "$1.new" && mv "$1.new" "$1" && cat "$1" || echo refused`
+	shared.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"save\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = save }\n",
+		script, filepath.Join(filepath.Dir(shared.dir), "level")))
+	first := shared.await("a settled Body", settled).Body
+	run := func() {
+		t.Helper()
+		expect(t, 0, "", "1", "send", "in", "--dir", shared.dir, "--body", first)
+		expect(t, 0, "made", "", "recv", "out", "--count", "1", "--dir", shared.dir, "--body", first)
+	}
+	run()
+	guestOn(t, shared, "display")
+	run()
+}
+
 func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 	t.Parallel()
 	if !kinds.Confines() && known.Bug(t, "the guest has copied the secret") {

@@ -65,7 +65,7 @@ func (id *identity) furnish(memberships []membership) error {
 			}
 		}
 	}
-	if len(memberships) != 1 {
+	if id.rank(memberships); len(memberships) != 1 {
 		return nil
 	}
 	p := id.resources(memberships[0].View.Body)
@@ -126,6 +126,7 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
 		a.Open, a.Capabilities = len(all) == 0 && (isNew || a.Open), offers
+		a.First = new(a.Open || a.IsFirst())
 		a.Guest = len(all) > 0 && (a.Guest || isNew && len(m.View.Members) > 1)
 		return nil
 	})
@@ -209,7 +210,18 @@ func (b *Body) Allowance() *allow.Allowance { return b.allowance.Load() }
 // declines reports whether the host's operator wants no copy of the Body here, not even a stand-in's.
 func (b *Body) declines() bool {
 	a := b.Allowance()
-	return b.host.Declines() || a.Guest && !a.Offers(ledger.Storage)
+	return b.host.Declines() || a.Guest && !a.Offers(ledger.Storage) && !b.keeps(b.View())
+}
+
+// keeps reports whether the host still has the replica that it had under an older version. To decline with that one
+// could leave the Body a single holder.
+func (b *Body) keeps(view *ledger.View) bool {
+	kept := b.Allowance().Kept
+	if kept == 0 {
+		return false
+	}
+	self := view.MemberByKey(b.host.Key())
+	return self != nil && self.ReplicaID == kept
 }
 
 // Review follows a change to the Body's resources: what is no longer allowed stops, and what was

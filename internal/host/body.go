@@ -140,6 +140,9 @@ func (b *Body) publish(view *ledger.View, program *body.Program, running *Member
 	}
 	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	close(old.replaced)
+	if running != nil && b.keeps(old.view) != b.keeps(view) {
+		running.post(running.declare)
+	}
 	if b.Allowance().MemoryBytes > 0 {
 		b.host.budget.review()
 	}

@@ -151,10 +151,13 @@ func (p Resources) own() []string {
 func salvaged(path string) bool { return filepath.Ext(path) == ".backup" }
 
 // Hidden returns the resolved paths that the Body's commands must not open: the host's own files,
-// if it keeps anything for another Body.
+// if it keeps anything for another Body and this one is not its first.
 func (p Resources) Hidden() ([]string, error) {
 	bodies, err := os.ReadDir(filepath.Dir(p.dir))
 	if err != nil || len(bodies) < 2 {
+		return nil, err
+	}
+	if a, err := p.Allowance(); err != nil || a.IsFirst() {
 		return nil, err
 	}
 	entries, err := os.ReadDir(p.host)

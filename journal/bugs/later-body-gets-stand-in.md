@@ -9,6 +9,6 @@
 **Fix.** The allowance notes that the host joined the Body when it had another. It then declines to hold unless its operator offers `storage`, which `join` does by default.
 Going by a closed allowance alone would have taken a holder from the host's first Body whenever a second came, and from every Body at the upgrade.
 
-**Cost.** Such a Body may have one holder where it had three, as `status` says. Memberships from before the fix stand in as they did.
+**Cost.** Such a Body may have one holder where it had three, as `status` says. Memberships from before the fix are [ranked at the upgrade](upgraded-host-stands-in.md).
 
 **Test.** `TestASharedHostStandsInOnlyForItsFirstBody`, which failed before.

@@ -22,8 +22,12 @@ type Allowance struct {
 	// Open is set for a host's first Body, until a second joins or the operator denies something.
 	// Meanwhile the Body may use anything but Exec, and what it uses is added to the lists.
 	Open bool `json:"open,omitempty"`
+	// First says whether the Body was the host's first, whose commands are the operator's own. Older versions left it out.
+	First *bool `json:"first,omitempty"`
 	// Guest is set for a Body that the host joined when it had another. It keeps no data here without storage.
-	Guest        bool     `json:"guest,omitempty"`
+	Guest bool `json:"guest,omitempty"`
+	// Kept is the replica that a Guest had here under an older version. It stays until the Body can do without it.
+	Kept         uint64   `json:"kept,omitempty"`
 	Capabilities []string `json:"capabilities"`
 	// Commands holds the words with which a command may start.
 	Commands [][]string `json:"commands"`
@@ -33,6 +37,9 @@ type Allowance struct {
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	DiskBytes   int64 `json:"disk_bytes,omitempty"`
 }
+
+// IsFirst reports whether the Body is known to be the host's first.
+func (a *Allowance) IsFirst() bool { return a.First != nil && *a.First }
 
 // Offers reports whether the Body may count on a capability.
 func (a *Allowance) Offers(capability string) bool {

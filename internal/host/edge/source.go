@@ -111,9 +111,9 @@ func (s *source) confirmAndStart() {
 	})
 }
 
-// tenancy implements component.Tenancy.
+// tenancy implements component.Tenancy. It embeds the whole site, since kinds ask for more than a component.Site.
 type tenancy struct {
-	component.Site
+	site
 	id, offered uint64
 }
 

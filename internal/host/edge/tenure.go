@@ -16,7 +16,7 @@ type tenure struct {
 	edges    *Edges
 	shape    shape.Component
 	instance component.Instance
-	site     component.Site
+	site     site
 	// ended is set once the view or the ledger has said that the tenure is over.
 	ended bool
 	// reports counts the commands about an ended tenure that are not yet saved.
@@ -108,7 +108,7 @@ type site struct {
 	body, host, component string
 }
 
-func (e *Edges) site(name string) component.Site {
+func (e *Edges) site(name string) site {
 	s := site{Resources: e.Resources, admitLog: e.AdmitLog, body: e.view.Body.String(), component: name}
 	if self := e.view.Member(e.Member.Self().Member); self != nil {
 		s.host = self.Name

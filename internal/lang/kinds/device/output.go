@@ -32,13 +32,24 @@ type running struct {
 // hider is a Site with paths that its commands must not open.
 type hider interface{ Hidden() ([]string, error) }
 
+// hiddenFrom returns the paths that a command can and must be kept from.
+func hiddenFrom(site component.Site, cmd *exec.Cmd) ([]string, error) {
+	h, ok := site.(hider)
+	if !ok {
+		return nil, nil
+	}
+	hidden, err := h.Hidden()
+	if len(hidden) == 0 || !Confines() || privileged(cmd.Path) {
+		return nil, err
+	}
+	return hidden, err
+}
+
 // start starts a command, which must be waited for.
 func start(site component.Site, cmd *exec.Cmd, stdout, stderr io.Writer) (_ *running, err error) {
-	var hidden []string
-	if h, ok := site.(hider); ok {
-		if hidden, err = h.Hidden(); err != nil {
-			return nil, err
-		}
+	hidden, err := hiddenFrom(site, cmd)
+	if err != nil {
+		return nil, err
 	}
 	r := &running{cmd: cmd, stdout: &outlet{to: stdout}, stderr: &outlet{to: stderr}}
 	for _, o := range r.outlets() {

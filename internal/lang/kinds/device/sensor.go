@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -151,10 +152,22 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 		gave.Store(true)
 		take(s.message(line))
 	}}
-	r, err := start(site, cmd, output, &stderr)
+	hidden, err := hiddenFrom(site, cmd)
 	if err != nil {
 		return err
 	}
+	files := follow(c.argv[1:], hidden)
+	r, err := start(site, cmd, output, io.MultiWriter(&stderr, files))
+	if err != nil {
+		return err
+	}
+	var replaced atomic.Bool
+	go func() {
+		if files.await(ctx) {
+			replaced.Store(true)
+			cancel()
+		}
+	}()
 	go func() {
 		<-r.stdout.ended
 		time.AfterFunc(childGrace, cancel) // it may have closed its output and run on
@@ -163,7 +176,7 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 		output.end()
 	}
 	_ = cmd.Cancel() // for the children that it left
-	if gave.Load() && cmd.ProcessState.Success() {
+	if replaced.Load() || gave.Load() && cmd.ProcessState.Success() {
 		return nil
 	}
 	return fmt.Errorf("%s: its output ended, with %v%s", c.argv[0], cmd.ProcessState, s.excerpt(stderr.kept.Bytes()))

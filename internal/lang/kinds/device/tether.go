@@ -20,7 +20,7 @@ func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
 		// The kernel covers the instant before the warden has heard, and a system without a shell.
 		runtime.LockOSThread()
 		dieWithThread(cmd.SysProcAttr)
-		if len(hidden) == 0 || !Confines() || privileged(cmd.Path) {
+		if len(hidden) == 0 {
 			defer runtime.UnlockOSThread() // A confined thread must end with its goroutine instead.
 		} else if err := confineThread(hidden); err != nil {
 			started <- fmt.Errorf("cannot keep the command from the host's own files: %w", err)

@@ -1,0 +1,73 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/store"
+)
+
+// bornTogether is how close two folders' births are if one copy or one upgrade made both.
+const bornTogether = time.Second
+
+// rank notes which Body was the host's first, and which it joined later, in the allowances of versions that did not.
+func (id *identity) rank(memberships []membership) {
+	var unranked []*ledger.View
+	known := false
+	for _, m := range memberships {
+		switch a, err := id.resources(m.View.Body).Allowance(); {
+		case err != nil:
+		case a.First == nil:
+			unranked = append(unranked, m.View)
+		default:
+			known = known || *a.First
+		}
+	}
+	var first ident.Body
+	if len(unranked) > 0 && !known {
+		first = id.eldest(memberships)
+	}
+	for _, view := range unranked {
+		// A full disk must not stop the host, and the next start tries again.
+		_ = id.resources(view.Body).Allow(func(a *allow.Allowance) error {
+			if a.First != nil {
+				return nil
+			}
+			a.First = new(a.Open || view.Body == first && !a.Guest)
+			if self := view.MemberByKey(id.key); self != nil && !*a.First && !a.Guest && !id.founded(view) {
+				a.Guest, a.Kept = true, self.ReplicaID
+			}
+			return nil
+		})
+	}
+}
+
+// eldest returns the Body whose resources were made first. If their folders do not show that, it is the
+// only one founded here, or none.
+func (id *identity) eldest(memberships []membership) ident.Body {
+	born := map[ident.Body]time.Time{}
+	var all, founded []ident.Body
+	for _, m := range memberships {
+		all, born[m.View.Body] = append(all, m.View.Body), store.Born(id.resources(m.View.Body).dir)
+		if id.founded(m.View) {
+			founded = append(founded, m.View.Body)
+		}
+	}
+	slices.SortFunc(all, func(a, b ident.Body) int { return born[a].Compare(born[b]) })
+	switch {
+	case len(all) == 1, !born[all[0]].IsZero() && born[all[1]].Sub(born[all[0]]) >= bornTogether:
+		return all[0]
+	case len(founded) == 1:
+		return founded[0]
+	}
+	return ident.Body{}
+}
+
+// founded reports whether the Body's first record let this host in.
+func (id *identity) founded(view *ledger.View) bool {
+	self := view.MemberByKey(id.key)
+	return self != nil && self.ID == 1
+}

@@ -1,0 +1,71 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/store"
+)
+
+// unrank leaves a host's allowances as an older version wrote them.
+func unrank(t *testing.T, h *Host) {
+	for _, b := range h.Bodies() {
+		must(t, b.Resources().Allow(func(a *allow.Allowance) error {
+			a.First, a.Guest = nil, false
+			return nil
+		}))
+		b.Review()
+	}
+}
+
+func TestAfterAnUpgradeAHostStandsInOnlyForTheBodyThatItJoinedFirst(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	first, later := form(t, hosts[:1])[0], form(t, hosts[1:2])[0]
+	if store.Born(join(t, first, hosts[2], nil).Resources().dir).IsZero() {
+		t.Skip("this file system keeps no times of birth")
+	}
+	time.Sleep(bornTogether + 100*time.Millisecond)
+	join(t, later, hosts[2], nil)
+	unrank(t, hosts[2])
+	must(t, hosts[2].Close())
+
+	upgraded := open(t, hosts[2].options)
+	for _, b := range upgraded.Bodies() {
+		hidden, err := b.Resources().Hidden()
+		if isLater := b.ID() == later.ID(); err != nil || b.declines() != isLater || len(hidden) > 0 != isLater {
+			t.Errorf("later: %v; declines: %v; hidden: %v, %v", isLater, b.declines(), hidden, err)
+		}
+	}
+}
+
+func TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 4)
+	shared := hosts[3]
+	_, err := shared.Init("host4", storageOnly)
+	must(t, err)
+	tenant := form(t, hosts[:1])[0]
+	join(t, tenant, hosts[1], storageOnly)
+	join(t, tenant, shared, nil)
+	unrank(t, shared)
+	holds := func(body.Status) bool {
+		view := tenant.View()
+		return len(view.Holders.Voters) == 3 && view.Holders.Votes(view.MemberByName("host4").ReplicaID)
+	}
+	await(t, tenant, "it stands in", holds)
+	await(t, shared.Body(tenant.ID()), "it knows", func(s body.Status) bool { return len(s.View.Holders.Voters) == 3 })
+	must(t, shared.Close())
+
+	guest := run(t, shared.options).Body(tenant.ID())
+	if status := await(t, guest, "it is back", hears(3)); guest.declines() || !holds(status) {
+		t.Fatalf("the upgrade has cost the Body a holder: %+v", tenant.View().Holders)
+	}
+	join(t, tenant, hosts[2], storageOnly)
+	await(t, tenant, "it is relieved for good", func(body.Status) bool {
+		member := tenant.View().MemberByName("host4")
+		return member.ReplicaID == 0 && member.Declines
+	})
+}
