@@ -54,6 +54,9 @@ func (id *identity) eldest(memberships []membership) ident.Body {
 		all, born[m.View.Body] = append(all, m.View.Body), store.Born(id.resources(m.View.Body).dir)
 		if id.founded(m.View) {
 			founded = append(founded, m.View.Body)
+			if !m.View.Ancestor.IsZero() { // A recovered Body's folder is younger than its place here.
+				born[m.View.Body] = time.Time{}
+			}
 		}
 	}
 	slices.SortFunc(all, func(a, b ident.Body) int { return born[a].Compare(born[b]) })
