@@ -8,6 +8,14 @@
 
 **Fix.** None was kept. Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
 
+Three narrower rules were weighed later, and not built:
+
+| Option | Why it lost |
+|---|---|
+| Removing only invitees that do not hold | A thief's device offers `storage` and may stay, while retiring a founder evicts its owner's phones and sensors |
+| Removing only invitees that are away | The thief leaves one running, and the owner's sleeping laptop goes |
+| Refusing `remove` until each invitee is kept or removed | The stolen device stays a member meanwhile, and scripts that retire a founder fail |
+
 Two relatives need no change. A token of format 1 names no issuer, but ends at any `remove`, and when any owner's token of that format is revoked, which covers all who could have issued it. Devices on one input share its webhook token, which is good only for that input; a device that must be revoked alone gets an input of its own.
 
 **Cost.** None.

@@ -10,6 +10,14 @@
 
 Filtering peers' addresses by the network rules was built. It stopped the dial, but a Body of three shared hosts with default allowances never formed (30 s, against 0.3 s without it). It was dropped: every operator would have to allow each member's every address in advance, and a move would cost the majority.
 
+Three narrower rules were weighed later, and not built:
+
+| Option | Why it lost |
+|---|---|
+| Dialling only members that joined earlier | The tenant can change an earlier member's address too |
+| Dialling only where a member has connected from | Two shared hosts each wait for the other, at first and whenever both have moved |
+| Leaving out loopback | The rest of the operator's network stays in reach, and members behind a tunnel are cut off |
+
 **Cost.** A later Body's tokens, page and other members no longer see that host's dial errors.
 
 **Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody`, which failed before. `TestAConfinedBodyCannotHaveItsHostDialAnAddress` is an expected failure.
