@@ -31,11 +31,12 @@ type randomBody struct {
 	base      uint64
 	programs  []*shape.Program
 	nonce     uint64
+	spends    bool
 }
 
 // randomProgram has up to three paths of an input, a fold and an output. Inputs take names that others have had.
 func (b *randomBody) randomProgram() *shape.Program {
-	port, p := []shape.Port{{Type: "string"}}, &shape.Program{Edit: &shape.Edit{From: b.View.Program, Spends: true, States: map[string]shape.StateEdit{}}}
+	port, p := []shape.Port{{Type: "string"}}, &shape.Program{Edit: &shape.Edit{From: b.View.Program, Spends: b.spends, States: map[string]shape.StateEdit{}}}
 	names := []string{"a", "b", "c", "d"}
 	b.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	for path := range 1 + b.random.IntN(3) {
@@ -189,10 +190,14 @@ func answers(l *Ledger) map[string]string {
 }
 
 func TestLedgersWithOneLogAnswerAlike(t *testing.T) {
-	for seed := range uint64(40) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(80) {
+		seed, spends := run/2, run%2 == 1 // holders still replay deploys from before Edit.Spends
+		if !spends && testing.Short() {
+			continue
+		}
+		t.Run(fmt.Sprint(seed, spends), func(t *testing.T) {
 			t.Parallel()
-			b := &randomBody{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0))}
+			b := &randomBody{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), spends: spends}
 			b.restart()
 			b.base = b.Index
 			for range 3 {

@@ -60,7 +60,7 @@ func TestWriteLogs(t *testing.T) {
 	var logs []storedLog
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			b := &randomBody{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0))}
+			b := &randomBody{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), spends: true}
 			b.restart()
 			disk := maps.Clone(b.disk)
 			b.deploy(b.randomProgram())
