@@ -179,16 +179,36 @@ func offer(r *Request) (any, error) {
 	})
 }
 
+// wakeUp is how long a member that has slept may take to read what the others said meanwhile.
+const wakeUp = time.Second
+
 // confirmCaller has the leader judge a credential, if one turns up soon. It is for what must also work without one.
 func confirmCaller(r *Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+	judged, err := judgeCaller(r, wakeUp)
+	if !judged && !awaitsOwner(r) {
+		_, err = judgeCaller(r, catchUp-wakeUp)
+	}
+	return err
+}
+
+func judgeCaller(r *Request, within time.Duration) (judged bool, _ error) {
+	ctx, cancel := context.WithTimeout(r.Context(), within)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		if _, err := upToDate(ctx, r.Body); err == nil || asFailure(err).Code == protocol.Denied {
-			return err
+			return true, err
 		}
 	}
-	return nil
+	return false, nil
+}
+
+// awaitsOwner reports whether a majority of the holders is in reach and waits, so that no leader will come before a vouch.
+func awaitsOwner(r *Request) bool {
+	s, err := onLoop(r.Context(), r.Body, func(m *body.Member, finish func(body.Status, *body.Error)) { finish(m.Status(), nil) })
+	return err == nil && s.Leader == 0 && s.Vouchable && s.Disk == "" && s.View.Holders.Majority(func(replicaID uint64) bool {
+		member := s.View.MemberByReplica(replicaID)
+		return member != nil && slices.Contains(s.Up, member.ID)
+	})
 }
 
 func vouch(r *Request) (any, error) {
