@@ -128,7 +128,9 @@ func TestATokenVouchesWithoutWaitingForALeaderThatCannotCome(t *testing.T) {
 	owner := issue(t, b.dir, "owner")
 	killTogether(a, c)
 	a.reboot()
-	b.await("a wait", func(s bodyline.Status) bool { return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for c") })
+	b.await("a wait", func(s bodyline.Status) bool {
+		return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for c")
+	})
 	succeed(t, "vouch", "--token", owner.token, "--addr", owner.host.Addrs[0], "--timeout", "4900ms")
 	a.await("a majority", hasMajority)
 	sendNumbers(t, a.dir, 4, 6)

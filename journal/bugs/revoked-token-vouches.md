@@ -8,6 +8,6 @@
 
 **Fix.** A vouch by anything but the host's own key first asks the leader, for up to 5 s. If there is none it goes ahead, since that is what vouching is for.
 
-**Cost.** 5 s for a token's vouch without a leader. A member that is still cut off cannot know of the revocation.
+**Cost.** 5 s for a token's vouch without a leader, or [1 s if a majority is waiting for it](token-vouch-waits.md). A member that is still cut off cannot know of the revocation.
 
 **Test.** `TestARevokedTokenChangesNothingThroughAMemberThatSlept` now covers `vouch` and the page's login, and failed before.
