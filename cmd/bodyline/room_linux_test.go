@@ -143,13 +143,37 @@ func recoverWithRoom(t *testing.T, free int) {
 		lines.WriteString(noise(35_000))
 	}
 	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
-	disk := fmt.Sprintf("/proc/%d/root%s", d.host.cmd.Process.Pid, filepath.Dir(d.dir))
-	var room syscall.Statfs_t
-	must(t, syscall.Statfs(disk, &room))
-	must(t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-free), 0o600))
+	d.leaveFree(free)
 	d.host.stop()
 	d.do("recover", "--yes")
 	if got := d.run().do("recv", "out", "--count", "1200"); got != lines.String() {
+		t.Errorf("%d of %d bytes came back, or others", len(got), lines.Len())
+	}
+}
+
+// leaveFree fills a running device's small disk with something else.
+func (d *device) leaveFree(bytes int) {
+	disk := fmt.Sprintf("/proc/%d/root%s", d.host.cmd.Process.Pid, filepath.Dir(d.dir))
+	var room syscall.Statfs_t
+	must(d.t, syscall.Statfs(disk, &room))
+	must(d.t, os.WriteFile(filepath.Join(disk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-bytes), 0o600))
+}
+
+func TestABackupNeedsNoRoomForACheckpoint(t *testing.T) {
+	t.Parallel()
+	d := cramped(t, "small", 200).found("storage")
+	d.deploy(relayProgram)
+	var lines strings.Builder
+	for range 80 {
+		lines.WriteString(noise(10_000))
+	}
+	expect(t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
+	d.leaveFree(3 << 20)
+	d.await("the news of a full disk", func(s bodyline.Status) bool { return s.Members[0].Disk != "" })
+	heir, file := newDevice(t, "heir"), filepath.Join(t.TempDir(), "backup")
+	d.do("backup", file)
+	heir.do("recover", file, "--offer", "storage", "--listen", heir.listen)
+	if got := heir.run().do("recv", "out", "--count", "80"); got != lines.String() {
 		t.Errorf("%d of %d bytes came back, or others", len(got), lines.Len())
 	}
 }

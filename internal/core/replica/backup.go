@@ -3,11 +3,53 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
+
+// awaitedImage is a backup that waits for a checkpoint. It is replaying while its image is being made from the log instead.
+type awaitedImage struct {
+	done      func(*Image)
+	replaying bool
+}
+
+// Backup calls done with an image of everything applied so far. It needs a Ledger.
+func (r *Replica) Backup(done func(*Image)) {
+	awaited := &awaitedImage{done: done}
+	r.backups = append(r.backups, awaited)
+	r.afterCheckpoint(func() { r.give(awaited, r.image()) })
+}
+
+func (r *Replica) give(awaited *awaitedImage, image *Image) {
+	i := slices.Index(r.backups, awaited)
+	if i < 0 {
+		image.Close()
+		return
+	}
+	r.backups = slices.Delete(r.backups, i, i+1)
+	awaited.done(image)
+}
+
+// backUpFromLog serves the oldest backup while no checkpoint fits, since a full disk is when one is most wanted.
+func (r *Replica) backUpFromLog() {
+	if len(r.backups) == 0 || r.backups[0].replaying || len(r.writes) > 0 {
+		return
+	}
+	awaited, image, log, last, era := r.backups[0], r.image(), r.Storage.Log, r.ledger.Index, r.era
+	awaited.replaying = true
+	var err error
+	r.Owner.Go(func() { err = image.replay(log, last) }, func() {
+		// A checkpoint that fits after all may have trimmed the log, and then serves it.
+		if awaited.replaying = false; err != nil || era != r.era {
+			image.Close()
+		} else {
+			r.give(awaited, image)
+		}
+	})
+}
 
 // blobPrefix starts the keys under which a Whole has its blobs. It sorts after those of any ledger.
 const blobPrefix = "~blob"

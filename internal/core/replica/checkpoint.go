@@ -46,6 +46,7 @@ type checkpointer struct {
 	cramped     bool
 	// waiters run after the next checkpoint that begins, and served after the one that is under way.
 	waiters, served []func()
+	backups         []*awaitedImage
 	// pagedAt is where the log ended at the last page of a snapshot, and spareEmpty is set if none has come since the spare area was cleared.
 	pagedAt    uint64
 	spareEmpty bool
@@ -177,6 +178,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		}
 		if r.ledger.Tidy(); !fits(r.ledger.Unstored()) {
 			r.checkpointDue, r.unfitUntil = now+crampedDelay, now+crampedDelay
+			r.backUpFromLog()
 			return r.checkpointDue
 		}
 	}

@@ -24,9 +24,6 @@ func (r *Replica) image() *Image {
 	return &Image{snapshot: r.Storage.State.Snapshot(), area: r.meta.area}
 }
 
-// Backup calls done with an image of everything applied so far. It needs a Ledger.
-func (r *Replica) Backup(done func(*Image)) { r.afterCheckpoint(func() { done(r.image()) }) }
-
 // Each visits the keys and values in order. The slices are valid only during the call.
 // It reads a chunk at a time, since a store cannot close during a scan and visit may wait for a client.
 func (i *Image) Each(visit func(key, value []byte) bool) error {

@@ -125,18 +125,26 @@ func salvage(storage disk.Storage, memoryBytes int) (*Image, error) {
 	if unapplied > memoryBytes {
 		return salvageOnDisk(storage, m.area, last)
 	}
-	for salvaged.Index < last {
-		if err := replay(storage.Log, salvaged, last); err != nil {
-			return nil, err
-		}
-	}
-	state := &patched{base: storage.State.Snapshot()}
-	gap := salvaged.ReportRejected()
-	if err := checkpointNow(salvaged, state); err != nil {
-		state.Close()
+	image := &Image{snapshot: storage.State.Snapshot(), area: m.area}
+	if err := image.replay(storage.Log, last); err != nil {
+		image.Close()
 		return nil, err
 	}
-	return &Image{snapshot: state, area: m.area, Gap: gap}, nil
+	return image, nil
+}
+
+// replay brings a checkpoint's image up to an entry, in memory.
+func (i *Image) replay(log disk.Log, last uint64) error {
+	l, err := ledger.Open(i.snapshot, i.area)
+	for err == nil && l.Index < last {
+		err = replay(log, l, last)
+	}
+	if err != nil {
+		return err
+	}
+	state := &patched{base: i.snapshot}
+	i.snapshot, i.Gap = state, l.ReportRejected()
+	return checkpointNow(l, state)
 }
 
 // salvageOnDisk replays a log that is too long for memory into a copy of the state.
