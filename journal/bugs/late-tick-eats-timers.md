@@ -8,4 +8,6 @@
 
 **Fix.** Where others wait behind such a value, it is seen no later than the first of them. With nothing behind it, it keeps the present, so a valve that a late schedule opens still gets its whole `delay`.
 
-**Test.** `TestALateClockDoesNotMakeTheBacklogBehindItSeeThePresent`, which failed before.
+That missed a `delay` with `spacing`, whose values are not marked as a clock's. So any late value is now treated so, if the one behind it was on time. Two late timers that meet keep the present.
+
+**Tests.** `TestALateClockDoesNotMakeTheBacklogBehindItSeeThePresent` and, for `spacing`, `TestNoKindOfLateTickMakesABacklogSeeThePresent`, which failed before.

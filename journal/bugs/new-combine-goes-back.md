@@ -8,6 +8,8 @@
 
 **Fix.** So is every slot of a component that emits for its slots.
 
+**A fix that failed.** At first any waiting value counted. Another tester showed that one of another key, which a filter then dropped, left the field empty. With keys, only the key's own now counts.
+
 **Cost.** Such a `combine` gives nothing until the first of those values has come.
 
-**Test.** `TestANewCombineDoesNotGoBackToValuesThatAreOnTheirWay`, which failed before.
+**Tests.** `TestANewCombineDoesNotGoBackToValuesThatAreOnTheirWay` and `TestAKeysPresentValueFillsASlotThoughAnotherKeysIsOnItsWay`, which failed before.

@@ -1,6 +1,6 @@
 # A present value went ahead of older values
 
-**Found by** an independent tester (a model), on the core, in three forms.
+**Found by** an independent tester (a model), on the core, in three forms. Another found each again with the values one step further up, or with a second deploy.
 
 | How it showed, while a component's host was off |
 |---|
@@ -10,14 +10,20 @@
 
 **Cause.** Present values were given in a component's first call, and were owed only until its first step. So they went first or, [for a slot](edit-gate-judges-by-later.md), not at all.
 
-**Fix.** A deploy notes the last value that is queued on each connection. A kept component takes those first, in steps that say that its present values are still owed, and is then given them.
-They go earlier if a value that follows from them is next, or if the queued ones need them, as when a gate's `by` is new. Both marks are optional fields, so older records are judged as they were.
+**Fix.** A deploy notes its time, and the last value that is queued on each connection. A kept component first takes those, and all that entered the Body before that time, in steps that say that
+its present values are still owed. It waits for them [as for any older value](../order.md). After several deploys, the time is that of the first which owes it anything.
+Present values go earlier if a value that may follow from them is next, or if the queued ones need them, as when a gate's `by` is new. While the way to a kept slot has no host, the slot stays owed and other inputs go on.
+All the marks are optional fields, so older records are judged as they were.
 
-**What lost.** Ordering them by the deploy's time: a value that entered before the deploy can reach the variable after it, and must follow the present one.
+**What lost.** The time alone: a value that entered before the deploy can reach the variable after it, and must follow the present one. So the deploy also notes whether anything waited at or before
+the variable. If so, no value on that connection counts as older. Comparing with the time of what waited there would be finer, but holders can differ on the times of values from older formats.
+The component's own queues alone were the first fix.
 
-**Cost.** Such a component is in no chain until the next plan.
+**Cost.** If anything waits upstream when a plan starts, such a component asks the leader once more, gets its present values after that backlog, and is in no chain until the next plan.
 
-**What is left.** Only a component's own queues count. A present value goes ahead of values that wait further up, and if those were made before an edit, a slot ends on the old program's answer.
-A second deploy before the component has run puts the first one's new connections ahead again. `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp` is marked as expected to fail.
+**What is left.** A value that the old program made can still be the last to reach a slot behind the edit: if the slot is new, or if values also waited before the variable and led to nothing.
+`TestANewSlotDoesNotEndOnAValueOfTheOldProgram` is marked as expected to fail. A new slot's component cannot wait, since its other values need the slot, and it has only one first call.
+For the same reason, the present values of several deploys come together, at the time of the first.
 
-**Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes` and `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, which failed before.
+**Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes`, `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp` and
+`TestAPresentValueFollowsOlderValuesFromFurtherUpAndThroughLaterDeploys`, which failed before. `TestASlotKeepsAValueThatEnteredBeforeAnEditAndReachedItsSourceAfter` guards against going by the time alone.

@@ -2,7 +2,7 @@
 
 **Found by** the developers (models), by reading, who listed it in [the entry on order](../order.md#what-is-left).
 
-**How it shows.** In two ways, of which only the first has been run.
+**How it shows.** In two ways.
 
 1. A timer with no later value behind it fires late, and sees the present. A wait that it starts ends that much later, and so can fall behind a timer that `bodyline test` puts after it.
 2. Timers of one nanosecond go by their components' positions. A deploy between the first and the second can shift those.
@@ -12,4 +12,4 @@ is held until 25 s. The first shuts early a valve that A has only just opened. T
 
 **What was tried for the second,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
 
-**Test.** `TestAWaitThatALateTimerStartsKeepsItsPlace`, marked as expected to fail.
+**Tests.** `TestAWaitThatALateTimerStartsKeepsItsPlace` and `TestTimersThatAreDueTogetherKeepTheirOrderThroughADeploy`, marked as expected to fail.

@@ -88,7 +88,7 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		part, node := plan[c], k.graph.Nodes[c]
 		for edge := range node.edges {
 			old := k.edges[edge]
-			waits := old != None && l.HasWaiting(old)
+			waits := old != None && l.hasWaiting(old)
 			if part.Busy = part.Busy || waits; waits && k.edit.Exact {
 				part.Waits = append(part.Waits, edge-node.In)
 			}
@@ -127,53 +127,6 @@ func (l *Ledger) planHandover(k *carry) handover.Plan {
 		l.noteUntimed(k, plan, change.Unprimed)
 	}
 	return plan
-}
-
-// noteTurns adds what tells the values that are older than the present ones from those that follow from them.
-func (l *Ledger) noteTurns(k *carry, plan, unprimed handover.Plan) {
-	stirred, now := make([]bool, len(k.graph.Nodes)), l.noteTime()
-	for c, old := range k.components {
-		for edge := range k.graph.Nodes[c].edges {
-			stirred[c] = stirred[c] || k.edges[edge] != None && l.HasWaiting(k.edges[edge])
-		}
-		if old != None {
-			account := &l.Accounts[old]
-			due, known := l.FirstDue(old)
-			stirred[c] = stirred[c] || unprimed[old] != nil || account.Version == 0 && k.graph.Components[c].Presents ||
-				account.Timers > 0 && (!known || due <= l.corrected(now))
-		}
-	}
-	k.graph.Spread(stirred)
-	for c, part := range plan {
-		if part.Stirred = stirred[c] && k.graph.Components[c].Presents; len(part.Primes) > 0 {
-			part.At, part.Epoch = now.At, now.Epoch
-		}
-	}
-}
-
-// HasWaiting reports whether values are queued on an edge.
-func (b *Metadata) HasWaiting(edge int) bool {
-	return b.Cursors[edge] < b.Flows[b.Graph.Edges[edge].Stream].Head
-}
-
-// Spread marks all that comes after a marked component.
-func (g *Graph) Spread(marked []bool) {
-	var next []int
-	for c, is := range marked {
-		if is {
-			next = append(next, c)
-		}
-	}
-	for ; len(next) > 0; next = next[1:] {
-		node := g.Nodes[next[0]]
-		for _, stream := range g.Streams[node.Out : node.Out+node.Outs] {
-			for _, edge := range stream.Readers {
-				if reader := g.Edges[edge].Reader; !marked[reader] {
-					marked[reader], next = true, append(next, reader)
-				}
-			}
-		}
-	}
 }
 
 // bareSource is Source without the outline that a blob.Ref to it carries.

@@ -34,7 +34,11 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, ho
 		}
 	}
 	if len(due) > 0 {
-		left.Plan, left.Behind = plan.For(due), behind(saved, due)
+		left.Plan, left.Behind = plan.For(due), map[int]bool{}
+		behind := saved.Behind()
+		for _, c := range due {
+			left.Behind[c] = behind[c]
+		}
 	} else if len(left.Layouts) == 0 {
 		return wire.AppendBytes(dst, "")
 	}
@@ -166,11 +170,13 @@ func (u *unit) beginWith(first func(*call) error) bool {
 	c := u.runner.call.open(u, new(u.beginning()))
 	err := first(c)
 	acted := len(c.emitted) > 0 || len(c.cells) > 0 && len(u.instance.Slots) == 0
+	_, begins := u.instance.Processor.(component.Beginner)
+	waits := begins && u.version == 0 && len(c.timers) > 0
 	if !c.close(err, nil, nil) {
 		u.fetch()
 		return false
 	}
-	if u.unprimed && acted && err == nil && !u.live { // values that entered earlier may follow
+	if (u.unprimed && acted || waits) && err == nil && !u.live { // values that entered earlier may follow
 		u.clock, u.floor = c.origin.Now, c.origin.Now
 	}
 	if err != nil && u.unprimed && !u.passive {

@@ -9,21 +9,6 @@ import (
 // The values that were on their way to a kept component at a deploy are older than its present values, and so go first.
 // Its steps say meanwhile that those are still owed.
 
-// behind marks those of some components that values wait for, or further up.
-func behind(saved *ledger.Ledger, components []int) map[int]bool {
-	waits, marked := make([]bool, len(saved.Graph.Nodes)), map[int]bool{}
-	for e, edge := range saved.Graph.Edges {
-		waits[edge.Reader] = waits[edge.Reader] || saved.HasWaiting(e)
-	}
-	saved.Graph.Spread(waits)
-	for _, c := range components {
-		if waits[c] {
-			marked[c] = true
-		}
-	}
-	return marked
-}
-
 // yields reports whether the unit's first call can wait for such values.
 func (u *unit) yields(behind bool) bool {
 	r := u.runner

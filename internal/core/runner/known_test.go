@@ -105,3 +105,53 @@ func TestAWaitThatALateTimerStartsKeepsItsPlace(t *testing.T) {
 	}
 	o.shows("out", "1 2")
 }
+
+func TestTimersThatAreDueTogetherKeepTheirOrderThroughADeploy(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 2 1, not 1 2") {
+		return
+	}
+	const spare = `input "x" { type = int }; input "y" { type = int };`
+	const waits = `input "in" { type = int }; map "one" {; from = in; to = 1;}; map "two" {; from = in; to = 2;};
+		delay "a" {; from = one; for = "10s";}; delay "b" {; from = two; for = "10s";}; output "out" { from = [a, b] }`
+	o := newOwner(t, spare+waits)
+	o.tell("in", "0")
+	o.without("b", "out")
+	o.live(o.now + int64(time.Minute))
+	o.keepOff(waits, []string{"b", "out"})
+	o.without()
+	o.shows("out", "1 2")
+}
+
+func TestValuesThatWaitedAreJudgedByWhatAGateReadBeforeItWasRewired(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "alarm has 1 2, not 2") {
+		return
+	}
+	alarm := func(by string) string {
+		return `input "door" { type = int }; variable "old" { start = false }; variable "new" { start = true };
+			gate "g" {; from = door; by = ` + by + `;}; output "alarm" { from = g }`
+	}
+	o := newOwner(t, alarm("old"))
+	o.sleep("g")
+	o.tell("door", "1")
+	o.later(alarm("new"))
+	o.tell("door", "2")
+	o.sleep("")
+	o.shows("alarm", "2")
+}
+
+func TestANewSlotDoesNotEndOnAValueOfTheOldProgram(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "alarm has , not 2") {
+		return
+	}
+	armed := func(to string) string {
+		return `input "door" { type = int }; variable "mode" { start = 0 }; map "armed" {; from = mode; to = ` + to + `;};
+			map "relay" {; from = armed; to = value;};`
+	}
+	o := newOwner(t, armed("value > 1"))
+	o.sleep("relay")
+	o.tell("mode", "1")
+	o.later(armed("value > 0") + `gate "g" {; from = door; by = relay;}; output "alarm" { from = g }`)
+	o.sleep("")
+	o.tell("door", "2")
+	o.shows("alarm", "2")
+}

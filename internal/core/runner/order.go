@@ -119,14 +119,16 @@ func (u *unit) timeAt(now, present int64) int64 {
 	return now
 }
 
-// nowBefore returns the Now of an origin that next may follow. A late clock has seen the present, but
+// nowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
 // must not make the values that waited behind it do so.
 func nowBefore(origin, next *ledger.Origin) int64 {
-	if origin.Fresh > int64(staleAfter) {
+	if origin.Fresh > int64(staleAfter) || isLate(origin) && next.Now >= next.Time && !isLate(next) {
 		return min(origin.Now, max(origin.Time, next.Time))
 	}
 	return origin.Now
 }
+
+func isLate(origin *ledger.Origin) bool { return origin.Now-int64(staleAfter) > origin.Time }
 
 // inFuture reports whether a time is from a clock that has since gone back.
 func inFuture(at, present int64) bool { return at > present+int64(staleAfter) }
