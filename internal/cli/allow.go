@@ -63,29 +63,36 @@ const allowHelp = `What a Body may use on this host is for this host's folder to
   network RULE...     any, public, a name, an address or a range, each with or without :PORT
   command -- WORD...  commands that start with these words, or any; they also need ` + "`offer --add exec`" + `
   memory|disk SIZE    the Body's share; 0 for no bound of its own
+  unconfined          its commands may open this host's own files, as those of its first Body may
 See also offer, folder and secret. A host's first Body needs none of this until a second joins or
 something is denied; it then keeps what it has used.`
 
+const unconfined = "unconfined"
+
 func (a *app) allow() *cobra.Command {
-	return a.editAllowance("allow [network|command|memory|disk VALUE...]", "Show or widen what a Body may use on this host", true)
+	return a.editAllowance("allow [network|command|memory|disk VALUE... | unconfined]", "Show or widen what a Body may use on this host", true)
 }
 
 func (a *app) deny() *cobra.Command {
-	return a.editAllowance("deny network|command VALUE...", "Take back what a Body was allowed on this host", false)
+	return a.editAllowance("deny network|command VALUE... | unconfined", "Take back what a Body was allowed on this host", false)
 }
 
 func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 	return &cobra.Command{
-		Use: use, Short: short, Long: allowHelp, ValidArgsFunction: completeChoices("network", "command", "memory", "disk"),
+		Use: use, Short: short, Long: allowHelp, ValidArgsFunction: completeChoices("network", "command", "memory", "disk", unconfined),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 1 || len(args) == 0 && !widen {
+			confines := slices.Equal(args, []string{unconfined})
+			if len(args) == 1 && !confines || len(args) == 0 && !widen {
 				return usagef("usage: %s", cmd.UseLine())
 			}
 			var allowed allow.Allowance
 			err := a.onResources(cmd.Context(), func(p host.Resources, offers []string) (err error) {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
-						if widen {
+						if confines {
+							allowed.First = &widen
+							return nil
+						} else if widen {
 							return grantUse(allowed, args[0], args[1:])
 						}
 						return denyUse(allowed, args[0], args[1:], offers)
@@ -163,6 +170,9 @@ func showAllowance(p *page, allowed allow.Allowance) {
 	}
 	for _, words := range allowed.Commands {
 		p.line("Command\t%q", words)
+	}
+	if len(allowed.Commands) > 0 && allowed.First != nil && !*allowed.First {
+		p.line("Confined\tfrom this host's own files, if it has other Bodies")
 	}
 	if allowed.MemoryBytes > 0 {
 		p.line("Memory\t%s", size(allowed.MemoryBytes))

@@ -45,26 +45,21 @@ func (id *identity) rank(memberships []membership) {
 	}
 }
 
-// eldest returns the Body whose resources were made first. If their folders do not show that, it is the
-// only one founded here, or none.
+// eldest returns the Body whose resources were made first, or none if their folders do not show that.
+// Its commands are trusted, so it is never a guess.
 func (id *identity) eldest(memberships []membership) ident.Body {
 	born := map[ident.Body]time.Time{}
-	var all, founded []ident.Body
+	var all []ident.Body
 	for _, m := range memberships {
-		all, born[m.View.Body] = append(all, m.View.Body), store.Born(id.resources(m.View.Body).dir)
-		if id.founded(m.View) {
-			founded = append(founded, m.View.Body)
-			if !m.View.Ancestor.IsZero() { // A recovered Body's folder is younger than its place here.
-				born[m.View.Body] = time.Time{}
-			}
+		all = append(all, m.View.Body)
+		// A recovered Body's folder is younger than its place here.
+		if !id.founded(m.View) || m.View.Ancestor.IsZero() {
+			born[m.View.Body] = store.Born(id.resources(m.View.Body).dir)
 		}
 	}
 	slices.SortFunc(all, func(a, b ident.Body) int { return born[a].Compare(born[b]) })
-	switch {
-	case len(all) == 1, !born[all[0]].IsZero() && born[all[1]].Sub(born[all[0]]) >= bornTogether:
+	if len(all) == 1 || !born[all[0]].IsZero() && born[all[1]].Sub(born[all[0]]) >= bornTogether {
 		return all[0]
-	case len(founded) == 1:
-		return founded[0]
 	}
 	return ident.Body{}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -68,4 +69,29 @@ func TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved(t *testing.T) {
 		member := tenant.View().MemberByName("host4")
 		return member.ReplicaID == 0 && member.Declines
 	})
+}
+
+func TestAnUpgradeTrustsNoBodyOnAGuess(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 2)
+	join(t, form(t, hosts[:1])[0], hosts[1], nil)
+	_, err := hosts[1].Init("host2", storageOnly)
+	must(t, err)
+	unrank(t, hosts[1])
+	must(t, hosts[1].Close())
+	for _, b := range hosts[1].Bodies() { // as a copy to a new card leaves them
+		dir := b.Resources().dir
+		must(t, os.Rename(dir, dir+".old"))
+		must(t, os.Mkdir(dir, 0o700))
+	}
+	for _, b := range hosts[1].Bodies() {
+		dir := b.Resources().dir
+		must(t, os.CopyFS(dir, os.DirFS(dir+".old")))
+		must(t, os.RemoveAll(dir+".old"))
+	}
+	for _, b := range open(t, hosts[1].options).Bodies() {
+		if hidden, err := b.Resources().Hidden(); err != nil || len(hidden) == 0 {
+			t.Errorf("nothing is hidden from a Body of %d: %v", len(b.View().Members), err)
+		}
+	}
 }

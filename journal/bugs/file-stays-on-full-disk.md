@@ -6,7 +6,7 @@
 
 **Cause.** The probe that follows a failed action asked only whether the path may be written.
 
-**Fix.** After a write finds no room, the probe fails until the disk has room for that line. So the component moves, and if every disk is full, `status` says so and values wait.
+**Fix.** After a write finds no room, the probe fails [for a while](file-stuck-after-large-line.md), unless the disk has room for that line. So the component moves, and if every disk is full, `status` says so and values wait.
 
 **What lost.** Free space alone is no guide, since some file systems report none and take writes. A trial write would fill the disk again at each probe.
 

@@ -22,7 +22,7 @@ type Allowance struct {
 	// Open is set for a host's first Body, until a second joins or the operator denies something.
 	// Meanwhile the Body may use anything but Exec, and what it uses is added to the lists.
 	Open bool `json:"open,omitempty"`
-	// First says whether the Body was the host's first, whose commands are the operator's own. Older versions left it out.
+	// First says whether the Body was the host's first, whose commands are the operator's own, unless the operator has said otherwise. Older versions left it out.
 	First *bool `json:"first,omitempty"`
 	// Guest is set for a Body that the host joined when it had another. It keeps no data here without storage.
 	Guest bool `json:"guest,omitempty"`
