@@ -280,7 +280,7 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 	guest, body := guestOn(t, shared, "exec")
 	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
 	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
-		`touch "$1/identity/mark" && echo open || echo shut`, shared.dir))
+		`(echo > "$1/identity/mark") && echo open || echo shut`, shared.dir))
 	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
 		succeed(t, c[0], "unconfined", "--dir", shared.dir, "--body", body)
 		guest.send("in", "1")
