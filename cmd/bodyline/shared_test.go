@@ -287,3 +287,23 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 		values(t, guest.dir, "out", c[1])
 	}
 }
+
+func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
+	t.Parallel()
+	if kinds.Confines() && known.Bug(t, `the sensor gave "other" again`) {
+		return
+	}
+	shared := newDevice(t, "shared").found("storage")
+	guest, body := guestOn(t, shared, "sensor,exec")
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "tail")
+	log, other := filepath.Join(filepath.Dir(shared.dir), "app.log"), filepath.Join(filepath.Dir(shared.dir), "other.log")
+	must(t, os.WriteFile(log, nil, 0o600))
+	must(t, os.WriteFile(other, []byte("other\n"), 0o600))
+	guest.deploy(fmt.Sprintf("sensor \"log\" { command = [\"tail\", \"-qF\", %q, %q] }\noutput \"out\" { from = log }\n", other, log))
+	values(t, guest.dir, "out", `"other"`)
+	must(t, os.WriteFile(log+".next", []byte("new\n"), 0o600))
+	must(t, os.Rename(log+".next", log))
+	if got := strings.TrimSpace(guest.do("recv", "out", "--count", "1")); got != `"new"` {
+		t.Errorf("the sensor gave %s again", got)
+	}
+}

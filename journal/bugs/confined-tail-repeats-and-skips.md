@@ -1,0 +1,20 @@
+# Restarting a confined `tail -F` repeats readings and skips others (open)
+
+**Found by** an independent tester (a model), on the fixes.
+
+**How it showed.** A later Body's sensor followed two logs that lay directly in the home folder. Each rotation of one made 30 of 90 readings of the other enter twice,
+and of bursts just after a rotation, 62 of 180 were missed. `losses` listed only a possible loss. In a subfolder all were exact.
+
+**Cause.** Landlock grants such files one by one, so [the command is started again](sensor-command-not-confined.md) when one is replaced, and `tail` begins with the last ten lines.
+
+**What was weighed.**
+
+| Option | Why not |
+|---|---|
+| Grant reading in the folder | A right holds for all that is below, and the host's secrets are. |
+| Do not start it again | It gives nothing more of that log, in silence. |
+| Leave sensors unconfined | A tenant reads every Body's secrets, which is worse. |
+
+Logs in a subfolder, or `allow unconfined`, avoid it.
+
+**Test.** `TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated`, marked as a known bug.
