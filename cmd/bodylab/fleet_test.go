@@ -13,6 +13,15 @@ import (
 	"time"
 )
 
+// buildSelf is for fleets, whose hosts are processes of bodylab itself.
+func buildSelf(t *testing.T) string {
+	self := filepath.Join(t.TempDir(), "bodylab")
+	if out, err := exec.Command("go", "build", "-o", self, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return self
+}
+
 // TestFleetOnTwoMachines runs each share as a process of its own, so that they share nothing.
 func TestFleetOnTwoMachines(t *testing.T) {
 	if testing.Short() {
@@ -20,10 +29,7 @@ func TestFleetOnTwoMachines(t *testing.T) {
 	}
 	t.Parallel()
 	dir := t.TempDir()
-	self := filepath.Join(dir, "bodylab")
-	if out, err := exec.Command("go", "build", "-o", self, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	self := buildSelf(t)
 	first, err := freePorts(10)
 	if err != nil {
 		t.Fatal(err)

@@ -38,3 +38,20 @@ func restoreEarlyImage(t *testing.T, hosts int) {
 		t.Error(result.Failure)
 	}
 }
+
+// Any change to the core gives these seeds new meanings, so each may stop showing its miss. See journal/bugs/late-recoveries.md.
+func TestRecoveriesThatWereSeenLate(t *testing.T) {
+	unlessShort(t)
+	for story, seed := range map[string]uint64{"harsh-far": 68, "far-restart": 310, "strained-hosts": 2146} {
+		t.Run(story, func(t *testing.T) {
+			if t.Parallel(); known.Rare(t, knownMiss) {
+				return
+			}
+			if result := Run(Config{Seed: seed, Story: story}); result.Late > 0 {
+				t.Error(knownMiss + result.Failure)
+			} else if result.Failure != "" {
+				t.Error(result.Failure)
+			}
+		})
+	}
+}
