@@ -276,6 +276,33 @@ func TestACopyFarPastTheShareIsDeclined(t *testing.T) {
 	}
 }
 
+func TestACopyThatMetAFullDiskIsTriedAgain(t *testing.T) {
+	const total = 1 << 30
+	c := newSnapshotRig(t, 1)
+	r := c.receiver
+	// The disk is as it was at the offer, by the time of the next.
+	failAt := func(free int64) {
+		t.Helper()
+		if r.SetFree(free); r.declines(total, func() {}) {
+			t.Fatalf("at %v, a copy is declined with %d bytes free", c.now, free)
+		}
+		if r.SetFree(1); !r.outgrows(&incoming{bytes: total / 2, total: total}) {
+			t.Fatal("the copy goes on filling the disk")
+		}
+		r.SetFree(free)
+	}
+	failAt(2 * total)
+	for _, wait := range []time.Duration{time.Minute, 2 * time.Minute} {
+		if c.now += wait - time.Second; !r.declines(total, func() {}) {
+			t.Fatalf("it is tried again within %v", wait)
+		}
+		c.now += time.Second
+		failAt(2 * total)
+	}
+	failAt(100 * total)
+	failAt(100 * total)
+}
+
 // checkpoint runs one on a replica, to its end.
 func (c *snapshotRig) checkpoint(r *Replica) {
 	for r.pollCheckpoint(c.now); len(c.events) > 0; c.events = c.events[1:] {

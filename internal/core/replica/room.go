@@ -19,6 +19,10 @@ const (
 	smallCopyBytes = 1 << 20
 	// refusalDelay paces the offers of a copy that does not fit, each of which costs the leader a checkpoint.
 	refusalDelay = 2 * time.Second
+	// Others may have filled the disk only for a while. So a copy that did not fit is tried again if there is
+	// room for it ampleRoom times over, and in any case after a delay, which doubles with each failure.
+	ampleRoom             = 8
+	firstRetry, lastRetry = time.Minute, time.Hour
 )
 
 // room is what a replica knows of its disk's.
@@ -28,6 +32,7 @@ type room struct {
 	shunned     bool
 	// A copy of tooLarge bytes did not fit in hadFree.
 	tooLarge, hadFree int64
+	retryAt, patience time.Duration
 	refuse            func()
 	refuseAt          time.Duration
 	// share is what the host allows the Body, or 0, and overShare is set if the last offer was past that.
@@ -76,7 +81,8 @@ func (r *Replica) declines(total int64, refuse func()) bool {
 	m := &r.room
 	// A Body that keeps to its limit can be over it by a quarter, its error stream and a value.
 	m.overShare = m.share > 0 && total-total/3 > m.share+shape.MaxValueBytes
-	if !m.overShare && (m.tooLarge == 0 || total < m.tooLarge-m.tooLarge/8 || m.free > m.hadFree+m.hadFree/4) {
+	if !m.overShare && (m.tooLarge == 0 || total < m.tooLarge-m.tooLarge/8 || m.free > m.hadFree+m.hadFree/4 ||
+		credit.Fits(ampleRoom*r.scaled(total), m.free) || r.Owner.Now() >= m.retryAt) {
 		m.tooLarge, m.hadFree = 0, m.free
 		return false
 	}
@@ -90,6 +96,8 @@ func (r *Replica) outgrows(in *incoming) bool {
 		return false
 	}
 	r.incoming, r.room.tooLarge = nil, max(in.total, 1)
+	r.room.patience = min(max(2*r.room.patience, firstRetry), lastRetry)
+	r.room.retryAt = r.Owner.Now() + r.room.patience
 	state, area := r.Storage.State, spareArea(r.meta.area)
 	r.enqueue(func() error { return state.Write([]disk.Change{clearArea(area)}) }, nil)
 	return true

@@ -7,7 +7,7 @@ import (
 )
 
 // mayWait reports whether the promises let a rebooted machine wait for holders that are not in a
-// clique: with it they are a majority, and the newest plan known there does not have them away.
+// clique: with it they are a majority, and the newest plan known there does not have them away. A lone holder may wait for its standbys.
 func (m *machine) mayWait(clique []*machine) bool {
 	if !m.rebooted || !m.process.member.Status().Rebooted {
 		return false
@@ -17,6 +17,14 @@ func (m *machine) mayWait(clique []*machine) bool {
 		if known := other.process.member.View(); known.Height > view.Height {
 			view = known
 		}
+	}
+	absent := func(replicaID uint64) bool {
+		member := view.MemberByReplica(replicaID)
+		return member != nil && !slices.ContainsFunc(clique, func(other *machine) bool { return other.key == member.Key })
+	}
+	if holders := view.Holders; len(holders.Voters) == 1 && len(holders.Outgoing) == 0 && !view.Settings.LaxRollCall && !view.Settings.TrustReboots {
+		lone := view.MemberByReplica(holders.Voters[0])
+		return lone != nil && lone.Key == m.key && slices.ContainsFunc(holders.Learners, absent)
 	}
 	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
 		working := filter(half, func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) })
@@ -29,7 +37,7 @@ func (m *machine) mayWait(clique []*machine) bool {
 			case member == nil:
 			case member.Key == m.key:
 				self = 1
-			case !slices.ContainsFunc(clique, func(other *machine) bool { return other.key == member.Key }):
+			case absent(replicaID):
 				missing++
 			}
 		}
