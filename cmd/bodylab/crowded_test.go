@@ -40,7 +40,9 @@ func crowd(t *testing.T, cores int) bool {
 // requireTimely tells lateness from any other violation, which it must not hide.
 func requireTimely(t *testing.T, summary history.Summary) {
 	t.Helper()
-	if slices.ContainsFunc(summary.First, func(v history.Violation) bool { return v.Rule != history.SlowRecovery }) {
+	if slices.ContainsFunc(summary.First, func(v history.Violation) bool {
+		return v.Rule != history.SlowRecovery && !strings.Contains(v.Detail, "had no outcome for")
+	}) {
 		t.Fatal(summary.First)
 	} else if summary.Violations > 0 {
 		t.Fatal(crowdedMiss, summary.First)

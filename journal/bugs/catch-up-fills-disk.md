@@ -6,7 +6,7 @@
 
 **Cause.** The leader's limit goes by the holders that are in touch, and nothing that a follower took in looked at its own room. The reserve was given back while the copy still ran, so the copy ate it.
 
-**Fix.** A replica guards its own disk (`replica/room.go`). With under 64 MiB free it takes only 4 MiB of what the others have saved without it. Under 32 MiB it stops a copy, deletes what has come, and declines the next until the Body is smaller or the disk emptier. Large values are fetched only if they fit. The reserve is given back only to open the store.
+**Fix.** A replica guards its own disk (`replica/room.go`). With under 64 MiB free it takes only 4 MiB of what the others have saved without it. Under 32 MiB it stops a copy, deletes what has come, and declines the next until the Body is smaller, the disk emptier, or [a while has passed](copy-declined-for-good.md). Large values are fetched only if they fit. The reserve is given back only to open the store.
 
 **Cost.** Such a holder stays behind, and counts as unfit, until there is room.
 

@@ -9,7 +9,20 @@
 | Every host starts at once, in one seed at round trips of 500 ms | 2 | Open, and not attempted |
 | Blobs on thin links or a stalled store, beside a second fault | 2 | Open, and not attempted |
 
-That sweep has not been repeated. Misses that only real processes have shown, in [saturated fleets](../fleet.md#the-large-run) and [the audit](../audit.md#misses), have had no attempt and have no test.
+That sweep has not been repeated. Real processes also miss on [crowded hosts](crowded-hosts.md), and with [single sends from afar](far-single-sends.md).
+
+Misses of earlier builds were played again at `a857317` or just before it, once each:
+
+| Case | Result |
+|---|---|
+| Several faults at 500 ms, `harsh-far` | **1 of 912**, 6.1 s |
+| A cold start at a distance, `far-restart` | **1 of 500**, 6.0 s. The hosts met after 1.6 s, and the plan came after 3.8. Not attempted. |
+| New values behind a backlog, `strained-hosts` | **2 of 300**, 14 and 18 s, and three of 5 to 11 s within their allowance. The plans came within 0.6 s, and then 11,000 or more older values had to [go first](../credit.md#why-overload-broke-promise-4). Not attempted. |
+| Blobs and a stalled store, `stalled-blobs`; blobs with no host, `stranded-blobs` | None of 200, and none of 100. The first was rarer than that before, so it may remain. |
+| A slow holder under `many-senders` | None of 1,000, where 2 had failed |
+| 13 splits of five processes at round trips of 270 ms, one or more of them with no majority | At most 2.5 s |
+| Five losses among values of 2 MiB, all behind one queue of 250 kB at 80 Mbit/s that dropped 6% of packets | Small values took at most 2.5 s, where they had taken 12.7 |
+| Four kills under `bench --shape large-state --cores 3 --rate 7000`, in a run of 45 s | At most 0.74 s, and 0.95 s on a return |
 
 **The tests could hide worse.** A run ended at its first late recovery, so a mark for that also covered whatever would have come next, and two marks accepted a Body that was stuck.
 Now the run holds its next fault until the outputs flow, and goes on to its end. It is stuck if they deliver nothing for a minute, or if the Body does not settle even without load.
@@ -31,4 +44,4 @@ The bound of `harsh-far`, 8 s, rests on the 28 seeds alone.
 **`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
 The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.
 
-**Test.** `TestKnownMisses` is the expected failure, and `TestKnownMissesStayRare` bounds it. `TestALateRecoveryHidesNothing` checks the simulator.
+**Test.** `TestKnownMisses` and `TestRecoveriesThatWereSeenLate` are the expected failures, and `TestKnownMissesStayRare` bounds the first. `TestALateRecoveryHidesNothing` checks the simulator.
