@@ -1,6 +1,6 @@
 # A holder whose disk was full for a moment never took a copy again
 
-**Found by** the simulator, in seeds 3849, 5107, 8728, 11526 and 23552 at `a247fdd`.
+**Found by** the simulator, in seeds 3849, 5107, 8728, 11526, 23552 and 29983 at `a247fdd`.
 
 **How it showed.** Something else filled a holder's disk while a copy of the state was on its way, and then freed it. The holder stayed unfit until its process restarted.
 Where the majority needed that holder, the Body stopped.
@@ -12,6 +12,6 @@ Judging by the copy's size alone lost on paper: the store's overhead is not know
 
 **Cost.** A hopeless copy is tried again now and then, and each time takes the disk down to 32 MiB for a moment. With less than eightfold room, a holder waits out the delay.
 
-**Test.** `TestACopyThatMetAFullDiskIsTriedAgain`, which failed before. The five seeds pass.
+**Test.** `TestACopyThatMetAFullDiskIsTriedAgain`, which failed before. The six seeds pass.
 
 Seeds 5916 and 27826 of that sweep were the simulator's mistake. It did not know that [a lone holder that reboots waits for its standby](early-image-stops-body.md), and kept the two apart until outputs flowed. It now allows that wait, under the strict roll call only.
