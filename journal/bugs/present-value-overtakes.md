@@ -15,6 +15,9 @@ its present values are still owed. It waits for them [as for any older value](..
 Present values go earlier if a value that may follow from them is next, or if the queued ones need them, as when a gate's `by` is new. While the way to a kept slot has no host, the slot stays owed and other inputs go on.
 All the marks are optional fields, so older records are judged as they were.
 
+A third tester showed that an edit, a value and another edit then left a slot on the first edit's answer. So a kept slot whose way was edited again while values are on it goes by the last deploy.
+The price is that values from between the first edit and the slot's next value are judged as before that edit.
+
 **What lost.** The time alone: a value that entered before the deploy can reach the variable after it, and must follow the present one. So the deploy also notes whether anything waited at or before
 the variable. If so, no value on that connection counts as older. Comparing with the time of what waited there would be finer, but holders can differ on the times of values from older formats.
 The component's own queues alone were the first fix.
@@ -25,5 +28,6 @@ The component's own queues alone were the first fix.
 `TestANewSlotDoesNotEndOnAValueOfTheOldProgram` is marked as expected to fail. A new slot's component cannot wait, since its other values need the slot, and it has only one first call.
 For the same reason, the present values of several deploys come together, at the time of the first.
 
-**Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes`, `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp` and
+**Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes`, `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp`,
+`TestASlotFollowsTheLastEditThoughAValueWaitsFromBetweenTwo` and
 `TestAPresentValueFollowsOlderValuesFromFurtherUpAndThroughLaterDeploys`, which failed before. `TestASlotKeepsAValueThatEnteredBeforeAnEditAndReachedItsSourceAfter` guards against going by the time alone.

@@ -180,11 +180,12 @@ func (p *Primer) asPictured(picture int) *Primer {
 
 // pay gives component c the present values of one earlier picture.
 func (p *Primer) pay(ctx component.Context, c int, debt Debt, act bool) error {
+	turn, _ := p.Turn(c)
 	earlier := p.asPictured(debt.Picture)
 	part := earlier.part(debt.Component)
 	primes := slices.DeleteFunc(slices.Clone(part.Primes), func(prime Prime) bool {
 		_, kept := debt.Inputs[prime.Input]
-		return !kept
+		return !kept || turn.Latest && p.isOutdated(c, debt, prime)
 	})
 	remembered, acts := earlier.sort(ctx, debt.Component, primes)
 	for _, deliveries := range [][]delivery{remembered, acts} {

@@ -29,7 +29,8 @@ func (p *Primer) Turn(c int) (turn Turn, yields bool) {
 		then := earlier.part(debt.Component)
 		for _, prime := range then.Primes {
 			switch _, owed := debt.Inputs[prime.Input]; {
-			case !owed || prime.Kept && earlier.onTheirWay(debt.Component, prime.Input): // the last picture makes up for it
+			case !owed:
+			case prime.Kept && earlier.onTheirWay(debt.Component, prime.Input), p.isOutdated(c, debt, prime): // the last picture makes up for it
 			case then.At == 0 || !prime.Kept && earlier.Components[debt.Component].Slot(prime.Input) != "":
 				return Turn{}, false
 			default:
@@ -53,6 +54,18 @@ func (p *Primer) Turn(c int) (turn Turn, yields bool) {
 		turn.Awaits = nil
 	}
 	return turn, true
+}
+
+// isOutdated reports whether a debt is for a kept slot whose way has been edited again, while values are on that.
+// Those would overwrite what was given at the time of the debt, so the slot must wait for the last picture.
+func (p *Primer) isOutdated(c int, debt Debt, prime Prime) bool {
+	earlier, input := p.asPictured(debt.Picture), debt.Inputs[prime.Input]
+	if !prime.Kept || p.part(c).At == 0 || !p.onTheirWay(c, input) {
+		return false
+	}
+	return !slices.EqualFunc(earlier.wayTo(debt.Component, prime.Input).through, p.wayTo(c, input).through, func(then, now int) bool {
+		return earlier.Components[then].Kind == p.Components[now].Kind && earlier.Components[then].Config == p.Components[now].Config
+	})
 }
 
 // way is the stretch from where a present value stems from up to an input, without what is queued on that.

@@ -103,3 +103,26 @@ func (o *owner) keepOff(source string, off []string) {
 	o.running, o.config.Instances = next, program.Load(next, o.kinds)
 	o.without(off...)
 }
+
+func TestASlotFollowsTheLastEditThoughAValueWaitsFromBetweenTwo(t *testing.T) {
+	gate := func(plus string) string {
+		return `input "ask" { type = int }; variable "temp" { start = 0 }; map "level" {; from = temp; to = value + ` + plus + `;};
+			gate "g" {; from = ask; by = level; when = true; emit = latest;}; output "out" { from = g }`
+	}
+	for want, sources := range map[string][]string{
+		"21 31": {gate("30")},
+		"21 41": {gate("40"), gate("40") + unrelated},
+		"21 21": {gate("20") + unrelated},
+	} {
+		o := newOwner(t, gate("10"))
+		o.sleep("g")
+		o.later(gate("20"))
+		o.tell("temp", "1")
+		o.now += int64(2 * time.Second)
+		o.tell("ask", "0")
+		o.later(sources...)
+		o.sleep("")
+		o.tell("ask", "0")
+		o.shows("out", want)
+	}
+}
