@@ -17,6 +17,7 @@ All the marks are optional fields, so older records are judged as they were.
 
 A third tester showed that an edit, a value and another edit then left a slot on the first edit's answer. So a kept slot whose way was edited again while values are on it goes by the last deploy.
 The price is that values from between the first edit and the slot's next value are judged as before that edit.
+A later deploy also primed every other slot as if it were new, which kept a `combine` from waiting. It now primes only those that are owed (`TestACombinesFieldFollowsTheLastEditThoughItIsOwedThroughSeveral`).
 
 **What lost.** The time alone: a value that entered before the deploy can reach the variable after it, and must follow the present one. So the deploy also notes whether anything waited at or before
 the variable. If so, no value on that connection counts as older. Comparing with the time of what waited there would be finer, but holders can differ on the times of values from older formats.

@@ -247,16 +247,28 @@ func (p *planner) primes(c int) (primes []Prime) {
 			continue
 		}
 		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
-		if acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || p.mayLack(p.Was[c])) {
-			primes = append(primes, Prime{Input: input, Acts: acts, Kept: p.exact() && !fresh[input] && !p.mayLack(p.Was[c])})
+		lacks := slot != "" && !fresh[input] && p.mayLack(p.Was[c], slot)
+		if acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || lacks) {
+			primes = append(primes, Prime{Input: input, Acts: acts, Kept: p.exact() && !fresh[input] && !lacks})
 		}
 	}
 	return primes
 }
 
-// mayLack reports whether a kept component's slots may never have been filled: its primes are
-// still due, or it was deployed by a version that gave none.
-func (p *planner) mayLack(old int) bool { return p.Unprimed[old] != nil || p.Before[old].Slots == nil }
+// mayLack reports whether a kept component's slot may never have been filled: its prime is
+// still due, or it was deployed by a version that gave none. Without Ahead, any prime that is due counts.
+func (p *planner) mayLack(old int, slot string) bool {
+	before, due := &p.Before[old], p.Unprimed[old]
+	if before.Slots == nil || due == nil || p.Edit == nil || !p.Edit.Ahead {
+		return before.Slots == nil || due != nil
+	}
+	for input := range before.From {
+		if before.Slot(input) == slot && p.Unprimed.Owes(old, due.Version, input) {
+			return true
+		}
+	}
+	return false
+}
 
 // freshInputs marks the links that the component has not read before, or not into the same slot. It is
 // owed those on which the last deploy let it act, if it has not run since.

@@ -126,3 +126,19 @@ func TestASlotFollowsTheLastEditThoughAValueWaitsFromBetweenTwo(t *testing.T) {
 		o.shows("out", want)
 	}
 }
+
+func TestACombinesFieldFollowsTheLastEditThoughItIsOwedThroughSeveral(t *testing.T) {
+	both := func(plus string) string {
+		return `input "ask" { type = int }; variable "temp" { start = 0 }; map "level" {; from = temp; to = value + ` + plus + `;};
+			combine "both" {; from = { a = level, b = ask };}; map "a" {; from = both; to = value.a;}; output "out" { from = a }`
+	}
+	o := newOwner(t, both("10"))
+	o.tell("ask", "0")
+	o.sleep("both")
+	o.later(both("20"), both("30"))
+	o.tell("temp", "1")
+	o.later(both("40"))
+	o.sleep("")
+	o.tell("ask", "0")
+	o.shows("out", "10 31 41")
+}
