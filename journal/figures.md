@@ -222,3 +222,17 @@ Commit `bc550b5bc3e1faa7fc5ad3bd1ed32596fe0a8335` was not run again. These are f
 
 Hosts take about a tenth more CPU, which [origins](order.md#what-it-costs) may explain, and the client two fifths more, which may be the goroutine that now runs `Handle`. Neither was profiled.
 The `mixed` workload, whose paths meet, makes 7,006 allocations for a wave of 1,000 values where it made under 20.
+
+## The same at `3a549c1`
+
+This VM was not quiet: its cores waited 31, 75 and 22 s in the runs of `e2db8f3`, and 42, 35 and 7 s in the others. So only the ratios say much.
+
+| Row | `e2db8f3` | Fixed |
+|---|---|---|
+| Two cores: p50/p99, ms | 2.0/3.3, 2.2/4.6, 2.2/5.4 | 2.1/4.3, 2.4/4.6, 2.4/5.1 |
+| CPU of hosts + client, µs | 81.8+13.6, 100.0+17.0, 104.6+18.2 | 92.7+20.0, 107.6+22.2, 120.6+24.6 |
+| Kills, ms: median and worst of 24 | 50, 106 | 45, 77 |
+| Pauses, likewise | 83, 108 | 85, 125 |
+| Peak, thousands a second | 1,125, 1,350, 1,425 | 1,500, 1,425, 1,650 |
+
+CPU is 11 to 18% above `e2db8f3`'s in each pair, much as before. The higher peak is likely the noise: nothing was done for it.

@@ -10,6 +10,6 @@
 
 **What lost.** Holding the first plan back for 2 s only moves the window.
 
-**Cost.** None.
+**Cost.** None. A service that starts only after the host leaves no sign that it is awaited, and is part of [the open case](two-cold-starts-age-timers.md).
 
 **Test.** The case "set just before the election" of `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed before.

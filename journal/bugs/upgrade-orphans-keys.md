@@ -16,5 +16,6 @@
 
 No state is deleted. Only readings that lie exactly between two keys, or are -0.0, go to the neighbouring key from the upgrade on.
 The manual of `e2db8f3` promises the new rounding, so the changelog has the change as an upgrade step.
+State under -0.0 could be moved to 0 where that key has none; that has not been built, and two such keys cannot be merged.
 
 **Test.** `TestAKeyThatFormat1RoundedFindsItsState`, marked as a known bug.
