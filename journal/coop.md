@@ -30,6 +30,6 @@ The first draft checked only the wave that it had just deployed. Running it agai
 It now checks every selected Body that has the program, before each wave.
 
 That was not enough for Bodies that cannot answer. The inventory now also holds the program that each was last sent, and the key that an unfinished `revoke` or `replace` meant.
-Neither says that a step is done, so neither can make a job skip one. See [the bugs](bugs/coop-reports-unchecked.md).
+Neither says that a step is done, so neither can make a job skip one. See the bugs of [a rollout](bugs/coop-deploy-goes-past-trouble.md) and [a revocation](bugs/coop-revoke-skips-unreached.md).
 
 The options were reasoned about; only the chosen ones were built.

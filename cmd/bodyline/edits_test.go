@@ -173,3 +173,17 @@ func TestADryRunNeedsTheLeader(t *testing.T) {
 	laptop.await("no majority", func(s bodyline.Status) bool { return !s.Majority })
 	expect(t, 1, "no majority", "", "deploy", write(t, "p.hcl", passOn(2)), "--dry-run", "--timeout", "3s", "--dir", laptop.dir)
 }
+
+func TestADeployLeavesWhatKeepDroppedAsMissed(t *testing.T) {
+	t.Parallel()
+	const kept = "input \"in\" { type = int }\noutput \"seen\" { from = in }\noutput \"out\" {\nfrom = in\nkeep = 5\n}\n"
+	d := newDevice(t, "one").found("storage")
+	d.deploy(kept)
+	sent := strings.Fields(numbers(1, 20))
+	d.send("in", sent...)
+	values(t, d.dir, "seen", sent...)
+	d.deploy(kept + "input \"other\" { type = int }")
+	if first := decode[bodyline.Delivery](t, d.do("recv", "out", "--count", "1", "--json"))[0]; first.Seq != 16 || first.Missed != 15 {
+		t.Errorf("the first delivery is %+v", first)
+	}
+}
