@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAStreamEndsAtAMemberThatIsCutOff(t *testing.T) {
@@ -56,4 +57,20 @@ func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
 	laptop.run()
 	old.expect("GET /v1/watch/added", "", 503, "no majority of holders")
 	fresh.expect("GET /v1/status", "", 503, "ask another member")
+}
+
+func TestAMemberThatHasJustBeenCutOffDeniesNoNewToken(t *testing.T) {
+	t.Parallel()
+	if known.Rare(t, "a good token gets 401") {
+		return
+	}
+	pi, laptop := newDevice(t, "pi").found("storage"), labDevice(t, "laptop", 0)
+	laptop.join(pi, "display").awaitUp("pi")
+	fresh := issue(t, laptop.dir, "watch")
+	laptop.impose("deaf", []string{"*"})
+	fresh.token = issue(t, pi.dir, "use").token
+	response := fresh.open("GET /v1/status", "")
+	if response.Body.Close(); response.StatusCode == 401 {
+		t.Error("a good token gets 401")
+	}
 }

@@ -307,3 +307,22 @@ func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 		t.Errorf("the sensor gave %s again", got)
 	}
 }
+
+func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
+	if t.Parallel(); !kinds.Confines() {
+		t.Skip("there is no Landlock")
+	}
+	shared := newDevice(t, "shared").found("storage")
+	if said := shared.do("deny", "unconfined"); strings.Contains(said, "any other network") {
+		t.Errorf("after a denial the first Body has %s", said)
+	}
+	guest, body := guestOn(t, shared, "sensor,exec")
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
+	guest.deploy(fmt.Sprintf("sensor \"look\" { command = [\"sh\", \"-c\", %q, \"script\", %q] }\noutput \"out\" { from = look }\n",
+		`(echo > "$1/identity/mark") 2>&- && echo open || echo shut; exec sleep 600`, shared.dir))
+	values(t, guest.dir, "out", `"shut"`)
+	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
+		succeed(t, c[0], "unconfined", "--dir", shared.dir, "--body", body)
+		values(t, guest.dir, "out", c[1])
+	}
+}

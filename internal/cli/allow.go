@@ -90,7 +90,9 @@ func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
 						if confines {
-							allowed.First = &widen
+							if allowed.First = &widen; !widen {
+								allowed.Close(offers)
+							}
 							return nil
 						} else if widen {
 							return grantUse(allowed, args[0], args[1:])

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // A runner makes no step of values for a paused component, and none of the usual kind for bulk.
@@ -43,5 +44,22 @@ func TestEntriesKeepTheirOrderWhileOneIsCompressedApart(t *testing.T) {
 	}
 	if l.takeEntry(); len(l.closed) != 0 {
 		t.Error("a change of holders would overtake them")
+	}
+}
+
+func TestAnEntryThatOutlastedAPauseTakesNoMoreRecords(t *testing.T) {
+	if known.Bug(t, "stamped 0 ns after") {
+		return
+	}
+	l := solo(t)
+	stamp := func() int64 {
+		_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{})
+		return l.speculative.Time
+	}
+	l.clock.Lead(l.speculative, 1)
+	before := stamp()
+	l.member.Now += 10 * timing.HoldTime
+	if passed := stamp() - before; passed != int64(10*timing.HoldTime) {
+		t.Errorf("the second record is stamped %d ns after the first", passed)
 	}
 }

@@ -4,14 +4,18 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 const (
-	replacedCheck = 200 * time.Millisecond
+	replacedCheck    = 200 * time.Millisecond
+	confinementCheck = 2 * time.Second
 	// complaintBytes is how much of a command's latest complaints is searched for names.
 	complaintBytes = 4 << 10
 )
@@ -82,4 +86,18 @@ func (f *followed) await(ctx context.Context) bool {
 		}
 	}
 	return false
+}
+
+// awaitOtherConfinement reports whether, before ctx ended, a running command came to need confining, or ceased to.
+func awaitOtherConfinement(ctx context.Context, site component.Site, cmd *exec.Cmd, confined bool) bool {
+	for tick := time.Tick(confinementCheck); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-tick:
+		}
+		if hidden, err := hiddenFrom(site, cmd); err == nil && len(hidden) > 0 != confined {
+			return true
+		}
+	}
 }

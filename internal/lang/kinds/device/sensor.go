@@ -162,12 +162,14 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 		return err
 	}
 	var replaced atomic.Bool
-	go func() {
-		if files.await(ctx) {
+	restartIf := func(await func(context.Context) bool) {
+		if await(ctx) {
 			replaced.Store(true)
 			cancel()
 		}
-	}()
+	}
+	go restartIf(files.await)
+	go restartIf(func(ctx context.Context) bool { return awaitOtherConfinement(ctx, site, cmd, len(hidden) > 0) })
 	go func() {
 		<-r.stdout.ended
 		time.AfterFunc(childGrace, cancel) // it may have closed its output and run on
