@@ -75,6 +75,7 @@ of pointers, but large values cost a collection nothing. The percentage now foll
 
 That was too dear, so the floors became 50% and 64 MiB, which gave 721 MiB and 24 s in a later run on its own. The saving
 in memory is clear; what the gentler floors won back was lost in the noise. Draining 1 GiB went from 574 to 344 MiB.
+The floors are now 25% and 32 MiB again, for [the peak of a backlog](bugs/backlog-peak-memory.md).
 
 ## A slow component
 

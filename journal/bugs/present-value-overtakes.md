@@ -29,6 +29,8 @@ The component's own queues alone were the first fix.
 `TestANewSlotDoesNotEndOnAValueOfTheOldProgram` is marked as expected to fail. A new slot's component cannot wait, since its other values need the slot, and it has only one first call.
 For the same reason, the present values of several deploys come together, at the time of the first.
 
+A value that shares its log entry, and so its time, with the deploy counts as coming after it. That was seen only in a test.
+
 **Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes`, `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp`,
 `TestASlotFollowsTheLastEditThoughAValueWaitsFromBetweenTwo` and
 `TestAPresentValueFollowsOlderValuesFromFurtherUpAndThroughLaterDeploys`, which failed before. `TestASlotKeepsAValueThatEnteredBeforeAnEditAndReachedItsSourceAfter` guards against going by the time alone.
