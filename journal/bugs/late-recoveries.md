@@ -1,6 +1,6 @@
 # Some recoveries take over five seconds
 
-**Found by** the simulator, in 28 of seeds 1 to 100,000 at `fa5924f`, and by earlier runs of the fleet and the audit. **It is fixed in part.**
+**Found by** the simulator, in 28 of seeds 1 to 100,000 at `fa5924f`, and by earlier runs of the fleet and the audit. **It is fixed in part:** at `d019ebf` 19 of those seeds are late, by up to 12.1 s.
 
 | Cause | Seeds | State |
 |---|---|---|
