@@ -236,3 +236,17 @@ This VM was not quiet: its cores waited 31, 75 and 22 s in the runs of `e2db8f3`
 | Peak, thousands a second | 1,125, 1,350, 1,425 | 1,500, 1,425, 1,650 |
 
 CPU is 11 to 18% above `e2db8f3`'s in each pair, much as before. The higher peak is likely the noise: nothing was done for it.
+
+## The same at `6c00d11`
+
+This VM was quiet: its cores waited 3.7 s in the first run of `e2db8f3`, and at most 1.2 s in the rest.
+
+| Row | `e2db8f3` | Fixed |
+|---|---|---|
+| Two cores: p50/p99, ms | 2.1/4.4, 1.8/3.2, 1.9/3.2 | 2.2/3.5, 1.9/3.2, 2.0/4.7 |
+| CPU of hosts + client, µs | 92.2+14.1, 72.0+11.8, 75.1+11.9 | 87.7+18.7, 79.9+16.2, 92.5+18.4 |
+| Kills, ms: median and worst of 24 | 41, 144 | 49, 109 |
+| Pauses, likewise | 82, 98 | 84, 134 |
+| Peak, thousands a second; the largest host's MiB there | 1,650 each; 343, 360, 352 | 1,425, 1,425, 1,500; 287, 282, 283 |
+
+The peak is 14% lower, in a fifth less memory. At `3a549c1` it was not lower, and took as much memory as `e2db8f3`, so that is most likely the price of [the smaller peak of a backlog](bugs/backlog-peak-memory.md).

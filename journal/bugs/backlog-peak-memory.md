@@ -10,4 +10,4 @@
 
 **What failed.** The smaller pool alone left peaks of up to 154 MiB, and the collector's change alone moved the mean less. A starved host can still pass the limit.
 
-**Cost.** A host whose heap is mostly large values collects twice as often.
+**Cost.** A host whose heap is mostly large values collects twice as often. The highest rate [fell by 14%](../figures.md#the-same-at-6c00d11), most likely through this.
