@@ -27,3 +27,5 @@ A failed read in the middle of a backup was called damage, which invites deletin
 The callers needed no change. The ledger keeps its first read error, and a member checks that before it sends anything or writes a checkpoint.
 The simulator could only fail every read of a disk, which hides a caller that drops one error. Its story `failed-reads` now fails single reads, some 14 a run.
 It passes 1,500 seeds, and with the ledger's `get` made to drop its error, 25 of 29 fail.
+
+An error that does not pass is damage too. [A probe](bugs/state-bad-sector.md) tells a bad sector from a drive that is away.

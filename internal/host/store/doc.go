@@ -14,6 +14,7 @@
 //	lock              held while a host has the folder open
 //	current/manifest  format, store id, lineage, the machine's signs and boot, the counts at a clean stop
 //	current/anchor    written once; its inode and change time tell the original from a copy
+//	current/probe     written and removed to tell a bad sector from a drive that is away
 //	current/log/      every Body's Raft log
 //	current/state/    every Body's checkpoint and backlog, in Pebble
 //	current/blobs/    a file for each large value: its bytes, then a CRC-32C of each 64 KiB
@@ -34,7 +35,7 @@
 //     or the folder is on another volume in the same boot, and the earlier one may still be attached.
 //   - Behind: the marker has seen more syncs than the files hold.
 //   - Rebooted: no marker from this boot matches the files.
-//   - Damaged: a checksum fails, a file is missing, or log, state and manifest disagree. The files are
+//   - Damaged: a checksum fails, a sector is bad, a file is missing, or log, state and manifest disagree. The files are
 //     set aside, and the store starts empty. State tables are checked only as they are read, which is at once if a file is empty.
 //   - A newer format, or a read that the system refuses, fails Open and changes nothing.
 //

@@ -25,6 +25,7 @@ const (
 	anchorName   = "anchor"
 	logName      = "log"
 	stateName    = "state"
+	probeName    = "probe"
 )
 
 // setAside renames the current files, and returns their new path.

@@ -87,7 +87,7 @@ func (m muffledFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 			return nil, errUnreadableBlob
 		}
 	}
-	return m.watchedFS.Open(path, options...)
+	return m.openJudged(path, options...)
 }
 
 // List hides its failure too. Pebble lists its folder last of all when it opens, and a failure
@@ -103,7 +103,7 @@ func (m muffledFS) List(dir string) ([]string, error) {
 var errUnreadableBlob = errors.New("a file of large values is unreadable")
 
 func (m muffledFS) vetBlob(path string) error {
-	file, err := m.watchedFS.Open(path)
+	file, err := m.openJudged(path)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -166,4 +167,40 @@ func TestAFlippedBitInAnyBlockIsNeverRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A place that stays unreadable is damage, unless the drive takes no writes either.
+func TestABadSectorIsDamageAndADeadDriveIsNot(t *testing.T) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		files, want := afterPowerCut(t, opts)
+		read, met := readings["the log and scans"], map[string]bool{}
+		for _, path := range filesUnder(files, testCurrent) {
+			for _, dead := range []bool{false, true} {
+				var hit atomic.Bool
+				sound := crashed(files, 0, nil)
+				opts.MarkerDir, opts.FS = t.TempDir(), errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileReadAt && op.Path == path || dead && hit.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+						hit.Store(true)
+						return syscall.EIO
+					}
+					return nil
+				}))
+				setAside, err := openAndRead(opts, read, want)
+				if !hit.Load() {
+					continue
+				}
+				met[filepath.Ext(path)] = true
+				if damage := setAside || errors.Is(err, disk.ErrDamaged); damage == dead {
+					t.Errorf("%s on a drive that is dead (%v): set aside %v, %v", path, dead, setAside, err)
+				} else if opts.FS = sound; dead {
+					if setAside, err := openAndRead(opts, read, want); setAside || err != nil {
+						t.Errorf("the start after the drive of %s came back: set aside %v, %v", path, setAside, err)
+					}
+				}
+			}
+		}
+		if !met[".seg"] || !met[".sst"] || !met[".blob"] {
+			t.Errorf("only %v were read", met)
+		}
+	})
 }

@@ -61,7 +61,7 @@ func (s *segmentFiles) list() (segments []uint32, err error) {
 
 // inspect opens a segment for reading. Any goroutine may call it.
 func (s *segmentFiles) inspect(segment uint32, read func(file io.ReaderAt, length int64) error) error {
-	file, err := s.fs.Open(s.path(segment))
+	file, err := s.fs.openJudged(s.path(segment))
 	if err != nil {
 		return readFailure(err)
 	}
