@@ -190,6 +190,20 @@ func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
 	a.do("recover", "--yes", "--without", "b")
 }
 
+func TestARecoveredBodyKeepsItsNameAndLabels(t *testing.T) {
+	t.Parallel()
+	lost := newDevice(t, "lost").found("storage")
+	lost.do("label", "name=home", "street=maple")
+	want, file := lost.do("label", "--json"), filepath.Join(t.TempDir(), "backup")
+	lost.do("backup", file)
+	lost.kill()
+	heir := newDevice(t, "heir")
+	heir.do("recover", file, "--offer", "storage", "--listen", heir.listen)
+	if got := heir.run().do("label", "--json", "--body", "home"); got != want {
+		t.Fatalf("the labels are %s, and were %s", got, want)
+	}
+}
+
 func TestASurvivorThatJoinsTheRecoveredBodyIsHealthy(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "no majority") {
 		return

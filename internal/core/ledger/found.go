@@ -14,7 +14,7 @@ func New(state disk.Reader, area byte, found Found, now int64) (*Ledger, error) 
 	return l, l.found(found, now)
 }
 
-// Refound turns the ledger into the start of a new Body that keeps the old one's program, state
+// Refound turns the ledger into the start of a new Body that keeps the old one's program, labels, state
 // and waiting values, and none of its members, tokens or history.
 func (l *Ledger) Refound(found Found, now int64) error {
 	old := *l.View
@@ -33,7 +33,7 @@ func (l *Ledger) Refound(found Found, now int64) error {
 	}
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
+	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
 	l.View.Recovery = old.recoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, now); err != nil {

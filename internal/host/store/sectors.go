@@ -14,7 +14,7 @@ const sectorTrials = 3
 // openJudged opens a file of the log or the state. A bad sector in it ends the Store as damage does,
 // since a member that only started again would meet it again.
 func (w *watchedFS) openJudged(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := w.FS.Open(path, options...)
+	file, err := w.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (w *watchedFS) hasBadSector(path string, offset int64, size int) bool {
 		if !w.takesWrites() {
 			return false
 		}
-		file, err := w.FS.Open(path)
+		file, err := w.Open(path)
 		if err != nil {
 			return false
 		}
