@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAStreamEndsAtAMemberThatIsCutOff(t *testing.T) {
@@ -61,16 +60,23 @@ func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
 
 func TestAMemberThatHasJustBeenCutOffDeniesNoNewToken(t *testing.T) {
 	t.Parallel()
-	if known.Rare(t, "a good token gets 401") {
-		return
-	}
 	pi, laptop := newDevice(t, "pi").found("storage"), labDevice(t, "laptop", 0)
 	laptop.join(pi, "display").awaitUp("pi")
 	fresh := issue(t, laptop.dir, "watch")
 	laptop.impose("deaf", []string{"*"})
 	fresh.token = issue(t, pi.dir, "use").token
-	response := fresh.open("GET /v1/status", "")
-	if response.Body.Close(); response.StatusCode == 401 {
-		t.Error("a good token gets 401")
-	}
+	fresh.expect("GET /v1/status", "", 503, "ask another member")
+}
+
+func TestACutOffMemberDeniesNoTokenOfANewMember(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	fresh := issue(t, laptop.dir, "watch")
+	laptop.host.stop()
+	phone := newDevice(t, "phone").join(pi, "")
+	fresh.token = issue(t, phone.dir, "use").token
+	phone.kill()
+	pi.kill()
+	laptop.run()
+	fresh.expect("GET /v1/status", "", 503, "ask another member")
 }

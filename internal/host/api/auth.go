@@ -1,11 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -36,7 +37,6 @@ var (
 	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
 	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")
-	errUnheardOf = protocol.Errorf(body.Unavailable, "this member does not know that token, and reaches no majority that might; ask another member")
 	ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
 
@@ -65,19 +65,16 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	}
 
 	prefix := r.URL.Query().Get("body")
-	var views []*ledger.View
-	candidates, removals := s.candidates(prefix), 0
-	for _, b := range candidates {
-		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {
-			views = append(views, view)
-		} else if view.MemberByKey(c.here) == nil {
-			removals++
+	candidates := s.candidates(prefix)
+	views, err := c.admittedBy(candidates)
+	if errors.Is(err, errDenied) {
+		unsure := s.refresh(r.Context(), c.mayBeNewIn(candidates, issuer))
+		if views, err = c.admittedBy(candidates); err != nil {
+			err = cmp.Or(unsure, err)
 		}
 	}
-	if removals > 0 && removals == len(candidates) {
-		return Grant{}, errElsewhere
-	} else if len(views) == 0 && c.key != c.here {
-		return Grant{}, denial(r.Context(), candidates, issuer)
+	if err != nil {
+		return Grant{}, err
 	}
 	view, err := client.Pick(views, prefix)
 	if err != nil {
@@ -93,27 +90,24 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	return grant, nil
 }
 
-// denial answers an unknown credential. A token may have been issued while this member was cut off from its issuer's Body.
-func denial(ctx context.Context, bodies []*host.Body, issuer ident.Key) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	asked := 0
+// admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.
+func (c credential) admittedBy(bodies []*host.Body) (views []*ledger.View, _ error) {
+	removals := 0
 	for _, b := range bodies {
-		if view := b.View(); view.MemberByKey(issuer) == nil || view.MemberByKey(b.Host().Key()) == nil {
-			continue
-		}
-		if stranded(ctx, b) {
-			return errUnheardOf
-		}
-		if asked++; asked == maxAsked {
-			break
+		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {
+			views = append(views, view)
+		} else if view.MemberByKey(c.here) == nil {
+			removals++
 		}
 	}
-	return errDenied
+	switch {
+	case removals > 0 && removals == len(bodies):
+		return nil, errElsewhere
+	case len(views) == 0 && c.key != c.here:
+		return nil, errDenied
+	}
+	return views, nil
 }
-
-// maxAsked bounds the Bodies that a stranger's request may disturb.
-const maxAsked = 16
 
 // candidates spares a host with hundreds of Bodies from trying each.
 func (s *Server) candidates(prefix string) []*host.Body {

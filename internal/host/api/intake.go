@@ -44,6 +44,7 @@ type intake struct {
 	// Webhooks have places of their own, since streams may keep theirs for ever.
 	streams, hooks *semaphore.Weighted
 	reports        *semaphore.Weighted
+	refresher      *refresher
 }
 
 // room is a Body's own, and then the host's. No one Body can fill that.
@@ -72,6 +73,7 @@ func (all *intakes) of(id ident.Body) intake {
 		in, _ = all.bodies.LoadOrStore(id, intake{
 			frames: room{own: semaphore.NewWeighted(frameRoom), host: all.frames}, lines: room{own: semaphore.NewWeighted(largeLines), host: all.lines},
 			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams), reports: semaphore.NewWeighted(maxReports),
+			refresher: &refresher{turn: semaphore.NewWeighted(1)},
 		})
 	}
 	return in.(intake)
