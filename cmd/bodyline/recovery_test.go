@@ -190,6 +190,28 @@ func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
 	a.do("recover", "--yes", "--without", "b")
 }
 
+func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 2)
+	awaitBlobs(t, a.dir, 2)
+	a.host.stop()
+	must(t, os.Remove(blobFiles(a.dir)[0]))
+	a.run().await("the lead", func(s bodyline.Status) bool { return s.Majority })
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	missing := func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == "missing" && t.Count == 1 })
+	}
+	b.await("the trouble", missing)
+	a.await("the end of the change", func(s bodyline.Status) bool { return len(s.Holders) == 3 && len(s.Outgoing) == 0 })
+	a.kill()
+	b.await("a majority without a", func(s bodyline.Status) bool { return s.Majority && s.Leader != "a" && missing(s) })
+	killTogether(b, c)
+	b.do("recover", "--yes", "--without", "a,c")
+	b.run().await("the report", func(s bodyline.Status) bool { return s.Majority && len(s.Troubles) == 1 && s.Troubles[0].Kind == "failed" })
+}
+
 func TestARecoveredBodyKeepsItsNameAndLabels(t *testing.T) {
 	t.Parallel()
 	lost := newDevice(t, "lost").found("storage")

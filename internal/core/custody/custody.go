@@ -6,6 +6,8 @@
 package custody
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +38,7 @@ type Custody struct {
 	audit   audit
 	// starvedAt is since when no member in touch has had one of the blobs that are lacking, or 0.
 	starvedAt time.Duration
+	missing   msg.Missing
 }
 
 // New returns a Custody that has yet to look at the replica.
@@ -68,7 +71,7 @@ func (c *Custody) Poll() {
 	}
 	c.emptied = c.handedBack()
 	if saved == nil || m.View().Retired(m.Replica.ReplicaID()) || !m.Active() {
-		c.saved, c.lacking = nil, nil
+		c.saved, c.lacking, c.starvedAt = nil, nil, 0
 		return
 	}
 	if c.lacking = append(c.lacking, saved.GainedBlobs()...); saved != c.saved {
@@ -79,21 +82,32 @@ func (c *Custody) Poll() {
 		m.Blobs.Sweep()
 	}
 	c.pollAudit()
-	starved := len(saved.Reserved)+len(c.lacking) > 0 && c.fetch()
-	if !starved {
-		c.starvedAt = 0
-	} else if c.starvedAt == 0 {
-		c.starvedAt = m.Now
+	var starved []blob.ID
+	if len(saved.Reserved)+len(c.lacking) > 0 {
+		starved = c.fetch()
 	}
+	c.noteStarved(starved)
 }
 
-// Starved reports whether a blob in use has for some time been neither on this disk nor with any member in touch.
-func (c *Custody) Starved() bool {
-	return c.current() && c.starvedAt != 0 && c.member.Env.Now()-c.starvedAt >= timing.TroublePatience
+func (c *Custody) noteStarved(starved []blob.ID) {
+	if c.missing = (msg.Missing{}); len(starved) == 0 {
+		c.starvedAt = 0
+		return
+	}
+	if c.starvedAt = cmp.Or(c.starvedAt, c.member.Now); !c.member.Due(c.starvedAt + timing.TroublePatience) {
+		return
+	}
+	c.missing.Only = len(starved) == len(c.lacking)
+	slices.SortFunc(starved, func(a, b blob.ID) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
+	var names []byte
+	for _, id := range slices.Compact(starved) {
+		names, c.missing.Count = id.Append(names), c.missing.Count+1
+	}
+	c.missing.Sum = blob.Identify(names).Hash
 }
 
-// fetch reports whether some blob is not to be had.
-func (c *Custody) fetch() (starved bool) {
+// fetch returns the blobs that nobody in touch has.
+func (c *Custody) fetch() (starved []blob.ID) {
 	m, holders := c.member, c.saved.View.Holders
 	replicas := slices.Concat(holders.Voters, holders.Learners)
 	m.Blobs.Stagger(max(slices.Index(replicas, m.Replica.ReplicaID()), 0), len(replicas))
@@ -116,12 +130,14 @@ func (c *Custody) fetch() (starved bool) {
 		if c.lacking[kept], kept = use, kept+1; !c.hasRoom(use.ID) {
 			continue
 		}
-		if m.Blobs.Keep(use.ID, ident.Key{}); !m.Blobs.Starved(use.ID) {
+		if m.Blobs.Keep(use.ID, ident.Key{}); m.Blobs.Starved(use.ID) {
+			starved = append(starved, use.ID)
+		} else {
 			begun, bytes = begun+1, bytes+use.Size
 		}
 	}
 	c.lacking = slices.Delete(c.lacking, kept, looked)
-	return kept > begun
+	return starved
 }
 
 func (c *Custody) hasRoom(id blob.ID) bool {
@@ -142,14 +158,16 @@ func (c *Custody) Lacking() (bytes int64) {
 	return bytes
 }
 
-// Installing reports whether the disk lacks blobs that were in use before it had its state, or were damaged.
-func (c *Custody) Installing() bool { return len(c.lacking) > 0 && c.lacking[0].Since == 1 }
+// Installing reports whether the disk lacks blobs that were in use before it had its state, or were damaged, and are to be had.
+func (c *Custody) Installing() bool {
+	return len(c.lacking) > 0 && c.lacking[0].Since == 1 && !c.missing.Only
+}
 
 // Tell sends the leader the member's holdings, if they are not those that it was last told, and returns them.
 func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings {
 	var h msg.Holdings
 	if c.current() {
-		h.ReplicaID = c.member.Replica.ReplicaID()
+		h.ReplicaID, h.Missing = c.member.Replica.ReplicaID(), c.missing
 		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
 		if len(c.saved.View.Holders.Outgoing) > 0 && c.audited() {
 			h.Height = c.saved.View.Height
@@ -165,7 +183,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 	}
 	// A reservation that has ended need not be taken back.
 	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
-	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
+	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && h.Missing == told.Missing && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
 		return told
 	}
 	to.PutJSON(msg.UpHoldings, 0, h)

@@ -160,7 +160,7 @@ func (l *Leader) judge(replicaID uint64, s *standing, match uint64, flowing bool
 func (l *Leader) hasBlobs(replicaID, mark uint64) bool {
 	for _, link := range l.servers {
 		if since := link.holdings.LacksSince; link.holdings.ReplicaID == replicaID && since != 0 {
-			return since > mark || !slices.ContainsFunc(l.servers, func(other *streamServer) bool {
+			return since > mark || link.holdings.Missing.Only || !slices.ContainsFunc(l.servers, func(other *streamServer) bool {
 				s := l.ready[other.hello.ReplicaID]
 				return s != nil && s.hasLog && (other.holdings.LacksSince == 0 || other.holdings.LacksSince > since)
 			})

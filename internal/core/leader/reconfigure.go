@@ -42,7 +42,7 @@ func (l *Leader) pollReconfig() {
 	l.watchClosers()
 	if holders := view.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.
-		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders.Voters) {
+		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders) {
 			l.reconfigure(&ledger.Reconfiguration{Holders: ledger.Holders{Voters: holders.Voters, Learners: holders.Learners}})
 		}
 	} else if len(view.Parting) > 0 {

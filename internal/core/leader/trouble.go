@@ -34,7 +34,11 @@ func (l *Leader) pollTroubles() {
 	}
 }
 
-func (l *Leader) refuses() bool { return len(l.blocked)+len(l.paused) > 0 || l.overloadedSince != 0 }
+func (l *Leader) refuses() bool {
+	return len(l.blocked)+len(l.paused) > 0 || l.overloadedSince != 0 || l.missingBlobs() > 0
+}
+
+func (l *Leader) missingBlobs() uint64 { return l.missingAt(l.member.Replica.ReplicaID()).Count }
 
 func (l *Leader) tellTroubles() {
 	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
@@ -60,6 +64,9 @@ func (l *Leader) refusals() (list ledger.Troubles) {
 		if reason := l.paused[component.Name]; reason != "" {
 			list = list.Add(ledger.Trouble{Kind: ledger.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
+	}
+	if count := l.missingBlobs(); count > 0 {
+		list = append(list, ledger.Trouble{Kind: ledger.Missing, Count: count})
 	}
 	if l.member.Now-l.waitedAt > timing.CreditPatience {
 		l.overloadedSince = 0

@@ -23,6 +23,7 @@ const (
 	AtLimit    TroubleKind = "full"       // inputs refuse values, for want of room
 	Paused     TroubleKind = "paused"     // a component waits for room
 	Overloaded TroubleKind = "overloaded" // senders are slowed, for want of time
+	Missing    TroubleKind = "missing"    // no member in touch has a sound copy of some large values
 )
 
 const (

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/query"
 )
@@ -86,8 +87,17 @@ type Holdings struct {
 	Reserved []uint64 `json:"reserved,omitempty"`
 	// It has every blob that came into use before the log index LacksSince, or all if that is 0.
 	// During a change of holders, Height says how far it has applied the chain.
-	LacksSince uint64 `json:"lacks_since,omitempty"`
-	Height     uint64 `json:"height,omitempty"`
+	LacksSince uint64  `json:"lacks_since,omitempty"`
+	Height     uint64  `json:"height,omitempty"`
+	Missing    Missing `json:"missing,omitzero"`
+}
+
+// Missing describes the blobs in use that have for some time been neither on a member's disk nor with any in touch.
+type Missing struct {
+	Count uint64 `json:"count"`
+	// Sum is the hash of their names, and Only says that the member lacks no others.
+	Sum  ident.Hash `json:"sum"`
+	Only bool       `json:"only,omitempty"`
 }
 
 // Has reports whether a reservation is among the Reserved, which are in order.

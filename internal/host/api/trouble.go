@@ -117,6 +117,9 @@ func inWords(t ledger.Trouble) (summary, advice string) {
 		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read or settle it, or raise the limit: `bodyline set limit`, unless a host is named"
 	case ledger.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
+	case ledger.Missing:
+		return "no host in reach has a sound copy of " + some("large value") + ", and what needs one waits",
+			"start any holder that is away; if none has a copy, stop all hosts, and `bodyline recover` on one goes on without it"
 	case ledger.Overloaded:
 		return "senders are being slowed: " + cause, "give that host more CPU or fewer Bodies"
 	}

@@ -1,0 +1,17 @@
+# A large value that no holder had was no trouble, and kept the Body from getting holders
+
+**Found by** reading, and then shown on three hosts.
+
+**How it showed.** Ten bytes rotted in a large value of a Body with one holder. Its reader stood still, and `health` passed. Two members then joined, and the change of holders never began, or never ended.
+`status` said only "Fetching", and to wait.
+
+**Cause.** The code that notices such a value had been written, but nothing called it. A new holder had to have every value in use, whether or not the old ones did.
+
+**Fix.** After 10 s without a source, a member tells the leader which values it is missing, as a count and a hash. The leader lists its own as the trouble `missing`.
+A change ends without them once *each* outgoing holder is missing the same ones, so an absent holder's copy is never let go.
+
+**Not done.** Giving the value up by itself. A standby or a removed host may still have it, so that stays the owner's decision, through `recover`, which reports the gap.
+
+**Cost.** One optional field in a message. An older leader ignores it.
+
+**Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before.
