@@ -23,8 +23,8 @@ const shortestHidden = 6
 type secrets struct {
 	site  component.Site
 	known []string
-	// suspect are the parts of a secret URL that look like ordinary words. Only errors go without them.
-	suspect []string
+	// Of the parts of a secret URL, likely look like keys, and suspect like ordinary words. Only errors go without the latter.
+	likely, suspect []string
 }
 
 func (s *secrets) get(name string) (string, error) {
@@ -46,17 +46,22 @@ func (s *secrets) get(name string) (string, error) {
 	return secret, nil
 }
 
-func (s *secrets) add(secret string) {
+func (s *secrets) add(secret string) { s.known = withSecret(s.known, secret) }
+
+func withSecret(list []string, secret string) []string {
 	if secret != "" {
-		s.known = append(s.known, secret)
+		list = append(list, secret)
 	}
 	if len(secret) >= shortestHidden { // JSON has bytes in this form
-		s.known = append(s.known, base64.StdEncoding.EncodeToString([]byte(secret)))
+		list = append(list, base64.StdEncoding.EncodeToString([]byte(secret)))
 	}
+	return list
 }
 
 var (
-	credentialName = regexp.MustCompile(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
+	credentialName = regexp.MustCompile(`((?i:key|token|secret|pass(word|wd|phrase|code)|pwd|auth(code|orization)?|signature|credentials?)|(^|[^a-z])(pass|sig)|Pass|Sig|PASS|SIG)($|[^a-z])|^(?i:app_?id|code|pw|pin)$`)
+	// phrase is words that are joined by capitals, with one number at most.
+	phrase = regexp.MustCompile(`^[A-Za-z][a-z]{1,18}([A-Z][a-z]{2,18})*([0-9]{1,3}[a-z]?([A-Z][a-z]{2,18})*)?$`)
 	// turn is where letters give way to digits or capitals, or digits to letters, as they seldom do in words.
 	turn    = regexp.MustCompile(`[A-Za-z][0-9]|[0-9][A-Za-z]|[a-z][A-Z]`)
 	longRun = regexp.MustCompile(`[A-Za-z0-9]{20}`)
@@ -70,7 +75,7 @@ func (s *secrets) addURL(u *url.URL) {
 	}
 	for label := range strings.SplitSeq(u.Hostname(), ".") {
 		if looksRandom(label) {
-			s.add(label)
+			s.likely = withSecret(s.likely, label)
 		}
 	}
 	parts := strings.Split(u.Path, "/")
@@ -83,14 +88,14 @@ func (s *secrets) addURL(u *url.URL) {
 			text = plain
 		}
 		if credentialName.MatchString(name) {
-			s.add(text)
+			s.likely = withSecret(s.likely, text)
 		} else {
 			parts = append(parts, strings.Split(text, ",")...)
 		}
 	}
 	for _, part := range parts {
 		if looksRandom(part) {
-			s.add(part)
+			s.likely = withSecret(s.likely, part)
 		} else if len(part) >= shortestHidden {
 			s.suspect = append(s.suspect, part)
 		}
@@ -98,7 +103,7 @@ func (s *secrets) addURL(u *url.URL) {
 }
 
 func looksRandom(part string) bool {
-	return len(part) >= 2*shortestHidden && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
+	return len(part) >= 2*shortestHidden && !phrase.MatchString(part) && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
 }
 
 // hide replaces the secrets of at least some length, however they are spelt.
@@ -167,7 +172,7 @@ func spellingOfOne(text, char string) int {
 }
 
 func (s *secrets) hideAll(text string) string {
-	return hide(text, slices.Concat(s.known, s.suspect), 1)
+	return hide(text, slices.Concat(s.known, s.likely, s.suspect), 1)
 }
 
 // clean returns an error with the same text but for the secrets, and with nothing inside it.
@@ -189,7 +194,14 @@ func (s *secrets) excerpt(said []byte) string {
 // message makes a message of an answer.
 func (s *secrets) message(data []byte) message {
 	if len(s.known) > 0 && len(data) <= maxPayload {
-		data = []byte(hide(string(data), s.known, shortestHidden))
+		answer := string(data)
+		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return namesField(answer, part) })
+		data = []byte(hide(answer, append(keys, s.known...), shortestHidden))
 	}
 	return newMessage(data)
+}
+
+// namesField reports whether an answer has a JSON field of that name, which shows it to be a word and no key.
+func namesField(answer, name string) bool {
+	return slices.ContainsFunc(strings.Split(answer, `"`+name+`"`)[1:], func(rest string) bool { return strings.HasPrefix(strings.TrimSpace(rest), ":") })
 }

@@ -57,3 +57,22 @@ func TestAKeyInPlaceOfAUserIsSentAndHidden(t *testing.T) {
 	must(t, r.act("hunter2"))
 	equal(t, r.emitted, `"[secret]"`)
 }
+
+func TestWordsOfASecretURLStayInAnswers(t *testing.T) {
+	for query, word := range map[string]string{
+		"keyword=kitchen": "kitchen", "signal=temperature": "temperature", "compass=northwest": "northwest", "author=austen": "austen",
+		"room=upstairsLivingRoomWindow": "upstairsLivingRoomWindow", "fields=precipitationProbability": "precipitationProbability",
+	} {
+		r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+		r.secrets["url"] = echoBody(t) + "/?" + query + "&apikey=hunter2&X-Auth=hunter3&userPass=hunter4"
+		must(t, r.act(word+" hunter2 hunter3 hunter4"))
+		equal(t, r.emitted, `"`+word+` [secret] [secret] [secret]"`)
+	}
+}
+
+func TestASecretURLNeverHidesTheNameOfAField(t *testing.T) {
+	r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; path = ["pm2p5Avg24h1"] ; type = optional(int) ; }`)
+	r.secrets["url"] = echoBody(t) + "/?sort_key=pm2p5Avg24h1"
+	must(t, r.act(`{"pm2p5Avg24h1" : 7}`))
+	equal(t, r.emitted, `7`)
+}
