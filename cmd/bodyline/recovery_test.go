@@ -209,7 +209,9 @@ func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
 	b.await("a majority without a", func(s bodyline.Status) bool { return s.Majority && s.Leader != "a" && missing(s) })
 	killTogether(b, c)
 	b.do("recover", "--yes", "--without", "a,c")
-	b.run().await("the report", func(s bodyline.Status) bool { return s.Majority && len(s.Troubles) == 1 && s.Troubles[0].Kind == "failed" })
+	b.run().await("the report", func(s bodyline.Status) bool {
+		return s.Majority && len(s.Troubles) == 1 && s.Troubles[0].Kind == "failed"
+	})
 }
 
 func TestARecoveredBodyKeepsItsNameAndLabels(t *testing.T) {

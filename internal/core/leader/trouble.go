@@ -38,7 +38,15 @@ func (l *Leader) refuses() bool {
 	return len(l.blocked)+len(l.paused) > 0 || l.overloadedSince != 0 || l.missingBlobs() > 0
 }
 
-func (l *Leader) missingBlobs() uint64 { return l.missingAt(l.member.Replica.ReplicaID()).Count }
+// missingBlobs counts the leader's own, since it is in touch with a majority.
+func (l *Leader) missingBlobs() uint64 {
+	for _, link := range l.servers {
+		if link.host == l.member.Self {
+			return link.holdings.Missing.Count
+		}
+	}
+	return 0
+}
 
 func (l *Leader) tellTroubles() {
 	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
