@@ -156,3 +156,21 @@ func TestAMemberWithoutRoomForTheBodyIsNotAskedToHold(t *testing.T) {
 	server.send("in", `"more"`)
 	expect(t, 1, "no member has room", "", "remove", "laptop", "--dir", server.dir)
 }
+
+func TestARemovalSaysWhyNobodyTakesThePlace(t *testing.T) {
+	t.Parallel()
+	server := newDevice(t, "server").found("storage")
+	server.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
+	server.send("in", slices.Repeat([]string{strconv.Quote(strings.Repeat("x", 100_000))}, 100)...)
+	newDevice(t, "pc").join(server, "storage")
+	newDevice(t, "laptop").join(server, "storage").heldBy("server", "pc", "laptop")
+	stick := newDevice(t, "stick")
+	stick.enrol(server.invite(), "storage")
+	stick.do("allow", "disk", "8MiB")
+	stick.run().awaitUp("server")
+	phone := newDevice(t, "phone").join(server, "display")
+	phone.awaitUp("server")
+	phone.kill()
+	expect(t, 1, "bring back phone, ", "", "remove", "laptop", "--dir", server.dir)
+	phone.run().heldBy("server", "pc", "phone")
+}

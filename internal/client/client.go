@@ -66,7 +66,7 @@ type Client struct {
 	delivered signal
 	// greeted says that the link has had a hello.
 	greeted signal
-	// scouted holds the targets that a scout is asking.
+	// scouted holds the errands that scouts are on.
 	scouted sync.Map
 
 	// mu guards the rest, and the state of every link, sender and receiver.

@@ -25,6 +25,9 @@ import (
 // dialTimeout covers a handshake on bad Wi-Fi. Nobody waits for it while another member answers.
 const dialTimeout = 3 * time.Second
 
+// longDialTimeout is as long as a host allows for a handshake and a request.
+const longDialTimeout = 20 * time.Second
+
 // targets lists every known address of every member, home first. It needs c.mu.
 func (c *Client) targets() []target {
 	targets := []target{c.home}

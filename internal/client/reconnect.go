@@ -123,7 +123,7 @@ func (c *Client) rest(until <-chan time.Time) {
 var errScouted = errors.New("scouted")
 
 // search dials the members that might do better than the present one.
-func (c *Client) search(first bool) (*link, error) {
+func (c *Client) search(first bool) (_ *link, err error) {
 	c.mu.Lock()
 	present, targets := c.link, c.targets()
 	homing := first || c.carriesBulk()
@@ -146,6 +146,12 @@ func (c *Client) search(first bool) (*link, error) {
 		c.scout(targets, gone)
 		return nil, errScouted
 	}
+	began := time.Now()
+	defer func() {
+		if err != nil && time.Since(began) >= dialTimeout {
+			c.outwait(targets...)
+		}
+	}()
 	grace, ideal := leaderGrace, func(l *link) bool { return l.hello.Majority && l.hello.Leader == l.hello.Host }
 	if spare != nil {
 		return c.raceStandby(spare, targets, ideal)

@@ -19,21 +19,8 @@ const dialTrips = 4
 func (c *Client) scout(targets []target, gone <-chan struct{}) {
 	var unanswered sync.WaitGroup
 	for _, t := range targets {
-		if _, busy := c.scouted.LoadOrStore(t, nil); busy {
-			continue
-		}
 		unanswered.Add(1)
-		c.running.Go(func() {
-			defer c.scouted.Delete(t)
-			ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
-			defer cancel()
-			found, err := c.connect(ctx, t)
-			settled := err != nil || c.offer(found)
-			unanswered.Done()
-			if !settled && (!found.awaitMajority(ctx) || !c.offer(found)) {
-				found.Close()
-			}
-		})
+		c.sendScout(errand{t, dialTimeout}, unanswered.Done)
 	}
 	answered := make(chan struct{})
 	c.running.Go(func() { unanswered.Wait(); close(answered) })
@@ -41,6 +28,43 @@ func (c *Client) scout(targets []target, gone <-chan struct{}) {
 	case <-answered:
 	case <-gone:
 	case <-time.After(maxPause):
+	}
+}
+
+// errand is whom a scout asks, and how long it waits.
+type errand struct {
+	target  target
+	timeout time.Duration
+}
+
+// sendScout asks one member, unless a scout is on that errand already. It calls asked once the answer is in.
+func (c *Client) sendScout(e errand, asked func()) {
+	if _, busy := c.scouted.LoadOrStore(e, nil); busy {
+		asked()
+		return
+	}
+	c.running.Go(func() {
+		defer c.scouted.Delete(e)
+		ctx, cancel := context.WithTimeout(c.ctx, e.timeout)
+		defer cancel()
+		found, err := c.connect(ctx, e.target)
+		settled := err != nil || c.offer(found)
+		asked()
+		if !settled && (!found.awaitMajority(ctx) || !c.offer(found)) {
+			found.Close()
+		} else if err != nil && ctx.Err() != nil && e.timeout == dialTimeout {
+			c.outwait(e.target)
+		}
+	})
+}
+
+// outwait follows dials that ran out of time. A host that is only busy would never finish a handshake
+// if each were begun afresh, so one longer dial runs beside the short ones, which notice a return sooner.
+func (c *Client) outwait(targets ...target) {
+	for _, t := range targets {
+		if c.ctx.Err() == nil {
+			c.sendScout(errand{t, longDialTimeout}, func() {})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,12 +13,25 @@ import (
 const farHandshake = 1200 * time.Millisecond
 
 // far offers one connection to a distant member, which has a majority from the given hello on.
-func (s *stage) far(name string, majorityFrom int) {
+func (s *stage) far(name string, majorityFrom int) { s.slow(name, farHandshake, majorityFrom) }
+
+// dialledConn says when it is first read.
+type dialledConn struct {
+	net.Conn
+	dialled func()
+}
+
+func (c dialledConn) Read(p []byte) (int, error) {
+	c.dialled()
+	return c.Conn.Read(p)
+}
+
+// slow is far for a member that takes so long to greet.
+func (s *stage) slow(name string, handshake time.Duration, majorityFrom int) {
 	near, far := net.Pipe()
 	s.Cleanup(func() { far.Close() })
-	s.offers <- near
-	go func() {
-		time.Sleep(farHandshake)
+	greet := func() {
+		time.Sleep(handshake)
 		for i := 0; ; i++ {
 			var out protocol.Buffer
 			out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Leader: "leader", Majority: i >= majorityFrom, Members: members})
@@ -26,7 +40,8 @@ func (s *stage) far(name string, majorityFrom int) {
 			}
 			time.Sleep(timing.ClientBeat)
 		}
-	}()
+	}
+	s.offers <- dialledConn{near, sync.OnceFunc(func() { go greet() })}
 }
 
 func TestAClientLeavesACutOffHostForADistantMember(t *testing.T) {
@@ -71,6 +86,28 @@ func TestAClientLeavesAHostThatAloneLostTheLeader(t *testing.T) {
 			}
 			s.client.Close()
 			time.Sleep(time.Second) // for the hosts to notice
+		})
+	}
+}
+
+func TestAClientReachesAHostThatIsSlowToGreet(t *testing.T) {
+	for name, cutOff := range map[string]bool{"from no host": false, "from one that is cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				if cutOff {
+					s.host("cut off", false)
+				}
+				for len(s.offers) < cap(s.offers) {
+					s.slow("busy", 2*dialTimeout, 0)
+				}
+				s.client.start.Do(func() { s.client.running.Go(s.client.keep) })
+				time.Sleep(4 * dialTimeout)
+				if at := s.client.Host(); at != "busy" {
+					t.Errorf("the client is at %q", at)
+				}
+				s.client.Close()
+				time.Sleep(3 * dialTimeout) // for the hosts to notice
+			})
 		})
 	}
 }

@@ -7,11 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -111,7 +114,7 @@ func remove(r *Request) (any, error) {
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
 func awaitRemoval(r *Request, name string, shrink bool) error {
-	for r.Context().Err() == nil {
+	for wantedAt := time.Now(); r.Context().Err() == nil; {
 		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
 		err := until(ctx, r.Body, func() bool { return r.Body.View().MemberByName(name) == nil })
 		cancel()
@@ -125,25 +128,46 @@ func awaitRemoval(r *Request, name string, shrink bool) error {
 		if status.Removed && name == r.Grant.name() {
 			return nil
 		}
-		if small := tooSmallToSucceed(status, name); len(small) > 0 && !shrink {
-			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, or remove it again and accept the shrink", name, makeRoom(small))
+		switch small, away := wantingHeirs(status, name); {
+		case shrink || len(small)+len(away) == 0:
+			wantedAt = time.Now()
+		case len(away) == 0:
+			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, makeRoom(small))
+		case time.Since(wantedAt) > timing.SwapAfter:
+			remedy := "bring back " + english.WordSeries(away, "or")
+			if len(small) > 0 {
+				remedy += ", " + makeRoom(small)
+			}
+			return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but no running member can take its place; " + remedy + ", " + acceptShrink}
 		}
 	}
 	return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
 }
 
-// tooSmallToSucceed names the members that lack the room, if a holder cannot leave without one of them.
-func tooSmallToSucceed(s body.Status, name string) (small []string) {
+const acceptShrink = "or remove it again and accept the shrink"
+
+// wantingHeirs names the members that lack the room, and those that are away, if a holder cannot leave without one of them.
+func wantingHeirs(s body.Status, name string) (small, away []string) {
+	leaver, holders := s.View.MemberByName(name), s.View.Holders
+	if leaver == nil || !holders.Votes(leaver.ReplicaID) {
+		return nil, nil
+	}
 	for _, m := range s.View.Members {
-		if m.MayHold() && s.Disks[m.ID] == msg.DiskTooSmall {
+		switch {
+		case !m.MayHold():
+		case s.Disks[m.ID] == msg.DiskTooSmall:
 			small = append(small, m.Name)
+		case !slices.Contains(s.Up, m.ID) && !holders.Votes(m.ReplicaID):
+			away = append(away, m.Name)
 		}
 	}
-	leaver, holders := s.View.MemberByName(name), s.View.Holders
-	if leaver == nil || !holders.Votes(leaver.ReplicaID) || s.View.Eligible()-len(small) >= min(len(holders.Voters), 3) {
-		return nil
+	switch spare := s.View.Eligible() - min(len(holders.Voters), 3); {
+	case len(small) > spare:
+		return small, nil
+	case len(small)+len(away) > spare:
+		return small, away
 	}
-	return small
+	return nil, nil
 }
 
 func offer(r *Request) (any, error) {
