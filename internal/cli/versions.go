@@ -41,14 +41,25 @@ func (a *app) program() *cobra.Command {
 			case a.json:
 				return a.print(program, nil)
 			}
-			_, err = io.WriteString(stdout, program.Source)
-			return err
+			return printSource(program.Source)
 		}),
 	}
 	cmd.Flags().BoolVar(&all, "list", false, "list the versions that the Body keeps")
 	cmd.Flags().StringVar(&into, "into", "", "write the program and its files to this new `folder`")
 	cmd.MarkFlagsMutuallyExclusive("list", "into")
 	return cmd
+}
+
+// printSource escapes nothing in a file, which is there to be deployed again.
+func printSource(source string) error {
+	to := stdout
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		to = os.Stdout
+	} else if len(client.Printable([]byte(source))) > len(source) {
+		fmt.Fprintln(stderr, "bodyline: characters that a terminal would obey are escaped; redirect this to a file for the program as it is")
+	}
+	_, err := io.WriteString(to, source)
+	return err
 }
 
 func warnIfStale(stale bool) {

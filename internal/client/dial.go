@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -82,13 +83,21 @@ func (a abrupt) Close() error { return a.NetConn().Close() }
 // newRequest addresses a request to the Body, with the credential.
 func (c *Client) newRequest(method, path string, content io.Reader) (*http.Request, error) {
 	c.mu.Lock()
-	address := url.URL{Scheme: "https", Host: "bodyline", Path: path, RawQuery: url.Values{"body": {c.body}}.Encode()}
+	address := "https://bodyline" + path + "?" + url.Values{"body": {c.body}}.Encode()
 	c.mu.Unlock()
-	request, err := http.NewRequest(method, address.String(), content)
+	request, err := http.NewRequest(method, address, content)
 	if err == nil && c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	return request, err
+}
+
+// pathOf escapes each name as one segment. A dot is escaped too, or a key of ".." would lead elsewhere.
+func pathOf(path string, names ...string) string {
+	for _, name := range names {
+		path += "/" + strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
+	}
+	return path
 }
 
 // exchange makes one request. A refusal comes back as a *protocol.Error.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net/http"
-	"net/url"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
@@ -16,5 +15,5 @@ func (c *Client) Versions(ctx context.Context) (*protocol.Versions, error) {
 // Program returns the text and files of a version: "running", "previous", or the start of a hash.
 // To go back to one, name it in DeployRequest.Version.
 func (c *Client) Program(ctx context.Context, version string) (*protocol.Program, error) {
-	return fetch[protocol.Program](ctx, c, http.MethodGet, "/v1/programs/"+url.PathEscape(version), nil)
+	return fetch[protocol.Program](ctx, c, http.MethodGet, pathOf("/v1/programs", version), nil)
 }

@@ -10,6 +10,6 @@
 
 **What lost.** Refusing to emit it would fail every value of a kind that has an unset field.
 
-**Cost.** An input now takes that one time. Expressions still see 1677, which sorts as it should.
+**Cost.** An input now takes that one time. It sorts and subtracts as a time in 1677.
 
 **Test.** `TestTheZeroTimeLeavesAsGoWritesIt`, which failed before.

@@ -17,6 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -232,7 +235,7 @@ func (r *Request) Decode(into any) error { return r.decodeUpTo(maxRequestBytes, 
 func (r *Request) decodeUpTo(limit int64, into any) error {
 	controller := http.NewResponseController(r.Writer)
 	_ = controller.SetReadDeadline(time.Now().Add(requestTimeout))
-	decoder := json.NewDecoder(http.MaxBytesReader(r.Writer, r.Request.Body, limit))
+	decoder := json.NewDecoder(transform.NewReader(http.MaxBytesReader(r.Writer, r.Request.Body, limit), unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
 	if err == nil { // or 21,5 would pass for 21

@@ -24,7 +24,7 @@ var timeFunctions = map[string]function{
 	"seconds": inUnits(time.Second),
 	"minutes": inUnits(time.Minute),
 	"hours":   inUnits(time.Hour),
-	"unix":    forms(one(tInt, tTime, func(a val) val { return value.Int(a.Time().Unix()) })),
+	"unix":    forms(one(tInt, tTime, func(a val) val { return value.Int(shown(a, time.UTC).Unix()) })),
 	"fromunix": forms(
 		one(tTime, tInt, func(a val) val { return value.UnixNano(vm.Multiply(a.Int(), 1e9)) }),
 		one(tTime, tFloat, func(a val) val { return value.UnixNano(vm.Multiply(whole(math.Round(a.Float()*1e6)), 1e3)) })),
@@ -46,7 +46,7 @@ var timeFunctions = map[string]function{
 	"formattime": func(c call) node {
 		zone := c.zone
 		return c.choose(two(tString, tString, tTime, func(layout, at val) val {
-			return value.String(at.Time().In(zone).Format(layout.Text()))
+			return value.String(shown(at, zone).Format(layout.Text()))
 		}))
 	},
 }
@@ -59,8 +59,16 @@ func inUnits(unit time.Duration) function {
 func local(result typ, read func(time.Time) val) function {
 	return func(c call) node {
 		zone := c.zone
-		return c.choose(one(result, tTime, func(a val) val { return read(a.Time().In(zone)) }))
+		return c.choose(one(result, tTime, func(a val) val { return read(shown(a, zone)) }))
 	}
+}
+
+// shown takes the zero time for what it is written as.
+func shown(at val, zone *time.Location) time.Time {
+	if at.Equal(value.NoTime) {
+		return time.Time{}
+	}
+	return at.Time().In(zone)
 }
 
 func localNumber(read func(time.Time) int) function {

@@ -58,6 +58,7 @@ var cases = []struct{ data, typ, path, want string }{
 	{"21,4", "float", "", "!want float"},
 	{"1.5", "duration", "", `"1.5s"`},
 	{"1772435700", "time", "", `"2026-03-02T07:15:00Z"`},
+	{"1772435700.123", "time", "", `"2026-03-02T07:15:00.123Z"`},
 	{`{"a": 1}`, "string", "", `"{\"a\": 1}"`},
 	{`"Küche"`, "string", "", `"Küche"`},
 	{`{"a":1`, "{a = int}", "", "!invalid JSON"},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -57,8 +58,9 @@ var truths = map[string]bool{"on": true, "true": true, "1": true, "off": false, 
 
 func seconds(text string) (time.Duration, bool) {
 	f, ok := value.ParseDecimal(text)
-	whole, fraction := math.Modf(f)
-	return time.Duration(whole)*time.Second + time.Duration(math.Round(fraction*1e9)), ok && math.Abs(f) < 9e9
+	// The shortest decimal is what was written. The float's own fraction is a little off.
+	d, err := time.ParseDuration(strconv.FormatFloat(f, 'f', -1, 64) + "s")
+	return d, ok && err == nil && math.Abs(f) < 9e9
 }
 
 // member returns the member of an enum that text spells, preferably in the same case, or "".
