@@ -6,7 +6,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -27,8 +26,6 @@ const (
 	// A receipt is a message's fingerprint, whether it had waited for the input, and when it came, by count.
 	arrivals  = 1<<20 - 1
 	waitedBit = arrivals + 1
-	// restartMargin covers the whole seconds of a broker's uptime, and the time that saving it takes.
-	restartMargin = 3 * time.Second
 )
 
 // Notices take their place among the messages, and have none of a device's payload.
@@ -43,10 +40,16 @@ const (
 	strayMessage   = "stray message"
 	versionMessage = "version message"
 	versionAsked   = "version asked"
-	uptimeMessage  = "uptime message"
+	// A live uptime is followed by its age: the most milliseconds that it may have taken to be saved.
+	uptimeMessage = "uptime message"
+	uptimeAge     = "uptime age"
 )
 
 func notice(what string) message { return message{Request: new([]byte(what))} }
+
+func noticeOf(what, detail string) message {
+	return message{Request: new([]byte(what)), Payload: strings.ToValidUTF8(detail, "")}
+}
 
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
 	m := messages.Decode(v)
@@ -66,6 +69,8 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	case versionAsked:
 		ctx.Store("asked", value.Int(load(ctx, "asked")+1))
 	case uptimeMessage:
+		noteUptime(ctx, m)
+	case uptimeAge:
 		s.checkUptime(ctx, m)
 	case dropsUnnumbered:
 		ctx.Delete("numbered")
@@ -226,26 +231,4 @@ func (s *subscriber) checkNumber(ctx component.Context, m message) {
 		noteBreak(ctx)
 	}
 	ctx.Store("last", value.Int(int64(*m.Packet)))
-}
-
-// checkUptime reports a restart after which the broker still had the session. Nothing tells whether its copy was the latest.
-func (s *subscriber) checkUptime(ctx component.Context, m message) {
-	var seconds int32
-	if _, err := fmt.Sscanf(m.Payload, "%d seconds", &seconds); err != nil {
-		return
-	}
-	started, before := ctx.Now().Add(-time.Duration(seconds)*time.Second), load(ctx, "started")
-	if before != 0 && orZero(m.Retained) {
-		return // it is of an unknown age
-	}
-	earlier := time.Unix(0, before)
-	if epoch := load(ctx, "started in"); epoch != 0 { // it was once saved without one
-		earlier = ctx.When(component.Stamp{Nanos: before, Epoch: epoch})
-	}
-	if drift := ctx.Now().Sub(earlier) / 5000; before != 0 && started.Sub(earlier) > restartMargin+drift {
-		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))
-	}
-	stamp := ctx.Stamp(started)
-	ctx.Store("started", value.Int(stamp.Nanos))
-	ctx.Store("started in", value.Int(stamp.Epoch))
 }

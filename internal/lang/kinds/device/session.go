@@ -45,9 +45,7 @@ func (l *listening) resume() (*mqtt.Client, error) {
 		l.session.Name = l.site.Component()
 	}
 	if l.numbered {
-		news := notice(dropsNumbered)
-		news.Payload = strings.Join(l.filters, "\x00")
-		l.offer(news.value(), nil)
+		l.offer(noticeOf(dropsNumbered, strings.Join(l.filters, "\x00")).value(), nil)
 	} else if l.tell(dropsUnnumbered); l.qos > 0 {
 		if err := l.marks.MayHaveMissed(l.ctx, mayMissAny); err != nil {
 			return nil, err

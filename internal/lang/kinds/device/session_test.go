@@ -18,7 +18,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -297,35 +296,6 @@ func TestRepeatsAreKnownAcrossGapsAndTwinsOfALapAgoAreNew(t *testing.T) {
 	r.emitted = nil
 	r.hear(message, 5, true)
 	equal(t, r.emitted, "1")
-}
-
-func TestARestartThatKeepsTheSessionIsReported(t *testing.T) {
-	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
-	uptime := func(at, seconds int, retained bool) {
-		r.elapsed = time.Duration(at) * time.Second
-		r.hear(`{"payload":"%d seconds","retained":%v,"request":%q}`, seconds, retained, base64.StdEncoding.EncodeToString([]byte("uptime message")))
-	}
-	uptime(100, 40, true)
-	uptime(101, 50, false)
-	r.stepped = 2 * time.Hour
-	uptime(200, 140, true)
-	uptime(201, 150, false)
-	equal(t, r.emitted)
-	r.stepped = -2 * time.Hour
-	uptime(900, 300, false)
-	mentions(t, errors.New(strings.Join(r.emitted, "")), "has restarted")
-}
-
-func TestAnUptimeThatWaitedIsNoRestart(t *testing.T) {
-	if known.Bug(t, "has restarted") {
-		return
-	}
-	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
-	for _, heard := range [][2]int{{100, 50}, {121, 60}} { // the second waits for 11 s
-		r.elapsed = time.Duration(heard[0]) * time.Second
-		r.hear(`{"payload":"%d seconds","retained":false,"request":%q}`, heard[1], base64.StdEncoding.EncodeToString([]byte("uptime message")))
-	}
-	equal(t, r.emitted)
 }
 
 func TestABrokerThatHidesItsUptimeIsAPossibleLoss(t *testing.T) {

@@ -122,12 +122,17 @@ func (l *listening) tell(news string) { l.offer(notice(news).value(), nil) }
 // then. A host may have made it and died, and only the number of its next packet shows that.
 func (l *listening) catchUp(client *mqtt.Client) error {
 	l.askNumber(client)
+	return l.save(notice(caughtUp))
+}
+
+// save returns once a notice, and so all before it, has been saved.
+func (l *listening) save(news message) error {
 	settled := make(chan bool, 1)
-	l.offer(notice(caughtUp).value(), func(saved bool) { settled <- saved })
+	l.offer(news.value(), func(saved bool) { settled <- saved })
 	select {
 	case saved := <-settled:
 		if !saved {
-			return errors.New("the start of the session was not saved")
+			return errors.New("the state of the session was not saved")
 		}
 		return nil
 	case <-l.ctx.Done():

@@ -20,10 +20,7 @@ const (
 
 	// Mosquitto always has a retained message on versionTopic.
 	versionTopic = "$SYS/broker/version"
-	// It publishes on uptimeTopic every 10 s, by default.
-	uptimeTopic = "$SYS/broker/uptime"
-	// The retained one is awaited for uptimeWait, and a watch that fails is made again after uptimeRetry.
-	uptimeWait, uptimeRetry = 5 * time.Second, time.Minute
+	guestRetry   = time.Minute
 	// burstBytes is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
 	burstBytes = 64 << 10
 	// burstReports is the least time between two reports of bursts.
@@ -48,42 +45,24 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 	return known.Load(), nil
 }
 
+// asGuest keeps a second connection, made again after each guestRetry if need be, until ctx ends. Use has it for as long as it lasts.
+func (l *listening) asGuest(ctx context.Context, receive func(*mqtt.Message, func()), use func(*mqtt.Client)) {
+	options := guest()
+	options.Receive = receive
+	_ = repeat(ctx, guestRetry, func() error {
+		if client, err := l.connect(ctx, l.site, options); err == nil {
+			defer client.Close()
+			use(client)
+		}
+		return nil
+	})
+}
+
 // askVersion returns after the broker has sent or queued its version, unless it refuses.
 func askVersion(ctx context.Context, client *mqtt.Client, qos byte) {
 	if client.Subscribe(ctx, qos, versionTopic) == nil {
 		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
 	}
-}
-
-// watchUptime tells the Processor for how long the broker has run: first by its retained message, which
-// is of an unknown age, and then by a live one, however long that takes.
-func (l *listening) watchUptime() {
-	ctx, cancel := context.WithCancel(l.ctx)
-	defer cancel()
-	untold := time.AfterFunc(uptimeWait, func() { _ = l.marks.MayHaveMissed(l.ctx, mayMissCrash) }) // it fails only if the run is over
-	defer untold.Stop()
-	options := guest()
-	options.Receive = func(m *mqtt.Message, _ func()) {
-		if untold.Stop(); ctx.Err() != nil {
-			return
-		}
-		uptime := notice(uptimeMessage)
-		uptime.Payload, uptime.Retained = strings.ToValidUTF8(string(m.Payload), ""), &m.Retain
-		if l.offer(uptime.value(), nil); !m.Retain {
-			cancel()
-		}
-	}
-	_ = repeat(ctx, uptimeRetry, func() error {
-		if client, err := l.connect(ctx, l.site, options); err == nil {
-			defer client.Close()
-			_ = client.Subscribe(ctx, 0, uptimeTopic) // a refusal shows as silence
-			select {
-			case <-ctx.Done():
-			case <-client.Done():
-			}
-		}
-		return nil
-	})
 }
 
 // gauge notices bursts, behind which a broker drops messages that have no numbers.

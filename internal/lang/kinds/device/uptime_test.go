@@ -2,6 +2,8 @@ package device_test
 
 import (
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -19,6 +21,8 @@ import (
 type slowBroker struct {
 	*rig
 	started time.Time
+	// stall is how long that uptime, and all behind it, is on its way.
+	stall time.Duration
 }
 
 func (b slowBroker) Dial(context.Context, string) (net.Conn, error) {
@@ -28,10 +32,13 @@ func (b slowBroker) Dial(context.Context, string) (net.Conn, error) {
 }
 
 func (b slowBroker) serve(conn net.Conn) {
-	var mu sync.Mutex
+	turn := make(chan struct{}, 1)
 	send := func(p packets.Packet) {
-		mu.Lock()
-		defer mu.Unlock()
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		if m, ok := p.(*packets.Publish); ok && !m.Retain {
+			time.Sleep(b.stall)
+		}
 		_, _ = p.WriteTo(conn) // the next read fails too
 	}
 	publish := func(topic, payload string, retain bool) {
@@ -73,7 +80,7 @@ func TestALiveUptimeIsAwaitedHoweverLongItTakes(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 11*time.Minute)
 		defer cancel()
 		readings := make(chan component.Value, 100)
-		err := r.Source.Run(ctx, slowBroker{r, time.Now()}, func(v component.Value, settled func(bool)) {
+		err := r.Source.Run(ctx, slowBroker{rig: r, started: time.Now()}, func(v component.Value, settled func(bool)) {
 			if readings <- v; settled != nil {
 				settled(true)
 			}
@@ -85,4 +92,69 @@ func TestALiveUptimeIsAwaitedHoweverLongItTakes(t *testing.T) {
 		}
 		t.Fatalf("no live uptime came; the run ended with %v", err)
 	})
+}
+
+// uptime gives an input the broker's uptime at some second, and for a live one how many it may have waited.
+func (r *rig) uptime(at, seconds int, retained bool, age int) {
+	r.elapsed = time.Duration(at) * time.Second
+	r.hear(`{"payload":"%d seconds","retained":%v,"request":%q}`, seconds, retained, base64.StdEncoding.EncodeToString([]byte("uptime message")))
+	if !retained {
+		r.hear(`{"payload":"%d","request":%q}`, 1000*age, base64.StdEncoding.EncodeToString([]byte("uptime age")))
+	}
+}
+
+func TestARestartThatKeepsTheSessionIsReported(t *testing.T) {
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	r.uptime(100, 40, true, 0)
+	r.uptime(101, 50, false, 0)
+	r.stepped = 2 * time.Hour
+	r.uptime(200, 140, true, 0)
+	r.uptime(201, 150, false, 0)
+	equal(t, r.emitted)
+	r.stepped = -2 * time.Hour
+	r.uptime(900, 300, false, 0)
+	mentions(t, errors.New(strings.Join(r.emitted, "")), "has restarted")
+}
+
+func TestAnUptimeThatWaitedHidesNoRestart(t *testing.T) {
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	r.uptime(100, 10, false, 0)
+	r.uptime(200, 10, false, 100) // it started again at 105
+	equal(t, r.emitted)
+	r.uptime(205, 100, false, 0)
+	mentions(t, errors.New(strings.Join(r.emitted, "")), "has restarted")
+}
+
+func TestAnUptimeThatWaitedIsNoRestart(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]struct{ onItsWay, unsaved time.Duration }{
+		"on its way": {onItsWay: 8 * time.Second}, "to be saved": {unsaved: 11 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 11*time.Minute)
+				defer cancel()
+				var mu sync.Mutex
+				broker, came := slowBroker{rig: r, started: time.Now(), stall: wait.onItsWay}, false
+				_ = r.Source.Run(ctx, broker, func(v component.Value, settled func(bool)) {
+					live := strings.Contains(string(r.Inbox.AppendJSON(nil, v)), "600 seconds")
+					if live {
+						time.Sleep(wait.unsaved)
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					r.elapsed, came = time.Hour+time.Since(broker.started), came || live
+					if must(t, r.Processor.Process(r, component.Inbox, v)); settled != nil {
+						settled(true)
+					}
+				})
+				mu.Lock()
+				defer mu.Unlock()
+				if equal(t, r.emitted); !came {
+					t.Fatal("no live uptime came")
+				}
+			})
+		})
+	}
 }
