@@ -54,7 +54,7 @@ to `losses`, once for each input and cause, so that they do not bury the others.
 | A denied publish in 3.1.1 | The acknowledgement has no reason code. Hearing it back needs a right to read. | The output is refused: its values wait, and none is lost |
 | A topic that an ACL hides | Mosquitto grants the subscription and filters before it numbers | Nothing: [it is a quiet topic](bugs/mqtt-unseen-losses.md), from the first day |
 | A drop of exactly 65,535 messages, or a multiple | The numbers have 16 bits | Only the report of the absence. Every count says "at least". |
-| A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by the broker's uptime. If that is hidden, a possible loss. |
+| A crash back to a copy from before the messages came | It looks like a clean restart | Each restart is reported, by [the broker's uptime](bugs/false-broker-restart.md). If that is hidden, a possible loss. |
 
 ## Whose session it is
 
@@ -88,7 +88,7 @@ A flag in the bookmark, set while connecting, was the other option: two more com
 
 The first rule counted a retained message only on a topic never heard before. It protected a topic with a retained A and then a live,
 unretained B, where the next move brings A again. But it missed every change of a state topic during a gap, and those are far more
-common. Now A counts once in that case, [unless it has QoS 1](bugs/stale-retained.md); `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
+common. Now A counts in that case only if the input [cannot know that B was unretained](bugs/stale-retained.md); `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
 the last heard fails for a door: closed (replayed), open (live), closed (in the gap).
 
 ## The client

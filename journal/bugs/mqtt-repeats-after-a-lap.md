@@ -12,6 +12,10 @@
 Within a lap there is one, but the same bytes come from a meter with a constant value, after a small drop and a host's crash. Taking those for repeats would lose up to 4,096 messages.
 A queue also comes again if its first number happens to follow on, one time in 65,535.
 
+**Why no receipts can mend it.** Take two histories. In one, the broker saves while message M is under way, a lap passes, and it crashes. In the other, it drops messages until its numbers come round to M's,
+sends a new one with M's bytes, and is stopped cleanly before that arrives. After the restart both send M's number and bytes with the duplicate flag, and the same uptime. It is a repeat in the first and news in the second.
+The input delivers it, since a reported repeat does less harm than a loss.
+
 **Cost.** Up to 65,535 more keys of state. Just after a drop, a message that equals one which once waited under its number is taken for a repeat, under a report of a loss.
 
 **Test.** `TestWhatWasQueuedALapBeforeACrashIsNotRepeated`, which failed before, and `TestTwinsOfAQueueOfALapAgoAreNewIfTheyFollowOn`. `TestWhatWasUnderWayALapBeforeACrashIsNotRepeated` is an expected failure.

@@ -20,7 +20,8 @@ const (
 
 	// Mosquitto always has a retained message on versionTopic.
 	versionTopic = "$SYS/broker/version"
-	guestRetry   = time.Minute
+	// A guest that watches the broker connects again after guestRetry.
+	guestRetry = time.Minute
 	// burstBytes is far less than a connection holds, and a broker drops QoS 0 messages only once that is full.
 	burstBytes = 64 << 10
 	// burstReports is the least time between two reports of bursts.
@@ -43,19 +44,6 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 	defer client.Close()
 	askVersion(ctx, client, 0)
 	return known.Load(), nil
-}
-
-// asGuest keeps a second connection, made again after each guestRetry if need be, until ctx ends. Use has it for as long as it lasts.
-func (l *listening) asGuest(ctx context.Context, receive func(*mqtt.Message, func()), use func(*mqtt.Client)) {
-	options := guest()
-	options.Receive = receive
-	_ = repeat(ctx, guestRetry, func() error {
-		if client, err := l.connect(ctx, l.site, options); err == nil {
-			defer client.Close()
-			use(client)
-		}
-		return nil
-	})
 }
 
 // askVersion returns after the broker has sent or queued its version, unless it refuses.

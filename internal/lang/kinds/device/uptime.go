@@ -40,12 +40,19 @@ func (l *listening) watchUptime() {
 	var answered atomic.Pointer[time.Time]
 	answered.Store(new(time.Now()))
 	uptimes := make(chan uptime, 2)
-	l.asGuest(ctx, func(m *mqtt.Message, _ func()) {
+	options := guest()
+	options.Receive = func(m *mqtt.Message, _ func()) {
 		select {
 		case uptimes <- uptime{m, *answered.Load()}:
 		default:
 		}
-	}, func(client *mqtt.Client) {
+	}
+	_ = repeat(ctx, guestRetry, func() error {
+		client, err := l.connect(ctx, l.site, options)
+		if err != nil {
+			return nil //nolint:nilerr // It is tried again.
+		}
+		defer client.Close()
 		_ = client.Subscribe(ctx, 0, uptimeTopic) // a refusal shows as silence
 		for probe := (<-chan time.Time)(nil); ctx.Err() == nil && client.Err() == nil; {
 			select {
@@ -62,6 +69,7 @@ func (l *listening) watchUptime() {
 			case <-client.Done():
 			}
 		}
+		return nil
 	})
 }
 
