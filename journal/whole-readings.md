@@ -46,7 +46,7 @@ Withdrawing ends the tenure, and with it whatever is unsaved. So a source of any
 | A cgroup or a PID namespace | Needs rights that a phone, a Mac or a plain user lacks. |
 | A guard process that leads each command's group | A second fork for every action, and `timeout` or `setsid` leaves its group. |
 | The host's own binary as the guard | A Go runtime for each host, and an embedding program would need a hook in `main`. |
-| **One `sh` that reads the list of live groups from a pipe** | Chosen, with `Pdeathsig` for the instant before it has heard. Two writes for each command. |
+| **One `sh` that reads the list of live commands from a pipe** | Chosen, with `Pdeathsig` for the instant before it has heard. It finds [children in other groups](bugs/command-outlives-timeout.md) through `/proc`. Two writes for each command. |
 
 A child that a command leaves behind after exiting is its own affair, as before. A host that is paused, not dead, cannot enforce a
 timeout until it wakes; that is the late action which tokens and epochs are for.

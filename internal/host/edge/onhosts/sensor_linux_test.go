@@ -105,14 +105,24 @@ output "out" { from = meter }`)
 
 func TestACommandAndItsChildrenDieWithTheirHost(t *testing.T) {
 	t.Parallel()
+	for name, child := range map[string]string{"in its group": "sleep 50", "in another": "timeout 50 env -i sleep 50", "in another session": "setsid sleep 50"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			killHostOf(t, child)
+		})
+	}
+}
+
+// killHostOf kills a host while its command waits for a child, which must then end.
+func killHostOf(t *testing.T, command string) {
 	note := filepath.Join(t.TempDir(), "pid")
 	h := up(t, 1, `
 input "in" { type = int }
 exec "slow" {
   from    = in
   timeout = "1m"
-  command = ["sh", "-c", "sleep 50 & sleep 0.2; echo $! >$0; wait", %q]
-}`, note)
+  command = ["sh", "-c", "%s & sleep 0.2; echo $! >$0; wait", %q]
+}`, command, note)
 	h.wire("host1")
 	h.send(1, 1)
 	var child int

@@ -167,8 +167,9 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 			ctx.Store(key(packet), value.Int(repeated()))
 		}
 		return false // a host saved it, and did not live to acknowledge it
-	case same && !version && (receipt&waited != 0 && (age < rewoundPackets || leaps || strays) || orZero(m.Duplicate) && leaps):
+	case same && (!version && receipt&waited != 0 && (age < rewoundPackets || leaps || strays) || orZero(m.Duplicate) && leaps):
 		// It was queued or under way when the broker last saved that, and the broker has crashed since.
+		// All versions are alike, so only the flag tells an old one from the one that has just been asked for.
 		if load(ctx, "rewound") == 0 {
 			s.reportLoss(ctx, wentBack)
 			ctx.Store("rewound", value.Int(1))

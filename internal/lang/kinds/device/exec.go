@@ -65,8 +65,8 @@ func (c *command) prepare(ctx context.Context, s *secrets, args ...string) (*exe
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, c.argv[0], slices.Concat(c.argv[1:], args)...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.Cancel = func() error { return killSession(cmd.Process.Pid) }
 	cmd.WaitDelay = time.Second
 	cmd.Env = []string{"BODYLINE_BODY=" + s.site.Body(), "BODYLINE_HOST=" + s.site.Host(), "BODYLINE_COMPONENT=" + s.site.Component()}
 	for _, name := range inherited {

@@ -224,6 +224,26 @@ func TestWhatWasUnderWayLongBeforeACrashIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestTheInputsOwnMessageAmongThoseUnderWayAtASaveIsARepeatToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, intInput, "mqtt://hub.example", `"a"`)
+	hear := func(last int, duplicate bool) {
+		r.hear(`{"payload":"","request":%q}`, base64.StdEncoding.EncodeToString([]byte("drops are numbered")))
+		for n := 2; n <= last; n++ {
+			if n == 3 {
+				r.hear(`{"payload":"","packet":%d,"duplicate":%v,"request":%q}`, n, duplicate, base64.StdEncoding.EncodeToString([]byte("version message")))
+			} else {
+				r.hear(numberedMessage, n, n, duplicate)
+			}
+		}
+	}
+	hear(10_000, false)
+	r.emitted = nil
+	if hear(6, true); len(r.emitted) != 1 || !strings.Contains(r.emitted[0], "older copy") {
+		t.Errorf("got %q", r.emitted)
+	}
+}
+
 const numberedMessage = `{"payload":"%d","topic":"a","packet":%d,"duplicate":%v}`
 
 // afterLaps returns an input that has found 2 to 99 queued, has gone on to last, and has just connected again.

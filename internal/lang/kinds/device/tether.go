@@ -1,20 +1,22 @@
 package device
 
 import (
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// startTethered starts a command that leads a process group, so that the group ends if the host
+// startTethered starts a command that leads a session, so that all it has started ends if the host
 // does, however it does. Call release once the command has been waited for.
 func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
+	mark := rand.Text()
+	cmd.Env = append(cmd.Env, "BODYLINE_RUN="+mark)
 	started, released := make(chan error), make(chan struct{})
 	go func() {
 		// The kernel covers the instant before the warden has heard, and a system without a shell.
@@ -34,35 +36,48 @@ func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
 	if err := <-started; err != nil {
 		return nil, err
 	}
-	theWarden.note(cmd.Process.Pid, true)
+	command := fmt.Sprintf("%d:%s", cmd.Process.Pid, mark)
+	theWarden.note(command, true)
 	return func() {
-		theWarden.note(cmd.Process.Pid, false)
+		theWarden.note(command, false)
 		close(released)
 	}, nil
 }
 
-// wardenScript reads lists of process groups, and kills those in the last when its input ends.
+// wardenScript reads lists of commands, each as SESSION:MARK, and kills those in the last when its input ends.
+// Past their own groups it needs /proc, where it looks again for what was being started meanwhile. A child
+// in a new session has lost its parent by then, and is known by the mark in its environment.
 const wardenScript = `trap '' HUP INT TERM
-while read -r list; do groups=$list; done
-for group in $groups; do kill -s KILL -- "-$group"; done`
+while read -r list; do commands=$list; done
+for command in $commands; do kill -s KILL -- "-${command%:*}"; done
+for pass in ${commands:+1 2 3}; do
+	for stat in /proc/[0-9]*/stat; do
+		read -r fields <"$stat" || continue
+		set -- ${fields##*") "}
+		case " $commands" in *" $4:"*) kill -s KILL "${fields%% *}" ;; esac
+	done
+	for command in $commands; do
+		for found in $(cd /proc && grep -ls "=${command#*:}" [0-9]*/environ); do kill -s KILL "${found%/*}"; done
+	done
+done`
 
 // warden is one shell for the whole process, started with the first command. Its input is a pipe
 // that only this process holds, so the system ends it even after SIGKILL.
 type warden struct {
-	mu      sync.Mutex
-	groups  map[int]struct{}
-	process *os.Process
-	input   *os.File
-	missing sync.Once
+	mu       sync.Mutex
+	commands map[string]struct{}
+	process  *os.Process
+	input    *os.File
+	missing  sync.Once
 }
 
-var theWarden = warden{groups: map[int]struct{}{}}
+var theWarden = warden{commands: map[string]struct{}{}}
 
-func (w *warden) note(group int, running bool) {
+func (w *warden) note(command string, running bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if delete(w.groups, group); running {
-		w.groups[group] = struct{}{}
+	if delete(w.commands, command); running {
+		w.commands[command] = struct{}{}
 	}
 	if w.process != nil && w.tell() == nil {
 		return
@@ -74,8 +89,8 @@ func (w *warden) note(group int, running bool) {
 
 func (w *warden) tell() error {
 	var list []byte
-	for group := range w.groups {
-		list = append(strconv.AppendInt(list, int64(group), 10), ' ')
+	for command := range w.commands {
+		list = append(append(list, command...), ' ')
 	}
 	_ = w.input.SetWriteDeadline(time.Now().Add(time.Second))
 	_, err := w.input.Write(append(list, '\n'))

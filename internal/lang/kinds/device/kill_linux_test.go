@@ -1,0 +1,33 @@
+package device_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAllThatACommandStartedEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"in another group": `timeout 50 sh -c "$1" "$0"; true`, "an orphan": `(timeout 50 sh -c "$1" "$0" &); sleep 50`, "in another session": `setsid sh -c "$1" "$0"; true`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			note := filepath.Join(t.TempDir(), "pid")
+			r := newRig(t, `exec "it" { ; from = in ; timeout = "1s" ; command = ["sh", "-c", %q, %q, "echo $$ >$0; exec sleep 50"] ; }`, script, note)
+			var child int
+			r.eventually("the child has run", func() bool {
+				mentions(t, r.expect("", "unsure"), "was stopped")
+				text, _ := os.ReadFile(note)
+				_, err := fmt.Sscanln(string(text), &child)
+				return err == nil
+			})
+			r.eventually("it has ended", func() bool {
+				state, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", child))
+				return err != nil || strings.Contains(string(state), ") Z")
+			})
+		})
+	}
+}
