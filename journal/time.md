@@ -100,6 +100,8 @@ time by a message's delay. One `chaos` seed fired a timer 14 µs early, and then
 | Set it back by 0.4 s for each term missed | The leader between may have gone back further, from an older bound. |
 | **Count setbacks in the plans, and pass the count on with the time** | Chosen. A bound takes those that it has missed. Both stories pass for the 300 seeds. |
 
+A setback leaves the Body behind its calendars. Plans record by how much, so that [a restart of all does not make it up](bugs/lag-then-restart-early-timer.md).
+
 ## What changed in the tests
 
 Two tests on real processes made an hour pass by putting most calendars forward, which is the misfire that this removes. They now

@@ -1,12 +1,15 @@
-# A short pause of the leader makes timers early (open)
+# A short pause of the leader made timers early
 
 **Found by** an independent tester (a model), in the check of a record.
 
 **How it showed.** With one of three holders off, the leader was paused for under a second while values flowed. A `delay` of 2 s ended after 1.86 to 1.97 s, and once a `debounce` of 2 s after 1.45 s.
 
-**Cause.** The records of an entry share the time at which it was opened, and runners allow for 50 ms of that. An entry that is open during a pause takes later records too.
+**Cause.** The records of an entry share the time of the round in which it was opened, and runners allow for 50 ms of that. Both an open entry and a round can outlast a pause, and then take what was sent during it.
 
-**What failed.** Closing an entry that is older than that mended the test below, but on real hosts the delay still ended after 1.92 s. So there is a second cause, perhaps the time that a long round keeps.
-It also changed the simulator's timing so that seed 18 of `narrow-large-state` had a false refusal, which was not traced. It was taken out.
+**Fix.** The leader reads the clock for each record. If the time that it would get is over 50 ms old, the round takes the present time and the entry is closed.
 
-**Test.** `TestAnEntryThatOutlastedAPauseTakesNoMoreRecords`, marked as a known bug.
+**What failed.** Closing an old entry by the round's own time. On real hosts the delay still ended after 1.92 s, since that time is as old.
+
+**Cost.** One reading of the clock for each record, which was not timed.
+
+**Test.** `TestARecordIsNotStampedWithTheTimeBeforeAPause`, which failed before.

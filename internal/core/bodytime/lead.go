@@ -146,12 +146,24 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}
-	if confirmed := c.confirms(steady + kept.Skew + r.By - r.Ease); r.Fresh {
+	reading := steady + kept.Skew + r.By - r.Ease
+	r.Lag = max(0, c.lag(speculative, reading)-kept.KeptLag(&r))
+	if confirmed := c.confirms(reading); r.Fresh {
 		r.Unsynced = !confirmed && c.mostUnsynced()
 	} else {
 		r.Synced = confirmed && kept.Unsynced
 	}
 	return r
+}
+
+// lag is what the time would gain on a reading if all restarted now. Each change of leader loses a little of it.
+// A calendar that is further ahead is either followed or wrong.
+func (c *Clock) lag(speculative *ledger.Speculative, reading int64) int64 {
+	guess, found := c.calendar(speculative, true)
+	if lag := time.Duration(guess - reading); found && lag <= timing.ClockTolerance {
+		return int64(lag.Round(time.Millisecond))
+	}
+	return 0
 }
 
 // confirms reports whether a calendar in reach that a time service has set shows about this time.

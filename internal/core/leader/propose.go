@@ -57,6 +57,7 @@ func (w *waiter) absorb(next *waiter) bool {
 func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
 	m := l.member
 	l.endLingering()
+	l.keepStampFresh()
 	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(record) >= ledger.MostPackedBytes {
 		l.close()
 	}
@@ -86,6 +87,19 @@ func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejecti
 		l.waiters = append(l.waiters, w)
 	}
 	return result, nil
+}
+
+// keepStampFresh sees that the next record's time is at most HoldTime old, which is all that runners allow for.
+// After a pause, both the open entry and the round itself may be older than what has arrived since.
+func (l *Leader) keepStampFresh() {
+	stamped := l.member.Now
+	if l.entry.size > 0 {
+		stamped = l.entryBegan
+	}
+	if now := l.member.Env.Now(); now-stamped > timing.HoldTime {
+		l.member.Now = now
+		l.ProposeIfRipe()
+	}
 }
 
 // command appends a command, and calls then, if it is not nil, once that is saved.

@@ -2,10 +2,11 @@ package leader
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
 // A runner makes no step of values for a paused component, and none of the usual kind for bulk.
@@ -47,19 +48,24 @@ func TestEntriesKeepTheirOrderWhileOneIsCompressedApart(t *testing.T) {
 	}
 }
 
-func TestAnEntryThatOutlastedAPauseTakesNoMoreRecords(t *testing.T) {
-	if known.Bug(t, "stamped 0 ns after") {
-		return
-	}
-	l := solo(t)
-	stamp := func() int64 {
-		_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{})
-		return l.speculative.Time
-	}
-	l.clock.Lead(l.speculative, 1)
-	before := stamp()
-	l.member.Now += 10 * timing.HoldTime
-	if passed := stamp() - before; passed != int64(10*timing.HoldTime) {
-		t.Errorf("the second record is stamped %d ns after the first", passed)
+func TestARecordIsNotStampedWithTheTimeBeforeAPause(t *testing.T) {
+	const pause = 10 * timing.HoldTime
+	for name, meanwhile := range map[string]func(*Leader){
+		"the entry is open":                func(*Leader) {},
+		"the entry is open in a new round": func(l *Leader) { l.member.Begin(l.member.Env.Now()) },
+		"the round goes on":                func(l *Leader) { l.close() },
+	} {
+		l := solo(t)
+		stamp := func() int64 {
+			_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{})
+			return l.speculative.Time
+		}
+		l.clock.Lead(l.speculative, 1)
+		before := stamp()
+		l.member.Env.(*coretest.Env).Clock += pause
+		meanwhile(l)
+		if passed := time.Duration(stamp() - before); passed != pause {
+			t.Errorf("%s: the second record is stamped %v after the first", name, passed)
+		}
 	}
 }

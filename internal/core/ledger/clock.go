@@ -26,6 +26,8 @@ type Clock struct {
 	Unsynced bool `json:"unsynced,omitempty"`
 	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
 	Setbacks uint64 `json:"setbacks,omitempty"`
+	// Lag is the most that a plan has found the calendars ahead, by too little for a step, since the last step or start.
+	Lag int64 `json:"lag,omitempty"`
 	// Skew is what the Body's time adds to the steady time, in nanoseconds.
 	Skew        int64        `json:"skew,omitempty"`
 	Corrections []Correction `json:"corrections,omitempty"`
@@ -62,8 +64,9 @@ type Retiming struct {
 	Unsynced bool  `json:"unsynced,omitempty"`
 	Synced   bool  `json:"synced,omitempty"`
 	Began    int64 `json:"began,omitempty"`
-	// Setbacks is added to the Clock's.
+	// Setbacks and Lag are added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
+	Lag      int64  `json:"lag,omitempty"`
 	// By is a step. Ease is lost gradually instead, from the steady time From.
 	By   int64 `json:"by,omitempty"`
 	Ease int64 `json:"ease,omitempty"`
@@ -73,10 +76,19 @@ type Retiming struct {
 // Moves reports whether r, which may be nil, changes any reading of the time.
 func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) }
 
+// KeptLag is the Lag that outlasts r. A step or a start makes it up.
+func (c *Clock) KeptLag(r *Retiming) int64 {
+	if r.Fresh || r.By != 0 {
+		return 0
+	}
+	return c.Lag
+}
+
 // After returns the Clock as of a plan that has a Retiming.
 func (c Clock) After(plan *Plan) Clock {
 	r := plan.Retiming
 	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
+	c.Lag = c.KeptLag(r) + r.Lag
 	c.Unsynced = r.Unsynced || c.Unsynced && !r.Fresh && !r.Synced
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began

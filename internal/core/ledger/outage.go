@@ -24,6 +24,8 @@ type Outage struct {
 	// for a moment. Stepped then sums the steps, which count as Repaid if they go forward.
 	Soon    bool  `json:"soon,omitempty"`
 	Stepped int64 `json:"stepped,omitempty"`
+	// Lag is the Clock's as it began. So much of the jumps only caught up with the calendars.
+	Lag int64 `json:"lag,omitempty"`
 }
 
 // moves is the part of the jumps that was not time passing.
@@ -31,7 +33,8 @@ func (o Outage) moves() int64 {
 	if o.Unset {
 		return o.Jumped
 	}
-	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0)
+	stepped := max(o.Stepped, 0)
+	return o.Repaid + stepped + min(o.Jumped, 0) + min(o.Lag, max(o.Jumped-stepped, 0))
 }
 
 // Offline reports whether the Body has run without its time service since an outage that its calendars
@@ -52,7 +55,7 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
 		// A founding time that no calendar has confirmed is no mark to be behind.
-		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon}
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag}
 		if r.Mixed {
 			begun.Stepped = r.Gap
 		}
@@ -64,7 +67,7 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 			}
 		}
 		if outages = append(outages, begun); len(outages) > keptOutages {
-			outages[0].Before = outages[1].Before
+			outages[0].Before, outages[0].Lag = outages[1].Before, max(outages[0].Lag, outages[1].Lag)
 			outages = slices.Delete(outages, 1, 2)
 		}
 	}
