@@ -149,6 +149,8 @@ type Instance struct {
 	Slots   []string
 	// KeyRecords fingerprints the records that its key is made from whole, and is empty if there are none.
 	KeyRecords string
+	// ZeroDigits is how many the key for 0 has, if its keys are numbers to which the first release gave a sign at zero.
+	ZeroDigits uint8
 	// Unchecked is set if nothing has shown that the values it emits and stores have their types.
 	Unchecked bool
 	// Apart is set if its calls may take long, or keep the values that they see.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // takenName has a watcher see three values of screen, and then another output, with so many, take the name.
@@ -43,12 +42,10 @@ func TestAWatcherCannotResumeWithAnotherOutputsNumber(t *testing.T) {
 	watcher.expect("GET /v1/watch/screen?after=3&count=1&stream="+old, "", 410, "another stream")
 }
 
-// journal/bugs/example-watch-skips.md
 func TestABareNumberIsStillRefusedOnceAReaderHasResumed(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "exit 0, want 1") {
-		return
-	}
+	t.Parallel()
 	d, _ := takenName(t, 5)
 	d.do("recv", "screen", "--after", "0", "--count", "0")
 	expect(t, 1, "another stream", "", d.watchAfter("3")...)
+	expect(t, 0, "5", "", d.watchAfter("4")...) // which the first output never reached
 }

@@ -144,7 +144,7 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 	}
 	if r.body = c.body; r.follow.Reader == 0 {
 		r.stream = fmt.Sprintf("%.8s-%d", r.body, r.follow.Stream)
-		if err := r.checkPlace(options, reply.Reused); err != nil {
+		if err := r.checkPlace(options, reply.Reused, reply.ReusedUntil); err != nil {
 			return nil, err
 		}
 	}
@@ -154,11 +154,11 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 }
 
 // checkPlace keeps a watcher from passing over values by a number that it has from another stream.
-func (r *Receiver) checkPlace(options ReceiverOptions, reused uint64) error {
+func (r *Receiver) checkPlace(options ReceiverOptions, reused, until uint64) error {
 	switch {
 	case options.Stream != "" && options.Stream != r.stream:
 		return protocol.Errorf(body.Closed, "%s is another stream than %q since a deploy or a recovery; start again without a number", r.connection, options.Stream)
-	case options.Stream == "" && options.After != nil && reused != 0 && *options.After >= reused:
+	case options.Stream == "" && options.After != nil && reused != 0 && reused <= *options.After && *options.After <= until:
 		return protocol.Errorf(body.Rejected, "number %d of %s may be from another stream, before a recovery or a rename; give the stream that came with it, which is %s now",
 			*options.After, r.connection, r.stream)
 	}

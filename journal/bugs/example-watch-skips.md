@@ -1,4 +1,4 @@
-# A watcher that resumed by number skipped values once another output had the name (open for a bare number)
+# A watcher that resumed by number skipped values once another output had the name
 
 **Found by** an independent tester (a model), on the fixes to clients.
 
@@ -9,9 +9,11 @@
 **Fix.** A watcher's or tap's deliveries name their `stream`, by Body and flow, and one that resumes gives it back. The example clients do. Another stream under the name is refused.
 A bare number is refused past the stream's end, and wherever a reader's would be doubted, after a recovery or a rename to a used name.
 
-**What is left.** That doubt ends when the output's reader resumes, and a connection has none. A bare number from the old stream then passes. It is the same request as an honest watcher's,
-so the only cure is to refuse every bare number, which would stop all programs that resume as the manual used to say.
+**A second fix.** That doubt ended when the output's reader resumed, and a bare number from the old stream then passed. It is the same request as an honest watcher's, but only for the numbers
+that both outputs have had under the name. The deploy now notes those (`Flow.Shared`), and they stay refused without `stream`. Later ones pass.
+
+**What is left.** A recovery cannot know how far the old Body counted, so that doubt still ends with the reader's. A connection that is tapped has no such record. Both need `stream`.
 
 **Cost.** About 25 bytes in each watched line. After a recovery or such a rename, a watcher that gives no `stream` is refused, and told the present one.
 
-**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber`, which failed before, and `TestAWatcherCannotResumePastAnOutputsEnd`. `TestABareNumberIsStillRefusedOnceAReaderHasResumed` is an expected failure.
+**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber`, which failed before, and `TestAWatcherCannotResumePastAnOutputsEnd`. `TestABareNumberIsStillRefusedOnceAReaderHasResumed` failed before the second fix.

@@ -18,11 +18,15 @@ stop counting for every Body whose boards are usually set before it starts.
 
 **A second fix.** The times alone cannot tell, but the host can: it knows whether a time service has answered. The first plan after an outage now records whether most hosts are
 still waiting for theirs, and a later one when it answers. A run in which it never did, after an outage that looked short, is taken to have been on stale calendars (`Clock.Offline`).
-The kernel's own flag would cover every time service, but Android and hardened systemd units kill a process that asks for it. So only the mark of `systemd-timesyncd` is read,
-which is the default on the boards that restore their time. At first it was enough that any member had ever had it, which [went wrong](guest-timesyncd-freezes-outages.md). Without it, the two histories still look alike, and
-`TestALongRunOnStaleCalendarsAgesNothing` shows that as open.
+The kernel's own flag would cover every time service, but Android and hardened systemd units kill a process that asks for it. So only the mark of `systemd-timesyncd` was read,
+which is the default on the boards that restore their time. At first it was enough that any member had ever had it, which [went wrong](guest-timesyncd-freezes-outages.md).
+
+**A third fix.** A process can read whether its system calls are filtered, and one whose calls are not now asks the kernel, which covers every time service, and one that starts late.
+That no service has answered counts only on a machine that may restore its time: a board, or one with the file of `fake-hwclock` or `systemd-timesyncd`. A virtual machine often has none, and the right date.
+Under a filter and without that mark the two histories still look alike, and `TestALongRunOnStaleCalendarsAgesNothing` shows that as open. Asking from a child process would have that killed and logged at every start.
 
 **Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.
+A board whose date is only ever set by a command counts as without one, and an invite does not outlast its short outages.
 A confirmation that comes without a step costs one plan. On three real hosts that ran for 620 s between two outages, `be7120f` dropped all three values and the fix none.
 
-**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.
+**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back, and `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`.

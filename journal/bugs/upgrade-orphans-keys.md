@@ -1,21 +1,25 @@
-# Keys made by `fixed`, or from -0.0, start afresh after the upgrade from format 1 (open)
+# Keys from -0.0 started afresh after the upgrade from format 1 (open within longer keys)
 
 **Found by** an independent tester (a model), following up leads on edits and time.
 
-**How it showed.** A fold with `key = fixed(value, 1)` had counted 21.25 twice on `1453994`. After the upgrade the next count was 1, under `21.3`, and `21.2` kept its 2.
+**How it showed.** A fold with `key = value` had counted -0.0 twice on `1453994`, and one with `key = fixed(value, 1)` had counted 21.25 twice. After the upgrade each next count was 1.
 
-**Cause.** Format 2 made `fixed` round halves away from zero, as `round` does, and took the sign off zero. Both change the text of a key.
+**Cause.** Format 2 took the sign off zero, and made `fixed` round halves away from zero, as `round` does. Both change the text of a key.
 
-**What was tried.** Each of these fell to a counter-example on paper.
+**Fix.** No value can reach a key such as `-0` or `-0.0` any more. Where a built-in kind's key is a float or a call of `fixed`, its first call in an epoch gives that key's state, timer and window to 0, unless 0 has its own.
+That is an ordinary step, so the ledger is unchanged, and Bodies that were upgraded long ago are mended too.
+
+**Ties are not moved.** `21.2` is still reached by 21.2 and keeps all that it had. The manual of `e2db8f3` gives 21.25 to `21.3`, and the changelog has that as an upgrade step.
 
 | Option | Why not |
 |---|---|
 | Move the state to the new key | `21.2` also holds the readings of 21.2, and nothing tells which part is whose. |
-| Keep the old rounding in keys of format 1 programs | Bodies that have since run on format 2 have the same stored program and the new keys, and would be orphaned in their turn. The key would disagree with `fixed` in the same block, and the next deploy would meet the same change. -0.0 no longer gets past an input. |
-| Refuse the upgrade | Leaves no way forward but discarding every key, where only ties are affected. |
+| Keep the old rounding in keys of format 1 programs | Bodies that have since run on format 2 have the same stored program and the new keys, and would be orphaned in their turn. The key would disagree with `fixed` in the same block. |
+| Refuse the upgrade | Leaves no way forward but discarding every key. |
 
-No state is deleted. Only readings that lie exactly between two keys, or are -0.0, go to the neighbouring key from the upgrade on.
-The manual of `e2db8f3` promises the new rounding, so the changelog has the change as an upgrade step.
-State under -0.0 could be moved to 0 where that key has none; that has not been built, and two such keys cannot be merged.
+**What is left.** Two states cannot be merged, so if 0 has one, the signed key stays beside it. So does a signed zero within a longer key, where it may be the user's own text, or in a kind written in Go. No state is deleted.
 
-**Test.** `TestAKeyThatFormat1RoundedFindsItsState`, marked as a known bug.
+**Cost.** Such a component takes one more step in an epoch, unless its start shows that it has no such key.
+
+**Test.** `TestStateUnderASignedZeroGoesToZero`, which failed before. `TestASignedZeroWithinALongerKeyFindsItsState` is marked as a known bug.
+It replaces a marked test that wanted 21.25 to count under `21.2`, against the manual.

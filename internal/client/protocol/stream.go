@@ -99,8 +99,9 @@ type Reply struct {
 	// Type is the text of an input's type.
 	Type   string       `json:"type,omitempty"`
 	Follow *body.Follow `json:"follow,omitempty"`
-	// Reused, unless 0, is the first number that a watcher may know for a value of another stream.
-	Reused uint64 `json:"reused,omitempty"`
+	// Reused, unless 0, is the first number that a watcher may know for a value of another stream, and ReusedUntil the last.
+	Reused      uint64 `json:"reused,omitempty"`
+	ReusedUntil uint64 `json:"reused_until,omitempty"`
 	// Refused answers KindAcks with the positions of those that had no effect.
 	Refused []int `json:"refused,omitempty"`
 }

@@ -118,6 +118,8 @@ type Flow struct {
 	Dropped uint64 `json:"x,omitempty"`
 	// Reused is the first number that a reader may know for another value. It is 0 once a reader has resumed.
 	Reused uint64 `json:"u,omitempty"`
+	// Shared has the numbers that another output has had under its name. A watcher may come back with one at any time.
+	Shared Range `json:"b,omitzero"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
 	// Lease is that of the last claim. A successor claims nothing until the one before has run out.

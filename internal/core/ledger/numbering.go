@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
+	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -58,7 +60,9 @@ func (b *Metadata) renumber(k *carry, flows []Flow) {
 				flow.Reused = flow.Head + 1
 			}
 		case flow.ID != last.Flow && flow.Acked < last.Head: // waiting values cannot change their numbers
-			flow.Reused = flow.Acked + 1
+			if flow.Reused = flow.Acked + 1; k.recalls() {
+				flow.Shared = Range{First: cmp.Or(flow.Shared.First, flow.Reused), Last: max(flow.Shared.Last, last.Head)}
+			}
 		}
 		if flows[outbox].Head >= last.Head {
 			delete(past, name)
@@ -75,6 +79,8 @@ func (b *Metadata) renumber(k *carry, flows []Flow) {
 	b.Numberings = past
 }
 
+func (k *carry) recalls() bool { return k.edit != nil && k.edit.Recalls }
+
 // distrustNumbers follows a recovery, since the old Body may have given out numbers past those that this one has.
 func (b *Metadata) distrustNumbers() {
 	b.Numberings = maps.Clone(b.Numberings)
@@ -87,6 +93,14 @@ func (b *Metadata) distrustNumbers() {
 			flow.Reused = flow.Head + 1
 		}
 	}
+}
+
+// Doubted returns the numbers that a watcher may know for values of another stream.
+func (f *Flow) Doubted() Range {
+	if f.Reused == 0 {
+		return f.Shared
+	}
+	return Range{First: min(cmp.Or(f.Shared.First, f.Reused), f.Reused), Last: math.MaxUint64}
 }
 
 // resume acknowledges up to a reader's number, unless that may be of another value than the Body has under it.

@@ -56,8 +56,8 @@ type Answer struct {
 	Program []byte `json:"program,omitempty"`
 	// Stream is 0 if there is none of that name.
 	Stream uint64 `json:"stream,omitempty"`
-	// Reused is that stream's ledger.Flow.Reused.
-	Reused uint64 `json:"reused,omitempty"`
+	// Doubted is that stream's ledger.Flow.Doubted.
+	Doubted ledger.Range `json:"doubted,omitzero"`
 }
 
 const (
@@ -97,7 +97,7 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Stream != nil {
 		if stream := q.Stream.In(saved.Graph); stream != ledger.None {
-			answer.Stream, answer.Reused = saved.Flows[stream].ID, saved.Flows[stream].Reused
+			answer.Stream, answer.Doubted = saved.Flows[stream].ID, saved.Flows[stream].Doubted()
 		}
 	}
 	if q.Preview != nil {

@@ -140,8 +140,11 @@ func (u *unit) firstCall() func(component.Context) error {
 	if u.unprimed {
 		primer = u.runner.primer
 	}
-	act, settled := !u.passive, u.settledInputs()
+	act, settled, signed := !u.passive, u.settledInputs(), u.signed
 	return func(ctx component.Context) error {
+		if signed {
+			unsignZero(ctx, u.instance)
+		}
 		if primer != nil {
 			if err := primer.Prime(ctx, u.index, act, settled...); err != nil {
 				return err
@@ -157,7 +160,7 @@ func (u *unit) firstCall() func(component.Context) error {
 // hasFirstCall reports whether there is anything to do before the unit counts as begun.
 func (u *unit) hasFirstCall() bool {
 	_, begins := u.instance.Processor.(component.Beginner)
-	return begins || u.unprimed
+	return begins || u.unprimed || u.signed
 }
 
 func (u *unit) begin() {
@@ -179,7 +182,7 @@ func (u *unit) beginWith(first func(*call) error) bool {
 	if (u.unprimed && acted || waits) && err == nil && !u.live { // values that entered earlier may follow
 		u.clock, u.floor = c.origin.Now, c.origin.Now
 	}
-	if err != nil && u.unprimed && !u.passive {
+	if u.signed = false; err != nil && u.unprimed && !u.passive {
 		u.passive = true
 		return true
 	}

@@ -90,6 +90,7 @@ func (r *Runner) readStart(start []byte) error {
 			r.units[c] = r.readUnit(&in, c)
 			err = cmp.Or(err, r.units[c].inherit(left))
 			r.units[c].readState(&in)
+			r.units[c].suspectSignedZero()
 			r.units[c].begun = r.units[c].begun || !r.units[c].hasFirstCall()
 		}
 	}

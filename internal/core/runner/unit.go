@@ -81,6 +81,8 @@ type turnState struct {
 	loading bool
 	// checksDue is set until it has held its first timer against savedDue.
 	checksDue bool
+	// signed is set until it has looked for state under a zero with a sign.
+	signed bool
 	// long is set while a built-in component's next call is taken to be too long for the loop.
 	long bool
 }

@@ -173,7 +173,7 @@ func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Re
 		return protocol.Reply{}, err
 	}
 	follow.Next = next
-	return protocol.Reply{Follow: &follow, Reused: answer.Reused}, nil
+	return protocol.Reply{Follow: &follow, Reused: answer.Doubted.First, ReusedUntil: answer.Doubted.Last}, nil
 }
 
 func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (protocol.Reply, error) {

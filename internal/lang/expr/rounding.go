@@ -46,3 +46,6 @@ func fixed(number, places val) val {
 	}
 	return value.String(text)
 }
+
+// FixedZero is what the function fixed gives for 0.
+func FixedZero(places value.Value) string { return fixed(value.Float(0), places).Text() }

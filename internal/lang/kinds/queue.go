@@ -192,6 +192,20 @@ func (q *queue) pack() {
 	}
 }
 
+// moveTo saves the queue under the key of an empty one.
+func (q *queue) moveTo(key string) {
+	moved := *q
+	moved.key = key
+	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+		if run, found := q.ctx.Load(q.itemKey(q.lastWith(n))); found {
+			q.ctx.Store(moved.itemKey(q.lastWith(n)), run)
+		}
+	}
+	q.dropBefore(q.next)
+	q.save()
+	moved.save()
+}
+
 // save must follow any change. An empty queue leaves no state behind.
 func (q *queue) save() {
 	if q.length() == 0 {

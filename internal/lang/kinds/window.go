@@ -45,6 +45,16 @@ type holding struct {
 // Holds lets a deploy that adds a span start the timers of the queues that there are.
 func (h holding) Holds() (prefix string, span time.Duration) { return ":", h.span }
 
+// MoveKey gives a key's queue to another, unless that has one.
+func (holding) MoveKey(ctx component.Context, from, to string) bool {
+	q, heir := openQueue(ctx, from), openQueue(ctx, to)
+	if q.length() == 0 || heir.length() > 0 {
+		return false
+	}
+	q.moveTo(heir.key)
+	return true
+}
+
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
 	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes {

@@ -224,6 +224,9 @@ func (b *builder) Key(vars ...expr.Var) *expr.Expr {
 	t := b.require("key")
 	key := b.compile(t, nil, expr.Env{Label: "key", Vars: vars, Trace: &b.layout})
 	b.instance.KeyRecords = wholeRecords(t.Expression, vars)
+	if b.kind.Standard { // another may name its state in any way
+		b.instance.ZeroDigits = b.zeroDigits(t, key.Type())
+	}
 	of, text := b.share(key.Type())
 	// Text is its own key, so a string that becomes an enum, or gains members, keeps its state.
 	if of.Kind() != value.KindString && of.Kind() != value.KindEnum {

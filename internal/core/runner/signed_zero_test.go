@@ -1,0 +1,71 @@
+package runner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// firstRelease gives a block readings under the keys that the first release made of them, and then starts it with its own key.
+func firstRelease(t *testing.T, block, key string, formerKeys ...string) *owner {
+	source := func(key string) string {
+		return fmt.Sprintf(`input "in" { type = { t = float, former = string } }; %s; from = in; key = %s;}; output "out" { from = it }`, block, key)
+	}
+	o := newOwner(t, source(key))
+	present := o.config.Instances
+	o.config.Instances = program.Load(o.checked(source("value.former"), false), o.kinds)
+	o.sleep("")
+	for _, former := range formerKeys {
+		o.tell("in", fmt.Sprintf(`{"t":0,"former":%q}`, former))
+	}
+	o.config.Instances = present
+	o.sleep("")
+	return o
+}
+
+const (
+	counting  = `fold "it" {; start = 0; next = state + 1`
+	zero      = `{"former":"","t":0}`
+	belowZero = `{"former":"-0","t":0}`
+)
+
+func TestStateUnderASignedZeroGoesToZero(t *testing.T) {
+	for name, c := range map[string]struct {
+		block, key string
+		former     []string
+		want       string
+	}{
+		"a float":         {counting, "value.t", []string{"-0", "-0"}, "1 2 3"},
+		"fixed":           {counting, "fixed(value.t, 1 + 1)", []string{"-0.00", "-0.00"}, "1 2 3"},
+		"0 has its own":   {counting, "value.t", []string{"-0", "-0", "0"}, "1 2 1 2"},
+		"text stays":      {counting, `"0${value.former}"`, []string{"-0", "-0"}, "1 2 1"},
+		"varying places":  {counting, "fixed(value.t, length(value.former))", []string{"1"}, "1 1"},
+		"with its timer":  {`rate_limit "it" {; count = 1; every = "1m"`, "value.t", []string{"-0"}, belowZero},
+		"a window":        {`window "it" {; count = 3`, "value.t", []string{"-0", "-0"}, "[" + belowZero + "," + belowZero + "," + zero + "]"},
+		"a timed window":  {`window "it" {; for = "1m"`, "value.t", []string{"-0"}, "[" + belowZero + "," + zero + "]"},
+		"a waiting value": {`debounce "it" {; for = "1m"`, "value.t", []string{"-0"}, zero},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := firstRelease(t, c.block, c.key, c.former...)
+			o.restart()
+			o.sleep("")
+			o.tell("in", zero)
+			o.now += int64(time.Hour)
+			o.runUntil(o.now)
+			o.shows("out", c.want)
+		})
+	}
+}
+
+// journal/bugs/upgrade-orphans-keys.md
+func TestASignedZeroWithinALongerKeyFindsItsState(t *testing.T) {
+	if known.Bug(t, "out has 1 1") {
+		return
+	}
+	o := firstRelease(t, counting, `"hall ${fixed(value.t, 1)}"`, "hall -0.0")
+	o.tell("in", zero)
+	o.shows("out", "1 2")
+}
