@@ -1,4 +1,4 @@
-# A watcher that resumed by number skipped values once another output had the name
+# A watcher that resumed by number skipped values once another output had the name (open after a recovery)
 
 **Found by** an independent tester (a model), on the fixes to clients.
 
@@ -16,4 +16,4 @@ that both outputs have had under the name. The deploy now notes those (`Flow.Sha
 
 **Cost.** About 25 bytes in each watched line. After a recovery or such a rename, a watcher that gives no `stream` is refused, and told the present one.
 
-**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber`, which failed before, and `TestAWatcherCannotResumePastAnOutputsEnd`. `TestABareNumberIsStillRefusedOnceAReaderHasResumed` failed before the second fix.
+**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber`, which failed before, and `TestAWatcherCannotResumePastAnOutputsEnd`. `TestABareNumberIsStillRefusedOnceAReaderHasResumed` failed before the second fix. `TestAWatchersNumberFromBeforeARecoveryStaysInDoubt` is an expected failure.
