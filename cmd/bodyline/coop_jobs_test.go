@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 // estate is an operator, and hosts that are known by name.
@@ -192,6 +193,27 @@ func TestAnOfferThatTheOldHostRefusedIsNotPassedOn(t *testing.T) {
 	e.coop(0, "without camera", "replace", "old", "new", "--dir", e.dir("new"))
 	if offers := fetch[protocol.Offer](t, "offer", "--dir", e.dir("new")).Offers; !slices.Equal(offers, []string{"sensor"}) {
 		t.Errorf("the new host offers %v", offers)
+	}
+}
+
+func TestAReplacementKeepsEachBodysRank(t *testing.T) {
+	e := newEstate(t)
+	e.run("old")
+	e.run("new")
+	bodies := map[string]string{}
+	for _, name := range []string{"home", "tenant"} {
+		e.found(name)
+		e.join("old", name, "display")
+		bodies[name] = await(t, e.dir(name), "the old host", func(s bodyline.Status) bool { return len(s.Members) == 2 && s.Members[0].Up && s.Members[1].Up }).Body
+	}
+	expect(t, 0, "Stored", "the owner's", "secret", "set", "door", "--dir", e.dir("new"))
+	for _, name := range []string{"tenant", "home"} {
+		e.coop(0, "", "replace", "old", "new", "--dir", e.dir("new"), "--select", "name="+name)
+		allowed := fetch[allow.Allowance](t, "allow", "--dir", e.dir("new"), "--body", bodies[name])
+		secret := strings.Contains(e.on("new", "secret", "list", "--body", bodies[name]), "door")
+		if own := name == "home"; allowed.IsUnconfined() != own || allowed.Guest == own || secret != own || allowed.Open {
+			t.Errorf("%s may use %+v; unconfined: %v; the secret: %v", name, allowed, allowed.IsUnconfined(), secret)
+		}
 	}
 }
 

@@ -81,20 +81,14 @@ func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Long: allowHelp, ValidArgsFunction: completeChoices("network", "command", "memory", "disk", unconfined),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			confines := slices.Equal(args, []string{unconfined})
-			if len(args) == 1 && !confines || len(args) == 0 && !widen {
+			if len(args) == 0 && !widen || len(args) > 0 && (args[0] == unconfined) != (len(args) == 1) {
 				return usagef("usage: %s", cmd.UseLine())
 			}
 			var allowed allow.Allowance
 			err := a.onResources(cmd.Context(), func(p host.Resources, offers []string) (err error) {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
-						if confines {
-							if allowed.First = &widen; !widen {
-								allowed.Close(offers)
-							}
-							return nil
-						} else if widen {
+						if widen {
 							return grantUse(allowed, args[0], args[1:])
 						}
 						return denyUse(allowed, args[0], args[1:], offers)
@@ -125,6 +119,8 @@ func grantUse(allowed *allow.Allowance, what string, values []string) error {
 		allowed.Network = allow.With(allowed.Network, values...)
 	case what == "command":
 		allowed.Commands = append(slices.DeleteFunc(allowed.Commands, sameAs(values)), values)
+	case what == unconfined:
+		allowed.Unconfined = new(true)
 	case share != nil:
 		bytes, err := humanize.ParseBytes(strings.Join(values, " "))
 		if err != nil || bytes > math.MaxInt64 || bytes != 0 && bytes < 1<<20 {
@@ -132,7 +128,7 @@ func grantUse(allowed *allow.Allowance, what string, values []string) error {
 		}
 		*share = int64(bytes)
 	default:
-		return usagef("allow takes network, command, memory or disk, not %q", what)
+		return usagef("allow takes network, command, memory, disk or unconfined, not %q", what)
 	}
 	return nil
 }
@@ -157,8 +153,10 @@ func denyUse(allowed *allow.Allowance, what string, values, offers []string) err
 			return fmt.Errorf("%q is not among the commands that `bodyline allow` lists", values)
 		}
 		allowed.Commands = slices.DeleteFunc(allowed.Commands, sameAs(values))
+	case unconfined:
+		allowed.Unconfined = new(false)
 	default:
-		return usagef("deny takes network or command, not %q", what)
+		return usagef("deny takes network, command or unconfined, not %q", what)
 	}
 	allowed.Close(offers)
 	return nil
@@ -173,7 +171,7 @@ func showAllowance(p *page, allowed allow.Allowance) {
 	for _, words := range allowed.Commands {
 		p.line("Command\t%q", words)
 	}
-	if len(allowed.Commands) > 0 && allowed.First != nil && !*allowed.First {
+	if len(allowed.Commands) > 0 && !allowed.IsUnconfined() {
 		p.line("Confined\tfrom this host's own files, if it has other Bodies")
 	}
 	if allowed.MemoryBytes > 0 {

@@ -142,30 +142,38 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 	return k.awaitReady(ctx)
 }
 
-// enrol has the hosts that belong to no Body join that of the others, or found one.
-func (k *cluster) enrol(ctx context.Context) error {
-	var member *child
-	var strangers []*child
-	var height uint64
+// sortOut returns the hosts that belong to no Body, and the one that should invite them, if any. That is the
+// member with the newest View, since a host that was removed while it was stopped does not know so.
+func (k *cluster) sortOut() (strangers []*child, inviter *child, _ error) {
+	var newest uint64
 	for _, c := range k.Hosts {
 		identity, err := client.Inspect(c.Dir)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		if len(identity.Views) == 0 {
 			strangers = append(strangers, c)
 			continue
 		}
 		view, err := client.Pick(identity.Views, k.Body)
-		if err != nil && member == nil {
-			return err
+		switch {
+		case err != nil && inviter == nil:
+			return nil, nil, err
+		case err != nil: // it is in other Bodies only
+		case view.MemberByKey(identity.Key) != nil && view.Height > newest:
+			inviter, newest, k.Body = c, view.Height, view.Body.String()
+		case inviter == nil: // it has been removed, but no other Body may be founded beside its own
+			inviter, k.Body = c, view.Body.String()
 		}
-		// A host that was removed while it was stopped does not know so.
-		if err == nil && (member == nil || view.Height > height && view.MemberByKey(identity.Key) != nil) {
-			if member, k.Body = c, view.Body.String(); view.MemberByKey(identity.Key) != nil {
-				height = view.Height
-			}
-		}
+	}
+	return strangers, inviter, nil
+}
+
+// enrol has the hosts that belong to no Body join that of the others, or found one.
+func (k *cluster) enrol(ctx context.Context) error {
+	strangers, member, err := k.sortOut()
+	if err != nil {
+		return err
 	}
 	for _, c := range strangers {
 		enrolment, enrol := protocol.Enrolment{Name: c.Name, Offers: c.Offers}, (*client.Client).Found

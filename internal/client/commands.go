@@ -3,13 +3,18 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -157,17 +162,42 @@ func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol
 // Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
 // with the joiner in it.
 func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
-	c := newClient(Options{Body: invite.Body.String()})
-	defer c.Close()
-	c.certificate = &certificate
-	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
 	application.Protocol = transport.Protocol
-	welcome, err := fetch[protocol.Welcome](ctx, c, http.MethodPost, "/v1/join", application)
-	if err != nil && strings.Contains(err.Error(), `unknown field "protocol"`) {
-		return nil, protocol.ErrOtherVersion
+	welcome, err := apply(ctx, certificate, invite, application)
+	if isRejected(err) {
+		// An inviter that can read an application with a protocol gets as far as denying one for no Body.
+		invite.Body = ident.Body{}
+		if _, probed := apply(ctx, certificate, invite, protocol.Application{Protocol: transport.Protocol}); isRejected(probed) {
+			return nil, protocol.ErrOtherVersion
+		}
 	}
 	if err == nil && welcome.Body != invite.Body {
 		return nil, fmt.Errorf("the inviter answered for Body %s, not %s", welcome.Body.Short(), invite.Body.Short())
 	}
 	return welcome, err
+}
+
+func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
+	c := newClient(Options{Body: invite.Body.String()})
+	defer c.Close()
+	c.certificate = &certificate
+	var targets []target
+	for _, addr := range invite.Addrs {
+		targets = append(targets, target{addr: addr, key: invite.Inviter})
+	}
+	conn, err := c.dialAny(ctx, targets)
+	if err != nil {
+		return nil, err
+	}
+	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	welcome := &protocol.Welcome{From: from.Addr()}
+	if err := c.requestOn(ctx, conn, false, http.MethodPost, "/v1/join", wire.MustJSON(application), decodeInto(welcome)); err != nil {
+		return nil, err
+	}
+	return welcome, nil
+}
+
+func isRejected(err error) bool {
+	failure, ok := errors.AsType[*protocol.Error](err)
+	return ok && failure.Code == body.Rejected
 }

@@ -1,9 +1,11 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,6 +71,9 @@ func (id *identity) furnish(memberships []membership) error {
 		return nil
 	}
 	p := id.resources(memberships[0].View.Body)
+	if a, _ := p.Allowance(); !a.Open && !a.IsUnconfined() { // it came only ahead of the first
+		return nil
+	}
 	for _, name := range []string{secretsFolder, foldersFile} {
 		if from, to := filepath.Join(id.dir, name), filepath.Join(p.dir, name); exists(from) && !exists(to) {
 			if err := move(from, to); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -98,9 +103,25 @@ func offersOf(view *ledger.View, key ident.Key) []string {
 	return nil
 }
 
-// enrol saves a new membership with the capabilities that the operator has named. The view's
-// would not do: a joiner's comes from its inviter.
-func (h *Host) enrol(m membership, offers []string) (*Body, error) {
+// Terms are what a host's operator gives a new membership. The view's would not do: a joiner's comes from its inviter.
+type Terms struct {
+	Offers []string
+	// Rank, if set, is the place that the Body had on a host that this one replaces. Otherwise the order of arrival decides.
+	Rank *allow.Rank
+	// Inviter is where that answered. A founder has none.
+	Inviter netip.Addr
+}
+
+// Guest reports whether a Body that the host joins now would be its guest.
+func (h *Host) Guest(rank *allow.Rank) bool {
+	if rank != nil {
+		return !rank.StandsIn
+	}
+	return len(h.unsortedBodies()) > 0
+}
+
+// enrol saves a new membership.
+func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 	// Only the first Body's allowance is open, so only the first two must take turns.
 	h.enrolling.Lock()
 	all := h.unsortedBodies()
@@ -111,29 +132,36 @@ func (h *Host) enrol(m membership, offers []string) (*Body, error) {
 	} else {
 		defer h.enrolling.Unlock()
 	}
-	for _, first := range open {
-		err := first.Resources().Allow(func(a *allow.Allowance) error {
-			a.Close(offersOf(first.View(), h.Key()))
+	for _, b := range open {
+		err := b.Resources().Allow(func(a *allow.Allowance) error {
+			a.Close(offersOf(b.View(), h.Key()))
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		first.Review()
+		b.Review()
+	}
+	first := len(all) == 0
+	if terms.Rank != nil { // Bodies are handed over in any order
+		first = terms.Rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsUnconfined() })
 	}
 	p := h.identity.resources(m.View.Body)
 	// A host that joins the same Body again keeps what its operator has decided.
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
-		a.Open, a.Capabilities = len(all) == 0 && (isNew || a.Open), offers
-		a.First = new(a.Open || a.IsFirst())
-		a.Guest = len(all) > 0 && (a.Guest || isNew && len(m.View.Members) > 1)
+		a.Open, a.Capabilities = first && len(all) == 0 && (isNew || a.Open), terms.Offers
+		a.Unconfined = new(first && isNew || a.Open || a.IsUnconfined())
+		a.Guest = h.Guest(terms.Rank) && (a.Guest || isNew && len(m.View.Members) > 1)
+		if a.Members = cmp.Or(a.Members, allow.Internet); terms.Inviter.IsValid() {
+			a.Members = allow.Nearest(a.Members, allow.Near(ownNetworks()).CircleOf(terms.Inviter))
+		}
 		return nil
 	})
 	if err == nil {
 		err = h.identity.save(m)
 	}
-	if err == nil && len(all) == 0 {
+	if err == nil && first {
 		err = h.identity.furnish([]membership{m})
 	}
 	if err != nil {
@@ -213,15 +241,19 @@ func (b *Body) declines() bool {
 	return b.host.Declines() || a.Guest && !a.Offers(ledger.Storage) && !b.keeps(b.View())
 }
 
-// keeps reports whether the host still has the replica that it had under an older version. To decline with that one
-// could leave the Body a single holder.
+// keeps reports whether the host held under an older version, and has not been relieved. To decline
+// before that could leave the Body a single holder.
 func (b *Body) keeps(view *ledger.View) bool {
-	kept := b.Allowance().Kept
-	if kept == 0 {
+	if b.Allowance().Kept == 0 {
 		return false
 	}
 	self := view.MemberByKey(b.host.Key())
-	return self != nil && self.ReplicaID == kept
+	return self != nil && (self.ReplicaID != 0 || view.Storers() < 3)
+}
+
+// Rank is the Body's place among this host's.
+func (b *Body) Rank() allow.Rank {
+	return allow.Rank{First: b.Allowance().IsUnconfined(), StandsIn: !b.Allowance().Guest || b.keeps(b.View())}
 }
 
 // Review follows a change to the Body's resources: what is no longer allowed stops, and what was

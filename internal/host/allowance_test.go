@@ -41,10 +41,10 @@ func TestAnInviterDecidesNeitherOffersNorWhoIsDisplaced(t *testing.T) {
 	member := func(id ledger.MemberID) []ledger.Member {
 		return []ledger.Member{{ID: id, Name: "host", Key: hosts[0].Key(), Offers: []string{"exec", "files"}}}
 	}
-	if _, err := hosts[0].Add(&ledger.View{Body: home.ID(), Height: 99, Members: member(99)}, nil, nil); err == nil || hosts[0].Body(home.ID()) != home {
+	if _, err := hosts[0].Add(&ledger.View{Body: home.ID(), Height: 99, Members: member(99)}, nil, Terms{}); err == nil || hosts[0].Body(home.ID()) != home {
 		t.Fatalf("a welcome that nobody signed has displaced a Body: %v", err)
 	}
-	guest, err := hosts[0].Add(&ledger.View{Body: ident.Body{1}, Height: 2, Members: member(2)}, nil, []string{"display"})
+	guest, err := hosts[0].Add(&ledger.View{Body: ident.Body{1}, Height: 2, Members: member(2)}, nil, Terms{Offers: []string{"display"}})
 	must(t, err)
 	if allowed := guest.Allowance(); allowed.Open || home.Allowance().Open || !slices.Equal(allowed.Capabilities, []string{"display"}) {
 		t.Fatalf("the guest has %+v, and the first Body %+v", allowed, home.Allowance())

@@ -141,6 +141,29 @@ func TestSecrets(t *testing.T) {
 	}
 }
 
+func TestAMissingFolderKeepsNoOtherFromChanging(t *testing.T) {
+	p, unplugged, photos := resources(t.TempDir()), t.TempDir(), t.TempDir()
+	must(t, p.SetFolders([]string{unplugged, photos}))
+	must(t, os.Remove(unplugged))
+	must(t, p.SetFolders([]string{unplugged}))
+	if _, err := p.Path(photos); err == nil {
+		t.Error("the folder is still offered")
+	}
+	if p.SetFolders([]string{unplugged + "2"}) == nil {
+		t.Error("a folder that never existed is offered")
+	}
+}
+
+func TestAFolderWhoseNameCannotBeStoredIsRefused(t *testing.T) {
+	odd := filepath.Join(t.TempDir(), "caf\xe9")
+	if os.Mkdir(odd, 0o700) != nil {
+		t.Skip("this file system takes only UTF-8")
+	}
+	if resources(t.TempDir()).SetFolders([]string{odd}) == nil {
+		t.Error("it is offered")
+	}
+}
+
 func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -78,7 +79,7 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
 	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
 	must(t, err)
-	b, err := h.Add(through.View(), admitted, offers)
+	b, err := h.Add(through.View(), admitted, Terms{Offers: offers, Inviter: netip.IPv6Loopback()})
 	must(t, err)
 	return b
 }

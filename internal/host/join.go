@@ -35,7 +35,7 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	}
 	var b *Body
 	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
-		b, err = h.enrol(m, offers)
+		b, err = h.enrol(m, Terms{Offers: offers})
 	}
 	if err != nil {
 		return nil, errors.Join(err, h.dropShare(store, m.Share))
@@ -46,7 +46,7 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 
 // Add makes the host a member of a Body that has let it join. If the host had been removed from
 // that Body, it starts afresh.
-func (h *Host) Add(view *ledger.View, admitted admission.Chain, offers []string) (*Body, error) {
+func (h *Host) Add(view *ledger.View, admitted admission.Chain, terms Terms) (*Body, error) {
 	self := view.MemberByKey(h.Key())
 	if self == nil {
 		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
@@ -67,7 +67,7 @@ func (h *Host) Add(view *ledger.View, admitted admission.Chain, offers []string)
 			return nil, err
 		}
 	}
-	return h.enrol(membership{View: view, Share: rand.Uint64(), Admission: admitted}, offers)
+	return h.enrol(membership{View: view, Share: rand.Uint64(), Admission: admitted}, terms)
 }
 
 // holdMembership keeps others from adding or forgetting a Body until release. It holds up few other

@@ -50,6 +50,7 @@ type MemberRun struct {
 	channels map[ident.Key]*transport.Channel
 	peers    map[ident.Key][]string
 	offers   []string
+	declines bool
 	changed  bool
 	unable   map[string]string
 	leaving  bool
@@ -232,8 +233,8 @@ func (l *MemberRun) catchUp() {
 			l.member.PeerUp(key, c.Nonce())
 		}
 	}
-	if offers := offersOf(view, h.Key()); !slices.Equal(offers, l.offers) {
-		l.offers = offers
+	if offers, declines := offersOf(view, h.Key()), l.body.declines(); !slices.Equal(offers, l.offers) || declines != l.declines {
+		l.offers, l.declines = offers, declines
 		l.declare()
 	}
 	l.edges.Changed()

@@ -86,16 +86,21 @@ func explainNoSecret(name string, err error) error {
 	return err
 }
 
-// SetFolders says which folders, or single files, the Body may use.
+// SetFolders says which folders, or single files, the Body may use. One that is offered already may be
+// missing, like a device that is unplugged.
 func (p Resources) SetFolders(paths []string) error {
+	offered, _ := p.Folders() // a list that cannot be read is replaced
 	absolute := []string{}
-	for _, path := range paths {
-		if _, err := os.Stat(path); err != nil {
-			return fmt.Errorf("cannot offer %q: %w", path, errors.Unwrap(err))
-		}
-		path, err := filepath.Abs(path)
+	for _, given := range paths {
+		path, err := filepath.Abs(given)
 		if err != nil {
 			return err
+		}
+		if !utf8.ValidString(path) { // JSON would store another name
+			return fmt.Errorf("cannot offer %q: its name is not UTF-8", path)
+		}
+		if _, err := os.Stat(given); err != nil && !slices.Contains(offered, path) {
+			return fmt.Errorf("cannot offer %q: %w", given, errors.Unwrap(err))
 		}
 		if !slices.Contains(absolute, path) {
 			absolute = append(absolute, path)
@@ -151,13 +156,13 @@ func (p Resources) own() []string {
 func salvaged(path string) bool { return filepath.Ext(path) == ".backup" }
 
 // Hidden returns the resolved paths that the Body's commands must not open: the host's own files,
-// if it keeps anything for another Body and this one is not its first.
+// if it keeps anything for another Body and this one is confined.
 func (p Resources) Hidden() ([]string, error) {
 	bodies, err := os.ReadDir(filepath.Dir(p.dir))
 	if err != nil || len(bodies) < 2 {
 		return nil, err
 	}
-	if a, err := p.Allowance(); err != nil || a.IsFirst() {
+	if a, err := p.Allowance(); err != nil || a.IsUnconfined() {
 		return nil, err
 	}
 	entries, err := os.ReadDir(p.host)

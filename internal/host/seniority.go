@@ -13,31 +13,34 @@ import (
 // bornTogether is how close two folders' births are if one copy or one upgrade made both.
 const bornTogether = time.Second
 
-// rank notes which Body was the host's first, and which it joined later, in the allowances of versions that did not.
+// rank fills in what older versions left out of allowances: which Body was the host's first, which it joined later,
+// and where those have their members.
 func (id *identity) rank(memberships []membership) {
 	var unranked []*ledger.View
 	known := false
 	for _, m := range memberships {
-		switch a, err := id.resources(m.View.Body).Allowance(); {
-		case err != nil:
-		case a.First == nil:
+		a, err := id.resources(m.View.Body).Allowance()
+		if known = known || a.IsUnconfined(); err == nil && !a.IsUnconfined() && (a.Unconfined == nil || a.Members == "") {
 			unranked = append(unranked, m.View)
-		default:
-			known = known || *a.First
 		}
 	}
 	var first ident.Body
 	if len(unranked) > 0 && !known {
 		first = id.eldest(memberships)
 	}
+	// Otherwise any Body that the host joined may be its owner's, which must not lose a stand-in.
+	hasOwn := known || !first.IsZero() || slices.ContainsFunc(memberships, func(m membership) bool { return id.founded(m.View) && m.View.Ancestor.IsZero() })
 	for _, view := range unranked {
 		// A full disk must not stop the host, and the next start tries again.
 		_ = id.resources(view.Body).Allow(func(a *allow.Allowance) error {
-			if a.First != nil {
+			if a.Members == "" {
+				a.Members = circleOf(view, id.key)
+			}
+			if a.Unconfined != nil {
 				return nil
 			}
-			a.First = new(a.Open || view.Body == first && !a.Guest)
-			if self := view.MemberByKey(id.key); self != nil && !*a.First && !a.Guest && !id.founded(view) {
+			a.Unconfined = new(a.Open || view.Body == first && !a.Guest)
+			if self := view.MemberByKey(id.key); self != nil && hasOwn && !*a.Unconfined && !a.Guest && !id.founded(view) {
 				a.Guest, a.Kept = true, self.ReplicaID
 			}
 			return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
@@ -14,7 +15,7 @@ import (
 func unrank(t *testing.T, h *Host) {
 	for _, b := range h.Bodies() {
 		must(t, b.Resources().Allow(func(a *allow.Allowance) error {
-			a.First, a.Guest = nil, false
+			a.Unconfined, a.Guest, a.Members = nil, false, ""
 			return nil
 		}))
 		b.Review()
@@ -65,10 +66,41 @@ func TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved(t *testing.T) {
 		t.Fatalf("the upgrade has cost the Body a holder: %+v", tenant.View().Holders)
 	}
 	join(t, tenant, hosts[2], storageOnly)
-	await(t, tenant, "it is relieved for good", func(body.Status) bool {
+	await(t, tenant, "it is relieved", func(body.Status) bool {
 		member := tenant.View().MemberByName("host4")
 		return member.ReplicaID == 0 && member.Declines
 	})
+	submit(t, tenant, ledger.Command{Retire: &ledger.Retire{Name: "host3"}})
+	await(t, tenant, "it stands in again, rather than leave one holder", func(s body.Status) bool { return s.View.MemberByName("host3") == nil && holds(s) })
+}
+
+// upgradeCopy opens a host as an older version, and then a copy to a new card, leave it.
+func upgradeCopy(t *testing.T, h *Host) *Host {
+	unrank(t, h)
+	must(t, h.Close())
+	for _, b := range h.Bodies() {
+		dir := b.Resources().dir
+		must(t, os.Rename(dir, dir+".old"))
+		must(t, os.Mkdir(dir, 0o700))
+	}
+	for _, b := range h.Bodies() {
+		dir := b.Resources().dir
+		must(t, os.CopyFS(dir, os.DirFS(dir+".old")))
+		must(t, os.RemoveAll(dir+".old"))
+	}
+	return open(t, h.options)
+}
+
+func TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	join(t, form(t, hosts[:1])[0], hosts[2], nil)
+	join(t, form(t, hosts[1:2])[0], hosts[2], nil)
+	for _, b := range upgradeCopy(t, hosts[2]).Bodies() {
+		if b.Allowance().Guest {
+			t.Error("a Body is a guest on a guess")
+		}
+	}
 }
 
 func TestAnUpgradeTrustsNoBodyOnAGuess(t *testing.T) {
@@ -77,19 +109,7 @@ func TestAnUpgradeTrustsNoBodyOnAGuess(t *testing.T) {
 	join(t, form(t, hosts[:1])[0], hosts[1], nil)
 	_, err := hosts[1].Init("host2", storageOnly)
 	must(t, err)
-	unrank(t, hosts[1])
-	must(t, hosts[1].Close())
-	for _, b := range hosts[1].Bodies() { // as a copy to a new card leaves them
-		dir := b.Resources().dir
-		must(t, os.Rename(dir, dir+".old"))
-		must(t, os.Mkdir(dir, 0o700))
-	}
-	for _, b := range hosts[1].Bodies() {
-		dir := b.Resources().dir
-		must(t, os.CopyFS(dir, os.DirFS(dir+".old")))
-		must(t, os.RemoveAll(dir+".old"))
-	}
-	for _, b := range open(t, hosts[1].options).Bodies() {
+	for _, b := range upgradeCopy(t, hosts[1]).Bodies() {
 		if hidden, err := b.Resources().Hidden(); err != nil || len(hidden) == 0 {
 			t.Errorf("nothing is hidden from a Body of %d: %v", len(b.View().Members), err)
 		}

@@ -6,6 +6,10 @@
 
 **Cause.** The log cannot tell the members that a device's owner invited from those that its thief did. Both use the same key and leave the same records, so any rule that removes the thief's also removes the owner's.
 
+**Why no rule can fix it.** Take two runs. In one the owner invites a phone from the laptop, and later loses the laptop. In the other a thief takes the laptop and invites a phone. Every record, key and address can be the same,
+and so is the command, `remove laptop`. Whatever the Body does, it does in both: it keeps the thief's phone, or evicts the owner's, whose host then deletes its copy. Only the owner knows which run it is, so `remove` lists the candidates.
+Even that list rests on records that the stolen member wrote, and members are trusted. That is why the manual says to check all members.
+
 **Fix.** None was kept. Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
 
 Three narrower rules were weighed later, and not built:

@@ -7,9 +7,9 @@
 **Cause.** Only a join noted that a Body came later. Older versions recorded no order.
 
 **Fix.** The host ranks such allowances once. The first Body is the one whose folder of resources was made first. If the file system keeps no time of birth, or the two oldest
-are within a second, as after a copy, or a Body was recovered here, it is [none](upgrade-ranks-wrong-body-first.md). The host declines to hold the others that it joined, unless it offers `storage`.
+are within a second, as after a copy, or a Body was recovered here, it is [none](upgrade-ranks-wrong-body-first.md). The host declines to hold the others that it joined, unless it offers `storage`, or [none is known to be its own](upgrade-takes-stand-ins.md).
 
-A replica that it already has stays, as a stand-in's, until the Body takes it away. The host declines from then on.
+Where it already has a replica, it goes on standing in for as long as the Body lacks three members with `storage`.
 
 | Option | Why it lost |
 |---|---|

@@ -47,7 +47,7 @@ func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.Me
 	if err != nil {
 		return b, "", err
 	}
-	if _, err = heir.Join(ctx, protocol.Enrolment{Code: invite.Code, Name: name, Offers: offers}); err != nil || listed != nil {
+	if _, err = heir.Join(ctx, protocol.Enrolment{Code: invite.Code, Name: name, Offers: offers, Rank: rankOf(old)}); err != nil || listed != nil {
 		err = errors.Join(err, c.RevokeInvite(ctx, invite.ID)) // It was not used up.
 	}
 	if err == nil && listed != nil {
@@ -75,6 +75,14 @@ func inheritance(old protocol.MemberSummary) (offers, withheld []string) {
 		}
 	}
 	return offers, withheld
+}
+
+// rankOf is the Body's place on the old host. If that never said, no Body is first on a guess, and none loses a stand-in.
+func rankOf(old protocol.MemberSummary) *allow.Rank {
+	if old.Consent != nil && old.Consent.Rank != nil {
+		return old.Consent.Rank
+	}
+	return &allow.Rank{First: old.Consent != nil && old.Consent.Open, StandsIn: old.Holds}
 }
 
 // offer does for a host that is a member already what a join does for a new one.

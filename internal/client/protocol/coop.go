@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 // Census is what one host says of the Bodies that a key may see there.
@@ -37,6 +38,7 @@ type MemberSummary struct {
 	Contact
 	Offers []string `json:"offers,omitempty"`
 	Up     bool     `json:"up"`
+	Holds  bool     `json:"holds,omitempty"`
 	// Consent is given only by the member itself.
 	Consent *Consent `json:"consent,omitempty"`
 }
@@ -45,6 +47,8 @@ type MemberSummary struct {
 type Consent struct {
 	Open         bool     `json:"open,omitempty"`
 	Capabilities []string `json:"capabilities,omitempty"`
+	// Rank is left out by older versions.
+	Rank *allow.Rank `json:"rank,omitempty"`
 }
 
 // Admission lets whoever holds a key act in a role.

@@ -1,10 +1,12 @@
 package protocol
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
 // Role is what a token allows.
@@ -66,6 +68,8 @@ var ErrOtherVersion = Errorf(body.Rejected, "the joiner and the inviter run diff
 type Welcome struct {
 	ledger.View
 	Admission []byte `json:"admission"`
+	// From is where the joiner found the inviter.
+	From netip.Addr `json:"-"`
 }
 
 // Enrolment makes a host a member: of the Body that Code invites it to, or of a new one.
@@ -73,6 +77,8 @@ type Enrolment struct {
 	Code   string   `json:"code,omitempty"`
 	Name   string   `json:"name"`
 	Offers []string `json:"offers,omitempty"`
+	// Rank is for a join in another host's place, and is what the Body had there.
+	Rank *allow.Rank `json:"rank,omitempty"`
 }
 
 // Membership is a host's place in one Body.

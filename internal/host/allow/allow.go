@@ -22,24 +22,33 @@ type Allowance struct {
 	// Open is set for a host's first Body, until a second joins or the operator denies something.
 	// Meanwhile the Body may use anything but Exec, and what it uses is added to the lists.
 	Open bool `json:"open,omitempty"`
-	// First says whether the Body was the host's first, whose commands are the operator's own, unless the operator has said otherwise. Older versions left it out.
-	First *bool `json:"first,omitempty"`
+	// Unconfined says whether the Body's commands are the operator's own, as those of a host's first Body are. Older versions left it out.
+	Unconfined *bool `json:"first,omitempty"`
 	// Guest is set for a Body that the host joined when it had another. It keeps no data here without storage.
 	Guest bool `json:"guest,omitempty"`
-	// Kept is the replica that a Guest had here under an older version. It stays until the Body can do without it.
+	// Kept is the replica that a Guest had here under an older version. The host goes on standing in for a Body that needs that.
 	Kept         uint64   `json:"kept,omitempty"`
 	Capabilities []string `json:"capabilities"`
 	// Commands holds the words with which a command may start.
 	Commands [][]string `json:"commands"`
 	// Network holds rules as CheckRule takes them.
 	Network []string `json:"network"`
+	// Members is the nearest that one of the Body's members has been met. Older versions left it out.
+	Members Circle `json:"members,omitempty"`
 	// MemoryBytes and DiskBytes are the Body's shares of the host. Zero means no bound of its own.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	DiskBytes   int64 `json:"disk_bytes,omitempty"`
 }
 
-// IsFirst reports whether the Body is known to be the host's first.
-func (a *Allowance) IsFirst() bool { return a.First != nil && *a.First }
+// Rank is what a Body gets on a host for having come first.
+type Rank struct {
+	// First leaves its commands unconfined, and StandsIn lets the host hold it without offering storage.
+	First    bool `json:"first,omitempty"`
+	StandsIn bool `json:"stands_in,omitempty"`
+}
+
+// IsUnconfined reports whether the Body is known to be the operator's own.
+func (a *Allowance) IsUnconfined() bool { return a.Unconfined != nil && *a.Unconfined }
 
 // Offers reports whether the Body may count on a capability.
 func (a *Allowance) Offers(capability string) bool {

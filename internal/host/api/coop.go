@@ -110,9 +110,9 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		summary.Text = texts.of(r, view.Program)
 	}
 	for i, contact := range protocol.Contacts(view) {
-		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: report.Members[i].Up})
+		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: report.Members[i].Up, Holds: view.Members[i].ReplicaID != 0})
 		if allowed := r.Body.Allowance(); contact.Key == r.Grant.here && allowed != nil {
-			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities}
+			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}
 	}
 	return summary

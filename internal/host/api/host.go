@@ -95,13 +95,13 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	declines := h.Declines() || len(h.Bodies()) > 0 && !slices.Contains(enrolment.Offers, ledger.Storage)
+	declines := h.Declines() || h.Guest(enrolment.Rank) && !slices.Contains(enrolment.Offers, ledger.Storage)
 	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
 	welcome, err := client.Apply(ctx, h.Certificate(), invite, application)
 	if err != nil {
 		return nil, err
 	}
-	b, err := h.Add(&welcome.View, welcome.Admission, enrolment.Offers)
+	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank, Inviter: welcome.From})
 	if err == nil {
 		err = b.CatchUp(ctx, &welcome.View, invite.Inviter, welcome.Admission)
 	}
