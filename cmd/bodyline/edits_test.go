@@ -187,3 +187,31 @@ func TestADeployLeavesWhatKeepDroppedAsMissed(t *testing.T) {
 		t.Errorf("the first delivery is %+v", first)
 	}
 }
+
+func TestADeployLetsTheOldProgramFinishOrAsks(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	old := livedIn + backDoor + `variable "other" { start = true }`
+	rewired := write(t, "2.hcl", strings.Replace(old, "by    = armed", "by = other", 1))
+	succeed(t, "offer", "--add", "siren", "--dir", dir)
+	succeed(t, "deploy", write(t, "1.hcl", old), "--dir", dir, "--yes")
+	values(t, dir, "armings", "false")
+	succeed(t, "offer", "--remove", "siren", "--dir", dir)
+	await(t, dir, "no place for the gate", func(s bodyline.Status) bool { return len(s.Refused) > 0 })
+	expect(t, 0, "saved", `"early"`, "send", "door", "--dir", dir)
+	expect(t, 1, "the latest value that those which wait for it", "", "deploy", rewired, "--dir", dir)
+
+	// A client that skips the dry run is refused too.
+	client, err := bodyline.Connect(bodyline.Options{Dir: dir})
+	must(t, err)
+	defer client.Close()
+	if _, err := client.Deploy(t.Context(), bodyline.DeployRequest{Filename: "2.hcl", Source: read(t, rewired)}); err == nil || !strings.Contains(err.Error(), "breach") {
+		t.Fatalf("the deploy gave %v", err)
+	}
+
+	succeed(t, "offer", "--add", "siren", "--dir", dir)
+	await(t, dir, "a place for the gate", func(s bodyline.Status) bool { return len(s.Refused) == 0 })
+	expect(t, 0, "Deployed", "", "deploy", rewired, "--dir", dir)
+	expect(t, 0, "saved", `"late"`, "send", "door", "--dir", dir)
+	values(t, dir, "alarm", `"late"`)
+}

@@ -143,6 +143,9 @@ func TestAFreshHostFiresEveryTimerOfAKilledOne(t *testing.T) {
 var tally = component.Kind{Name: "tally", Build: func(b component.Builder) component.Processor {
 	b.From()
 	out, saved := component.Emits[int64](b), component.Keeps[int64](b)
+	b.Present(func(_ string, count component.Value) (component.Value, component.Presence) {
+		return count, component.Lasting
+	})
 	return component.ProcessFunc(func(ctx component.Context, _ int, _ component.Value) error {
 		count, _ := saved.Load(ctx, "")
 		if err := saved.Store(ctx, "", count+1); err != nil {
@@ -175,6 +178,20 @@ func TestACustomKindRunsOnlyOnHostsThatHaveIt(t *testing.T) {
 	if got := home.do("recv", "out", "--count", "1"); got != "3\n" {
 		t.Errorf("after the move it counted %q", got)
 	}
+}
+
+func TestANewReaderRunsWhereAGoKindCanTellItsPresentValue(t *testing.T) {
+	t.Parallel()
+	const source = "input \"in\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\n"
+	home := newDevice(t, "home").found("storage,screen")
+	custom := newDevice(t, "custom", "env", "BODYLINE_TEST_KINDS=1").join(home, "")
+	custom.deploy(source)
+	home.send("in", "7")
+	values(t, home.dir, "out", "1")
+	pinned := write(t, "pinned.hcl", source+"output \"later\" {\nfrom = count\nneeds = [\"screen\"]\n}\n")
+	expect(t, 1, "no member in reach offers kind:tally and screen", "", "deploy", pinned, "--dir", custom.dir)
+	custom.deploy(source + "combine \"both\" { from = { n = count, in = in } }\noutput \"later\" { from = both }\n")
+	values(t, home.dir, "later", `{"in":7,"n":1}`)
 }
 
 // 25 rooms of 8 components each, with named ports and feedback through a delay.

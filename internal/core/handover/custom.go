@@ -2,8 +2,10 @@ package handover
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -29,4 +31,32 @@ func (p *Primer) teller(c int) (*component.Type, component.PresentFunc, error) {
 		}
 		return v, is
 	}, nil
+}
+
+// Needs returns, for each component that has primes, the needs of the custom kinds that their values take the code of.
+// hasState tells of a kept component.
+func (p Plan) Needs(components []shape.Component, hasState func(c int) bool) map[int][]string {
+	needs, gives := map[int][]string{}, make([][]string, len(components))
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	for c := range components {
+		component, part := &components[c], p[c]
+		if part == nil {
+			continue
+		}
+		for _, prime := range part.Primes {
+			gives[c] = union(gives[c], gives[component.From[prime.Input].Component])
+		}
+		if len(gives[c]) > 0 {
+			needs[c] = gives[c]
+		}
+		switch {
+		case part.New || !component.Presents:
+			for _, link := range component.From {
+				gives[c] = union(gives[c], gives[link.Component])
+			}
+		case component.TellsByKind() && hasState(c):
+			gives[c] = union(gives[c], []string{component.KindNeed()})
+		}
+	}
+	return needs
 }

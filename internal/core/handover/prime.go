@@ -107,6 +107,8 @@ type unheard struct{ component.Context }
 
 func (unheard) Emit(int, component.Value) {}
 
+func (u unheard) Unwrap() component.Context { return u.Context }
+
 type delivery struct {
 	input         int
 	value         component.Value
@@ -310,7 +312,9 @@ func (p *Primer) recall(s *scratch, c int) error {
 		return nil // it has no slots
 	}
 	remembered, acts := p.sort(s.Context, c, part.Primes)
-	err = p.feed(unheard{s}, c, remembered)
+	if p.Components[c].KindNeed() == "" { // a custom kind stands at what it last emitted
+		err = p.feed(unheard{s}, c, remembered)
+	}
 	if state, found := s.Load(""); found {
 		v, is := tell("", state)
 		s.ports[0] = present{values: []component.Value{v}, is: is}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // makePlan places the speculative state's program on the members that have leader streams, for an epoch with these holders.
@@ -25,7 +26,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	})
 	plan.Closers = l.closers()
 	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
-	input := planner.Input{Components: graph.Components, Silent: l.silent(links), Previous: l.previous(links)}
+	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links)}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
 		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
@@ -48,6 +49,33 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 		refusal.Components = append(refusal.Components, c)
 	}
 	return plan, links
+}
+
+// toPlace returns the components. One that is due the present value of a custom kind needs that kind,
+// unless it is in reach only where the component cannot run. The deploy has then asked.
+func (l *Leader) toPlace() []shape.Component {
+	components, priming := l.speculative.Graph.Components, l.speculative.PrimingNeeds()
+	if len(priming) == 0 {
+		return components
+	}
+	components = slices.Clone(components)
+	offers := l.offers()
+	for c, kinds := range priming {
+		if all := slices.Concat(components[c].Needs, kinds); ledger.AnyOffers(offers, all) || !ledger.AnyOffers(offers, kinds) {
+			components[c].Needs = all
+		}
+	}
+	return components
+}
+
+// offers lists those of each member in reach.
+func (l *Leader) offers() (offers [][]string) {
+	for _, link := range l.servers {
+		if member := l.speculative.View.Member(link.host.Member); link.greeted && member != nil && !member.Retiring {
+			offers = append(offers, link.abilities(member).Offers)
+		}
+	}
+	return offers
 }
 
 // silent lists the members that a plan for these links leaves out, though they are not leaving the Body.

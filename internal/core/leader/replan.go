@@ -128,6 +128,9 @@ func (l *Leader) awaitsStreams() bool {
 
 // mayPlan reports whether the last plan is saved, and the members in touch have had time to open leader streams.
 func (l *Leader) mayPlan() bool {
+	if graph := l.speculative.Graph; graph.Hash != l.saved.Graph.Hash && graph.TellsByKind() {
+		return false // toPlace needs what the deploy hands over
+	}
 	return l.speculative.View.Plan.Epoch == l.saved.View.Plan.Epoch && l.streamServer(l.peers.Me) != nil && !l.awaitsStreams()
 }
 

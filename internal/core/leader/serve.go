@@ -36,7 +36,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		if l.denies(link.caller) {
 			link.turnDown(number, msg.Denial())
 		} else {
-			link.reply(number, l.member.Answer(question))
+			link.reply(number, l.answer(question))
 		}
 		return ok
 	case msg.UpSend, msg.UpResend:
@@ -74,6 +74,15 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}
 	return in.Err() == nil
+}
+
+// answer adds to a preview what only the leader checks.
+func (l *Leader) answer(question query.Question) msg.Reply {
+	reply := l.member.Answer(question)
+	if question.Preview != nil && reply.Answer != nil {
+		reply.Answer.Changes = l.speculative.CheckPreview(question.Preview, reply.Answer.Changes, l.offers())
+	}
+	return reply
 }
 
 func (link *streamServer) takeFromRunner(kind uint64, in *wire.Reader) bool {
@@ -145,6 +154,12 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		link.turnDown(operation, &msg.Error{Code: msg.Busy, Reason: l.paused[command.Claim.Component]})
 		return
 	}
+	if by != nil && command.Deploy != nil {
+		if result, rejection := l.speculative.CheckDeploy(command.Deploy, l.offers()); rejection != nil {
+			link.refuse(operation, result, rejection)
+			return
+		}
+	}
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
@@ -154,10 +169,15 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		link.reply(operation, msg.Reply{Result: result})
 	})
 	if rejection != nil {
-		l.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
+		link.refuse(operation, result, rejection)
 		return
 	}
 	l.noteChange(&command, 1)
+}
+
+// refuse is turnDown for a command that the ledger rejects.
+func (link *streamServer) refuse(operation uint64, result ledger.Result, rejection *ledger.Rejection) {
+	link.leader.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
 }
 
 // appendSend puts the record of a send in the log, to be answered once that is saved.

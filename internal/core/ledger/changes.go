@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -28,7 +27,7 @@ func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Chan
 		}
 		if states[old] == None {
 			// A standard source's bookmark goes with its state, or only serves to report gaps.
-			if b.Accounts[old].Bookmark != "" && slices.Contains(before.Needs, "kind:"+before.Kind) && b.View.Mended() {
+			if b.Accounts[old].Bookmark != "" && before.KindNeed() != "" && b.View.Mended() {
 				change.Discards = append(change.Discards, "its bookmark")
 			}
 			change.note(uint64(b.Accounts[old].Timers), "timers")
@@ -52,6 +51,28 @@ func (b *Metadata) changes(k *carry, state func(c int, of string) string) []Chan
 
 // Name is the component's name after the deploy.
 func (c *Change) Name() string { return cmp.Or(c.To, c.Component) }
+
+// changeList adds to the changes of components that the new program has.
+type changeList struct {
+	changes []Change
+	byName  map[string]int
+}
+
+// of returns a component's change, by its new name, until the next call. One that is not listed yet is kept.
+func (l *changeList) of(name string) *Change {
+	if l.byName == nil {
+		l.byName = map[string]int{}
+		for i, change := range l.changes {
+			if change.Action != "removed" {
+				l.byName[change.Name()] = i
+			}
+		}
+	}
+	if _, listed := l.byName[name]; !listed {
+		l.byName[name], l.changes = len(l.changes), append(l.changes, Change{Component: name, Action: "kept"})
+	}
+	return &l.changes[l.byName[name]]
+}
 
 func (c *Change) note(count uint64, what string) {
 	if count > 0 {

@@ -262,6 +262,8 @@ type Change struct {
 	Discards []string `json:"discards,omitempty"`
 	// Notes say why, or what becomes of what is kept.
 	Notes []string `json:"notes,omitempty"`
+	// Unfinished is set if some of Discards holds only until the old program has finished the values that wait.
+	Unfinished bool `json:"unfinished,omitempty"`
 }
 
 // Doubt is a value that an effect claimed and never confirmed.

@@ -115,14 +115,8 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 	}
 	k := b.carryTo(g, deploy.Edit)
 	changes := b.noteTooLarge(b.changes(k, someState), k, nil)
-	var unconfirmed []string
-	for _, change := range changes {
-		if len(change.Discards) > 0 && !slices.Contains(deploy.Discard, change.Component) {
-			unconfirmed = append(unconfirmed, change.Component)
-		}
-	}
-	if len(unconfirmed) > 0 {
-		return changes, reject(Invalid, "the deploy would discard saved data of %s", strings.Join(unconfirmed, ", "))
+	if rejection := unconfirmed(changes, deploy); rejection != nil {
+		return changes, rejection
 	}
 	next.Tenures = maps.Clone(next.Tenures)
 	for _, change := range changes {
@@ -137,6 +131,20 @@ func (b *Metadata) deploy(next *View, deploy *Deploy, program []byte) ([]Change,
 	next.Program, b.Void = g.Hash, true
 	next.Held = next.Held || next.Recovery != nil && g.touchesWorld()
 	return changes, nil
+}
+
+// unconfirmed rejects a deploy whose Discard lacks a component that would lose something.
+func unconfirmed(changes []Change, deploy *Deploy) *Rejection {
+	var names []string
+	for _, change := range changes {
+		if len(change.Discards) > 0 && !slices.Contains(deploy.Discard, change.Component) {
+			names = append(names, change.Component)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return reject(Invalid, "the deploy would discard saved data of %s", strings.Join(names, ", "))
 }
 
 // reshape moves the Metadata onto the new Graph.

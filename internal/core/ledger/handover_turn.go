@@ -4,24 +4,33 @@ import "github.com/hearthnet/bodyline/internal/core/handover"
 
 // noteTurns adds what tells the values that are older than the present ones from those that follow from them.
 func (l *Ledger) noteTurns(k *carry, plan, unprimed handover.Plan) {
-	stirred, now := make([]bool, len(k.graph.Nodes)), l.noteTime()
-	for c, old := range k.components {
-		for edge := range k.graph.Nodes[c].edges {
-			stirred[c] = stirred[c] || k.edges[edge] != None && l.hasWaiting(k.edges[edge])
-		}
-		if old != None {
-			account := &l.Accounts[old]
-			due, known := l.FirstDue(old)
-			stirred[c] = stirred[c] || unprimed[old] != nil || account.Version == 0 && k.graph.Components[c].Presents ||
-				account.Timers > 0 && (!known || due <= l.corrected(now))
-		}
-	}
-	k.graph.spread(stirred)
+	stirred, now := l.stirred(k, unprimed), l.noteTime()
 	for c, part := range plan {
 		if part.Stirred = stirred[c] && k.graph.Components[c].Presents; len(part.Primes) > 0 {
 			part.At, part.Epoch = now.At, now.Epoch
 		}
 	}
+}
+
+// stirred marks, by new position, the components that something from before a deploy may yet reach.
+func (b *Metadata) stirred(k *carry, unprimed handover.Plan) []bool {
+	stirred := make([]bool, len(k.graph.Nodes))
+	for c, old := range k.components {
+		for edge := range k.graph.Nodes[c].edges {
+			stirred[c] = stirred[c] || b.waitsOn(k, edge)
+		}
+		if old != None {
+			stirred[c] = stirred[c] || unprimed[old] != nil || b.Accounts[old].Version == 0 && k.graph.Components[c].Presents || b.isOverdue(old)
+		}
+	}
+	k.graph.spread(stirred)
+	return stirred
+}
+
+// isOverdue reports whether a component may have a timer that is due.
+func (b *Metadata) isOverdue(c int) bool {
+	due, known := b.FirstDue(c)
+	return b.Accounts[c].Timers > 0 && (!known || due <= b.corrected(b.noteTime()))
 }
 
 // Behind marks the components that values wait for, or further up.

@@ -28,24 +28,15 @@ func (l *Ledger) Preview(program *shape.Program) ([]Change, error) {
 		return l.describeState(c, of)
 	})
 	unprimed := l.unprimed()
-	changes = l.noteTooLarge(changes, k, unprimed)
-	plan := l.planFor(k, unprimed)
-	listed := map[string]int{}
-	for i, change := range changes {
-		if change.Action != "removed" {
-			listed[change.Name()] = i
-		}
-	}
-	actions, silences := l.describeActions(k, plan), l.describeSilences(k)
+	listed := changeList{changes: l.noteTooLarge(changes, k, unprimed)}
+	actions, silences := l.describeActions(k, l.planFor(k, unprimed)), l.describeSilences(k)
 	for c := range g.Components {
-		name, notes := g.Components[c].Name, slices.Concat(actions[c], silences[c])
-		if i, found := listed[name]; found {
-			changes[i].Notes = append(changes[i].Notes, notes...)
-		} else if len(notes) > 0 {
-			changes = append(changes, Change{Component: name, Action: "kept", Notes: notes})
+		if notes := slices.Concat(actions[c], silences[c]); len(notes) > 0 {
+			change := listed.of(g.Components[c].Name)
+			change.Notes = append(change.Notes, notes...)
 		}
 	}
-	return changes, nil
+	return listed.changes, nil
 }
 
 // previewBytes bounds the state that one preview reads.

@@ -35,14 +35,12 @@ func (t *Speculative) noteBulk(stream int, chunk *Chunk) {
 
 // CheckWidening says why a deploy might lose a value that waits, whether it is saved, unsaved or in doubt.
 func (t *Speculative) CheckWidening(deploy *Deploy) error {
-	if deploy.Program == nil || t.editOf(deploy.Program).From != t.View.Program {
+	k := t.carryFor(deploy)
+	if k == nil {
 		return nil
 	}
-	g, err := DecodeGraph(deploy.storedProgram())
-	if err != nil {
-		return nil //nolint:nilerr // its verdict says that
-	}
-	for stream, old := range t.carryTo(g, t.editOf(deploy.Program)).streams {
+	g := k.graph
+	for stream, old := range k.streams {
 		if old == None || t.Graph.Streams[old].Type == g.Streams[stream].Type {
 			continue
 		}

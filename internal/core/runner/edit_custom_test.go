@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func tallyOf[S any](count func(*S) *int64) component.Kind {
@@ -55,29 +54,40 @@ func TestTheNextVersionOfAGoKindTakesOverItsState(t *testing.T) {
 	}
 }
 
+type slots struct{ A, B []int64 }
+
+var pair = component.Kind{Name: "pair", Build: func(b component.Builder) component.Processor {
+	b.Latest(b.Link("a"), "a")
+	b.Latest(b.Link("b"), "b")
+	out, saved := component.Emits[slots](b), component.Keeps[slots](b)
+	b.Present(component.StateIsPresent)
+	return component.ProcessFunc(func(ctx component.Context, input int, v component.Value) error {
+		state, _ := saved.Load(ctx, "")
+		*[]*[]int64{&state.A, &state.B}[input] = []int64{v.Int()}
+		if err := saved.Store(ctx, "", state); err != nil {
+			return err
+		}
+		return out.Emit(ctx, state)
+	})
+}}
+
+func paired(b string) string {
+	return `input "x" { type = int }; input "y" { type = int }; input "z" { type = int }; pair "p" {; a = x; b = ` + b + `;}; output "out" { from = p };`
+}
+
 func TestAGoKindsSlotFollowsItsSource(t *testing.T) {
-	type slots struct{ A, B []int64 }
-	pair := component.Kind{Name: "pair", Build: func(b component.Builder) component.Processor {
-		b.Latest(b.Link("a"), "a")
-		b.Latest(b.Link("b"), "b")
-		out, saved := component.Emits[slots](b), component.Keeps[slots](b)
-		return component.ProcessFunc(func(ctx component.Context, input int, v component.Value) error {
-			state, _ := saved.Load(ctx, "")
-			*[]*[]int64{&state.A, &state.B}[input] = []int64{v.Int()}
-			if err := saved.Store(ctx, "", state); err != nil {
-				return err
-			}
-			return out.Emit(ctx, state)
-		})
-	}}
-	reading := func(b string) string {
-		return `input "x" { type = int }; input "y" { type = int }; input "z" { type = int }; pair "p" {; a = x; b = ` + b + `;}; output "out" { from = p }`
-	}
-	o := newOwner(t, reading("y"), pair)
+	o := newOwner(t, paired("y"), pair)
 	o.tell("y", "99")
-	o.put(reading("z"))
+	o.put(paired("z"))
 	o.tell("x", "1")
 	o.shows("out", `{"a":[],"b":[99]} {"a":[1],"b":[]}`)
+}
+
+func TestAGoKindWithSlotsGivesItsPresentValue(t *testing.T) {
+	o := newOwner(t, paired("y"), pair)
+	o.tell("y", "99")
+	o.put(paired("y") + `output "later" { from = p }`)
+	o.shows("later", `{"a":[],"b":[99]}`)
 }
 
 func TestANewReaderGetsAGoKindsPresentValue(t *testing.T) {
@@ -121,12 +131,11 @@ func TestAReaderSaysSoIfItsHostCannotWorkOutAPresentValue(t *testing.T) {
 	}
 }
 
-func TestAGoKindsPresentValueReachesAHostThatLacksItsFunction(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "later has , not 1") {
-		return
-	}
+func TestADeployAsksIfNoHostOfAReaderHasTheKindOfItsPresentValue(t *testing.T) {
+	reader := tallied("") + `map "m" {; from = t; to = value;}; output "later" {; from = m; needs = ["screen"];}`
 	o := newOwner(t, tallied(""), firstTally)
+	o.asks(reader, "", []string{"kind:tally"}, []string{"screen"}) // it has no value yet
 	o.tell("in", "0")
-	o.addReaderWithoutTheKind()
-	o.shows("later", "1")
+	o.asks(reader, "later", []string{"kind:tally"}, []string{"screen"})
+	o.asks(reader, "", []string{"kind:tally", "screen"})
 }

@@ -72,3 +72,16 @@ func TestALoopIsLateForOneLapOnly(t *testing.T) {
 		t.Errorf("they age from %v, not %v", got, want)
 	}
 }
+
+func TestAnActionAgesBehindAWaitWhoseSourcesHaveDifferentTypes(t *testing.T) {
+	w := startWorld(t, `input "in" { type = int }; input "spare" { type = float }; delay "first" {; from = in; for = "3s";};
+		delay "second" {; from = [first, spare]; spacing = "10s";}; exec "act" {; command = ["true"]; from = second;}`)
+	w.sendAt(0, 1, 2)
+	w.rest()
+	w.now += int64(time.Hour)
+	w.replan(1)
+	w.live(w.now + int64(time.Minute))
+	if got := w.births(); !slices.Equal(got, []int{3, 13}) {
+		t.Errorf("they age from %v", got)
+	}
+}

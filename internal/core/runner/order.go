@@ -63,52 +63,16 @@ type ordering struct {
 
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
-	g := r.graph
-	// sources has a bit for each component that reads no other.
-	sources, count, fine := make([][]uint64, len(g.Nodes)), 0, make([]bool, len(g.Nodes))
-	for c := range g.Nodes {
-		meets := false
-		for from := range r.before(c) {
-			if sources[c] == nil {
-				sources[c] = sources[from]
-				continue
-			}
-			sources[c] = append(slices.Clone(sources[c]), make([]uint64, max(0, len(sources[from])-len(sources[c])))...)
-			for i, word := range sources[from] {
-				meets, sources[c][i] = meets || sources[c][i]&word != 0, sources[c][i]|word
-			}
-		}
-		if sources[c] == nil {
-			sources[c] = append(make([]uint64, count/64), 1<<(count%64))
-			count++
-		}
-		for from := range r.before(c) {
-			fine[from] = fine[from] || meets
+	meets, fine := r.graph.Meetings(), make([]bool, len(r.graph.Nodes))
+	for c := len(fine) - 1; c >= 0; c-- {
+		for from := range r.graph.Before(c) {
+			fine[from] = fine[from] || fine[c] || meets[c]
 		}
 		if u := r.units[c]; u != nil {
-			u.meets = meets
-		}
-	}
-	for c := len(g.Nodes) - 1; c >= 0; c-- {
-		for from := range r.before(c) {
-			fine[from] = fine[from] || fine[c]
-		}
-		if u := r.units[c]; u != nil {
-			u.fine = fine[c]
+			u.meets, u.fine = meets[c], fine[c]
 		}
 	}
 	r.fine = fine
-}
-
-// before gives the components that one reads, except round a loop.
-func (r *Runner) before(c int) func(yield func(int) bool) {
-	return func(yield func(int) bool) {
-		for _, link := range r.graph.Components[c].From {
-			if link.Component < c && !yield(link.Component) {
-				return
-			}
-		}
-	}
 }
 
 // timeAt returns the time that a call sees, given the Now of its origin. That is the same on any host.

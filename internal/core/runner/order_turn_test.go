@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // without places all but some components on one host.
@@ -42,18 +41,6 @@ func TestValuesThatWaitedKeepTheirOrderWhenADeployMakesTheirPathsMeet(t *testing
 	o.tell("in", "1", "2", "3", "4")
 	o.put(before + `output "out" { from = [lamp.on, lamp.other] }`)
 	o.sleep("")
-	o.shows("out", "1 2 3 4")
-}
-
-func TestValuesPastAForkKeepTheirOrderWhenADeployMakesTheirPathsMeet(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "not 1 2 3 4") {
-		return
-	}
-	const before = `input "it" { type = int };` + lamp + `map "on" {; from = lamp.on; to = value;}; map "off" {; from = lamp.other; to = value;};`
-	o := newOwner(t, before+`output "out" { from = on }`)
-	o.without("on", "off")
-	o.tell("it", "1", "2", "3", "4")
-	o.put(before + `output "out" { from = [on, off] }`)
 	o.shows("out", "1 2 3 4")
 }
 

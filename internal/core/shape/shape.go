@@ -5,7 +5,10 @@
 // when they were built with different component kinds.
 package shape
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Limits of one Body.
 const (
@@ -101,6 +104,22 @@ type Link struct {
 type Port struct {
 	Name string `json:"name,omitempty"`
 	Type string `json:"type"`
+}
+
+// KindNeed returns the need that stands for the component's kind, or "" if that is a standard one.
+func (c *Component) KindNeed() string {
+	if need := "kind:" + c.Kind; slices.Contains(c.Needs, need) {
+		return need
+	}
+	return ""
+}
+
+// TellsByKind reports whether it takes the code of a custom kind to tell the component's present value.
+func (c *Component) TellsByKind() bool { return c.Presents && !c.StateIsPresent && c.KindNeed() != "" }
+
+// TellsByKind reports whether any component does.
+func (p *Program) TellsByKind() bool {
+	return slices.ContainsFunc(p.Components, func(c Component) bool { return c.TellsByKind() })
 }
 
 // HasNotices reports whether the component's inbox also takes its own notices, which are no device's last value.

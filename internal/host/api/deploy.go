@@ -6,6 +6,8 @@ import (
 	"context"
 	"io"
 	"maps"
+	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -133,13 +135,40 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	return &next, nil
 }
 
+// finishing is how long a deploy waits for the old program to finish the values that it would upset.
+const finishing = 3 * time.Second
+
+// whenFinished repeats an attempt while it lists such values that are not confirmed, and returns the last.
+func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]ledger.Change, error)) ([]ledger.Change, error) {
+	for end := time.Now().Add(finishing); ; {
+		began := time.Now()
+		changes, err := attempt()
+		// The pause leaves the leader most of its time, however large the program is.
+		next := time.Now().Add(max(4*time.Since(began), finishing/100))
+		if next.After(end) || !slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.Unfinished && !slices.Contains(confirmed, c.Component) }) {
+			return changes, err
+		}
+		select {
+		case <-time.After(time.Until(next)):
+		case <-ctx.Done():
+			return changes, err
+		}
+	}
+}
+
 func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	if request.DryRun {
-		answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
-		return deployment(checked, answer.Changes), err
+		changes, err := whenFinished(r.Context(), nil, func() ([]ledger.Change, error) {
+			answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
+			return answer.Changes, err
+		})
+		return deployment(checked, changes), err
 	}
-	result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})
-	report := deployment(checked, result.Changes)
+	changes, err := whenFinished(r.Context(), request.Discard, func() ([]ledger.Change, error) {
+		result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})
+		return result.Changes, err
+	})
+	report := deployment(checked, changes)
 	if err != nil {
 		if failure := asFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
 			return nil, protocol.Errorf(protocol.Unconfirmed, "%s", failure.Reason)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // ages is a Context whose values have ages, by which their actions expire.
@@ -20,7 +21,7 @@ func (ageless) Backdate(time.Duration)              {}
 func (ageless) BackdateTimer(string, time.Duration) {}
 
 func agesOf(ctx component.Context) ages {
-	if a, ok := ctx.(ages); ok {
+	if a, ok := wrapped.As[ages](ctx); ok {
 		return a
 	}
 	return ageless{}

@@ -52,14 +52,14 @@ func (b *builder) Latest(links component.Links, slot string) {
 }
 
 // describePresence says how the component can be run apart from the Body. Every host must
-// reach the same answer, so only standard kinds are. A custom one gives its present value, unless that would take calls to fill its slots.
+// reach the same answer, so only standard kinds are. A custom one gives its present value from its state alone.
 func (b *builder) describePresence(processor component.Processor) {
 	_, timed := processor.(component.Waker)
 	main := len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
 	standard := b.kind.Standard && main
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
 	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
-	b.d.Presents = main && b.instance.Present != nil && b.instance.State != nil && (standard || len(b.d.Slots) == 0)
+	b.d.Presents = main && b.instance.Present != nil && b.instance.State != nil
 	b.d.StateIsPresent = b.d.Presents && !standard && b.stated.emitted == nil && b.instance.State.Equal(b.instance.Ports[0]) &&
 		reflect.ValueOf(b.instance.Present).Pointer() == reflect.ValueOf(component.StateIsPresent).Pointer()
 	_, begins := processor.(component.Beginner)

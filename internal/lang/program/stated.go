@@ -35,13 +35,20 @@ func (s stated) around(processor component.Processor) component.Processor {
 		return processor
 	}
 	s.inner = processor
-	if _, dated := processor.(component.Dated); dated {
-		return statedDates{&s}
+	_, begins := processor.(component.Beginner)
+	switch _, dated := processor.(component.Dated); {
+	case dated:
+		return statedDates{statedBeginner{&s}}
+	case begins:
+		return statedBeginner{&s}
 	}
 	return &s
 }
 
-type statedDates struct{ *stated }
+// A component that begins takes no backlog first, so only those that do may seem to.
+type statedBeginner struct{ *stated }
+
+type statedDates struct{ statedBeginner }
 
 func (statedDates) KeepsDates() {}
 
@@ -49,9 +56,9 @@ func (s *stated) Process(ctx component.Context, input int, v component.Value) er
 	return s.inner.Process(statedContext{ctx, s}, input, s.taken[input].Apply(v))
 }
 
-func (s *stated) Begin(ctx component.Context) error {
+func (s statedBeginner) Begin(ctx component.Context) error {
 	if beginner, ok := s.inner.(component.Beginner); ok {
-		return beginner.Begin(statedContext{ctx, s})
+		return beginner.Begin(statedContext{ctx, s.stated})
 	}
 	return nil
 }
@@ -88,3 +95,5 @@ func (c statedContext) Emit(port int, v component.Value) {
 }
 
 func (c statedContext) Hand(v component.Value) { c.Context.Hand(c.handed.Apply(v)) }
+
+func (c statedContext) Unwrap() component.Context { return c.Context }

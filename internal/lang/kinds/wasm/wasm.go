@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // A call holds up the values behind it, and takes a core, so its time is kept short.
@@ -87,7 +88,7 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 			}
 		}
 	}
-	if apart, ok := ctx.(interface{ Missed() bool }); ok && apart.Missed() {
+	if apart, ok := wrapped.As[interface{ Missed() bool }](ctx); ok && apart.Missed() {
 		return nil // the call will be made again, with its state
 	}
 	return p.run(c)

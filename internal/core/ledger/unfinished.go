@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/handover"
+)
+
+// Some values that wait can be judged rightly only by the program that they began under. A deploy lets that
+// finish them, or asks. See journal/bugs/deploy-joins-backlog.md.
+
+// unfinished says, by new position, what a deploy would upset if it came now.
+func (t *Speculative) unfinished(k *carry, plan, unprimed handover.Plan) map[int][]string {
+	upset := map[int][]string{}
+	note := func(components []int, what string) {
+		for _, c := range components {
+			upset[c] = append(upset[c], what)
+		}
+	}
+	behind := t.behindAfter(k)
+	note(t.unordered(k), "the order of values that wait on paths which meet there")
+	note(t.rewired(k, behind), "the latest value that those which wait for it should be judged by")
+	note(t.overwritten(k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
+	for c, old := range k.states {
+		if behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
+			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")
+		}
+	}
+	return upset
+}
+
+// waitsOn reports whether values are queued on an edge of the new Graph.
+func (b *Metadata) waitsOn(k *carry, edge int) bool {
+	return k.edges[edge] != None && b.hasWaiting(k.edges[edge])
+}
+
+// behindAfter marks the components that values are on their way to, on connections that stay.
+func (b *Metadata) behindAfter(k *carry) []bool {
+	behind := make([]bool, len(k.graph.Nodes))
+	for e, edge := range k.graph.Edges {
+		behind[edge.Reader] = behind[edge.Reader] || b.waitsOn(k, e) || k.edges[e] != None && behind[k.graph.Streams[edge.Stream].Owner]
+	}
+	return behind
+}
+
+// stretch is the values of one stream that come after a number.
+type stretch struct {
+	stream int
+	after  uint64
+}
+
+// underway describes what is yet to pass some point of the new Graph.
+type underway struct {
+	// stretches has at most two of those that it stems from. The values of one have a common numbering.
+	stretches []stretch
+	// joins is set if some of that comes by a new connection, and shifts if an overdue timer's component changes its position.
+	joins, shifts bool
+}
+
+func (u *underway) add(other underway) {
+	for _, s := range other.stretches {
+		if len(u.stretches) < 2 && !slices.Contains(u.stretches, s) {
+			u.stretches = append(u.stretches, s)
+		}
+	}
+	u.joins, u.shifts = u.joins || other.joins, u.shifts || other.shifts
+}
+
+// unordered lists the meetings that could not tell the order of what is under way. Values that have parted
+// are numbered only if they were to meet, and timers of one instant go by their components' positions.
+func (b *Metadata) unordered(k *carry) (meetings []int) {
+	g := k.graph
+	passing, meets := make([]underway, len(g.Nodes)), g.Meetings()
+	for c, node := range g.Nodes {
+		// idle is set by a kept connection that nothing is on its way to, and so may have brought later values.
+		all, idle := &passing[c], false
+		var queued, shifted []int
+		for input, link := range g.Components[c].From {
+			if link.Component >= c {
+				continue
+			}
+			var in underway
+			in.add(passing[link.Component])
+			old := k.edges[node.In+input]
+			if b.waitsOn(k, node.In+input) {
+				in.add(underway{stretches: []stretch{{b.Graph.Edges[old].Stream, b.Cursors[old]}}})
+			}
+			if len(in.stretches) > 0 {
+				in.joins, queued = in.joins || old == None, append(queued, input)
+			} else if old != None {
+				idle = true
+			}
+			if in.shifts {
+				shifted = append(shifted, input)
+			}
+			all.add(in)
+		}
+		mixes := all.joins && (idle || len(queued) > 1 && len(all.stretches) > 1)
+		swaps := len(queued) > 0 && slices.ContainsFunc(shifted, func(input int) bool { return len(queued) > 1 || queued[0] != input })
+		if meets[c] && (mixes || swaps) {
+			meetings, all.joins, all.shifts = append(meetings, c), false, false
+		}
+		if old := k.states[c]; old != None && old != c && b.isOverdue(old) {
+			all.shifts = true
+		}
+	}
+	return meetings
+}
+
+// rewired lists the components with a slot that gets another source, while values are on their way that need the old one.
+func (b *Metadata) rewired(k *carry, behind []bool) (components []int) {
+	for c, old := range k.components {
+		if old == None || !behind[c] {
+			continue
+		}
+		for input, slot := range k.graph.Components[c].Slots {
+			if slot != "" && k.edges[k.graph.Nodes[c].In+input] == None && slices.Contains(b.Graph.Components[old].Slots, slot) {
+				components = append(components, c)
+				break
+			}
+		}
+	}
+	return components
+}
+
+// overwritten lists the components with a slot whose present value would be followed by results of an earlier program.
+// A kept slot waits for those, unless the component needs a new one or must begin first, or its source may yet change.
+func (t *Speculative) overwritten(k *carry, plan, unprimed handover.Plan) (components []int) {
+	g, stirred := k.graph, t.stirred(k, unprimed)
+	// By component, since the last that has a present value of its own: whether the deploy changes what it gives,
+	// whether earlier results have yet to pass it, and whether that present value may yet change.
+	changed, stale, unsettled := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
+	for c, old := range k.states {
+		component, part := &g.Components[c], plan[c]
+		if part == nil {
+			continue
+		}
+		isStale := func(input int) bool {
+			from, edge := component.From[input].Component, g.Nodes[c].In+input
+			return stale[from] || t.waitsOn(k, edge) && (changed[from] || t.predatesProgram(k.edges[edge]))
+		}
+		slots := slices.DeleteFunc(slices.Clone(part.Primes), func(p handover.Prime) bool { return component.Slot(p.Input) == "" })
+		edited := old == None || handover.Edited(&t.Graph.Components[old], component, k.edit)
+		hurries := edited && component.Begins || slices.ContainsFunc(slots, func(p handover.Prime) bool { return !p.Kept })
+		if slices.ContainsFunc(slots, func(p handover.Prime) bool {
+			return (hurries || unsettled[component.From[p.Input].Component]) && isStale(p.Input)
+		}) {
+			components = append(components, c)
+		}
+		changed[c] = edited || len(part.Primes) > 0
+		if old != None && component.Presents {
+			unsettled[c] = stirred[c]
+			continue
+		}
+		for input, link := range component.From {
+			changed[c], unsettled[c] = changed[c] || changed[link.Component], unsettled[c] || unsettled[link.Component]
+			stale[c] = stale[c] || isStale(input)
+		}
+	}
+	return components
+}
+
+// predatesProgram reports whether the first value on an edge entered the Body before the last deploy, which may have been an edit of its way.
+func (t *Speculative) predatesProgram(edge int) bool {
+	origin, waits := t.Waiting(edge)
+	return waits && origin.Time+1 < t.corrected(t.Deployed) // Refined has taken one off
+}

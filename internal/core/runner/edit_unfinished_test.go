@@ -1,0 +1,153 @@
+package runner
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// asks checks which components the leader would have the owner confirm, among members with these offers.
+func (o *owner) asks(source, want string, offers ...[]string) {
+	o.Helper()
+	deploy := &ledger.Deploy{Program: o.checked(source, false)}
+	result, rejection := o.speculative.CheckDeploy(deploy, offers)
+	for _, change := range result.Changes {
+		if len(change.Discards) > 0 {
+			deploy.Discard = append(deploy.Discard, change.Component)
+		}
+	}
+	if got := strings.Join(deploy.Discard, " "); got != want || (rejection == nil) != (want == "") {
+		o.Fatalf("it asks about %q, not %q: %v", got, want, result.Changes)
+	}
+	if _, rejection := o.speculative.CheckDeploy(deploy, offers); rejection != nil {
+		o.Fatalf("once it is confirmed: %v", rejection)
+	}
+}
+
+// waitsFor checks that a deploy asks about a component until all have run, and then makes it.
+func (o *owner) waitsFor(source, component string) {
+	o.Helper()
+	o.asks(source, component)
+	o.asleep = ""
+	o.without()
+	o.asks(source, "")
+	o.put(source)
+}
+
+const forked = `input "in" { type = int }; map "it" {; from = in; to = value;};` + lamp +
+	`map "on" {; from = lamp.on; to = value;}; map "off" {; from = lamp.other; to = value;};`
+
+func TestADeployThatJoinsPathsWaitsForTheValuesPastTheirFork(t *testing.T) {
+	for _, away := range [][]string{{"on", "off"}, {"off"}} {
+		o := newOwner(t, forked+`output "out" { from = on }`)
+		o.without(away...)
+		o.tell("in", "1", "2", "3", "4")
+		o.waitsFor(forked+`output "out" { from = [on, off] }`, "out")
+		o.tell("in", "5", "6")
+		o.shows("out", "1 3 5 6")
+	}
+}
+
+func TestADeployDoesNotAskAboutValuesWhoseOrderItKeeps(t *testing.T) {
+	const other = `input "x" { type = int }; map "far" {; from = x; to = value;};`
+	for from, away := range map[string][]string{"[on, off]": {"lamp"}, "[on, far]": {"on", "far"}, "on": {"on", "off"}} {
+		o := newOwner(t, forked+other+`output "out" { from = on }`)
+		o.without(away...)
+		o.tell("in", "1", "2", "3", "4")
+		o.tell("x", "9")
+		o.asks(forked+other+`output "out" { from = `+from+` }; output "more" { from = off }`, "")
+	}
+}
+
+func TestADeployThatShiftsAnOverdueTimerWaitsForIt(t *testing.T) {
+	const spare = `input "x" { type = int }; input "y" { type = int };`
+	const waits = `input "in" { type = int }; map "one" {; from = in; to = 1;}; map "two" {; from = in; to = 2;};
+		delay "a" {; from = one; for = "10s";}; delay "b" {; from = two; for = "10s";}; output "out" { from = [a, b] };`
+	o := newOwner(t, spare+waits)
+	o.tell("in", "0")
+	o.without("b", "out")
+	o.asks(waits, "")
+	o.live(o.now + int64(time.Minute))
+	o.waitsFor(waits, "out")
+	o.shows("out", "1 2")
+}
+
+func TestValuesThatWaitedAreJudgedByWhatAGateReadBeforeItWasRewired(t *testing.T) {
+	alarm := func(by string) string {
+		return `input "door" { type = int }; variable "old" { start = false }; variable "new" { start = true };
+			map "far" {; from = door; to = value;}; gate "g" {; from = far; by = ` + by + `;}; output "alarm" { from = g }`
+	}
+	for _, asleep := range []string{"g", "far"} {
+		o := newOwner(t, alarm("old"))
+		o.sleep(asleep)
+		o.tell("door", "1")
+		o.waitsFor(alarm("new"), "g")
+		o.tell("door", "2")
+		o.shows("alarm", "2")
+	}
+}
+
+func relayed(to string) string {
+	return `input "door" { type = int }; input "set" { type = int }; filter "some" {; from = set; when = value > 0;};
+		variable "mode" {; from = some; start = 0;}; map "armed" {; from = mode; to = ` + to + `;}; map "relay" {; from = armed; to = value;};`
+}
+
+const guarded = `gate "g" {; from = door; by = relay;}; output "alarm" { from = g };`
+
+func TestANewSlotDoesNotEndOnAValueOfTheOldProgram(t *testing.T) {
+	for _, inTwoSteps := range []bool{false, true} {
+		o := newOwner(t, relayed("value > 1"))
+		o.sleep("relay")
+		o.tell("set", "1")
+		o.asks(relayed("value > 1")+guarded, "")
+		if inTwoSteps {
+			o.asks(relayed("value > 0"), "")
+			o.later(relayed("value > 0"))
+		}
+		o.waitsFor(relayed("value > 0")+guarded, "g")
+		o.tell("door", "2")
+		o.shows("alarm", "2")
+	}
+}
+
+func TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram(t *testing.T) {
+	o := newOwner(t, relayed("value > 1")+guarded)
+	o.without("relay")
+	o.tell("set", "1")
+	o.asks(relayed("value > 0")+guarded, "")
+	o.without("relay", "some")
+	o.tell("set", "0")
+	o.waitsFor(relayed("value > 0")+guarded, "g")
+	o.tell("door", "2")
+	o.shows("alarm", "2")
+}
+
+func TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues(t *testing.T) {
+	gate := func(plus string) string {
+		return `input "ask" { type = int }; variable "temp" { start = 0 }; map "level" {; from = temp; to = value + ` + plus + `;};
+			gate "g" {; from = ask; by = level; when = true; emit = latest;}; output "out" { from = g };`
+	}
+	o := newOwner(t, gate("10"))
+	o.sleep("g")
+	o.later(gate("20"))
+	o.asks(gate("30"), "")
+	o.tell("ask", "0")
+	o.asks(gate("20")+unrelated, "")
+	o.waitsFor(gate("30"), "g")
+	o.tell("ask", "0")
+	o.shows("out", "20 30")
+}
+
+func TestAnEditedComponentOfMixedTypesTakesItsBacklogBeforeAPresentValue(t *testing.T) {
+	lamp := func(from string) string {
+		return `input "wall" { type = int }; variable "master" { start = 0.5 }; output "lamp" { from = ` + from + ` }`
+	}
+	o := newOwner(t, lamp("wall"))
+	o.sleep("lamp")
+	o.tell("wall", "1", "2")
+	o.later(lamp("[wall, master]"))
+	o.sleep("")
+	o.shows("lamp", "1 2 0.5")
+}
