@@ -196,7 +196,7 @@ func TestADeployLetsTheOldProgramFinishOrAsks(t *testing.T) {
 	succeed(t, "offer", "--add", "siren", "--dir", dir)
 	succeed(t, "deploy", write(t, "1.hcl", old), "--dir", dir, "--yes")
 	values(t, dir, "armings", "false")
-	succeed(t, "offer", "--remove", "siren", "--dir", dir)
+	succeed(t, "offer", "--drop", "siren", "--dir", dir)
 	await(t, dir, "no place for the gate", func(s bodyline.Status) bool { return len(s.Refused) > 0 })
 	expect(t, 0, "saved", `"early"`, "send", "door", "--dir", dir)
 	expect(t, 1, "the latest value that those which wait for it", "", "deploy", rewired, "--dir", dir)
