@@ -66,4 +66,4 @@ Whole hosts were not measured again.
 
 A script that ticks is replayed tick by tick through the time that its host slept, if a value waits behind. Only the last term's gap is known to have been an outage.
 A timer with no later value sees the present, so timers that it leads to can change places with others that are due within its lateness.
-Timers of one instant go by their components' positions, which a deploy can shift between the first and the second. [Why both stay](bugs/timers-swap-when-due-together.md).
+[That stays](bugs/timers-swap-when-due-together.md). Timers of one instant go by their components' positions, so a deploy that would shift those between two of them waits.

@@ -8,8 +8,14 @@
 
 **Fix.** The reader's host calls the kind's `Present`, and nothing else of it. For `StateIsPresent` the program says so, and the host needs no code.
 
-**What is left.** With a function of the kind's own, a reader on a host that lacks the kind starts without the value, and says so in `errors`. No host then has both the code and the reader:
-placing the reader by the kind could leave it no host at all, and the deploying host would race the values that are saved meanwhile. A kind that uses `Latest` gives none either, as the deploy says, since
-its value would take calls that only its own host may make. Neither was built.
+A kind that uses `Latest` is asked too. Its slots are not filled first, since only its own host may make its calls, so it stands at what it last emitted.
 
-**Tests.** `TestANewReaderGetsAGoKindsPresentValue`, which failed before, and `TestAStateThatIsThePresentValueNeedsNoKindOnTheReadersHost`. `TestAGoKindsPresentValueReachesAHostThatLacksItsFunction` is marked as expected to fail.
+With a function of the kind's own, a reader needs the kind until it has had its present values, and the planner places it so. If no member in reach could run both, the deploy asks.
+Once that is confirmed, the reader starts without the value, and says so in `errors`.
+
+**What lost.** The deploying host could work the value out, but would race those that are saved meanwhile. To save it with each state would double the writes, and do nothing for state that is already saved.
+
+**Cost.** Such a reader waits if every host with the kind is lost before its first step. The first plan for a program with such a kind waits until the deploy is saved.
+
+**Tests.** `TestANewReaderGetsAGoKindsPresentValue`, `TestAGoKindWithSlotsGivesItsPresentValue`, `TestANewReaderRunsWhereAGoKindCanTellItsPresentValue` and
+`TestADeployAsksIfNoHostOfAReaderHasTheKindOfItsPresentValue`, which fail without the fixes, and `TestAStateThatIsThePresentValueNeedsNoKindOnTheReadersHost`.

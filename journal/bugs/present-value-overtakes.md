@@ -25,9 +25,10 @@ The component's own queues alone were the first fix.
 
 **Cost.** If anything waits upstream when a plan starts, such a component asks the leader once more, gets its present values after that backlog, and is in no chain until the next plan.
 
-**What is left.** A value that the old program made can still be the last to reach a slot behind the edit: if the slot is new, or if values also waited before the variable and led to nothing.
-`TestANewSlotDoesNotEndOnAValueOfTheOldProgram` is marked as expected to fail. A new slot's component cannot wait, since its other values need the slot, and it has only one first call.
-For the same reason, the present values of several deploys come together, at the time of the first.
+**Where it cannot wait.** A value that the old program made could still be the last to reach a slot behind the edit: if the slot is new, or if values also waited before the variable and led to nothing.
+A new slot's component cannot wait, since its other values need the slot, and it has only one first call. For the same reason, the present values of several deploys come together, at the time of the first.
+In these cases the deploy itself now [waits, or asks](deploy-joins-backlog.md). A value from before the last deploy counts as the old program's, since the edit and the new slot may come in two steps.
+`TestANewSlotDoesNotEndOnAValueOfTheOldProgram`, `TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram` and `TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues` fail without that.
 
 A value that shares its log entry, and so its time, with the deploy counts as coming after it. That was seen only in a test.
 

@@ -1,4 +1,4 @@
-# Timers that are due together can swap (open)
+# Timers that are due together can swap (open in one form)
 
 **Found by** the developers (models), by reading, who listed it in [the entry on order](../order.md#what-is-left).
 
@@ -10,6 +10,8 @@
 **Why the first stays.** Say that A is due at 10 s and starts a wait B of 10 s, that C is due at 21 s, and that A's host returns at 15 s. B before C means that B fires by 21 s, after 6 s of its 10, or that C
 is held until 25 s. The first shuts early a valve that A has only just opened. The second lets any host that is away delay timers that do not depend on it. Both break promises, and the same holds for a lateness of a millisecond.
 
-**What was tried for the second,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
+**Fix for the second.** A deploy [waits, or asks](deploy-joins-backlog.md), if it moves a component with an overdue timer while values wait on another path to the same meeting.
 
-**Tests.** `TestAWaitThatALateTimerStartsKeepsItsPlace` and `TestTimersThatAreDueTogetherKeepTheirOrderThroughADeploy`, marked as expected to fail.
+**What lost,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
+
+**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` is marked as expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** [The last fix to such debts](second-deploy-resets-fold.md) changed how a plan is stored, and ignored the earlier fields.
 
-**Fix.** `Plan.Migrate` turns them into debts as the plan is read. That build kept no earlier program, so a value that would pass a component which it had rewired is still not given.
+**Fix.** `handover.Decode` turns them into debts, in a plan that has them. That build kept no earlier program, so a value that would pass a component which it had rewired is still not given.
 
 **Cost.** None.
 
-**Test.** `TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes`.
+**Test.** `TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes`, which fails without the fix.

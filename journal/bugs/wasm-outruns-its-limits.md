@@ -13,4 +13,4 @@
 
 **Cost.** A call and a look at the clock for each bulk instruction, which was not measured. A module past the new limits is refused.
 
-**Tests.** `TestAModuleCannotEmitWithoutEnd` and `TestSlowInstructionsInARowEndAtTheTimeout`, which failed before, and a row of `TestAModuleCannotAskForMuch`.
+**Tests.** `TestAModuleCannotEmitWithoutEnd` and `TestSlowInstructionsInARowEndAtTheTimeout`, which failed before, and two rows of `TestAModuleCannotAskForMuch`, which fail without the limit on loops and without their weight.

@@ -34,6 +34,17 @@ func (d Debt) covers(input int) bool {
 	return slices.Contains(slices.Collect(maps.Values(d.Inputs)), input)
 }
 
+// pictures returns those that some components' debts name.
+func pictures(debts map[int][]Debt) map[int]bool {
+	named := map[int]bool{}
+	for _, all := range debts {
+		for _, debt := range all {
+			named[debt.Picture] = true
+		}
+	}
+	return named
+}
+
 // Programs returns the stored programs of the earlier pictures, by number.
 func (p Plan) Programs() map[int][]byte {
 	programs := map[int][]byte{}
@@ -47,34 +58,15 @@ func (p Plan) Programs() map[int][]byte {
 
 // For returns the plan without the earlier pictures that these components, which are Due, have no debts in.
 func (p Plan) For(components []int) Plan {
-	named := map[int]bool{0: true}
+	debts := map[int][]Debt{}
 	for _, c := range components {
-		for _, debt := range p[c].Debts {
-			named[debt.Picture] = true
-		}
+		debts[c] = p[c].Debts
 	}
+	named := pictures(debts)
+	named[0] = true
 	needed := maps.Clone(p)
 	maps.DeleteFunc(needed, func(key int, _ *Part) bool { return !named[key/shape.MaxComponents] && !named[key-programAt(0)] })
 	return needed
-}
-
-// Migrate gives debts to a Plan from the first builds of format 3. Its earlier pictures went by the present
-// program, which the caller gives. A component that had been rewired in one gives no value.
-func (p Plan) Migrate(program func() []byte) {
-	for c, part := range p {
-		switch {
-		case part.Owed == 0:
-		case c >= shape.MaxComponents:
-			part.Debts = []Debt{{}} // in an earlier picture, it only matters that there are some
-		case p[at(part.Owed, c)] != nil:
-			part.Debts = []Debt{{Picture: part.Owed, Component: c, Inputs: p[at(part.Owed, c)].primed()}}
-			p[programAt(part.Owed)] = programPart(program())
-		}
-	}
-	maps.DeleteFunc(p, func(_ int, part *Part) bool { return part.Former != nil && len(part.Primes) == 0 })
-	for _, part := range p {
-		part.Owed, part.Former = 0, nil
-	}
 }
 
 func programPart(stored []byte) *Part { return &Part{Keys: []string{""}, States: [][]byte{stored}} }
@@ -142,13 +134,7 @@ func (change Change) debts(last Plan, old, c int, continues func(c, oldInput int
 
 // carryPictures copies the pictures that debts name, and returns their new numbers.
 func carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Debt) map[int]int {
-	named := map[int]bool{}
-	for _, all := range debts {
-		for _, debt := range all {
-			named[debt.Picture] = true
-		}
-	}
-	numbers, room := map[int]int{}, keptPictureBytes
+	named, numbers, room := pictures(debts), map[int]int{}, keptPictureBytes
 	for age := range len(programs) {
 		picture, parts := (age+1)%len(programs), Plan{}
 		if !named[picture] || len(numbers) == keptPictures || room <= 0 {
@@ -169,13 +155,11 @@ func carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Deb
 
 // asPictured returns a Primer for an earlier picture. Readers that were awake got what that program gave, so it runs unedited.
 func (p *Primer) asPictured(picture int) *Primer {
-	if known := p.pictured[picture]; known != nil {
-		return known
+	if p.pictured == nil || p.pictured.picture != picture { // one at a time, for the memory
+		then := p.Earlier[picture]
+		p.pictured = &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
 	}
-	then := p.Earlier[picture]
-	earlier := &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
-	p.pictured = map[int]*Primer{picture: earlier} // one at a time, for the memory
-	return earlier
+	return p.pictured
 }
 
 // pay gives component c the present values of one earlier picture.

@@ -21,9 +21,6 @@ type Part struct {
 	Version uint64  `json:"version,omitempty"`
 	// Debts are primes in earlier pictures, which come first.
 	Debts []Debt `json:"debts,omitempty"`
-	// Owed and Former are only read, by Migrate.
-	Owed   int       `json:"owed,omitempty"`
-	Former *struct{} `json:"former,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
 	// Busy is set if values were queued for it, and Timed if it had timers.

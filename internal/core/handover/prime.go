@@ -21,7 +21,7 @@ type Primer struct {
 	Earlier map[int]Built
 
 	picture  int
-	pictured map[int]*Primer
+	pictured *Primer
 	known    map[int][]present
 	// keyed lists the known components that stand at many values, oldest first, and values counts those.
 	keyed  []int

@@ -17,8 +17,10 @@ import (
 // Handover returns the present values that the last deploy gave to new connections.
 func (l *Ledger) Handover() (plan handover.Plan) {
 	if l.HandedOver {
-		l.getJSON(folder{kind: handoverKeys}, nil, &plan)
-		plan.Migrate(l.bareSource)
+		l.decode(l.get(folder{kind: handoverKeys}, nil), func(stored []byte) (err error) {
+			plan, err = handover.Decode(stored, l.bareSource)
+			return err
+		})
 	}
 	return plan
 }
@@ -32,10 +34,16 @@ func (l *Ledger) Layouts(c int) (earlier []handover.Layout) {
 }
 
 func (l *Ledger) getJSON(f folder, key []byte, into any) {
-	if stored := l.get(f, key); stored != nil {
-		if err := json.Unmarshal(stored, into); err != nil {
-			l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, err))
-		}
+	l.decode(l.get(f, key), func(stored []byte) error { return json.Unmarshal(stored, into) })
+}
+
+// decode reads what is stored, if anything is, and fails the Ledger if it cannot.
+func (l *Ledger) decode(stored []byte, read func([]byte) error) {
+	if stored == nil {
+		return
+	}
+	if err := read(stored); err != nil {
+		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, err))
 	}
 }
 

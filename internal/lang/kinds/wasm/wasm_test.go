@@ -79,6 +79,8 @@ func TestAModuleCannotAskForMuch(t *testing.T) {
 		function(1, strings.Repeat("\x03\x40\x0b", 8000)):    "the loops of one function",
 		function(1000, strings.Repeat("\x03\x40\x0b", 5000)): "variables times its branches",
 	}
+	looping := field("\x00" + strings.Repeat("\x03\x40\x0b", 2000) + "\x0b") // each is within the limits
+	sections["\x0a"+field("\x19"+strings.Repeat(looping, 25))] = "too much to compile"
 	for _, id := range "\x01\x02\x03\x06\x07\x09\x0a\x0b" {
 		sections[string(id)+field(huge)] = "malformed"
 	}
