@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAPassAgesByTheClockThatCountsSleep`. No test suspends a machine.
+**Test.** `TestAPassAgesByTheClockThatCountsSleep`. It fails if either check uses the steady clock. No test suspends a machine.

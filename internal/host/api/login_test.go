@@ -17,4 +17,9 @@ func TestAPassAgesByTheClockThatCountsSleep(t *testing.T) {
 	if len(open.open) != 2 {
 		t.Errorf("%d passes are open, and two have time left", len(open.open))
 	}
+	// It has no issuer, which only a pass with time left is asked for.
+	secret, err := open.add(pass{expires: nonblock.Uptime() - time.Second})
+	if _, good := open.find(secret, false); good || err != nil {
+		t.Errorf("a link that has expired is good: %v, %v", good, err)
+	}
 }

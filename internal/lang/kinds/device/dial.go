@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
+	"os"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -19,18 +23,54 @@ func addressOf(u *url.URL) string {
 
 // reach connects to the server of a URL, and shakes hands if its scheme has TLS.
 func reach(ctx context.Context, site component.Site, u *url.URL) (net.Conn, error) {
-	conn, err := site.Dial(ctx, addressOf(u))
-	if err != nil || u.Scheme != "https" && u.Scheme != "mqtts" {
-		return conn, err
+	if u.Scheme != "https" && u.Scheme != "mqtts" {
+		return site.Dial(ctx, addressOf(u))
 	}
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	return dialTLS(ctx, site, addressOf(u), defaultTimeout)
+}
+
+func dialTLS(ctx context.Context, site component.Site, address string, timeout time.Duration) (net.Conn, error) {
+	conn, err := site.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	secure := tls.Client(conn, &tls.Config{ServerName: u.Hostname()})
-	if err := secure.HandshakeContext(ctx); err != nil {
+	name, _, _ := net.SplitHostPort(address)
+	began, asked := time.Now(), false
+	secure := tls.Client(conn, &tls.Config{ServerName: name, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		asked = true
+		return &tls.Certificate{}, nil
+	}})
+	if err = secure.HandshakeContext(ctx); err == nil && asked && secure.ConnectionState().Version >= tls.VersionTLS13 {
+		err = awaitRefusal(secure, time.Since(began)+verdictTime)
+	}
+	if err != nil {
 		_ = conn.Close()
-		return nil, fmt.Errorf("no TLS with %s: %w", addressOf(u), err)
+		return nil, fmt.Errorf("no TLS with %s: %w", address, err)
 	}
 	return secure, nil
+}
+
+// verdictTime is how long a server may take, beyond a round trip, to refuse a client that has no certificate.
+const verdictTime = 100 * time.Millisecond
+
+// awaitRefusal listens before anything is sent. In TLS 1.3 a server judges its client only after the
+// handshake, and need not say that it is content.
+func awaitRefusal(conn net.Conn, wait time.Duration) error {
+	_ = conn.SetReadDeadline(time.Now().Add(wait)) // the read fails too
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("it wants a client certificate: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+	return conn.SetReadDeadline(time.Time{})
+}
+
+// refusedLate reports whether err is a refusal that came after that wait. Its server has read no request.
+func refusedLate(err error) bool {
+	const badCertificate, certificateRequired tls.AlertError = 42, 116
+	remote, ok := errors.AsType[*net.OpError](err)
+	// crypto/tls has no value for a peer's alert, but words it like its own.
+	return ok && (remote.Err.Error() == badCertificate.Error() || remote.Err.Error() == certificateRequired.Error())
 }
 
 // place tells apart the sites that one effect serves, which must share no connection.

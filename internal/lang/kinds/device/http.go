@@ -45,8 +45,11 @@ func (e *endpoint) caller(site component.Site) *http.Transport {
 	kept, ok := e.callers.Load(place(site))
 	if !ok {
 		kept, _ = e.callers.LoadOrStore(place(site), &http.Transport{
-			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: e.timeout,
+			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
+			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return dialTLS(ctx, site, address, e.timeout)
+			},
 		})
 	}
 	return kept.(*http.Transport)
@@ -284,7 +287,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
 	response, err := e.caller(site).RoundTrip(request)
 	switch {
-	case err != nil && !connected:
+	case err != nil && (!connected || refusedLate(err)):
 		return nil, cmp.Or(lapsed, component.NotDone(s.clean(err)))
 	case err != nil:
 		return nil, s.clean(fmt.Errorf("no answer to the request: %w", err))
