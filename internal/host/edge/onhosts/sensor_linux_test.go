@@ -165,3 +165,29 @@ file "diary" {
 	})
 	equal(t, strings.Fields(string(text)), "2025-12", "2026-01-01T06:15:00Z,0.0,null,1000,'=1+1")
 }
+
+func TestAnAnswerIsAsOldAsTheValueThatAskedForIt(t *testing.T) {
+	t.Parallel()
+	h := up(t, 1, `
+input "in" { type = int }
+exec "look" {
+  from    = in
+  command = ["sh", "-c", "sleep 1.2; echo yes"]
+}
+log "late" {
+  from   = look
+  expiry = "1s"
+}
+exec "timely" {
+  from    = look
+  command = ["echo", "done"]
+  expiry  = "5m"
+}
+output "out" { from = timely }`)
+	h.wire("host1")
+	h.send(1, 1)
+	equal(t, h.recv("out", 1), `"done"`)
+	if failure := h.recv("errors", 1)[0]; !strings.Contains(failure, "expired") {
+		t.Fatalf("errors has %s", failure)
+	}
+}

@@ -92,3 +92,19 @@ func valueOf(request *[]byte, to *component.Type) (v component.Value, err error)
 	}
 	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
 }
+
+// ageOf notes from when an action ages, for its answer's Topic. The types of answers could not gain a field either.
+func ageOf(action component.Action) *string {
+	return new(fmt.Sprintf("since %d %d", action.Handed.UnixNano(), action.Epoch))
+}
+
+// keepAge makes what an answer leads to as old as its action, for their expiry.
+func keepAge(ctx component.Context, answer message) {
+	var since component.Stamp
+	if _, err := fmt.Sscanf(orZero(answer.Topic), "since %d %d", &since.Nanos, &since.Epoch); err != nil {
+		return
+	}
+	if ages, ok := ctx.(interface{ Backdate(time.Duration) }); ok {
+		ages.Backdate(max(ctx.Now().Sub(ctx.When(since)), 0))
+	}
+}

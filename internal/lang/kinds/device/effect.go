@@ -62,7 +62,9 @@ func (e *effect[O]) declare(b component.Builder) component.Processor {
 
 func (e *effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
-		return e.answers.read(ctx, messages.Decode(v))
+		answer := messages.Decode(v)
+		keepAge(ctx, answer)
+		return e.answers.read(ctx, answer)
 	}
 	order, err := e.prepare(ctx.Now(), v)
 	if err != nil {
@@ -95,7 +97,7 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 	if err != nil || e.answers == nil {
 		return nil, err
 	}
-	answer.Request = request
+	answer.Request, answer.Topic = request, ageOf(action)
 	return []component.Value{answer.value()}, nil
 }
 

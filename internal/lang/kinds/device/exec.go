@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ type command struct {
 	// secretEnv gives the name of a secret for each of some environment variables.
 	secretEnv map[string]string
 	timeout   time.Duration
+	// endsLines is set once it has given a sensor a line with an end.
+	endsLines atomic.Bool
 }
 
 // inherited are the only variables of the host's environment that a command sees.

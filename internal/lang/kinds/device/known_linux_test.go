@@ -61,6 +61,16 @@ func TestAMessageThatAnACLHidesIsReported(t *testing.T) {
 	}
 }
 
+func TestTheFirstOutputOfARelayIsNotSavedInPart(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, `got ["2"]`) {
+		return
+	}
+	s := newRig(t, `sensor "it" { ; command = ["sh", "-c", "echo 216 | head -c 1"] ; type = int ; }`).start()
+	s.save(1)
+	equal(t, s.emitted, "error")
+}
+
 func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	t.Parallel()
 	if known.Rare(t, `got ["8"]`) {

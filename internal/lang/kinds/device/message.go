@@ -19,7 +19,7 @@ type message struct {
 	// Binary stands in for a Payload that is not UTF-8, and Oversize for one past the limit.
 	Binary   *[]byte
 	Oversize *bool
-	// Topic, Retained, Packet and Duplicate are as an MQTT broker gave them.
+	// Topic, Retained, Packet and Duplicate are as an MQTT broker gave them. In an answer, Topic has its age.
 	Topic     *string
 	Retained  *bool
 	Packet    *int

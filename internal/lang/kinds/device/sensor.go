@@ -174,8 +174,15 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 		<-r.stdout.ended
 		time.AfterFunc(childGrace, cancel) // it may have closed its output and run on
 	}()
-	if _ = r.wait(); r.stdout.whole && ctx.Err() == nil && cmd.ProcessState.Success() {
+	if _ = r.wait(); gave.Load() {
+		c.endsLines.Store(true)
+	}
+	// A command that prints one value may leave out the end. But a relay exits well too, wherever its stream breaks off.
+	switch clean := r.stdout.whole && ctx.Err() == nil && cmd.ProcessState.Success(); {
+	case clean && !c.endsLines.Load():
 		output.end()
+	case clean && output.breakOff():
+		take(failedReading(errors.New("the command ended in mid-line")))
 	}
 	_ = cmd.Cancel() // for the children that it left
 	if replaced.Load() || gave.Load() && cmd.ProcessState.Success() {

@@ -35,10 +35,41 @@ func TestOnlyACleanExitEndsALine(t *testing.T) {
 
 func TestACommandThatExitsWellIsStartedAgainUnlessItGaveNothing(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; printf '1013.1\\n10'"] ; type = float ; }`, t.TempDir())
+	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; printf 1013.1"] ; type = float ; }`, t.TempDir())
 	mentions(t, r.start().finish(), "its output ended")
-	equal(t, r.emitted, "1013.1", "10", "1013.1", "10")
+	equal(t, r.emitted, "1013.1", "1013.1")
 	r.eventually("the gap is listed", func() bool { return r.mayHaveMissed("started again") })
+}
+
+func TestACommandThatEndsItsLinesGivesNoHalfOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- && echo 215; printf 2"] ; type = int ; }`, t.TempDir())
+	mentions(t, r.start().finish(), "its output ended")
+	equal(t, r.emitted, "215", "error", "error")
+}
+
+func TestSensorsThatStartTogetherEachGetTheLinesThatWaitInAPipe(t *testing.T) {
+	t.Parallel()
+	first := newRig(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	second := first.edited(`sensor "it" { ; file = "pipe" ; type = int ; }`)
+	second.name = "other"
+	path := filepath.Join(first.folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer pipe.Close()
+	_, _ = pipe.WriteString("1\n2\n")
+	first.start().save(2)
+	s := second.start()
+	s.save(2)
+	s.stop() // as in an edit, after which it must not get them again
+	s = second.start()
+	second.eventually("it listens again", func() bool {
+		_, _ = pipe.WriteString("3\n")
+		return len(s.readings) > 0
+	})
+	s.save(1)
+	equal(t, second.emitted, "1", "2", "3")
 }
 
 func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {

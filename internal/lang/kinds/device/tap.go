@@ -16,6 +16,9 @@ import (
 // listenerBytes bounds the lines that wait for one sensor. Each counts lineOverhead more than its size.
 const listenerBytes, lineOverhead = 4 << 20, 128
 
+// gathering is how long after a pipe's first sensor the others are awaited, since each starts by itself.
+const gathering = 5 * time.Second
+
 // tap is the one reader of a pipe or port in this process. Two would each get some of its bytes.
 type tap struct {
 	file *os.File
@@ -27,6 +30,8 @@ type tap struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	listeners []*listener
+	// early listens to a pipe for the sensors that are awaited, since the first has taken the lines that waited in it.
+	early *listener
 	// A port cannot make its device wait, so it is read even if no listener has room.
 	port bool
 	err  error
@@ -116,10 +121,28 @@ func (t *tap) join() *listener {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := &listener{news: make(chan struct{}, 1)}
+	if t.early != nil {
+		l.queue, l.bytes = slices.Clone(t.early.queue), t.early.bytes
+	} else if len(t.listeners) == 0 && t.isPipe() {
+		t.gather()
+	}
 	t.listeners = append(t.listeners, l)
 	t.changed.Broadcast()
 	l.notify()
 	return l
+}
+
+func (t *tap) gather() {
+	early := &listener{}
+	t.early = early
+	time.AfterFunc(gathering, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.early == early {
+			t.early = nil
+			t.changed.Broadcast()
+		}
+	})
 }
 
 // take returns what waits for a listener.
@@ -130,6 +153,7 @@ func (t *tap) take(l *listener, leaves bool) []message {
 	l.queue, l.bytes, l.skipping = nil, 0, false
 	if leaves {
 		t.listeners = slices.DeleteFunc(t.listeners, func(other *listener) bool { return other == l })
+		t.early = nil // or it would get those lines again when it comes back
 	}
 	t.changed.Broadcast()
 	return queue
@@ -149,15 +173,22 @@ var (
 
 func (t *tap) deliver(m message) {
 	for _, l := range t.listeners {
-		switch {
-		case l.skipping:
-		case l.bytes > 2*listenerBytes:
-			l.queue, l.skipping = append(l.queue, failedReading(errBehind)), true
-		default:
-			l.queue, l.bytes = append(l.queue, m), l.bytes+len(m.data())+lineOverhead
-		}
-		l.notify()
+		l.add(m)
 	}
+	if t.early != nil {
+		t.early.add(m)
+	}
+}
+
+func (l *listener) add(m message) {
+	switch {
+	case l.skipping:
+	case l.bytes > 2*listenerBytes:
+		l.queue, l.skipping = append(l.queue, failedReading(errBehind)), true
+	default:
+		l.queue, l.bytes = append(l.queue, m), l.bytes+len(m.data())+lineOverhead
+	}
+	l.notify()
 }
 
 // warn says that a process which opened the file now would miss the start of a line, and not know.
@@ -171,6 +202,9 @@ func (t *tap) warn() {
 }
 
 func (t *tap) wanted() bool {
+	if t.early != nil && t.early.bytes >= listenerBytes {
+		return false
+	}
 	return slices.ContainsFunc(t.listeners, func(l *listener) bool { return t.port || l.bytes < listenerBytes })
 }
 
