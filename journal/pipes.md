@@ -26,9 +26,10 @@ A rule that acknowledges the second also acknowledges the first, and one that ac
 |---|---|
 | Holding acknowledgements for a while, and dropping them if the pipe breaks | `cat` breaks it only at its next write, which may never come. `recv \| head -1` would repeat its value |
 | Following the pipeline through `/proc`, and its exit statuses | `head` drops what it has read, and exits 0. Only the shell sees the statuses |
+| Acknowledging nothing into a pipe by default | Nothing is lost, but every plain consumer gets all its values again at each start, and fills its Body |
 
 Only the consumer knows what it used, and `--after` is how it says so. `TestRecvKeepsWhatALaterStageOfItsPipelineDrops` is marked as a known bug.
 Only Linux tells a writer how much is unread.
 
-With `--after` the consumer keeps its own place, so `recv` acknowledges only what lies 512 KiB behind the newest value ([the bug](bugs/after-is-not-exact.md)).
+With `--after` the consumer keeps its own place, so `recv` acknowledges only what lies [65,536 values behind](bugs/after-loses-behind-jq.md) the newest value ([the bug](bugs/after-is-not-exact.md)).
 That is exact on any system, unless something between `recv` and the consumer's store reads further ahead than that.

@@ -105,7 +105,7 @@ func (a *app) recv() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "recv OUTPUT", Short: "Print an output's values and acknowledge them", Args: takes(1, 1),
 		Long: "Recv prints an output's values and acknowledges each once it is written, or read from a pipe. A second recv\n" +
-			"takes over from the first. With --after, the last 512 KiB stay unacknowledged, so that they can be asked for\n" +
+			"takes over from the first. With --after, the last 65,536 values stay unacknowledged, so that they can be asked for\n" +
 			"again. The output named errors holds the values that made a component fail.",
 		ValidArgsFunction: a.completeComponents("output"),
 	}

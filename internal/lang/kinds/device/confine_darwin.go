@@ -8,3 +8,5 @@ func Confines() bool { return false }
 func privileged(string) bool { return false }
 
 func confineThread([]string) error { return errors.ErrUnsupported }
+
+func (*confinement) lend() {}

@@ -105,12 +105,16 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	if err != nil {
 		return nil, component.NotDone(err)
 	}
+	hidden, err := hiddenFrom(site, cmd)
+	if err != nil {
+		return nil, component.NotDone(err)
+	}
 	if err := lease(); err != nil { // Fetching secrets can outlast it.
 		return nil, err
 	}
 	var stdout, stderr capped
 	cmd.Stdin, cmd.Env = strings.NewReader(order.Stdin), append(cmd.Env, env...)
-	r, err := start(site, cmd, &stdout, &stderr)
+	r, err := start(cmd, hidden, nil, &stdout, &stderr)
 	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {

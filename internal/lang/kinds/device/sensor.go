@@ -152,24 +152,21 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 		gave.Store(true)
 		take(s.message(line))
 	}}
-	hidden, err := hiddenFrom(site, cmd)
+	kept, err := confinementOf(site, cmd)
 	if err != nil {
 		return err
 	}
-	files := follow(c.argv[1:], hidden)
-	r, err := start(site, cmd, output, io.MultiWriter(&stderr, files))
+	r, err := start(cmd, kept.hidden, kept.lend, output, io.MultiWriter(&stderr, kept))
 	if err != nil {
 		return err
 	}
 	var replaced atomic.Bool
-	restartIf := func(await func(context.Context) bool) {
-		if await(ctx) {
+	go func() {
+		if kept.awaitChange(ctx) {
 			replaced.Store(true)
 			cancel()
 		}
-	}
-	go restartIf(files.await)
-	go restartIf(func(ctx context.Context) bool { return awaitOtherConfinement(ctx, site, cmd, len(hidden) > 0) })
+	}()
 	go func() {
 		<-r.stdout.ended
 		time.AfterFunc(childGrace, cancel) // it may have closed its output and run on
