@@ -172,7 +172,10 @@ func TestAnAnswerIsAsOldAsTheValueThatAskedForIt(t *testing.T) {
 input "in" { type = int }
 exec "look" {
   from    = in
-  command = ["sh", "-c", "sleep 1.2; echo yes"]
+  command = ["sh", "-c", "sleep 1.2; echo 1"]
+  payload = int
+  emit    = value
+  type    = float
 }
 log "late" {
   from   = look

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // cause is the value from which an order was made. It travels with the order and its answer, in their
@@ -104,7 +105,7 @@ func keepAge(ctx component.Context, answer message) {
 	if _, err := fmt.Sscanf(orZero(answer.Topic), "since %d %d", &since.Nanos, &since.Epoch); err != nil {
 		return
 	}
-	if ages, ok := ctx.(interface{ Backdate(time.Duration) }); ok {
+	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok {
 		ages.Backdate(max(ctx.Now().Sub(ctx.When(since)), 0))
 	}
 }
