@@ -20,7 +20,7 @@ type shipper struct {
 	// Shipments are numbered from 1. shipping is set while one is being made.
 	madeShipments, savedShipments uint32
 	shipping                      bool
-	// deferred holds the units that wait for shippedBytes to fall before they make more.
+	// deferred holds the units that wait before they make more: for shippedBytes to fall, or for a later unit's turn.
 	deferred []*unit
 }
 
@@ -29,10 +29,10 @@ type shipment struct {
 	bytes   int
 }
 
-// admitBulk follows a call that has made something large. If too much of that is on its way, it stops
+// admitBulk follows a call that has made something large. If that may not be shipped yet, it stops
 // the unit and returns false, and the call must be made again later.
 func (r *Runner) admitBulk(u *unit) bool {
-	if !r.mayShip() {
+	if !r.mayShip(u) {
 		u.stop()
 		r.deferred = append(r.deferred, u)
 		return false
@@ -113,6 +113,7 @@ func (r *Runner) Landed() {
 	s := r.shipments[0]
 	r.shipments, r.landed, r.shippedBytes = r.shipments[1:], append(r.landed, s), r.shippedBytes-s.bytes
 	for u := range s.stopped {
+		u.owedTurn = len(u.waiting) > 0 || u.dueTimer() != nil || u.errand != nil
 		u.goOn()
 	}
 	r.resumeDeferred()
@@ -128,15 +129,36 @@ func (r *Runner) Shipped(index uint64) {
 	r.readFloor = max(r.readFloor, index) // its keys may leave the cache from now on
 }
 
-// resumeDeferred lets one unit try again, if there is room. The next follows after a round.
+// resumeDeferred lets one unit try again, if it may ship. The next follows after a round.
 func (r *Runner) resumeDeferred() {
-	for len(r.deferred) > 0 && r.mayShip() {
-		u := r.deferred[0]
-		r.deferred = r.deferred[1:]
+	for {
+		i := slices.IndexFunc(r.deferred, r.mayShip)
+		if i < 0 {
+			return
+		}
+		u := r.deferred[i]
+		r.deferred = slices.Delete(r.deferred, i, i+1)
 		if u.goOn(); u.mayRun() {
 			return
 		}
 	}
 }
 
-func (r *Runner) mayShip() bool { return r.shippedBytes < 2*r.UnsavedBytes }
+// mayShip reports whether there is room for a unit's bulk, and no unit after it has yet to get its turn.
+// One that follows several would otherwise stand still for as long as their shipments overlap.
+func (r *Runner) mayShip(u *unit) bool {
+	if r.shippedBytes >= 2*r.UnsavedBytes {
+		return false
+	}
+	for later := range r.downstream([]*unit{u}) {
+		if later != u && later.owedTurn && r.turnIsComing(later) {
+			return false
+		}
+	}
+	return true
+}
+
+// turnIsComing reports whether a unit waits only for a round or a landing, which no deferred unit can hold up.
+func (r *Runner) turnIsComing(u *unit) bool {
+	return r.nextReady(u.index) == u.index || slices.ContainsFunc(r.shipments, func(s shipment) bool { return s.stopped[u] })
+}

@@ -148,3 +148,26 @@ func TestOneShipmentTakesAllThatATurnMakes(t *testing.T) {
 		t.Errorf("%d shipments hold %d of %d values", len(h.shipments), took, values)
 	}
 }
+
+func TestAMergeGoesOnWhileItsSourcesShipByTurns(t *testing.T) {
+	source := "input \"in\" { type = bool }\nmerge \"both\" { from = [grow0, grow1] }\noutput \"out\" { from = both }"
+	for i := range 2 {
+		source += fmt.Sprintf("\nfilter \"pick%d\" {\nfrom = in\nwhen = value == %t\n}", i, i == 1)
+		source += fmt.Sprintf("\nmap \"grow%d\" {\nfrom = pick%[1]d\nto = value ? %q : %[2]q\n}", i, strings.Repeat("x", 200))
+	}
+	w := startBulk(t, source)
+	s := w.sites[0]
+	s.UnsavedBytes = 1 << 20
+	const sent = 40
+	for i := range sent {
+		w.send([]byte{byte(i % 2)})
+		// The newest shipment is still on its way when the one before it lands.
+		if w.withholdBulk() > 1 || len(s.deferred) > 0 {
+			pass(&s.aside, 1)
+			w.withholdBulk()
+		}
+	}
+	if got := len(w.outbox("out")); got < sent/2 {
+		t.Errorf("%d of %d values came out", got, sent)
+	}
+}

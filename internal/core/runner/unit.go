@@ -73,6 +73,8 @@ type turnState struct {
 	// stops counts the shipments that the unit waits for.
 	stops       int32
 	begun, held bool
+	// owedTurn is set from a landing that left it with work until its next turn.
+	owedTurn bool
 	// head is set for the first of a chain.
 	head bool
 	// fetching is set while keys are on their way, and away while an errand is.
@@ -103,7 +105,7 @@ func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 && 
 // turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.
 func (u *unit) turn(share int) {
 	r := u.runner
-	r.turnEnd = r.work + turnSteps
+	r.turnEnd, u.owedTurn = r.work+turnSteps, false
 	defer u.setAlarm()
 	if u.errand != nil && !u.takeResults() {
 		return
