@@ -4,15 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/rerun-says-unknown.md
 func TestARerunIsComparedAfterAChangeOfAVeryLongType(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "cannot be compared") {
-		return
-	}
+	t.Parallel()
 	var fields, given []string
 	for i := range 100 {
 		name := fmt.Sprintf("%s%d", strings.Repeat("f", 40), i)

@@ -7,7 +7,8 @@
 **Cause.** The sum is over the binary form, which depends on the type, and the first value of a new type ended it. With skipped numbers forgotten, the client did not know which lines to sum.
 
 **Fix.** A deploy notes the former type in the sender's `Digest`, and a rerun encodes each line in the type that it had. Among forgotten numbers it sums the good lines, and a match proves that just those were saved. Format 3 only.
+At first each sender had room for only 4 KiB of types, since every checkpoint repeats them. Those that do not fit are now kept once for all senders (`FormerTypes`), by deploys that say so.
 
-**Cost.** Up to 4 KiB of former types for each named sender. Earlier lines are still `unknown` past that, if a good line was lost among the forgotten ones, or with over 65,536 bad lines between two sums.
+**Cost.** Up to 4 KiB of former types for each named sender, and 1 MiB for all. Earlier lines are still `unknown` past that, if a good line was lost among the forgotten ones, or with over 65,536 bad lines between two sums.
 
-**Test.** `TestARerunComparesEachLineInTheTypeThatItHad` and `TestWhatTheLogHasForgottenIsProvedByItsSum`, which failed before. `TestARerunIsComparedAfterAChangeOfAVeryLongType` is an expected failure: the bound is part of format 3, and `unknown` loses and repeats nothing.
+**Test.** `TestARerunComparesEachLineInTheTypeThatItHad` and `TestWhatTheLogHasForgottenIsProvedByItsSum`, which failed before, as did `TestARerunIsComparedAfterAChangeOfAVeryLongType`. `TestSendersShareTheirLongFormerTypes` has the bound.

@@ -192,7 +192,7 @@ func (b *Metadata) reshape(k *carry, program []byte) {
 		}
 	}
 	if b.rename(k); b.View.Mended() {
-		b.retypeDigests(k.graph)
+		b.retypeDigests(k)
 		b.Deployed, b.FormerBranches = b.noteTime(), b.carryBranches(k)
 	}
 	b.Doubts = slices.DeleteFunc(b.Doubts, func(d Doubt) bool {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Digest sums up the values that a named sender has saved, so that a run which gives other values
@@ -26,48 +25,8 @@ type Digest struct {
 	UnsignedFrom uint64 `json:"unsigned_from,omitempty"`
 }
 
-// Era is the type of a sender's values up to one of them.
-type Era struct {
-	Type    string `json:"type"`
-	Through uint64 `json:"through"`
-}
-
-// maxEraBytes bounds the text of one sender's Eras, since every checkpoint repeats it.
-const maxEraBytes = 4 << 10
-
 // MayBeSigned reports whether the first release, which kept the sign of a zero, may have sent value n.
 func (d *Digest) MayBeSigned(n uint64) bool { return d.UnsignedFrom == 0 || n < d.UnsignedFrom }
-
-// retypeDigests follows a deploy, so that a rerun can still sum each value in the type that it had.
-// The senders have their inputs' new names.
-func (b *Metadata) retypeDigests(next *Graph) {
-	former := map[uint32]string{}
-	for c := range b.Graph.Components {
-		if spec := &b.Graph.Components[c]; spec.Edge == shape.Input {
-			former[TypeTag(spec.Inbox)] = spec.Inbox
-		}
-	}
-	for _, s := range b.Senders {
-		if c, ok := next.Index(s.Input); ok && s.Digest != nil {
-			s.Digest.retype(s.Cursor, former[s.Digest.TypeTag], TypeTag(next.Components[c].Inbox))
-		}
-	}
-}
-
-// retype ends an era of the type from, if that is known and there is room. Otherwise the next value ends the Digest.
-func (d *Digest) retype(cursor uint64, from string, to uint32) {
-	size, through := len(from), uint64(0)
-	for _, era := range d.Eras {
-		size, through = size+len(era.Type), era.Through
-	}
-	switch {
-	case to == d.TypeTag:
-	case cursor == through:
-		d.TypeTag = to
-	case from != "" && size <= maxEraBytes:
-		d.TypeTag, d.Eras = to, append(d.Eras, Era{from, cursor})
-	}
-}
 
 // Summed returns what the Digest has taken in of the value numbered n.
 func (d *Digest) Summed(n uint64, value []byte) []byte {

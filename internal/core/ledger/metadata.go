@@ -49,6 +49,8 @@ type Metadata struct {
 	SpentUnder map[string][]string `json:"spent_under,omitempty"`
 	// Numberings has the names of outputs that have been higher than any that has the name now.
 	Numberings map[string]numbering `json:"numberings,omitempty"`
+	// FormerTypes has, by tag, the types of senders' Eras that do not hold their own. It too is replaced.
+	FormerTypes map[uint32]string `json:"former_types,omitempty"`
 	// Uses counts sends and opens, to tell which sender was used least recently.
 	Uses uint64 `json:"uses"`
 	// Nonces holds those of the latest continuity records.

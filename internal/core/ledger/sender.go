@@ -209,7 +209,7 @@ func (b *Metadata) openSender(open *OpenSender) (Result, *Rejection) {
 	sender, oldest, alike := b.findSender(open)
 	switch {
 	case sender != nil && sender.Nonce == open.Nonce:
-		return Result{Sender: sender.clone()}, nil
+		return Result{Sender: b.told(sender)}, nil
 	case sender != nil:
 		// A new id fences the earlier run's values that are still on their way.
 		delete(b.Senders, sender.ID)
@@ -230,7 +230,7 @@ func (b *Metadata) openSender(open *OpenSender) (Result, *Rejection) {
 	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
 	b.Senders[sender.ID] = sender
 	b.use(sender)
-	return Result{Sender: sender.clone()}, nil
+	return Result{Sender: b.told(sender)}, nil
 }
 
 // clientBit is set in the id of every sender that a client opened, and in no tenure's.
