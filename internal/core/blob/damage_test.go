@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -81,4 +82,28 @@ func TestABadSectorIsMendedFromAPeer(t *testing.T) {
 	if s.untilSealed(b); !bytes.Equal(f.Data, b.Data) || holder.received != before+1 {
 		t.Errorf("the reader got %d bytes, and %d pieces travelled", len(f.Data), holder.received-before)
 	}
+}
+
+func TestAFileThatNobodyCanMendIsNotReadWithoutEnd(t *testing.T) {
+	s, b, file := heldByTwo(t)
+	holder, spare := s.members[1], s.members[2].disk[b.fileName()]
+	file.Data[0]++
+	spare.Data[0]++
+	holder.Check(b.ID)
+	s.until("the damage to be noticed", func() bool { return holder.damaged == 1 })
+	busy := 0
+	for end := s.now + 3*timing.BlobPatience; s.now < end; s.now += timing.BlobPatience / 100 {
+		if s.tick(); len(holder.jobs) > 0 {
+			busy++
+		}
+	}
+	if busy > 20 {
+		t.Errorf("it had work in %d of about 300 rounds", busy)
+	}
+	// The fault may have been in the reading.
+	file.Data[0]--
+	s.now += 2 * timing.BlobPatience
+	s.tick()
+	s.now += timing.BlobPatience
+	s.until("the file to be read again", func() bool { return holder.Sealed(b.ID) })
 }

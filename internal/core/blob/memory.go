@@ -104,6 +104,9 @@ func (s *Store) evict(idle []*entry) {
 			kept += e.Size
 			s.Owner.WakeAt(expires)
 		} else if !e.busy {
+			if e.demanded() && !e.sealed && e.loaded {
+				e.restsUntil = now + timing.BlobPatience
+			}
 			s.forget(e)
 		}
 	}

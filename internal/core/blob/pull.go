@@ -55,8 +55,15 @@ func (e *entry) stir() {
 
 // obtainable reports whether an entry could get further, given memory.
 func (s *Store) obtainable(e *entry) bool {
-	return e.filed && !e.loaded || slices.ContainsFunc(e.sources, func(from *source) bool { return from.offer.exceeds(e.cached) }) ||
-		e.cached.count() == s.whole(e.ID).end
+	has := e.cached
+	if e.filed && !e.loaded {
+		if e.sealed || s.Owner.Now() >= e.restsUntil {
+			return true
+		}
+		has = e.stored
+		s.Owner.WakeAt(e.restsUntil)
+	}
+	return slices.ContainsFunc(e.sources, func(from *source) bool { return from.offer.exceeds(has) }) || has.count() == s.whole(e.ID).end
 }
 
 // Starved reports whether every peer in touch has said that it has no more of a blob that is wanted here.

@@ -105,6 +105,8 @@ type entry struct {
 	listed  bool
 	due     int64
 	usedAt  time.Duration
+	// restsUntil is when a file that was not enough is worth reading again.
+	restsUntil time.Duration
 }
 
 // file is what a Store knows of a blob's file.

@@ -6,10 +6,7 @@
 package custody
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
@@ -18,7 +15,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // repairs at most are under way at once, so that new blobs get their turns between them.
@@ -36,9 +32,8 @@ type Custody struct {
 	// emptied is set once those of a replica that was handed back have been.
 	emptied bool
 	audit   audit
-	// starvedAt is since when no member in touch has had one of the blobs that are lacking, or 0.
-	starvedAt time.Duration
-	missing   msg.Missing
+	famines map[blob.ID]famine
+	missing msg.Missing
 }
 
 // New returns a Custody that has yet to look at the replica.
@@ -71,7 +66,7 @@ func (c *Custody) Poll() {
 	}
 	c.emptied = c.handedBack()
 	if saved == nil || m.View().Retired(m.Replica.ReplicaID()) || !m.Active() {
-		c.saved, c.lacking, c.starvedAt = nil, nil, 0
+		c.saved, c.lacking, c.famines = nil, nil, nil
 		return
 	}
 	if c.lacking = append(c.lacking, saved.GainedBlobs()...); saved != c.saved {
@@ -87,23 +82,6 @@ func (c *Custody) Poll() {
 		starved = c.fetch()
 	}
 	c.noteStarved(starved)
-}
-
-func (c *Custody) noteStarved(starved []blob.ID) {
-	if c.missing = (msg.Missing{}); len(starved) == 0 {
-		c.starvedAt = 0
-		return
-	}
-	if c.starvedAt = cmp.Or(c.starvedAt, c.member.Now); !c.member.Due(c.starvedAt + timing.TroublePatience) {
-		return
-	}
-	c.missing.Only = len(starved) == len(c.lacking)
-	slices.SortFunc(starved, func(a, b blob.ID) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
-	var names []byte
-	for _, id := range slices.Compact(starved) {
-		names, c.missing.Count = id.Append(names), c.missing.Count+1
-	}
-	c.missing.Sum = blob.Identify(names).Hash
 }
 
 // fetch returns the blobs that nobody in touch has.
