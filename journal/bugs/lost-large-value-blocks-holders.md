@@ -1,6 +1,6 @@
 # A large value that no holder had was no trouble, and kept the Body from getting holders
 
-**Found by** reading, and then shown on three hosts.
+**Found by** reading, and at the same time by an independent tester (a model), on the operator's tools.
 
 **How it showed.** Ten bytes rotted in a large value of a Body with one holder. Its reader stood still, and `health` passed. Two members then joined, and the change of holders never began, or never ended.
 `status` said only "Fetching", and to wait.
@@ -10,8 +10,11 @@
 **Fix.** After 10 s without a source, a member tells the leader which values it is missing, as a count and a hash. The leader lists its own as the trouble `missing`.
 A change ends without them once *each* outgoing holder is missing the same ones, so an absent holder's copy is never let go.
 
+**What failed.** At first the 10 s had to be unbroken. The tester's script waited longer than ours, and after 30 s the trouble went again: the damaged file's sound pieces were let go from memory,
+which made the file look worth reading, at once and without end, on a whole core. Such a file is now read every 30 s, and a short break does not reset the count.
+
 **Not done.** Giving the value up by itself. A standby or a removed host may still have it, so that stays the owner's decision, through `recover`, which reports the gap.
 
 **Cost.** One optional field in a message. An older leader ignores it.
 
-**Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before.
+**Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before. `TestAFileThatNobodyCanMendIsNotReadWithoutEnd` failed before.

@@ -9,9 +9,9 @@ import (
 
 // A member that is being removed gets no work, but stays until it has closed the tenures of its effects.
 
-func (l *Leader) closers() (hosts []ledger.Host) {
+func (l *Leader) closers(employed []*streamServer) (hosts []ledger.Host) {
 	for _, link := range l.servers {
-		if member := l.speculative.View.Member(link.host.Member); member != nil && member.Retiring && l.speculative.HasClaims(link.host) {
+		if member := l.speculative.View.Member(link.host.Member); member != nil && member.Retiring && !slices.Contains(employed, link) && l.speculative.HasClaims(link.host) {
 			hosts = append(hosts, link.host)
 		}
 	}

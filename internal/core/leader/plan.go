@@ -20,11 +20,8 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	if r := l.clock.Retiming(l.speculative); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
 		plan.Retiming = &r
 	}
-	links := slices.DeleteFunc(slices.Clone(l.servers), func(link *streamServer) bool {
-		member := view.Member(link.host.Member)
-		return !link.greeted || member == nil || member.Retiring
-	})
-	plan.Closers = l.closers()
+	links := l.employable()
+	plan.Closers = l.closers(links)
 	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
 	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links)}
 	for _, link := range links {
@@ -76,6 +73,24 @@ func (l *Leader) offers() (offers [][]string) {
 		}
 	}
 	return offers
+}
+
+// employable leaves out the members that are retiring, but for a leader that has nobody else.
+func (l *Leader) employable() (links []*streamServer) {
+	var own []*streamServer
+	for _, link := range l.servers {
+		switch member := l.speculative.View.Member(link.host.Member); {
+		case !link.greeted || member == nil:
+		case !member.Retiring:
+			links = append(links, link)
+		case link.host == l.member.Self:
+			own = append(own, link)
+		}
+	}
+	if links == nil {
+		return own
+	}
+	return links
 }
 
 // silent lists the members that a plan for these links leaves out, though they are not leaving the Body.

@@ -80,7 +80,9 @@ func (v *View) EndOf(invite Invite) int64 {
 }
 
 func (v *View) invite(invite *Invite, now int64) *Rejection {
-	if rejection := v.checkIssuer(invite.Issuer); rejection != nil {
+	// A retiring member that is all that the Body runs on may still invite, or no heir could come.
+	alone := len(v.Plan.Hosts) == 1 && invite.Issuer == Issuer{Member: v.Plan.Hosts[0].Member} && v.Member(invite.Issuer.Member) != nil
+	if rejection := v.checkIssuer(invite.Issuer); rejection != nil && !alone {
 		return rejection
 	}
 	v.Invites = slices.DeleteFunc(slices.Clone(v.Invites), func(i Invite) bool {

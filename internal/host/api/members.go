@@ -104,12 +104,24 @@ func remove(r *Request) (any, error) {
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
+	if status, err := memberStatus(r.Context(), r.Body); err != nil {
+		return nil, err
+	} else if joinsTheOthers(status, member) {
+		return nil, protocol.Errorf(body.Rejected, "without %s the other members could not reach each other, since none that runs has an address; add one that listens first", member.Name)
+	}
 	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
 	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
 	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
 	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name, removal.Shrink)
+}
+
+// joinsTheOthers reports whether a member is the only one through which several others are in touch.
+func joinsTheOthers(s body.Status, member *ledger.Member) bool {
+	listens := func(m ledger.Member) bool { return len(m.Addrs) > 0 && slices.Contains(s.Up, m.ID) }
+	others := slices.DeleteFunc(slices.Clone(s.View.Members), func(m ledger.Member) bool { return m.ID == member.ID || m.Retiring })
+	return listens(*member) && len(others) > 1 && !slices.ContainsFunc(others, listens)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
