@@ -1,4 +1,4 @@
-# Five small ways in which a value did not come back as it was written
+# Seven small ways in which a value did not come back as it was written
 
 **Found by** an independent tester (a model), on the clients and connectors.
 
@@ -9,5 +9,7 @@
 | `show f /home/temp` failed on a page of HTML. | The key went into the path unescaped, and the server redirected. | One function escapes every name in a path. | `TestShowTakesAnyKey` |
 | `program > f` and `deploy f` changed a text that had a right-to-left mark. | Files got a terminal's escapes. | A file gets the source as it is. A pipe may end at a terminal, so it gets the escapes and a warning. | `TestAProgramGoesToAFileAsItWasWritten` |
 | A webhook refused JSON with a byte order mark. | The decoder takes none. | Every request may begin with one. | `TestAWebhookTakesAFileWithAByteOrderMark` |
+| `parsetime` ignored the offset in `UTC+03:00`. | Go lets that name outrank it. | The name is read as a literal. | `TestTranscript` |
+| An answer in big-endian UTF-16 was read as little-endian. | The declared charset outranked the byte order mark. | The mark decides, as in a browser. | `TestAByteOrderMarkOutranksTheDeclaredCharset` |
 
 Each test failed before. **Cost.** None measured.

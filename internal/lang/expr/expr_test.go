@@ -81,6 +81,7 @@ float("0x1p4") → e:1:1: "0x1p4" is not a number
 [for z in ["CEST", "GMT"] : parsetime("2006-01-02 15 MST", "2026-07-01 12 ${z}")] → ["2026-07-01T10:00:00Z","2026-07-01T12:00:00Z"]
 parsetime("2006-01-02 15 MST", "2026-07-01 12 PDT") → e:1:1: "PDT" is not a name of the program's zone
 [for z in ["GMT+3", "GMT-11"] : parsetime("2006-01-02 15 MST", "2026-07-01 12 ${z}")] → ["2026-07-01T09:00:00Z","2026-07-01T23:00:00Z"]
+[for z in ["UTC+03:00"] : parsetime("2006-01-02 15 MST-07:00", "2026-07-01 12 ${z}")] → ["2026-07-01T09:00:00Z"]
 [duration("0d3h20m"), duration("0d"), duration("-0d1h"), duration("-1d1h")] → ["3h20m0s","0s","-1h0m0s","-25h0m0s"]
 parsetime("2006", value.s) → fails: "Küche" is no time in the layout "2006"
 value.n > value.x && !(value.s < "A") || false → true: bool

@@ -47,6 +47,10 @@ func ParseTime(layout, text string, zone *time.Location) (value.Value, error) {
 	if err != nil {
 		return value.Value{}, fmt.Errorf("%.40q is no time in the layout %.40q", text, layout)
 	}
+	// Go ignores an offset that follows the name UTC.
+	if shifted, err := time.ParseInLocation(strings.Replace(layout, "MST", "UTC", 1), text, time.UTC); err == nil && strings.Contains(layout, "MST") {
+		at = shifted
+	}
 	if name, offset := at.Zone(); at.Location() == unstated {
 		at = value.Local(at.Add(time.Second), zone)
 	} else if strings.HasPrefix(name, "GMT") && !strings.Contains(layout, "07") {

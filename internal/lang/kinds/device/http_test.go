@@ -170,3 +170,13 @@ func TestHostHeaderAndDeclaredCharset(t *testing.T) {
 	must(t, r.act("ISO-8859-1"))
 	equal(t, r.emitted, `"aHViIEv8Y2hl"`)
 }
+
+func TestAByteOrderMarkOutranksTheDeclaredCharset(t *testing.T) {
+	server := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-16")
+		_, _ = io.WriteString(w, "\xfe\xff\x00o\x00n")
+	})
+	r := newRig(t, `request "it" { ; from = in ; url = %q ; type = string ; }`, server.URL)
+	must(t, r.act(""))
+	equal(t, r.emitted, `"on"`)
+}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -44,7 +45,7 @@ func (e *endpoint) decoded(response *http.Response) io.Reader {
 	if err != nil || charset == unicode.UTF8 || e.binary {
 		return response.Body
 	}
-	return charset.NewDecoder().Reader(response.Body)
+	return transform.NewReader(response.Body, unicode.BOMOverride(charset.NewDecoder()))
 }
 
 // refusal says what a status leaves certain. A server error may come after the work is done.
