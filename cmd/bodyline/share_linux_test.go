@@ -58,3 +58,15 @@ func TestAShareHoldsWhileItsHostIsAway(t *testing.T) {
 		t.Errorf("the refusal is: %s", refusal)
 	}
 }
+
+func TestAProgramMustFitAHoldersShare(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	a.do("allow", "disk", "1MiB")
+	large := write(t, "large.hcl", relayProgram+"\n# "+strings.Repeat("x", 2<<20)+"\n")
+	eventually(t, "the deploy is refused", func() bool {
+		return strings.Contains(attempt(t, "", "deploy", large, "--dry-run", "--dir", a.dir).stderr, "`bodyline allow disk` on a")
+	})
+	expect(t, 1, "`bodyline allow disk` on a", "", "deploy", large, "--dir", a.dir)
+	a.deploy(relayProgram)
+}

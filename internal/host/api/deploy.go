@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -88,6 +90,9 @@ func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*pro
 
 // deployText deploys a program, which in a rollback is the kept one named back. It starts again if this host's program turns out to be behind.
 func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool, back ident.Hash) (*protocol.Deployment, error) {
+	if err := checkShare(r.Body.View(), request); err != nil {
+		return nil, err
+	}
 	checked, err := s.compile(r.Context(), request, asWritten)
 	if err != nil {
 		return nil, err
@@ -106,6 +111,19 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 			return nil, err
 		}
 	}
+}
+
+// checkShare refuses a program that alone would pass what a holder allows the Body.
+func checkShare(view *ledger.View, request protocol.DeployRequest) error {
+	size := len(request.Source)
+	for _, file := range request.Files {
+		size += len(file)
+	}
+	if least := view.LeastShare(); least != nil && int64(size) > least.DiskShare {
+		return protocol.Errorf(body.Rejected, "the program takes %s, and the Body may store %s (`bodyline allow disk` on %s)",
+			humanize.IBytes(uint64(size)), humanize.IBytes(uint64(least.DiskShare)), least.Name)
+	}
+	return nil
 }
 
 // withEdit adds to a program what becomes of the state of the deployed one. It returns the program
