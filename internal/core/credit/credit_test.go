@@ -293,3 +293,16 @@ func TestOneLateAnswerLeavesAFarWindowItsRate(t *testing.T) {
 		t.Errorf("the window is %d", w.Size())
 	}
 }
+
+func TestOnlyDistanceEarnsARunnerMoreThanAQuarterOfTheRoom(t *testing.T) {
+	const room = 8 << 20
+	for path, want := range map[Path]int{
+		{Commit: time.Second, Alone: true}: room / 4,
+		{Distance: 50 * time.Millisecond}:  room / 2,
+		{Distance: 500 * time.Millisecond}: room,
+	} {
+		if got := path.Widest(room); got != want {
+			t.Errorf("%+v earns %d bytes, want %d", path, got, want)
+		}
+	}
+}

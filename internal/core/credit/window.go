@@ -40,6 +40,13 @@ type Path struct {
 	Alone bool
 }
 
+// Widest is the part of a Body's room for unsaved bytes that a runner may fill on this path. The leader holds each
+// of them in several copies, so only distance earns more than a quarter. A slow disk or a starved host does not.
+func (p Path) Widest(room int) int {
+	quarter := max(room/4, 1)
+	return min(quarter+within(farTrips*p.Distance, timing.QueueTime, quarter), room)
+}
+
 // Window bounds what is unanswered to what can be answered within its horizon. Each answer
 // measures that, by Little's law, so it follows a change in one round trip. Its zero value is ready.
 type Window struct {

@@ -15,7 +15,7 @@ var buffers, boxes sync.Pool
 
 // Large buffers are kept by size, or a flood would keep borrowing small ones and growing them. Each
 // holds a byte less than a power of two, which no buffer that append has grown does.
-const leastLargeBits, mostLargeBits = 17, 20
+const leastLargeBits, mostLargeBits = 17, 22
 
 var large [mostLargeBits + 1]sync.Pool
 

@@ -31,7 +31,9 @@ func (s *steps) add(bytes int, now time.Duration) {
 	s.unsaved = append(s.unsaved, unsavedStep{now, bytes, s.bytes})
 }
 
-func (w *Worker) widest() int { return w.member.Condition.Memory.Of(w.member.Tuning.UnsavedBytes) }
+func (w *Worker) widest() int {
+	return w.steps.window.Widest(w.member.Condition.Memory.Of(w.member.Tuning.UnsavedBytes))
+}
 
 func (w *Worker) stepCredit() int {
 	size := min(w.steps.window.Size(), w.widest())

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	leastGCPercent = 25
+	leastGCPercent = 50
 	mostGCPercent  = 400
 	// A heap may double up to cheapGarbage, however little a collection costs.
 	cheapGarbage = 32 << 20

@@ -20,7 +20,7 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 		{"some quiet Bodies", 100 << 20, 50 << 20, 1e6, 100},
 		{"the same Bodies when busy", 100 << 20, 50 << 20, 100e6, 400},
 		{"many Bodies", 400 << 20, 400 << 20, 800e6, 200},
-		{"large values", 400 << 20, 4 << 20, 200e6, 25},
+		{"large values", 400 << 20, 4 << 20, 200e6, 50},
 	} {
 		if got := gcPercent(c.live, c.scanned, c.rate); got != c.want {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
