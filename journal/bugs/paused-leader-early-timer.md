@@ -10,6 +10,9 @@
 
 **What failed.** Closing an old entry by the round's own time. On real hosts the delay still ended after 1.92 s, since that time is as old.
 
+Both attempts reshuffled `narrow-large-state`, and each showed one false refusal. In seed 711, the only one of 1,000, a plan left out a host that had just stopped, which was true.
+It took 5.5 s to be saved, and the checker judges a plan by when it is. So that is one of the story's late recoveries, of which there were 98 others, and 97 before.
+
 **Cost.** One reading of the clock for each record, which was not timed.
 
 **Test.** `TestARecordIsNotStampedWithTheTimeBeforeAPause`, which failed before.

@@ -28,5 +28,6 @@ Under a filter and without that mark the two histories still look alike, and `Te
 **Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.
 A board whose date is only ever set by a command counts as without one, and an invite does not outlast its short outages.
 A confirmation that comes without a step costs one plan. On three real hosts that ran for 620 s between two outages, `be7120f` dropped all three values and the fix none.
+With the file of a time service that had not started, so did `bd767aa`, and the third fix none.
 
 **Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back, and `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`.
