@@ -217,6 +217,27 @@ func TestAReplacementKeepsEachBodysRank(t *testing.T) {
 	}
 }
 
+func TestAReplacementLeavesAsManyMembersAsItFound(t *testing.T) {
+	e := newEstate(t)
+	e.found("home")
+	e.run("old")
+	e.run("new")
+	e.join("old", "home", "storage")
+	e.listed("home")
+	// As if the job had run out of time after the join, which leaves three holders.
+	e.coop(1, "", "replace", "old", "new", "--dir", e.dir("new"), "--timeout", "1ns")
+	e.join("new", "home", "storage")
+	three := func(s bodyline.Status) bool { return s.Settled && len(s.Holders) == 3 }
+	await(t, e.dir("home"), "three holders", three)
+	e.coop(0, "", "replace", "old", "new", "--dir", e.dir("new"))
+
+	// Here the heir was a member before, so the Body would shrink.
+	e.run("third")
+	e.join("third", "home", "storage")
+	await(t, e.dir("home"), "three holders", three)
+	e.coop(1, "survive no loss", "replace", "new", "third", "--dir", e.dir("third"))
+}
+
 func TestAnEndedBodyIsForgottenThoughAMemberStillAnswers(t *testing.T) {
 	e := newEstate(t)
 	e.found("hub")

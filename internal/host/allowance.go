@@ -60,6 +60,7 @@ func (id *identity) furnish(memberships []membership) error {
 		if p := id.resources(m.View.Body); !exists(p.allowancePath()) {
 			err := p.Allow(func(a *allow.Allowance) error {
 				a.Open, a.Capabilities = len(memberships) == 1, offersOf(m.View, id.key)
+				id.place(a, m.View, false, id.foundedAny(memberships)) // format 1 shows no order
 				return nil
 			})
 			if err != nil {

@@ -185,6 +185,7 @@ func TestPathsStayInsideTheOfferedFolders(t *testing.T) {
 		offered + "2/log":             "",
 		"out/log":                     "",
 		"host/0123.backup":            "",
+		"host/0123.backup.partial-7":  "",
 		"dangling":                    "",
 		"host/identity/folders.json":  "",
 		"host/identity/secrets/plant": "",

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -153,7 +154,8 @@ func (p Resources) own() []string {
 }
 
 // salvaged reports whether a file in the host's folder may be an old Body's data, which recovery from a survivor leaves there.
-func salvaged(path string) bool { return filepath.Ext(path) == ".backup" }
+// One that was cut short has more after that ending.
+func salvaged(path string) bool { return strings.Contains(filepath.Base(path)+".", ".backup.") }
 
 // Hidden returns the resolved paths that the Body's commands must not open: the host's own files,
 // if it keeps anything for another Body and this one is confined.

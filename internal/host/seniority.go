@@ -13,39 +13,53 @@ import (
 // bornTogether is how close two folders' births are if one copy or one upgrade made both.
 const bornTogether = time.Second
 
-// rank fills in what older versions left out of allowances: which Body was the host's first, which it joined later,
-// and where those have their members.
+// rank fills in what older versions left out of allowances.
 func (id *identity) rank(memberships []membership) {
 	var unranked []*ledger.View
-	known := false
+	known, begun := false, false
 	for _, m := range memberships {
 		a, err := id.resources(m.View.Body).Allowance()
-		if known = known || a.IsUnconfined(); err == nil && !a.IsUnconfined() && (a.Unconfined == nil || a.Members == "") {
+		known, begun = known || a.IsUnconfined(), begun || a.Unconfined != nil
+		if err == nil && !a.IsUnconfined() && (a.Unconfined == nil || a.Members == "") {
 			unranked = append(unranked, m.View)
 		}
 	}
+	// Once one Body has a rank, this version may have made its folder, whose age then says nothing.
 	var first ident.Body
-	if len(unranked) > 0 && !known {
+	if len(unranked) > 0 && !begun {
 		first = id.eldest(memberships)
 	}
-	// Otherwise any Body that the host joined may be its owner's, which must not lose a stand-in.
-	hasOwn := known || !first.IsZero() || slices.ContainsFunc(memberships, func(m membership) bool { return id.founded(m.View) && m.View.Ancestor.IsZero() })
+	if i := slices.IndexFunc(unranked, func(view *ledger.View) bool { return view.Body == first }); i > 0 {
+		unranked[0], unranked[i] = unranked[i], unranked[0]
+	}
+	hasOwn := known || !first.IsZero() || id.foundedAny(memberships)
 	for _, view := range unranked {
 		// A full disk must not stop the host, and the next start tries again.
 		_ = id.resources(view.Body).Allow(func(a *allow.Allowance) error {
-			if a.Members == "" {
-				a.Members = circleOf(view, id.key)
-			}
-			if a.Unconfined != nil {
-				return nil
-			}
-			a.Unconfined = new(a.Open || view.Body == first && !a.Guest)
-			if self := view.MemberByKey(id.key); self != nil && hasOwn && !*a.Unconfined && !a.Guest && !id.founded(view) {
-				a.Guest, a.Kept = true, self.ReplicaID
-			}
+			id.place(a, view, view.Body == first, hasOwn)
 			return nil
 		})
 	}
+}
+
+// place notes whether a Body was the host's first or is its guest, and where it has its members. Unless the host
+// is known to have a Body of its own, any may be the owner's, which must not lose a stand-in.
+func (id *identity) place(a *allow.Allowance, view *ledger.View, first, hasOwn bool) {
+	if a.Members == "" {
+		a.Members = circleOf(view, id.key)
+	}
+	if a.Unconfined != nil {
+		return
+	}
+	a.Unconfined = new(a.Open || first && !a.Guest)
+	if self := view.MemberByKey(id.key); self != nil && hasOwn && !*a.Unconfined && !a.Guest && !id.founded(view) {
+		a.Guest, a.Kept = true, self.ReplicaID
+	}
+}
+
+// foundedAny leaves out Bodies that were recovered here, which may be anyone's.
+func (id *identity) foundedAny(memberships []membership) bool {
+	return slices.ContainsFunc(memberships, func(m membership) bool { return id.founded(m.View) && m.View.Ancestor.IsZero() })
 }
 
 // eldest returns the Body whose resources were made first, or none if their folders do not show that.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -99,6 +100,25 @@ func TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners(t *testing.T) {
 	for _, b := range upgradeCopy(t, hosts[2]).Bodies() {
 		if b.Allowance().Guest {
 			t.Error("a Body is a guest on a guess")
+		}
+	}
+}
+
+func TestAnInterruptedUpgradeFromFormat1TrustsNoBody(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	join(t, form(t, hosts[:1])[0], hosts[2], nil)
+	join(t, form(t, hosts[1:2])[0], hosts[2], nil)
+	must(t, hosts[2].Close())
+	id := hosts[2].identity
+	memberships, err := id.memberships()
+	must(t, err)
+	must(t, os.RemoveAll(filepath.Join(id.dir, resourcesFolder)))
+	must(t, makeFolder(id.resources(memberships[0].View.Body).dir)) // as far as the first start came
+	time.Sleep(bornTogether + 100*time.Millisecond)
+	for _, b := range open(t, hosts[2].options).Bodies() {
+		if b.Allowance().IsUnconfined() {
+			t.Error("a Body is trusted for its folder's age")
 		}
 	}
 }

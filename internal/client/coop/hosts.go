@@ -40,7 +40,15 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 	if old == heir.Key {
 		return fmt.Errorf("%s is the new host itself", s.Old)
 	}
-	if err := o.note(func(known *inventory) { known.Leaving[job] = old }); err != nil {
+	small := found.before.Small[job]
+	for _, b := range bodies {
+		if s.Heir != nil && b.current() && b.member(heir.Key) == nil {
+			if small = slices.DeleteFunc(small, func(id string) bool { return id == b.Body }); b.small() {
+				small = append(small, b.Body)
+			}
+		}
+	}
+	if err := o.note(func(known *inventory) { known.Leaving[job], known.Small[job] = old, small }); err != nil {
 		return err
 	}
 	// The host may have joined a Body that cannot say so now.
@@ -55,7 +63,8 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 		}
 		c, removal := o.connect(b, old), s.Removal
 		defer c.Close()
-		removal.Name = member.Name
+		// A Body of two takes three holders while it has the heir too, and goes back to what it was.
+		removal.Name, removal.Shrink = member.Name, removal.Shrink || s.Heir != nil && slices.Contains(small, b.Body)
 		_, err = c.Retire(ctx, removal)
 		return remark, err
 	})
@@ -65,7 +74,16 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 	if err := cmp.Or(t.verdict(), err); err != nil {
 		return err
 	}
-	return o.note(func(known *inventory) { delete(known.Leaving, job) })
+	return o.note(func(known *inventory) {
+		delete(known.Leaving, job)
+		delete(known.Small, job)
+	})
+}
+
+// small reports whether a Body has too few copies to survive a loss. An older version reports none.
+func (b Body) small() bool {
+	copies := len(slices.DeleteFunc(slices.Clone(b.Members), func(m protocol.MemberSummary) bool { return !m.Holds }))
+	return copies == 1 || copies == 2
 }
 
 // findHost insists on one key, since unrelated Bodies may each have a "laptop". An earlier run may have meant one.

@@ -26,12 +26,14 @@ type inventory struct {
 	Texts map[string]string `json:"texts"`
 	// Leaving gives the host that each unfinished Swap meant, whose name may be gone by now.
 	Leaving map[string]ident.Key `json:"leaving"`
+	// Small lists, for each such Swap, the Bodies that had under three copies before its heir came.
+	Small map[string][]string `json:"small,omitempty"`
 	// Ended has the Bodies that were forgotten. A member that is left does not bring one back, unless it has a majority.
 	Ended map[string]bool `json:"ended"`
 }
 
 func (o *Operator) recall() (inventory, error) {
-	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}, map[string]bool{}}
+	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}, map[string][]string{}, map[string]bool{}}
 	path := filepath.Join(o.dir, inventoryFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
