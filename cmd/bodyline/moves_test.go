@@ -182,16 +182,20 @@ func TestACustomKindRunsOnlyOnHostsThatHaveIt(t *testing.T) {
 
 func TestANewReaderRunsWhereAGoKindCanTellItsPresentValue(t *testing.T) {
 	t.Parallel()
-	const source = "input \"in\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\n"
+	const inputs = "input \"in\" { type = int }\ninput \"spare\" { type = int }\n"
+	const counted = inputs + "tally \"count\" { from = in }\noutput \"out\" { from = count }\n"
+	const spare = "output \"later\" { from = spare }\n"
 	home := newDevice(t, "home").found("storage,screen")
+	home.deploy(inputs + spare) // it would stay there
 	custom := newDevice(t, "custom", "env", "BODYLINE_TEST_KINDS=1").join(home, "")
-	custom.deploy(source)
+	custom.deploy(counted + spare)
 	home.send("in", "7")
 	values(t, home.dir, "out", "1")
-	pinned := write(t, "pinned.hcl", source+"output \"later\" {\nfrom = count\nneeds = [\"screen\"]\n}\n")
+	pinned := write(t, "pinned.hcl", counted+"output \"later\" {\nfrom = count\nneeds = [\"screen\"]\n}\n")
 	expect(t, 1, "no member in reach offers kind:tally and screen", "", "deploy", pinned, "--dir", custom.dir)
-	custom.deploy(source + "combine \"both\" { from = { n = count, in = in } }\noutput \"later\" { from = both }\n")
-	values(t, home.dir, "later", `{"in":7,"n":1}`)
+	custom.deploy(counted + "output \"later\" { from = count }\n")
+	home.send("in", "7")
+	values(t, home.dir, "later", "1", "2")
 }
 
 // 25 rooms of 8 components each, with named ports and feedback through a delay.
