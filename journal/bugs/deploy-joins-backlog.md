@@ -12,7 +12,9 @@
 write the record, and the deploying host tries again for 3 s. After that the deploy asks, as it does for any loss. The same check covers [a rewired gate](rewired-gate-judges-backlog.md),
 [stale slots](present-value-overtakes.md) and [timers of one instant](timers-swap-when-due-together.md). It is no part of a verdict, so no format or protocol changes.
 
-**Cost.** Such a deploy takes up to 3 s longer, and so does its dry run. It asks during an outage, or under a load that never leaves those paths empty. The check goes by connections, not values, so it can ask where no harm would come.
+With the two paths on different hosts and 5,000 values a second, ten deploys that joined them put 4 values out of order before, and none after. None of 30, at up to 50,000 a second, had to ask, and the slowest took 0.15 s.
+
+**Cost.** While any value waits, the leader plans each deploy once more: one of 9,000 components took about 2.0 s and not 1.5, in four runs each on a busy machine. Such a deploy takes up to 3 s longer, and so does its dry run. It asks during an outage, or under a load that never leaves those paths empty. The check goes by connections, not values, so it can ask where no harm would come.
 An owner who confirms gets the old behaviour.
 
 **What lost.** To ask at every deploy that meets a backlog would stop most edits during an outage, though they give right answers.

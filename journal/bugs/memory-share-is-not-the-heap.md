@@ -10,7 +10,17 @@
 **Cause.** All Bodies share one Go heap, and the limits on work are the same on every host, so that a value fails everywhere or nowhere.
 
 **What was tried.** What could [grow without paying](wide-record-kills-hosts.md) now pays, and [a module cannot hide its
-size](wasm-escapes-allow-memory.md). A limit that follows each host's share would make answers depend on placement, and was not built.
+size](wasm-escapes-allow-memory.md).
+
+A limit that follows the host's share was built, and taken out again. It gave each call one step for every 24 bytes of a share of 13 MiB. It did not hold the share, and it failed calls that fit:
+
+| Expression | Allocated without it | With it |
+|---|---|---|
+| 250,000 pairs | 34 MiB | 17 MiB, and failed |
+| `range` of a million | 69 MiB | 69 MiB, and failed |
+| Arithmetic on 50,000 numbers | 3.5 MiB | 3.5 MiB, and failed |
+
+Counting bytes in each function would spare the last row. It would still count garbage, and leave the choice below.
 
 The results of [many calls together](many-large-results-kill-host.md) are now bounded, and so is [what a module emits](wasm-outruns-its-limits.md).
 

@@ -14,7 +14,7 @@ import (
 // CheckDeploy refuses a deploy that would upset waiting values, or leave a component without a present value, unless that is confirmed.
 // offers has those of each member in reach.
 func (t *Speculative) CheckDeploy(deploy *Deploy, offers [][]string) (Result, *Rejection) {
-	k := t.carryFor(deploy)
+	k := t.carryToCheck(deploy)
 	if k == nil {
 		return Result{}, nil
 	}
@@ -24,10 +24,18 @@ func (t *Speculative) CheckDeploy(deploy *Deploy, offers [][]string) (Result, *R
 
 // CheckPreview adds to a program's changes what CheckDeploy would ask about.
 func (t *Speculative) CheckPreview(program *shape.Program, changes []Change, offers [][]string) []Change {
-	if k := t.carryFor(&Deploy{Program: program}); k != nil {
+	if k := t.carryToCheck(&Deploy{Program: program}); k != nil {
 		return t.noteUpsets(changes, k, offers)
 	}
 	return changes
+}
+
+// carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
+func (t *Speculative) carryToCheck(deploy *Deploy) *carry {
+	if deploy.Program == nil || t.Graph.Hash != t.saved.Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() {
+		return nil
+	}
+	return t.carryFor(deploy)
 }
 
 // carryFor returns nil for a deploy that its verdict will refuse or pass over.
@@ -43,9 +51,6 @@ func (b *Metadata) carryFor(deploy *Deploy) *carry {
 }
 
 func (t *Speculative) noteUpsets(changes []Change, k *carry, offers [][]string) []Change {
-	if t.Graph.Hash != t.saved.Graph.Hash {
-		return changes // the last deploy is not saved, and so nobody can have made this one's Edit from it
-	}
 	unprimed := t.saved.unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, listed := t.planFor(k, nil), changeList{changes: changes}
