@@ -30,6 +30,8 @@ A new slot's component cannot wait, since its other values need the slot, and it
 In these cases the deploy itself now [waits, or asks](deploy-joins-backlog.md). A value from before the last deploy counts as the old program's, since the edit and the new slot may come in two steps.
 `TestANewSlotDoesNotEndOnAValueOfTheOldProgram`, `TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram` and `TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues` fail without that.
 
+A tester's random edits of programs whose hosts come and go left a stale slot in three programs when every deploy was confirmed. Each deploy to blame had asked. When the old program finished first, all three were right.
+
 A value that shares its log entry, and so its time, with the deploy counts as coming after it. That was seen only in a test.
 
 **Tests.** `TestAPresentValueFollowsOlderValuesAndGoesBeforeNewerOnes`, `TestASlotFollowsAnEditOnceTheValuesThatWaitedForItAreTaken`, `TestASlotFollowsAnEditThoughOldValuesWaitFurtherUp`,
