@@ -32,7 +32,9 @@ const (
 const (
 	sessionBegun = "session begun"
 	sessionLost  = "session lost"
-	caughtUp     = "caught up"
+	// sessionInherited follows a recovery, whose state may be older than the session.
+	sessionInherited = "session inherited"
+	caughtUp         = "caught up"
 	// These say whether what the broker drops leaves gaps in its packet numbers.
 	dropsNumbered   = "drops are numbered"
 	dropsUnnumbered = "drops are not numbered"
@@ -61,6 +63,8 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
 	case sessionBegun:
 		beginSession(ctx)
+	case sessionInherited:
+		ctx.Store("inherited", value.Int(1))
 	case dropsNumbered:
 		// Without numbers, anything may have been missed up to now.
 		if filters := fingerprint("", m); load(ctx, "filters") != filters || load(ctx, "numbered") == 0 {
@@ -184,6 +188,7 @@ func (s *subscriber) isNew(ctx component.Context, m message) bool {
 	}
 	if version {
 		ctx.Delete("waited")
+		ctx.Delete("inherited")
 		ctx.Store("breaks passed", value.Int(load(ctx, "breaks")))
 	}
 	if old := load(ctx, key(packet)); old&waitedBit != 0 {
@@ -220,6 +225,10 @@ func (s *subscriber) checkNumber(ctx component.Context, m message) {
 		return // it was sent before those that are known
 	case packet == 1 && version:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
+	case load(ctx, "inherited") != 0:
+		ctx.Report(fmt.Sprintf("at least %d messages are lost: the Body that this one was recovered from took them, or %s dropped them since", lost, s.url))
+		ctx.Delete("asked")
+		stepBack(ctx)
 	case back:
 		s.reportLoss(ctx, fmt.Sprintf("%s, or dropped at least %d messages", wentBack, lost))
 		stepBack(ctx)

@@ -28,9 +28,11 @@ const patience = 20 * time.Second
 type rig struct {
 	component.Context
 	component.Instance
-	t       *testing.T
-	shape   shape.Component
-	name    string
+	t     *testing.T
+	shape shape.Component
+	name  string
+	// body is set for one that was recovered from the test's own.
+	body    string
 	folder  string
 	secrets map[string]string
 	state   map[string]component.Value
@@ -65,7 +67,7 @@ func newRig(t *testing.T, block string, args ...any) *rig {
 	return r
 }
 
-func (r *rig) Body() string      { return r.t.Name() }
+func (r *rig) Body() string      { return cmp.Or(r.body, r.t.Name()) }
 func (r *rig) Host() string      { return "pi" }
 func (r *rig) Component() string { return cmp.Or(r.name, "it") }
 

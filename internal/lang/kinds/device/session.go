@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -14,8 +15,10 @@ import (
 
 // session is an input's bookmark, which alone says what the broker has for it. An input that a deploy has put back has none.
 type session struct {
-	// Name, with the Body, gives the client identifier. Before format 3 it was the component's.
+	// Name and Founder give the client identifier. Before format 3 they were the component's name and the present Body.
 	Name string
+	// Founder is the Body that began the session, and Keeper the last to have it, which may have been recovered from that.
+	Founder, Keeper string `json:",omitempty"`
 	// Broker is where the session was last found.
 	Broker string
 	// Filters are all that it may have, or that its queued messages may have matched.
@@ -41,9 +44,10 @@ func (l *listening) resume() (*mqtt.Client, error) {
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
 		return nil, err
 	}
-	if l.session.Name == "" {
-		l.session.Name = l.site.Component()
+	if l.session.Keeper != "" && l.session.Keeper != l.site.Body() {
+		l.tell(sessionInherited)
 	}
+	l.session.Name, l.session.Founder = cmp.Or(l.session.Name, l.site.Component()), cmp.Or(l.session.Founder, l.site.Body())
 	if l.numbered {
 		l.offer(noticeOf(dropsNumbered, strings.Join(l.filters, "\x00")).value(), nil)
 	} else if l.tell(dropsUnnumbered); l.qos > 0 {
@@ -65,7 +69,7 @@ func (l *listening) resume() (*mqtt.Client, error) {
 }
 
 func (l *listening) begin() {
-	l.session = session{Name: rand.Text()}
+	l.session = session{Name: rand.Text(), Founder: l.site.Body()}
 	l.tell(sessionBegun)
 }
 
@@ -77,7 +81,7 @@ func (l *listening) hold(filters []string) []string {
 
 // attach connects to a session that may have these filters.
 func (l *listening) attach(filters []string) (*mqtt.Client, error) {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q", l.site.Body(), l.session.Name))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q", l.session.Founder, l.session.Name))
 	return l.connect(l.ctx, l.site, mqtt.Options{
 		ID: fmt.Sprintf("bodyline%x", sum)[:clientIDBytes], Session: sessionLife, Window: window, Receive: l.receive, MaxPayload: maxPayload,
 		Old: overlap(filters), // in version 5, Mosquitto sends a message once for each filter that it matches
@@ -88,7 +92,8 @@ func (l *listening) attach(filters []string) (*mqtt.Client, error) {
 func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
-	if l.session.Name == l.saved.Name && l.session.Broker == l.saved.Broker && slices.Equal(filters, l.saved.Filters) {
+	l.session.Keeper = l.site.Body()
+	if l.session.Name == l.saved.Name && l.session.Keeper == l.saved.Keeper && l.session.Broker == l.saved.Broker && slices.Equal(filters, l.saved.Filters) {
 		return nil
 	}
 	l.saved = l.session

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -62,6 +63,22 @@ func TestASessionOutlivesItsInputsNameAndItsBrokersAddress(t *testing.T) {
 	next.name = "renamed"
 	next.start().saveUntil("4")
 	equal(t, next.emitted, numbers(0, 4)...)
+}
+
+func TestARecoveredBodyGetsWhatTheBrokerKeptForTheOldOne(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	backup := s.edited(intInput, broker.URL, `"a"`)
+	backup.state, backup.emitted, backup.body = maps.Clone(s.state), nil, "recovered"
+	broker.Burst("a", 1, 5)
+	s.saveUntil("5")
+	s.stop()
+	broker.Burst("a", 6, 9)
+	s = backup.start()
+	s.saveUntil("9")
+	mentions(t, errors.New(s.emitted[0]), "recovered from took them")
+	equal(t, s.emitted[len(s.emitted)-4:], numbers(6, 9)...)
 }
 
 func TestAnotherBrokerIsReportedAndGoingBackBringsNothingStale(t *testing.T) {
