@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -24,6 +25,8 @@ type holderPace struct {
 	since, movedAt time.Duration
 	// keptUp is set once it has reached a target in time, and slow from when it is moving too late for one until it does again.
 	keptUp, slow bool
+	// far is set while it is too many bytes behind, which a flood does to it before it is late.
+	far bool
 }
 
 // A holder may lag by lagQueues times as long as a queue may be.
@@ -32,8 +35,8 @@ const lagQueues = 3
 // A slow holder counts as stuck after stuckHorizons without progress, since one large entry may take longer than one.
 const stuckHorizons = 3
 
-// review takes how much of the log the holder has.
-func (p *holderPace) review(match, saved uint64, now, horizon time.Duration) {
+// review takes how much of the log the holder has. It is far behind if the log will not be kept for it much longer.
+func (p *holderPace) review(match, saved uint64, far bool, now, horizon time.Duration) {
 	moved, late := match > p.match, now-p.since > horizon
 	if moved {
 		p.match, p.movedAt = match, now
@@ -42,6 +45,7 @@ func (p *holderPace) review(match, saved uint64, now, horizon time.Duration) {
 		p.target, p.since, p.keptUp, p.slow = saved, now, p.keptUp || !late, p.slow && late
 	}
 	p.slow = (p.slow || p.keptUp && late && moved) && match < saved && now-p.movedAt < stuckHorizons*horizon
+	p.far = p.keptUp && far && now-max(p.movedAt, p.since) < stuckHorizons*horizon
 }
 
 func (l *Leader) pollLaggards() {
@@ -70,7 +74,8 @@ func (l *Leader) reviewLaggards() {
 		case pace == nil:
 			l.paces[replicaID] = &holderPace{target: l.saved.Index, since: m.Now}
 		default:
-			if pace.review(match, l.saved.Index, m.Now, lagQueues*timing.QueueTime+l.peers.PlausibleTrip(p)); pace.slow {
+			far := m.Replica.LogBytes(match, l.saved.Index) > replica.LagBytes
+			if pace.review(match, l.saved.Index, far, m.Now, lagQueues*timing.QueueTime+l.peers.PlausibleTrip(p)); pace.slow || pace.far {
 				l.lagging, l.laggedAt = member.Name+" is not keeping up with the log", m.Now
 			}
 		}

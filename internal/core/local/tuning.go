@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
 // Tuning holds sizes that only tests change, so that short runs reach the paths that large
@@ -11,7 +12,7 @@ import (
 type Tuning struct {
 	// CheckpointBytes of log, at least, are applied between checkpoints.
 	CheckpointBytes int
-	// KeptLogBytes is the least log that is kept for an absent holder.
+	// KeptLogBytes is how much log is kept for a holder in touch, if the state is smaller.
 	KeptLogBytes int
 	// ChunkBytes is the size of one piece of a copy of the state.
 	ChunkBytes int
@@ -33,7 +34,7 @@ type Tuning struct {
 func (t Tuning) WithDefaults() Tuning {
 	return Tuning{
 		CheckpointBytes: cmp.Or(t.CheckpointBytes, 4<<20),
-		KeptLogBytes:    cmp.Or(t.KeptLogBytes, 16<<20),
+		KeptLogBytes:    cmp.Or(t.KeptLogBytes, 3*replica.LagBytes),
 		ChunkBytes:      cmp.Or(t.ChunkBytes, 1<<20),
 		CacheBytes:      cmp.Or(t.CacheBytes, 16<<20),
 		WindowBytes:     cmp.Or(t.WindowBytes, 1<<20),

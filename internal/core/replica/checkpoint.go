@@ -203,6 +203,9 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	return never
 }
 
+// LagBytes is how far a holder may fall behind before senders wait for it. Three times as much log is kept, for what is under way by then.
+const LagBytes = 16 << 20
+
 // trimLog drops what the checkpoint covers, but keeps what an absent holder has missed until
 // that outweighs the state: past that point a snapshot is the cheaper way for it to catch up.
 func (r *Replica) trimLog() {
