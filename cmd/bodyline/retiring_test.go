@@ -29,16 +29,28 @@ func TestARetiringHolderWorksAndInvitesWhileNobodyElseCan(t *testing.T) {
 
 func TestTheLastMemberWithAnAddressIsNotRemovedFromBetweenOthers(t *testing.T) {
 	t.Parallel()
+	t.Run("they only dial", func(t *testing.T) { removesNoHub(t, func(d *device) []string { d.listen = "none"; return nil }) })
+	t.Run("nobody reaches them", func(t *testing.T) {
+		removesNoHub(t, func(*device) []string { return []string{"--advertise", newDevice(t, "nobody").listen} })
+	})
+}
+
+func removesNoHub(t *testing.T, hide func(*device) (flags []string)) {
+	t.Parallel()
 	hub := newDevice(t, "hub").found("storage")
 	var phones []*device
 	for _, name := range []string{"p", "q", "r"} {
 		phone := newDevice(t, name)
-		phone.listen = "none"
-		phones = append(phones, phone.join(hub, "storage"))
+		flags := hide(phone)
+		phone.do(append([]string{"join", hub.invite(), "--name", name, "--offer", "storage", "--listen", phone.listen}, flags...)...)
+		phones = append(phones, phone.run())
 	}
 	hub.awaitUp("p", "q", "r")
+	phones[0].awaitUp("q", "r")
+	phones[1].awaitUp("r")
+	hub.await("that it is the hub", func(s bodyline.Status) bool { return len(s.Holders) == 3 && s.Survives == 0 })
 	expect(t, 1, "could not reach each other", "", "remove", "hub", "--shrink", "--dir", hub.dir)
 	newDevice(t, "heir").join(hub, "storage").awaitUp("p", "q", "r")
-	phones[0].do("remove", "hub")
+	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--dir", phones[0].dir).status == 0 })
 	phones[1].deploy(passOn(1))
 }

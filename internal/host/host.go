@@ -127,7 +127,7 @@ func Open(options Options) (_ *Host, err error) {
 	}
 	listener, memberships, err := h.load()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps})
+		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps, Sectors: &store.Sectors{Refillable: h.refillable}})
 		listener, memberships, err = h.load()
 	}
 	if err != nil {

@@ -48,3 +48,14 @@ func TestOneBodysDamageSparesTheOthers(t *testing.T) {
 	}
 	submit(t, alone, barrier)
 }
+
+func TestAStoreWithABodysOnlyCopyIsNotRefillable(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	await(t, form(t, hosts)[2], "three holders", func(s body.Status) bool { return len(s.View.Holders.Voters) == 3 && len(s.View.Holders.Outgoing) == 0 })
+	eventually(t, "one of three holders can be refilled", hosts[2].refillable)
+	_, err := hosts[2].Init("host3", storageOnly)
+	if must(t, err); hosts[2].refillable() {
+		t.Error("a lone holder can be refilled")
+	}
+}

@@ -10,7 +10,9 @@
 **Cause.** A retirement cannot be undone, and its check counted members without asking whether they ran or could be reached.
 
 **Fix.** A retiring leader takes the work while no other member is in touch, and may then invite. A stolen device gains nothing by that, since it would already be writing the log.
-`remove` refuses the last running member with an address while several others remain.
+`remove` refuses a member without which most of the others would not meet, by the links that `status` knows.
+
+**What failed.** At first it asked only whether another member had an address. A second tester put the others behind NAT.
 
 **What lost.** Refusing the first case too would leave the same trap for an heir that dies during the handover. The second check is made by the host that is asked and not by the ledger, which must judge stored records as it did.
 

@@ -7,7 +7,11 @@ delivered 232 of the next 10,000 values. With the sector in the log, the store n
 
 **Cause.** Every refusal by the system counted as one that may pass. But EIO is how a drive reports most damage, and how btrfs and ZFS report all of it.
 
-**Fix.** After an EIO the store writes and syncs a small file and reads the place again through a new handle, three times. If all the writes work and all the reads fail, the files are set aside as for a bad checksum, and the other holders refill the host.
+**Fix.** Once a file's reads have failed for 10 s, the store writes and syncs a small file and reads the place again through a new handle, three times. If all the writes work and all the reads fail,
+and every Body has other holders, the files are set aside as for a bad checksum, and those refill the host.
+
+**What failed.** The first fix made its trials at once, and asked nothing about other holders. Within the hour an independent tester (a model) lost all 12,000 values of a lone holder to an error of 50 ms,
+which the unfixed code survived. A cure that gives up data must first know that there is another copy.
 
 | Option | Why not |
 |---|---|
@@ -16,6 +20,6 @@ delivered 232 of the next 10,000 values. With the sector in the log, the store n
 | Read the sector as zeros, and let the checksums judge | At the end of the log, zeros pass for a write that was never acknowledged. |
 | Give up only the Body that met it | The next compaction meets it too, and that way keeps no files. |
 
-**Cost.** Four syncs after an EIO. As with a bad checksum, a Body whose only holder this is needs its backup; the files are kept.
+**Cost.** A host that is one Body's only holder goes on restarting the member that meets the sector, as before.
 
-**Test.** `TestABadSectorIsDamageAndADeadDriveIsNot`, which failed before. On the three hosts, all 22,000 values now arrive.
+**Test.** `TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill`, whose bad sector failed before, and `TestAStoreWithABodysOnlyCopyIsNotRefillable`.

@@ -10,8 +10,10 @@
 20 unbroken characters. Errors still lose the other parts.
 
 **What failed.** That rule alone. Another tester showed `precipitationProbability` passing for random, and `signal` and `keyword` for the names of keys.
-Such a name must now be a whole word or the end of one, and words joined by capitals are not random. Since no such list is complete, a part that the answer itself uses as a field's name is never hidden, so no guess can turn a reading into null.
+Taking only whole words for such names then let `dbpass` through, and sparing whatever the answer used as a field's name put a key into `errors`; a third tester showed both.
+So any name with `pass` or the like in it counts again, but for a short list of ordinary words, and words joined by capitals are not random.
+Since no such list is complete, a name that the block's own `path` or type spells is never hidden. The program is no secret, and no guess can then turn a reading into null.
 
-**Cost.** A key that is made of plain words, and has no such name, stays in an answer. Nothing tells it from a place. So does one that a server uses as a field's name.
+**Cost.** A key that is made of plain words, and has no such name, stays in an answer. Nothing tells it from a place.
 
-**Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesTheNameOfAField`, which failed before.
+**Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before.

@@ -19,6 +19,28 @@ func linked(s body.Status, a, b *ledger.Member) bool {
 	return a == b || len(a.Addrs)+len(b.Addrs) > 0 && !denies(a, b) && !denies(b, a)
 }
 
+// joinsTheOthers reports whether several members are in touch only through one.
+func joinsTheOthers(s body.Status, hub *ledger.Member) bool {
+	var up []*ledger.Member
+	others, listens := 0, false
+	for i := range s.View.Members {
+		if m := &s.View.Members[i]; m.ID != hub.ID && !m.Retiring {
+			if others++; slices.Contains(s.Up, m.ID) {
+				up, listens = append(up, m), listens || len(m.Addrs) > 0
+			}
+		}
+	}
+	gathersMost := func(centre *ledger.Member) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(up), func(m *ledger.Member) bool { return !meet(s, up, centre, m) })) > len(up)
+	}
+	return slices.Contains(s.Up, hub.ID) && others > 1 && (len(hub.Addrs) > 0 && !listens || len(up) > 1 && !slices.ContainsFunc(up, gathersMost))
+}
+
+// meet reports whether two members have a session, or both have one with another of those that are up.
+func meet(s body.Status, up []*ledger.Member, a, b *ledger.Member) bool {
+	return slices.ContainsFunc(up, func(via *ledger.Member) bool { return linked(s, a, via) && linked(s, via, b) })
+}
+
 // linkMargin counts the holders, up to most, that can be lost before the rest cannot find a majority among
 // themselves. If that is none, it says whose loss would part them.
 func linkMargin(s body.Status, most int) (survives int, advice string) {
@@ -59,8 +81,7 @@ func majorityMeets(s body.Status, up []*ledger.Member) bool {
 	return slices.ContainsFunc(up, func(leader *ledger.Member) bool {
 		return s.View.Holders.Votes(leader.ReplicaID) && s.View.Holders.Majority(func(replicaID uint64) bool {
 			holder := s.View.MemberByReplica(replicaID)
-			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) &&
-				slices.ContainsFunc(up, func(via *ledger.Member) bool { return linked(s, leader, via) && linked(s, via, holder) })
+			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) && meet(s, up, leader, holder)
 		})
 	})
 }

@@ -107,7 +107,7 @@ func remove(r *Request) (any, error) {
 	if status, err := memberStatus(r.Context(), r.Body); err != nil {
 		return nil, err
 	} else if joinsTheOthers(status, member) {
-		return nil, protocol.Errorf(body.Rejected, "without %s the other members could not reach each other, since none that runs has an address; add one that listens first", member.Name)
+		return nil, protocol.Errorf(body.Rejected, "without %s the other members could not reach each other, so first add one that they all reach", member.Name)
 	}
 	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
 	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
@@ -115,13 +115,6 @@ func remove(r *Request) (any, error) {
 		return nil, err
 	}
 	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name, removal.Shrink)
-}
-
-// joinsTheOthers reports whether a member is the only one through which several others are in touch.
-func joinsTheOthers(s body.Status, member *ledger.Member) bool {
-	listens := func(m ledger.Member) bool { return len(m.Addrs) > 0 && slices.Contains(s.Up, m.ID) }
-	others := slices.DeleteFunc(slices.Clone(s.View.Members), func(m ledger.Member) bool { return m.ID == member.ID || m.Retiring })
-	return listens(*member) && len(others) > 1 && !slices.ContainsFunc(others, listens)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.

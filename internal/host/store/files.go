@@ -82,9 +82,11 @@ func fillFile(files vfs.FS, path string, contents func(vfs.File) []byte) error {
 	return errors.Join(err, file.Close())
 }
 
+type opener func(path string, options ...vfs.OpenOption) (vfs.File, error)
+
 // readSmallFile reads at most 64 KiB.
-func readSmallFile(files vfs.FS, path string) ([]byte, error) {
-	file, err := files.Open(path)
+func readSmallFile(open opener, path string) ([]byte, error) {
+	file, err := open(path)
 	if err != nil {
 		return nil, err
 	}

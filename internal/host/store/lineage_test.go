@@ -76,7 +76,7 @@ func TestWhatAStartMakesOfItsFiles(t *testing.T) {
 				return s
 			}
 			check(t, run().Close())
-			if found, _ := readManifest(Options{}.withDefaults().FS, filepath.Join(f.data, currentName)); found.Seal == (birth{}) {
+			if found, _ := readManifest(Options{}.withDefaults().FS.Open, filepath.Join(f.data, currentName)); found.Seal == (birth{}) {
 				t.Skip("this filesystem keeps no birth times")
 			}
 			check(t, os.CopyFS(f.older, os.DirFS(f.data)))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,8 +58,8 @@ func withChecksum(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.Checksum(line, castagnoli))
 }
 
-func readManifest(files vfs.FS, dir string) (m manifest, err error) {
-	text, err := readSmallFile(files, files.PathJoin(dir, manifestName))
+func readManifest(open opener, dir string) (m manifest, err error) {
+	text, err := readSmallFile(open, filepath.Join(dir, manifestName))
 	if err != nil {
 		return m, readFailure(err)
 	}

@@ -104,7 +104,7 @@ func sweepMarkers(dir string, limit int) {
 			continue
 		}
 		folder := string(contents[markerCounts:])
-		found, err := readManifest(vfs.Default, filepath.Join(folder, currentName))
+		found, err := readManifest(vfs.Default.Open, filepath.Join(folder, currentName))
 		if err != nil || markerName(folder, found.Floor.Store) != entry.Name() {
 			_ = os.Remove(path)
 		}

@@ -146,7 +146,7 @@ func (s *Store) openFiles(adjust func(*pebble.Options)) (err error) {
 		return err
 	}
 	s.fs.home.Store(home)
-	if s.manifest, err = readManifest(s.fs, s.path(currentName)); err != nil {
+	if s.manifest, err = readManifest(s.fs.openJudged, s.path(currentName)); err != nil {
 		return err
 	}
 	var log, state stamp

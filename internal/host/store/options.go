@@ -28,6 +28,8 @@ type Options struct {
 	MustExist bool
 	// Scraps may be deleted to open the store on a full disk.
 	Scraps Scraps
+	// Sectors, if set, lets a place that stays unreadable count as damage. Pass the same one when reopening.
+	Sectors *Sectors
 
 	// SyncDelay is added to every sync, to measure slow disks on a fast one.
 	SyncDelay time.Duration

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -169,17 +170,21 @@ func TestAFlippedBitInAnyBlockIsNeverRead(t *testing.T) {
 	}
 }
 
-// A place that stays unreadable is damage, unless the drive takes no writes either.
-func TestABadSectorIsDamageAndADeadDriveIsNot(t *testing.T) {
+func TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill(t *testing.T) {
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		files, want := afterPowerCut(t, opts)
 		read, met := readings["the log and scans"], map[string]bool{}
 		for _, path := range filesUnder(files, testCurrent) {
-			for _, dead := range []bool{false, true} {
+			for _, fault := range []string{"bad sector", "dead drive", "brief error", "only copy"} {
 				var hit atomic.Bool
 				sound := crashed(files, 0, nil)
+				opts.Sectors = &Sectors{Refillable: func() bool { return fault != "only copy" }}
+				if fault != "brief error" {
+					opts.Sectors.failing = map[string]spell{path: {time.Now().Add(-sectorPatience), time.Now()}}
+				}
 				opts.MarkerDir, opts.FS = t.TempDir(), errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if op.Kind == errorfs.OpFileReadAt && op.Path == path || dead && hit.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					reads := op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead
+					if reads && op.Path == path || fault == "dead drive" && hit.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 						hit.Store(true)
 						return syscall.EIO
 					}
@@ -190,11 +195,11 @@ func TestABadSectorIsDamageAndADeadDriveIsNot(t *testing.T) {
 					continue
 				}
 				met[filepath.Ext(path)] = true
-				if damage := setAside || errors.Is(err, disk.ErrDamaged); damage == dead {
-					t.Errorf("%s on a drive that is dead (%v): set aside %v, %v", path, dead, setAside, err)
-				} else if opts.FS = sound; dead {
+				if damage := setAside || errors.Is(err, disk.ErrDamaged); damage != (fault == "bad sector") {
+					t.Errorf("%s, %s: set aside %v, %v", path, fault, setAside, err)
+				} else if opts.FS = sound; !damage {
 					if setAside, err := openAndRead(opts, read, want); setAside || err != nil {
-						t.Errorf("the start after the drive of %s came back: set aside %v, %v", path, setAside, err)
+						t.Errorf("the start after %s, %s: set aside %v, %v", path, fault, setAside, err)
 					}
 				}
 			}

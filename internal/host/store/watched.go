@@ -45,8 +45,6 @@ type watchedFS struct {
 
 	// home is the store's current folder, from the moment that it is opened.
 	home atomic.Pointer[folder]
-	// probing is held while a bad sector is tried.
-	probing sync.Mutex
 
 	mu      sync.Mutex
 	sparing bool

@@ -36,7 +36,9 @@ type endpoint struct {
 	timeout                time.Duration
 	// answered is set if the component emits what the server says, and binary if it does so as bytes.
 	answered, binary bool
-	keepsConnection  bool
+	// reads has the names that it looks for in an answer.
+	reads           string
+	keepsConnection bool
 	// callers holds an *http.Transport for each place.
 	callers sync.Map
 }
@@ -80,6 +82,7 @@ func buildRequest(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodGet)
 	body, answers := e.body(b, from), newAnswers(b, from)
 	e.answered, e.binary = true, answers.reader.typ.Required().Kind() == value.KindBytes
+	e.reads = fmt.Sprint(answers.reader.path, answers.reader.typ)
 	return e.declare(b, from, body, blank, answers)
 }
 
@@ -273,7 +276,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 			(*stop)()
 		}
 	}})
-	s := &secrets{site: site}
+	s := &secrets{site: site, public: e.reads}
 	request, err := e.request(ctx, s, c)
 	if err != nil {
 		return nil, component.NotDone(s.clean(err))

@@ -25,6 +25,8 @@ type secrets struct {
 	known []string
 	// Of the parts of a secret URL, likely look like keys, and suspect like ordinary words. Only errors go without the latter.
 	likely, suspect []string
+	// public has the names that the program reads in an answer, which are therefore no keys.
+	public string
 }
 
 func (s *secrets) get(name string) (string, error) {
@@ -59,7 +61,9 @@ func withSecret(list []string, secret string) []string {
 }
 
 var (
-	credentialName = regexp.MustCompile(`((?i:key|token|secret|pass(word|wd|phrase|code)|pwd|auth(code|orization)?|signature|credentials?)|(^|[^a-z])(pass|sig)|Pass|Sig|PASS|SIG)($|[^a-z])|^(?i:app_?id|code|pw|pin)$`)
+	credentialName = regexp.MustCompile(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
+	// lookalike is a word that only happens to have one of those in it.
+	lookalike = regexp.MustCompile(`(?i)keyword|keyboard|signal|design|assign|sight|compass|passenger|authors?($|[^i])`)
 	// phrase is words that are joined by capitals, with one number at most.
 	phrase = regexp.MustCompile(`^[A-Za-z][a-z]{1,18}([A-Z][a-z]{2,18})*([0-9]{1,3}[a-z]?([A-Z][a-z]{2,18})*)?$`)
 	// turn is where letters give way to digits or capitals, or digits to letters, as they seldom do in words.
@@ -87,7 +91,7 @@ func (s *secrets) addURL(u *url.URL) {
 		if plain, err := url.PathUnescape(text); err == nil {
 			text = plain
 		}
-		if credentialName.MatchString(name) {
+		if credentialName.MatchString(lookalike.ReplaceAllString(name, " ")) {
 			s.likely = withSecret(s.likely, text)
 		} else {
 			parts = append(parts, strings.Split(text, ",")...)
@@ -194,14 +198,8 @@ func (s *secrets) excerpt(said []byte) string {
 // message makes a message of an answer.
 func (s *secrets) message(data []byte) message {
 	if len(s.known) > 0 && len(data) <= maxPayload {
-		answer := string(data)
-		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return namesField(answer, part) })
-		data = []byte(hide(answer, append(keys, s.known...), shortestHidden))
+		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return strings.Contains(s.public, part) })
+		data = []byte(hide(string(data), append(keys, s.known...), shortestHidden))
 	}
 	return newMessage(data)
-}
-
-// namesField reports whether an answer has a JSON field of that name, which shows it to be a word and no key.
-func namesField(answer, name string) bool {
-	return slices.ContainsFunc(strings.Split(answer, `"`+name+`"`)[1:], func(rest string) bool { return strings.HasPrefix(strings.TrimSpace(rest), ":") })
 }

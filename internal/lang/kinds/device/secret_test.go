@@ -64,15 +64,19 @@ func TestWordsOfASecretURLStayInAnswers(t *testing.T) {
 		"room=upstairsLivingRoomWindow": "upstairsLivingRoomWindow", "fields=precipitationProbability": "precipitationProbability",
 	} {
 		r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
-		r.secrets["url"] = echoBody(t) + "/?" + query + "&apikey=hunter2&X-Auth=hunter3&userPass=hunter4"
+		r.secrets["url"] = echoBody(t) + "/?" + query + "&apikey=hunter2&X-Auth=hunter3&dbpass=hunter4"
 		must(t, r.act(word+" hunter2 hunter3 hunter4"))
 		equal(t, r.emitted, `"`+word+` [secret] [secret] [secret]"`)
 	}
 }
 
-func TestASecretURLNeverHidesTheNameOfAField(t *testing.T) {
+func TestASecretURLNeverHidesANameThatTheProgramReads(t *testing.T) {
 	r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; path = ["pm2p5Avg24h1"] ; type = optional(int) ; }`)
 	r.secrets["url"] = echoBody(t) + "/?sort_key=pm2p5Avg24h1"
 	must(t, r.act(`{"pm2p5Avg24h1" : 7}`))
 	equal(t, r.emitted, `7`)
+	r = newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	r.secrets["url"] = echoBody(t) + "/?apikey=hunter2"
+	must(t, r.act(`{"hunter2":1}`))
+	equal(t, r.emitted, `"{\"[secret]\":1}"`)
 }
