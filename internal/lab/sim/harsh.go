@@ -46,7 +46,7 @@ var settings = map[string]func(*world){
 	"flapping-alone":          func(w *world) { w.patient = true },
 	"stalled-blobs":           func(w *world) { w.heavy, w.relayed = true, true },
 	"stranded-blobs":          func(w *world) { w.heavy, w.latency = true, 5*ms },
-	"far-hosts-100":           (*world).widenWindows,
+	"far-hosts-100":           func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts-300":           (*world).widenWindows,
 	"far-flapping":            (*world).widenWindows,
 	"far-senders":             (*world).widenWindows,
@@ -129,5 +129,8 @@ func (w *world) drawHarshness() {
 			w.result.Faults[h.name]++
 			h.apply(w)
 		}
+	}
+	if w.adjust != nil {
+		w.adjust(w)
 	}
 }

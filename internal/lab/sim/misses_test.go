@@ -97,3 +97,28 @@ func TestALateRecoveryHidesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The far stories leave out large values, so that no lateness need be excused in them. Here they have them.
+// The runs that are late hide nothing, since all must pass in every other way first.
+func TestFarStoriesWithLargeValues(t *testing.T) {
+	unlessShort(t)
+	for _, story := range []string{"far-hosts-300", "far-hosts", "far-hub", "far-link", "far-restart", "far-flapping", "harsh-far"} {
+		t.Run(story, func(t *testing.T) {
+			if t.Parallel(); known.Rare(t, knownMiss) {
+				return
+			}
+			var late []string
+			for seed := range uint64(12) {
+				result := Run(Config{Seed: seed, Story: story, adjust: func(w *world) { w.light = false }})
+				if result.Late > 0 && result.Late <= misses["far-large-values"].longest {
+					late = append(late, result.Failure)
+				} else if result.Failure != "" {
+					t.Fatalf("seed %d: %s", seed, result.Failure)
+				}
+			}
+			if len(late) > 0 {
+				t.Error(knownMiss, late)
+			}
+		})
+	}
+}

@@ -25,6 +25,8 @@ type Config struct {
 	Story string
 	// Trace, unless nil, gets a line for each event of note.
 	Trace io.Writer
+	// adjust, unless nil, changes the world that was drawn, before the Body is founded.
+	adjust func(*world)
 }
 
 // Result is the outcome of a run.
@@ -57,6 +59,7 @@ type world struct {
 	habits
 	rigours
 	street
+	adjust   func(*world)
 	result   Result
 	tracer   io.Writer
 	checker  *history.Checker
@@ -137,6 +140,7 @@ func newWorld(t timeline, config Config) *world {
 	return &world{
 		timeline: t,
 		tracer:   config.Trace,
+		adjust:   config.adjust,
 		result:   Result{Story: config.Story, Faults: map[string]int{}},
 		built:    map[string][]component.Instance{},
 		names:    map[ledger.MemberID]string{},
