@@ -23,4 +23,6 @@ one that takes three quarters of that now gets the first halving regardless. In 
 **Left.** That case, until the load eases. And a tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
 
+Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
+
 **Test.** The story `catch-up-under-load`. `TestKnownMisses` shows what is left.

@@ -15,6 +15,30 @@
 **Cause,** from [earlier profiles](../catch-up.md#a-host-that-restarts-with-sixty-busy-bodies). A host that returns must replay its logs and take in what it missed, for every Body at once, before a commit can count on it.
 That needs processor time which the load already takes.
 
-**A fix that failed.** Checkpoints after a quarter as much log, and every 10 s, shorten the replay. The 90 Bodies then took 6.7 to 8.2 s, so it was not kept. The other cases had no new attempt.
+**A fix that failed.** Checkpoints after a quarter as much log, and every 10 s, shorten the replay. The 90 Bodies then took 6.7 to 8.2 s, so it was not kept.
 
-**Tests.** `BODYLINE_CROWDED=1 go test ./cmd/bodylab -run Crowded -timeout 20m` plays the four misses as expected failures. They are skipped otherwise, since each fills its cores for minutes.
+The simulator shows all four cases, with 8 to 12 Bodies on very slow hosts. These were tried there, and none was kept. Each figure is the late runs of 18; for the mass return, those in which an untouched Body's value took over 1 s.
+
+| Tried | Loss after a return | Overload | Storm | Mass return |
+|---|---|---|---|---|
+| Before | 3 | 10 | 2 | 15 |
+| A Body that recovers gets 64 times the others' share, not 8 | 2 | 5 | 5 | |
+| It gets no more than they do | | | 2 | 10 |
+| Catching up is never held back | 4 | | | |
+| It rests over three times as long, and after shorter turns | | | | 13 |
+| A host asks a third as much patience for its stalls | | 10 | 2 | |
+| Connections hold half as much | 4 | 8 | | 16 |
+
+More precedence helps a Body that recovers, and less helps its neighbours. No setting ended a miss.
+
+**The values with no outcome for 30 s** were traced in one more storm on two cores. The lab reports such a wait when the outcome comes, so each had one. There were two causes.
+
+- The lab shares those cores, and judges by its schedule. It restarted one host 27 s late, and counted that time as "with a majority up".
+  It also brought faults up to 7 s late, and reported values as saved without a majority, which that lateness would explain. Such a run is no test of safety.
+- Clients of a Body that had a leader could not connect, since [no handshake ended within 3 s](slow-handshakes-never-end.md). That is fixed.
+
+**Tests.** `TestCrowdedHosts`, in the simulator, has the four misses as expected failures. Tests on real processes filled their cores for minutes, and so were skipped. Three of those runs are `bodylab fleet --seed 1` with:
+
+    --bodies 40 --full 40 --hit 20 --rate 120000 --processes 7 --tick 100ms --threads 2 --duration 8s   # on 6 cores
+    --bodies 300 --processes 50                                                                         # on 2
+    --bodies 84 --full 84 --hit 66 --processes 7 --tick 100ms --threads 4                               # on 6

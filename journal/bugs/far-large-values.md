@@ -19,6 +19,24 @@
 
 **Left.** A component still stands still while its large step lands, and a path that grows longer while it is busy is not timed again.
 
-**Test.** `TestAPathThatGrewLongerDuringARestIsFilledAgain`. `TestKnownMisses` shows what is left.
+**The tests hid some of it.** Most far stories had no large values. With them, two runs showed [a hang](merge-starved-by-bulk.md). Since its fix, these are late, of 150 seeds each:
 
-In one seed of 300 an output was behind for 71 s. The simulator [sees such a run out](late-recoveries.md), so a deadlock cannot pass for it.
+| `far-hosts-300` | `far-hosts` | `far-hub` | `far-link` | `far-restart` |
+|---|---|---|---|---|
+| 3 | 16 | 2 | 0 | 13 |
+
+Before that fix, so were 11 of `far-flapping` and 7 of `harsh-far`. None of 600 of `far-hosts-100` is, so it has its large values back. The others are played both ways.
+`far-senders` and the stories of slow hosts keep small values. With large ones, 32 of 60 runs of the first failed, those that were read for saving too few values a second.
+Of the others, 1 of 60 of `all-hosts-slow` made a needless plan, and 4 of 60 of `flapping-disk` failed, at least three by using up the simulator's five million events. Those were not traced.
+
+**Later attempts,** none kept:
+
+| Tried | Late runs | |
+|---|---|---|
+| A narrowest window whose answers stay late for 2 s is timed again | 5 of 300 of `far-large-values`, as before | Hardly any run changed |
+| A far window never holds under 16 pieces | 5 of 300 | |
+| Holders fetch a blob before its reservation is saved | 6 of 400 of `far-plans`, as before; 14 of 150 of `far-hosts`, for 16 | It saves one trip of four, and needs a new message |
+
+One seed of `far-large-values` is still behind for 69 s. It has windows of 256 bytes, which no host has, and its components keep moving.
+
+**Test.** `TestAPathThatGrewLongerDuringARestIsFilledAgain`. `TestKnownMisses` and `TestFarStoriesWithLargeValues` show what is left.

@@ -30,4 +30,18 @@ Nothing that the leader does moves the far figure, so the other end must act.
 
 **Left.** In the runs that were read, one holder's link got through for a second or two longer than the rest, and the leader stayed until that ended too.
 
+**Later attempts,** none kept. Of 400 seeds of `far-flapping`, 9 were late before.
+
+| Tried | Late |
+|---|---|
+| Any second standstill ends the session | 9 |
+| Standstills are forgotten half as fast | 8 |
+| No plan waits for a tunnel to a peer whose stream kept standing still | 8 |
+| A leader whose commits stall resigns after one broken session | 10 |
+| It resigns after 2 s of stalls, with none broken | 9 |
+| A host that has seen standstills gives up sooner once a witness has | 6, and 21 of 1,200 for 28 |
+| The same at its first standstill | 24 of 1,200 |
+
+The best gain is within chance, and it would let one bad link end a host's other sessions. The verdict takes 2 to 3 s, since one cut may be the last, and the election and plan at 500 ms take the rest.
+
 **Test.** `TestAStreamThatKeepsStandingStillEndsItsSessionButOneThatSeldomDoesIsKept`. `TestKnownMisses` shows what is left.

@@ -2,22 +2,27 @@
 
 **Found by** the simulator, in 28 of seeds 1 to 100,000 at `fa5924f`, and by earlier runs of the fleet and the audit. **It is fixed in part:** at `d019ebf` 19 of those seeds are late, by up to 12.1 s.
 
-| Cause | Seeds | State |
-|---|---|---|
-| A host's links flap | 21 | [Cut to a third or less](flapping-leader.md) |
-| Large values at a distance | 3 | [Open](far-large-values.md). In the two runs that were read, the new plan came within 3.2 s, and the rest was the values' way. |
-| Every host starts at once, in one seed at round trips of 500 ms | 2 | Open, and not attempted |
-| Blobs on thin links or a stalled store, beside a second fault | 2 | Open, and not attempted |
+Each of the 19 was traced, and each cause had an attempt. None of those was kept.
 
-That sweep has not been repeated. Real processes also miss on [crowded hosts](crowded-hosts.md), and with [single sends from afar](far-single-sends.md).
+| Cause | Seeds | Tried | Result |
+|---|---|---|---|
+| The links of a leader or a candidate flap | 9 | [Seven rules](flapping-leader.md) | At best 21 of 1,200 runs late, for 28 |
+| Large values at a distance | 6 | [Three changes](far-large-values.md) | No fewer late runs |
+| With blobs, a second plan for a holder that cannot save throws away the first one's work | 2 | That plan waits until 4 s after the last | Seed 60018 passed, and 18547 took 6.4 s for 6.5. `stalled-blobs` did not move in 200 seeds. A reboot would wait that much longer for the holder. |
+| New values wait behind a backlog | 1 | A connection holds half as much | Seed 8772 was late elsewhere, by 5.5 s for 12.1. In `strained-hosts`, 1 of 400 for 2, but the longest took 21 s for 23, and 4% fewer values were saved. |
+| | | An old backlog shuts its input twice as fast | Seed 2146 of that story took 16 s for 18 |
+| Every host starts at once, at round trips of 500 ms | 1 | Runners start before the first plan is saved, though it moves the time | In `far-restart` the median fell from 3.8 to 3.4 s, and 3 of 1,000 were late as before. Timers would go by an unsaved clock. |
+
+In the cold start that was read, the plan came after 3.8 s, and the first values needed another 2.2 s for their way.
+Real processes also miss on [crowded hosts](crowded-hosts.md), and with [single sends from afar](far-single-sends.md).
 
 Misses of earlier builds were played again at `a857317` or just before it, once each:
 
 | Case | Result |
 |---|---|
 | Several faults at 500 ms, `harsh-far` | **1 of 912**, 6.1 s |
-| A cold start at a distance, `far-restart` | **1 of 500**, 6.0 s. The hosts met after 1.6 s, and the plan came after 3.8. Not attempted. |
-| New values behind a backlog, `strained-hosts` | **2 of 300**, 14 and 18 s, and three of 5 to 11 s within their allowance. The plans came within 0.6 s, and then 11,000 or more older values had to [go first](../credit.md#why-overload-broke-promise-4). Not attempted. |
+| A cold start at a distance, `far-restart` | **1 of 500**, 6.0 s. The hosts met after 1.6 s, and the plan came after 3.8. |
+| New values behind a backlog, `strained-hosts` | **2 of 300**, 14 and 18 s, and three of 5 to 11 s within their allowance. The plans came within 0.6 s, and then 11,000 or more older values had to [go first](../credit.md#why-overload-broke-promise-4). |
 | Blobs and a stalled store, `stalled-blobs`; blobs with no host, `stranded-blobs` | None of 200, and none of 100. The first was rarer than that before, so it may remain. |
 | A slow holder under `many-senders` | None of 1,000, where 2 had failed |
 | 13 splits of five processes at round trips of 270 ms, one or more of them with no majority | At most 2.5 s |

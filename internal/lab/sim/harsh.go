@@ -69,6 +69,7 @@ func (w *world) slowDown() { w.slowness, w.tuning, w.light = slowHosts, body.Tun
 
 // widenWindows gives the product's own size to all that is sent once in a round trip. At a distance,
 // a window of a few hundred bytes carries less than the load, so outputs fall ever further behind with no fault.
+// It also leaves out large values, which TestFarStoriesWithLargeValues puts back.
 func (w *world) widenWindows() {
 	w.light, w.tuning = true, body.Tuning{CheckpointBytes: w.tuning.CheckpointBytes, KeptLogBytes: w.tuning.KeptLogBytes}
 }

@@ -55,3 +55,20 @@ func TestRecoveriesThatWereSeenLate(t *testing.T) {
 		})
 	}
 }
+
+// The plan that records the stall throws away the blobs that the election's plan had under way.
+func TestASecondPlanAmongBlobsIsInTime(t *testing.T) {
+	unlessShort(t)
+	if t.Parallel(); known.Rare(t, knownMiss) {
+		return
+	}
+	stall := story{"stall-among-blobs", 3, 3, func(w *world) { w.wait(2 * time.Second); w.outlast(w.stallDisk(w.leader())) }}
+	config := Config{adjust: func(w *world) { w.heavy, w.latency, w.slowness = true, 10*ms, 10 }}
+	for config.Seed = range uint64(12) {
+		if result := runStory(config, func(*world) story { return stall }); result.Late > 0 {
+			t.Fatal(knownMiss, config.Seed, result.Failure)
+		} else if result.Failure != "" {
+			t.Fatalf("seed %d: %s", config.Seed, result.Failure)
+		}
+	}
+}
