@@ -37,6 +37,8 @@ More precedence helps a Body that recovers, and less helps its neighbours. No se
   It also brought faults up to 7 s late, and reported values as saved without a majority, which that lateness would explain. Such a run is no test of safety.
 - Clients of a Body that had a leader could not connect, since [no handshake ended within 3 s](slow-handshakes-never-end.md). That is fixed.
 
+One storm after that fix still had such waits, and 248 violations for 535. Two runs on a shared machine do not show how much of that is the fix.
+
 **Tests.** `TestCrowdedHosts`, in the simulator, has the four misses as expected failures. Tests on real processes filled their cores for minutes, and so were skipped. Three of those runs are `bodylab fleet --seed 1` with:
 
     --bodies 40 --full 40 --hit 20 --rate 120000 --processes 7 --tick 100ms --threads 2 --duration 8s   # on 6 cores

@@ -49,4 +49,4 @@ The bound of `harsh-far`, 8 s, rests on the 28 seeds alone.
 **`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
 The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.
 
-**Test.** `TestKnownMisses` and `TestRecoveriesThatWereSeenLate` are the expected failures, and `TestKnownMissesStayRare` bounds the first. `TestALateRecoveryHidesNothing` checks the simulator.
+**Test.** `TestKnownMisses`, `TestRecoveriesThatWereSeenLate` and `TestALeadersDiskStallsAmongBlobs` are the expected failures, and `TestKnownMissesStayRare` bounds the first. `TestALateRecoveryHidesNothing` checks the simulator.

@@ -138,6 +138,8 @@ func (m *Member) disk() msg.Disk {
 		return msg.DiskTooSmall
 	case full || r != nil && r.LacksRoom():
 		return msg.DiskNearlyFull
+	case r != nil && m.local.Stalled():
+		return msg.DiskStalled
 	case r != nil && m.local.Clogged():
 		return msg.DiskClogged
 	}

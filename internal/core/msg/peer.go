@@ -199,5 +199,6 @@ const (
 	DiskTooSmall   Disk = "too small"
 	DiskBroken     Disk = "not working"
 	DiskDiffers    Disk = "out of step"
+	DiskStalled    Disk = "stalled"
 	DiskClogged    Disk = "not keeping up"
 )

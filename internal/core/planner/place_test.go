@@ -160,6 +160,8 @@ func TestReasons(t *testing.T) {
 			{Name: "tv", Withdrawn: map[string]string{"display": "unplugged"}}},
 		"no live member offers display (tv is leaving)":        {{Name: "tv", Offers: both, Leaving: true}},
 		"no single live member offers all of display, storage": {{Offers: both[:1]}, {Offers: both[1:]}},
+		"no single live member offers all of display, storage (tv withdrew storage: its disk has stalled)": {
+			{Name: "nas", Offers: both[1:]}, {Name: "tv", Offers: both[:1], Withdrawn: map[string]string{"storage": "its disk has stalled"}}},
 		"no live member can run it (tv: no such file)": {
 			{Name: "tv", Offers: both, Unable: map[string]string{"show": "no such file"}}},
 		"no live member can run it (tv, pi: no such file; nas: no secret)": {

@@ -44,21 +44,22 @@ func (p *placer) obstacle(c int) (reason string, why []string) {
 		}
 	}
 	var unable []Candidate
-	var leaving []string
+	var excused []string
 	for _, candidate := range p.Candidates {
 		switch {
 		case slices.ContainsFunc(component.Needs, candidate.lacks):
+			excused = append(excused, candidate.withdrawals(component.Needs)...)
 		case candidate.Leaving:
-			leaving = append(leaving, candidate.Name+" is leaving")
+			excused = append(excused, candidate.Name+" is leaving")
 		default:
 			unable = append(unable, candidate)
 		}
 	}
 	switch {
 	case len(unable) > 0 || len(component.Needs) == 0:
-		return "no live member can run it", append(obstacles(component.Name, unable), leaving...)
+		return "no live member can run it", append(obstacles(component.Name, unable), excused...)
 	default:
-		return "no single live member offers all of " + strings.Join(component.Needs, ", "), leaving
+		return "no single live member offers all of " + strings.Join(component.Needs, ", "), excused
 	}
 }
 
@@ -94,6 +95,18 @@ func (p *placer) unmet(need string) (why []string, unmet bool) {
 	}
 	// If a silent member offers only this of several needs, another is to blame.
 	return why, len(why) > 0 || !slices.ContainsFunc(p.Silent, func(c Candidate) bool { return !c.lacks(need) })
+}
+
+// withdrawals says why a candidate does not meet some needs, if it would but for offers that it has withdrawn.
+func (c Candidate) withdrawals(needs []string) (why []string) {
+	for _, need := range needs {
+		if reason, withdrawn := c.Withdrawn[need]; withdrawn {
+			why = append(why, fmt.Sprintf("%s withdrew %s: %s", c.Name, need, reason))
+		} else if c.lacks(need) {
+			return nil
+		}
+	}
+	return why
 }
 
 func (c Candidate) lacks(need string) bool { return !slices.Contains(c.Offers, need) }

@@ -42,7 +42,7 @@ func restoreEarlyImage(t *testing.T, hosts int) {
 // Any change to the core gives these seeds new meanings, so each may stop showing its miss. See journal/bugs/late-recoveries.md.
 func TestRecoveriesThatWereSeenLate(t *testing.T) {
 	unlessShort(t)
-	for story, seed := range map[string]uint64{"harsh-far": 68, "far-restart": 310, "strained-hosts": 2146} {
+	for story, seed := range map[string]uint64{"harsh-far": 68, "far-restart": 310, "strained-hosts": 295} {
 		t.Run(story, func(t *testing.T) {
 			if t.Parallel(); known.Rare(t, knownMiss) {
 				return
@@ -56,17 +56,17 @@ func TestRecoveriesThatWereSeenLate(t *testing.T) {
 	}
 }
 
-// The plan that records the stall throws away the blobs that the election's plan had under way.
-func TestASecondPlanAmongBlobsIsInTime(t *testing.T) {
+// A stall brings two plans, each of which throws away the blobs under way. Seed 47 was late.
+func TestALeadersDiskStallsAmongBlobs(t *testing.T) {
 	unlessShort(t)
 	if t.Parallel(); known.Rare(t, knownMiss) {
 		return
 	}
-	stall := story{"stall-among-blobs", 3, 3, func(w *world) { w.wait(2 * time.Second); w.outlast(w.stallDisk(w.leader())) }}
-	config := Config{adjust: func(w *world) { w.heavy, w.latency, w.slowness = true, 10*ms, 10 }}
-	for config.Seed = range uint64(12) {
+	stall := story{"stall-among-blobs", 3, 3, func(w *world) { w.badWiFi(); w.flood(); w.outlast(w.stallDisk(w.leader())) }}
+	config := Config{adjust: func(w *world) { w.heavy, w.latency, w.slowness = true, 5*ms, 10 }}
+	for config.Seed = 47; config.Seed < 60; config.Seed++ {
 		if result := runStory(config, func(*world) story { return stall }); result.Late > 0 {
-			t.Fatal(knownMiss, config.Seed, result.Failure)
+			t.Fatal(knownMiss + result.Failure)
 		} else if result.Failure != "" {
 			t.Fatalf("seed %d: %s", config.Seed, result.Failure)
 		}

@@ -75,7 +75,7 @@ func (w *world) handBack() {
 	w.await("the replica to go back", settleLimit, holds)
 }
 
-// fullDiskShows has every member tell of a disk that fills, and blame it when that costs the majority.
+// fullDiskShows has every member tell of a disk that stalls or fills, and blame it when that costs the majority.
 func (w *world) fullDiskShows() {
 	full := w.follower()
 	id := full.process.member.Self().Member
@@ -84,6 +84,10 @@ func (w *world) fullDiskShows() {
 			return !slices.ContainsFunc(filter(w.machines, (*machine).running), func(m *machine) bool { return m.process.member.Status().Disks[id] != disk })
 		}
 	}
+	resume := w.stallDisk(full)
+	w.await("the news of a stalled disk", history.RecoveryLimit, shown(msg.DiskStalled))
+	resume()
+	w.await("the news that it works again", time.Second, shown(""))
 	full.amend(func(c *msg.Condition) { c.Full = true })
 	w.await("the news of a disk that is nearly full", time.Second, shown(msg.DiskNearlyFull))
 	free := w.fillDisk(full)
