@@ -214,6 +214,26 @@ func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
 	})
 }
 
+func TestAHolderWhoseLargeValueIsMissingStaysUntilItCanBeRead(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 1)
+	awaitBlobs(t, a.dir, 1)
+	a.host.stop()
+	file, aside := blobFiles(a.dir)[0], filepath.Join(t.TempDir(), "aside")
+	must(t, os.Rename(file, aside))
+	a.run().await("the lead", func(s bodyline.Status) bool { return s.Majority })
+	b := newDevice(t, "b").join(a, "storage")
+	b.await("the trouble", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && s.Troubles[0].Kind == "missing" })
+	expect(t, 1, "", "", "remove", "a", "--timeout", "3s", "--dir", b.dir)
+	a.host.stop()
+	must(t, os.Rename(aside, file))
+	a.run()
+	b.heldBy("b")
+	awaitBlobs(t, b.dir, 1)
+}
+
 func TestARecoveredBodyKeepsItsNameAndLabels(t *testing.T) {
 	t.Parallel()
 	lost := newDevice(t, "lost").found("storage")

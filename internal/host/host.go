@@ -127,7 +127,7 @@ func Open(options Options) (_ *Host, err error) {
 	}
 	listener, memberships, err := h.load()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps, Sectors: &store.Sectors{Refillable: h.refillable}})
+		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps})
 		listener, memberships, err = h.load()
 	}
 	if err != nil {
@@ -172,7 +172,7 @@ func (h *Host) assemble(listener net.Listener) {
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()
 	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h), MayDial: h.mayDial}
-	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps}
+	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps, Sectors: &store.Sectors{Refillable: h.refillable}}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)
 	}

@@ -53,9 +53,10 @@ func TestAStoreWithABodysOnlyCopyIsNotRefillable(t *testing.T) {
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	await(t, form(t, hosts)[2], "three holders", func(s body.Status) bool { return len(s.View.Holders.Voters) == 3 && len(s.View.Holders.Outgoing) == 0 })
-	eventually(t, "one of three holders can be refilled", hosts[2].refillable)
+	refillable := hosts[2].storage.options.Sectors.Refillable
+	eventually(t, "one of three holders can be refilled", refillable)
 	_, err := hosts[2].Init("host3", storageOnly)
-	if must(t, err); hosts[2].refillable() {
+	if must(t, err); refillable() {
 		t.Error("a lone holder can be refilled")
 	}
 }

@@ -7,14 +7,16 @@
 
 **Cause.** The code that notices such a value had been written, but nothing called it. A new holder had to have every value in use, whether or not the old ones did.
 
-**Fix.** After 10 s without a source, a member tells the leader which values it is missing, as a count and a hash. The leader lists its own as the trouble `missing`.
-A change ends without them once *each* outgoing holder is missing the same ones, so an absent holder's copy is never let go.
+**Fix.** After 10 s without a source, a member tells the leader how many values it is missing. The leader lists its own as the trouble `missing`.
+A change that only adds holders ends without them. One that drops a holder does not begin.
 
 **What failed.** At first the 10 s had to be unbroken. The tester's script waited longer than ours, and after 30 s the trouble went again: the damaged file's sound pieces were let go from memory,
-which made the file look worth reading, at once and without end, on a whole core. Such a file is now read every 30 s, and a short break does not reset the count.
+which made the file look worth reading, at once and without end, on a whole core. Such a file now rests for 10 s, and a short break does not reset the count.
+
+The first rule also let a holder go if all the outgoing ones were missing the same values. A second tester made a sound file unreadable for 0.3 s, and `remove` then deleted the only copy.
 
 **Not done.** Giving the value up by itself. A standby or a removed host may still have it, so that stays the owner's decision, through `recover`, which reports the gap.
 
-**Cost.** One optional field in a message. An older leader ignores it.
+**Cost.** While a value is missing, no holder can be replaced.
 
-**Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before. `TestAFileThatNobodyCanMendIsNotReadWithoutEnd` failed before.
+**Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before. `TestAFileThatNobodyCanMendIsNotReadWithoutEnd` and `TestAHolderWhoseLargeValueIsMissingStaysUntilItCanBeRead` failed before.

@@ -12,9 +12,9 @@
 **Fix.** A retiring leader takes the work while no other member is in touch, and may then invite. A stolen device gains nothing by that, since it would already be writing the log.
 `remove` refuses a member without which most of the others would not meet, by the links that `status` knows.
 
-**What failed.** At first it asked only whether another member had an address. A second tester put the others behind NAT.
+**What failed.** At first it asked only whether another member had an address. A second tester put the others behind NAT, and removed two hubs at once, so the leader now checks addresses too.
 
-**What lost.** Refusing the first case too would leave the same trap for an heir that dies during the handover. The second check is made by the host that is asked and not by the ledger, which must judge stored records as it did.
+**What lost.** Refusing the first case too would leave the same trap for an heir that dies during the handover. The checks come before the record is written, since the ledger must judge stored records as it did.
 
 **Cost.** A hub must be replaced by a member that listens, before it is removed.
 

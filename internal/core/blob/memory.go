@@ -105,7 +105,7 @@ func (s *Store) evict(idle []*entry) {
 			s.Owner.WakeAt(expires)
 		} else if !e.busy {
 			if e.demanded() && !e.sealed && e.loaded {
-				e.restsUntil = now + timing.BlobPatience
+				e.restsUntil = now + timing.TroublePatience
 			}
 			s.forget(e)
 		}

@@ -156,32 +156,19 @@ func (l *Leader) unreserve(entered []blob.ID) {
 
 // blobsHandedOver reports whether a majority of the new holders has every blob that was saved without
 // them. Those that came into use in the joint state needed such a majority anyway.
+// One that is missing holds up only a change that drops a holder, whose copy may yet be read.
 func (l *Leader) blobsHandedOver(holders ledger.Holders) bool {
 	if l.jointFrom.index == 0 {
 		l.jointFrom.height, l.jointFrom.index = l.saved.View.Height, l.saved.Index
 	}
 	from := l.jointFrom
 	done := !l.saved.UsesBlobs() || l.majority(ledger.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
-		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || l.lostToAll(h.Missing, holders.Outgoing))
+		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && holders.KeepsAll())
 	})
 	if done {
 		l.jointFrom.index = 0
 	}
 	return done
-}
-
-// lostToAll reports whether a member lacks only blobs that each of some replicas is missing too, so that waiting saves none.
-func (l *Leader) lostToAll(missing msg.Missing, replicaIDs []uint64) bool {
-	return missing.Only && !slices.ContainsFunc(replicaIDs, func(replicaID uint64) bool { return l.missingAt(replicaID).Sum != missing.Sum })
-}
-
-func (l *Leader) missingAt(replicaID uint64) msg.Missing {
-	for _, link := range l.servers {
-		if link.holdings.ReplicaID == replicaID {
-			return link.holdings.Missing
-		}
-	}
-	return msg.Missing{}
 }
 
 func (link *streamServer) takeHoldings(h msg.Holdings) {

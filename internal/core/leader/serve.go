@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -160,6 +162,12 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 			return
 		}
 	}
+	if command.Retire != nil {
+		if rejection := l.speculative.View.CheckRetire(command.Retire, l.serves); rejection != nil {
+			link.refuse(operation, ledger.Result{}, rejection)
+			return
+		}
+	}
 	result, rejection := l.command(command, func(result ledger.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
@@ -173,6 +181,10 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		return
 	}
 	l.noteChange(&command, 1)
+}
+
+func (l *Leader) serves(id ledger.MemberID) bool {
+	return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host.Member == id })
 }
 
 // refuse is turnDown for a command that the ledger rejects.

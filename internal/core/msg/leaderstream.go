@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/query"
 )
@@ -95,9 +94,8 @@ type Holdings struct {
 // Missing describes the blobs in use that have for some time been neither on a member's disk nor with any in touch.
 type Missing struct {
 	Count uint64 `json:"count"`
-	// Sum is the hash of their names, and Only says that the member lacks no others.
-	Sum  ident.Hash `json:"sum"`
-	Only bool       `json:"only,omitempty"`
+	// Only says that the member lacks no others.
+	Only bool `json:"only,omitempty"`
 }
 
 // Has reports whether a reservation is among the Reserved, which are in order.

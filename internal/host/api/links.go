@@ -19,21 +19,18 @@ func linked(s body.Status, a, b *ledger.Member) bool {
 	return a == b || len(a.Addrs)+len(b.Addrs) > 0 && !denies(a, b) && !denies(b, a)
 }
 
-// joinsTheOthers reports whether several members are in touch only through one.
+// joinsTheOthers reports whether most of the members that run meet only through one.
 func joinsTheOthers(s body.Status, hub *ledger.Member) bool {
 	var up []*ledger.Member
-	others, listens := 0, false
-	for i := range s.View.Members {
-		if m := &s.View.Members[i]; m.ID != hub.ID && !m.Retiring {
-			if others++; slices.Contains(s.Up, m.ID) {
-				up, listens = append(up, m), listens || len(m.Addrs) > 0
-			}
+	for _, id := range s.Up {
+		if m := s.View.Member(id); id != hub.ID && !m.Retiring {
+			up = append(up, m)
 		}
 	}
 	gathersMost := func(centre *ledger.Member) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(up), func(m *ledger.Member) bool { return !meet(s, up, centre, m) })) > len(up)
 	}
-	return slices.Contains(s.Up, hub.ID) && others > 1 && (len(hub.Addrs) > 0 && !listens || len(up) > 1 && !slices.ContainsFunc(up, gathersMost))
+	return slices.Contains(s.Up, hub.ID) && len(up) > 1 && !slices.ContainsFunc(up, gathersMost)
 }
 
 // meet reports whether two members have a session, or both have one with another of those that are up.

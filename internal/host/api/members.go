@@ -107,7 +107,7 @@ func remove(r *Request) (any, error) {
 	if status, err := memberStatus(r.Context(), r.Body); err != nil {
 		return nil, err
 	} else if joinsTheOthers(status, member) {
-		return nil, protocol.Errorf(body.Rejected, "without %s the other members could not reach each other, so first add one that they all reach", member.Name)
+		return nil, protocol.Errorf(body.Rejected, "%s", ledger.Parts(member).Reason)
 	}
 	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
 	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
