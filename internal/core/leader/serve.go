@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -163,7 +161,7 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		}
 	}
 	if command.Retire != nil {
-		if rejection := l.speculative.View.CheckRetire(command.Retire, l.serves); rejection != nil {
+		if rejection := l.speculative.View.CheckRetire(command.Retire); rejection != nil {
 			link.refuse(operation, ledger.Result{}, rejection)
 			return
 		}
@@ -181,10 +179,6 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		return
 	}
 	l.noteChange(&command, 1)
-}
-
-func (l *Leader) serves(id ledger.MemberID) bool {
-	return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host.Member == id })
 }
 
 // refuse is turnDown for a command that the ledger rejects.

@@ -112,10 +112,10 @@ func (h Holders) KeepsAll() bool {
 	return !slices.ContainsFunc(h.Outgoing, func(replicaID uint64) bool { return !slices.Contains(h.Voters, replicaID) })
 }
 
-// CheckRetire refuses to let the last running member with an address go from between others.
+// CheckRetire refuses to let the last member with an address go from between others.
 // The leader asks before it writes the record, since stored ones were not judged so.
-func (v *View) CheckRetire(retire *Retire, runs func(MemberID) bool) *Rejection {
-	listens := func(m Member) bool { return len(m.Addrs) > 0 && runs(m.ID) }
+func (v *View) CheckRetire(retire *Retire) *Rejection {
+	listens := func(m Member) bool { return len(m.Addrs) > 0 }
 	others := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.Name == retire.Name || m.Retiring })
 	if hub := v.MemberByName(retire.Name); hub != nil && listens(*hub) && len(others) > 1 && !slices.ContainsFunc(others, listens) {
 		return Parts(hub)
