@@ -27,7 +27,7 @@
 
 Before that fix, so were 11 of `far-flapping` and 7 of `harsh-far`. None of 600 of `far-hosts-100` is, so it has its large values back. The others are played both ways.
 `far-senders` and the stories of slow hosts keep small values. With large ones, 32 of 60 runs of the first failed, those that were read for saving too few values a second.
-Of the others, 1 of 60 of `all-hosts-slow` made a needless plan, and 4 of 60 of `flapping-disk` failed, at least three by using up the simulator's five million events. Those were not traced.
+Of the others, 1 of 60 of `all-hosts-slow` made a needless plan, and 4 of 60 of `flapping-disk` used up the simulator's five million events. Those were not traced.
 
 **Later attempts,** none kept:
 

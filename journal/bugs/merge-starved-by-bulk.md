@@ -3,12 +3,13 @@
 **Found by** the simulator, once its distant stories had their large values back: in seed 34 of `far-link` and 77 of `far-hosts`.
 
 **How it showed.** A fold of five inputs took nothing for over a minute, while those inputs went on saving values. No host was down.
+On three real hosts, 80 ms apart, four maps each made values of 400 kB for a merge. In 12 s, none of 149 came out. With the fix 33 of 148 did, at most 1 s apart, so that load is still more than passes. With no delay on the links, all came out either way.
 
 **Cause.** A large step stops its component, and those after it on that host, until it has landed. Each source went on as soon as its own had. While their steps overlapped, one was always on its way, so the component that they all feed was never free.
 
 **Fix.** A component that a landing leaves with work is owed a turn. Until it has had that, those before it ship nothing new (`runner/bulk.go`). Their small values pass.
 They wait only for a landing or a round, so two components of a loop cannot wait for each other.
 
-**Cost.** Such a source waits for the others' steps too, and makes its call again.
+**Cost.** Such a source waits for the others' steps too, and makes its call again. In 450 seeds of `harsh-pieces`, one run was late with the fix and one without; 7 recoveries took over 3 s, for 3.
 
 **Test.** `TestAMergeGoesOnWhileItsSourcesShipByTurns`, in which 1 of 40 values came out before.
