@@ -56,8 +56,8 @@ Applying that to every name would break `hub.local` at each new DHCP lease, so n
 
 Holding is consented to like any capability ([why](bugs/token-offers-storage.md)), and a Body that has removed the host still counts as its first.
 
-Left: a command runs as the host's user, and [only Landlock keeps a later Body's from the host's files](bugs/exec-is-no-sandbox.md). A later Body's members are [dialled only as near as one has been met](bugs/peers-bypass-network-rules.md).
- The share of memory is stored and not enforced.
+Left: a command runs as the host's user, and [only Landlock keeps a later Body's from the host's files](bugs/exec-is-no-sandbox.md). Peers' addresses are [dialled without a rule](bugs/peers-bypass-network-rules.md), with only a
+TLS greeting. The share of memory is stored and not enforced.
 
 The share of disk lowers the Body's limit while that host keeps its log, which reuses the refusal at the inputs. Withdrawing `storage`
 at the share was the other option, but with no one to take the seat the Body would have gone on growing.

@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
 	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -181,20 +179,8 @@ func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Inv
 	c := newClient(Options{Body: invite.Body.String()})
 	defer c.Close()
 	c.certificate = &certificate
-	var targets []target
-	for _, addr := range invite.Addrs {
-		targets = append(targets, target{addr: addr, key: invite.Inviter})
-	}
-	conn, err := c.dialAny(ctx, targets)
-	if err != nil {
-		return nil, err
-	}
-	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-	welcome := &protocol.Welcome{From: from.Addr()}
-	if err := c.requestOn(ctx, conn, false, http.MethodPost, "/v1/join", wire.MustJSON(application), decodeInto(welcome)); err != nil {
-		return nil, err
-	}
-	return welcome, nil
+	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
+	return fetch[protocol.Welcome](ctx, c, http.MethodPost, "/v1/join", application)
 }
 
 func isRejected(err error) bool {

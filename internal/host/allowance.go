@@ -1,11 +1,9 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,8 +107,6 @@ type Terms struct {
 	Offers []string
 	// Rank, if set, is the place that the Body had on a host that this one replaces. Otherwise the order of arrival decides.
 	Rank *allow.Rank
-	// Inviter is where that answered. A founder has none.
-	Inviter netip.Addr
 }
 
 // Guest reports whether a Body that the host joins now would be its guest.
@@ -154,9 +150,6 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 		a.Open, a.Capabilities = first && len(all) == 0 && (isNew || a.Open), terms.Offers
 		a.Unconfined = new(first && isNew || a.Open || a.IsUnconfined())
 		a.Guest = h.Guest(terms.Rank) && (a.Guest || isNew && len(m.View.Members) > 1)
-		if a.Members = cmp.Or(a.Members, allow.Internet); terms.Inviter.IsValid() {
-			a.Members = allow.Nearest(a.Members, allow.Near(ownNetworks()).CircleOf(terms.Inviter))
-		}
 		return nil
 	})
 	if err == nil {

@@ -77,9 +77,6 @@ func (r *receiver) Up(c *transport.Channel) {
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer(), c.Nonce())
-		if !r.body.Allowance().DialsAnywhere() {
-			(*env)(r).Go(func() { r.body.meet(c.Addr()) }, func() {})
-		}
 	}})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -79,7 +78,7 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
 	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
 	must(t, err)
-	b, err := h.Add(through.View(), admitted, Terms{Offers: offers, Inviter: netip.IPv6Loopback()})
+	b, err := h.Add(through.View(), admitted, Terms{Offers: offers})
 	must(t, err)
 	return b
 }

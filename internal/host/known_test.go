@@ -1,8 +1,12 @@
 package host
 
 import (
+	"net"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
@@ -27,5 +31,29 @@ func TestASleeperShunsWhomARemovedMemberSignsFor(t *testing.T) {
 	must(t, err)
 	if _, err := (*prover)(run(t, hosts[2].options)).Judge(t.Context(), home.ID(), stranger.Key, proof); err == nil {
 		t.Error("the sleeper would let the stranger in")
+	}
+}
+
+// journal/bugs/peers-bypass-network-rules.md
+func TestAConfinedBodyCannotHaveItsHostDialAnAddress(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "the host dialled it") {
+		return
+	}
+	private, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer private.Close()
+	shared := runHosts(t, 1)
+	form(t, shared)
+	tenant, err := shared[0].Init("host1", storageOnly)
+	must(t, err)
+	await(t, tenant, "a majority", func(s body.Status) bool { return s.Majority })
+	submit(t, tenant, ledger.Command{Invite: &ledger.Invite{Secret: ident.Hash{1}, Expires: time.Now().Add(time.Hour).UnixNano()}})
+	member := ledger.Member{Name: "nobody", Key: ident.Key{1}, Addrs: []string{private.Addr().String()}}
+	submit(t, tenant, ledger.Command{Join: &ledger.Join{Secret: ident.Hash{1}, Member: member}})
+	must(t, private.SetDeadline(time.Now().Add(patience)))
+	if conn, err := private.Accept(); err == nil {
+		conn.Close()
+		t.Error("no rule allows the address, but the host dialled it")
 	}
 }

@@ -20,7 +20,7 @@ func (id *identity) rank(memberships []membership) {
 	for _, m := range memberships {
 		a, err := id.resources(m.View.Body).Allowance()
 		known, begun = known || a.IsUnconfined(), begun || a.Unconfined != nil
-		if err == nil && !a.IsUnconfined() && (a.Unconfined == nil || a.Members == "") {
+		if err == nil && a.Unconfined == nil {
 			unranked = append(unranked, m.View)
 		}
 	}
@@ -42,12 +42,9 @@ func (id *identity) rank(memberships []membership) {
 	}
 }
 
-// place notes whether a Body was the host's first or is its guest, and where it has its members. Unless the host
+// place notes whether a Body was the host's first or is its guest. Unless the host
 // is known to have a Body of its own, any may be the owner's, which must not lose a stand-in.
 func (id *identity) place(a *allow.Allowance, view *ledger.View, first, hasOwn bool) {
-	if a.Members == "" {
-		a.Members = circleOf(view, id.key)
-	}
 	if a.Unconfined != nil {
 		return
 	}

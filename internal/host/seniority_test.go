@@ -16,7 +16,7 @@ import (
 func unrank(t *testing.T, h *Host) {
 	for _, b := range h.Bodies() {
 		must(t, b.Resources().Allow(func(a *allow.Allowance) error {
-			a.Unconfined, a.Guest, a.Members = nil, false, ""
+			a.Unconfined, a.Guest = nil, false
 			return nil
 		}))
 		b.Review()

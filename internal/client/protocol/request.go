@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -68,8 +67,6 @@ var ErrOtherVersion = Errorf(body.Rejected, "the joiner and the inviter run diff
 type Welcome struct {
 	ledger.View
 	Admission []byte `json:"admission"`
-	// From is where the joiner found the inviter.
-	From netip.Addr `json:"-"`
 }
 
 // Enrolment makes a host a member: of the Body that Code invites it to, or of a new one.

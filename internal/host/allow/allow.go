@@ -33,8 +33,6 @@ type Allowance struct {
 	Commands [][]string `json:"commands"`
 	// Network holds rules as CheckRule takes them.
 	Network []string `json:"network"`
-	// Members is the nearest that one of the Body's members has been met. Older versions left it out.
-	Members Circle `json:"members,omitempty"`
 	// MemoryBytes and DiskBytes are the Body's shares of the host. Zero means no bound of its own.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	DiskBytes   int64 `json:"disk_bytes,omitempty"`

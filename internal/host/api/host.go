@@ -101,7 +101,7 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank, Inviter: welcome.From})
+	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank})
 	if err == nil {
 		err = b.CatchUp(ctx, &welcome.View, invite.Inviter, welcome.Admission)
 	}

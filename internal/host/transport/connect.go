@@ -2,11 +2,7 @@ package transport
 
 import (
 	"context"
-	"maps"
 	"net"
-	"net/netip"
-	"slices"
-	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -25,38 +21,11 @@ func (t *Transport) eager(key ident.Key) bool {
 	return p != nil && now()-p.lostAt < timing.ShrinkAfter
 }
 
-// control is a net.Dialer's Control.
-type control = func(network, resolved string, _ syscall.RawConn) error
-
-// judge lets a dial of a peer go ahead if any of its Bodies may. A suggestion comes from the operator or the local network, not from a Body.
-func (t *Transport) judge(p *peer, addr string) control {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.config.MayDial == nil || slices.Contains(p.suggested, addr) {
-		return nil
-	}
-	endpoints := slices.Collect(maps.Keys(p.wanted))
-	return func(_, resolved string, _ syscall.RawConn) error {
-		name, _, _ := net.SplitHostPort(addr)
-		at, err := netip.ParseAddrPort(resolved)
-		if err != nil {
-			return err
-		}
-		err = errUnwanted
-		for _, e := range endpoints {
-			if err = t.config.MayDial(e.body, name, at); err == nil {
-				break
-			}
-		}
-		return err
-	}
-}
-
 // dialTCP connects. The kernel repeats a lost SYN only after a second, so if eager it opens a further socket
 // at each beat. The first answer counts.
-func dialTCP(ctx context.Context, addr string, judge control, eager bool) (net.Conn, error) {
+func dialTCP(ctx context.Context, addr string, eager bool) (net.Conn, error) {
 	return firstAnswer(ctx, eager, func(ctx context.Context) (net.Conn, error) {
-		return mdns.Dial(ctx, &net.Dialer{KeepAlive: -1, Control: judge}, addr)
+		return mdns.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
 	})
 }
 

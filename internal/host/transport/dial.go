@@ -142,7 +142,7 @@ func (t *Transport) dialAll(p *peer) bool {
 			select {
 			case <-ctx.Done():
 			case <-time.After(time.Duration(i) * stagger):
-				if reached, err := t.dial(ctx, p, addr); err != nil {
+				if reached, err := t.dial(ctx, p.key, addr); err != nil {
 					t.noteFailure(p, addr, reached, err)
 					if stranger, met := errors.AsType[wrongKey](err); met {
 						t.inquire(ctx, p, addr, stranger.key)
@@ -176,9 +176,9 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 // ErrOtherVersion means that the host at an address does not speak Protocol.
 var ErrOtherVersion = errors.New("it runs another version of Bodyline")
 
-// dial tries for a session. It also reports whether the peer was there.
-func (t *Transport) dial(ctx context.Context, p *peer, addr string) (reached bool, err error) {
-	socket, secure, err := t.connect(ctx, p, p.key, addr, Protocol)
+// dial tries for a session. It also reports whether the host with this key was there.
+func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
+	socket, secure, err := t.connect(ctx, key, addr, Protocol)
 	if err != nil {
 		return false, err
 	}
@@ -186,14 +186,14 @@ func (t *Transport) dial(ctx context.Context, p *peer, addr string) (reached boo
 	return true, t.establish(ctx, socket, secure)
 }
 
-// connect goes to an address of p. It returns once the other side has proved to have key, which is before it has judged ours.
-func (t *Transport) connect(ctx context.Context, p *peer, key ident.Key, addr, protocol string) (*socket, *tls.Conn, error) {
+// connect returns once the other side has proved its key, which is before it has judged ours.
+func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol string) (*socket, *tls.Conn, error) {
 	leave, err := t.outbound.enter(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer leave()
-	conn, err := dialTCP(ctx, addr, t.judge(p, addr), t.eager(key))
+	conn, err := dialTCP(ctx, addr, t.eager(key))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -74,12 +73,6 @@ type Channel struct {
 
 // Peer returns the key of the host at the other end.
 func (c *Channel) Peer() ident.Key { return c.session.peer }
-
-// Addr returns where the other end is.
-func (c *Channel) Addr() netip.Addr {
-	addr, _ := netip.ParseAddrPort(c.session.socket.RemoteAddr().String())
-	return addr.Addr()
-}
 
 // Nonce is a number that both ends know, and that no other channel of this Body has had. Slots only count up.
 func (c *Channel) Nonce() uint64 { return c.session.nonce + c.slot + c.theirSlot }

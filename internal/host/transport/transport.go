@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,8 +39,6 @@ type Config struct {
 	Wrap func(peer ident.Key, wire Wire) Wire
 	// Prover, if set, lets this host show and take proofs of membership.
 	Prover Prover
-	// MayDial, if set, judges an address of one of a Body's peers, and the name that it was found under.
-	MayDial func(body ident.Body, name string, addr netip.AddrPort) error
 }
 
 // Handler hears what happens to one Endpoint's channels. Its methods are called from any
