@@ -27,6 +27,8 @@ type Member struct {
 	Tuning Tuning
 	// Started is when this boot began.
 	Started time.Duration
+	// Finishing lists the earlier boots whose effects this one winds up.
+	Finishing msg.IDSet
 	// Replica is nil on a host that has no working disk.
 	Replica   *replica.Replica
 	Condition msg.Condition
