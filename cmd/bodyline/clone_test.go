@@ -3,6 +3,8 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -18,6 +20,26 @@ func (d *device) onBoard(serial string) *device {
 	d.impose("machine_dir", sys)
 	d.impose("marker_dir", d.t.TempDir())
 	return d
+}
+
+func TestARunningCopyIsReportedOnBothSides(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	newDevice(t, "b").join(a, "storage")
+	c, twin := newDevice(t, "c").join(a, "storage"), newDevice(t, "twin")
+	c.heldBy("a", "b", "c")
+	c.host.stop()
+	must(t, os.CopyFS(twin.dir, os.DirFS(c.dir)))
+	c.run().awaitUp("a", "b")
+	twin.run("--listen", twin.listen)
+	reported := func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == "copy" })
+	}
+	a.await("the copy, in a healthy Body", func(s bodyline.Status) bool { return reported(s) && s.Survives == 1 })
+	twin.await("that it is a copy", reported)
+	if text := twin.do("status"); !strings.Contains(text, "stop the one") || strings.Contains(text, "vouch") || strings.Contains(text, "bodyline recover") {
+		t.Errorf("the copy says:\n%s", text)
+	}
 }
 
 // An image keeps every inode, so the folder itself stands for one. The third holder is away, as

@@ -84,3 +84,13 @@ func TestACutOffMemberDeniesNoTokenOfANewMember(t *testing.T) {
 	laptop.run()
 	fresh.expect("GET /v1/status", "", 503, "ask another member")
 }
+
+func TestARevokedTokenIsDeniedThoughAnotherBodyHasNoMajority(t *testing.T) {
+	t.Parallel()
+	shared, other := newDevice(t, "shared").found("storage"), newDevice(t, "other").found("storage")
+	revoked := issue(t, shared.dir, "use")
+	shared.do("token", "revoke", "use")
+	shared.do("join", other.invite(), "--name", "shared", "--offer", "display")
+	other.kill()
+	revoked.expect("GET /v1/status", "", 401, "")
+}

@@ -23,11 +23,36 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// dialTimeout covers a handshake on bad Wi-Fi. Nobody waits for it while another member answers.
+// dialTimeout covers one step of a dial on bad Wi-Fi. Nobody waits for it while another member answers.
 const dialTimeout = 3 * time.Second
 
 // longDialTimeout is as long as a host allows for a handshake and a request.
 const longDialTimeout = 20 * time.Second
+
+var errSlow = fmt.Errorf("silent for %v", dialTimeout)
+
+// paceKey finds the timer of a paced attempt in its context.
+type paceKey struct{}
+
+// paced gives an attempt dialTimeout for each round trip. So a silent host is soon given up, but a distant one is not.
+func paced[T any](ctx context.Context, t target, attempt func(context.Context, target) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(dialTimeout, func() { cancel(errSlow) })
+	defer timer.Stop()
+	value, err := attempt(context.WithValue(ctx, paceKey{}, timer), t)
+	if err != nil && errors.Is(context.Cause(ctx), errSlow) {
+		err = fmt.Errorf("%s: %w", t.addr, errSlow)
+	}
+	return value, err
+}
+
+// heard notes that a round trip of a dial is over.
+func heard(ctx context.Context) {
+	if timer, ok := ctx.Value(paceKey{}).(*time.Timer); ok {
+		timer.Reset(dialTimeout)
+	}
+}
 
 // targets lists every known address of every member, home first. It needs c.mu.
 func (c *Client) targets() []target {
@@ -54,6 +79,7 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	heard(ctx)
 	secured := tls.Client(conn, transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == t.key }))
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -63,6 +89,7 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 		}
 		return nil, fmt.Errorf("%s: %w", t.addr, err)
 	}
+	heard(ctx)
 	return abrupt{secured}, nil
 }
 
@@ -128,14 +155,14 @@ func race[T io.Closer](ctx context.Context, targets []target, grace time.Duratio
 		value T
 		err   error
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result)
 	over := make(chan struct{})
 	defer close(over)
 	for _, t := range targets {
 		go func() {
-			value, err := attempt(ctx, t)
+			value, err := paced(ctx, t, attempt)
 			select {
 			case results <- result{value, err}:
 			case <-over:
@@ -189,5 +216,9 @@ func telling(failures []error) *protocol.Error {
 	if len(failures) == 0 {
 		return protocol.Errorf(body.Unavailable, "no other member can be dialled")
 	}
-	return protocol.Errorf(body.Unavailable, "no host of this Body answers (%v); is `bodyline run` running?", failures[0])
+	hint := "is `bodyline run` running?"
+	if errors.Is(failures[0], errSlow) {
+		hint = "it may be off, paused, cut off or too far away"
+	}
+	return protocol.Errorf(body.Unavailable, "no host of this Body answers (%v); %s", failures[0], hint)
 }

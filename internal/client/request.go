@@ -130,9 +130,7 @@ func (c *Client) silence(ctx context.Context, t target) error {
 		case <-ctx.Done():
 			return nil
 		}
-		probing, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := c.dial(probing, t)
-		cancel()
+		conn, err := paced(ctx, t, c.dial)
 		if err != nil {
 			return errors.New("the host fell silent")
 		}

@@ -29,3 +29,6 @@ func (h *Host) Locate(name, addr string) error {
 
 // Links describes the host's connections, those to this Body's members among them.
 func (b *Body) Links() []transport.Link { return b.host.Links() }
+
+// Twins lists the keys that two running hosts have, those of this Body's members among them.
+func (b *Body) Twins() []transport.Twin { return b.host.transport.Twins() }

@@ -8,6 +8,8 @@
 
 **Fix.** If a server asks for a certificate, the host listens for as long as the handshake took, and 100 ms more, before it sends. A refusal then fails the probe, and values wait. A later alert that names the certificate also counts as not done.
 
-**Cost.** Each new connection to a server that asks for a certificate, but does without, takes that much longer. A server that is slower to refuse and sends no such alert still leaves a doubt, which is then true of what the host can know.
+At first every such connection waited in full, and an independent tester (a model) found that 50 actions took 6.0 s, against 0.86 s. Now a session ticket, which a server sends only to a client that it has accepted, ends the wait.
 
-**Test.** `TestValuesWaitForAServerThatDemandsAClientCertificate`, which failed before.
+**Cost.** Each new connection to a server that asks for a certificate, but does without, takes a round trip longer, or the whole wait if the server sends no tickets. A server that is slower to refuse and sends no such alert still leaves a doubt, which is then true of what the host can know.
+
+**Test.** `TestValuesWaitForAServerThatDemandsAClientCertificate`, which failed before, and `TestATicketEndsTheWaitForAServersVerdict`.

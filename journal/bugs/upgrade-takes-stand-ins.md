@@ -8,6 +8,10 @@
 
 **Fix.** A host that held a Body at the upgrade stands in whenever that has fewer than three members with `storage`. Where the order is unknown, and the host founded no Body, none becomes a guest. Their commands are still confined.
 
-**Cost.** On such a host a tenant keeps the stand-in that it had before the upgrade. A host of unknown order that founded one Body and joined its owner's still takes that for a guest; `offer --add storage` mends it.
+**Cost.** On such a host a tenant keeps the stand-in that it had before the upgrade.
 
-**Test.** `TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved` and `TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners`, which failed before.
+**Still open.** A host of unknown order that joined its owner's Body, and then founded another, takes the owner's for a guest. Unless it holds that Body then, it declines to later.
+Its files are just those of a host that founded its own Body and then joined a tenant's. To make neither a guest would let that tenant [put its data there](upgraded-host-stands-in.md), unseen.
+The present mistake shows in `status` once it costs a holder, and `offer --add storage` mends it.
+
+**Test.** `TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved` and `TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners`, which failed before. `TestAnUpgradedCopyThatFoundedABodyStillStandsInForItsFirst` is an expected failure.

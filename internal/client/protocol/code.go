@@ -59,10 +59,17 @@ func ParseInvite(code string) (Invite, error) {
 type Bearer struct {
 	Issuer ident.Key
 	Secret []byte
+	// Body is how the id of its Body begins. Older tokens have none.
+	Body []byte
+}
+
+// NewBearer makes the content of a new token.
+func NewBearer(id ident.Body, issuer ident.Key) Bearer {
+	return Bearer{Issuer: issuer, Secret: NewSecret(), Body: id[:4]}
 }
 
 // Token is the text of the token.
-func (b Bearer) Token() string { return seal(tokenPrefix, b.Issuer[:], b.Secret) }
+func (b Bearer) Token() string { return seal(tokenPrefix, b.Issuer[:], b.Secret, b.Body) }
 
 // ParseBearer reads what Token wrote.
 func ParseBearer(token string) (Bearer, error) {
@@ -70,7 +77,7 @@ func ParseBearer(token string) (Bearer, error) {
 	if err != nil {
 		return Bearer{}, err
 	}
-	return Bearer{Issuer: ident.Key(fields[0]), Secret: fields[1]}, nil
+	return Bearer{Issuer: ident.Key(fields[0]), Secret: fields[1], Body: bytes.Join(fields[2:], nil)}, nil
 }
 
 // seal adds a checksum, so that a slip in copying is called that and not a refusal.

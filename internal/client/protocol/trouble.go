@@ -11,6 +11,7 @@ type TroubleKind = ledger.TroubleKind
 
 // The kinds that each member works out for itself. The ledger names the others.
 const (
+	Copied     TroubleKind = "copy"        // two running hosts have one member's key
 	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
 	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
 	Held       TroubleKind = "held"        // the Body was recovered, and awaits its release

@@ -52,23 +52,23 @@ func (c credential) roleIn(view *ledger.View) protocol.Role {
 // the only one that its credential is good for.
 func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 	c := credential{here: s.host.Key()}
-	var issuer ident.Key
+	var bearer protocol.Bearer
 	if header := r.Header.Get("Authorization"); header == "" {
 		c.key, _ = transport.KeyOf(r.TLS)
 	} else {
 		scheme, token, _ := strings.Cut(header, " ")
-		bearer, err := protocol.ParseBearer(token)
-		if err != nil || !strings.EqualFold(scheme, "Bearer") {
+		var err error
+		if bearer, err = protocol.ParseBearer(token); err != nil || !strings.EqualFold(scheme, "Bearer") {
 			return Grant{}, errDenied
 		}
-		c.token, issuer = ident.Sum(bearer.Secret), bearer.Issuer
+		c.token = ident.Sum(bearer.Secret)
 	}
 
 	prefix := r.URL.Query().Get("body")
 	candidates := s.candidates(prefix)
 	views, err := c.admittedBy(candidates)
 	if errors.Is(err, errDenied) {
-		unsure := s.refresh(r.Context(), c.mayBeNewIn(candidates, issuer))
+		unsure := s.refresh(r.Context(), c.mayBeNewIn(candidates, bearer))
 		if views, err = c.admittedBy(candidates); err != nil {
 			err = cmp.Or(unsure, err)
 		}

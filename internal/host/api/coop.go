@@ -101,7 +101,7 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		status = body.Status{View: r.Body.View(), Reason: "the Body does not answer on this host"}
 	}
 	view, program := status.View, r.Body.Program()
-	report := describe(status, r.Body.Links, program)
+	report := describe(status, r.Body, program)
 	summary := protocol.Summary{
 		Body: report.Body, Labels: view.Labels, Height: view.Height, Program: report.Program,
 		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: report.Troubles, Admission: r.Body.Admission(),

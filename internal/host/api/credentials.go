@@ -66,7 +66,7 @@ func issueToken(r *Request) (any, error) {
 
 // issue saves a token with the given name and role, and fills in the rest.
 func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
-	bearer := protocol.Bearer{Issuer: g.here, Secret: protocol.NewSecret()}
+	bearer := protocol.NewBearer(g.Body.ID(), g.here)
 	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.issuer()}
 	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
 	view := g.Body.View()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host"
 )
@@ -28,12 +28,15 @@ const (
 var errUnheardOf = protocol.Errorf(body.Unavailable, "this member does not know that token or key, and reaches no majority that might; ask another member")
 
 // mayBeNewIn returns the Bodies that may know a credential though this member does not.
-func (c credential) mayBeNewIn(bodies []*host.Body, issuer ident.Key) []*host.Body {
+func (c credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*host.Body {
 	if c.token.IsZero() && c.key.IsZero() {
 		return nil
 	}
-	bodies = slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool { return b.View().MemberByKey(c.here) == nil })
-	issuers := slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool { return b.View().MemberByKey(issuer) == nil })
+	bodies = slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool {
+		id := b.ID()
+		return !bytes.HasPrefix(id[:], bearer.Body) || b.View().MemberByKey(c.here) == nil
+	})
+	issuers := slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool { return b.View().MemberByKey(bearer.Issuer) == nil })
 	if len(issuers) == 0 && len(bodies) <= maxRefreshed { // a key has no issuer, and a token's may be new too
 		return bodies
 	}

@@ -18,14 +18,15 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := describe(status, b.Links, b.Program())
-	explainAbsences(report, status, b.Links, b.Allowance().Open || isOperator(ctx, b))
+	report := describe(status, b, b.Program())
+	explainAbsences(report, status, b, b.Allowance().Open || isOperator(ctx, b))
 	return report, nil
 }
 
 func describe(s body.Status, links dials, program *body.Program) *protocol.Status {
 	view, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
+	s = heedCopies(s, links)
 	report := &protocol.Status{
 		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -66,25 +67,34 @@ func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
 	}
 }
 
+// twins is a host with no links.
+type twins []transport.Twin
+
+func (twins) Links() []transport.Link   { return nil }
+func (t twins) Twins() []transport.Twin { return t }
+
 func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 	s := household()
 	s.View.Members[1].ReplicaID, s.View.Holders.Learners = 9, []uint64{9}
-	if report := describe(s, func() []transport.Link { return nil }, nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
+	if report := describe(s, twins(nil), nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
 		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
 	}
 }
 
 func TestTheAdviceAfterAStartNamesAWayOut(t *testing.T) {
-	for want, arrange := range map[string]func(*body.Status, *transport.Link){
-		"choose the history":          func(s *body.Status, _ *transport.Link) { s.Forked = true },
-		"or run `bodyline vouch`":     func(s *body.Status, _ *transport.Link) { s.Up, s.Unfit, s.Vouchable = s.Up[:3], s.Up[:3], true },
-		"no majority is left":         func(s *body.Status, _ *transport.Link) { s.Unfit = s.Up[:3] },
-		"at 10.0.0.1 and 10.0.0.2; s": func(s *body.Status, l *transport.Link) { s.Unfit, l.Twin = s.Up[:2], "10.0.0.2" },
+	for want, arrange := range map[string]func(*body.Status, *twins){
+		"choose the history":      func(s *body.Status, _ *twins) { s.Forked = true },
+		"or run `bodyline vouch`": func(s *body.Status, _ *twins) { s.Up, s.Unfit, s.Vouchable = s.Up[:3], s.Up[:3], true },
+		"no majority is left":     func(s *body.Status, _ *twins) { s.Unfit = s.Up[:3] },
+		"at 10.0.0.1 and 10.0.0.2; s": func(s *body.Status, l *twins) {
+			s.View.Members[1].Key = ident.Key{2}
+			s.Unfit, *l = s.Up[:2], twins{{Key: s.View.Members[1].Key, Witness: s.View.Members[0].Key, First: "10.0.0.1", Second: "10.0.0.2"}}
+		},
 	} {
-		s, link := household(), transport.Link{Seen: "10.0.0.1"}
+		s, found := household(), twins(nil)
 		s.Up = []ledger.MemberID{1, 2, 3, 4, 5}
-		arrange(&s, &link)
-		if _, advice := advise(s, func() []transport.Link { return []transport.Link{link} }); !strings.Contains(advice, want) {
+		arrange(&s, &found)
+		if _, advice := advise(s, found); !strings.Contains(advice, want) {
 			t.Errorf("the advice is %q, and lacks %q", advice, want)
 		}
 	}

@@ -92,7 +92,7 @@ func tally(report *protocol.Survey, s body.Status, b *host.Body) {
 	if strings.HasSuffix(s.Disk, "stalled") {
 		report.Storage = cmp.Or(report.Storage, "the disk has stalled")
 	}
-	list := troubles(s, b.Links, program)
+	list := troubles(s, b, program)
 	if len(list) == 0 {
 		return
 	}
@@ -119,8 +119,8 @@ func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	outline := describe(status, b.Links, nil)
-	outline.Troubles = troubles(status, b.Links, b.Program())
+	outline := describe(status, b, nil)
+	outline.Troubles = troubles(status, b, b.Program())
 	return outline, nil
 }
 

@@ -24,6 +24,11 @@ const (
 // troubles lists all that a Body's owner should see, the gravest first. program may be nil.
 func troubles(s body.Status, links dials, program *body.Program) []protocol.Trouble {
 	list := []protocol.Trouble{}
+	s = heedCopies(s, links)
+	twice, _ := copies(s, links)
+	for _, summary := range twice {
+		list = append(list, protocol.Trouble{Kind: protocol.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
+	}
 	if !s.Majority {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
 		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}

@@ -62,7 +62,7 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 	if !status.Majority {
 		return nil, answer, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
 	}
-	hindrances, now := hindrancesOf(status, b.Links, program), time.Now()
+	hindrances, now := hindrancesOf(status, b, program), time.Now()
 	for c := range program.Components {
 		name := program.Components[c].Name
 		if glance, looked := answer.Glances[name]; looked {

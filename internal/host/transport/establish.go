@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"time"
 
@@ -19,10 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
-var (
-	errDuplicate = errors.New("a session with this peer is already up")
-	errClone     = errors.New("another running process has the same key")
-)
+var errDuplicate = errors.New("a session with this peer is already up")
 
 // establish turns a peer's connection into its session, or closes it.
 //
@@ -93,22 +89,9 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 		} else if alive && rival.process == process {
 			return errDuplicate
 		} else if alive {
-			t.config.Logger.Warn("refused a clone of a running peer", "peer", key.Short(), "from", socket.RemoteAddr())
-			t.noteTwin(key, socket)
+			t.spurn(ctx, rival, socket, conn)
 			return errClone
 		}
-	}
-}
-
-// twinMemory is longer than any pause between a refused process's dials.
-const twinMemory = 15 * time.Second
-
-func (t *Transport) noteTwin(key ident.Key, socket *socket) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if p := t.peers[key]; p != nil {
-		p.twin, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
-		p.twinAt = now()
 	}
 }
 
@@ -144,7 +127,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	case p.session != nil:
 		return p.session, nil
 	}
-	seen, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	seen := socket.remoteIP()
 	p.link.Open(now(), seen == p.seen)
 	p.seen = seen
 	s := newSession(t, key, process, socket, conn, p.link)

@@ -37,6 +37,7 @@ const (
 	frameOpinion                  // a liveness.Opinion, then the key of the host that it is of
 	frameControl                  // its number in the session, receiver's slot, sender's slot, size, then a message of wire.Control
 	framePadding                  // liveness.FullPacket bytes that mean nothing
+	frameSpurn                    // in place of a session: the sender has one with another process of the receiver's key
 )
 
 // frame is the head of a frame. A piece's data, or an introduction's address, follows it in the stream.
@@ -115,6 +116,7 @@ func (f *frame) read(r *bufio.Reader) (err error) {
 		}
 	case framePadding:
 		_, err = r.Discard(liveness.FullPacket)
+	case frameSpurn:
 	case frameClose:
 		f.from = number()
 	case frameIntroduction:

@@ -20,6 +20,9 @@ func (s *session) receive(r *bufio.Reader) error {
 		case frameBeat:
 			s.arrive(f.beat, false)
 		case framePadding:
+		case frameSpurn:
+			s.host.noteTwin(Twin{Key: s.host.config.Key, Witness: s.peer})
+			err = errSpurned
 		case frameOpinion:
 			s.told(f.key, f.opinion)
 		case frameControl:

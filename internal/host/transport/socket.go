@@ -69,6 +69,11 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (s *socket) remoteIP() string {
+	ip, _, _ := net.SplitHostPort(s.RemoteAddr().String())
+	return ip
+}
+
 func (s *socket) lastHeard() time.Duration { return time.Duration(s.heard.Load()) }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -70,6 +70,9 @@ type Transport struct {
 
 	mu    sync.Mutex
 	peers map[ident.Key]*peer
+
+	twinsMu sync.Mutex
+	twins   map[Twin]spell
 }
 
 // peer is another host. Transport.mu guards it.
@@ -101,9 +104,6 @@ type peer struct {
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.
 	problem string
-	// twin is the IP address of another process with the peer's key, which was last refused at twinAt.
-	twin   string
-	twinAt time.Duration
 }
 
 // shares reports whether some Body has both this peer and another.
@@ -124,6 +124,7 @@ func New(config Config) *Transport {
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
 		peers:    map[ident.Key]*peer{},
+		twins:    map[Twin]spell{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = newClientListener(t.ctx, config.Listener.Addr())
@@ -215,8 +216,6 @@ type Link struct {
 	Datagrams bool
 	// Problem is why the last attempt to connect failed, if the link is down.
 	Problem string
-	// Twin is the IP address of a second process with the peer's key, while that keeps calling.
-	Twin string
 }
 
 // Links describes every wanted peer, in no particular order.
@@ -229,9 +228,6 @@ func (t *Transport) Links() []Link {
 		if p.session != nil {
 			link.Up, link.Tolerance = true, p.session.tolerance()
 			link.Datagrams = p.session.reaches()
-			if now()-p.twinAt < twinMemory {
-				link.Twin = p.twin
-			}
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

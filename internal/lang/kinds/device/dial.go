@@ -37,13 +37,13 @@ func dialTLS(ctx context.Context, site component.Site, address string, timeout t
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	name, _, _ := net.SplitHostPort(address)
-	began, asked := time.Now(), false
-	secure := tls.Client(conn, &tls.Config{ServerName: name, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	began, asked, welcome := time.Now(), false, new(tickets)
+	secure := tls.Client(conn, &tls.Config{ServerName: name, ClientSessionCache: welcome, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		asked = true
 		return &tls.Certificate{}, nil
 	}})
 	if err = secure.HandshakeContext(ctx); err == nil && asked && secure.ConnectionState().Version >= tls.VersionTLS13 {
-		err = awaitRefusal(secure, time.Since(began)+verdictTime)
+		err = welcome.awaitVerdict(secure, time.Since(began)+verdictTime)
 	}
 	if err != nil {
 		_ = conn.Close()
@@ -55,9 +55,22 @@ func dialTLS(ctx context.Context, site component.Site, address string, timeout t
 // verdictTime is how long a server may take, beyond a round trip, to refuse a client that has no certificate.
 const verdictTime = 100 * time.Millisecond
 
-// awaitRefusal listens before anything is sent. In TLS 1.3 a server judges its client only after the
-// handshake, and need not say that it is content.
-func awaitRefusal(conn net.Conn, wait time.Duration) error {
+// tickets keeps none. One shows that the server has accepted its client.
+type tickets struct{ awaitedOn net.Conn }
+
+func (*tickets) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
+
+func (t *tickets) Put(string, *tls.ClientSessionState) {
+	if t.awaitedOn != nil {
+		_ = t.awaitedOn.SetReadDeadline(time.Now()) // at worst the wait runs its course
+	}
+}
+
+// awaitVerdict listens before anything is sent. In TLS 1.3 a server judges its client only after the
+// handshake, and need not say that it is content, though most then send a ticket.
+func (t *tickets) awaitVerdict(conn net.Conn, wait time.Duration) error {
+	t.awaitedOn = conn
+	defer func() { t.awaitedOn = nil }()
 	_ = conn.SetReadDeadline(time.Now().Add(wait)) // the read fails too
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("it wants a client certificate: %w", cmp.Or(err, io.ErrUnexpectedEOF))
