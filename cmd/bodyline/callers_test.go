@@ -3,10 +3,13 @@ package main
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,8 +17,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	encoding "github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -28,7 +34,7 @@ type wire struct {
 
 func (c caller) dial() wire {
 	c.t.Helper()
-	conn, err := tls.Dial("tcp", c.host.Addrs[0], transport.ClientConfig(nil, func(key ident.Key) bool { return key == c.host.Key }))
+	conn, err := tls.Dial("tcp", c.host.Addrs[0], transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == c.host.Key }))
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	must(c.t, conn.SetDeadline(time.Now().Add(patience)))
@@ -62,6 +68,12 @@ func (w wire) answer() (status int, content string) {
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body)
 	return response.StatusCode, string(text)
+}
+
+func (w wire) askForStream() wire {
+	_, err := fmt.Fprintf(w, "GET /v1/stream HTTP/1.1\r\nHost: body\r\nAuthorization: Bearer %s\r\nUpgrade: %s\r\n\r\n", w.token, protocol.Upgrade)
+	must(w.t, err)
+	return w
 }
 
 func passOn(version int) string {
@@ -169,6 +181,87 @@ func TestARevokedTokenChangesNothingThroughAMemberThatSlept(t *testing.T) {
 	laptop.awaitUp("pi")
 	if after := pi.owned(); after != before {
 		t.Errorf("revoked tokens made\n%s\nof\n%s", after, before)
+	}
+}
+
+// framesOf opens a stream with a sender for "in". It returns what sends a number there, and the rest of the host's frames.
+func framesOf(c caller) (send func(n int64), rest *bufio.Reader) {
+	w := c.dial().askForStream()
+	rest = bufio.NewReader(w)
+	_, err := http.ReadResponse(rest, nil)
+	must(c.t, err)
+	var out protocol.Buffer
+	out.JSON(protocol.KindCall, 1, protocol.Call{OpenSender: &ledger.OpenSender{Input: "in", Nonce: 1}})
+	must(c.t, out.Flush(w))
+	var reply protocol.Reply
+	for reply.Sender == nil {
+		frame, err := protocol.ReadFrame(rest)
+		if must(c.t, err); frame.Kind == protocol.KindReply {
+			must(c.t, json.Unmarshal(frame.Payload, &reply))
+		}
+	}
+	out.Bytes(protocol.KindType, 0, []byte(reply.Type))
+	return func(n int64) {
+		values := encoding.AppendBytes(nil, component.IntType.Append(nil, component.Int(n)))
+		batch := ledger.Send{Sender: reply.Sender.ID, TypeTag: ledger.TypeTag(reply.Type), First: uint64(n), Count: 1, Values: values}
+		out.Bytes(protocol.KindSend, uint64(n+1), encoding.AppendBytes(nil, batch.Append(nil)))
+		must(c.t, out.Flush(w))
+	}, rest
+}
+
+// A stream, a link and a join each lead to something else that changes the Body.
+func TestWhatWasRevokedOpensNoWayInThroughAMemberThatSlept(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	thief := issue(t, laptop.dir, "owner")
+	send, frames := framesOf(thief)
+	send(1)
+	eventually(t, "the stream works", func() bool { return pi.traffic().Components["out"].Unacknowledged == 1 })
+	invitation := fetch[protocol.Invitation](t, "invite", "--dir", laptop.dir)
+	invite, err := protocol.ParseInvite(invitation.Code)
+	must(t, err)
+	private, err := transport.NewPrivateKey()
+	must(t, err)
+	certificate, _, err := transport.Certificate(private)
+	must(t, err)
+	join, link, stream := caller{t: t, host: thief.host, certificate: &certificate}.dial(), thief.dial(), thief.dial()
+
+	laptop.signal(syscall.SIGSTOP)
+	pi.awaitAway("laptop")
+	pi.do("token", "revoke", "owner")
+	pi.do("invite", "revoke", invitation.ID)
+	before := pi.owned()
+	send(2)
+	join.ask("POST /v1/join", string(encoding.MustJSON(protocol.Application{Protocol: transport.Protocol, Secret: invite.Secret, Name: "stale"})))
+	link.ask("POST /v1/page/link", "{}")
+	stream.askForStream()
+	laptop.signal(syscall.SIGCONT)
+
+	if status, content := link.answer(); status == 200 { // the member had not heard yet
+		browser := thief
+		_, browser.token, _ = strings.Cut(decode[protocol.PageLink](t, content)[0].URLs[0], "#")
+		browser.dial().ask("POST /v1/page/login", "").answer()
+	}
+	if status, content := join.answer(); status == 200 {
+		t.Errorf("a revoked invite was answered %.200q", content)
+	}
+	// A stream ends once the member has heard, and one that was refused has no frames.
+	late := bufio.NewReader(stream)
+	response, err := http.ReadResponse(late, nil)
+	must(t, err)
+	defer response.Body.Close()
+	open := []io.Reader{frames}
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		open = append(open, late)
+	}
+	for _, rest := range open {
+		if _, err := io.Copy(io.Discard, rest); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("a revoked token's stream stays open")
+		}
+	}
+	laptop.awaitUp("pi")
+	if after := pi.owned(); after != before {
+		t.Errorf("what was revoked made\n%s\nof\n%s", after, before)
 	}
 }
 

@@ -5,14 +5,17 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab"
 )
 
 var releases = flag.String("releases", "", "write testdata/formats/holders with these binaries of formats 1 and 2, separated by a comma")
@@ -59,14 +62,27 @@ func receiveCounts(d *device, first, last int) {
 	}
 }
 
-// reopen runs the holders of an archive at new addresses. Each has been copied, and so needs the owner's word.
-func reopen(t *testing.T, archive string) (root string, holders []*device) {
+// copied returns the holders of an archive, at new addresses and not yet running.
+func copied(t *testing.T, archive string) (root string, holders []*device) {
 	root = unpack(t, filepath.Join(holderArchives, archive+".zip"))
 	for _, name := range holderNames {
-		d := &device{t: t, name: name, dir: filepath.Join(root, name), listen: vacantAddr(t)}
-		d.run("--listen", d.listen, "--mdns=false").await("doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
-		d.do("vouch")
-		holders = append(holders, d)
+		holders = append(holders, &device{t: t, name: name, dir: filepath.Join(root, name), listen: vacantAddr(t)})
+	}
+	return root, holders
+}
+
+// vouchForCopy runs a holder that has been copied, and so needs the owner's word.
+func (d *device) vouchForCopy() {
+	d.t.Helper()
+	d.run("--listen", d.listen, "--mdns=false").await("doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
+	d.do("vouch")
+}
+
+// reopen runs the holders of an archive.
+func reopen(t *testing.T, archive string) (root string, holders []*device) {
+	root, holders = copied(t, archive)
+	for _, d := range holders {
+		d.vouchForCopy()
 	}
 	return root, holders
 }
@@ -117,11 +133,7 @@ func TestHoldersOfEveryReleaseAgreeAfterTheUpgrade(t *testing.T) {
 				values(t, heir.dir, "acted", actedUpTo(heir == a, sent)...)
 				heir.await("three sound holders", whole)
 			}
-			receiveFrames(t, a.dir, 2)
-			expect(t, 0, fmt.Sprintf(`"timers":%d`, 1), "", "traffic", "--json", "--dir", a.dir)
-			if doubts := fetch[protocol.Losses](t, "losses", "--dir", a.dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
-				t.Errorf("the doubts are %+v", doubts)
-			}
+			receiveWhatWasLeft(a)
 
 			heir := newDevice(t, "heir")
 			heir.do("recover", filepath.Join(root, "backup"), "--offer", "storage,a,b,c", "--listen", heir.listen)
@@ -129,6 +141,56 @@ func TestHoldersOfEveryReleaseAgreeAfterTheUpgrade(t *testing.T) {
 			receiveCounts(heir, 6, 30)
 			receiveFrames(t, heir.dir, 2)
 		})
+	}
+}
+
+// The power goes while the folders are first opened, and then again and again while the holders compare and change their rules.
+func TestHoldersAgreeAfterPowerCutsDuringTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for archive, sent := range map[string]int{"1": 20, "2": 20, "split": 25} {
+		t.Run(archive, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(archive[0]), 1))
+			pause := func(most time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(most)))) }
+			_, holders := copied(t, archive)
+			for _, d := range holders {
+				launchers.Store(d.dir, []string{"env", "BODYLINE_CONDITIONS=" + lab.ConditionsFile(d.dir), os.Args[0]})
+				d.conditions = map[string]any{"link": "20ms"} // which draws the upgrade out
+				d.onBoard("")
+				d.host = start(t, "run", "--dir", d.dir, "--tethered", "--listen", d.listen, "--mdns=false")
+				pause(80 * time.Millisecond)
+				d.kill()
+				d.onBoard("").vouchForCopy()
+			}
+			for most := 50 * time.Millisecond; most < time.Second; most += most / 2 {
+				introduce(holders...)
+				time.Sleep(most / 2)
+				pause(most / 2)
+				killTogether(holders...)
+				for _, d := range holders {
+					d.onBoard("").run("--mdns=false")
+				}
+			}
+			introduce(holders...)
+			for _, d := range holders {
+				d.await("three sound holders", whole)
+			}
+			a := holders[0]
+			sendFile(a, sent+1)
+			receiveCounts(a, 6, sent+1)
+			values(t, a.dir, "acted", actedUpTo(true, sent+1)...)
+			receiveWhatWasLeft(a)
+		})
+	}
+}
+
+// receiveWhatWasLeft needs the household's large values, its timer and its doubt.
+func receiveWhatWasLeft(d *device) {
+	d.t.Helper()
+	receiveFrames(d.t, d.dir, 2)
+	expect(d.t, 0, `"timers":1`, "", "traffic", "--json", "--dir", d.dir)
+	if doubts := fetch[protocol.Losses](d.t, "losses", "--dir", d.dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
+		d.t.Errorf("the doubts are %+v", doubts)
 	}
 }
 

@@ -54,6 +54,7 @@ func checkChoice(t *testing.T, all []Replica, size int) {
 	asked := slices.ContainsFunc(dropped, func(r Replica) bool { return r.Fitness == Unwanted }) ||
 		size == 5 && slices.ContainsFunc(current, func(r Replica) bool { return r.StandIn })
 	spare := slices.ContainsFunc(all, func(r Replica) bool { return r.Fitness == Standby && !slices.Contains(chosen, r.ID) })
+	caughtUp := func(r Replica) bool { return r.Fitness == Serving || r.Fitness == Standby }
 	switch {
 	case len(next)%2 == 0 || size > 1 && len(next) == 1:
 		t.Fatalf("of %+v, %v is no set to choose", all, chosen)
@@ -61,6 +62,11 @@ func checkChoice(t *testing.T, all []Replica, size int) {
 		t.Fatalf("of %+v, %v cannot save", all, chosen)
 	case margin(next) < margin(current) && !asked:
 		t.Fatalf("of %+v, %v survives less", all, chosen)
+	case count(all, caughtUp) >= 3 && size == 1 && margin(next) < 1,
+		count(all, func(r Replica) bool { return caughtUp(r) && !r.StandIn }) >= 5 && size < 5 && margin(next) < 2:
+		t.Fatalf("of %+v, %v could grow to survive more", all, chosen)
+	case len(next) > size && margin(next) <= margin(current):
+		t.Fatalf("of %+v, %v grows for nothing", all, chosen)
 	case slices.ContainsFunc(dropped, func(r Replica) bool { return r.fit() && !leaving(r) }) && count(next, Replica.fit) < len(next):
 		t.Fatalf("of %+v, %v drops a fit holder and has an unfit one", all, chosen)
 	// A retiring holder has to stay while the others could not save without it.

@@ -115,6 +115,9 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		every, apart, replans, hosts int
 		// With edits, a plan comes with a deploy that adds or removes readers. The clocks of distant hosts are uncertain.
 		edits, distant bool
+		// The time steps at one value in steps, and the steps sum to zero. If they linger, values come between them, and no block reads the date.
+		steps  int
+		linger bool
 	}{
 		{name: "singly", every: 1},
 		{name: "in batches", every: 6},
@@ -123,6 +126,8 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
 		{name: "on distant hosts", apart: 4, replans: 8, hosts: 3, distant: true},
 		{name: "through edits", every: 6, replans: 6, hosts: 3, edits: true},
+		{name: "through steps that cancel at once", every: 6, hosts: 3, steps: 5},
+		{name: "through steps that cancel later", every: 6, hosts: 3, steps: 5, linger: true},
 	} {
 		seeds := *modelSeeds / 2
 		if testing.Short() {
@@ -137,6 +142,15 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				w := newWorld(t, seed, Config{
 					CacheBytes: pick(1, 1<<20), WindowBytes: pick(32, 1<<20), UnsavedBytes: pick(1, 1<<20), LargeBytes: pick(12, 1<<20, 1<<20), SpreadValues: pick(0, 1),
 				})
+				if way.linger {
+					blocks = slices.DeleteFunc(blocks, func(b string) bool { return strings.Contains(b, "now") || strings.Contains(b, "during") })
+				}
+				var off time.Duration
+				stepTo := func(next time.Duration) {
+					w.restart()
+					w.correct(hosts, next-off)
+					off = next
+				}
 				source := randomOrderedProgram(random, blocks)
 				deploy := func(readers int) *shape.Program {
 					var unrelated strings.Builder
@@ -168,7 +182,7 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 					if w.save(w.last()); oneIn(5) {
 						w.advanceCheckpoint()
 					}
-					for s := 0; (way.edits || way.distant) && s < 8; s++ { // so that a plan finds values half way
+					for s := 0; (way.edits || way.distant || way.steps > 0) && s < 8; s++ { // so that a plan finds values half way
 						w.advance(w.sites[random.IntN(len(w.sites))])
 					}
 					if oneIn(way.replans) {
@@ -179,6 +193,11 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 							deploy(random.IntN(3))
 						}
 					}
+					if oneIn(way.steps) {
+						if stepTo(time.Duration(pick(-1, 1)*pick(3, 100, 3600, 30*86400)) * time.Second); !way.linger {
+							stepTo(0)
+						}
+					}
 					if oneIn(way.every) && !way.distant { // there the time must pass for a timer that others wait for
 						w.rest()
 					}
@@ -186,6 +205,9 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				if way.distant { // with no later value, a timer that the margin makes late would see the present
 					w.config.Slack, w.config.Margin = 0, 0
 					w.replan(hosts)
+				}
+				if off != 0 {
+					stepTo(0)
 				}
 				w.live(w.now + int64(time.Minute))
 				w.agreeWithTrial(compiled, steps.String()+"wait { for = \"1m\" }\n")
