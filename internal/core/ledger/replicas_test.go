@@ -36,7 +36,8 @@ type randomBody struct {
 
 // randomProgram has up to three paths of an input, a fold and an output. Inputs take names that others have had.
 func (b *randomBody) randomProgram() *shape.Program {
-	port, p := []shape.Port{{Type: "string"}}, &shape.Program{Edit: &shape.Edit{From: b.View.Program, Spends: b.spends, Recalls: b.spends, States: map[string]shape.StateEdit{}}}
+	recalls := b.spends && b.View.Height%2 == 0 // holders also replay deploys that have only Spends
+	port, p := []shape.Port{{Type: "string"}}, &shape.Program{Edit: &shape.Edit{From: b.View.Program, Spends: b.spends, Recalls: recalls, States: map[string]shape.StateEdit{}}}
 	names := []string{"a", "b", "c", "d"}
 	b.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	for path := range 1 + b.random.IntN(3) {

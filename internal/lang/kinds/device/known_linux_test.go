@@ -31,7 +31,7 @@ func TestAnOvertakenMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
 	if known.Bug(t, `got ["0" "1"],`) {
 		return
 	}
-	equal(t, hiddenAwhile(t, false, "0").emitted, "0", "1", "0")
+	equal(t, hiddenAwhile(t, false, true, "0").emitted, "0", "1", "0")
 }
 
 func TestWhatWasUnderWayALapBeforeACrashIsNotRepeated(t *testing.T) {

@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,7 +94,8 @@ func TestARetainedMessageThatWasMissedAtQoS0CountsAfterAnEditBack(t *testing.T) 
 }
 
 // hiddenAwhile returns an input that has heard 0 and then 1, and has moved after an ACL hid a third retained message.
-func hiddenAwhile(t *testing.T, secondRetained bool, third string) *run {
+// With told, it has had the time to learn whether the 1 was retained.
+func hiddenAwhile(t *testing.T, secondRetained, told bool, third string) *run {
 	acl := filepath.Join(t.TempDir(), "acl")
 	allow := func(access string) {
 		must(t, os.WriteFile(acl, []byte("topic read $SYS/#\ntopic write saved\ntopic "+access+" a\n"), 0o600))
@@ -101,8 +103,11 @@ func hiddenAwhile(t *testing.T, secondRetained bool, third string) *run {
 	allow("readwrite")
 	broker := testbroker.Start(t, "acl_file "+acl)
 	s := listen(t, broker, broker.URL, "")
-	broker.Publish("a", "1", secondRetained)
-	s.saveWithFlag("1", secondRetained)
+	if broker.Publish("a", "1", secondRetained); told {
+		s.saveWithFlag("1", secondRetained)
+	} else {
+		s.saveUntil("1")
+	}
 	allow("write")
 	broker.Reload()
 	broker.Publish("a", third, true)
@@ -113,12 +118,19 @@ func hiddenAwhile(t *testing.T, secondRetained bool, third string) *run {
 
 func TestANewRetainedMessageThatAnACLHidCounts(t *testing.T) {
 	t.Parallel()
-	equal(t, hiddenAwhile(t, false, "2").emitted, numbers(0, 2)...)
+	for _, retained := range []bool{false, true} {
+		for _, told := range []bool{false, true} {
+			t.Run(fmt.Sprintf("retained %t, told %t", retained, told), func(t *testing.T) {
+				t.Parallel()
+				equal(t, hiddenAwhile(t, retained, told, "2").emitted, numbers(0, 2)...)
+			})
+		}
+	}
 }
 
 func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
 	t.Parallel()
-	equal(t, hiddenAwhile(t, true, "0").emitted, "0", "1", "0")
+	equal(t, hiddenAwhile(t, true, true, "0").emitted, "0", "1", "0")
 }
 
 // saveWithFlag saves readings until one has emitted last, and a notice has told whether it was retained.
