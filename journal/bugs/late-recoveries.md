@@ -46,6 +46,10 @@ Outside those samples, only the last four stories below are excused. A reviewer 
 
 The bound of `harsh-far`, 8 s, rests on the 28 seeds alone.
 
+**Two stuck runs of `narrow-large-state` come from the model.** They are seed 1240 on `bd767aa`, and later 2856, the only one among seeds 1001 to 4000. In both, a clone and its original take each other's sessions
+without end, and the run holds the clone's removal until the outputs flow. A real host refuses the second process. With that refusal in the simulator (`refusesClones`), neither is stuck.
+The harsher network stays, since it tries more ways to fork.
+
 **`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
 The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.
 
