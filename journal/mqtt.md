@@ -88,7 +88,7 @@ A flag in the bookmark, set while connecting, was the other option: two more com
 
 The first rule counted a retained message only on a topic never heard before. It protected a topic with a retained A and then a live,
 unretained B, where the next move brings A again. But it missed every change of a state topic during a gap, and those are far more
-common. Now A counts in that case only if the input [cannot know that B was unretained](bugs/stale-retained.md); `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
+common. Now A counts once in that case, [unless it has QoS 1](bugs/stale-retained.md); `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
 the last heard fails for a door: closed (replayed), open (live), closed (in the gap).
 
 ## The client

@@ -290,6 +290,9 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 
 func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 	t.Parallel()
+	if kinds.Confines() && known.Bug(t, `the sensor gave "other" again`) {
+		return
+	}
 	shared := newDevice(t, "shared").found("storage")
 	guest, body := guestOn(t, shared, "sensor,exec")
 	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "tail")

@@ -1,25 +1,21 @@
-# A confined `tail -F` repeated readings, skipped others, or went silent
+# Restarting a confined `tail -F` repeats readings and skips others (open)
 
-**Found by** two independent testers (models), on the fixes and on connectors.
+**Found by** an independent tester (a model), on the fixes.
 
 **How it showed.** A later Body's sensor followed two logs that lay directly in the home folder. Each rotation of one made 30 of 90 readings of the other enter twice,
-and of bursts just after a rotation, 62 of 180 were missed. If a log's subfolder was made after the sensor had started, nothing came at all, and nothing said so.
+and of bursts just after a rotation, 62 of 180 were missed. `losses` listed only a possible loss. In a subfolder all were exact.
 
-**Cause.** Landlock grants the folders above the host's entry by entry, as the command starts. So [the command was started again](sensor-command-not-confined.md) when a file was replaced, and `tail` begins with the last ten lines. A new folder was not noticed.
+**Cause.** Landlock grants such files one by one, so [the command is started again](sensor-command-not-confined.md) when one is replaced, and `tail` begins with the last ten lines.
 
-**Fix.** A seccomp filter shows the host each file that a confined line sensor opens for reading. If it is a plain file in an entry that has come since, and a new start would be granted it, the host opens it and passes the descriptor.
-Every other call goes on to Landlock, so a command that changes the name meanwhile gains nothing.
+**What was weighed.**
 
-What cannot be lent, such as a program to run or a file to write, still starts the command again, now also if it lies in a new folder. One loop looks for that and for [a change of confinement](deny-unconfined-leaves-sensor.md).
-
-| Option | Why it lost |
+| Option | Why not |
 |---|---|
-| Grant reading in the folder | A right holds for all that is below, and the host's secrets are |
-| Cover the secrets in a mount namespace | Some systems let no ordinary user make one, and it needs a helper program between fork and exec |
-| Being shown `execve` too | Go's thread waits for the first one without yielding, so the host could never answer |
-| Refuse a command that names such a file | Most are scripts that are never replaced |
+| Grant reading in the folder | A right holds for all that is below, and the host's secrets are. |
+| Do not start it again | It gives nothing more of that log, in silence. |
+| Have the host open such files, through seccomp's notifications | It was built and taken out. A signal made any `open` fail with `EINTR`, and a tester's Perl sensor saved 88 wrong sums of 146. |
+| Leave sensors unconfined | A tenant reads every Body's secrets, which is worse. |
 
-**Cost.** Each such opening waits for the host, and a signal meanwhile can make it fail with `EINTR`. A daemon that the command leaves behind can open nothing once the host has gone.
-Where the host may not read its children's memory, or a container has such a filter already, or a program uses the older `open` call, the restart remains, and takes up to 5 s.
+Logs in a subfolder, or `allow unconfined`, avoid it.
 
-**Test.** `TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated`, `TestAConfinedSensorReadsNewFilesButNoneThatIsHidden` and `TestAConfinedSensorIsStartedAgainForANewFileThatCannotBeLent`, which failed before.
+**Test.** `TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated`, marked as a known bug.

@@ -9,8 +9,8 @@
 **Fix.** The wrapper embeds the whole site, so a source has every method that an effect has.
 
 That alone would have silenced `tail -F ~/app.log` at the first rotation, since Landlock grants the files directly above the host's folder one by one.
-So a confined line sensor was started again when such a file was replaced.
+So a confined line sensor is started again when such a file is replaced, if its arguments or its errors name the file.
 
-**Cost.** That restart repeated and missed readings, and the host now [lends the file](confined-tail-repeats-and-skips.md) instead.
+**Cost.** At that restart the command begins afresh: `tail -n0` misses the new file's first lines, and a `tail` of several files repeats the others' last lines. The sensor is listed as one that may have missed readings.
 
 **Test.** `TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret`, which fails without either half.

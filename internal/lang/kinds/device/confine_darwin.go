@@ -8,5 +8,3 @@ func Confines() bool { return false }
 func privileged(string) bool { return false }
 
 func confineThread([]string) error { return errors.ErrUnsupported }
-
-func (*confinement) lend() {}

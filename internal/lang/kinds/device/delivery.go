@@ -45,9 +45,6 @@ const (
 	// A live uptime is followed by its age: the most milliseconds that it may have taken to be saved.
 	uptimeMessage = "uptime message"
 	uptimeAge     = "uptime age"
-	// These give the fingerprint of a topic's retained message, which has just changed, or which an unretained one has followed.
-	retainedChanged   = "retained changed"
-	retainedOvertaken = "retained overtaken"
 )
 
 func notice(what string) message { return message{Request: new([]byte(what))} }
@@ -79,8 +76,6 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		noteUptime(ctx, m)
 	case uptimeAge:
 		s.checkUptime(ctx, m)
-	case retainedChanged, retainedOvertaken:
-		noteRetained(ctx, m)
 	case dropsUnnumbered:
 		ctx.Delete("numbered")
 		ctx.Delete("waited")

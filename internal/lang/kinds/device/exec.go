@@ -114,7 +114,7 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	}
 	var stdout, stderr capped
 	cmd.Stdin, cmd.Env = strings.NewReader(order.Stdin), append(cmd.Env, env...)
-	r, err := start(cmd, hidden, nil, &stdout, &stderr)
+	r, err := start(cmd, hidden, &stdout, &stderr)
 	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {

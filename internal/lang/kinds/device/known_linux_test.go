@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-func TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain(t *testing.T) {
+func TestAStaleRetainedMessageWithQoS0DoesNotCountAgain(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
 	if known.Bug(t, `got ["0" "5" "1" "5"]`) {
@@ -20,18 +20,10 @@ func TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain(t *testing
 	s := listen(t, broker, broker.URL, "")
 	broker.RetainAtQoS0("a", "5")
 	s.saveUntil("5")
-	s.stop()
 	broker.Publish("a", "1", false)
-	equal(t, s.replay().emitted, "0", "5", "1")
-}
-
-func TestAnOvertakenMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
-	t.Parallel()
-	testbroker.Start(t) // or skip
-	if known.Bug(t, `got ["0" "1"],`) {
-		return
-	}
-	equal(t, hiddenAwhile(t, false, true, "0").emitted, "0", "1", "0")
+	s.saveUntil("1")
+	s.replay()
+	equal(t, s.emitted, "0", "5", "1")
 }
 
 func TestWhatWasUnderWayALapBeforeACrashIsNotRepeated(t *testing.T) {
@@ -59,6 +51,15 @@ func TestAMessageThatAnACLHidesIsReported(t *testing.T) {
 	if s.saveUntil("2"); len(s.emitted) == 2 && !s.mayHaveMissed("") {
 		t.Fatal("nothing tells of the hidden message")
 	}
+}
+
+func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
+	t.Parallel()
+	testbroker.Start(t) // or skip
+	if known.Bug(t, `got ["0" "1"],`) {
+		return
+	}
+	equal(t, hiddenAwhile(t, "0").emitted, "0", "1", "0")
 }
 
 func TestTheFirstOutputOfARelayIsNotSavedInPart(t *testing.T) {

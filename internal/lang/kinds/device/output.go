@@ -45,8 +45,8 @@ func hiddenFrom(site component.Site, cmd *exec.Cmd) ([]string, error) {
 	return hidden, err
 }
 
-// start starts a command, which must be waited for. If it is kept from any paths, its thread first calls confined.
-func start(cmd *exec.Cmd, hidden []string, confined func(), stdout, stderr io.Writer) (_ *running, err error) {
+// start starts a command, which must be waited for.
+func start(cmd *exec.Cmd, hidden []string, stdout, stderr io.Writer) (_ *running, err error) {
 	r := &running{cmd: cmd, stdout: &outlet{to: stdout}, stderr: &outlet{to: stderr}}
 	for _, o := range r.outlets() {
 		if o.reading, o.writing, err = os.Pipe(); err != nil {
@@ -56,7 +56,7 @@ func start(cmd *exec.Cmd, hidden []string, confined func(), stdout, stderr io.Wr
 		defer o.writing.Close()
 	}
 	cmd.Stdout, cmd.Stderr = r.stdout.writing, r.stderr.writing
-	r.untether, err = startTethered(cmd, hidden, confined)
+	r.untether, err = startTethered(cmd, hidden)
 	for _, o := range r.outlets() {
 		if o.ended = make(chan struct{}); err != nil {
 			_ = o.reading.Close()

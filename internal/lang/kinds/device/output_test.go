@@ -23,7 +23,7 @@ func TestWhatWaitsInThePipeAtTheDeadlineIsRead(t *testing.T) {
 	cmd := exec.Command("sh", "-c", "printf 12; sleep 0.1; printf 34")
 	cmd.SysProcAttr = &syscall.SysProcAttr{}
 	var stdout dawdler
-	r, err := start(cmd, nil, nil, &stdout, new(capped))
+	r, err := start(cmd, nil, &stdout, new(capped))
 	if err == nil {
 		err = r.wait()
 	}

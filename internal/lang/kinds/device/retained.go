@@ -11,16 +11,11 @@ import (
 // noteBreak follows anything by which the session may have missed a message with QoS 1.
 func noteBreak(ctx component.Context) { ctx.Store("breaks", value.Int(load(ctx, "breaks")+1)) }
 
-func topicKey(m message) string {
-	return fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(orZero(m.Topic))))
-}
-
 // replayed reports whether m is a retained message that must not count. The broker sends those
 // at each subscription, so by default one counts only if it differs from the last on its topic.
 func (s *subscriber) replayed(ctx component.Context, m message) bool {
-	key, print := topicKey(m), fingerprint("", m)
+	key := fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(orZero(m.Topic))))
 	last, heard := ctx.Load(key)
-	overtaken, newer := s.recallRetained(ctx, key, print, orZero(m.Retained))
 	if s.retained == "ignore" || s.retained == "always" {
 		if heard {
 			ctx.Delete(key) // it would be out of date after another edit
@@ -30,9 +25,9 @@ func (s *subscriber) replayed(ctx component.Context, m message) bool {
 	// A retained message with a number was published with QoS 1. The session has brought each such
 	// message since the last break, so on a topic that it has heard since then, this one is old.
 	// But an ACL hides messages without a break, so it must also be one that came.
+	print := fingerprint("", m)
 	since, breaks, familiar := "since "+key, load(ctx, "breaks"), notePayload(ctx, "payloads "+key, print, orZero(m.Retained))
-	brought := familiar && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks
-	if orZero(m.Retained) && heard && (overtaken || brought && !newer) {
+	if orZero(m.Retained) && heard && familiar && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks {
 		return true
 	}
 	if load(ctx, "waited") != 0 { // it may be from before the break
@@ -62,30 +57,4 @@ func notePayload(ctx component.Context, key string, print int64, replay bool) (f
 		ctx.Store(key, value.Int(after))
 	}
 	return before&bits == bits
-}
-
-// keptMark stands for what a notice said of a topic's retained message. It lapses with the session, since
-// a broker that has lost that has had its retained messages published again.
-func keptMark(ctx component.Context, what, print string) int64 {
-	return fingerprint(fmt.Sprint(what, load(ctx, "session")), message{Payload: print})
-}
-
-func noteRetained(ctx component.Context, m message) {
-	ctx.Store("kept "+topicKey(m), value.Int(keptMark(ctx, string(*m.Request), m.Payload)))
-}
-
-// recallRetained judges a replay by its topic's latest notice: overtaken if an unretained message has followed
-// it, and newer if it has replaced the last one heard. It forgets a notice that any message puts out of date.
-func (s *subscriber) recallRetained(ctx component.Context, key string, print int64, replay bool) (overtaken, newer bool) {
-	kept := load(ctx, "kept "+key)
-	if kept == 0 {
-		return false, false
-	}
-	said := func(what string, print int64) bool { return kept == keptMark(ctx, what, fmt.Sprint(print)) }
-	overtaken, current := said(retainedOvertaken, print), said(retainedChanged, print)
-	newer = !current && said(retainedChanged, load(ctx, key))
-	if newer || replay && !overtaken && !current || s.retained != "changed" {
-		ctx.Delete("kept " + key)
-	}
-	return overtaken, newer
 }

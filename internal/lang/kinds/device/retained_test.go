@@ -1,8 +1,6 @@
 package device_test
 
 import (
-	"encoding/base64"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,8 +92,7 @@ func TestARetainedMessageThatWasMissedAtQoS0CountsAfterAnEditBack(t *testing.T) 
 }
 
 // hiddenAwhile returns an input that has heard 0 and then 1, and has moved after an ACL hid a third retained message.
-// With told, it has had the time to learn whether the 1 was retained.
-func hiddenAwhile(t *testing.T, secondRetained, told bool, third string) *run {
+func hiddenAwhile(t *testing.T, third string) *run {
 	acl := filepath.Join(t.TempDir(), "acl")
 	allow := func(access string) {
 		must(t, os.WriteFile(acl, []byte("topic read $SYS/#\ntopic write saved\ntopic "+access+" a\n"), 0o600))
@@ -103,11 +100,8 @@ func hiddenAwhile(t *testing.T, secondRetained, told bool, third string) *run {
 	allow("readwrite")
 	broker := testbroker.Start(t, "acl_file "+acl)
 	s := listen(t, broker, broker.URL, "")
-	if broker.Publish("a", "1", secondRetained); told {
-		s.saveWithFlag("1", secondRetained)
-	} else {
-		s.saveUntil("1")
-	}
+	broker.Publish("a", "1", true)
+	s.saveUntil("1")
 	allow("write")
 	broker.Reload()
 	broker.Publish("a", third, true)
@@ -118,65 +112,5 @@ func hiddenAwhile(t *testing.T, secondRetained, told bool, third string) *run {
 
 func TestANewRetainedMessageThatAnACLHidCounts(t *testing.T) {
 	t.Parallel()
-	for _, retained := range []bool{false, true} {
-		for _, told := range []bool{false, true} {
-			t.Run(fmt.Sprintf("retained %t, told %t", retained, told), func(t *testing.T) {
-				t.Parallel()
-				equal(t, hiddenAwhile(t, retained, told, "2").emitted, numbers(0, 2)...)
-			})
-		}
-	}
-}
-
-func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
-	t.Parallel()
-	equal(t, hiddenAwhile(t, true, true, "0").emitted, "0", "1", "0")
-}
-
-// saveWithFlag saves readings until one has emitted last, and a notice has told whether it was retained.
-func (s *run) saveWithFlag(last string, retained bool) {
-	s.t.Helper()
-	notice := "retained overtaken"
-	if retained {
-		notice = "retained changed"
-	}
-	for told := false; !told || s.emitted[len(s.emitted)-1] != last; {
-		next := receive(s.t, s.readings)
-		told = told || strings.Contains(string(s.Inbox.AppendJSON(nil, next.value)), base64.StdEncoding.EncodeToString([]byte(notice)))
-		s.keep(next)
-	}
-}
-
-func TestAStaleRetainedMessageWithQoS0DoesNotCountAgain(t *testing.T) {
-	t.Parallel()
-	broker := testbroker.Start(t)
-	s := listen(t, broker, broker.URL, "")
-	broker.RetainAtQoS0("a", "5")
-	s.saveWithFlag("5", true)
-	broker.Publish("a", "1", false)
-	s.saveWithFlag("1", false)
-	s = s.replay().replay()
-	s.stop()
-	s = s.edited(intInput, broker.URL, `"a", "b"`).start().replay()
-	equal(t, s.emitted, "0", "5", "1")
-
-	// Once the topic's messages are retained again, the same payload is news.
-	broker.RetainAtQoS0("a", "2")
-	s.saveWithFlag("2", true)
-	s.stop()
-	broker.RetainAtQoS0("a", "5")
-	broker.Publish("elsewhere", "", false)
-	equal(t, s.replay().emitted, "0", "5", "1", "2", "5")
-}
-
-func TestAnOvertakenMessageThatARestartedBrokerRetainsIsNew(t *testing.T) {
-	t.Parallel()
-	broker := testbroker.Start(t)
-	s := listen(t, broker, broker.URL, "")
-	broker.Publish("a", "1", false)
-	s.saveWithFlag("1", false)
-	s.stop()
-	broker.Restart()
-	broker.Publish("a", "0", true)
-	s.start().saveUntil("0")
+	equal(t, hiddenAwhile(t, "2").emitted, numbers(0, 2)...)
 }

@@ -36,8 +36,11 @@ func (s *secrets) get(name string) (string, error) {
 	}
 	s.add(secret)
 	if !strings.Contains(secret, "\n") {
-		_, credential, _ := strings.Cut(secret, " ") // as in "Bearer ..."
-		s.add(credential)
+		if scheme, credential, _ := strings.Cut(secret, " "); authScheme.MatchString(scheme) || !plainWords.MatchString(credential) {
+			s.add(credential)
+		} else if credential != "" {
+			s.suspect = append(s.suspect, credential)
+		}
 		return secret, nil
 	}
 	for line := range strings.Lines(secret) { // a sensor reads them one by one
@@ -62,6 +65,9 @@ func withSecret(list []string, secret string) []string {
 
 var (
 	credentialName = regexp.MustCompile(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
+	// authScheme is a word before a credential, as in "Bearer ...". After any other, plainWords are not one by themselves.
+	authScheme = regexp.MustCompile(`(?i)bearer|basic|token|key|auth`)
+	plainWords = regexp.MustCompile(`^([A-Za-z][a-z]{0,14}( |$))*$`)
 	// lookalike is a word that only happens to have one of those in it.
 	lookalike = regexp.MustCompile(`(?i)keyword|keyboard|signal|design|assign|sight|compass|passenger|authors?($|[^i])`)
 	// phrase is words that are joined by capitals, with one number at most.
@@ -152,7 +158,21 @@ func spelling(text, secret string) (size int) {
 
 var shortEscapes = map[string]string{"/": `\/`, `"`: `\"`, `\`: `\\`, "\n": `\n`, "\r": `\r`, "\t": `\t`, "\b": `\b`, "\f": `\f`, " ": "+", "+": " "}
 
+// mostBackslashes is how many an escape has in JSON that is four levels deep.
+const mostBackslashes = 15
+
 func spellingOfOne(text, char string) int {
+	// JSON inside JSON escapes the backslash of an escape.
+	if head := text[:min(len(text), mostBackslashes)]; char != `\` && strings.HasPrefix(head, `\\`) {
+		extra := len(head) - len(strings.TrimLeft(head, `\`)) - 1
+		if n := spellingAtOneLevel(text[extra:], char); n > 0 {
+			return extra + n
+		}
+	}
+	return spellingAtOneLevel(text, char)
+}
+
+func spellingAtOneLevel(text, char string) int {
 	if short := shortEscapes[char]; short != "" && strings.HasPrefix(text, short) {
 		return len(short)
 	}

@@ -156,7 +156,7 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 	if err != nil {
 		return err
 	}
-	r, err := start(cmd, kept.hidden, kept.lend, output, io.MultiWriter(&stderr, kept))
+	r, err := start(cmd, kept.hidden, output, io.MultiWriter(&stderr, kept))
 	if err != nil {
 		return err
 	}

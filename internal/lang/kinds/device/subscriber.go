@@ -107,9 +107,7 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 		return err
 	}
 	defer func() { client.Close() }()
-	watching := l.watchFlags()
 	if err = l.catchUp(client); err == nil {
-		<-watching
 		client, err = l.subscribe(client)
 	}
 	if err == nil {

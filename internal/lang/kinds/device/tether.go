@@ -14,7 +14,7 @@ import (
 
 // startTethered starts a command that leads a session, so that all it has started ends if the host
 // does, however it does. Call release once the command has been waited for.
-func startTethered(cmd *exec.Cmd, hidden []string, confined func()) (release func(), err error) {
+func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
 	mark := rand.Text()
 	cmd.Env = append(cmd.Env, "BODYLINE_RUN="+mark)
 	started, released := make(chan error), make(chan struct{})
@@ -27,8 +27,6 @@ func startTethered(cmd *exec.Cmd, hidden []string, confined func()) (release fun
 		} else if err := confineThread(hidden); err != nil {
 			started <- fmt.Errorf("cannot keep the command from the host's own files: %w", err)
 			return
-		} else if confined != nil {
-			confined()
 		}
 		err := cmd.Start()
 		if started <- err; err == nil {

@@ -44,8 +44,6 @@ type Options struct {
 	Window uint16
 	// Old keeps to version 3.1.1.
 	Old bool
-	// AsPublished has a broker of version 5 leave the retain flag on live messages, which then look like replayed ones.
-	AsPublished bool
 	// Receive is called with each message in turn, and calls ack when the broker may forget it.
 	// A payload past MaxPayload is cut, but stays longer than that.
 	Receive    func(m *Message, ack func())

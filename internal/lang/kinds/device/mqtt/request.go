@@ -76,7 +76,7 @@ func (c *Client) Publish(ctx context.Context, m Message) error {
 func (c *Client) Subscribe(ctx context.Context, qos byte, filters ...string) error {
 	request := &packets.Subscribe{PacketID: c.nextID()}
 	for _, filter := range filters {
-		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: filter, QoS: qos, RetainAsPublished: c.options.AsPublished})
+		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: filter, QoS: qos})
 	}
 	frame, err := c.dialect.encode(request)
 	if err != nil {

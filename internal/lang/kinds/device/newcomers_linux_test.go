@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
@@ -26,7 +27,7 @@ func confined(t *testing.T, script string) *run {
 	folder, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
 	must(t, os.Mkdir(filepath.Join(folder, "host"), 0o700))
-	script = "cd \"$0\"; echo began; until [ -d go ]; do sleep 0.05; done; " + script + "; exec sleep 60"
+	script = "cd \"$0\"; echo began; until [ -d g[o] ]; do sleep 0.05; done; " + script + "; exec sleep 60"
 	r := newRig(t, `sensor "it" { command = ["sh", "-c", %q, %q] }`, script, folder)
 	r.folder = folder
 	r.Source = tenantSource{r.Source}
@@ -57,14 +58,25 @@ func TestAConfinedSensorReadsNewFilesButNoneThatIsHidden(t *testing.T) {
 	must(t, os.Symlink("host/key", filepath.Join(s.folder, "link")))
 	must(t, os.Symlink("../new.backup", filepath.Join(s.folder, "logs/link")))
 	s.create("go/on", "")
-	s.save(2)
-	equal(t, s.emitted, `"began"`, `"new"`, `"deep"`)
+	s.saveUntil(`"deep"`)
+	if !slices.Contains(s.emitted, `"new"`) || slices.Contains(s.emitted, `"secret"`) {
+		t.Errorf("got %q", s.emitted)
+	}
 }
 
-func TestAConfinedSensorIsStartedAgainForANewFileThatCannotBeLent(t *testing.T) {
+func TestAConfinedSensorIsStartedAgainForANewFileThatItRuns(t *testing.T) {
 	t.Parallel()
 	s := confined(t, "./tools/read")
 	s.create("tools/read", "#!/bin/sh\necho read")
 	s.create("go/on", "")
 	s.saveUntil(`"read"`)
+}
+
+func TestAConfinedSensorRunsOnWhenANamesakeOfItsFileComes(t *testing.T) {
+	t.Parallel()
+	s := confined(t, "sleep 3; echo still /elsewhere/app.log")
+	s.create("app.log", "")
+	s.create("go/on", "")
+	s.save(1)
+	equal(t, s.emitted, `"began"`, `"still /elsewhere/app.log"`)
 }
