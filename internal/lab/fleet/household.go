@@ -50,6 +50,8 @@ type household struct {
 	holders *bodyline.Status
 	stages  []stage
 	wait    rebootWait
+	// begun is the latest change of the schedule that any host has begun.
+	begun time.Duration
 }
 
 func newHousehold(r *run, plan *home) (*household, error) {

@@ -31,6 +31,8 @@ type process struct {
 	bodies map[string]ident.Body
 	// emptyHeap and emptyResident are from before it had any Body.
 	emptyHeap, emptyResident int64
+	// effects has one for each change in its schedule.
+	effects map[time.Duration]*effect
 
 	mutex      sync.Mutex
 	boot       *boot
@@ -58,7 +60,7 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.run.Command[0], slices.Concat(p.run.Command[1:], []string{p.dir, p.run.addr(p.site)})...)
-	cmd.Env = append(os.Environ(), host.ConditionsVariable+"="+lab.ConditionsFile(p.dir), fmt.Sprint("GOMAXPROCS=", p.run.Threads))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", p.run.Threads))
 	if path := p.profile("heap"); path != "" {
 		cmd.Env = append(cmd.Env, heapProfileVariable+"="+path)
 	}
@@ -218,16 +220,25 @@ func (p *process) suffer(ctx context.Context) error {
 		if err := p.run.await(ctx, at); err != nil {
 			return err
 		}
+		p.announce(at)
 		if err := p.impair(at); err != nil {
 			return err
-		}
-		if slices.ContainsFunc(p.outages, func(o outage) bool { return o.from == at }) {
-			p.run.digest.sampleTime(faultLateness, p.run.now()-at)
 		}
 		for _, o := range p.outages {
 			if o.from == at {
 				p.lose(ctx, o.how)
-			} else if o.to == at {
+			}
+		}
+		if slices.ContainsFunc(p.outages, func(o outage) bool { return o.from == at }) {
+			if !lab.Await(ctx, lab.Patience, p.impaired) {
+				return fmt.Errorf("host %d did not apply its faults", p.number)
+			}
+			p.run.digest.sampleTime(faultLateness, p.run.now()-at)
+		}
+		p.effects[at].at = p.run.now()
+		close(p.effects[at].done)
+		for _, o := range p.outages {
+			if o.to == at {
 				if err := p.restore(ctx, o); err != nil {
 					return fmt.Errorf("bringing back host %d: %w", p.number, err)
 				}

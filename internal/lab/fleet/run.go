@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config, machine Machine) (*Digest, error) {
 func (r *run) takeShare() error {
 	for _, s := range r.sites {
 		if s.machine == r.Position {
-			r.processes = append(r.processes, &process{site: s, run: r, dir: r.dirOf(s), bodies: map[string]ident.Body{}})
+			r.processes = append(r.processes, &process{site: s, run: r, dir: r.dirOf(s), bodies: map[string]ident.Body{}, effects: newEffects(s.outages)})
 		}
 	}
 	for _, plan := range r.homes {

@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/node"
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
@@ -27,6 +28,7 @@ const heapProfileVariable = "BODYLAB_HEAP_PROFILE"
 
 // Serve is one process of a fleet: the product's host, until ctx ends. When it is serving, and
 // then at each SIGUSR2, it writes a line with the bytes of heap and stack that it has in use.
+// At each SIGUSR1 it applies its conditions, and then leaves a copy to show that they are in force.
 func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 	registry, err := harmlessKinds()
 	if err != nil {
@@ -38,21 +40,39 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 	}
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR2)
-	n, err := node.Start(host.Options{Dir: dir, Listen: listen, Registry: registry, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	changed := make(chan os.Signal, 1)
+	signal.Notify(changed, syscall.SIGUSR1)
+	conditions, err := readConditions(dir)
+	if err != nil {
+		return err
+	}
+	n, err := node.Start(host.Options{Conditions: &conditions, Dir: dir, Listen: listen, Registry: registry, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
 	if err != nil {
 		return err
 	}
 	go consent(ctx, n.Host)
-	for {
-		if err := writeCensus(census); err != nil {
-			return errors.Join(err, n.Close())
-		}
+	for err = writeCensus(census); err == nil; {
 		select {
 		case <-asked:
+			err = writeCensus(census)
+		case <-changed:
+			err = applyConditions(n.Host, dir)
 		case <-ctx.Done():
 			return n.Close()
 		}
 	}
+	return errors.Join(err, n.Close())
+}
+
+func applyConditions(h *host.Host, dir string) error {
+	conditions, err := readConditions(dir)
+	if err == nil {
+		err = h.SetConditions(conditions)
+	}
+	if err != nil {
+		return err
+	}
+	return lab.WriteConditions(inForce(dir), conditions)
 }
 
 // consent plays an operator who lets every Body use the host as a stand-in, as only its first Body may by default.

@@ -39,11 +39,8 @@ func (h *household) watch(ctx context.Context) {
 	times := append(changes(h.outages), h.run.end()+h.run.Closing/2)
 	lacked := false
 	for i, at := range times[:len(times)-1] {
-		if h.run.await(ctx, at-skew) != nil {
-			return
-		}
-		h.checker.Heal()
-		if h.run.await(ctx, at+skew) != nil {
+		struck, err := h.awaitEffect(ctx, at)
+		if err != nil {
 			return
 		}
 		h.repair(ctx, at, &tasks)
@@ -56,21 +53,21 @@ func (h *household) watch(ctx context.Context) {
 			tasks.Go(func() { h.mindReboot(ctx, at, next) })
 		}
 		if cutOff := h.outnumbered(at); len(cutOff) > 0 {
-			h.checker.Cut(h.run.now(), cutOff...)
+			h.cut(at, cutOff...)
 		} else if i > 0 || h.run.actAt(at).scenario != Split {
 			tasks.Go(func() { h.cutSmallerSide(ctx, at, next) })
 		}
 		switch outlook {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
-			h.checker.Cut(h.run.now())
+			h.cut(at)
 		case lacks:
 			h.run.digest.count(lostMajority, map[bool]int64{false: 1}[lacked])
 		case keeps:
 			if minority := h.without(at, live); i == 0 && len(minority) > 0 && h.run.actAt(at).scenario == Split {
-				h.checker.Cut(h.run.now(), minority...)
+				h.cut(at, minority...)
 			}
-			h.time(ctx, recoveryTime, at, next, live)
+			h.time(ctx, recoveryTime, struck, next, live)
 		case regains:
 			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, next, live)
 		}
@@ -124,9 +121,7 @@ func (h *household) cutSmallerSide(ctx context.Context, at, next time.Duration) 
 		if names := h.names(sides[0], at); err != nil || !status.Majority || !isMajority(names, status.Holders) || !isMajority(names, status.Outgoing) {
 			continue
 		}
-		if h.checker.Cut(h.run.now(), h.names(sides[1], at)...); h.run.now() >= next {
-			h.checker.Heal() // the answer came too late
-		} else {
+		if h.cut(at, h.names(sides[1], at)...) {
 			h.run.digest.count(sidesChecked, 1)
 		}
 		return
