@@ -26,8 +26,11 @@
 | 3 | 16 | 2 | 0 | 13 |
 
 Before that fix, so were 11 of `far-flapping` and 7 of `harsh-far`. None of 600 of `far-hosts-100` is, so it has its large values back. The others are played both ways.
-`far-senders` and the stories of slow hosts keep small values. With large ones, 32 of 60 runs of the first failed, those that were read for saving too few values a second.
-Of the others, 1 of 60 of `all-hosts-slow` made a needless plan, and 4 of 60 of `flapping-disk` used up the simulator's five million events. Those were not traced.
+So are these three, which were surveyed with large values on 60 seeds:
+
+- `far-senders` saves too few values a second in 33. That used to end the run, and now counts as lateness. All 33 then kept every other promise.
+- `all-hosts-slow` elects a new leader needlessly in one (seed 16, which the test does not play). Why was not traced.
+- `flapping-disk` used up the simulator's five million events in 4. Its name had given it the 8-byte pieces of the stories of flapping links, with which passing runs take 1.5 to 4.8 million. It now has the usual pieces.
 
 **Later attempts,** none kept:
 

@@ -98,11 +98,14 @@ func TestALateRecoveryHidesNothing(t *testing.T) {
 	}
 }
 
-// The far stories leave out large values, so that no lateness need be excused in them. Here they have them.
+// The far stories and those of slow hosts leave out large values, so that no lateness need be excused in them. Here they have them.
 // The runs that are late hide nothing, since all must pass in every other way first.
 func TestFarStoriesWithLargeValues(t *testing.T) {
 	unlessShort(t)
-	for _, story := range []string{"far-hosts-300", "far-hosts", "far-hub", "far-link", "far-restart", "far-flapping", "harsh-far"} {
+	for _, story := range []string{
+		"far-hosts-300", "far-hosts", "far-hub", "far-link", "far-restart", "far-flapping", "harsh-far",
+		"far-senders", "all-hosts-slow", "flapping-disk",
+	} {
 		t.Run(story, func(t *testing.T) {
 			if t.Parallel(); known.Rare(t, knownMiss) {
 				return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/component"
@@ -59,7 +60,7 @@ func (w *world) drawWorkload() {
 	w.workload, err = workload.Generate(form, w.random.Uint64(), 4+w.random.IntN(7))
 	w.must(err)
 	load := drawBulkLoad(w.workload.Seed)
-	if strings.HasPrefix(w.result.Story, flapStory) {
+	if slices.Contains(flapStories, w.result.Story) {
 		load = bulkLoad{piece: 8}
 	}
 	if w.heavy {

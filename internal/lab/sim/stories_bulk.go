@@ -177,8 +177,8 @@ func (w *world) awaitLevelLogs() {
 
 func thinning(l *link) *int { return &l.thin }
 
-// In the stories whose names begin with flapStory, pieces are of 8 bytes, so nearly everything is a blob.
-const flapStory = "flapping-"
+// In flapStories, pieces are of 8 bytes, so nearly everything is a blob.
+var flapStories = []string{"flapping-leader", "flapping-replica", "flapping-alone"}
 
 // flapUnderBacklog has a host's links flap while the paths have a flood to work through, and so many hops to make.
 func (w *world) flapUnderBacklog(victim func() *machine) {

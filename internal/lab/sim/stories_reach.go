@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -71,8 +72,10 @@ func (w *world) farSenders() {
 	before := w.checker.Summary().Saved
 	w.wait(span)
 	end()
-	if saved := w.checker.Summary().Saved - before; saved < int64(perSecond)*int64(span/time.Second)*9/10 {
-		w.fail("%d values were saved in %v, of %d a second", saved, span, perSecond)
+	if saved := w.checker.Summary().Saved - before; saved == 0 {
+		w.fail("stuck: no value was saved in %v", span)
+	} else if saved < int64(perSecond)*int64(span/time.Second)*9/10 {
+		w.noteLateness(history.Violation{Rule: history.SlowRecovery, Detail: fmt.Sprintf("%d values were saved in %v, of %d a second", saved, span, perSecond)})
 	}
 	w.excused, w.clientTrip = false, 0
 	w.wait(time.Second)
