@@ -8,6 +8,6 @@
 
 **Fix.** Saving is barred once every killed host has exited and every other has confirmed its conditions, and until a process begins the next change. Recoveries are timed from then too. Other machines' hosts are still judged by the schedule.
 
-**Since,** one run of that command had 27 lost majorities and no such violation. It had 66 others, late recoveries and long waits, as [crowded hosts](crowded-hosts.md) do.
+**Since,** one run of that command had 27 lost majorities and no such violation. It had 66 others, late recoveries and long waits, as [crowded hosts](crowded-hosts.md) do. Of the 1,124 values sent while a majority was really missing, none was saved in that time. Judged by the schedule, 22 saved values of the same run would have been reported.
 
 **Test.** `TestALostMajorityIsJudgedByWhenItWasLost`, which also injects a value that must be reported.
