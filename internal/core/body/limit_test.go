@@ -210,3 +210,21 @@ func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
 		t.Errorf("%d of 20 values failed", failed)
 	}
 }
+
+func TestFailuresPastTheBoundAreCountedAsDroppedWithoutMoreTraffic(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }
+		map "broken" {
+		  from = in
+		  to   = div(1, length(value) - 10000)
+		}`)
+	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	for n := range uint64(20) {
+		send := ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("string"), First: n + 1, Count: 1, Values: wire.AppendBytes(nil, text(10_000))}
+		s.member.Send(Wave{}.Add(send), func(int, int, Receipt) {})
+		s.run(10 * time.Millisecond)
+	}
+	s.run(time.Second)
+	if troubles := s.member.Status().Troubles; !slices.Contains(troubles, ledger.Trouble{Kind: ledger.Dropped, Count: 7}) {
+		t.Errorf("13 of 20 failures fit in an eighth of the limit, and the troubles are %+v", troubles)
+	}
+}

@@ -30,6 +30,7 @@ func (l *Leader) pollTroubles() {
 		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
 	}
 	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
+		l.expire(ledger.ErrorStream) // or failures would pass for kept until a reader came
 		l.tellTroubles()
 	}
 }

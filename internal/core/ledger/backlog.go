@@ -178,14 +178,21 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
 // Backlog is about how many bytes of a stream are waiting.
 func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.namedBacklog(stream) }
 
-func (l *Ledger) plainBacklog(stream int) int64 {
+func (l *Ledger) plainBacklog(stream int) int64 { return l.plainBytesAfter(stream, l.floor(stream)) }
+
+// plainBytesAfter is the size of the chunks that hold later values than floor, without their blobs.
+func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
 	s := l.stock(stream)
-	floor := l.floor(stream)
 	if floor >= s.Stored {
 		if floor >= l.Flows[stream].Head {
 			return 0
 		}
-		return int64(s.recent.bytes)
+		// Values that are gone stay in memory until the next Tidy, or longer for a tap.
+		total = int64(s.recent.bytes)
+		for _, chunk := range s.recent.list[:len(s.recent.list)-len(s.recent.from(floor+1))] {
+			total -= int64(chunk.size())
+		}
+		return total
 	}
 	if s.measuredAt != floor+1 {
 		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)

@@ -102,12 +102,17 @@ func (l *Ledger) Outlived(stream int, now int64) uint64 {
 	return l.skipWhile(stream, gone, func(chunk Chunk) bool { return keepFor > 0 && l.olderThan(chunk, now-keepFor) })
 }
 
-// ErrorsBeyond returns the last failure that must go for the error stream to hold no more than so many bytes. The newest stays.
+// ErrorsBeyond returns the last failure that must go for the error stream to hold no more than so many bytes.
+// The newest stays, and so do those that share a chunk with one that fits.
 func (l *Ledger) ErrorsBeyond(bytes int64) uint64 {
-	excess := l.Backlog(ErrorStream) - bytes
+	excess, measured := l.namedBacklog(ErrorStream)-bytes, false
 	return l.skipWhile(ErrorStream, l.floor(ErrorStream), func(chunk Chunk) (drop bool) {
+		if !measured { // some of the first chunk may be gone already
+			measured, excess = true, excess+int64(len(chunk.Values))+l.plainBytesAfter(ErrorStream, chunk.Last())
+		}
 		ref, _ := blob.First(chunk.Values)
-		drop, excess = excess > 0 && chunk.Last() < l.Flows[ErrorStream].Head, excess-int64(len(chunk.Values)+ref.Bytes())
+		size := int64(len(chunk.Values) + ref.Bytes())
+		drop, excess = excess > size-size/int64(chunk.Count) && chunk.Last() < l.Flows[ErrorStream].Head, excess-size
 		return drop
 	})
 }

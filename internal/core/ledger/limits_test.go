@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -133,4 +134,46 @@ func TestBriefNamesNeverRunOutAndEvictNoOthers(t *testing.T) {
 	if evicted, lasting := open("~0"), open("0"); evicted == nil || lasting != nil {
 		t.Fatalf("the evicted name got the verdict %v, and the oldest lasting one %v", evicted, lasting)
 	}
+}
+
+func TestFailuresThatAreGoneDoNotCountAgainstTheRest(t *testing.T) {
+	failure := pack(strings.Repeat("x", 10_000))
+	for _, onDisk := range []bool{false, true} {
+		r := newRig(t)
+		fail := func(count int) { r.append(ErrorStream, bytes.Repeat(failure, count)) }
+		trim := func() uint64 {
+			r.expire([]Expiry{{Through: r.ErrorsBeyond(int64(30 * len(failure)))}})
+			return r.Gone(ErrorStream)
+		}
+		for range 5 {
+			fail(10)
+		}
+		if onDisk {
+			checkpoint := r.BeginCheckpoint()
+			if err := checkpoint.Write(r.disk); err != nil {
+				t.Fatal(err)
+			}
+			r.EndCheckpoint(checkpoint)
+		}
+		want(t, []uint64{trim(), trim()}, 20, 20)
+
+		r.Flows[ErrorStream].Acked = 29
+		fail(9)
+		want(t, []uint64{trim()}, 29)
+
+		// Nine that fit do not go with the one that was saved with them.
+		fail(2)
+		want(t, []uint64{trim()}, 30)
+	}
+}
+
+func TestWhatIsKeptOnlyForATapIsNoBacklog(t *testing.T) {
+	r := newRig(t)
+	sender, inbox := r.open("", 1), r.Graph.Nodes[in].Inbox
+	r.Flows[inbox].Watched, r.speculative.Flows[inbox].Watched = true, true
+	_ = r.send(sender, 1, "taken")
+	_ = r.step(r.through("taken"))
+	_ = r.send(sender, 2, "waits")
+	r.Tidy()
+	want(t, []int64{r.Backlog(inbox)}, int64(len(pack("waits"))))
 }
