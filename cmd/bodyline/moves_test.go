@@ -198,6 +198,26 @@ func TestANewReaderRunsWhereAGoKindCanTellItsPresentValue(t *testing.T) {
 	values(t, home.dir, "later", "1", "2")
 }
 
+func TestAConfirmedDeployLeavesNoReaderWaitingForAGoKindsHost(t *testing.T) {
+	t.Parallel()
+	reader := func(from string) string {
+		return "input \"in\" { type = int }\ninput \"spare\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\n" +
+			"output \"shown\" {\nfrom = " + from + "\nneeds = [\"screen\"]\n}\n"
+	}
+	home := newDevice(t, "home").found("storage")
+	custom := newDevice(t, "custom", "env", "BODYLINE_TEST_KINDS=1").join(home, "")
+	custom.deploy(reader("spare"))
+	home.send("in", "7")
+	values(t, home.dir, "out", "1")
+	custom.do("deploy", write(t, "both.hcl", reader("[spare, count]")), "--discard", "shown")
+	custom.deploy(reader("[spare, count]") + `input "other" { type = int }`) // a later deploy takes nothing back
+	custom.kill()
+	home.await("the kind refused", func(s bodyline.Status) bool { return s.Refused["count"] != "" })
+	home.do("offer", "--add", "screen")
+	home.send("spare", "5")
+	values(t, home.dir, "shown", "5")
+}
+
 // 25 rooms of 8 components each, with named ports and feedback through a delay.
 func TestOneGroupMakesTwentyFiveRooms(t *testing.T) {
 	t.Parallel()

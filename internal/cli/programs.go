@@ -118,8 +118,13 @@ func discardFlag(cmd *cobra.Command, names *[]string) {
 	cmd.Flags().StringSliceVar(names, "discard", nil, "`components` whose saved data may be discarded")
 }
 
+func isUnconfirmed(err error) bool {
+	failure, ok := errors.AsType[*protocol.Error](err)
+	return ok && failure.Code == protocol.Unconfirmed
+}
+
 func withDiscardHint(err error) error {
-	if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Code == protocol.Unconfirmed {
+	if isUnconfirmed(err) {
 		return fmt.Errorf("%w; nothing was changed. Name them with --discard to confirm", err)
 	}
 	return err
@@ -157,7 +162,11 @@ func (a *app) deploy() *cobra.Command {
 	return cmd
 }
 
-func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.DeployRequest, asked deployFlags) error {
+type deployer interface {
+	Deploy(context.Context, protocol.DeployRequest) (*protocol.Deployment, error)
+}
+
+func (a *app) deployTo(ctx context.Context, c deployer, request protocol.DeployRequest, asked deployFlags) error {
 	dryRun, yes := asked.dryRun, asked.yes
 	request.Discard = asked.discard
 	attempt := func(dry bool) (*protocol.Deployment, error) {
@@ -184,13 +193,15 @@ func (a *app) deployTo(ctx context.Context, c *client.Client, request protocol.D
 		return fmt.Errorf("nothing was deployed, because saved data would be discarded; confirm with --discard %s, or --yes", strings.Join(unconfirmed, ","))
 	}
 	request.Discard = append(request.Discard, unconfirmed...)
-	if yes {
-		// On a busy Body, a component that has nothing queued now may have by the time of the deploy.
+	deployment, err := attempt(false)
+	if yes && isUnconfirmed(err) {
+		// Values have come since the preview. To confirm those beforehand would have kept the deploy from waiting for them.
+		request.Discard = append(request.Discard, preview.Kept...)
 		for _, change := range preview.Changes {
 			request.Discard = append(request.Discard, change.Component)
 		}
+		deployment, err = attempt(false)
 	}
-	deployment, err := attempt(false)
 	if err != nil {
 		return withDiscardHint(err)
 	}

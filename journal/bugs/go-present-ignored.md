@@ -15,7 +15,7 @@ Once that is confirmed, the reader starts without the value, and says so in `err
 
 **What lost.** The deploying host could work the value out, but would race those that are saved meanwhile. To save it with each state would double the writes, and do nothing for state that is already saved.
 
-**Cost.** Such a reader waits if every host with the kind is lost before its first step. The first plan for a program with such a kind waits until the deploy is saved.
+**Cost.** Such a reader waits if every host with the kind is lost before its first step, unless the owner has confirmed a loss for it. The first plan for a program with such a kind waits until the deploy is saved.
 
 **Tests.** `TestANewReaderGetsAGoKindsPresentValue`, `TestAGoKindWithSlotsGivesItsPresentValue`, `TestANewReaderRunsWhereAGoKindCanTellItsPresentValue` and
 `TestADeployAsksIfNoHostOfAReaderHasTheKindOfItsPresentValue`, which fail without the fixes, and `TestAStateThatIsThePresentValueNeedsNoKindOnTheReadersHost`.

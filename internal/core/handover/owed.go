@@ -34,6 +34,14 @@ func (d Debt) covers(input int) bool {
 	return slices.Contains(slices.Collect(maps.Values(d.Inputs)), input)
 }
 
+// OwedSince returns the time of the first deploy that a component which is Due is owed present values from, or zero if that is not known.
+func (p Plan) OwedSince(c int) int64 {
+	if debts := p[c].Debts; len(debts) > 0 {
+		return p[at(debts[0].Picture, debts[0].Component)].At
+	}
+	return p[c].At
+}
+
 // pictures returns those that some components' debts name.
 func pictures(debts map[int][]Debt) map[int]bool {
 	named := map[int]bool{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/planner"
@@ -49,16 +50,16 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 }
 
 // toPlace returns the components. One that is due the present value of a custom kind needs that kind,
-// unless it is in reach only where the component cannot run. The deploy has then asked.
+// unless that is in reach only where the component cannot run, or is out of reach and the owner has agreed to do without.
 func (l *Leader) toPlace() []shape.Component {
 	components, priming := l.speculative.Graph.Components, l.speculative.PrimingNeeds()
 	if len(priming) == 0 {
 		return components
 	}
 	components = slices.Clone(components)
-	offers := l.offers()
+	offers, waived := l.offers(), sync.OnceValue(l.saved.Waived)
 	for c, kinds := range priming {
-		if all := slices.Concat(components[c].Needs, kinds); ledger.AnyOffers(offers, all) || !ledger.AnyOffers(offers, kinds) {
+		if all := slices.Concat(components[c].Needs, kinds); ledger.AnyOffers(offers, all) || !ledger.AnyOffers(offers, kinds) && !waived()[c] {
 			components[c].Needs = all
 		}
 	}

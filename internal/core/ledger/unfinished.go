@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Some values that wait can be judged rightly only by the program that they began under. A deploy lets that
@@ -49,12 +50,41 @@ type stretch struct {
 	after  uint64
 }
 
+// positions covers those of components from lo up to, but not with, hi.
+type positions struct{ lo, hi int }
+
+func (p *positions) add(other positions) {
+	if p.hi == 0 {
+		*p = other
+	} else if other.hi != 0 {
+		p.lo, p.hi = min(p.lo, other.lo), max(p.hi, other.hi)
+	}
+}
+
+func (p *positions) overlaps(other positions) bool { return max(p.lo, other.lo) < min(p.hi, other.hi) }
+
+// timed covers, by component, those whose timers its values may stem from.
+func (g *Graph) timed() []positions {
+	timed := make([]positions, len(g.Nodes))
+	for c := range timed {
+		if component := &g.Components[c]; !component.Plain && component.Edge != shape.Input {
+			timed[c] = positions{c, c + 1}
+		}
+		for from := range g.Before(c) {
+			timed[c].add(timed[from])
+		}
+	}
+	return timed
+}
+
 // underway describes what is yet to pass some point of the new Graph.
 type underway struct {
 	// stretches has at most two of those that it stems from. The values of one have a common numbering.
 	stretches []stretch
-	// joins is set if some of that comes by a new connection, and shifts if an overdue timer's component changes its position.
-	joins, shifts bool
+	// joins is set if some of that comes by a new connection.
+	joins bool
+	// fired covers the old positions of the timers that it may stem from, and crossed those that overdue timers move to or past.
+	fired, crossed positions
 }
 
 func (u *underway) add(other underway) {
@@ -63,18 +93,25 @@ func (u *underway) add(other underway) {
 			u.stretches = append(u.stretches, s)
 		}
 	}
-	u.joins, u.shifts = u.joins || other.joins, u.shifts || other.shifts
+	u.joins = u.joins || other.joins
+	u.fired.add(other.fired)
+	u.crossed.add(other.crossed)
 }
 
 // unordered lists the meetings that could not tell the order of what is under way. Values that have parted
 // are numbered only if they were to meet, and timers of one instant go by their components' positions.
-func (b *Metadata) unordered(k *carry) (meetings []int) {
+func (t *Speculative) unordered(k *carry) (meetings []int) {
 	g := k.graph
-	passing, meets := make([]underway, len(g.Nodes)), g.Meetings()
+	passing, meets, timed := make([]underway, len(g.Nodes)), g.Meetings(), t.Graph.timed()
+	crossed := map[int]positions{}
+	for c, old := range k.states {
+		if old != None && old != c && t.isOverdue(old) {
+			crossed[c] = positions{min(c, old+1), max(c+1, old)}
+		}
+	}
 	for c, node := range g.Nodes {
 		// idle is set by a kept connection that nothing is on its way to, and so may have brought later values.
-		all, idle := &passing[c], false
-		var queued, shifted []int
+		all, idle, swaps, queued := &passing[c], false, false, 0
 		for input, link := range g.Components[c].From {
 			if link.Component >= c {
 				continue
@@ -82,27 +119,27 @@ func (b *Metadata) unordered(k *carry) (meetings []int) {
 			var in underway
 			in.add(passing[link.Component])
 			old := k.edges[node.In+input]
-			if b.waitsOn(k, node.In+input) {
-				in.add(underway{stretches: []stretch{{b.Graph.Edges[old].Stream, b.Cursors[old]}}})
+			if t.waitsOn(k, node.In+input) {
+				stream := t.Graph.Edges[old].Stream
+				fired := timed[t.Graph.Streams[stream].Owner]
+				if len(crossed) > 0 && t.predatesProgram(old) { // the positions of its time are not known
+					fired = positions{0, shape.MaxComponents}
+				}
+				in.add(underway{stretches: []stretch{{stream, t.Cursors[old]}}, fired: fired})
 			}
 			if len(in.stretches) > 0 {
-				in.joins, queued = in.joins || old == None, append(queued, input)
+				in.joins, queued = in.joins || old == None, queued+1
 			} else if old != None {
 				idle = true
 			}
-			if in.shifts {
-				shifted = append(shifted, input)
-			}
+			swaps = swaps || in.crossed.overlaps(all.fired) || in.fired.overlaps(all.crossed)
 			all.add(in)
 		}
-		mixes := all.joins && (idle || len(queued) > 1 && len(all.stretches) > 1)
-		swaps := len(queued) > 0 && slices.ContainsFunc(shifted, func(input int) bool { return len(queued) > 1 || queued[0] != input })
+		mixes := all.joins && (idle || queued > 1 && len(all.stretches) > 1)
 		if meets[c] && (mixes || swaps) {
-			meetings, all.joins, all.shifts = append(meetings, c), false, false
+			meetings, all.joins, all.crossed = append(meetings, c), false, positions{}
 		}
-		if old := k.states[c]; old != None && old != c && b.isOverdue(old) {
-			all.shifts = true
-		}
+		all.crossed.add(crossed[c])
 	}
 	return meetings
 }

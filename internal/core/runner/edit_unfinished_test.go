@@ -74,6 +74,45 @@ func TestADeployThatShiftsAnOverdueTimerWaitsForIt(t *testing.T) {
 	o.shows("out", "1 2")
 }
 
+// busy has a timer overdue and a value waiting where its path meets another, as there always are under steady traffic.
+func busy(t *testing.T, source string) *owner {
+	o := newOwner(t, source)
+	o.now += int64(time.Second)
+	o.tell("in", "1")
+	o.without("slow", "both")
+	o.tell("in", "2")
+	return o
+}
+
+const echoed = `input "in" { type = int }; delay "slow" {; from = in; for = "1s";}; map "fast" {; from = in; to = -value;}; merge "both" { from = [slow, fast] };`
+
+func TestAnUnrelatedEditDoesNotAskAboutATimerThatPassesNoOther(t *testing.T) {
+	const spare, out = `input "a" { type = int };`, `output "out" { from = both }`
+	for _, next := range []string{"", spare + `input "b" { type = int };`} {
+		o := busy(t, spare+echoed+out)
+		o.asks(next+echoed+out, "")
+		o.placement = nil
+		o.put(next + echoed + out)
+		o.live(o.now + int64(time.Minute))
+		o.shows("out", "-1 1 -2 2")
+	}
+}
+
+func TestATimerDoesNotPassAnotherInTwoDeploys(t *testing.T) {
+	const x, y = `input "x" { type = int };`, `input "y" { type = int };`
+	const waits = `input "in" { type = int }; delay "a" {; from = in; for = "10s";}; map "between" {; from = in; to = 1;};
+		delay "b" {; from = in; for = "10s";}; output "out" { from = [a, b] };`
+	o := newOwner(t, waits)
+	o.tell("in", "0")
+	o.without("a", "out")
+	o.live(o.now + int64(time.Minute))
+	o.asks(x+y+waits, "out")
+	o.asks(x+waits, "")
+	o.placement = make([]byte, 6)
+	o.later(x + waits)
+	o.asks(x+y+waits, "out")
+}
+
 func TestValuesThatWaitedAreJudgedByWhatAGateReadBeforeItWasRewired(t *testing.T) {
 	alarm := func(by string) string {
 		return `input "door" { type = int }; variable "old" { start = false }; variable "new" { start = true };

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+// busyBody has nothing waiting at a dry run, and then has values wait for good at one component, if any.
+type busyBody struct {
+	waitsAt   string
+	confirmed []string
+}
+
+func (b *busyBody) Deploy(_ context.Context, request protocol.DeployRequest) (*protocol.Deployment, error) {
+	if b.confirmed = request.Discard; !request.DryRun && b.waitsAt != "" && !slices.Contains(request.Discard, b.waitsAt) {
+		return nil, protocol.Errorf(protocol.Unconfirmed, "values wait at %s", b.waitsAt)
+	}
+	return &protocol.Deployment{Kept: []string{"kept"}, Changes: []ledger.Change{{Component: "edited", Action: "edited"}}}, nil
+}
+
+func TestYesCoversValuesThatComeAfterThePreview(t *testing.T) {
+	for _, waitsAt := range []string{"kept", "edited"} {
+		for _, yes := range []bool{true, false} {
+			if err := new(app).deployTo(t.Context(), &busyBody{waitsAt: waitsAt}, protocol.DeployRequest{}, deployFlags{yes: yes}); (err == nil) != yes {
+				t.Errorf("with values at %s and --yes=%t, the deploy gave %v", waitsAt, yes, err)
+			}
+		}
+	}
+}
+
+func TestYesStillLetsTheOldProgramFinish(t *testing.T) {
+	var body busyBody
+	if err := new(app).deployTo(t.Context(), &body, protocol.DeployRequest{}, deployFlags{yes: true}); err != nil || len(body.confirmed) > 0 {
+		t.Errorf("the deploy would not have waited for %q: %v", body.confirmed, err)
+	}
+}
