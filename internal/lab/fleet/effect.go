@@ -44,7 +44,8 @@ func (p *process) announce(at time.Duration) {
 	}
 }
 
-// effect is when a process's losses of one moment of the schedule were all in force.
+// effect is done once a process's losses of one moment of the schedule are all in force.
+// Recoveries count from at, when it began to inflict them.
 type effect struct {
 	done chan struct{}
 	at   time.Duration
@@ -58,7 +59,7 @@ func newEffects(outages []outage) map[time.Duration]*effect {
 	return effects
 }
 
-// awaitEffect waits until a change has been made, and returns when the last of its losses took effect.
+// awaitEffect waits until a change has been made, and returns when the last of its losses was inflicted.
 func (h *household) awaitEffect(ctx context.Context, at time.Duration) (time.Duration, error) {
 	if err := h.run.await(ctx, at-skew); err != nil {
 		return 0, err

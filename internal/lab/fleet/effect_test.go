@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,5 +63,27 @@ func TestALostMajorityIsJudgedByWhenItWasLost(t *testing.T) {
 		if got := slices.ContainsFunc(h.checker.Summary().First, func(v history.Violation) bool { return v.Rule == history.Minority }); got != want {
 			t.Errorf("%s: a violation is %v", steps, got)
 		}
+	}
+}
+
+func TestABodyIsTimedWhileItsHostIsStopping(t *testing.T) {
+	const from = time.Second
+	host := exec.Command("sleep", "60")
+	if err := host.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = host.Process.Kill(), host.Wait() }()
+	s := &site{}
+	s.outages = []outage{{site: s, how: retired, from: from, to: time.Hour}}
+	r := &run{digest: newDigest(&layout{}, Machine{})}
+	r.origin.Store(int64(lab.Now() - from))
+	stopping := &boot{Process: host.Process, exited: make(chan struct{})}
+	defer close(stopping.exited)
+	p := &process{site: s, run: r, dir: filepath.Join(t.TempDir(), "host"), boot: stopping, effects: newEffects(s.outages)}
+	go func() { _ = p.suffer(t.Context()) }() // which ends with the test
+	select {
+	case <-p.effects[from].done:
+	case <-time.After(lab.Patience):
+		t.Error("a stall before the host has exited would go unseen")
 	}
 }

@@ -157,9 +157,11 @@ func (p *process) signal(signal syscall.Signal) *boot {
 	return b
 }
 
-// end stops the host with a signal, and waits until it is gone.
-func (p *process) end(ctx context.Context, signal syscall.Signal) {
-	if b := p.signal(signal); b != nil {
+func (p *process) kill(ctx context.Context) { p.signal(syscall.SIGKILL).awaitExit(ctx) }
+
+// awaitExit waits until the boot, which may be nil, is gone.
+func (b *boot) awaitExit(ctx context.Context) {
+	if b != nil {
 		defer context.AfterFunc(ctx, func() { _ = b.Kill() })()
 		<-b.exited
 	}
@@ -221,11 +223,15 @@ func (p *process) suffer(ctx context.Context) error {
 			return err
 		}
 		p.announce(at)
+		p.effects[at].at = p.run.now()
 		if err := p.impair(at); err != nil {
 			return err
 		}
+		var retiring *boot
 		for _, o := range p.outages {
-			if o.from == at {
+			if o.from == at && o.how == retired {
+				retiring = p.signal(syscall.SIGTERM)
+			} else if o.from == at {
 				p.lose(ctx, o.how)
 			}
 		}
@@ -235,8 +241,8 @@ func (p *process) suffer(ctx context.Context) error {
 			}
 			p.run.digest.sampleTime(faultLateness, p.run.now()-at)
 		}
-		p.effects[at].at = p.run.now()
 		close(p.effects[at].done)
+		retiring.awaitExit(ctx) // its Bodies are timed meanwhile
 		for _, o := range p.outages {
 			if o.to == at {
 				if err := p.restore(ctx, o); err != nil {
@@ -274,9 +280,7 @@ func (p *process) impair(at time.Duration) error {
 func (p *process) lose(ctx context.Context, how harm) {
 	switch how {
 	case killed, rebooted, wiped, replaced:
-		p.end(ctx, syscall.SIGKILL)
-	case retired:
-		p.end(ctx, syscall.SIGTERM)
+		p.kill(ctx)
 	case paused:
 		p.hold(&p.asleep, true)
 	}

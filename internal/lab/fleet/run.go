@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -253,6 +252,6 @@ func (r *run) stop(ctx context.Context) {
 		h.close()
 	}
 	for _, p := range r.processes {
-		p.end(ctx, syscall.SIGKILL)
+		p.kill(ctx)
 	}
 }
