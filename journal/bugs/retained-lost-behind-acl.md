@@ -16,4 +16,4 @@ anyway, and was mended only if the input happened to connect again. `retained = 
 
 **Cost.** One more key of state for each topic.
 
-**Test.** `TestANewRetainedMessageThatAnACLHidCounts`, which failed before. `TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts` is an expected failure.
+**Test.** `TestANewRetainedMessageThatAnACLHidCounts`, which failed before. `TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts` and `TestAnOvertakenMessageThatCameAgainBehindAnACLCounts` are expected failures.

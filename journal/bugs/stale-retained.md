@@ -17,4 +17,5 @@ It also got none of 300 from a broker that gives one login one connection. A los
 
 **Cost.** Two more keys of state for each topic. A retained message [that an ACL hid](retained-lost-behind-acl.md) can be taken for a stale one.
 
-**Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain` is an expected failure.
+**Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain`,
+`TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain` and `TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics` are expected failures.

@@ -26,6 +26,33 @@ func TestAStaleRetainedMessageWithQoS0DoesNotCountAgain(t *testing.T) {
 	equal(t, s.emitted, "0", "5", "1")
 }
 
+func TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	if known.Bug(t, `got ["0" "5" "1" "5"]`) {
+		return
+	}
+	s := listen(t, broker, broker.URL, "")
+	broker.RetainAtQoS0("a", "5")
+	s.saveUntil("5")
+	s.stop()
+	broker.Publish("a", "1", false)
+	equal(t, s.replay().emitted, "0", "5", "1")
+}
+
+func TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	if known.Bug(t, `got ["0" "1" "0"]`) {
+		return
+	}
+	s := listen(t, broker, broker.URL, "")
+	broker.Publish("a", "1", false)
+	s.saveUntil("1")
+	s.stop()
+	equal(t, s.edited(intInput, broker.URL, `"a", "b"`).start().replay().emitted, "0", "1")
+}
+
 func TestWhatWasUnderWayALapBeforeACrashIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	r := afterLaps(t, 70_000)
@@ -59,7 +86,16 @@ func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
 	if known.Bug(t, `got ["0" "1"],`) {
 		return
 	}
-	equal(t, hiddenAwhile(t, "0").emitted, "0", "1", "0")
+	equal(t, hiddenAwhile(t, true, "0").emitted, "0", "1", "0")
+}
+
+func TestAnOvertakenMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
+	t.Parallel()
+	testbroker.Start(t) // or skip
+	if known.Bug(t, `got ["0" "1"],`) {
+		return
+	}
+	equal(t, hiddenAwhile(t, false, "0").emitted, "0", "1", "0")
 }
 
 func TestTheFirstOutputOfARelayIsNotSavedInPart(t *testing.T) {

@@ -1,6 +1,7 @@
 package device_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -92,7 +93,7 @@ func TestARetainedMessageThatWasMissedAtQoS0CountsAfterAnEditBack(t *testing.T) 
 }
 
 // hiddenAwhile returns an input that has heard 0 and then 1, and has moved after an ACL hid a third retained message.
-func hiddenAwhile(t *testing.T, third string) *run {
+func hiddenAwhile(t *testing.T, secondRetained bool, third string) *run {
 	acl := filepath.Join(t.TempDir(), "acl")
 	allow := func(access string) {
 		must(t, os.WriteFile(acl, []byte("topic read $SYS/#\ntopic write saved\ntopic "+access+" a\n"), 0o600))
@@ -100,7 +101,7 @@ func hiddenAwhile(t *testing.T, third string) *run {
 	allow("readwrite")
 	broker := testbroker.Start(t, "acl_file "+acl)
 	s := listen(t, broker, broker.URL, "")
-	broker.Publish("a", "1", true)
+	broker.Publish("a", "1", secondRetained)
 	s.saveUntil("1")
 	allow("write")
 	broker.Reload()
@@ -112,5 +113,38 @@ func hiddenAwhile(t *testing.T, third string) *run {
 
 func TestANewRetainedMessageThatAnACLHidCounts(t *testing.T) {
 	t.Parallel()
-	equal(t, hiddenAwhile(t, "2").emitted, numbers(0, 2)...)
+	for _, retained := range []bool{false, true} {
+		t.Run(fmt.Sprint("retained ", retained), func(t *testing.T) {
+			t.Parallel()
+			equal(t, hiddenAwhile(t, retained, "2").emitted, numbers(0, 2)...)
+		})
+	}
+}
+
+func TestAnOvertakenMessageThatARestartedBrokerRetainsIsNew(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	broker.Publish("a", "1", false)
+	s.saveUntil("1")
+	s.stop()
+	broker.Restart()
+	broker.Publish("a", "0", true)
+	s.start().saveUntil("0")
+}
+
+func TestAnOvertakenPayloadIsNewsOnceAnotherHasBeenRetained(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	broker.RetainAtQoS0("a", "5")
+	s.saveUntil("5")
+	broker.Publish("a", "1", false)
+	s.saveUntil("1")
+	broker.RetainAtQoS0("a", "2")
+	s.saveUntil("2")
+	s.stop()
+	broker.RetainAtQoS0("a", "5")
+	broker.Publish("elsewhere", "", false)
+	equal(t, s.replay().emitted, "0", "5", "1", "2", "5")
 }
