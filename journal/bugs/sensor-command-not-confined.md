@@ -10,7 +10,8 @@
 
 That alone would have silenced `tail -F ~/app.log` at the first rotation, since Landlock grants the files directly above the host's folder one by one.
 So a confined line sensor is started again when such a file is replaced, if its arguments or its errors name the file.
+At first a new `~/app.log` also restarted a command that named `/elsewhere/app.log`. An absolute path now stands only for itself.
 
 **Cost.** At that restart the command begins afresh: `tail -n0` misses the new file's first lines, and a `tail` of several files repeats the others' last lines. The sensor is listed as one that may have missed readings.
 
-**Test.** `TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret`, which fails without either half.
+**Test.** `TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret`, which fails without either half, and `TestAConfinedSensorRunsOnWhenANamesakeOfItsFileComes`, which fails without the last rule.

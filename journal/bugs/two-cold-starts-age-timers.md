@@ -30,4 +30,5 @@ A board whose date is only ever set by a command counts as without one, and an i
 A confirmation that comes without a step costs one plan. On three real hosts that ran for 620 s between two outages, `be7120f` dropped all three values and the fix none.
 With the file of a time service that had not started, so did `bd767aa`, and the third fix none.
 
-**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back, and `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`.
+**Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.
+`TestABoardKnowsWhetherAnyTimeServiceHasAnswered`, `TestTheKernelTellsOfAnyTimeService` and `TestAFilterDoesNotKillAHostForAskingTheKernel` each fail without their part of the third fix.

@@ -19,13 +19,16 @@ var unfiltered = sync.OnceValue(func() bool {
 	return err == nil && (!bytes.Contains(status, []byte("\nSeccomp:")) || bytes.Contains(status, []byte("\nSeccomp:\t0\n")))
 })
 
+// adjtimex is replaced in tests.
+var adjtimex = unix.Adjtimex
+
 // kernelCalendar is empty if the kernel cannot be asked. Some time services clear its flag, and some only lower its bound.
 func kernelCalendar() msg.Calendar {
 	if !unfiltered() {
 		return ""
 	}
 	var state unix.Timex
-	if _, err := unix.Adjtimex(&state); err != nil {
+	if _, err := adjtimex(&state); err != nil {
 		return ""
 	}
 	if state.Status&unix.STA_UNSYNC == 0 || state.Maxerror < unboundedError {
