@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // pipedRecv starts a recv, and returns the other end of the pipe that it prints to.
@@ -121,4 +122,20 @@ func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T)
 	}
 	// Behind a filter that shortens the lines, that many were in a pipeline when its end was killed.
 	checkSum(t, fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--after", fmt.Sprint(read-30_000), "--count", "1"), read-29_999)
+}
+
+// journal/bugs/after-loses-behind-jq.md
+func TestAConsumerGetsAgainWhatItsPipelineReadFarAhead(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "it resumes at") {
+		return
+	}
+	const sent, used = 160_000, 100
+	dir, _ := alone(t)
+	sendNumbers(t, dir, 1, sent)
+	recv, out := pipedRecv(t, dir, "--json", "--after", "0", "--count", fmt.Sprint(sent))
+	_, err := io.Copy(io.Discard, out)
+	must(t, errors.Join(err, recv.Wait()))
+	if kept := fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["screen"].Unacknowledged; kept < sent-used {
+		t.Errorf("it resumes at %d, not %d", sent-kept+1, used+1)
+	}
 }

@@ -18,4 +18,4 @@ In the first case the consumer's number never moves, so every run gets the same 
 
 **Cost.** Up to that much stays in the Body, and a plain `recv` gets it again. A filter that drops most lines can still read further ahead, which shows as `missed`.
 
-**Test.** `TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed`, which now goes back 30,000 values.
+**Test.** `TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed`, which now goes back 30,000 values. `TestAConsumerGetsAgainWhatItsPipelineReadFarAhead` is an expected failure.

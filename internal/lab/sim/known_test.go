@@ -72,3 +72,14 @@ func TestALeadersDiskStallsAmongBlobs(t *testing.T) {
 		}
 	}
 }
+
+// journal/bugs/needless-hand-over.md. Any change to the core gives the seed a new meaning.
+func TestHostsThatAreAllSlowKeepTheirLeaderUnderLargeValues(t *testing.T) {
+	unlessShort(t)
+	if t.Parallel(); known.Rare(t, "a needless plan") {
+		return
+	}
+	if result := Run(Config{Seed: 16, Story: "all-hosts-slow", adjust: func(w *world) { w.light = false }}); result.Failure != "" {
+		t.Error(result.Failure)
+	}
+}
