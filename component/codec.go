@@ -26,7 +26,7 @@ type Codec[T any] struct{ *mapping }
 //
 // A field is named by its json tag, or else by its name in snake case. An embedded struct is a field too, unless its
 // name is unexported and it has no tag: its fields then count as the outer one's. A struct with only hidden fields is refused.
-// The zero time.Time stays zero, also in JSON and text; expressions see it as the earliest time, in 1677.
+// The zero time.Time stays zero, also in JSON and text; expressions see it as the earliest time, which no duration moves.
 func CodecOf[T any]() (Codec[T], error) {
 	goType := reflect.TypeFor[T]()
 	if known, ok := mappings.Load(goType); ok {

@@ -48,6 +48,19 @@ func TestAWebhookTakesAFileWithAByteOrderMark(t *testing.T) {
 	}
 }
 
+func TestADurationLeavesTheZeroTimeAsItIs(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	pi.deploy(`input "in" { type = time }
+		map "m" {
+		  from = in
+		  to   = "${value + "1h"} ${year(duration("1h") + value)} ${year(value - duration("1h"))} ${value + "1h" < now}"
+		}
+		output "out" { from = m }`)
+	pi.send("in", `"0001-01-01T00:00:00Z"`, `"2020-01-01T00:00:00Z"`)
+	values(t, pi.dir, "out", `"0001-01-01T00:00:00Z 1 1 true"`, `"2020-01-01T01:00:00Z 2020 2019 true"`)
+}
+
 func TestTheZeroTimeIsInTheYearOne(t *testing.T) {
 	t.Parallel()
 	pi := newDevice(t, "pi").found("storage")

@@ -10,6 +10,6 @@
 
 **What lost.** Refusing to emit it would fail every value of a kind that has an unset field.
 
-**Cost.** An input now takes that one time. It sorts and subtracts as a time in 1677.
+**Cost.** An input now takes that one time. It sorts, and differs from other times, as one in 1677. [No duration moves it](zero-time-plus-duration.md).
 
 **Test.** `TestTheZeroTimeLeavesAsGoWritesIt`, which failed before.

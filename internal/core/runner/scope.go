@@ -109,6 +109,9 @@ func (s *scope) measureEmitted(w *window, v component.Value) int {
 	if s.unit.fine {
 		s.spend(originBytes + len(s.origin.Path))
 	}
+	if s.unit.instance.Effect != nil && w == s.outbox() {
+		return s.measure(w.valueType, v, value.Wrapping)
+	}
 	return s.measure(w.valueType, v, 0)
 }
 

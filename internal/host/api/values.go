@@ -68,7 +68,7 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 		if glance, looked := answer.Glances[name]; looked {
 			standing := standingOf(program, c, glance, status.View.Clock)
 			standing.Flow = protocol.Flow(answer.Traffic[name])
-			standing.Why = whyValuesStop(standing, &program.Components[c], glance.Held, isShut(program.Instances[c], glance, now), hindrances[name])
+			standing.Why = whyValuesStop(standing, &program.Components[c], glance.Held, isShut(program.Instances[c], glance, now), hindrances[name], now)
 			report.Components = append(report.Components, standing)
 		}
 	}

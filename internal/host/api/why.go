@@ -77,7 +77,7 @@ func isShut(instance component.Instance, glance ledger.Glance, now time.Time) bo
 }
 
 // whyValuesStop works from counts and present state, since the Body keeps no trace of single values.
-func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut bool, hindrances []string) string {
+func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut bool, hindrances []string, now time.Time) string {
 	reasons, flow := hindrances, s.Flow
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
@@ -90,6 +90,8 @@ func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut
 		add("it is shut, because its `by` last gave %.80s", s.State)
 	case s.Kind == "combine" && s.Value == nil:
 		add("a source has given no value yet; it has %.200s", s.State)
+	case held > 0 && s.Kind == "delay" && len(s.Timers) > 0 && now.Sub(s.Timers[0].Due) > time.Second:
+		add("it holds %s, and the first was due %v ago", values(held), now.Sub(s.Timers[0].Due).Round(time.Second))
 	case held > 0 && holdsBack[s.Kind] != "":
 		add("it did not pass %s, because %s", values(held), holdsBack[s.Kind])
 	case flow.Out == 0 && held > 0 && spec.Edge == shape.Inner:

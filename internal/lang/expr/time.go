@@ -71,6 +71,14 @@ func shown(at val, zone *time.Location) time.Time {
 	return at.Time().In(zone)
 }
 
+// moved leaves the zero time as it is: no duration takes the year 1 to a time that a value can hold.
+func moved(at, by val, move func(a, b int64) int64) val {
+	if at.Int() == value.NoTime.Int() {
+		return at
+	}
+	return value.UnixNano(move(at.Int(), by.Int()))
+}
+
 func localNumber(read func(time.Time) int) function {
 	return local(tInt, func(t time.Time) val { return value.Int(int64(read(t))) })
 }

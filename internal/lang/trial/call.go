@@ -90,7 +90,11 @@ func (c *call) Hand(v component.Value) {
 }
 
 func (c *call) put(port int, of *component.Type, v component.Value) {
-	v = decode(of, encode(of, v, 0))
+	spare := 0
+	if port == outbox && c.program.Components[c.component].Edge == shape.Effect {
+		spare = value.Wrapping
+	}
+	v = decode(of, encode(of, v, spare))
 	c.announce = append(c.announce, func() {
 		on := stream{Component: c.component, Port: port}
 		if seen, watched := c.seen[on]; watched {

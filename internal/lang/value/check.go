@@ -12,7 +12,7 @@ import (
 // bytes of memory, however little it takes in JSON or in the binary form.
 const MaxItems = 1_000_000
 
-// Wrapping is how many more items, and bytes, state may have than a value. A kind can so keep the largest value with its own notes.
+// Wrapping is how many more items, and bytes, state or an effect's order may have than a value. A kind can so keep the largest value with its own notes.
 const Wrapping = 256
 
 // ErrTooManyItems is returned for a value past MaxItems.

@@ -94,18 +94,28 @@ func valueOf(request *[]byte, to *component.Type) (v component.Value, err error)
 	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
 }
 
-// ageOf notes from when an action ages, for its answer's Topic. The types of answers could not gain a field either.
-func ageOf(action component.Action) *string {
-	return new(fmt.Sprintf("since %d %d", action.Handed.UnixNano(), action.Epoch))
+// ageMark starts an answer's Request that has its action's age before its cause. The types of answers could not gain a field either.
+var ageMark = []byte("\xff\xfeage\x03")
+
+// withAge makes an answer's Request from that of its order.
+func withAge(request *[]byte, action component.Action) *[]byte {
+	data := wire.AppendUints(wire.AppendInt(bytes.Clone(ageMark), action.Handed.UnixNano()), action.Epoch)
+	return new(append(data, orZero(request)...))
 }
 
-// keepAge makes what an answer leads to as old as its action, for their expiry.
-func keepAge(ctx component.Context, answer message) {
-	var since component.Stamp
-	if _, err := fmt.Sscanf(orZero(answer.Topic), "since %d %d", &since.Nanos, &since.Epoch); err != nil {
-		return
+// keepAge makes what an answer leads to as old as its action, for their expiry. It returns the order's Request.
+func keepAge(ctx component.Context, request *[]byte) *[]byte {
+	data, found := bytes.CutPrefix(orZero(request), ageMark)
+	r := wire.NewReader(data)
+	since := component.Stamp{Nanos: r.Int(), Epoch: int64(r.Uint())}
+	if !found || r.Err() != nil {
+		return request
 	}
 	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok {
 		ages.Backdate(max(ctx.Now().Sub(ctx.When(since)), 0))
 	}
+	if len(r.Rest()) == 0 {
+		return nil
+	}
+	return new(r.Rest())
 }

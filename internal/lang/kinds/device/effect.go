@@ -63,7 +63,7 @@ func (e *effect[O]) declare(b component.Builder) component.Processor {
 func (e *effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
 		answer := messages.Decode(v)
-		keepAge(ctx, answer)
+		answer.Request = keepAge(ctx, answer.Request)
 		return e.answers.read(ctx, answer)
 	}
 	order, err := e.prepare(ctx.Now(), v)
@@ -97,7 +97,7 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 	if err != nil || e.answers == nil {
 		return nil, err
 	}
-	answer.Request, answer.Topic = request, ageOf(action)
+	answer.Request = withAge(request, action)
 	return []component.Value{answer.value()}, nil
 }
 

@@ -19,12 +19,12 @@ type message struct {
 	// Binary stands in for a Payload that is not UTF-8, and Oversize for one past the limit.
 	Binary   *[]byte
 	Oversize *bool
-	// Topic, Retained, Packet and Duplicate are as an MQTT broker gave them. In an answer, Topic has its age.
+	// Topic, Retained, Packet and Duplicate are as an MQTT broker gave them.
 	Topic     *string
 	Retained  *bool
 	Packet    *int
 	Duplicate *bool
-	// Request is the cause of the order that this answers. In
+	// Request has the age and the cause of the order that this answers. In
 	// mqtt_in it makes the message a notice.
 	Request *[]byte
 }

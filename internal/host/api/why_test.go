@@ -1,0 +1,20 @@
+package api
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+func TestWhySaysThatADelayIsOverdue(t *testing.T) {
+	now := time.Now()
+	for in, want := range map[time.Duration]string{time.Minute: "their time has not come", -time.Minute: "the first was due 1m0s ago"} {
+		delay := protocol.Standing{Kind: "delay", Flow: protocol.Flow{In: 2}, Timers: []protocol.Timer{{Due: now.Add(in)}}}
+		if got := whyValuesStop(delay, new(shape.Component), 2, false, nil, now); !strings.HasSuffix(got, want) {
+			t.Errorf("with a timer due in %v, it says: %s", in, got)
+		}
+	}
+}
