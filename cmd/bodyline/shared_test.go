@@ -272,6 +272,22 @@ func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 	expect(t, 0, "key", "", "secret", "list", "--dir", shared.dir, "--body", first)
 }
 
+func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the first Body has copied the secret") {
+		return
+	}
+	shared := newDevice(t, "shared").found("storage,exec")
+	shared.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
+		`grep -rh --include=key own "$1" || echo refused`, shared.dir))
+	first := shared.await("a settled Body", settled).Body
+	_, body := guestOn(t, shared, "display")
+	expect(t, 0, "Stored", "the guest's own", "secret", "set", "key", "--dir", shared.dir, "--body", body)
+	expect(t, 0, "", "1", "send", "in", "--dir", shared.dir, "--body", first)
+	if found := shared.do("recv", "out", "--count", "1", "--body", first); strings.Contains(found, "guest's own") {
+		t.Errorf("the first Body has copied the secret: %s", found)
+	}
+}
+
 func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 	if t.Parallel(); !kinds.Confines() {
 		t.Skip("there is no Landlock")

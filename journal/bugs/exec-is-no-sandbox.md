@@ -24,4 +24,4 @@ An allowed shell can still have something run outside, by the user's profile or 
 **Cost.** A later Body's command cannot add or remove entries directly in the host's folder or those above it, which may include the home folder. It cannot use `sudo` from a script, or `bodyline --dir` on its own host.
 The host leaves no core dump once it has run one.
 
-**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret`, which failed before. It is an expected failure where there is no Landlock.
+**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret`, which failed before. It is an expected failure where there is no Landlock, and `TestTheFirstBodysCommandCannotReadAGuestsSecret` is one everywhere.
