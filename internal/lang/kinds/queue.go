@@ -25,6 +25,8 @@ type queue struct {
 	first, next, bytes int64
 	// Items with numbers below packed are in pages.
 	packed int64
+	// gathered is set if a window has yet to emit the items.
+	gathered bool
 }
 
 // queueType is the state type of a component with queues. It holds either a queue's counts, or a
@@ -41,6 +43,7 @@ func openQueue(ctx component.Context, key string) queue {
 	if state, found := ctx.Load(q.key); found {
 		counts := state.Index(0).Items()
 		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
+		q.gathered = len(counts) > 4
 	}
 	return q
 }
@@ -212,5 +215,9 @@ func (q *queue) save() {
 		q.ctx.Delete(q.key)
 		return
 	}
-	q.store(q.key, []component.Value{component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed)}, nil)
+	counts := []component.Value{component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed), component.Int(1)}
+	if !q.gathered {
+		counts = counts[:4]
+	}
+	q.store(q.key, counts, nil)
 }

@@ -1,6 +1,7 @@
 package kinds
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -12,6 +13,8 @@ const (
 	maxWindowBytes = 4 << 20
 	// Closing deletes a key for each value, and may name maxDeletedBytes of them. Under a longKey, values share keys.
 	maxDeletedBytes, longKey = 16 << 20, 128
+	// One call emits at most maxLists, after a deploy has lowered the count.
+	maxLists = 10_000
 )
 
 // window gathers values into lists, by number, by age or by both.
@@ -58,26 +61,31 @@ func (holding) MoveKey(ctx component.Context, from, to string) bool {
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
 	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes {
-		drain(&q)
+		w.drain(&q, q.length())
 	}
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
 	// A value that fills the window alone leaves at once. If no list can hold it, its own call then fails.
 	if q.push(ctx.Now(), v); q.length() >= w.count || q.bytes > maxWindowBytes {
-		if drain(&q); q.length() == 0 {
+		due := q.length()
+		if q.bytes <= maxWindowBytes {
+			due -= due % w.count
+		}
+		if w.drain(&q, due); q.length() == 0 {
 			ctx.CancelTimer(key)
 		}
 	} else if len(key) > longKey {
 		q.pack()
 	}
+	q.gathered = true
 	q.save()
 	return nil
 }
 
-func (window) close(ctx component.Context, key string) error {
+func (w window) close(ctx component.Context, key string) error {
 	if q := openQueue(ctx, key); q.length() > 0 {
-		if drain(&q); q.length() > 0 {
+		if w.drain(&q, q.length()); q.length() > 0 {
 			ctx.SetTimer(key, ctx.Now())
 		}
 		q.save()
@@ -85,10 +93,11 @@ func (window) close(ctx component.Context, key string) error {
 	return nil
 }
 
-// drain emits a queue's values as one list. It leaves some only if a deploy has widened them, or their keys are too many.
-func drain(q *queue) {
-	items := make([]component.Value, 0, q.length())
-	for bytes, deleted := int64(0), 0; q.length() > 0 && deleted < maxDeletedBytes; q.dropBefore(q.first + 1) {
+// drain emits so many of a queue's values, as one list unless a deploy has lowered the count.
+// It leaves some of them only after a deploy, or if their keys are too many.
+func (w window) drain(q *queue, due int64) {
+	items, end := make([]component.Value, 0, due), q.first+min(due, maxLists*w.count)
+	for bytes, deleted := int64(0), 0; q.first < end && deleted < maxDeletedBytes; q.dropBefore(q.first + 1) {
 		if q.first >= q.packed {
 			deleted += len(q.key) + 8
 		}
@@ -103,13 +112,18 @@ func drain(q *queue) {
 	if q.length() == 0 {
 		q.bytes = 0
 	}
-	if len(items) > 0 {
-		q.ctx.Emit(0, component.List(items...))
+	for list := range slices.Chunk(items, int(w.count)) {
+		q.ctx.Emit(0, component.List(list...))
 	}
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
+	// What was gathered before a deploy made the window slide must not leave unseen.
+	if q.gathered && (q.length() >= w.count || w.isOld(&q) || q.bytes+weight(v) > maxWindowBytes) {
+		w.drain(&q, q.length())
+	}
+	q.gathered = false
 	q.push(ctx.Now(), v)
 	w.evict(&q)
 	ctx.Emit(0, q.newest(maxWindowBytes))
@@ -124,17 +138,18 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 // forget frees the state of a key that has had no value for the length of the window.
 func (w window) forget(ctx component.Context, key string) error {
 	q := openQueue(ctx, key)
+	if q.gathered {
+		return w.close(ctx, key)
+	}
 	w.evict(&q)
 	q.save()
 	return nil
 }
 
 func (w window) evict(q *queue) {
-	for q.length() > 0 {
-		old := w.span > 0 && q.ctx.Now().Sub(q.oldest()) >= w.span
-		if !old && q.length() <= w.count {
-			break
-		}
+	for q.length() > 0 && (w.isOld(q) || q.length() > w.count) {
 		q.pop()
 	}
 }
+
+func (w window) isOld(q *queue) bool { return w.span > 0 && q.ctx.Now().Sub(q.oldest()) >= w.span }
