@@ -225,6 +225,38 @@ func TestRenamesOfAGroupAndInsideItCountApart(t *testing.T) {
 	o.shows("out", "1 2 3 4")
 }
 
+func TestARenameToANameInUseIsRefused(t *testing.T) {
+	block := func(kind, name, was, rest string) string {
+		if was != "" {
+			rest += fmt.Sprintf("renamed_from = %q;", was)
+		}
+		return fmt.Sprintf("%s %q {; %s};", kind, name, rest)
+	}
+	const sum, inputs = "start = 0; next = state + value;", `input "door" { type = int }; input "lamp" { type = int };`
+	for kind, rest := range map[string]string{"fold": sum, "meter": ""} {
+		house := func(door, doorWas, lamp, lampWas string) string {
+			return inputs + `group "meter" {; param "from" {}; emit = sum; fold "sum" {; from = param.from;` + sum + `};};` +
+				block(kind, door, doorWas, "from = door;"+rest) + block(kind, lamp, lampWas, "from = lamp;"+rest) + `output "out" { from = ` + door + ` };`
+		}
+		o := newOwner(t, house("one", "", "two", ""))
+		o.tell("door", "1")
+		o.tell("lamp", "1000")
+		for _, source := range []string{house("two", "one", "one", "two"), house("two", "one", "three", "two"), house("two", "one", "three", "")} {
+			next, err := program.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
+			o.must(err)
+			_, err = program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}.Edit(next, o.kinds, false)
+			if err == nil || !strings.Contains(err.Error(), "one cannot be renamed to two") {
+				t.Errorf("%s\ngave %v", source, err)
+			}
+		}
+		o.later(house("a", "one", "b", "two"), house("two", "a", "one", "b"))
+		// An attribute that has stayed is no rename, though its name is in use again.
+		o.later(house("two", "a", "a", "one"), house("two", "a", "a", "one")+unrelated)
+		o.tell("door", "2")
+		o.shows("out", "1 3")
+	}
+}
+
 func warmest(attributes string) string {
 	return `input "in" { type = float };fold "warmest" {; from = in;` + attributes + `;};output "out" {; from = warmest; type = optional(float);}`
 }

@@ -28,6 +28,11 @@ type Deployed struct {
 // Edit works out what becomes of saved state when next replaces the deployed program. Going back to
 // an earlier program ignores its migrate attributes, which were written for the one before it.
 func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back bool) (*shape.Edit, error) {
+	if !back {
+		if err := handover.CheckRenames(from.Components, next.Components); err != nil {
+			return nil, err
+		}
+	}
 	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
