@@ -125,7 +125,7 @@ func (o *benchOptions) measure(ctx context.Context, cluster *hosts.Cluster) (*la
 	report.System, report.Conditions = fmt.Sprintf("%s on %d hosts", cmp.Or(o.binary, "bodyline"), o.hosts), o.conditions
 	for _, h := range cluster.Hosts() {
 		for _, crash := range h.Crashes() {
-			report.Add(history.Summary{Violations: 1, First: []history.Violation{{Rule: history.Crash, Detail: crash}}})
+			report.Add(history.Violated(history.Crash, crash))
 		}
 	}
 	return report, err

@@ -2,6 +2,8 @@ package lab
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -22,6 +24,9 @@ func (t *Table) Verdict(s history.Summary) {
 	t.Row("checked", "%d deliveries, %d tapped values, %d claims, %d plans, %d readings, %d effects",
 		s.Delivered, s.Tapped, s.Claims, s.Plans, s.Readings, s.Effects)
 	t.Row("violations", "%d", s.Violations)
+	for _, rule := range slices.Sorted(maps.Keys(s.ByRule)) {
+		t.Row("  "+string(rule), "%d", s.ByRule[rule])
+	}
 	for _, violation := range s.First {
 		t.Row("", "%v", violation)
 	}

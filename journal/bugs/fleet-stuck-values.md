@@ -1,11 +1,16 @@
-# In a saturated fleet, values had no outcome for 35 s (open)
+# The fleet took waits after a reboot for stuck values
 
 **Found by** a run of `bodylab fleet --seed 2702 --bodies 290 --full 290 --processes 25 --hit 96 --tick 100ms --threads 4 --scenario storm,churn --duration 200s` at `8d74d17`, on 32 cores that other work shared.
 
-**How it shows.** It had 25 violations. The five that the report lists are values of one Body with no outcome for 35.7 s while a majority was up; the others were not read. Of 566 million saved inputs none was lost or unknown, and the slowest of 1,395 recoveries took 3.0 s.
+**How it showed.** It had 25 violations. The five that the report listed were values of one Body with no outcome for 35.7 s while a majority was up.
 
-**Cause.** Not traced.
+**Cause.** The judge was wrong. With `--rate 200 --tick 200ms` on 6 cores, the same schedule gave 36 s in one Body and 32 s in another. In both, a holder rebooted while another slept, and `status` said that the Body
+[waited for it](one-old-image.md), which no promise covers. The judge had seen that, but marked no wait while a Body also lacked a display. Each input then counted as a violation.
 
-**Fix.** Not attempted.
+Seed 3101, with 60 Bodies at full rate on 6 cores, had recoveries of up to 40 s in two runs. By their schedules and logs these were the same wait, which the judge had not seen at all.
+It stopped asking at the first answer that claimed a majority, which may be from before the loss was noticed, and it asked whichever member its client used, even across a split.
 
-**Test.** None in the project yet.
+**Fix.** A wait counts whatever devices are up. The judge asks the members of the majority in turn, for at least 5 s unless a value is saved. Only a Body that says that it waits is excused, as before.
+A report counts the violations of each rule, and lists the first of each kind.
+
+**Test.** `TestOnlyAWaitAfterARebootExcusesAValueWithAMajorityUp`, `TestAWaitAfterARebootIsSeenPastAnOldAnswerAndASplit` and `TestAFloodOfOneKindOfViolationHidesNoOther`, which fail without their fixes.

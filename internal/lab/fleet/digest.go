@@ -165,7 +165,7 @@ func (d *Digest) add(summary history.Summary) {
 }
 
 func (d *Digest) violate(rule history.Rule, format string, args ...any) {
-	d.add(history.Summary{Violations: 1, First: []history.Violation{{Rule: rule, Detail: fmt.Sprintf(format, args...)}}})
+	d.add(history.Violated(rule, fmt.Sprintf(format, args...)))
 }
 
 // Merge reads the digests of all machines of one run.

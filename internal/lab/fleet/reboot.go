@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // rebootWait follows a Body's waits for an absent holder, from the change that left it waiting to the next save.
@@ -18,29 +20,29 @@ type rebootWait struct {
 	began, ended time.Duration
 }
 
-// mindReboot asks a Body that has a majority up and saves nothing why that is, until its next change.
+// mindReboot asks the live members of a Body that saves nothing why that is, until its next change. No others would know.
 // If it waits for a host that is gone for good, the owner vouches, as the manual says.
-func (h *household) mindReboot(ctx context.Context, since, next time.Duration) {
+func (h *household) mindReboot(ctx context.Context, since, next time.Duration, ask func(context.Context, *site, time.Duration) (*bodyline.Status, error)) {
 	ctx, cancel := context.WithTimeout(ctx, next-h.run.now())
 	defer cancel()
-	for lab.Sleep(ctx, time.Second) == nil {
-		if time.Duration(h.wait.savedAt.Load()) > since+2*inFlight {
+	began, live := h.run.now(), h.majority(since, h.away(since, since))
+	for turn := 0; live != nil && lab.Sleep(ctx, time.Second) == nil; turn++ {
+		if time.Duration(h.wait.savedAt.Load()) > began-skew+2*inFlight {
 			return
 		}
-		asking, cancel := context.WithTimeout(ctx, askLimit)
-		status, err := h.client.Status(asking)
-		cancel()
+		status, err := ask(ctx, live[turn%len(live)], since)
 		if err != nil {
 			continue
 		}
 		if status.Majority {
-			h.endWait()
-			return
+			// At first a member may have yet to notice the change.
+			if h.endWait(); h.run.now() > began+history.RecoveryLimit {
+				return
+			}
 		}
 		if _, whom, waits := strings.Cut(status.Reason, "rebooted, so the Body waits for "); waits {
 			h.beginWait(since)
-			away := h.away(since, since)
-			if h.namesReplaced(whom) && slices.ContainsFunc(h.members, func(s *site) bool { return !slices.Contains(away, s) && h.vouch(ctx, s) == nil }) {
+			if h.namesReplaced(whom) && slices.ContainsFunc(live, func(s *site) bool { return h.vouch(ctx, s) == nil }) {
 				h.run.digest.count(vouches, 1)
 			}
 		}

@@ -56,7 +56,7 @@ func (h *household) label(after time.Duration) {
 		if i+1 < len(h.stages) {
 			to = min(to, int(h.stages[i+1].from/slot))
 		}
-		if strings.HasPrefix(s.class, majorityUp) && h.wait.under.Load() {
+		if (strings.HasPrefix(s.class, majorityUp) || s.class == noDevice) && h.wait.under.Load() {
 			s.class = awaitingImage
 		}
 		t := h.run.digest.track(s.class)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -61,7 +62,9 @@ type Summary struct {
 	Effects  int64 `json:"effects"`
 
 	Violations int64 `json:"violations"`
-	// First holds the earliest violations of each rule. Later ones are mostly their consequences.
+	// ByRule counts them all, of which First lists some.
+	ByRule map[Rule]int64 `json:"violations_by_rule,omitempty"`
+	// First holds the earliest violations of each kind. Later ones are mostly their consequences.
 	First []Violation `json:"first_violations,omitempty"`
 }
 
@@ -71,7 +74,8 @@ type Checker struct {
 	mutex   sync.Mutex
 	program *workload.Program
 	summary Summary
-	broken  map[Rule]int
+	// reported counts the violations of each kind, by its format.
+	reported map[string]int
 
 	senders []*Sender
 	outputs []*output // in the order of Program.Outputs
@@ -90,7 +94,7 @@ type Checker struct {
 func New(program *workload.Program) *Checker {
 	c := &Checker{
 		program:  program,
-		broken:   map[Rule]int{},
+		reported: map[string]int{},
 		outputAt: make([]*output, len(program.Components)),
 		ports:    make([]*port, len(program.Components)),
 		claims:   newClaims(),
@@ -122,7 +126,7 @@ func (c *Checker) Summary() Summary {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	summary := c.summary
-	summary.First = slices.Clone(summary.First)
+	summary.First, summary.ByRule = slices.Clone(summary.First), maps.Clone(summary.ByRule)
 	return summary
 }
 
@@ -134,11 +138,26 @@ func (c *Checker) Report(rule Rule, format string, args ...any) {
 }
 
 func (c *Checker) violate(rule Rule, format string, args ...any) {
-	const keptPerRule = 5
-	c.summary.Violations++
-	if c.broken[rule]++; c.broken[rule] <= keptPerRule {
+	const keptPerKind = 5
+	c.summary.count(rule, 1)
+	if c.reported[string(rule)+format]++; c.reported[string(rule)+format] <= keptPerKind {
 		c.summary.First = append(c.summary.First, Violation{rule, fmt.Sprintf(format, args...)})
 	}
+}
+
+func (s *Summary) count(rule Rule, n int64) {
+	if s.ByRule == nil {
+		s.ByRule = map[Rule]int64{}
+	}
+	s.Violations += n
+	s.ByRule[rule] += n
+}
+
+// Violated is the summary of one violation that no Checker saw.
+func Violated(rule Rule, detail string) Summary {
+	s := Summary{First: []Violation{{rule, detail}}}
+	s.count(rule, 1)
+	return s
 }
 
 // position finds a component that the caller names, which must be in the program.
@@ -152,7 +171,7 @@ func (c *Checker) position(name string) int {
 
 // Add counts in another Body's summary.
 func (s *Summary) Add(other Summary) {
-	const keptViolations = 100
+	const keptPerRule = 100
 	s.Sent += other.Sent
 	s.Saved += other.Saved
 	s.Refused += other.Refused
@@ -165,7 +184,12 @@ func (s *Summary) Add(other Summary) {
 	s.Plans += other.Plans
 	s.Readings += other.Readings
 	s.Effects += other.Effects
-	s.Violations += other.Violations
-	s.First = append(s.First, other.First...)
-	s.First = s.First[:min(len(s.First), keptViolations)]
+	for rule, n := range other.ByRule {
+		s.count(rule, n)
+	}
+	kept := map[Rule]int{}
+	s.First = slices.DeleteFunc(append(s.First, other.First...), func(v Violation) bool {
+		kept[v.Rule]++
+		return kept[v.Rule] > keptPerRule
+	})
 }

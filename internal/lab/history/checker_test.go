@@ -403,3 +403,24 @@ func BenchmarkReference(b *testing.B) {
 		s.deliver(s.program.Outputs[path], s.send(path, saved))
 	}
 }
+
+func TestAFloodOfOneKindOfViolationHidesNoOther(t *testing.T) {
+	s := newStory(t, workload.Reference, 1, 8)
+	for n := range 25 {
+		s.Report(history.Stuck, "value %d waits", n)
+	}
+	s.Report(history.Stuck, "it is not whole")
+	var all history.Summary
+	for range 50 {
+		all.Add(s.Summary())
+	}
+	all.Add(history.Violated(history.Fork, "two plans"))
+	for _, detail := range []string{"it is not whole", "two plans"} {
+		if !slices.ContainsFunc(all.First, func(v history.Violation) bool { return v.Detail == detail }) {
+			t.Errorf("%q is not listed", detail)
+		}
+	}
+	if all.Violations != 1301 || all.ByRule[history.Stuck] != 1300 || all.ByRule[history.Fork] != 1 {
+		t.Errorf("%d violations: %v", all.Violations, all.ByRule)
+	}
+}
