@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"net"
 	"slices"
 	"testing"
 
@@ -16,14 +18,38 @@ func TestARetiringHolderWorksAndInvitesWhileNobodyElseCan(t *testing.T) {
 	b.kill()
 	a.awaitAway("b")
 	expect(t, 1, "", "", "remove", "a", "--timeout", "1s", "--dir", a.dir)
-	a.await("its retirement", func(s bodyline.Status) bool {
-		return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Retiring })
-	})
+	a.await("its retirement", someoneRetires)
 	a.send("in", "7")
 	c := newDevice(t, "c").join(a, "storage")
 	c.heldBy("c")
 	if got := c.do("recv", "out", "--count", "1"); got != "7\n" {
 		t.Errorf("the output has %q", got)
+	}
+}
+
+func someoneRetires(s bodyline.Status) bool {
+	return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Retiring })
+}
+
+func TestAHostThatIsRemovedDoesNotSayThatItsCallerWas(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	old := newDevice(t, "old").join(pi, "display", "--hold=false")
+	old.await("its refusal to hold", func(s bodyline.Status) bool { return s.Majority && s.Members[1].Declines })
+	newDevice(t, "heir").enrol(pi.invite(), "storage")
+	throughOld, err := bodyline.Connect(bodyline.Options{Dir: pi.dir, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != old.listen {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	must(t, err)
+	defer throughOld.Close()
+	outcome := make(chan error, 1)
+	go func() { _, err := throughOld.Retire(t.Context(), bodyline.Removal{Name: "pi"}); outcome <- err }()
+	pi.await("its retirement", someoneRetires)
+	if pi.do("remove", "old"); <-outcome == nil {
+		t.Error("the only holder is said to be removed")
 	}
 }
 
@@ -53,4 +79,17 @@ func removesNoHub(t *testing.T, hide func(*device) (flags []string)) {
 	newDevice(t, "heir").join(hub, "storage").awaitUp("p", "q", "r")
 	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--dir", phones[0].dir).status == 0 })
 	phones[1].deploy(passOn(1))
+}
+
+func TestADeadMemberIsRemovedThoughItHadTheLastAddress(t *testing.T) {
+	t.Parallel()
+	p := newDevice(t, "p").found("storage")
+	hub, q := newDevice(t, "hub"), newDevice(t, "q")
+	q.listen = "none"
+	for name, d := range map[string]*device{"hub": hub, "q": q} {
+		d.do("join", p.invite(), "--name", name, "--offer", "display", "--hold=false", "--listen", d.listen)
+	}
+	p.host.stop()
+	p.run("--listen", "none").await("that it has no address", func(s bodyline.Status) bool { return s.Majority && len(s.Members[0].Addrs) == 0 })
+	p.do("remove", "hub")
 }

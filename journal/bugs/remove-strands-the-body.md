@@ -12,7 +12,7 @@
 **Fix.** A retiring leader takes the work while no other member is in touch, and may then invite. A stolen device gains nothing by that, since it would already be writing the log.
 `remove` refuses a member without which most of the others would not meet, by the links that `status` knows.
 
-**What failed.** At first it asked only whether another member had an address. A second tester put the others behind NAT, and removed two hubs at once, so the leader now checks addresses too.
+**What failed.** At first it asked only whether another member had an address. A second tester put the others behind NAT, and removed two hubs at once, so [the leader now checks](dead-hub-stays.md).
 
 **What lost.** Refusing the first case too would leave the same trap for an heir that dies during the handover. The checks come before the record is written, since the ledger must judge stored records as it did.
 

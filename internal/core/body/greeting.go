@@ -81,6 +81,7 @@ func (m *Member) announce() {
 	m.election.CompareReach()
 	now := m.presence()
 	changed := now != m.announced
+	m.peers.Reach = now.Reach
 	if m.announced = now; m.leader != nil {
 		m.peers.Unfit, m.peers.KnowsUnfit = now.Unfit, true
 	}

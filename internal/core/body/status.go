@@ -30,7 +30,7 @@ type Status struct {
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
 	Via map[ledger.MemberID]string
 	// Reaches has what those of Up say of their own sessions.
-	Reaches map[ledger.MemberID]msg.Reach
+	Reaches peers.Links
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[ledger.MemberID]msg.Disk
 	// LogEnds says, by name, how far the copies in reach go, while they are no majority.
@@ -60,12 +60,9 @@ func (m *Member) Status() Status {
 	view := m.View()
 	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	s.Disks, s.Via = map[ledger.MemberID]msg.Disk{}, map[ledger.MemberID]string{}
-	s.Reaches = map[ledger.MemberID]msg.Reach{s.Self.Member: m.router.Reach()}
+	s.Reaches = m.peers.Links(view)
 	for _, member := range view.Members {
 		p := m.peers.ByKey(member.Key)
-		if p != nil && p.Greeting.Tunnelled != "" {
-			s.Reaches[member.ID] = p.Greeting.Reach
-		}
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
 			if via, relayed := m.router.Via(member.Key); relayed && view.MemberByKey(via) != nil {

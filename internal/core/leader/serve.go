@@ -161,7 +161,7 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		}
 	}
 	if command.Retire != nil {
-		if rejection := l.speculative.View.CheckRetire(command.Retire); rejection != nil {
+		if rejection := l.checkRetire(command.Retire.Name); rejection != nil {
 			link.refuse(operation, ledger.Result{}, rejection)
 			return
 		}

@@ -111,19 +111,3 @@ func (v *View) LeastShare() (least *Member) {
 func (h Holders) KeepsAll() bool {
 	return !slices.ContainsFunc(h.Outgoing, func(replicaID uint64) bool { return !slices.Contains(h.Voters, replicaID) })
 }
-
-// CheckRetire refuses to let the last member with an address go from between others.
-// The leader asks before it writes the record, since stored ones were not judged so.
-func (v *View) CheckRetire(retire *Retire) *Rejection {
-	listens := func(m Member) bool { return len(m.Addrs) > 0 }
-	others := slices.DeleteFunc(slices.Clone(v.Members), func(m Member) bool { return m.Name == retire.Name || m.Retiring })
-	if hub := v.MemberByName(retire.Name); hub != nil && listens(*hub) && len(others) > 1 && !slices.ContainsFunc(others, listens) {
-		return Parts(hub)
-	}
-	return nil
-}
-
-// Parts refuses the removal of a hub.
-func Parts(hub *Member) *Rejection {
-	return reject(Invalid, "without %s the other members could not reach each other, so first add one that they all reach", hub.Name)
-}

@@ -68,14 +68,3 @@ func TestAMemberIsKeptWhileItsDiskIsNeeded(t *testing.T) {
 		t.Error("the only holder was removed, with nobody to take its place")
 	}
 }
-
-func TestOfTwoHubsThatAreRemovedAtOnceOneStays(t *testing.T) {
-	addrs := []string{"hub:7447"}
-	v := &View{Members: []Member{{ID: 1, Name: "a", Addrs: addrs}, {ID: 2, Name: "b", Addrs: addrs}, {ID: 3, Name: "p"}, {ID: 4, Name: "q"}}}
-	if rejection := v.CheckRetire(&Retire{Name: "a"}); rejection != nil {
-		t.Fatal(rejection.Reason)
-	}
-	if v.Members[0].Retiring = true; v.CheckRetire(&Retire{Name: "b"}) == nil {
-		t.Error("the second may go too")
-	}
-}

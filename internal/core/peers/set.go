@@ -24,6 +24,8 @@ type Set struct {
 	// Unfit is the last list of unfit replicas that any leader gave, if KnowsUnfit.
 	Unfit      msg.IDSet
 	KnowsUnfit bool
+	// Reach is what the member last announced of its own sessions.
+	Reach msg.Reach
 
 	member   *local.Member
 	loopback [][]byte

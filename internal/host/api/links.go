@@ -10,34 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
-// linked reports whether two members that are up have a direct session.
-func linked(s body.Status, a, b *ledger.Member) bool {
-	denies := func(from, to *ledger.Member) bool {
-		reach := s.Reaches[from.ID]
-		return reach.Tunnelled != "" && !reach.Direct.Has(uint64(to.ID))
-	}
-	return a == b || len(a.Addrs)+len(b.Addrs) > 0 && !denies(a, b) && !denies(b, a)
-}
-
-// joinsTheOthers reports whether most of the members that run meet only through one.
-func joinsTheOthers(s body.Status, hub *ledger.Member) bool {
-	var up []*ledger.Member
-	for _, id := range s.Up {
-		if m := s.View.Member(id); id != hub.ID && !m.Retiring {
-			up = append(up, m)
-		}
-	}
-	gathersMost := func(centre *ledger.Member) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(up), func(m *ledger.Member) bool { return !meet(s, up, centre, m) })) > len(up)
-	}
-	return slices.Contains(s.Up, hub.ID) && len(up) > 1 && !slices.ContainsFunc(up, gathersMost)
-}
-
-// meet reports whether two members have a session, or both have one with another of those that are up.
-func meet(s body.Status, up []*ledger.Member, a, b *ledger.Member) bool {
-	return slices.ContainsFunc(up, func(via *ledger.Member) bool { return linked(s, a, via) && linked(s, via, b) })
-}
-
 // linkMargin counts the holders, up to most, that can be lost before the rest cannot find a majority among
 // themselves. If that is none, it says whose loss would part them.
 func linkMargin(s body.Status, most int) (survives int, advice string) {
@@ -78,7 +50,7 @@ func majorityMeets(s body.Status, up []*ledger.Member) bool {
 	return slices.ContainsFunc(up, func(leader *ledger.Member) bool {
 		return s.View.Holders.Votes(leader.ReplicaID) && s.View.Holders.Majority(func(replicaID uint64) bool {
 			holder := s.View.MemberByReplica(replicaID)
-			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) && meet(s, up, leader, holder)
+			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) && s.Reaches.Meet(leader, holder, up)
 		})
 	})
 }

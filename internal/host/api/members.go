@@ -104,24 +104,25 @@ func remove(r *Request) (any, error) {
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
-	if status, err := memberStatus(r.Context(), r.Body); err != nil {
-		return nil, err
-	} else if joinsTheOthers(status, member) {
-		return nil, protocol.Errorf(body.Rejected, "%s", ledger.Parts(member).Reason)
-	}
 	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
 	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
 	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
-	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, removal.Name, removal.Shrink)
+	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, member, removal.Shrink)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
-func awaitRemoval(r *Request, name string, shrink bool) error {
+func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
+	name := member.Name
+	gone := func() bool {
+		// The last View of a removed host lists no members at all.
+		view := r.Body.View()
+		return view.Member(member.ID) == nil && (len(view.Members) > 0 || slices.Contains(view.Former, member.Key))
+	}
 	for wantedAt := time.Now(); r.Context().Err() == nil; {
 		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
-		err := until(ctx, r.Body, func() bool { return r.Body.View().MemberByName(name) == nil })
+		err := until(ctx, r.Body, gone)
 		cancel()
 		if err == nil {
 			return nil
@@ -130,8 +131,10 @@ func awaitRemoval(r *Request, name string, shrink bool) error {
 		if err != nil {
 			continue
 		}
-		if status.Removed && name == r.Grant.name() {
+		if status.Removed && status.Self.Member == member.ID {
 			return nil
+		} else if status.Removed {
+			break
 		}
 		switch small, away := wantingHeirs(status, name); {
 		case shrink || len(small)+len(away) == 0:

@@ -1,0 +1,43 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+)
+
+// checkRetire refuses to let a running member go if the others meet only through it. One that is away joins nobody.
+// The leader asks before it writes the record, since links are not in the log, and so that two removals see each other.
+func (l *Leader) checkRetire(name string) *ledger.Rejection {
+	view := l.speculative.View
+	hub := view.MemberByName(name)
+	var staying, running []*ledger.Member
+	for i := range view.Members {
+		member := &view.Members[i]
+		if member.Retiring {
+			continue
+		}
+		staying = append(staying, member)
+		if p := l.peers.ByKey(member.Key); member.Key == l.member.Key || p != nil && p.Present() {
+			running = append(running, member)
+		}
+	}
+	if links := l.peers.Links(view); !slices.Contains(running, hub) || !joins(links, hub, running) && !joins(links, hub, staying) {
+		return nil
+	}
+	return &ledger.Rejection{Kind: ledger.Invalid, Reason: "without " + name + " the other members could not reach each other; " +
+		"first give one an address that they all reach, with --listen or --advertise, or add such a member"}
+}
+
+// joins reports whether most of the rest of a group meet only through one of it.
+func joins(links peers.Links, hub *ledger.Member, group []*ledger.Member) bool {
+	rest := slices.DeleteFunc(slices.Clone(group), func(m *ledger.Member) bool { return m == hub })
+	mostMeet := func(within []*ledger.Member) bool {
+		return slices.ContainsFunc(rest, func(centre *ledger.Member) bool {
+			met := slices.DeleteFunc(slices.Clone(rest), func(m *ledger.Member) bool { return !links.Meet(centre, m, within) })
+			return 2*len(met) > len(rest)
+		})
+	}
+	return mostMeet(group) && !mostMeet(rest)
+}

@@ -1,0 +1,47 @@
+package leader
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+)
+
+// The leader a and the phones p and q only dial out, and the hubs x and y listen. No removal is saved before the next comes.
+func TestOnlyTheLastRunningHubIsKept(t *testing.T) {
+	for _, c := range []struct{ what, away, removed, retiring string }{
+		{"two hubs at once", "", "xy", "x"},
+		{"two hubs while the phones sleep", "pq", "xy", "x"},
+		{"the hub that runs", "y", "x", ""},
+		{"dead hubs", "xy", "xy", "xy"},
+		{"phones", "", "pq", "pq"},
+	} {
+		l := solo(t)
+		view := *l.speculative.View
+		view.Members = slices.Clone(view.Members)
+		for _, name := range "pqxy" {
+			member := ledger.Member{ID: ledger.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}}
+			if name >= 'x' {
+				member.Addrs = []string{"hub:7447"}
+			}
+			view.Members = append(view.Members, member)
+			l.peers.All = append(l.peers.All, &peers.Peer{Key: member.Key, Greeted: !strings.ContainsRune(c.away, name)})
+		}
+		l.speculative.View = &view
+		for _, name := range c.removed {
+			l.linkTo(l.peers.Me).submit(nil, 1, ledger.Command{Retire: &ledger.Retire{Name: string(name)}})
+		}
+		retiring := ""
+		for _, member := range l.speculative.View.Members {
+			if member.Retiring {
+				retiring += member.Name
+			}
+		}
+		if retiring != c.retiring {
+			t.Errorf("%s: %q are retiring, want %q", c.what, retiring, c.retiring)
+		}
+	}
+}

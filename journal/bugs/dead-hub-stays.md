@@ -1,0 +1,15 @@
+# A dead member that had the last address could not be removed
+
+**Found by** an independent tester (a model), on the latest fixes.
+
+**How it showed.** `remove` said that the two other members could not reach each other without it, although it was dead.
+
+**Cause.** [The check for a hub](remove-strands-the-body.md) was in two places. The API's knew who ran, and the leader's, which saw two removals at once, knew only addresses.
+
+**Fix.** The leader alone checks, by the links that `status` shows. It refuses only a member that runs, and only if most of the others meet with it and not without it, counting sleepers or not.
+
+**What lost.** Letting a running hub go with `--shrink`, in case it is stolen. The Body would stop, and the remedy is the same before as after: another member needs an address. The refusal now says so.
+
+**Cost.** None.
+
+**Test.** `TestADeadMemberIsRemovedThoughItHadTheLastAddress` failed before. `TestOnlyTheLastRunningHubIsKept` fails if the leader does not check, or overlooks a removal that is not yet saved.
