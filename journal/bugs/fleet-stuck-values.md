@@ -13,4 +13,6 @@ It stopped asking at the first answer that claimed a majority, which may be from
 **Fix.** A wait counts whatever devices are up. The judge asks the members of the majority in turn, for at least 5 s unless a value is saved. Only a Body that says that it waits is excused, as before.
 A report counts the violations of each rule, and lists the first of each kind.
 
+**What failed.** At first those answers went to the checker as claims. They overtook others from the same host, and four epochs seemed to go back.
+
 **Test.** `TestOnlyAWaitAfterARebootExcusesAValueWithAMajorityUp`, `TestAWaitAfterARebootIsSeenPastAnOldAnswerAndASplit` and `TestAFloodOfOneKindOfViolationHidesNoOther`, which fail without their fixes.

@@ -80,6 +80,18 @@ func (h *household) waitedSince(at time.Duration) bool {
 	return h.wait.under.Load() || h.wait.ended > at
 }
 
+// glance is ask without the checker, which needs each host's claims in order.
+func (h *household) glance(ctx context.Context, s *site, at time.Duration) (*bodyline.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	client, err := h.visit(s, at)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return client.Status(ctx)
+}
+
 func (h *household) vouch(ctx context.Context, s *site) error {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()

@@ -50,7 +50,7 @@ func (h *household) watch(ctx context.Context) {
 			tasks.Go(func() { h.canvass(ctx, at, next, i == 0 && outlook == keeps) })
 		}
 		if live != nil && slices.ContainsFunc(h.outages, func(o outage) bool { return o.how == rebooted && o.to <= at }) {
-			tasks.Go(func() { h.mindReboot(ctx, at, next, h.ask) })
+			tasks.Go(func() { h.mindReboot(ctx, at, next, h.glance) })
 		}
 		if cutOff := h.outnumbered(at); len(cutOff) > 0 {
 			h.cut(at, cutOff...)
