@@ -3,10 +3,12 @@ package program
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
@@ -150,6 +152,8 @@ func (e editor) state() shape.StateEdit {
 	newMigrate, retyped := !sameSyntax(e.after.Migrate, e.before.Migrate), e.before.State != e.after.State
 	migrates := newMigrate && !e.back && e.after.Migrate != ""
 	switch {
+	case retyped && e.onlyNamesZone():
+		edit.Type, edit.Converted = e.built().instance.State.String(), true
 	case e.running.Err != nil && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
 		edit.Note = "the type of its saved state was not recorded; to keep it, deploy once with the kind as it was"
 	case e.before.State == "" || e.running.Err != nil:
@@ -177,6 +181,19 @@ func (e editor) state() shape.StateEdit {
 		return shape.StateEdit{}
 	}
 	return edit
+}
+
+// onlyNamesZone reports whether the state's fingerprint differs just by the name of a zone that cannot be used.
+func (e editor) onlyNamesZone() bool {
+	unknown, is := errors.AsType[zoneError](e.running.Err)
+	if !is || e.recast || e.before.Kind != e.after.Kind || e.built().instance.State == nil {
+		return false
+	}
+	probe, named := e.built().again(), e.zone
+	defer func() { e.zone = named }()
+	e.zone = time.FixedZone(unknown.name, 0)
+	e.build(probe)
+	return probe.State == e.before.State
 }
 
 // rewired reports whether any slot holds what another connection gave.

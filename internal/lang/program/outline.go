@@ -28,6 +28,8 @@ type outline struct {
 	fingerprints bool
 	// formerNames has those that the fingerprints are to use for renamed components.
 	formerNames map[string]string
+	// unknownZone is the name of the program's zone, if that is not built in.
+	unknownZone string
 
 	name   string
 	zone   *time.Location
@@ -160,6 +162,7 @@ func (o *outline) setting(attribute *hclsyntax.Attribute) {
 	}
 	var err error
 	if o.zone, err = zone.Load(v.Text()); err != nil {
+		o.unknownZone = v.Text()
 		reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
 	}
 }

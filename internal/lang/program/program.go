@@ -127,6 +127,9 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
 	o := &outline{source: []byte(p.Source), kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}}
 	declared, err := o.restore(p)
+	if o.unknownZone != "" {
+		err = zoneError{err, o.unknownZone}
+	}
 	for i, deployed := range p.Components {
 		if err != nil {
 			instances[i].Err = fmt.Errorf("this host cannot read the program: %w", err)
@@ -135,6 +138,12 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 		}
 	}
 	return instances
+}
+
+// zoneError is that of a program which names a zone that is not built in, such as "localtime".
+type zoneError struct {
+	error
+	name string
 }
 
 // restore outlines the program, and gives each declaration the ports that it was deployed with.
