@@ -138,7 +138,10 @@ func (w *world) replace(old *machine) *machine {
 func (w *world) retire(old *machine) {
 	// A repeat is rejected if the first attempt has already had its effect.
 	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, KeepThree: !w.scarce}}, func(_ ledger.Result, err *body.Error) {
-		if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
+		// A hub stays until its heir runs. The chore is still open, so a refusal that lasts fails the run.
+		if err != nil && strings.Contains(err.Reason, "could not reach each other") {
+			w.after(500*ms, func() { w.retire(old) })
+		} else if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
 			w.fail("%s cannot retire: %v", old.name, err)
 		}
 	})
