@@ -36,12 +36,12 @@ group "room" {
     from = [wanted, empty]
   }
 
+  # It has no expiry, since nothing would send a dropped OFF again.
   mqtt_out "lamp" {
     from       = lit
     broker     = const.broker
     topic      = "zigbee2mqtt/${param.name}_lamp/set"
     payload    = { state = value ? "ON" : "OFF" }
-    expiry     = "1m"
     repeatable = true # twice OFF does no harm, and one left in doubt keeps the lamp on
   }
 }
