@@ -39,10 +39,13 @@ var errNoCause = errors.New("the value that asked for it was not kept")
 // frameOf fingerprints the constants that an effect joins to its orders.
 func frameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
 
+// exprTracer is a Builder that describes each expression that it goes on to compile.
+type exprTracer interface{ TraceExprs(func(string) io.Writer) }
+
 // recipeOf fingerprints the expressions that make an effect's orders, as b goes on to compile them.
 func recipeOf(b component.Builder) hash.Hash {
 	recipe := sha256.New()
-	b.(interface{ TraceExprs(func(string) io.Writer) }).TraceExprs(func(attribute string) io.Writer {
+	b.(exprTracer).TraceExprs(func(attribute string) io.Writer {
 		if attribute == "emit" {
 			return io.Discard
 		}

@@ -28,7 +28,7 @@ const (
 	waitedBit = arrivals + 1
 )
 
-// Notices take their place among the messages, and have none of a device's payload.
+// Notices take their place among the messages. Only a stray one has a device's payload.
 const (
 	sessionBegun = "session begun"
 	sessionLost  = "session lost"
@@ -38,8 +38,9 @@ const (
 	// These say whether what the broker drops leaves gaps in its packet numbers.
 	dropsNumbered   = "drops are numbered"
 	dropsUnnumbered = "drops are not numbered"
-	// Only the numbers of these count. A stray message matches no filter, as after an edit.
-	strayMessage   = "stray message"
+	// A stray message is from a topic that an edit has dropped, and no reader is left for it.
+	strayMessage = "stray message"
+	// Only the numbers of these count.
 	versionMessage = "version message"
 	versionAsked   = "version asked"
 	// A live uptime is followed by its age: the most milliseconds that it may have taken to be saved.
@@ -83,6 +84,9 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	}
 	if m.Packet != nil && !s.isNew(ctx, m) {
 		return nil
+	}
+	if string(orZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !orZero(m.Retained) {
+		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.data(), *m.Topic))
 	}
 	if m.Request != nil || s.replayed(ctx, m) {
 		return nil

@@ -124,7 +124,7 @@ type account struct {
 	place                         [2]string
 	url, username, passwordSecret string
 	unconfirmed                   bool
-	// output is set at QoS 0, where only a connection of its own keeps an output's order.
+	// output is set at QoS 0, where a broker may not have passed on what it has read, and keeps order only within a connection.
 	output string
 }
 

@@ -23,6 +23,8 @@ type session struct {
 	Broker string
 	// Filters are all that it may have, or that its queued messages may have matched.
 	Filters []string
+	// Reading is the fingerprint of the reader that all of Filters had, or 0.
+	Reading uint32 `json:",omitempty"`
 	// Former are the latest that it has given up, which a broker that crashes may bring back.
 	Former []string `json:",omitempty"`
 }
@@ -55,6 +57,7 @@ func (l *listening) resume() (*mqtt.Client, error) {
 			return nil, err
 		}
 	}
+	l.readsHeld = l.session.Reading == l.reading
 	client, err := l.attach(l.hold(union(l.session.Filters, l.filters)))
 	if err != nil || begins || client.Resumed {
 		return client, err
@@ -93,7 +96,10 @@ func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	l.session.Keeper = l.site.Body()
-	if l.session.Name == l.saved.Name && l.session.Keeper == l.saved.Keeper && l.session.Broker == l.saved.Broker && slices.Equal(filters, l.saved.Filters) {
+	if l.session.Reading = 0; l.readsHeld || slices.Equal(filters, l.filters) {
+		l.session.Reading = l.reading
+	}
+	if now, was := l.session, l.saved; now.Name == was.Name && now.Keeper == was.Keeper && now.Broker == was.Broker && now.Reading == was.Reading && slices.Equal(filters, was.Filters) {
 		return nil
 	}
 	l.saved = l.session
@@ -121,13 +127,8 @@ func (l *listening) subscribe(client *mqtt.Client) (*mqtt.Client, error) {
 	if len(dropped) == 0 {
 		return client, nil
 	}
-	switch err := client.Unsubscribe(l.ctx, dropped...); {
-	case err != nil:
+	if err := client.Unsubscribe(l.ctx, dropped...); err != nil || !overlap(both) || l.overlapping {
 		return client, err
-	case !overlap(both):
-		return client, l.forgetDropped()
-	case l.overlapping:
-		return client, nil
 	}
 	// Only version 5 has the window that a burst needs.
 	client.Close()

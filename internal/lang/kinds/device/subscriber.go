@@ -2,8 +2,10 @@ package device
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,10 @@ const (
 	sessionLife = 7 * 24 * time.Hour
 	// A burst is over after a lull.
 	lull = time.Second
-	// Without a lull, what was queued under an earlier program's filters is taken to have come after longestQueue.
+	// Without a lull, what was queued is taken to have come after longestQueue.
 	longestQueue = time.Minute
+	// Where no message marks a queue's end, steady traffic looks the same, and holds up subscribing for unmarkedQueue.
+	unmarkedQueue = 5 * time.Second
 )
 
 var errSessionGone = errors.New("the broker forgot the session while its topics were changing")
@@ -37,6 +41,8 @@ type subscriber struct {
 	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *reader
+	// reading is a fingerprint of the reader.
+	reading uint32
 }
 
 func buildMQTTIn(b component.Builder) component.Processor {
@@ -55,7 +61,10 @@ func buildMQTTIn(b component.Builder) component.Processor {
 	s.overlapping = overlap(s.filters)
 	b.Source(s, messages.Type())
 	b.State(value.IntType)
-	s.reader = newReader(b, component.Var{Name: "topic", Type: value.StringType})
+	emit := sha256.New()
+	b.(exprTracer).TraceExprs(func(string) io.Writer { return emit })
+	r := newReader(b, component.Var{Name: "topic", Type: value.StringType})
+	s.reader, s.reading = r, frameOf(r.typ.String(), r.path, r.zone.String(), emit.Sum(nil))
 	return s
 }
 
@@ -79,6 +88,11 @@ type listening struct {
 	// saved is the session as the bookmark has it.
 	session, saved session
 	held           atomic.Pointer[[]string]
+	// readsHeld is set if the filters that an edit has dropped were read as the present ones are.
+	readsHeld bool
+	// arrivals counts the numbered messages, and marked is set once the input's own is among them.
+	arrivals atomic.Uint64
+	marked   atomic.Bool
 	// unsettled has an entry for each numbered message on its way to be saved.
 	unsettled chan struct{}
 	// numbered is set if the broker's drops show as gaps in its packet numbers.
@@ -120,9 +134,23 @@ func (l *listening) tell(news string) { l.offer(notice(news).value(), nil) }
 
 // catchUp returns once the Body knows which session this is, so that a new one has no message before
 // then. A host may have made it and died, and only the number of its next packet shows that.
+// It also lets the broker's queue empty, since a retained message with QoS 0 would overtake that.
 func (l *listening) catchUp(client *mqtt.Client) error {
 	l.askNumber(client)
-	return l.save(notice(caughtUp))
+	limit := unmarkedQueue
+	if l.numbered {
+		limit = longestQueue
+	}
+	for began := time.Now(); ; {
+		before := l.arrivals.Load()
+		if err := l.save(notice(caughtUp)); err != nil || !client.Resumed || l.marked.Load() || time.Since(began) > limit {
+			return err
+		}
+		// All those are acknowledged, so a broker that has more sends some before it answers.
+		if err := client.Ping(l.ctx); err != nil || l.arrivals.Load() == before {
+			return err
+		}
+	}
 }
 
 // save returns once a notice, and so all before it, has been saved.
@@ -182,13 +210,16 @@ func (l *listening) stay(client *mqtt.Client) error {
 }
 
 func (l *listening) receive(received *mqtt.Message, ack func()) {
-	m := notice(strayMessage)
-	if received.Topic == versionTopic {
-		m = notice(versionMessage)
-	}
-	if matches(l.filters, received.Topic) {
-		m = newMessage(received.Payload)
-		m.Topic, m.Retained = &received.Topic, &received.Retain
+	m := newMessage(received.Payload)
+	m.Topic, m.Retained = &received.Topic, &received.Retain
+	switch {
+	case matches(l.filters, received.Topic):
+	case received.Topic == versionTopic:
+		if m = notice(versionMessage); !received.Duplicate { // or else an earlier host asked for it
+			l.marked.Store(true)
+		}
+	case !l.readsHeld || !matches(*l.held.Load(), received.Topic):
+		m.Request = notice(strayMessage).Request
 	}
 	if l.gauge.add(time.Now(), received) {
 		select {
@@ -210,6 +241,7 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 	if received.Topic != versionTopic {
 		l.heard.Store(true)
 	}
+	l.arrivals.Add(1)
 	l.quiet.Reset(lull)
 	m.Packet, m.Duplicate = new(spared(*l.held.Load(), received)<<packetBits|int(received.PacketID)), &received.Duplicate
 	l.offer(m.value(), func(saved bool) {

@@ -26,6 +26,8 @@ const (
 	// patience is how long a broker may take to answer.
 	patience = 10 * time.Second
 	checks   = 10
+	// A path is taken to carry at least slowestRate bytes a second. Buffers on the way hide how far a request has come.
+	slowestRate = 4 << 10
 	// parting is how long a client waits for the broker to hang up.
 	parting = 100 * time.Millisecond
 )
@@ -69,6 +71,10 @@ type Client struct {
 	reads     atomic.Uint64
 	receiving atomic.Bool
 	listener  sync.WaitGroup
+	// pings counts those sent, and awaited is the one whose answer a request waits for.
+	pings, awaited atomic.Uint64
+	// extra is how much longer than usual the broker may take, for the size of the request under way.
+	extra atomic.Int64
 
 	lastID  uint16
 	answers chan *packets.ControlPacket
@@ -182,9 +188,13 @@ var errSilent = fmt.Errorf("the broker did not answer within %v", patience)
 type patient struct{ *Client }
 
 func (p patient) Read(b []byte) (int, error) {
-	_ = p.conn.SetReadDeadline(time.Now().Add(p.silence)) // if it is closed, Read says so
+	_ = p.conn.SetReadDeadline(p.deadline(p.silence)) // if it is closed, Read says so
 	defer p.reads.Add(1)
 	return p.conn.Read(b)
+}
+
+func (c *Client) deadline(usual time.Duration) time.Time {
+	return time.Now().Add(usual + time.Duration(c.extra.Load()))
 }
 
 func (c *Client) read() (*packets.ControlPacket, error) {
@@ -206,7 +216,7 @@ func (c *Client) write(p packets.Packet) error {
 func (c *Client) writeFrame(frame []byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	_ = c.conn.SetWriteDeadline(time.Now().Add(patience))
+	_ = c.conn.SetWriteDeadline(c.deadline(patience))
 	_, err := c.conn.Write(frame)
 	if err != nil {
 		// The broker may have said why it hung up, and the reader must have time to hear that.
@@ -219,6 +229,7 @@ func (c *Client) ping(interval time.Duration) {
 	for tick := time.Tick(interval); ; {
 		select {
 		case <-tick:
+			c.pings.Add(1)
 			_ = c.write(&packets.Pingreq{})
 		case <-c.life.Done():
 			return
@@ -227,7 +238,7 @@ func (c *Client) ping(interval time.Duration) {
 }
 
 func (c *Client) listen() error {
-	for {
+	for pongs := uint64(0); ; {
 		packet, err := c.read()
 		if err != nil {
 			return err
@@ -251,11 +262,19 @@ func (c *Client) listen() error {
 			}
 			return Refusal(p.ReasonCode)
 		case *packets.Puback, *packets.Suback, *packets.Unsuback:
-			select {
-			case c.answers <- packet:
-			default:
+			c.answer(packet)
+		case *packets.Pingresp:
+			if pongs++; pongs == c.awaited.Load() {
+				c.answer(packet)
 			}
 		}
+	}
+}
+
+func (c *Client) answer(packet *packets.ControlPacket) {
+	select {
+	case c.answers <- packet:
+	default:
 	}
 }
 

@@ -41,7 +41,7 @@ var (
 	ErrNotNow   = errors.New("the broker cannot take the message now")
 )
 
-// Publish returns once the broker has taken a message, or for QoS 0 once it is sent.
+// Publish returns once the broker has taken a message, or for QoS 0 once it has read it.
 func (c *Client) Publish(ctx context.Context, m Message) error {
 	m.PacketID = c.nextID()
 	frame, err := c.dialect.encode(&m)
@@ -56,10 +56,13 @@ func (c *Client) Publish(ctx context.Context, m Message) error {
 		return fmt.Errorf("%w: %w", ErrRejected, Refusal(packets.DisconnectQoSNotSupported))
 	case c.Err() != nil:
 		return fmt.Errorf("%w: %w", ErrNotNow, c.Err())
-	case m.QoS == 0:
-		return c.writeFrame(frame)
 	}
-	taken, err := ask[*packets.Puback](ctx, c, frame)
+	taken := &packets.Puback{}
+	if m.QoS == 0 {
+		err = c.pingAfter(ctx, frame)
+	} else {
+		taken, err = ask[*packets.Puback](ctx, c, frame)
+	}
 	if why := Refusal(0); errors.As(err, &why) && lasting[why] != "" {
 		return fmt.Errorf("%w: %w", ErrRejected, why)
 	}
@@ -70,6 +73,18 @@ func (c *Client) Publish(ctx context.Context, m Message) error {
 		return fmt.Errorf("%w: %w", ErrNotNow, Refusal(taken.ReasonCode))
 	}
 	return fmt.Errorf("%w: %w", ErrRejected, Refusal(taken.ReasonCode))
+}
+
+// Ping returns once the broker has read all that was sent before.
+func (c *Client) Ping(ctx context.Context) error { return c.pingAfter(ctx, nil) }
+
+func (c *Client) pingAfter(ctx context.Context, frame []byte) error {
+	ping, err := c.dialect.encode(&packets.Pingreq{})
+	if err == nil {
+		c.awaited.Store(c.pings.Add(1))
+		_, err = ask[*packets.Pingresp](ctx, c, append(frame, ping...))
+	}
+	return err
 }
 
 // Subscribe adds subscriptions or renews them, and so asks for their retained messages.
@@ -108,16 +123,21 @@ func (c *Client) nextID() uint16 {
 	return c.lastID
 }
 
-// ask sends the request numbered lastID, and ends the connection unless its answer comes.
+// ask sends a ping or the request numbered lastID, and ends the connection unless its answer comes.
 func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (answer Answer, err error) {
 	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
+	if extra := time.Duration(len(frame)/slowestRate) * time.Second; extra > 0 {
+		c.extra.Store(int64(extra))
+		defer c.extra.Store(0)
+		_ = c.conn.SetReadDeadline(c.deadline(c.silence)) // for the read that is under way
+	}
 	_ = c.writeFrame(frame) // a failure ends the connection
 	packet := c.await()
 	if packet == nil {
 		return answer, c.Err()
 	}
 	answer, ok := packet.Content.(Answer)
-	if !ok || packet.PacketID() != c.lastID {
+	if _, pong := packet.Content.(*packets.Pingresp); !ok || !pong && packet.PacketID() != c.lastID {
 		c.end(errors.New("the broker answered what was not asked"))
 		return answer, c.Err()
 	}
@@ -129,14 +149,14 @@ func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (a
 func (c *Client) await() *packets.ControlPacket {
 	tick := time.NewTicker(patience / checks)
 	defer tick.Stop()
-	for reads, idle := c.reads.Load(), 0; ; {
+	for reads, idle := c.reads.Load(), time.Duration(0); ; {
 		select {
 		case packet := <-c.answers:
 			return packet
 		case <-tick.C:
 			if now := c.reads.Load(); now != reads || c.receiving.Load() {
 				reads, idle = now, 0
-			} else if idle++; idle == checks {
+			} else if idle += patience / checks; idle >= patience+time.Duration(c.extra.Load()) {
 				c.end(errSilent)
 			}
 		case <-c.Done():

@@ -1,0 +1,94 @@
+package device_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+func TestWhatWasQueuedUnderAFormerTopicArrivesOnce(t *testing.T) {
+	t.Parallel()
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		broker.Publish("a", "1", false)
+		s.keep(reading{value: s.next().value}) // saved, and not acknowledged
+		s.stop()
+		broker.Burst("a", 2, 100)
+		broker.Publish("b", "101", true)
+		s = s.edited(intInput, url, `"b"`).start()
+		s.saveUntil("101")
+		equal(t, s.emitted, numbers(0, 101)...)
+	})
+}
+
+func TestAFormerTopicIsNotReadAsTheNewOneIs(t *testing.T) {
+	t.Parallel()
+	for _, attributes := range []string{"payload = int ; emit = value * 2", "type = float"} {
+		broker := testbroker.Start(t)
+		s := listen(t, broker, broker.URL, "")
+		s.stop()
+		broker.Publish("a", "21", false)
+		s = s.edited(`mqtt_in "it" { ; broker = %q ; topic = "b" ; %s ; }`, broker.URL, attributes).start()
+		for len(s.emitted) < 2 {
+			s.save(1)
+		}
+		mentions(t, errors.New(s.emitted[1]), `"21" came on "a"`)
+		s.stop()
+		must(t, s.SetBookmark(t.Context(), ""))
+	}
+}
+
+func TestARetainedMessageDoesNotOvertakeTheQueue(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // which leaves out $SYS
+	for name, setting := range map[string]string{"known as Mosquitto": "", "not known": "acl_file " + acl} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			broker := testbroker.Start(t, setting, "max_inflight_messages 2")
+			s := listen(t, broker, broker.Old(), "")
+			s.stop()
+			broker.Burst("a", 1, 100)
+			broker.RetainAtQoS0("a", "101")
+			broker.Publish("elsewhere", "", false)
+			s = s.start()
+			s.saveUntil("101")
+			equal(t, s.emitted, numbers(0, 101)...)
+		})
+	}
+}
+
+func TestAPublicationAtQoS0IsNotDoneUntilTheBrokerHasReadIt(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; qos = 0 ; }`, broker.URL)
+	must(t, r.act("on"))
+	broker.Freeze()
+	outcome := make(chan error, 1)
+	go func() { outcome <- errors.Join(r.act("racing the signal"), r.act("off")) }()
+	time.Sleep(200 * time.Millisecond)
+	if broker.Stop(); receive(t, outcome) == nil {
+		t.Fatal("it was done, and a successor could overtake it")
+	}
+}
+
+func TestALargePublicationMayOutlastTheClientsPatience(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 12 s")
+	}
+	t.Parallel()
+	slow := relay(t, testbroker.Start(t), func(to io.Writer, from io.Reader) {
+		greeting := make([]byte, 1000)
+		n, _ := from.Read(greeting)
+		_, _ = to.Write(greeting[:n])
+		time.Sleep(12 * time.Second) // which is all that a client sees of a slow path with large buffers
+		_, _ = io.Copy(to, from)
+	})
+	must(t, newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; }`, slow).act(strings.Repeat("x", 600_000)))
+}

@@ -1,0 +1,17 @@
+# A retained message overtook the queue, and the older state stayed
+
+**Found by** an independent tester (a model), on clients and connectors.
+
+**How it showed.** During an absence, a plug's will "Offline" (QoS 1) was queued behind 950 messages, and then the plug retained "Online" (QoS 0). The Body ended on "Offline".
+
+**Cause.** The input renewed its subscriptions as soon as it had connected, and Mosquitto sends a retained message with QoS 0 ahead of its queue.
+
+**Fix.** It first lets the queue empty: until its own version message comes, or until a ping, sent once all is acknowledged, is answered with no message before it.
+
+**What lost.** Waiting only for the version fails when a full queue drops it, and on other brokers. Holding retained messages back takes unbounded memory.
+
+**Cost.** Retained messages and added topics wait for the queue. Where no version comes, traffic that never pauses for a round trip and a save looks like a queue, so the wait ends after a minute, or 5 s on a broker that is not known as Mosquitto.
+A queue that lasts longer can still be overtaken, as can what is behind the version of a host that was lost while catching up.
+A [stale retained message](stale-retained.md) now follows the queue too, where overtaking could hide it.
+
+**Test.** `TestARetainedMessageDoesNotOvertakeTheQueue`, which failed before.
