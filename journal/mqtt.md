@@ -70,7 +70,7 @@ The Source must know before it connects whether a session by its name is its own
 | The Processor drops a stale session's backlog | Nothing marks where the backlog ends. |
 
 The bookmark lies in the component's account, so it survives moves and edits and goes when the component does. Without one, the input
-takes a random name. On an edit it saves the union of old and new filters, subscribes, unsubscribes, and saves the new,
+takes a random name. It first [lets the queue empty](bugs/retained-overtakes-queue.md). On an edit it then saves the union of old and new filters, subscribes, unsubscribes, and at the next lull saves the new,
 so that after a crash at any point the bookmark covers what the broker has. It costs one more commit when a source starts.
 
 ## Repeats

@@ -6,7 +6,7 @@
 
 **Cause.** The client identifier was a hash of the component's name.
 
-**Fix.** The bookmark holds the session's name: random for a new input, and for an old one the name under which it first runs in format 3. The Body's identity
+**Fix.** The bookmark holds the session's name: random for a new input, and for an old one [the name that it had at the upgrade](upgrade-drops-mqtt-session.md). The Body's identity
 that began the session still goes into the identifier, [also after a recovery](recovery-drops-brokers-queue.md).
 
 **Cost.** An input that is removed and put back leaves its old session on the broker until that expires.

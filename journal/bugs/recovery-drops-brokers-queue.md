@@ -8,6 +8,6 @@
 
 **Fix.** The bookmark names the Body that began the session, and a recovered one goes on with it. A gap in the numbers is then reported as what the old Body took after the copy was made.
 
-**Cost.** A copy that is released while the old Body runs takes its session, and each then misses messages, with a report. A backup from before this change does not name its Body, and begins a new session as before.
+**Cost.** A copy that is released while the old Body runs takes its session, and each then misses messages, with a report.
 
 **Test.** `TestARecoveredBodyGetsWhatTheBrokerKeptForTheOldOne`, which failed before.

@@ -1,12 +1,15 @@
 package device_test
 
 import (
+	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -121,4 +124,40 @@ func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	port.Send("8\n219\n") // the end of 218
 	s.save(1)
 	equal(t, s.emitted, "219")
+}
+
+func TestOverlappingFiltersBringAMessageOnceFromABrokerThatCopiesIt(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "allow_duplicate_messages true")
+	if known.Bug(t, `got ["0" "1" "1" "2"]`) {
+		return
+	}
+	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
+	broker.Publish("b/c", "1", false)
+	broker.Publish("a", "2", false)
+	s.saveUntil("2")
+	equal(t, s.emitted, numbers(0, 2)...)
+}
+
+func TestASessionLastsAtABrokerThatNamesClientsByTheirLogin(t *testing.T) {
+	t.Parallel()
+	addr, reservation, err := lab.ReserveAddr()
+	must(t, err)
+	defer reservation.Close()
+	testbroker.Start(t, fmt.Sprintf("listener %d 127.0.0.1", netip.MustParseAddrPort(addr).Port()), "use_username_as_clientid true")
+	if known.Bug(t, "it has evicted itself") {
+		return
+	}
+	s := newRig(t, `mqtt_in "it" { ; broker = "mqtt://%s" ; topic = "a" ; username = "me" ; }`, addr).start()
+	for settled := time.After(patience); ; {
+		select {
+		case next := <-s.readings:
+			s.keep(next)
+		case err := <-s.ended:
+			mentions(t, err, "connection was lost")
+			t.Fatal("it has evicted itself")
+		case <-settled:
+			return
+		}
+	}
 }

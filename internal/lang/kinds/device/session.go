@@ -1,7 +1,7 @@
 package device
 
 import (
-	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -31,6 +31,11 @@ type session struct {
 
 const maxFormer = 64
 
+// upgraded is a Site that knows its Body and name from before format 3, whose bookmarks lack them.
+type upgraded interface {
+	BeforeUpgrade(ctx context.Context) (body, name string, err error)
+}
+
 // resume connects to the session of the bookmark, at whatever address the broker now has, or to a new one.
 func (l *listening) resume() (*mqtt.Client, error) {
 	mark, err := l.marks.Bookmark(l.ctx)
@@ -46,10 +51,15 @@ func (l *listening) resume() (*mqtt.Client, error) {
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
 		return nil, err
 	}
+	if l.session.Name == "" {
+		if l.session.Founder, l.session.Name, err = l.site.(upgraded).BeforeUpgrade(l.ctx); err != nil {
+			return nil, err
+		}
+		l.session.Keeper = l.session.Founder
+	}
 	if l.session.Keeper != "" && l.session.Keeper != l.site.Body() {
 		l.tell(sessionInherited)
 	}
-	l.session.Name, l.session.Founder = cmp.Or(l.session.Name, l.site.Component()), cmp.Or(l.session.Founder, l.site.Body())
 	if l.numbered {
 		l.offer(noticeOf(dropsNumbered, strings.Join(l.filters, "\x00")).value(), nil)
 	} else if l.tell(dropsUnnumbered); l.qos > 0 {

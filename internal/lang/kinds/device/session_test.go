@@ -406,3 +406,22 @@ func TestEachOutputAtQoS0KeepsAConnectionOfItsOwn(t *testing.T) {
 		t.Fatalf("two outputs made %d connections", count)
 	}
 }
+
+func (r *rig) BeforeUpgrade(context.Context) (body, name string, err error) {
+	return r.t.Name(), "it", nil
+}
+
+func TestASessionOfFormat2OutlivesARenameAndARecovery(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	next, old := newRig(t, intInput, broker.URL, `"a"`), fmt.Sprintf(`{"Broker":%q,"Filters":["a"]}`, broker.URL)
+	must(t, next.SetBookmark(t.Context(), old))
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	must(t, next.SetBookmark(t.Context(), old))
+	broker.Burst("a", 1, 3)
+	broker.Publish("a", "4", true)
+	next.state, next.name, next.body = s.state, "renamed", "recovered"
+	next.start().saveUntil("4")
+	equal(t, next.emitted, numbers(1, 4)...)
+}
