@@ -192,13 +192,14 @@ func (db *database) commit(batch *pebble.Batch, at stamp) error {
 	return db.fuse.err()
 }
 
-// awaitCompactions replaces Pebble's own write stall, which would outlast a failure.
+// awaitCompactions replaces Pebble's own write stall, which would outlast a failure. It waits only while one runs,
+// since Pebble begins none for sublevels that each overlap only the next.
 func (db *database) awaitCompactions() {
 	if !db.flushed.Swap(false) {
 		return
 	}
 	metrics := db.Metrics()
-	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil && !db.compactions.cramped.Load(); metrics = db.Metrics() {
+	for ; metrics.Levels[0].Sublevels > maxSublevels && db.fuse.err() == nil && db.compactions.running(); metrics = db.Metrics() {
 		time.Sleep(5 * time.Millisecond)
 	}
 	db.tableBytes = storedBytes(metrics)

@@ -44,6 +44,13 @@ func (s *scheduler) claim() bool {
 	return s.files.fuse.err() == nil && !s.cramped.Load() && s.busy.CompareAndSwap(false, true)
 }
 
+// running stays true while the turn passes from one compaction to the next.
+func (s *scheduler) running() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.busy.Load()
+}
+
 func (s *scheduler) Started() { s.budget.Store(int64(s.files.freeSpace() / 2)) }
 
 // spend counts a write of the running compaction.
