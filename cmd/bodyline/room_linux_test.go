@@ -177,3 +177,19 @@ func TestABackupNeedsNoRoomForACheckpoint(t *testing.T) {
 		t.Errorf("%d of %d bytes came back, or others", len(got), lines.Len())
 	}
 }
+
+func TestRoomComesBackAfterAFloodThatLeavesLittle(t *testing.T) {
+	d, _ := withTenant(t, 110)
+	d.deploy(relayProgram + "input \"flood\" { type = string }\nmap \"size\" {\nfrom = flood\nto = length(value)\n}")
+	var lines strings.Builder
+	for range 1500 {
+		lines.WriteString(noise(20_000))
+	}
+	attempt(t, lines.String(), "send", "flood", "--dir", d.dir)
+	segments := fmt.Sprintf("/proc/%d/root%s/data/current/log/*.seg", d.host.cmd.Process.Pid, d.dir)
+	eventually(t, "the log is short again", func() bool {
+		found, err := filepath.Glob(segments)
+		must(t, err)
+		return len(found) > 0 && len(found) <= 3
+	})
+}

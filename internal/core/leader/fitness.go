@@ -56,7 +56,7 @@ func (l *Leader) review() (replicas []reconfig.Replica) {
 	l.noteAbsences(view)
 	l.chooseStandIns()
 	doubted := l.unfit
-	l.keepFrom, l.unfit = l.saved.Index, ""
+	l.keepFrom, l.unfit, l.trailed = l.saved.Index, "", false
 	// A new leader has yet to hear from those that its first commit did not need, and goes by what was known of them.
 	informed := l.passed(l.openedAt + timing.ReconfigInterval + 2*l.peers.LongestTrip(view.Holders))
 	m.Replica.Progress(func(id, match uint64, flowing bool) {
@@ -71,6 +71,7 @@ func (l *Leader) review() (replicas []reconfig.Replica) {
 			l.keepFrom = min(l.keepFrom, max(match, m.Replica.WorthReplaying()))
 		} else if l.wants(member) {
 			l.keepFrom = min(l.keepFrom, match)
+			l.trailed = l.trailed || m.Replica.LogBytes(match, l.saved.Index) >= spareLogBytes
 		}
 		if rating, counts := l.rate(id, member, s); counts {
 			replicas = append(replicas, reconfig.Replica{

@@ -17,6 +17,8 @@ type reconfigurer struct {
 	reconfiguring bool
 	reviewedIndex uint64
 	reviewedAt    time.Duration
+	// trailed is set while much log is kept for a replica that is catching up.
+	trailed bool
 	fitness
 	// standIns are the members without storage that should have replicas.
 	standIns []ledger.MemberID
@@ -29,14 +31,15 @@ type reconfigurer struct {
 
 func (l *Leader) pollReconfig() {
 	m := l.member
-	// While the log grows, followers need to hear how much of it to keep.
-	grown := l.saved.Index != l.reviewedIndex && m.Now-l.reviewedAt >= timing.KeepInterval
-	if l.reconfiguring || !grown && (l.reconfigDue == timing.Never || !m.Due(l.reconfigDue)) {
+	// While the log grows, or a replica catches up, all need to hear how much of it to keep.
+	moved := (l.saved.Index != l.reviewedIndex || l.trailed) && m.Now-l.reviewedAt >= timing.KeepInterval
+	if l.reconfiguring || !moved && (l.reconfigDue == timing.Never || !m.Due(l.reconfigDue)) {
 		return
 	}
 	l.reconfigDue = timing.Never
 	l.recordShares()
 	replicas := l.review()
+	l.releaseLog()
 	view := l.speculative.View
 	l.noteChasers(replicas)
 	l.watchClosers()

@@ -35,6 +35,16 @@ func (l *Leader) pollUpkeep() {
 	}
 }
 
+// spareLogBytes of log that nobody needs are worth an entry to say so.
+const spareLogBytes = 1 << 20
+
+// releaseLog lets the replicas of a Body that has gone quiet trim their logs, since only an entry tells them how far.
+func (l *Leader) releaseLog() {
+	if len(l.waiters) == 0 && l.member.Replica.LogBytes(l.saved.KeepFrom, l.keepFrom) >= spareLogBytes {
+		l.decide(ledger.Command{Barrier: &struct{}{}}, nil)
+	}
+}
+
 func (l *Leader) expireAll() {
 	l.expiredAt, l.sinceExpiry = l.member.Now, 0
 	for stream := range l.saved.Flows {

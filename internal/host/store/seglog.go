@@ -219,7 +219,7 @@ func (l *segmentLog) adopt(f *frame) {
 	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
 		l.direct.task.Aside(func() { l.files.retire(l.oldest) })
 	}
-	if len(l.files.spares) > 0 && l.files.fs.spent() {
+	if len(l.files.spares) > 0 && l.files.fs.lastFree.Load() < tightRoom {
 		l.direct.task.Aside(l.files.shed)
 	}
 	l.headFrames++
