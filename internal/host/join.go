@@ -166,15 +166,6 @@ func (h *Host) hasStarted() bool {
 	return h.started
 }
 
-// refillable reports whether each Body has holders enough to go on without this host's copy.
-func (h *Host) refillable() bool {
-	return !slices.ContainsFunc(h.unsortedBodies(), func(b *Body) bool {
-		view := b.View()
-		self := view.MemberByKey(h.Key())
-		return self != nil && !view.Holders.Majority(func(replicaID uint64) bool { return replicaID != self.ReplicaID })
-	})
-}
-
 // keepsLog reports whether this host's member needs storage, because it has a copy or may be asked to keep one.
 func (h *Host) keepsLog(view *ledger.View) bool {
 	return h.hasCopy(view) || !h.identity.settings.Declines && view.MemberByKey(h.Key()) != nil

@@ -49,14 +49,23 @@ func TestOneBodysDamageSparesTheOthers(t *testing.T) {
 	submit(t, alone, barrier)
 }
 
-func TestAStoreWithABodysOnlyCopyIsNotRefillable(t *testing.T) {
+func TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt(t *testing.T) {
 	t.Parallel()
 	hosts := runHosts(t, 3)
-	await(t, form(t, hosts)[2], "three holders", func(s body.Status) bool { return len(s.View.Holders.Voters) == 3 && len(s.View.Holders.Outgoing) == 0 })
-	refillable := hosts[2].storage.options.Sectors.Refillable
-	eventually(t, "one of three holders can be refilled", refillable)
+	third := form(t, hosts)[2]
+	await(t, third, "three holders", func(s body.Status) bool { return len(s.View.Holders.Voters) == 3 && len(s.View.Holders.Outgoing) == 0 })
+	givesUp := hosts[2].storage.options.Sectors.GiveUp
+	eventually(t, "one of three holders can be refilled", func() bool { return givesUp(sectorPatience) })
+	if givesUp(sectorPatience / 2) {
+		t.Error("it is given up for a brief error")
+	}
+	must(t, hosts[1].Abort())
+	eventually(t, "it is kept while another holder is away", func() bool { return !givesUp(neededPatience / 2) })
+	if !givesUp(neededPatience) {
+		t.Error("it is kept for good on old news")
+	}
 	_, err := hosts[2].Init("host3", storageOnly)
-	if must(t, err); refillable() {
-		t.Error("a lone holder can be refilled")
+	if must(t, err); givesUp(neededPatience) {
+		t.Error("a lone holder's is given up")
 	}
 }

@@ -11,7 +11,7 @@ delivered 232 of the next 10,000 values. With the sector in the log, the store n
 and every Body has other holders, the files are set aside as for a bad checksum, and those refill the host.
 
 **What failed.** The first fix made its trials at once, and asked nothing about other holders. Within the hour an independent tester (a model) lost all 12,000 values of a lone holder to an error of 50 ms,
-which the unfixed code survived. A cure that gives up data must first know that there is another copy.
+which the unfixed code survived. A cure that gives up data must first know that there is another copy. The second took [two brief errors for a lasting one](two-brief-read-errors.md).
 
 | Option | Why not |
 |---|---|
@@ -22,4 +22,4 @@ which the unfixed code survived. A cure that gives up data must first know that 
 
 **Cost.** A host that is one Body's only holder goes on restarting the member that meets the sector, as before.
 
-**Test.** `TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill`, whose bad sector failed before, and `TestAStoreWithABodysOnlyCopyIsNotRefillable`.
+**Test.** `TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill`, whose bad sector failed before, and `TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt`.

@@ -1,11 +1,18 @@
-# Two brief read errors set a sound store aside (open)
+# Two brief read errors set a sound store aside
 
 **Found by** an independent tester (a model), on the latest fixes.
 
-**How it shows.** One file fails for 0.2 s twice, 15 s apart, on one of three holders. Its store is set aside, and with another holder off the Body stops until that returns. This came with [the fix for bad sectors](state-bad-sector.md).
+**How it showed.** One file failed for 0.2 s twice, 15 s apart, on one of three holders. Its store was set aside, and with another holder off the Body stopped until that returned. This came with [the fix for bad sectors](state-bad-sector.md).
 
-**Cause.** A good read does not reset `Sectors.lasts`, and `refillable` counts holders that are away.
+**Cause.** "Has failed for 10 s" was worked out from two failures, with no look in between. And holders that were away counted among those that could refill the store.
 
-**Fix.** Not attempted. Both need mending.
+**Fix.** From its first failure, the place is read again every second, and one good read ends the spell. While the last plan has a holder away, so that the Body would stop without this one, the spell must last ten minutes.
 
-**Test.** None in the project yet.
+| Option | Why not |
+|---|---|
+| Let the store's own good reads end a spell | It may not read that place between two errors. |
+| Never give up while a holder is away | A member that fails at each start never hears that the holder is back, and would be out for good. |
+
+**Cost.** A bad sector is read once a second for as long as the store keeps meeting it. With a holder away, its member may restart for ten minutes before the store is set aside.
+
+**Test.** `TestBriefReadErrorsDoNotAddUp` and `TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt`. Each fails without its half of the fix.

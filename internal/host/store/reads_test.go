@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -178,9 +179,9 @@ func TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill(t 
 			for _, fault := range []string{"bad sector", "dead drive", "brief error", "only copy"} {
 				var hit atomic.Bool
 				sound := crashed(files, 0, nil)
-				opts.Sectors = &Sectors{Refillable: func() bool { return fault != "only copy" }}
+				opts.Sectors = &Sectors{GiveUp: func(unreadable time.Duration) bool { return fault != "only copy" && unreadable >= time.Hour }}
 				if fault != "brief error" {
-					opts.Sectors.failing = map[string]spell{path: {time.Now().Add(-sectorPatience), time.Now()}}
+					opts.Sectors.failing = map[string]*spell{path: {time.Now().Add(-time.Hour), time.Now()}}
 				}
 				opts.MarkerDir, opts.FS = t.TempDir(), errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					reads := op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead
@@ -207,5 +208,33 @@ func TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill(t 
 		if !met[".seg"] || !met[".sst"] || !met[".blob"] {
 			t.Errorf("only %v were read", met)
 		}
+	})
+}
+
+func TestBriefReadErrorsDoNotAddUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gap = 15 * time.Second
+		var (
+			sectors Sectors
+			failing atomic.Bool
+		)
+		fail := func() time.Duration {
+			sectors.mu.Lock()
+			defer sectors.mu.Unlock()
+			failing.Store(true)
+			return sectors.note("file", failing.Load)
+		}
+		fail()
+		time.Sleep(200 * time.Millisecond)
+		failing.Store(false)
+		time.Sleep(gap)
+		if lasted := fail(); lasted != 0 {
+			t.Errorf("a second error counts as one of %v", lasted)
+		}
+		time.Sleep(gap)
+		if lasted := fail(); lasted != gap {
+			t.Errorf("an error of %v counts as one of %v", gap, lasted)
+		}
+		time.Sleep(2 * sectorMemory) // after which nothing may be left watching
 	})
 }

@@ -11,35 +11,48 @@ import (
 )
 
 const (
-	// sectorPatience is how long a file's reads must have failed before it counts as bad, and sectorMemory how long a failure is remembered.
-	sectorPatience = 10 * time.Second
-	sectorMemory   = time.Minute
-	// sectorTrials is how often the place is then read again.
+	// A place that failed is read again every sectorPause, until that works or the store has not met it for sectorMemory.
+	sectorPause  = time.Second
+	sectorMemory = time.Minute
+	// sectorTrials is how often it is read between writes before it is given up.
 	sectorTrials = 3
 )
 
-// Sectors remembers failed reads from one opening of a store to the next.
+// Sectors watches the places whose reads have failed, from one opening of a store to the next.
 type Sectors struct {
-	// Refillable reports whether others could make good all that the store holds. If not, it is never given up for a read error.
-	Refillable func() bool
+	// GiveUp reports whether to give up the store for a place that has been unreadable for so long.
+	GiveUp func(unreadable time.Duration) bool
 
 	mu      sync.Mutex
-	failing map[string]spell
+	failing map[string]*spell
 }
 
 type spell struct{ first, last time.Time }
 
-// lasts notes a failure, and reports whether the file has had them for long.
-func (s *Sectors) lasts(path string) bool {
-	now, failing := time.Now(), s.failing[path]
-	if now.Sub(failing.last) > sectorMemory {
-		failing.first = now
-	}
+// note takes a failure in a file, and returns for how long a place in it has been unreadable at every try.
+func (s *Sectors) note(path string, unreadable func() bool) time.Duration {
 	if s.failing == nil {
-		s.failing = map[string]spell{}
+		s.failing = map[string]*spell{}
 	}
-	s.failing[path] = spell{failing.first, now}
-	return now.Sub(failing.first) >= sectorPatience
+	if s.failing[path] == nil {
+		s.failing[path] = &spell{first: time.Now()}
+		go s.watch(path, unreadable)
+	}
+	s.failing[path].last = time.Now()
+	return time.Since(s.failing[path].first)
+}
+
+// watch ends a spell. The store's own reads cannot, since its next of that place may meet another brief error.
+func (s *Sectors) watch(path string, unreadable func() bool) {
+	for lasts := true; lasts; {
+		time.Sleep(sectorPause)
+		lasts = unreadable()
+		s.mu.Lock()
+		if lasts = lasts && time.Since(s.failing[path].last) <= sectorMemory; !lasts {
+			delete(s.failing, path)
+		}
+		s.mu.Unlock()
+	}
 }
 
 // openJudged opens a file of the log or the state. A bad sector in it ends the Store as damage does,
@@ -77,31 +90,34 @@ func (f *judgedFile) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 // hasBadSector tells a place that cannot be read from a drive that is away, or was for a moment.
-// It opens the file anew, since a handle that outlived its drive fails for ever.
 func (w *watchedFS) hasBadSector(path string, offset int64, size int) bool {
 	sectors := w.opts.Sectors
 	if sectors == nil {
 		return false
 	}
+	unreadable := func() bool { return w.unreadable(path, offset, size) }
 	sectors.mu.Lock()
 	defer sectors.mu.Unlock()
-	if !sectors.lasts(path) || !sectors.Refillable() {
+	if !sectors.GiveUp(sectors.note(path, unreadable)) {
 		return false
 	}
 	for range sectorTrials {
-		if !w.takesWrites() {
-			return false
-		}
-		file, err := w.Open(path)
-		if err != nil {
-			return false
-		}
-		_, err = file.ReadAt(make([]byte, size), offset)
-		if _ = file.Close(); !errors.Is(err, syscall.EIO) {
+		if !w.takesWrites() || !unreadable() {
 			return false
 		}
 	}
 	return w.takesWrites()
+}
+
+// unreadable opens the file anew, since a handle that outlived its drive fails for ever.
+func (w *watchedFS) unreadable(path string, offset int64, size int) bool {
+	file, err := w.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = file.ReadAt(make([]byte, size), offset)
+	return errors.Is(err, syscall.EIO)
 }
 
 // takesWrites goes round the fuse, since a disk that is only full must not end the Store.

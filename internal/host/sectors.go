@@ -1,0 +1,25 @@
+package host
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// sectorPatience is how long a place must have been unreadable before it counts as damage.
+	sectorPatience = 10 * time.Second
+	// neededPatience takes its place while a Body would stop without this host. It has an end, since
+	// a member that fails at each start never hears that the others are back.
+	neededPatience = 10 * time.Minute
+)
+
+// givesUpStore reports whether a place that has been unreadable for so long is worth having every Body refill this host.
+func (h *Host) givesUpStore(unreadable time.Duration) bool {
+	return unreadable >= sectorPatience && !slices.ContainsFunc(h.unsortedBodies(), func(b *Body) bool {
+		view := b.View()
+		self := view.MemberByKey(h.Key())
+		return self != nil && !view.Holders.Majority(func(replicaID uint64) bool {
+			return replicaID != self.ReplicaID && (unreadable >= neededPatience || !slices.Contains(view.Plan.Away, replicaID))
+		})
+	})
+}
