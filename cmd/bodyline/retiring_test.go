@@ -2,8 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -92,4 +97,94 @@ func TestADeadMemberIsRemovedThoughItHadTheLastAddress(t *testing.T) {
 	p.host.stop()
 	p.run("--listen", "none").await("that it has no address", func(s bodyline.Status) bool { return s.Majority && len(s.Members[0].Addrs) == 0 })
 	p.do("remove", "hub")
+}
+
+func rotByte(t *testing.T, file string) {
+	data, err := os.ReadFile(file)
+	must(t, err)
+	data[len(data)/2]++
+	must(t, os.WriteFile(file, data, 0o600))
+}
+
+// rotLargeValue changes a byte of the one that each host has, and restarts them, so that none has read it.
+func rotLargeValue(t *testing.T, devices ...*device) {
+	for _, d := range devices {
+		awaitBlobs(t, d.dir, 1)
+	}
+	killTogether(devices...)
+	for _, d := range devices {
+		rotByte(t, blobFiles(d.dir)[0])
+		d.run()
+	}
+}
+
+func TestAHandoverThatCouldNotEndDoesNotBegin(t *testing.T) {
+	t.Parallel()
+	t.Run("the heir has no copy", func(t *testing.T) { staysWithItsHolder(t, false) })
+	t.Run("the heir's copy is damaged too", func(t *testing.T) { staysWithItsHolder(t, true) })
+}
+
+func staysWithItsHolder(t *testing.T, copied bool) {
+	t.Parallel()
+	a, b := newDevice(t, "a").found("storage"), newDevice(t, "b")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 1)
+	if copied {
+		rotLargeValue(t, a, b.join(a, "storage"))
+	} else {
+		rotLargeValue(t, a)
+		b.join(a, "storage")
+	}
+	b.await("a standby", func(s bodyline.Status) bool { return s.Majority && len(s.Standbys) == 1 })
+	expect(t, 1, "", "", "remove", "a", "--timeout", "3s", "--dir", b.dir)
+	if s := fetch[bodyline.Status](t, "status", "--dir", a.dir); len(s.Outgoing) > 0 {
+		t.Fatalf("the holders are changing from %v to %v", s.Outgoing, s.Holders)
+	}
+	b.kill()
+	a.do("label", "works=yes")
+}
+
+func TestAMissingLargeValueKeepsNoDeadHolder(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 1)
+	c.kill()
+	rotLargeValue(t, a, b)
+	a.await("a majority", func(s bodyline.Status) bool { return s.Majority })
+	newDevice(t, "d").join(a, "storage")
+	a.do("remove", "c", "--timeout", "50s")
+	a.heldBy("a", "b", "d")
+}
+
+func TestALoneHolderHandsOverOnlyToASoundState(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	a.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
+	random, noise, values := rand.NewChaCha8([32]byte{}), make([]byte, 5000), make([]string, 200)
+	for i := range values {
+		_, _ = random.Read(noise)
+		values[i] = fmt.Sprintf(`"%x"`, noise)
+	}
+	b := newDevice(t, "b").join(a, "storage")
+	b.await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
+	a.send("in", values...)
+	b.do("backup", filepath.Join(t.TempDir(), "backup")) // which makes a checkpoint
+	b.host.stop()
+	b.run().await("a majority", settled) // and a start moves that into tables
+	b.host.stop()
+	tables, _ := filepath.Glob(filepath.Join(b.dir, "data/current/state/*.blob"))
+	if len(tables) == 0 {
+		t.Fatal("b has no values in tables")
+	}
+	for _, table := range tables {
+		rotByte(t, table)
+	}
+	b.run()
+	a.do("remove", "a")
+	if got := b.do("recv", "out", "--count", "200"); got != strings.Join(values, "\n")+"\n" {
+		t.Error("the values differ")
+	}
 }

@@ -8,7 +8,7 @@
 **Cause.** The code that notices such a value had been written, but nothing called it. A new holder had to have every value in use, whether or not the old ones did.
 
 **Fix.** After 10 s without a source, a member tells the leader how many values it is missing. The leader lists its own as the trouble `missing`.
-A change that only adds holders ends without them. One that drops a holder does not begin.
+A change that only adds holders ends without them. One that deletes a holder's copy does not begin.
 
 **What failed.** At first the 10 s had to be unbroken. The tester's script waited longer than ours, and after 30 s the trouble went again: the damaged file's sound pieces were let go from memory,
 which made the file look worth reading, at once and without end, on a whole core. Such a file now rests for 10 s, and a short break does not reset the count.
@@ -17,6 +17,6 @@ The first rule also let a holder go if all the outgoing ones were missing the sa
 
 **Not done.** Giving the value up by itself. A standby or a removed host may still have it, so that stays the owner's decision, through `recover`, which reports the gap.
 
-**Cost.** While a value is missing, no holder can be replaced.
+**Cost.** While a value is missing, no running holder can be removed. [One that is away can](missing-value-keeps-dead-holder.md).
 
 **Test.** `TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder`. It failed with the trouble alone, and the three hosts showed both faults before. `TestAFileThatNobodyCanMendIsNotReadWithoutEnd` and `TestAHolderWhoseLargeValueIsMissingStaysUntilItCanBeRead` failed before.

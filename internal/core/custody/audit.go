@@ -9,24 +9,33 @@ import (
 // A blob that was written or read within proofLasts of a change of holders is not read again for it.
 const proofLasts = time.Minute
 
-// audit reads every blob during a change of holders. Nothing else reads one before it is used, so a
-// damaged copy would let the last sound one leave.
+// audit reads every blob during a change of holders. A lone holder's heir does so before it too, and reads its state.
+// Nothing else reads them before they are used, so a damaged copy would let the last sound one leave.
 type audit struct {
 	// of is where the change began in the log, and since is the time from which proofs count.
 	of     ledger.Place
 	begun  bool
 	since  time.Duration
 	unread []ledger.Use
+	// stateRead is nil unless the state must be read.
+	stateRead *bool
 }
 
 func (c *Custody) pollAudit() {
 	a, view, store := &c.audit, c.saved.View, c.member.Blobs
-	if len(view.Holders.Outgoing) == 0 {
+	heir := view.AwaitsHeir() && !view.Holders.Votes(c.member.Replica.ReplicaID())
+	if !heir && len(view.Holders.Outgoing) == 0 {
 		*a = audit{}
 		return
 	}
 	if !a.begun || a.of != view.JointAt {
 		*a = audit{of: view.JointAt, begun: true, since: c.member.Now - proofLasts, unread: c.saved.Blobs()}
+		if heir {
+			read := new(bool)
+			a.stateRead = read
+			c.member.Replica.Prove(func() { *read = true })
+			c.member.WakeAt(c.member.Now)
+		}
 	}
 	// One that is not sealed is among those that are lacking.
 	for len(a.unread) > 0 && (!store.Sealed(a.unread[0].ID) || store.ProvenSince(a.unread[0].ID, a.since)) {
@@ -40,5 +49,5 @@ func (c *Custody) pollAudit() {
 }
 
 func (c *Custody) audited() bool {
-	return c.audit.begun && c.audit.of == c.saved.View.JointAt && len(c.audit.unread) == 0
+	return c.audit.begun && c.audit.of == c.saved.View.JointAt && len(c.audit.unread) == 0 && (c.audit.stateRead == nil || *c.audit.stateRead)
 }

@@ -147,7 +147,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 	if c.current() {
 		h.ReplicaID, h.Missing = c.member.Replica.ReplicaID(), c.missing
 		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
-		if len(c.saved.View.Holders.Outgoing) > 0 && c.audited() {
+		if c.audited() {
 			h.Height = c.saved.View.Height
 		}
 		if len(c.lacking) > 0 {

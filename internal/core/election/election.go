@@ -65,14 +65,15 @@ func (e *Election) Led() bool {
 // Priority is how much this member would like to lead.
 func (e *Election) Priority() msg.Priority {
 	saved, member := e.member.Saved(), e.member.View().Member(e.member.Self.Member)
-	fit := saved != nil && member != nil && member.MayHold() && !e.member.Condition.Leaving &&
+	// Only one of the new holders ends a change, even if it is to leave next.
+	fit := saved != nil && member != nil && (member.MayHold() || len(saved.View.Holders.Outgoing) > 0) && !e.member.Condition.Leaving &&
 		slices.Contains(saved.View.Holders.Voters, e.member.Replica.ReplicaID())
 	switch {
 	case e.member.Clogged():
 		return msg.Unable
 	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
-	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.reach.outreached:
+	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.reach.outreached || !member.MayHold():
 		return msg.Wary
 	case !member.Stores() || len(member.Addrs) == 0:
 		return msg.Modest

@@ -43,3 +43,16 @@ func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
 		}
 	}
 }
+
+// Only one of the new holders ends a change, so an outgoing leader needs a reason to give way to it.
+func TestARetiringHolderWouldLeadToEndAChangeThatKeepsIt(t *testing.T) {
+	m, set := coretest.Holder(t)
+	e, self := New(m, set, relay.New(m, nil, nil)), m.Replica.ReplicaID()
+	m.Saved().View.Holders = ledger.Holders{Voters: []uint64{99}, Outgoing: []uint64{self}}
+	outgoing := e.Priority()
+	m.Saved().View.Holders = ledger.Holders{Voters: []uint64{self}, Outgoing: []uint64{99}}
+	m.View().Members[0].Retiring = true
+	if kept := e.Priority(); kept <= outgoing || kept >= msg.Modest {
+		t.Errorf("its priority is %d, and an outgoing holder's %d", kept, outgoing)
+	}
+}

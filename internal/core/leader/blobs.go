@@ -156,19 +156,46 @@ func (l *Leader) unreserve(entered []blob.ID) {
 
 // blobsHandedOver reports whether a majority of the new holders has every blob that was saved without
 // them. Those that came into use in the joint state needed such a majority anyway.
-// One that is missing holds up only a change that drops a holder, whose copy may yet be read.
+// One that is missing holds up only a change that deletes a copy.
 func (l *Leader) blobsHandedOver(holders ledger.Holders) bool {
 	if l.jointFrom.index == 0 {
 		l.jointFrom.height, l.jointFrom.index = l.saved.View.Height, l.saved.Index
 	}
 	from := l.jointFrom
 	done := !l.saved.UsesBlobs() || l.majority(ledger.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
-		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && holders.KeepsAll())
+		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && !l.deletesCopy(holders))
 	})
 	if done {
 		l.jointFrom.index = 0
 	}
 	return done
+}
+
+// deletesCopy reports whether a change ends the replica of a holder whose blobs may yet be read.
+// The owner has given up those of one that is retiring and gone, which may have been stolen.
+func (l *Leader) deletesCopy(change ledger.Holders) bool {
+	return slices.ContainsFunc(change.Outgoing, func(replicaID uint64) bool {
+		member := l.speculative.View.MemberByReplica(replicaID)
+		if member == nil || member.Stores() || slices.Contains(change.Voters, replicaID) {
+			return false
+		}
+		since, away := l.absent[replicaID]
+		return !member.Retiring || !away || l.serverOf(member) != nil || !l.outlasted(since, timing.SwapAfter)
+	})
+}
+
+// couldHandOver reports whether a change of holders could end, since none can be taken back.
+// Before a copy is deleted, one of the new holders must have every blob. A lone heir must have read them, and its state.
+func (l *Leader) couldHandOver(change ledger.Holders) bool {
+	view := l.speculative.View
+	return !l.saved.UsesBlobs() && !view.AwaitsHeir() || !l.deletesCopy(change) || slices.ContainsFunc(change.Voters, func(replicaID uint64) bool {
+		member := view.MemberByReplica(replicaID)
+		if member == nil || l.serverOf(member) == nil || !l.canSave(replicaID) {
+			return false
+		}
+		h := l.serverOf(member).holdings
+		return (h.LacksSince == 0 || h.LacksSince > max(l.mark, l.ready[replicaID].met)) && (h.Height != 0 || !view.AwaitsHeir())
+	})
 }
 
 func (link *streamServer) takeHoldings(h msg.Holdings) {

@@ -16,6 +16,8 @@ type fitness struct {
 	// absent says since when each replica has not been ready, and unseen the same of members without one.
 	absent map[uint64]time.Duration
 	unseen map[ledger.MemberID]time.Duration
+	// unfilled lists the absent that had yet to arrive when they left.
+	unfilled []uint64
 	// ready has the others.
 	ready map[uint64]*standing
 	// mark is where the saved log ended a while ago. It stays put for that long, so one that trails steadily reaches it.
@@ -119,6 +121,7 @@ func (l *Leader) noteAbsences(view *ledger.View) {
 			}
 		}
 	}
+	l.unfilled = slices.DeleteFunc(slices.Clone(view.Holders.Voters), func(id uint64) bool { return ready[id] != nil || !l.yetToArrive(id) })
 	l.absent, l.ready, l.unseen = absent, ready, unseen
 }
 
@@ -223,9 +226,15 @@ func (l *Leader) canSave(replicaID uint64) bool {
 	return l.ready[replicaID] != nil && l.ready[replicaID].hasLog
 }
 
-// awaitsArrival reports whether a holder that is new, or back, has yet to get the data.
+// awaitsArrival reports whether a holder that is new, or back, has yet to get the data. One that is lost meanwhile must not keep a stolen device in.
 func (l *Leader) awaitsArrival(view *ledger.View) bool {
-	return slices.ContainsFunc(view.Holders.Voters, func(id uint64) bool { return l.ready[id] != nil && !l.ready[id].arrived })
+	return slices.ContainsFunc(view.Holders.Voters, func(id uint64) bool {
+		return l.yetToArrive(id) && (l.ready[id] != nil || !l.outlasted(l.absent[id], timing.SwapAfter))
+	})
+}
+
+func (l *Leader) yetToArrive(replicaID uint64) bool {
+	return l.ready[replicaID] != nil && !l.ready[replicaID].arrived || slices.Contains(l.unfilled, replicaID)
 }
 
 // outlasted reports whether something that began at since has gone on for so long. A new leader waits a moment in any case,

@@ -80,8 +80,8 @@ func (l *Leader) swapHolders(view *ledger.View, replicas []reconfig.Replica) boo
 	if slices.Equal(voters, view.Holders.Voters) || !view.Holders.Majority(l.canSave) {
 		return false
 	}
-	if l.missingBlobs() > 0 && !next.KeepsAll() { // it could not end
-		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.TroublePatience)
+	if !l.couldHandOver(next) {
+		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
 		return false
 	}
 	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {

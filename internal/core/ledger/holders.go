@@ -107,7 +107,11 @@ func (v *View) LeastShare() (least *Member) {
 	return least
 }
 
-// KeepsAll reports whether every outgoing holder stays one.
-func (h Holders) KeepsAll() bool {
-	return !slices.ContainsFunc(h.Outgoing, func(replicaID uint64) bool { return !slices.Contains(h.Voters, replicaID) })
+// AwaitsHeir reports whether the only holder is to give way, and to keep no copy.
+func (v *View) AwaitsHeir() bool {
+	if len(v.Holders.Voters) != 1 {
+		return false
+	}
+	holder := v.MemberByReplica(v.Holders.Voters[0])
+	return holder != nil && !holder.Stores()
 }

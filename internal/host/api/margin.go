@@ -82,6 +82,9 @@ func margin(s body.Status) (survives int, advice string) {
 	case t.voting < 0 && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s; if one has a new address, say so with `bodyline locate`; "+
 			"if the Body replaced them while this host was away, join it again; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
+	case len(t.away) > 0 && slices.ContainsFunc(s.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Missing }):
+		return 0, fmt.Sprintf("bring back %s, which may have a large value that is missing; "+
+			"for a holder that is gone for good, add a member and run `bodyline remove`", english.WordSeries(t.away, "or"))
 	case len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or add a member", english.WordSeries(t.away, "or"))
 	}

@@ -67,6 +67,14 @@ func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
 	}
 }
 
+func TestTheAdviceDoesNotRestOnANewMemberWhileALargeValueIsMissing(t *testing.T) {
+	s := household()
+	s.Up, s.Majority, s.Troubles = []ledger.MemberID{1, 2, 3}, true, ledger.Troubles{{Kind: ledger.Missing, Count: 1}}
+	if _, advice := margin(s); !strings.HasPrefix(advice, "bring back d or e") || !strings.Contains(advice, "bodyline remove") {
+		t.Errorf("the advice is %q", advice)
+	}
+}
+
 // twins is a host with no links.
 type twins []transport.Twin
 
