@@ -61,7 +61,7 @@ save the time to notice the loss, but would rest on the Body's time, which a cal
 At first every end of a tenure was treated as a loss. But most are edits, moves and failed probes, where the host lives and knows what it did. If its boot is
 still in the plan, the tenure is now left *closing*: its claims stand, it may confirm, and its last word gives back the rest. Until then the ledger refuses the
 successor's claims. A plan that loses the host turns the claims into doubts, and starts the successor afresh, to wait out the lease.
-A member that restarts on a living host [leaves its closing to the next](bugs/remount-kills-action.md).
+A member that restarts on a living host counts as lost: [leaving its closing to the next failed](bugs/remount-kills-action.md).
 
 | Option | Why not |
 |---|---|

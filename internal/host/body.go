@@ -16,7 +16,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/allow"
-	"github.com/hearthnet/bodyline/internal/host/edge"
 )
 
 // ErrStopped means that a Body's member is not running, or stopped before it could do as asked.
@@ -48,8 +47,6 @@ type Body struct {
 	// life is the newest MemberRun, which may be starting or over.
 	memberRun atomic.Pointer[MemberRun]
 	state     atomic.Pointer[bodyState]
-	// unfinished passes from the end of one MemberRun to the beginning of the next.
-	unfinished edge.Unfinished
 	// Lab conditions can freeze a Body, and soon afterwards mute it.
 	frozen, muted atomic.Bool
 }
@@ -154,7 +151,6 @@ func (b *Body) publish(view *ledger.View, program *body.Program, running *Member
 // supervise keeps a Member running until the Body is forgotten or the host stops.
 func (b *Body) supervise() {
 	defer close(b.retired)
-	defer func() { b.unfinished.Abort() }()
 	var retry backoff
 	for b.ctx.Err() == nil {
 		var m *mount

@@ -133,7 +133,7 @@ func (l *MemberRun) ending() bool { return l.cause.Load() != nil }
 func (l *MemberRun) contain() {
 	if problem := recover(); problem != nil {
 		l.body.logger.Error("the member failed and will restart", "panic", problem, "stack", string(debug.Stack()))
-		l.end(fmt.Errorf("%w: %v", errPanic, problem))
+		l.end(fmt.Errorf("panic: %v", problem))
 	}
 }
 
@@ -151,11 +151,10 @@ func (l *MemberRun) open() {
 	}
 	var self ledger.Host
 	config := body.Config{
-		Key:       h.Key(),
-		View:      l.body.View(),
-		Arrears:   &l.loans,
-		Finishing: l.body.unfinished.Boots(),
-		Load:      func(p *shape.Program) []component.Instance { return l.build(self, p) },
+		Key:     h.Key(),
+		View:    l.body.View(),
+		Arrears: &l.loans,
+		Load:    func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
 	config.Storage, config.NoStorage = l.mount.share(l.body.share)
 	member, err := body.New(config, env)
@@ -172,13 +171,12 @@ func (l *MemberRun) begin() {
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post},
-		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(), Unfinished: l.body.unfinished,
+		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()
 		},
 	})
-	l.body.unfinished = edge.Unfinished{}
 	if l.leaving {
 		l.edges.Drain(func() {})
 	}
@@ -268,12 +266,8 @@ func (l *MemberRun) relist() {
 
 // finish is a MemberRun's last act on the loop.
 func (l *MemberRun) finish() {
-	switch {
-	case l.edges == nil:
-	case l.body.ctx.Err() != nil || errors.Is(*l.cause.Load(), errPanic): // the fault may be in the edges
+	if l.edges != nil {
 		l.contained(l.edges.Stop)
-	default:
-		l.contained(l.handOn)
 	}
 	if l.member != nil {
 		l.contained(l.member.Stop)
@@ -285,18 +279,9 @@ func (l *MemberRun) finish() {
 	close(l.done)
 }
 
-// handOn leaves the effects to the next MemberRun, so that no action is cut short.
-func (l *MemberRun) handOn() {
-	l.body.unfinished = l.edges.HandOn()
-	l.member.Farewell()
-}
-
 func (l *MemberRun) contained(f func()) {
 	defer l.contain()
 	f()
 }
 
-var (
-	errRestart = errors.New("the member asked to restart")
-	errPanic   = errors.New("panic")
-)
+var errRestart = errors.New("the member asked to restart")

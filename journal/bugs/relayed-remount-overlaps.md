@@ -1,4 +1,4 @@
-# Behind a relay, a failed store lets the next action overtake the running one (open)
+# Behind a relay, a failed store lets the next action overtake the running one
 
 **Found by** an independent tester (a model), on the latest fixes.
 
@@ -7,6 +7,10 @@ Also, if a store fails while its host is stopping, the next action elsewhere beg
 
 **Cause.** By reading: the farewell does not get through a tunnel before the endpoint closes. In the second case it outlasts the host that sent it.
 
-**Fix.** Not attempted.
+**Fix.** The fix for remounts is undone, and with it the farewell, the wait for it and `awaitsPlan`. An action stops with its member, whatever messages are lost.
+Sending the farewell more surely would only have made the overlap rarer.
 
-**Test.** None in the project yet.
+**Cost.** [The older bug](remount-kills-action.md) is back. It does what a crash does, and is reported as a doubt, while this one left a device in the wrong state.
+The protocol is 6, since a host that still counted on its farewell would be overtaken.
+
+**Test.** `TestAStoreThatFailsBehindARelayLeavesNoActionBesideTheNext`, which failed before.

@@ -52,8 +52,6 @@ type Config struct {
 	NoStorage string
 	// Arrears, if set, is the host's memory for catching up on large values.
 	Arrears blob.Lender
-	// Finishing lists the earlier boots whose effects go on under this Member until they have reported.
-	Finishing []uint64
 	// Load builds a program's components, one Instance each. It is called off the loop.
 	Load   func(*shape.Program) []component.Instance
 	Tuning Tuning
@@ -129,10 +127,6 @@ func (m *Member) Locate(stream Follow, done func(next uint64, err *Error)) {
 
 // Self names this member and this boot of it.
 func (m *Member) Self() ledger.Host { return m.local.Self }
-
-// Farewell tells the others that this host is about to start another Member, which will wind up this one's
-// effects. It works after Stop too.
-func (m *Member) Farewell() { m.peers.BidFarewell() }
 
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {

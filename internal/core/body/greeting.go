@@ -61,7 +61,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 
 func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
-	now.Reach, now.Finishing = m.router.Reach(), m.local.Finishing
+	now.Reach = m.router.Reach()
 	m.clock.Announce(&now)
 	m.accord.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {

@@ -63,9 +63,6 @@ func New(config Config, env Env) (*Member, error) {
 	config.Tuning = config.Tuning.WithDefaults()
 	self := &local.Member{Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
-	for _, boot := range config.Finishing {
-		self.Finishing = self.Finishing.With(boot)
-	}
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
 	m.router = relay.New(self, env, sessions{m})
 	self.Env = m.router

@@ -96,9 +96,6 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case kind == msg.KindProbe || kind == msg.KindEcho:
 		m.peers.TakeProbe(p, kind, in.Uint())
 		return
-	case kind == msg.KindFarewell:
-		m.peers.TakeFarewell(p, boot)
-		return
 	case kind == msg.KindReplica && p.ReplicaID == 0:
 		in.Uint()
 		p.MissedPage = p.MissedPage || replica.IsPage(in.Rest())

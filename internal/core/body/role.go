@@ -66,17 +66,11 @@ func (m *Member) followRole() {
 	}
 }
 
-// halt takes the member out of the Body until it can restart.
-func (m *Member) halt() {
-	m.local.Halting = true
-	m.Farewell()
-}
-
 // retireReplica gives up a replica that has gone back in time. The next boot asks for a new replica id.
 func (m *Member) retireReplica(reason string) {
 	if !m.local.Halting && !m.local.Forked {
 		m.local.Env.Log("retiring this disk's replica", "replica_id", m.local.Replica.ReplicaID(), "reason", reason)
-		m.halt()
+		m.local.Halting = true
 		m.local.Replica.Condemn(replica.Behind, func() { m.restart(nil) })
 		m.followRole()
 	}
@@ -112,7 +106,7 @@ func (m *Member) Vouch(done func(error)) {
 	moved := m.local.Replica != nil && m.local.Replica.Standing() == replica.Copied
 	switch awaited := m.local.Active() && (m.check.Vouch() || !moved && m.accord.Vouch()); {
 	case moved && m.local.Active():
-		m.halt()
+		m.local.Halting = true
 		m.local.Replica.Vouch(func() { done(nil); m.restart(nil) })
 	case awaited:
 		done(nil)

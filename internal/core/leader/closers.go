@@ -8,7 +8,6 @@ import (
 )
 
 // A member that is being removed gets no work, but stays until it has closed the tenures of its effects.
-// So does a boot that has ended on a living host, whose next boot closes them.
 
 func (l *Leader) closers(employed []*streamServer) (hosts []ledger.Host) {
 	for _, link := range l.servers {
@@ -16,22 +15,7 @@ func (l *Leader) closers(employed []*streamServer) (hosts []ledger.Host) {
 			hosts = append(hosts, link.host)
 		}
 	}
-	last := &l.speculative.View.Plan
-	for _, host := range slices.Concat(last.Hosts, last.Closers) {
-		if !l.serves(host) && l.isFinishing(host) && l.speculative.HasClaims(host) {
-			hosts = append(hosts, host)
-		}
-	}
 	return hosts
-}
-
-func (l *Leader) serves(host ledger.Host) bool {
-	return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host == host })
-}
-
-func (l *Leader) isFinishing(host ledger.Host) bool {
-	member := l.speculative.View.Member(host.Member)
-	return member != nil && l.peers.Finishes(member.Key, host.Boot)
 }
 
 func (l *Leader) awaitsCloser(id ledger.MemberID) bool {
@@ -47,7 +31,7 @@ func (l *Leader) watchClosers() {
 			continue
 		}
 		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.KeepInterval)
-		if !l.serves(host) && !l.isFinishing(host) {
+		if !slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host == host }) {
 			l.Replan(l.speculative.View.NameOf(host.Member)+wasLost, 0)
 		}
 	}

@@ -131,7 +131,7 @@ type Plan struct {
 	Program ident.Hash `json:"program,omitzero"`
 	// Hosts are the members that were live.
 	Hosts []Host `json:"hosts"`
-	// Closers are hosts that are being removed or have restarted their member, and have yet to confirm an effect's actions.
+	// Closers are live members that are being removed, and have yet to confirm an effect's actions.
 	Closers []Host `json:"closers,omitempty"`
 	// Roster names the holders, which stay the same throughout an epoch.
 	Roster Roster `json:"roster,omitzero"`

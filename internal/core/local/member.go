@@ -27,8 +27,6 @@ type Member struct {
 	Tuning Tuning
 	// Started is when this boot began.
 	Started time.Duration
-	// Finishing lists the earlier boots whose effects this one winds up.
-	Finishing msg.IDSet
 	// Replica is nil on a host that has no working disk.
 	Replica   *replica.Replica
 	Condition msg.Condition

@@ -25,9 +25,8 @@ const (
 	KindBlobs // see package blob
 	KindProbe // a number for KindEcho to bring back
 	KindEcho
-	KindRelay    // an envelope of package relay, without boot or count
-	KindForgo    // the owner's word that an upgrade need wait for no other holder
-	KindFarewell // the sender's host lives, and is about to start another member; its count is 0
+	KindRelay // an envelope of package relay, without boot or count
+	KindForgo // the owner's word that an upgrade need wait for no other holder
 )
 
 // Presence is what a member announces whenever it changes.
@@ -61,8 +60,6 @@ type Presence struct {
 	Absent bool `json:"absent,omitempty"`
 	// Forked says that the member has stopped because the Body has two histories.
 	Forked bool `json:"forked,omitempty"`
-	// Finishing lists the earlier boots whose effects this one winds up.
-	Finishing IDSet `json:"finishing,omitempty"`
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// Calendar is its Condition's.
@@ -83,7 +80,7 @@ func (r Reach) Reaches(id ledger.MemberID) bool {
 	return r.Direct.Has(uint64(id)) || r.Tunnelled.Has(uint64(id))
 }
 
-// IDSet holds the ids of replicas, members or boots as text, so that a Presence can be compared.
+// IDSet holds the ids of replicas or of members as text, so that a Presence can be compared.
 type IDSet string
 
 // With returns the set with one more.

@@ -50,8 +50,6 @@ type Peer struct {
 	// ExpectedBy is when a peer whose direct link alone has failed should be back through a relay.
 	ExpectedBy time.Duration
 
-	farewell farewell
-
 	Losses int
 	LostAt time.Duration
 }
@@ -62,7 +60,7 @@ func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
 	if p.Resumed = boot == p.lastBoot; !p.Resumed {
-		p.lastBoot, p.LastStream, p.farewell = boot, 0, farewell{}
+		p.lastBoot, p.LastStream = boot, 0
 	}
 	p.Boot, p.Greeted, p.GreetedAt, p.ToldView, p.ExpectedBy = boot, true, now, false, 0
 }

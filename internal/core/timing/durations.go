@@ -113,8 +113,6 @@ const (
 	ElectionPatience = 4 * time.Second
 	MinorityPatience = 250 * time.Millisecond
 	StartPatience    = 1500 * time.Millisecond
-	// RestartPatience is how long the claims of a member that restarts on a living host wait for its next boot.
-	RestartPatience = 5 * time.Second
 )
 
 // Large values.

@@ -83,8 +83,6 @@ type Config struct {
 	AdmitLog func(ctx context.Context, line string) (string, error)
 	// Extra is body.Condition.Extra.
 	Extra []string
-	// Unfinished is what the Edges of the Member before have left.
-	Unfinished Unfinished
 	// Unable is called on the loop with each new value of body.Condition.Unable.
 	Unable func(reasons map[string]string)
 }
@@ -122,14 +120,9 @@ type driver interface {
 	abort()
 }
 
-// New returns Edges that begin nothing until Changed is called.
+// New returns Edges that do nothing until Changed is called.
 func New(config Config) *Edges {
-	e := &Edges{Config: config, drivers: map[string]driver{}, offers: map[string]*offer{}}
-	for _, f := range e.Unfinished.effects {
-		e.retired = append(e.retired, e.adopt(f))
-	}
-	e.Unfinished = Unfinished{}
-	return e
+	return &Edges{Config: config, drivers: map[string]driver{}, offers: map[string]*offer{}}
 }
 
 // Changed catches up with the Member's View and Program. Call it once after New, and after each

@@ -295,7 +295,7 @@ func (f *effect) act() {
 		return
 	}
 	r := &round{
-		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires, over: make(chan struct{}),
+		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
 		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, ancestor: f.edges.view.Ancestor, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}

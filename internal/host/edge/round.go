@@ -36,8 +36,6 @@ type round struct {
 	clock   func() time.Duration
 	expires time.Duration
 	halt    atomic.Bool
-	// over is closed once the round has run.
-	over chan struct{}
 	// renewed is when the newest claim expires. An action that has begun may go on until then.
 	renewed atomic.Int64
 	// current is the action that is under way, if any.
@@ -86,7 +84,6 @@ func (o outcome) size() int {
 }
 
 func (r *round) perform(ctx context.Context) {
-	defer close(r.over)
 	start := r.clock()
 	for group := range slices.Chunk(r.tasks, r.width()) {
 		if !r.performTogether(ctx, group) {

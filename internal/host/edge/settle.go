@@ -98,7 +98,7 @@ func (f *effect) conclude() {
 		f.closeDevice(f.instance.Effect)
 	}
 	switch {
-	case f.acking.busy || f.stage == accounted || f.awaitsPlan():
+	case f.acking.busy || f.stage == accounted:
 	case !f.hasClaimed, f.stage == late && f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done:
 		f.stage = accounted
 	case f.stage == late:

@@ -18,7 +18,7 @@ import (
 )
 
 // Protocol is the ALPN name of the peer protocol, and so the version of the wire format.
-const Protocol = "bodyline/5"
+const Protocol = "bodyline/6"
 
 // NewPrivateKey makes a host's key, in PEM form. It is ECDSA P-256 because browsers,
 // which share the peers' port, accept no Ed25519 certificate.
