@@ -6,6 +6,7 @@
 
 **Cause.** Such a child carries no mark of the command that started it.
 
-**Fix.** Not attempted.
+**Fix.** Not attempted. The kernel kills the command with the host, so the child has lost its parent before the warden looks.
+To keep that tie, each command would need a cgroup, or a process that adopts its orphans.
 
-**Test.** None in the project yet.
+**Test.** `TestAChildWithItsOwnSessionAndEnvironmentEndsWithTheHost`, marked as a known bug.

@@ -47,19 +47,23 @@ func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
 // wardenScript reads lists of commands, each as SESSION:MARK, and kills those in the last when its input ends.
 // Past their own groups it needs /proc, where it looks again for what was being started meanwhile. A child
 // in a new session has lost its parent by then, and is known by the mark in its environment.
+// All are stopped before any is killed, or a script would go on to its next line when its child dies before it.
 const wardenScript = `trap '' HUP INT TERM
 while read -r list; do commands=$list; done
-for command in $commands; do kill -s KILL -- "-${command%:*}"; done
+stop() { kill -s STOP "$1" && stopped="$1 $stopped"; }
+for command in $commands; do kill -s STOP -- "-${command%:*}"; done
 for pass in ${commands:+1 2 3}; do
 	for stat in /proc/[0-9]*/stat; do
 		read -r fields <"$stat" || continue
 		set -- ${fields##*") "}
-		case " $commands" in *" $4:"*) kill -s KILL "${fields%% *}" ;; esac
+		case " $commands" in *" $4:"*) stop "${fields%% *}" ;; esac
 	done
 	for command in $commands; do
-		for found in $(cd /proc && grep -ls "=${command#*:}" [0-9]*/environ); do kill -s KILL "${found%/*}"; done
+		for found in $(cd /proc && grep -ls "=${command#*:}" [0-9]*/environ); do stop "${found%/*}"; done
 	done
-done`
+done
+[ -z "$stopped" ] || kill -s KILL $stopped
+for command in $commands; do kill -s KILL -- "-${command%:*}"; done`
 
 // warden is one shell for the whole process, started with the first command. Its input is a pipe
 // that only this process holds, so the system ends it even after SIGKILL.
