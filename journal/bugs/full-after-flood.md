@@ -13,4 +13,4 @@ And up to 32 MiB of trimmed segments waited to be recycled until the disk had un
 
 **Cost.** At most one more entry a second under heavy load. A nearly full disk makes each segment anew.
 
-**Test.** `TestRoomComesBackAfterAFloodThatLeavesLittle`, which failed with the first half alone.
+**Test.** `TestRoomComesBackAfterAFloodThatLeavesLittle`, which failed with the first half alone, and `TestABodyThatFallsQuietLetsItsLogGo`, which fails without that half.

@@ -1,7 +1,9 @@
 package body
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -128,5 +130,28 @@ func TestAPausedLoopStaysPausedUnderNewLeaders(t *testing.T) {
 	}
 	if s.stored() != before || !s.member.Status().Majority {
 		t.Errorf("the Body grew from %d to %d bytes", before, s.stored())
+	}
+}
+
+func TestABodyThatFallsQuietLetsItsLogGo(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }`)
+	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 1 << 30}})
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 20_000)
+	sender, taken := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender, 0
+	for i := range uint64(100) {
+		_, _ = random.Read(noise)
+		values := wire.AppendBytes(nil, wire.AppendBytes(nil, base64.StdEncoding.EncodeToString(noise)))
+		send := ledger.Send{Sender: sender.ID, TypeTag: ledger.TypeTag("string"), First: i + 1, Count: 1, Values: values}
+		s.member.Send(Wave{}.Add(send), func(_, _ int, receipt Receipt) {
+			if receipt.Err == nil {
+				taken++
+			}
+		})
+		s.run(time.Millisecond)
+	}
+	s.run(5 * time.Second)
+	saved := s.member.local.Saved()
+	if kept := s.member.local.Replica.LogBytes(saved.KeepFrom, saved.Index); taken < 100 || kept >= 1<<20 {
+		t.Errorf("after %d values, %d bytes are kept for nobody", taken, kept)
 	}
 }

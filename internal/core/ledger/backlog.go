@@ -205,16 +205,6 @@ func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
 	return s.Added - s.measured
 }
 
-// RoughBacklog is Backlog without the disk. It takes the values that still wait to be of the
-// same mean size as those since the last measure.
-func (l *Ledger) RoughBacklog(stream int) int64 {
-	s, floor, head := l.stock(stream), l.floor(stream), l.Flows[stream].Head
-	if floor >= s.Stored {
-		return l.Backlog(stream)
-	}
-	return (s.Added-s.measured)/int64(head+1-max(s.measuredAt, 1))*int64(head-floor) + l.namedBacklog(stream)
-}
-
 func (l *Ledger) keepDoubt(stream int, seq uint64) {
 	found := l.readAsWritten(stream, seq, 1, nil)
 	if len(found) == 0 || found[0].First != seq {
