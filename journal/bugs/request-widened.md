@@ -12,7 +12,7 @@ that does not goes to `errors`.
 **What failed.** A typed field would let the ledger widen it. But an order's type is part of each stored program, so running programs would not get the fix, and
 two ways to build an effect would have to stay.
 
-**Cost.** Each order of `http`, `request`, `notify` and `exec` carries its value and that value's type, and `errors` and `losses` show them as `request`. An
-order of format 2 that waits through both the upgrade and a widening is still misread.
+**Cost.** Each order of `http`, `request`, `notify` and `exec` carries its value and that value's type, and `errors` and `losses` show them as `request`. A
+deploy [asks about orders of format 2](upgrade-misreads-waiting-action.md), which name no type.
 
 **Test.** `TestAWaitingValueKeepsItsMeaningThroughAnEdit`, which failed before.

@@ -33,7 +33,7 @@ func (t *Speculative) CheckPreview(program *shape.Program, changes []Change, off
 
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
 func (t *Speculative) carryToCheck(deploy *Deploy) *carry {
-	if deploy.Program == nil || t.Graph.Hash != t.saved.Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() {
+	if deploy.Program == nil || t.Graph.Hash != t.saved.Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !t.anyPredatesCauses() {
 		return nil
 	}
 	return t.carryFor(deploy)

@@ -99,18 +99,19 @@ func (b *Metadata) endTenure(next *View, c int) {
 // relieveRetyped ends the tenures of effects that a deploy keeps, but gives values of another type. A tenure
 // keeps the instance that it began with, and that renders each value by the type that it was built for.
 func (b *Metadata) relieveRetyped(next *View, k *carry) {
-	reads := func(g *Graph, c int) (types []string) {
-		for _, link := range g.Components[c].From {
-			types = append(types, g.Components[link.Component].Ports[link.Port].Type)
-		}
-		return types
-	}
 	for c, old := range k.components {
 		if old == None || k.graph.Components[c].Edge != shape.Effect || !b.View.Mended() {
 			continue
 		}
-		if _, held := next.Tenures[b.Graph.Components[old].Name]; held && !slices.Equal(reads(b.Graph, old), reads(k.graph, c)) {
+		if _, held := next.Tenures[b.Graph.Components[old].Name]; held && !slices.Equal(b.Graph.typesRead(old), k.graph.typesRead(c)) {
 			b.relieve(next, old)
 		}
 	}
+}
+
+func (g *Graph) typesRead(c int) (types []string) {
+	for _, link := range g.Components[c].From {
+		types = append(types, g.Components[link.Component].Ports[link.Port].Type)
+	}
+	return types
 }

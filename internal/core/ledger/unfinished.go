@@ -22,6 +22,7 @@ func (t *Speculative) unfinished(k *carry, plan, unprimed handover.Plan) map[int
 	note(t.unordered(k), "the order of values that wait on paths which meet there")
 	note(t.rewired(k, behind), "the latest value that those which wait for it should be judged by")
 	note(t.overwritten(k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
+	note(t.uncaused(k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	for c, old := range k.states {
 		if behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
 			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")

@@ -134,3 +134,11 @@ const LineOrder = "{line = string, request = optional(bytes)}"
 
 // HandsLines reports whether the component's outbox has LineOrder.
 func (c *Component) HandsLines() bool { return c.Kind == "file" && c.Outbox == LineOrder }
+
+// CauseMark comes before the value that an action was made from, in the action and in its answer.
+const CauseMark = "\xff\xfecause\x03"
+
+// NeedsCauses reports whether an edit of the component can change the meaning of an action without a CauseMark.
+func (c *Component) NeedsCauses() bool {
+	return c.Edge == Effect && slices.Contains([]string{"http", "request", "notify", "exec"}, c.Kind)
+}

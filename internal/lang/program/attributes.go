@@ -95,8 +95,10 @@ func (b *builder) Constant(attribute string, want *value.Type) value.Value {
 func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
 	t := b.require(attribute)
 	trace := b.traceOf(attribute)
-	if b.tracer != nil && len(vars) > 0 {
-		trace = io.MultiWriter(cmp.Or(trace, io.Discard), b.tracer(attribute))
+	if len(vars) > 0 {
+		for _, tracer := range b.tracers {
+			trace = io.MultiWriter(cmp.Or(trace, io.Discard), tracer(attribute))
+		}
 	}
 	compiled := b.compile(t, want, expr.Env{Label: attribute, Vars: vars, Trace: trace})
 	b.d.Timely = b.d.Timely || b.fingerprints && readsNow(t.Expression)
@@ -104,7 +106,7 @@ func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *ex
 }
 
 // TraceExprs lets a standard effect fingerprint the expressions over variables that it compiles from now on.
-func (b *builder) TraceExprs(to func(attribute string) io.Writer) { b.tracer = to }
+func (b *builder) TraceExprs(to func(attribute string) io.Writer) { b.tracers = append(b.tracers, to) }
 
 // traceOf returns where to describe an attribute, for the fingerprints.
 func (b *builder) traceOf(attribute string) io.Writer {

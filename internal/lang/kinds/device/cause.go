@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/wrapped"
@@ -29,7 +30,7 @@ type cause struct {
 }
 
 // causeMark starts a Request that holds a cause. Format 2 kept the bare value there.
-var causeMark = []byte("\xff\xfecause\x03")
+var causeMark = []byte(shape.CauseMark)
 
 // carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
 const carriedBytes = 1 << 20

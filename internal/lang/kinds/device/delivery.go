@@ -55,7 +55,7 @@ func noticeOf(what, detail string) message {
 }
 
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
-	m := messages.Decode(v)
+	m, taken := s.reader.open(v)
 	switch string(orZero(m.Request)) {
 	case sessionLost:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
@@ -88,11 +88,18 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	if string(orZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !orZero(m.Retained) {
 		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.data(), *m.Topic))
 	}
-	if m.Request != nil || s.replayed(ctx, m) {
+	if m.Request != nil {
 		return nil
 	}
+	if taken.reading != s.reader.reading && !matches(s.filters, orZero(m.Topic)) {
+		taken.address = ^s.reader.address // a dropped topic is another address on the same broker
+	}
+	err := s.reader.check(m, taken)
+	if err == nil && !s.replayed(ctx, m) {
+		err = s.reader.read(ctx, m, value.String(orZero(m.Topic)))
+	}
 	// Failing would undo the record of this message, and its number would then look skipped.
-	if err := s.reader.read(ctx, m, value.String(orZero(m.Topic))); err != nil {
+	if err != nil {
 		ctx.Report(err.Error())
 	}
 	return nil

@@ -62,7 +62,10 @@ func (e *effect[O]) declare(b component.Builder) component.Processor {
 
 func (e *effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
-		answer := messages.Decode(v)
+		answer, taken := e.answers.reader.open(v)
+		if err := e.answers.reader.check(answer, taken); err != nil {
+			return fmt.Errorf("the action was done, but %w", err)
+		}
 		answer.Request = keepAge(ctx, answer.Request)
 		return e.answers.read(ctx, answer)
 	}
@@ -98,7 +101,7 @@ func (e *effect[O]) Act(ctx context.Context, site component.Site, action compone
 		return nil, err
 	}
 	answer.Request = withAge(request, action)
-	return []component.Value{answer.value()}, nil
+	return []component.Value{e.answers.reader.stamped(*answer)}, nil
 }
 
 // renew makes an order again from its cause, since the block may have been edited while it waited.

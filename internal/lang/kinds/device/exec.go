@@ -159,8 +159,9 @@ func buildExec(b component.Builder) component.Processor {
 	if (b.Has("args") || b.Has("stdin")) && awaitsScript(c.argv) {
 		b.Fail("command", `a value would become the shell's script; write the script here and let it use the value, as in ["sh", "-c", "echo \"$1\"", "script"]`)
 	}
-	options := component.Optional[[]string](b, "options", nil)
+	options, recipe := component.Optional[[]string](b, "options", nil), recipeOf(b)
 	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
+	answers.reader.address = frameOf(c.argv, c.secretEnv, recipe.Sum(nil))
 	return (&effect[invocation]{actor: c, timeout: c.timeout, answers: answers, from: from, frame: frameOf(c.argv), prepare: func(now time.Time, v component.Value) (order invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err

@@ -164,6 +164,9 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 	}
 	_, _ = fmt.Fprint(e.recipe, e.contentType) // without a body, the method decides what is sent
 	frame := frameOf(e.url, e.urlSecret, e.method, e.contentType)
+	if answers != nil {
+		answers.reader.address = frameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.recipe.Sum(nil))
+	}
 	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, from: from, frame: frame, recipe: e.recipe.Sum(nil), prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
 			return c, err

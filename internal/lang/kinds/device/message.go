@@ -1,8 +1,10 @@
 package device
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -25,7 +27,7 @@ type message struct {
 	Packet    *int
 	Duplicate *bool
 	// Request has the age and the cause of the order that this answers. In
-	// mqtt_in it makes the message a notice.
+	// mqtt_in it makes the message a notice. As saved, it may start with a stamp.
 	Request *[]byte
 }
 
@@ -67,6 +69,8 @@ func orZero[T any](field *T) (v T) {
 
 // reader reads messages as a block's attributes say, and emits them on its main port.
 type reader struct {
+	// stamp gets its address from the kind.
+	stamp
 	typ         *component.Type
 	path        []string
 	zone        *time.Location
@@ -88,12 +92,18 @@ func newReader(b component.Builder, vars ...component.Var) *reader {
 	} else if declared != nil && !b.Has("emit") {
 		r.typ = declared
 	}
-	emits := r.typ
+	emits, emit := r.typ, sha256.New()
+	b.(exprTracer).TraceExprs(func(attribute string) io.Writer {
+		if attribute != "emit" {
+			return io.Discard
+		}
+		return emit
+	})
 	if b.Has("emit") {
 		r.emit = b.Expr("emit", b.Declared(), append([]component.Var{{Name: "value", Type: r.typ}}, vars...)...)
 		emits = r.emit.Type()
 	}
-	r.port = b.Port("", emits)
+	r.port, r.reading = b.Port("", emits), frameOf(r.typ.String(), r.path, r.zone.String(), emit.Sum(nil))
 	return r
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -64,7 +65,7 @@ func (s *run) next() reading {
 	s.t.Helper()
 	for {
 		next := receive(s.t, s.readings)
-		if s.field(next, "request").IsNull() {
+		if !device.IsNotice(next.value) {
 			return next
 		}
 		s.keep(next)

@@ -30,21 +30,29 @@ type instrument interface {
 func buildSensor(b component.Builder) component.Processor {
 	b.Needs(needSensor)
 	s := &sensor{every: span(b, "every", 0)}
+	var address uint32
 	switch oneOf(b, "file", "command", "simulate") {
 	case "simulate":
 		return buildSimulation(b)
 	case "command":
-		s.instrument = newCommand(b)
+		c := newCommand(b)
+		s.instrument, address = c, frameOf(c.argv, c.secretEnv)
 	default:
 		b.Needs(needFiles)
-		s.instrument = newDeviceFile(b, s.every > 0)
+		f := newDeviceFile(b, s.every > 0)
+		s.instrument, address = f, frameOf(f.name)
 	}
 	b.Source(s, messages.Type())
 	r := newReader(b)
+	r.address = address
+	s.stamp = r.stamp
 	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
-		m := messages.Decode(v)
+		m, taken := r.open(v)
 		if m.Oversize != nil && !*m.Oversize {
 			return errors.New(m.Payload)
+		}
+		if err := r.check(m, taken); err != nil {
+			return err
 		}
 		return r.read(ctx, m)
 	})
@@ -59,6 +67,7 @@ func failedReading(cause error) message {
 // sensor samples an instrument at intervals or, if every is zero, follows its lines.
 type sensor struct {
 	instrument
+	stamp
 	every time.Duration
 	// failures counts across runs, so that a sensor that is still dead is given up again at once.
 	failures atomic.Int32
@@ -68,7 +77,7 @@ func (s *sensor) Run(ctx context.Context, site component.Site, offer func(compon
 	if s.every == 0 {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		return s.stream(ctx, site, rejoin(ctx, site, func(m message) { offer(m.value(), nil) }).take)
+		return s.stream(ctx, site, rejoin(ctx, site, func(m message) { offer(s.stamped(m), nil) }).take)
 	}
 	worked := false
 	return repeat(ctx, s.every, func() error {
@@ -76,7 +85,7 @@ func (s *sensor) Run(ctx context.Context, site component.Site, offer func(compon
 		if err == nil {
 			worked = true
 			s.failures.Store(0)
-			offer(m.value(), nil)
+			offer(s.stamped(*m), nil)
 			return nil
 		} else if ctx.Err() != nil {
 			return nil

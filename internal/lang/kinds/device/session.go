@@ -67,7 +67,7 @@ func (l *listening) resume() (*mqtt.Client, error) {
 			return nil, err
 		}
 	}
-	l.readsHeld = l.session.Reading == l.reading
+	l.readsHeld = l.session.Reading == l.reader.reading
 	client, err := l.attach(l.hold(union(l.session.Filters, l.filters)))
 	if err != nil || begins || client.Resumed {
 		return client, err
@@ -107,7 +107,7 @@ func (l *listening) remember(filters []string) error {
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	l.session.Keeper = l.site.Body()
 	if l.session.Reading = 0; l.readsHeld || slices.Equal(filters, l.filters) {
-		l.session.Reading = l.reading
+		l.session.Reading = l.reader.reading
 	}
 	if now, was := l.session, l.saved; now.Name == was.Name && now.Keeper == was.Keeper && now.Broker == was.Broker && now.Reading == was.Reading && slices.Equal(filters, was.Filters) {
 		return nil
@@ -172,7 +172,7 @@ func overlap(filters []string) bool {
 }
 
 // Repeats reports whether a reading is none of a device's, or one that the broker keeps until it is saved.
-func (*subscriber) Repeats(v component.Value) bool {
-	m := messages.Decode(v)
+func (s *subscriber) Repeats(v component.Value) bool {
+	m, _ := s.reader.open(v)
 	return m.Packet != nil || m.Request != nil || orZero(m.Retained)
 }

@@ -2,10 +2,8 @@ package device
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,8 +39,6 @@ type subscriber struct {
 	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *reader
-	// reading is a fingerprint of the reader.
-	reading uint32
 }
 
 func buildMQTTIn(b component.Builder) component.Processor {
@@ -61,10 +57,8 @@ func buildMQTTIn(b component.Builder) component.Processor {
 	s.overlapping = overlap(s.filters)
 	b.Source(s, messages.Type())
 	b.State(value.IntType)
-	emit := sha256.New()
-	b.(exprTracer).TraceExprs(func(string) io.Writer { return emit })
-	r := newReader(b, component.Var{Name: "topic", Type: value.StringType})
-	s.reader, s.reading = r, frameOf(r.typ.String(), r.path, r.zone.String(), emit.Sum(nil))
+	s.reader = newReader(b, component.Var{Name: "topic", Type: value.StringType})
+	s.reader.address = frameOf(s.url.String())
 	return s
 }
 
@@ -228,7 +222,7 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 		}
 	}
 	if received.QoS == 0 {
-		l.offer(m.value(), nil)
+		l.offer(l.reader.stamped(m), nil)
 		return
 	}
 	select {
@@ -244,7 +238,7 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 	l.arrivals.Add(1)
 	l.quiet.Reset(lull)
 	m.Packet, m.Duplicate = new(spared(*l.held.Load(), received)<<packetBits|int(received.PacketID)), &received.Duplicate
-	l.offer(m.value(), func(saved bool) {
+	l.offer(l.reader.stamped(m), func(saved bool) {
 		if saved {
 			ack()
 		}
