@@ -63,6 +63,9 @@ func confineThread(hidden []string) error {
 	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
 		return err
 	}
+	if err := dropTracing(); err != nil {
+		return err
+	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return err
 	}
@@ -70,6 +73,18 @@ func confineThread(hidden []string) error {
 		return errno
 	}
 	return nil
+}
+
+// dropTracing takes from the calling thread root's right to read the memory of a process that is not dumpable.
+func dropTracing() error {
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	const tracing = 1 << unix.CAP_SYS_PTRACE
+	if err := unix.Capget(&header, &sets[0]); err != nil || sets[0].Permitted&tracing == 0 {
+		return err
+	}
+	sets[0].Effective &^= tracing
+	sets[0].Permitted &^= tracing
+	return unix.Capset(&header, &sets[0])
 }
 
 // grantAround grants all beneath a path but what is hidden. Landlock can only grant whole trees, so

@@ -1,0 +1,13 @@
+# Under a host that is root, a confined command could open the host's memory
+
+**Found by** the project's own reasoning, on [confinement](exec-is-no-sandbox.md).
+
+**How it showed.** The command opened `mem` in `/proc`, for the thread that had started it. Other Bodies' secrets pass through that memory.
+
+**Cause.** That thread has the command's own Landlock rules. The host is not dumpable, but `CAP_SYS_PTRACE` overrides that.
+
+**Fix.** The thread gives up that capability before it starts the command. Root has other ways, such as reading the disk, so a host that is root stays a known issue.
+
+**Cost.** A confined command under root cannot trace a child of another user.
+
+**Test.** `TestAConfinedCommandCannotOpenItsHostsMemory`, which failed before, as root.
