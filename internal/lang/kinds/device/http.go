@@ -131,6 +131,7 @@ func parseURL(text string) (*url.URL, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
 		return nil, errors.New("a URL looks like http://HOST/PATH or https://HOST/PATH")
 	}
+	u.RawQuery = strings.ReplaceAll(u.RawQuery, " ", "%20") // it is sent as written
 	return u, nil
 }
 
