@@ -16,6 +16,6 @@ Calendars are followed only from 2 s off, so that lag stayed until a restart of 
 | Subtract the setbacks | Misses what other changes of leader lose. |
 
 **Cost.** A wait that began before the setback stays late by it. The protocol is 5, since an earlier holder would ignore the field and age values differently.
-A calendar that is put forward by under 2 s [goes unnoticed](small-step-early-timer.md).
+A calendar that is put forward by under 2 s [needed a further fix](small-step-early-timer.md).
 
 **Test.** `TestARestartOfAllDoesNotMakeUpForASetback`, which failed before.

@@ -1,13 +1,18 @@
-# A small step of the calendars makes a later timer early across a restart of all (open)
+# A small step of the calendars made a later timer early across a restart of all
 
 **Found by** the project's own reasoning, and shown on real hosts by an independent reviewer (a model).
 
-**How it shows.** Three hosts' calendars are put forward by 1.5 s. A `delay` of 10 s then begins, and all hosts restart. It took 8.6 to 8.9 s in 19 of 21 runs, also with a plan after the step, and over 10 s in all 18 without a step.
+**How it showed.** Three hosts' calendars are put forward by 1.5 s. A `delay` of 10 s then begins, and all hosts restart. It took 8.6 to 8.9 s in 19 of 21 runs, also with a plan after the step, and over 10 s in all 18 without a step.
 Of the other two, both on overloaded cores, one took 10.0 s and one 6.5 s. That one was not explained, and the machine's own calendar was not watched in it.
 
-**Cause.** A member notices only jumps of over 2 s (`WatchWall`). So the Body stays behind its calendars, and the leader's next plan [records no lag](lag-then-restart-early-timer.md).
-A restart of all goes by the calendars, and counts the difference as time off.
+**Cause.** A member noticed only jumps of over 2 s (`WatchWall`). So the Body stayed behind its calendars, and the leader's next plan [recorded no lag](lag-then-restart-early-timer.md).
+A restart of all goes by the calendars, and counted the difference as time off.
 
-**Fix.** Not attempted. Members would have to announce small steps, and each would cost a plan.
+**Fix.** A member greets the others when its calendar has moved by over 100 ms, and the leader makes a plan when the lag has grown by as much. The same `delay` now takes 10.1 s.
 
-**Test.** `TestARestartOfAllDoesNotCountASmallStepOfTheCalendars`, marked as a known bug.
+**What lost.** Counting such a nudge as a jump. A jump says that a calendar has been set, which changes how a later outage is counted, and makes a lone calendar insist for another 10 minutes.
+
+**Cost.** A plan for each gain of 100 ms, so at most 20 before the time takes a step. Up to 0.2 s and a message's delay can still go unrecorded; no threshold removes that, since calendars are compared over the network.
+If the calendars are put back again, a wait across the restart is that much late.
+
+**Test.** `TestARestartOfAllDoesNotCountASmallStepOfTheCalendars` and `TestASmallStepOfTheCalendarsIsSaved`, which failed before, and `TestAPauseIsNoNudgeAndNudgesAddUpToAJump`.

@@ -101,15 +101,26 @@ func New(config Config, env Env) (*Member, error) {
 	return m, nil
 }
 
+// watchWall tells the leader, and whoever may lead next, of a change in this host's calendar.
+func (m *Member) watchWall() {
+	if !m.clock.WatchWall() {
+		return
+	}
+	for _, p := range m.peers.All {
+		p.MustGreet = true
+	}
+	if m.leader != nil {
+		m.leader.WallJumped()
+	}
+}
+
 // Poll runs one round, and returns the time by which it wants another.
 func (m *Member) Poll() (next time.Duration) {
 	m.local.Begin(m.local.Env.Now())
 	if m.local.Stopped {
 		return m.local.Next
 	}
-	if m.clock.WatchWall() && m.leader != nil {
-		m.leader.WallJumped()
-	}
+	m.watchWall()
 	m.router.Poll()
 	m.check.Poll()
 	m.handBack()

@@ -42,8 +42,9 @@ type Clock struct {
 	led   int64
 	ledIn uint64
 
-	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt.
+	// wallOffset follows this host's calendar clock, which last jumped at jumpedAt, and has been nudged so far since.
 	wallOffset time.Duration
+	nudged     time.Duration
 	jumps      int
 	jumpedAt   time.Duration
 	// service follows the member's Condition.
@@ -100,13 +101,20 @@ func (c *Clock) At(now time.Duration) int64 {
 	return c.member.View().Clock.At(c.Steady(now))
 }
 
-// WatchWall reports whether the calendar clock has jumped, or been confirmed, since the last call.
+// WatchWall reports whether the calendar clock has jumped, or been nudged or confirmed, since the last call.
 func (c *Clock) WatchWall() (changed bool) {
 	m := c.member
 	changed, c.service = c.service != m.Condition.Calendar, m.Condition.Calendar
-	if offset := timing.Offset(m.Env.Wall().UnixNano(), m.Now); (offset - c.wallOffset).Abs() > timing.ClockTolerance {
-		c.wallOffset, c.jumps, c.jumpedAt = offset, c.jumps+1, m.Now
-		return true
+	moved := timing.Offset(m.Env.Wall().UnixNano(), m.Now) - c.wallOffset
+	switch {
+	case (c.nudged + moved).Abs() > timing.ClockTolerance:
+		c.nudged, c.jumps, c.jumpedAt = 0, c.jumps+1, m.Now
+	// A pause between the readings of the two clocks looks like a nudge forward.
+	case moved < -timing.ClockNudge, moved > timing.ClockNudge && moved-(m.Env.Now()-m.Now) > timing.ClockNudge:
+		c.nudged += moved
+	default:
+		return changed
 	}
-	return changed
+	c.wallOffset += moved
+	return true
 }

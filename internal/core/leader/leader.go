@@ -203,11 +203,13 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	l.reviewAway(p)
 }
 
-// reviewClock asks for a plan if the calendars find the time wrong, or first confirm it.
+// reviewClock asks for a plan if the calendars find the time wrong, first confirm it, or gain what a restart of all would count as time off.
 func (l *Leader) reviewClock() {
 	if r := l.clock.Retiming(l.speculative); r.Moves() {
 		l.Replan("the time was corrected", 0)
 	} else if r.Synced {
 		l.Replan("the time was confirmed", 0)
+	} else if r.Lag > int64(timing.ClockNudge) {
+		l.Replan("the calendars have gained on the time", 0)
 	}
 }

@@ -137,6 +137,8 @@ const (
 	ClockInterval = 10 * time.Minute
 	// Calendar clocks within ClockTolerance of each other agree.
 	ClockTolerance = 2 * time.Second
+	// A calendar that moves by over ClockNudge is announced, and a lag that grows by so much is worth a plan.
+	ClockNudge = 100 * time.Millisecond
 	// A time that is ahead by up to MaxEase runs slow for a while. It does not step back, which could
 	// bring a date round twice.
 	MaxEase = time.Minute

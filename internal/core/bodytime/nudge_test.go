@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // datedEnv has a calendar that shows this long after 1970.
@@ -17,11 +16,7 @@ type datedEnv struct {
 
 func (e datedEnv) Wall() time.Time { return time.Unix(0, int64(e.calendar)) }
 
-// journal/bugs/small-step-early-timer.md
 func TestARestartOfAllDoesNotCountASmallStepOfTheCalendars(t *testing.T) {
-	if known.Bug(t, "has aged by 1.5s") {
-		return
-	}
 	b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
 	b.boot(time.Duration(earliestWall)+time.Hour, true)
 	b.run(time.Hour)
@@ -35,5 +30,27 @@ func TestARestartOfAllDoesNotCountASmallStepOfTheCalendars(t *testing.T) {
 	b.boot(0, true)
 	if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age != 0 {
 		t.Errorf("in no time, a stamp has aged by %v", age)
+	}
+}
+
+// pausedEnv reads both clocks this long after the round began.
+type pausedEnv struct {
+	local.Env
+	pause time.Duration
+}
+
+func (e pausedEnv) Wall() time.Time    { return e.Env.Wall().Add(e.pause) }
+func (e pausedEnv) Now() time.Duration { return e.Env.Now() + e.pause }
+
+func TestAPauseIsNoNudgeAndNudgesAddUpToAJump(t *testing.T) {
+	c := newClock()
+	env := c.member.Env
+	if c.member.Env = (pausedEnv{env, time.Second}); c.WatchWall() {
+		t.Error("a pause has passed for a nudge")
+	}
+	for jumps := range 2 {
+		if c.member.Env = (datedEnv{env, c.wallOffset + c.member.Now + 1500*time.Millisecond}); !c.WatchWall() || c.jumps != jumps {
+			t.Errorf("nudge %d went unnoticed, or made it %d jumps", jumps+1, c.jumps)
+		}
 	}
 }
