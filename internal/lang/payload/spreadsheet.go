@@ -1,6 +1,8 @@
 package payload
 
 import (
+	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -40,6 +42,22 @@ func Defuse(line string) string {
 		}
 		safe, line = append(safe, line[end]), line[end+1:]
 	}
+}
+
+var (
+	jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	// leadingMark ends with a mark that may begin a cell.
+	leadingMark = regexp.MustCompile(`[",;] *[` + strings.Replace(formulaMarks, "-", `\-`, 1) + `]`)
+)
+
+// DefuseJSON is Defuse for a line of JSON, whose value it keeps: it writes those marks as escapes.
+func DefuseJSON(line string) string {
+	return jsonString.ReplaceAllStringFunc(line, func(text string) string {
+		return leadingMark.ReplaceAllStringFunc(text, func(lead string) string {
+			mark, width := utf8.DecodeLastRuneInString(lead)
+			return fmt.Sprintf(`%s\u%04x`, lead[:len(lead)-width], mark)
+		})
+	})
 }
 
 // cellEnd returns the length of the first cell in a line, quotes included.

@@ -109,7 +109,9 @@ func (w *fileWriter) act(_ context.Context, site component.Site, action componen
 	case !w.replace:
 		line = oneLine.Replace(line)
 	}
-	if w.sheet {
+	if w.sheet && w.stamped {
+		line = payload.DefuseJSON(line)
+	} else if w.sheet {
 		line = payload.Defuse(line)
 	}
 	path, err := site.Path(w.name)
