@@ -167,6 +167,24 @@ func TestBlockedEffectGivesItsClaimBackAndValuesExpire(t *testing.T) {
 	}
 }
 
+func TestAValueThatExpiresDuringASlowConnectIsNotActedOn(t *testing.T) {
+	for _, repeatable := range []bool{false, true} {
+		w, l := newLamp(t, repeatable)
+		l.expiry = 100 * time.Millisecond
+		l.during = func(uint64) error {
+			w.now += l.expiry // which the lease outlasts
+			return l.lease()
+		}
+		w.place()
+		w.hand(1)
+		w.run(time.Minute)
+		equal(t, "late actions", l.acted, nil)
+		if len(l.tokens) != 1 || w.cursor != 1 || len(w.acks[0].Unsure) > 0 || !strings.HasPrefix(w.acks[0].Failures[0].Cause, "expired") {
+			t.Fatalf("after %d attempts: %+v", len(l.tokens), w.acks)
+		}
+	}
+}
+
 func TestACorrectedTimeDoesNotAgeAnAction(t *testing.T) {
 	w, l := newLamp(t, false)
 	l.expiry = time.Hour

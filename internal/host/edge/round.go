@@ -154,15 +154,13 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	if t.seq <= r.doubtful || r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
 		return over(r.doubted(t, errors.New("the Body that this one was recovered from may have done it")))
 	}
+	handed := time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch))
 	action := component.Action{
-		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq,
-		Handed: time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch)), Now: r.bodyTime.Add(r.clock() - r.began), Lease: r.lease,
+		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq, Handed: handed, Now: r.now(),
+		Lease: func() error { return r.lease(handed) },
 	}
-	if expirer, ok := r.instance.Effect.(component.Expirer); ok {
-		if waited, limit := action.Now.Sub(action.Handed), expirer.Expiry(); limit > 0 && waited > limit {
-			err := fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), limit)
-			return over(r.failed(t, err))
-		}
+	if err := r.expired(handed); err != nil {
+		return over(r.failed(t, err))
 	}
 
 	if wait := r.restUntil - r.clock(); wait > 0 {
@@ -198,9 +196,24 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 
 var errLapsed = component.NotDone(errors.New("the lease ran out before the device could be reached"))
 
-func (r *round) lease() error {
+// lease is an action's last check. A value that has expired meanwhile is not done, and its next attempt reports it.
+func (r *round) lease(handed time.Time) error {
 	if r.halt.Load() || r.clock() >= time.Duration(r.renewed.Load()) {
 		return errLapsed
+	}
+	if err := r.expired(handed); err != nil {
+		return component.NotDone(err)
+	}
+	return nil
+}
+
+func (r *round) now() time.Time { return r.bodyTime.Add(r.clock() - r.began) }
+
+func (r *round) expired(handed time.Time) error {
+	if expirer, ok := r.instance.Effect.(component.Expirer); ok && expirer.Expiry() > 0 {
+		if waited := r.now().Sub(handed); waited > expirer.Expiry() {
+			return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expirer.Expiry())
+		}
 	}
 	return nil
 }
