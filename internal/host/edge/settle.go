@@ -210,8 +210,24 @@ func (f *effect) settleLate() {
 	})
 }
 
+// resultShower is an Effect whose result has notes that only it can read.
+type resultShower interface {
+	ShowResult(result component.Value) (*component.Type, component.Value)
+}
+
 func (f *effect) unanswered(o outcome, why string) outcome {
-	return o.unanswered(f.shape.Name, f.instance.Inbox, why)
+	typ := f.instance.Inbox
+	if shower, ok := f.instance.Effect.(resultShower); ok && len(o.results) == 1 {
+		if v, err := typ.Decode(o.results[0]); err == nil {
+			shown, v := shower.ShowResult(v)
+			data := shown.Append(nil, v)
+			// Wrapped around the deepest or largest value, it would be past the limits.
+			if _, err := component.ParseType(shown.String()); err == nil && shown.Validate(data) == nil {
+				typ, o.results = shown, [][]byte{data}
+			}
+		}
+	}
+	return o.unanswered(f.shape.Name, typ, why)
 }
 
 // unanswered turns results that cannot be emitted into a failure that has them whole.

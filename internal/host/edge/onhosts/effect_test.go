@@ -102,6 +102,21 @@ func TestPausedEffectSettlesItsOwnDoubt(t *testing.T) {
 	expect(t, requests, 3).release()
 }
 
+func TestALateAnswerIsReportedWithTheValueThatAskedForIt(t *testing.T) {
+	t.Parallel()
+	url, requests := receiver(t)
+	h := up(t, 3, strings.Replace(caller, "http", "request", 1), url, `method = "POST"`)
+	h.send(7, 7)
+	first := expect(t, requests, 7)
+	wake := h.pause(h.hostOf("call"))
+	first.release()
+	h.awaitDoubts(1)
+	wake()
+	if failure := h.recv("errors", 1)[0]; !strings.Contains(failure, `"value":{"payload":"","request":7}`) {
+		t.Fatal(failure)
+	}
+}
+
 func TestRepeatableEffectIsRetriedWithItsToken(t *testing.T) {
 	t.Parallel()
 	url, requests := receiver(t)
