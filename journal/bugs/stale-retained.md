@@ -15,7 +15,10 @@ replay, and renew with it. In a trial, Mosquitto 2.0.11 kept a subscription's fi
 equals the last could be dropped as a replay, which is a loss. A second connection that watched the flags was built and taken out. An independent tester (a model) found that it joined a `$share/` group and took half of the messages, unreported.
 It also got none of 300 from a broker that gives one login one connection. A loss is worse than a stale value.
 
+**The upgrade from `e2db8f3` is a break too,** as an independent tester (a model) found, on the operator's tools: a retained ON and an unretained OFF, both with QoS 1, gave ON, OFF, ON.
+Format 2 kept only a topic's last payload, and no record of gaps. Its state is the same if a full queue or an ACL kept a newer ON from the session, so to drop the message could lose one.
+
 **Cost.** Two more keys of state for each topic. A retained message [that an ACL hid](retained-lost-behind-acl.md) can be taken for a stale one.
 
 **Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain`,
-`TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain` and `TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics` are expected failures.
+`TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain`, `TestAStaleRetainedMessageDoesNotCountAgainAfterTheUpgrade` and `TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics` are expected failures.
