@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -166,4 +167,20 @@ func TestARecoveredBodyDoesNotRepeatQueuedActions(t *testing.T) {
 	}
 	succeed(t, "settle", "call", "3", "retry", "--dir", heir)
 	expectCalls("3")
+}
+
+func TestAForcedBackupFollowsALinkAndReplacesOnlyAFile(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	target, link := write(t, "on a drive", "stale"), filepath.Join(t.TempDir(), "link")
+	must(t, os.Symlink(target, link))
+	if succeed(t, "backup", link, "--force", "--dir", dir); read(t, target) == "stale" {
+		t.Fatal("the link's target is stale")
+	}
+	must(t, os.Remove(target))
+	expect(t, 1, "cannot follow the link", "", "backup", link, "--force", "--dir", dir)
+	must(t, syscall.Mkfifo(target, 0o600))
+	for _, path := range []string{link, target} {
+		expect(t, 1, "not a regular file", "", "backup", path, "--force", "--dir", dir)
+	}
 }

@@ -99,10 +99,11 @@ func (a *app) backup() *cobra.Command {
 			if path == "-" {
 				return copyTo(os.Stdout)
 			}
-			if _, err := os.Lstat(path); err == nil && !force {
-				return fmt.Errorf("%s exists; replace it with --force", path)
+			target, err := backupTarget(path, force)
+			if err != nil {
+				return err
 			}
-			if err := writeFile(path, 0o600, copyTo); err != nil {
+			if err := writeFile(target, 0o600, copyTo); err != nil {
 				return err
 			}
 			return a.say(map[string]any{"file": path, "bytes": written.Load()}, "Wrote %s to %s.", size(written.Load()), path)
@@ -110,6 +111,22 @@ func (a *app) backup() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
 	return cmd
+}
+
+// backupTarget follows links, since a rename would replace a link or a device, and not write to it.
+func backupTarget(path string, force bool) (string, error) {
+	if _, err := os.Lstat(path); err != nil {
+		return path, nil // the write reports any other fault
+	}
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return "", fmt.Errorf("cannot follow the link: %w", err)
+	case !info.Mode().IsRegular():
+		return "", fmt.Errorf("%s is not a regular file; name one, or - for standard output", path)
+	case !force:
+		return "", fmt.Errorf("%s exists; replace it with --force", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // awaited restarts a timer after each write. The time that a slow reader takes does not count.
@@ -180,6 +197,10 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 	if err != nil {
 		return err
 	}
+	running := func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning }
+	if a.repeatsRecovery(identity) { // opening the host finishes it
+		return a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) { return api.Membership(identity.Heir, h.Key()), nil })
+	}
 	view, err := client.Pick(identity.Views, a.body)
 	if err != nil {
 		return err
@@ -219,11 +240,17 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 		}
 	}
 	defer showProgress(func() string { return "copying this host's data" })()
-	return a.enrol(e, "Recovered",
-		func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning },
-		func(h *host.Host) (*protocol.Membership, error) {
-			return succeed(h, view, e.Enrolment, survivors, without)
-		})
+	return a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) {
+		return succeed(h, view, e.Enrolment, survivors, without)
+	})
+}
+
+// repeatsRecovery reports whether the command may mean either Body of an unfinished recovery.
+func (a *app) repeatsRecovery(identity *host.Identity) bool {
+	return identity.Heir != nil && slices.ContainsFunc(identity.Views, func(view *ledger.View) bool {
+		_, err := client.Pick([]*ledger.View{view}, a.body)
+		return err == nil && (view == identity.Heir || view.Body == identity.Heir.Ancestor)
+	})
 }
 
 // foreseeGap says what a recovery would leave out of this host's own log.
@@ -274,13 +301,12 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 		image.Close()
 		return nil, fmt.Errorf("nothing was changed: this host has less than %s; recover there, or if that is gone too, add --without %s", list(further), strings.Join(further, ","))
 	}
-	open := h.Body(old.Body).Allowance().Open
-	var membership *protocol.Membership
+	var heir *host.Body
 	// A large value is given up only if no other survivor may have it.
 	image.Lenient = len(seen) == 0
 	kept, err := keepBackup(h, image, old.Body)
 	if err == nil {
-		if membership, err = api.Recover(h, enrolment, image); err != nil && kept != "" {
+		if heir, err = h.Succeed(h.Body(old.Body), enrolment.Name, enrolment.Offers, image); heir == nil && kept != "" {
 			err = errors.Join(err, os.Remove(kept))
 		}
 	}
@@ -297,14 +323,7 @@ func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survi
 	if kept == "" {
 		fmt.Fprintln(stderr, "The disk had no room to keep the old data as a backup too; take one with `bodyline backup`.")
 	}
-	var heir ident.Body
-	if err := heir.UnmarshalText([]byte(membership.Body)); err != nil {
-		return nil, err
-	}
-	if err := h.Bequeath(old.Body, heir, open); err != nil {
-		return nil, err
-	}
-	return membership, h.Forget(old.Body)
+	return api.Membership(heir.View(), h.Key()), nil
 }
 
 // keepBackup returns no path if the file could take room that the new Body needs.

@@ -25,6 +25,9 @@ func ResourcesOf(dir string, id ident.Body) (Resources, error) {
 		return Resources{}, err
 	}
 	memberships, err := identity.memberships()
+	if slices.ContainsFunc(memberships, membership.isHeir) {
+		err = errUnfinishedRecovery // which would undo a change, or be blocked by it
+	}
 	if err == nil {
 		err = identity.furnish(memberships)
 	}
@@ -162,26 +165,6 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 		return nil, err
 	}
 	return h.adopt(m), nil
-}
-
-// Bequeath hands all that a Body may use on this host to the one that takes its place, which is
-// open again if the old one was.
-func (h *Host) Bequeath(old, heir ident.Body, open bool) error {
-	from, to := h.identity.resources(old), h.identity.resources(heir)
-	was, err := from.Allowance()
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{secretsFolder, foldersFile} {
-		if err := move(filepath.Join(from.dir, name), filepath.Join(to.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return to.Allow(func(a *allow.Allowance) error {
-		was.Open, was.Capabilities = open, a.Capabilities
-		*a = was
-		return nil
-	})
 }
 
 func (p Resources) allowancePath() string { return filepath.Join(p.dir, allowanceFile) }

@@ -146,7 +146,7 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 	if h.identity, err = openIdentity(h.options.Dir); err != nil {
 		return nil, nil, err
 	}
-	if memberships, err = h.identity.memberships(); err != nil {
+	if memberships, err = h.identity.finishSuccession(); err != nil {
 		return nil, nil, err
 	}
 	if err := h.identity.furnish(memberships); err != nil {

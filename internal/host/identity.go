@@ -39,6 +39,8 @@ type membership struct {
 	Admission admission.Chain `json:"admission,omitempty"`
 	// Further has the survivors of a lost majority that were seen to have more than this host.
 	Further map[string]replica.Position `json:"further,omitempty"`
+	// Succeeds is the Body that a survivor's recovery has yet to forget. An ancestor alone may be alive, beside a drill.
+	Succeeds ident.Body `json:"succeeds,omitzero"`
 }
 
 // Identity is what anyone who can read a host's folder can know of it.
@@ -50,6 +52,8 @@ type Identity struct {
 	// Views are in order of Body. Their members, holders and tokens are the newest that the host
 	// has seen; their plans may be old.
 	Views []*ledger.View
+	// Heir is the one of Views that an unfinished recovery founded, or nil. The next Open forgets its ancestor.
+	Heir *ledger.View
 }
 
 // Inspect reads a host's identity, whether or not the host is running.
@@ -66,6 +70,9 @@ func Inspect(dir string) (*Identity, error) {
 	found := &Identity{Key: id.key, Certificate: id.certificate, Local: id.settings.local()}
 	for _, m := range memberships {
 		found.Views = append(found.Views, m.View)
+		if m.isHeir() {
+			found.Heir = m.View
+		}
 	}
 	return found, nil
 }

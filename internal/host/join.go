@@ -22,6 +22,11 @@ func (h *Host) Init(name string, offers []string) (*Body, error) { return h.Reco
 
 // Recover founds a new Body from an image of another, which it names as its ancestor.
 func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body, error) {
+	return h.found(name, offers, ancestor, func(m membership) (*Body, error) { return h.enrol(m, Terms{Offers: offers}) })
+}
+
+// found fills a new share, whose membership enrol must save.
+func (h *Host) found(name string, offers []string, ancestor body.Image, enrol func(membership) (*Body, error)) (*Body, error) {
 	store, err := h.storage.working(h.ctx)
 	if err != nil {
 		return nil, err
@@ -35,7 +40,10 @@ func (h *Host) Recover(name string, offers []string, ancestor body.Image) (*Body
 	}
 	var b *Body
 	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
-		b, err = h.enrol(m, Terms{Offers: offers})
+		// A save that failed may yet have left the membership, which then needs its share.
+		if b, err = enrol(m); err != nil && exists(h.identity.pathOf(m.View.Body)) {
+			return nil, err
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, h.dropShare(store, m.Share))
@@ -131,7 +139,8 @@ func (h *Host) Forget(id ident.Body) error {
 	return os.RemoveAll(b.Resources().dir)
 }
 
-func (h *Host) forget(b *Body) error {
+// dismiss undoes adopt.
+func (h *Host) dismiss(b *Body) error {
 	h.mu.Lock()
 	delete(h.bodies, b.id)
 	b.worker.bodies--
@@ -145,6 +154,13 @@ func (h *Host) forget(b *Body) error {
 			return ErrStopped
 		}
 	}
+	return nil
+}
+
+func (h *Host) forget(b *Body) error {
+	if err := h.dismiss(b); err != nil {
+		return err
+	}
 	if !exists(h.storage.dir) && h.storage.peek() == nil {
 		return h.saver.remove(b.id)
 	}
@@ -154,10 +170,14 @@ func (h *Host) forget(b *Body) error {
 	if err := h.saver.remove(b.id); err != nil {
 		return err
 	}
-	if store, err := h.storage.working(h.ctx); err == nil {
-		_ = h.dropShare(store, b.share) // or its next opening does
-	}
+	h.dropDisclaimed(b.share)
 	return nil
+}
+
+func (h *Host) dropDisclaimed(share uint64) {
+	if store, err := h.storage.working(h.ctx); err == nil {
+		_ = h.dropShare(store, share) // or its next opening does
+	}
 }
 
 func (h *Host) hasStarted() bool {
