@@ -1,11 +1,18 @@
-# `exec` emits a part of its answer if a child is still printing (open)
+# `exec` emitted a part of its answer if a child was still printing (open for a long pause)
 
 **Found by** an independent tester (a model), on connectors.
 
-**How it shows.** A script prints through a slow filter, and exits before it. 12345 is emitted as 123, and nothing is reported.
+**How it showed.** A script printed through a slow filter, and exited before it. 12345 was emitted as 123, and nothing was reported. A `sensor` with `every` runs its command the same way.
 
-**Cause.** Children get a second after the command exits, since a daemon may hold its output open for ever. What has come by then counts as the answer.
+**Cause.** Children got a second after the command exited, since a daemon may hold its output open for ever. What had come by then counted as the answer.
 
-**Fix.** Not attempted. To wait until the timeout, or to fail, would break the scripts that print an answer and leave a daemon behind.
+**Fix.** An output that is still open is read on, until the timeout, while the command's session has a process or each second brings more.
+An answer that grew after the first second and has not ended by then goes to `errors`. Nothing is killed. An `exec` that nothing reads waits only the second.
 
-**Test.** `TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart`, marked as a known bug.
+**What stays open.** A child that is quiet from the first second until the timeout looks like the job in `echo ok; job &`, and one in another session that pauses for a second looks like a daemon.
+To fail there would break those scripts.
+
+**Cost.** A job that keeps the output open delays an answer that is read until the timeout, and fails it if the job goes on printing. The action is under way for that long, so a host that stops meanwhile leaves it in doubt.
+
+**Test.** `TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart` and `TestAnAnswerThatStillGrowsAtTheTimeoutFails`, which failed before.
+`TestAQuietJobNeitherFailsItsCommandNorIsKilled` and `TestAJobDoesNotHoldUpAnExecThatNothingReads` guard what worked. `TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart` is an expected failure.

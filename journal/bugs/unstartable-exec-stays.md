@@ -1,11 +1,16 @@
-# An `exec` whose command cannot start stays on that host (open)
+# An `exec` whose command could not start stayed on that host
 
 **Found by** an independent tester (a model), on connectors.
 
-**How it shows.** A script is there, but its `#!` interpreter is not. `status` said `stuck` for 40 s, with two able hosts idle.
+**How it showed.** A script was there, but its `#!` interpreter was not. `status` said `stuck` for 40 s, with two able hosts idle.
 
-**Cause.** The probe only looks for the script, so the host never withdraws.
+**Cause.** The probe only looked for the script, so the host never withdrew.
 
-**Fix.** Not attempted.
+**Fix.** The probe looks for the interpreter too. What only a start can tell, such as a binary for another processor, fails the probe until the file changes, or for a minute.
+A script under `#!/usr/bin/env` does start, so a missing interpreter there is a failed action, as before.
 
-**Test.** `TestAScriptWithoutItsInterpreterFailsItsProbe`, marked as a known bug.
+**What lost.** To remember every failed start would keep a lone host waiting after its interpreter was put back.
+
+**Cost.** A host with a binary that it cannot run offers it again each minute.
+
+**Test.** `TestAScriptWithoutItsInterpreterFailsItsProbe` and `TestAProgramThatTheSystemRefusedFailsItsProbeUntilItIsReplaced`, which failed before.

@@ -2,11 +2,13 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -105,11 +107,12 @@ func (l *lane) pause(e *Edges, wait time.Duration, d driver) {
 type site struct {
 	Resources
 	admitLog              func(context.Context, string) (string, error)
+	program               func() *local.Program
 	body, host, component string
 }
 
 func (e *Edges) site(name string) site {
-	s := site{Resources: e.Resources, admitLog: e.AdmitLog, body: e.view.Body.String(), component: name}
+	s := site{Resources: e.Resources, admitLog: e.AdmitLog, program: e.Member.Program, body: e.view.Body.String(), component: name}
 	if self := e.view.Member(e.Member.Self().Member); self != nil {
 		s.host = self.Name
 	}
@@ -121,6 +124,15 @@ func (s site) AdmitLog(ctx context.Context, line string) (string, error) {
 		return line, nil
 	}
 	return s.admitLog(ctx, line)
+}
+
+// Unread reports whether nothing reads the component. A deploy may change that during a tenure.
+func (s site) Unread() bool {
+	all := s.program().Components
+	own := slices.IndexFunc(all, func(c shape.Component) bool { return c.Name == s.component })
+	return own >= 0 && !slices.ContainsFunc(all, func(c shape.Component) bool {
+		return slices.ContainsFunc(c.From, func(link shape.Link) bool { return link.Component == own })
+	})
 }
 
 func (s site) Body() string      { return s.body }

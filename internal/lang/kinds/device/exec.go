@@ -55,11 +55,10 @@ func newCommand(b component.Builder) *command {
 func hasNUL(text string) bool { return strings.ContainsRune(text, 0) }
 
 func (c *command) Probe(site component.Site) error {
-	_, err := c.prepare(context.Background(), &secrets{site: site})
-	if err == nil {
-		_, err = exec.LookPath(c.argv[0])
+	if _, err := c.prepare(context.Background(), &secrets{site: site}); err != nil {
+		return err
 	}
-	return err
+	return checkStartable(c.argv[0])
 }
 
 // prepare returns the command, set to end with all its children when ctx does.
@@ -118,11 +117,14 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {
+		noteIfRefused(cmd.Path, err)
 		return nil, component.NotDone(err)
 	}
-	switch err := r.wait(); {
-	case err == nil || errors.Is(err, exec.ErrWaitDelay): // a child may hold its input open
+	switch err := r.waitForAnswer(ctx, func() bool { return !unread(site) }); {
+	case err == nil:
 		return new(s.message(stdout.kept.Bytes())), nil
+	case errors.Is(err, errUnfinished) && errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return nil, component.Failed(fmt.Errorf("%s: %w after %v; raise its timeout, or redirect the output of a job that is to stay", c.argv[0], err, c.timeout))
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%s was stopped before it finished; its timeout is %v", c.argv[0], c.timeout)
 	case wasKilled(err):
@@ -130,6 +132,12 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	default:
 		return nil, component.Failed(fmt.Errorf("%s: %w%s", c.argv[0], err, s.excerpt(stderr.kept.Bytes())))
 	}
+}
+
+// unread reports whether the site knows that nothing reads what its component emits.
+func unread(site component.Site) bool {
+	s, ok := site.(interface{ Unread() bool })
+	return ok && s.Unread()
 }
 
 // wasKilled reports whether something else ended a command. One that crashed would do so again.

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"context"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -16,7 +18,7 @@ const childGrace = time.Second
 type outlet struct {
 	reading, writing *os.File
 	to               io.Writer
-	// ended is closed when the copy has stopped, and whole then says that every writer had left.
+	// ended is closed when the first copy has stopped. After the wait, whole says that every writer had left.
 	ended chan struct{}
 	whole bool
 }
@@ -61,7 +63,10 @@ func start(cmd *exec.Cmd, hidden []string, stdout, stderr io.Writer) (_ *running
 		if o.ended = make(chan struct{}); err != nil {
 			_ = o.reading.Close()
 		} else {
-			go o.copy()
+			go func() {
+				defer close(o.ended)
+				o.copy()
+			}()
 		}
 	}
 	return r, err
@@ -69,24 +74,71 @@ func start(cmd *exec.Cmd, hidden []string, stdout, stderr io.Writer) (_ *running
 
 func (r *running) outlets() []*outlet { return []*outlet{r.stdout, r.stderr} }
 
-func (o *outlet) copy() {
-	defer close(o.ended)
-	defer o.reading.Close()
-	_, err := io.Copy(o.to, o.reading)
-	if o.whole = err == nil; !o.whole { // A host that was held up misses the deadline without looking.
-		_, _ = o.to.Write(waiting(o.reading))
-		o.whole = abandoned(o.reading)
+// copy copies until the deadline or the end, and reports whether anything came.
+func (o *outlet) copy() bool {
+	n, err := io.Copy(o.to, o.reading)
+	if o.whole = err == nil; o.whole {
+		return n > 0
 	}
+	rest := waiting(o.reading) // A host that was held up misses the deadline without looking.
+	_, _ = o.to.Write(rest)
+	return n > 0 || len(rest) > 0
 }
 
 // wait returns how the command exited, once all that it printed has been copied.
 func (r *running) wait() error {
-	defer r.untether()
 	err := r.cmd.Wait()
-	for _, o := range r.outlets() {
-		_ = o.reading.SetReadDeadline(time.Now().Add(childGrace)) // the copy may have closed it
-	}
-	<-r.stdout.ended
-	<-r.stderr.ended
+	r.close(childGrace)
 	return err
+}
+
+// close stops the copies that still run after a grace, and lets go of the command's children.
+func (r *running) close(grace time.Duration) {
+	defer r.untether()
+	for _, o := range r.outlets() {
+		_ = o.reading.SetReadDeadline(time.Now().Add(grace))
+	}
+	for _, o := range r.outlets() {
+		<-o.ended
+		o.whole = o.whole || abandoned(o.reading)
+		_ = o.reading.Close()
+	}
+}
+
+var errUnfinished = errors.New("it has exited, but a process that it started had not finished printing")
+
+// waitForAnswer is wait for a command whose output counts only as a whole, of which its children may print the rest.
+func (r *running) waitForAnswer(ctx context.Context, wanted func() bool) error {
+	err := r.cmd.Wait()
+	graceEnds := time.Now().Add(childGrace)
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) { // a child may hold its input open
+		err = r.followChildren(ctx, wanted)
+	}
+	r.close(time.Until(graceEnds))
+	return err
+}
+
+// followChildren goes on copying the output while more comes or the command's session lasts, until ctx ends.
+// A child that has been quiet since its grace is then taken for a job that was meant to stay.
+func (r *running) followChildren(ctx context.Context, wanted func() bool) error {
+	o := r.stdout
+	_ = o.reading.SetReadDeadline(time.Now().Add(childGrace / 10))
+	<-o.ended // What comes from here on is a child's.
+	for round, late := 0, false; !o.whole; round++ {
+		// This comes before the copy, since a child may print just as it leaves.
+		attended := len(membersOf(map[int]bool{r.cmd.Process.Pid: true})) > 0
+		_ = o.reading.SetReadDeadline(time.Now().Add(childGrace))
+		printed := o.copy()
+		switch {
+		case o.whole, !attended && !printed, !wanted():
+			return nil
+		case ctx.Err() == nil:
+			late = late || printed && round > 0
+		case (printed || late || errors.Is(ctx.Err(), context.Canceled)) && !abandoned(o.reading):
+			return errUnfinished
+		default:
+			return nil
+		}
+	}
+	return nil
 }

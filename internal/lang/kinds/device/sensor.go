@@ -147,8 +147,8 @@ func (c *command) stream(ctx context.Context, site component.Site, take func(mes
 	}
 }
 
-func (c *command) streamOnce(ctx context.Context, site component.Site, take func(message)) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (c *command) streamOnce(sensing context.Context, site component.Site, take func(message)) error {
+	ctx, cancel := context.WithCancel(sensing)
 	defer cancel()
 	s := &secrets{site: site}
 	cmd, err := c.prepare(ctx, s)
@@ -187,7 +187,7 @@ func (c *command) streamOnce(ctx context.Context, site component.Site, take func
 	switch clean := r.stdout.whole && ctx.Err() == nil && cmd.ProcessState.Success(); {
 	case clean && !c.endsLines.Load():
 		output.end()
-	case clean && output.breakOff():
+	case sensing.Err() == nil && output.breakOff():
 		take(failedReading(errors.New("the command ended in mid-line")))
 	}
 	_ = cmd.Cancel() // for the children that it left

@@ -25,7 +25,7 @@ func (s *run) finish() error {
 
 func TestOnlyACleanExitEndsALine(t *testing.T) {
 	for ending, want := range map[string][]string{
-		"exit 1": {"1013.1"}, "kill -9 $$": {"1013.1"}, "exec >&-; sleep 60": {"1013.1"},
+		"exit 1": {"1013.1", "error"}, "kill -9 $$": {"1013.1", "error"}, "exec >&-; sleep 60": {"1013.1", "error"},
 	} {
 		r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "printf '1013.1\\n10'; %s"] ; type = float ; }`, ending)
 		mentions(t, r.start().finish(), "its output ended")
