@@ -6,11 +6,10 @@
 
 **Cause.** A message that matched none of the present filters counted only for its packet number.
 
-**Fix.** The bookmark has a fingerprint of the reader: payload type, `path`, `emit` and zone. If that is unchanged, a message that matches one of the bookmark's filters is read like any other.
-Otherwise it goes to `errors`, with its topic and the first 1,000 characters. The bookmark keeps a dropped filter until the first lull.
+**Fix.** Such a message goes to `errors`, with its topic and the first 1,000 characters. The bookmark keeps a dropped filter until the first lull.
 
-**What lost.** Reading them all with the new reader would turn 21.5 degrees into 0.0215, if topic and unit change together. Reporting them all would fail `health` at each edit under traffic.
+**What lost.** Reading them all with the new reader would turn 21.5 degrees into 0.0215, if topic and unit change together. Reading them where the reader is unchanged [gave wrong actions](mqtt-dropped-topic-still-read.md).
 
-**Cost.** Nothing marks the deploy in the broker's queue, so the old topic counts until the input next connects. The bookmark of an earlier release has no fingerprint, so an edit before the first connection reports.
+**Cost.** Nothing marks the deploy in the broker's queue, so the old topic is reported until the input next connects.
 
-**Test.** `TestWhatWasQueuedUnderAFormerTopicArrivesOnce` and `TestAFormerTopicIsNotReadAsTheNewOneIs`, which failed before.
+**Test.** `TestWhatWasQueuedUnderAFormerTopicIsReportedOnce` and `TestAFormerTopicIsNotReadAsTheNewOneIs`, which failed before.

@@ -11,7 +11,7 @@
 **What lost.** Waiting only for the version fails when a full queue drops it, and on other brokers. Holding retained messages back takes unbounded memory.
 Waiting without a limit would keep an input under steady traffic from ever subscribing to an added topic, which loses messages.
 
-**Cost.** Retained messages and added topics wait for the queue. Where no version comes, traffic that never pauses for a round trip and a save looks like a queue, so the wait ends after a minute, or 5 s on a broker that is not known as Mosquitto.
+**Cost.** Retained messages wait for the queue, except [after an edit of the topics](mqtt-added-topic-deaf.md). Where no version comes, traffic that never pauses for a round trip and a save looks like a queue, so the wait ends after a minute, or 5 s on a broker that is not known as Mosquitto.
 A queue that lasts longer can still be overtaken, as can what is behind the version of a host that was lost while catching up.
 A [stale retained message](stale-retained.md) now follows the queue too, where overtaking could hide it.
 

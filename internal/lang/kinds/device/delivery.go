@@ -38,7 +38,7 @@ const (
 	// These say whether what the broker drops leaves gaps in its packet numbers.
 	dropsNumbered   = "drops are numbered"
 	dropsUnnumbered = "drops are not numbered"
-	// A stray message is from a topic that an edit has dropped, and no reader is left for it.
+	// A stray message is from a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
 	// Only the numbers of these count.
 	versionMessage = "version message"

@@ -54,3 +54,24 @@ func TestARetainedMessageDoesNotOvertakeASlowQueue(t *testing.T) {
 		t.Fatalf("it has overtaken %d messages", behind)
 	}
 }
+
+// journal/bugs/retained-overtakes-queue.md
+func TestARetainedMessageDoesNotOvertakeTheQueueAfterAnEditOfTheTopics(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "max_inflight_messages 1")
+	if known.Bug(t, "it has overtaken") {
+		return
+	}
+	url := broker.Old()
+	s := listen(t, broker, url, "")
+	s.stop()
+	broker.Burst("a", 1, 500)
+	broker.RetainAtQoS0("a", "501")
+	broker.Publish("elsewhere", "", false)
+	for s = s.edited(intInput, url, `"a", "b"`).start(); !slices.Contains(s.emitted, "501"); time.Sleep(20 * time.Millisecond) {
+		s.save(1)
+	}
+	if behind := len(numbers(0, 501)) - len(s.emitted); behind > 0 {
+		t.Fatalf("it has overtaken %d messages", behind)
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-func TestWhatWasQueuedUnderAFormerTopicArrivesOnce(t *testing.T) {
+func TestWhatWasQueuedUnderAFormerTopicIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
 		s := listen(t, broker, url, "")
@@ -23,8 +23,32 @@ func TestWhatWasQueuedUnderAFormerTopicArrivesOnce(t *testing.T) {
 		broker.Publish("b", "101", true)
 		s = s.edited(intInput, url, `"b"`).start()
 		s.saveUntil("101")
-		equal(t, s.emitted, numbers(0, 101)...)
+		want := numbers(0, 101)
+		for n := 2; n <= 100; n++ {
+			want[n] = `error: the message "` + want[n] + `" came on "a", which the edited input no longer reads`
+		}
+		equal(t, s.emitted, want...)
 	})
+}
+
+func TestSteadyTrafficDoesNotHoldUpAnAddedTopic(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // which leaves out $SYS
+	broker := testbroker.Start(t, "acl_file "+acl, "max_inflight_messages 1")
+	url := broker.Old()
+	s := listen(t, broker, url, "")
+	s.stop()
+	broker.Burst("a", 1, 100) // The broker always has another, as under steady traffic.
+	s = s.edited(intInput, url, `"a", "b"`).start()
+	s.saveUntil("20")
+	s.eventually("the subscription", func() bool {
+		mark, _ := s.Bookmark(t.Context())
+		return strings.Contains(mark, `"b"`)
+	})
+	s.saveUntil("100")
+	broker.Publish("b", "101", true)
+	s.saveUntil("101")
 }
 
 func TestAFormerTopicIsNotReadAsTheNewOneIs(t *testing.T) {

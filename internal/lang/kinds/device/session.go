@@ -23,8 +23,6 @@ type session struct {
 	Broker string
 	// Filters are all that it may have, or that its queued messages may have matched.
 	Filters []string
-	// Reading is the fingerprint of the reader that all of Filters had, or 0.
-	Reading uint32 `json:",omitempty"`
 	// Former are the latest that it has given up, which a broker that crashes may bring back.
 	Former []string `json:",omitempty"`
 }
@@ -67,7 +65,6 @@ func (l *listening) resume() (*mqtt.Client, error) {
 			return nil, err
 		}
 	}
-	l.readsHeld = l.session.Reading == l.reader.reading
 	client, err := l.attach(l.hold(union(l.session.Filters, l.filters)))
 	if err != nil || begins || client.Resumed {
 		return client, err
@@ -106,10 +103,7 @@ func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	l.session.Keeper = l.site.Body()
-	if l.session.Reading = 0; l.readsHeld || slices.Equal(filters, l.filters) {
-		l.session.Reading = l.reader.reading
-	}
-	if now, was := l.session, l.saved; now.Name == was.Name && now.Keeper == was.Keeper && now.Broker == was.Broker && now.Reading == was.Reading && slices.Equal(filters, was.Filters) {
+	if now, was := l.session, l.saved; now.Name == was.Name && now.Keeper == was.Keeper && now.Broker == was.Broker && slices.Equal(filters, was.Filters) {
 		return nil
 	}
 	l.saved = l.session

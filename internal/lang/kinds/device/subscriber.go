@@ -82,8 +82,6 @@ type listening struct {
 	// saved is the session as the bookmark has it.
 	session, saved session
 	held           atomic.Pointer[[]string]
-	// readsHeld is set if the filters that an edit has dropped were read as the present ones are.
-	readsHeld bool
 	// arrivals counts the numbered messages, and marked is set once the input's own is among them.
 	arrivals atomic.Uint64
 	marked   atomic.Bool
@@ -129,15 +127,16 @@ func (l *listening) tell(news string) { l.offer(notice(news).value(), nil) }
 // catchUp returns once the Body knows which session this is, so that a new one has no message before
 // then. A host may have made it and died, and only the number of its next packet shows that.
 // It also lets the broker's queue empty, since a retained message with QoS 0 would overtake that.
+// An edit of the topics cannot wait, since the broker keeps nothing for a topic until it is subscribed.
 func (l *listening) catchUp(client *mqtt.Client) error {
 	l.askNumber(client)
-	limit := unmarkedQueue
+	waits, limit := client.Resumed && slices.Equal(l.session.Filters, l.filters), unmarkedQueue
 	if l.numbered {
 		limit = longestQueue
 	}
 	for began := time.Now(); ; {
 		before := l.arrivals.Load()
-		if err := l.save(notice(caughtUp)); err != nil || !client.Resumed || l.marked.Load() || time.Since(began) > limit {
+		if err := l.save(notice(caughtUp)); err != nil || !waits || l.marked.Load() || time.Since(began) > limit {
 			return err
 		}
 		// All those are acknowledged, so a broker that has more sends some before it answers.
@@ -212,7 +211,7 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 		if m = notice(versionMessage); !received.Duplicate { // or else an earlier host asked for it
 			l.marked.Store(true)
 		}
-	case !l.readsHeld || !matches(*l.held.Load(), received.Topic):
+	default:
 		m.Request = notice(strayMessage).Request
 	}
 	if l.gauge.add(time.Now(), received) {
