@@ -142,7 +142,7 @@ func (o *options) timeNATS(ctx context.Context, name, server, parent string) (*l
 	}
 	report, err := o.Run(ctx, system)
 	if system.Close(); system.Sound() {
-		report.Violations, report.First = 0, nil
+		report.Violations, report.ByRule, report.First = 0, nil, nil
 	} else {
 		err = errors.Join(err, fmt.Errorf("%d violations with seed %d: %v", report.Violations, o.Seed, report.First))
 	}

@@ -139,6 +139,7 @@ func (c *Checker) Report(rule Rule, format string, args ...any) {
 
 func (c *Checker) violate(rule Rule, format string, args ...any) {
 	const keptPerKind = 5
+	c.summary.Violations++
 	c.summary.count(rule, 1)
 	if c.reported[string(rule)+format]++; c.reported[string(rule)+format] <= keptPerKind {
 		c.summary.First = append(c.summary.First, Violation{rule, fmt.Sprintf(format, args...)})
@@ -149,13 +150,12 @@ func (s *Summary) count(rule Rule, n int64) {
 	if s.ByRule == nil {
 		s.ByRule = map[Rule]int64{}
 	}
-	s.Violations += n
 	s.ByRule[rule] += n
 }
 
 // Violated is the summary of one violation that no Checker saw.
 func Violated(rule Rule, detail string) Summary {
-	s := Summary{First: []Violation{{rule, detail}}}
+	s := Summary{Violations: 1, First: []Violation{{rule, detail}}}
 	s.count(rule, 1)
 	return s
 }
@@ -184,6 +184,7 @@ func (s *Summary) Add(other Summary) {
 	s.Plans += other.Plans
 	s.Readings += other.Readings
 	s.Effects += other.Effects
+	s.Violations += other.Violations
 	for rule, n := range other.ByRule {
 		s.count(rule, n)
 	}

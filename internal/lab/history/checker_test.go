@@ -424,3 +424,10 @@ func TestAFloodOfOneKindOfViolationHidesNoOther(t *testing.T) {
 		t.Errorf("%d violations: %v", all.Violations, all.ByRule)
 	}
 }
+
+func TestASummaryThatWasSavedWithoutRulesKeepsItsViolations(t *testing.T) {
+	all := history.Violated(history.Fork, "two plans")
+	if all.Add(history.Summary{Violations: 3}); all.Violations != 4 {
+		t.Errorf("%d violations, want 4", all.Violations)
+	}
+}
