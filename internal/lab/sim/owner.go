@@ -139,7 +139,8 @@ func (w *world) retire(old *machine) {
 	// A repeat is rejected if the first attempt has already had its effect.
 	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, KeepThree: !w.scarce}}, func(_ ledger.Result, err *body.Error) {
 		// A hub stays until its heir runs. The chore is still open, so a refusal that lasts fails the run.
-		if err != nil && strings.Contains(err.Reason, "could not reach each other") {
+		mayBeHub := len(w.result.Faults) > 0 || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.dialsOut })
+		if err != nil && mayBeHub && strings.Contains(err.Reason, "could not reach each other") {
 			w.after(500*ms, func() { w.retire(old) })
 		} else if w.chores--; err != nil && !strings.HasPrefix(err.Reason, "no member is named") {
 			w.fail("%s cannot retire: %v", old.name, err)
