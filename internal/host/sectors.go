@@ -3,6 +3,8 @@ package host
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
 const (
@@ -15,11 +17,18 @@ const (
 
 // givesUpStore reports whether a place that has been unreadable for so long is worth having every Body refill this host.
 func (h *Host) givesUpStore(unreadable time.Duration) bool {
+	linked := map[ident.Key]bool{}
+	for _, link := range h.transport.Links() {
+		linked[link.Key] = link.Up
+	}
 	return unreadable >= sectorPatience && !slices.ContainsFunc(h.unsortedBodies(), func(b *Body) bool {
 		view := b.View()
 		self := view.MemberByKey(h.Key())
 		return self != nil && !view.Holders.Majority(func(replicaID uint64) bool {
-			return replicaID != self.ReplicaID && (unreadable >= neededPatience || !slices.Contains(view.Plan.Away, replicaID))
+			// A loss that leaves no majority never reaches a plan.
+			holder := view.MemberByReplica(replicaID)
+			present := holder != nil && linked[holder.Key] && !slices.Contains(view.Plan.Away, replicaID)
+			return replicaID != self.ReplicaID && (present || unreadable >= neededPatience)
 		})
 	})
 }

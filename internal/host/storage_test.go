@@ -59,11 +59,18 @@ func TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt(t *testing.T) {
 	if givesUp(sectorPatience / 2) {
 		t.Error("it is given up for a brief error")
 	}
+	// Without its store it is no part of a majority, so no plan tells of the loss.
+	must(t, hosts[2].SetConditions(Conditions{DiskFull: true}))
+	submit(t, third, barrier)
+	eventually(t, "its store has failed", func() bool { return hosts[2].storage.peek().store == nil })
+	eventually(t, "it is in touch again", func() bool { return third.Current() != nil && givesUp(sectorPatience) })
 	must(t, hosts[1].Abort())
 	eventually(t, "it is kept while another holder is away", func() bool { return !givesUp(neededPatience / 2) })
 	if !givesUp(neededPatience) {
 		t.Error("it is kept for good on old news")
 	}
+	must(t, hosts[2].SetConditions(Conditions{}))
+	eventually(t, "its store is back", func() bool { return hosts[2].storage.peek().store != nil })
 	_, err := hosts[2].Init("host3", storageOnly)
 	if must(t, err); givesUp(neededPatience) {
 		t.Error("a lone holder's is given up")

@@ -6,13 +6,15 @@
 
 **Cause.** "Has failed for 10 s" was worked out from two failures, with no look in between. And holders that were away counted among those that could refill the store.
 
-**Fix.** From its first failure, the place is read again every second, and one good read ends the spell. While the last plan has a holder away, so that the Body would stop without this one, the spell must last ten minutes.
+**Fix.** From its first failure, the place is read again every second, and one good read ends the spell. Unless the other holders that the host has sessions with, and that the last plan has at work, are a majority, the spell must last ten minutes.
+
+**What failed.** Going by the plan alone. An independent tester (a model) switched a holder off after the errors had begun, and that loss could reach no plan.
 
 | Option | Why not |
 |---|---|
 | Let the store's own good reads end a spell | It may not read that place between two errors. |
 | Never give up while a holder is away | A member that fails at each start never hears that the holder is back, and would be out for good. |
 
-**Cost.** A bad sector is read once a second for as long as the store keeps meeting it. With a holder away, its member may restart for ten minutes before the store is set aside.
+**Cost.** A bad sector is read once a second for as long as the store keeps meeting it. With a holder away or behind a relay, or if it fails before it meets its peers, its member may restart for ten minutes before the store is set aside.
 
 **Test.** `TestBriefReadErrorsDoNotAddUp` and `TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt`. Each fails without its half of the fix.
