@@ -7,7 +7,7 @@
 **Cause.** Only the advice of a Body that survived no loss looked for a copy. And the refused process was just hung up on.
 
 **Fix.** It is a trouble of its own, `copy`. A host tells the process that it refuses why, in a frame of the new protocol, and that one then advises only to stop one of the two.
-Refusals must go on for a second, since a host that has restarted may be refused once for its own last packets.
+The original must have run since the copy first called, because a host that has restarted [may be refused for its own last packets](false-copy.md).
 
 **Cost.** The trouble outlasts the copy by 15 s. A copy that reaches no other member still cannot know what it is.
 

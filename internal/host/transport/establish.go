@@ -86,7 +86,7 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 		}
 		if alive, err := rival.provesAlive(ctx); err != nil {
 			return err
-		} else if alive && rival.process == process {
+		} else if alive && (rival.process == process || !rival.ranBeside()) {
 			return errDuplicate
 		} else if alive {
 			t.spurn(ctx, rival, socket, conn)

@@ -34,6 +34,8 @@ type session struct {
 	timer             *loop.Job
 	armed, progressAt time.Duration
 	bypass            bypass
+	// The peer is known to have run at ranAt, and another process had its key at rivalledAt.
+	ranAt, rivalledAt time.Duration
 
 	lastSlot uint64
 	ours     map[ident.Body]*listing

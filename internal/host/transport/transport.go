@@ -72,7 +72,7 @@ type Transport struct {
 	peers map[ident.Key]*peer
 
 	twinsMu sync.Mutex
-	twins   map[Twin]spell
+	twins   map[Twin]time.Duration
 }
 
 // peer is another host. Transport.mu guards it.
@@ -124,7 +124,7 @@ func New(config Config) *Transport {
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
 		peers:    map[ident.Key]*peer{},
-		twins:    map[Twin]spell{},
+		twins:    map[Twin]time.Duration{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.clients = newClientListener(t.ctx, config.Listener.Addr())

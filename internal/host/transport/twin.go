@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,12 +12,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-const (
-	// twinMemory is longer than any pause between a refused process's dials.
-	twinMemory = 15 * time.Second
-	// twinProof is how long refusals must go on. A host that has restarted may be refused for its own last packets.
-	twinProof = time.Second
-)
+// twinMemory is longer than any pause between a refused process's dials.
+const twinMemory = 15 * time.Second
 
 var (
 	errClone   = errors.New("another running process has the same key")
@@ -31,26 +28,28 @@ type Twin struct {
 	First, Second string
 }
 
-// spell is when a Twin was first and last noticed.
-type spell struct{ first, last time.Duration }
+// ranBeside notes that another process has the peer's key, and reports whether the peer has run since that was first seen.
+// Hearing from it is not enough, since a dead process's last bytes can take seconds to come.
+func (s *session) ranBeside() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rivalledAt = cmp.Or(s.rivalledAt, now())
+	return s.ranAt > s.rivalledAt
+}
 
 func (t *Transport) noteTwin(twin Twin) {
 	t.twinsMu.Lock()
 	defer t.twinsMu.Unlock()
-	maps.DeleteFunc(t.twins, func(_ Twin, s spell) bool { return now()-s.last > twinMemory })
-	s, known := t.twins[twin]
-	if s.last = now(); !known {
-		s.first = s.last
-	}
-	t.twins[twin] = s
+	maps.DeleteFunc(t.twins, func(_ Twin, at time.Duration) bool { return now()-at > twinMemory })
+	t.twins[twin] = now()
 }
 
 // Twins lists the keys that two processes keep using, in no particular order. Unlike Links it is cheap.
 func (t *Transport) Twins() (twins []Twin) {
 	t.twinsMu.Lock()
 	defer t.twinsMu.Unlock()
-	for twin, s := range t.twins {
-		if s.last-s.first >= twinProof && now()-s.last <= twinMemory {
+	for twin, at := range t.twins {
+		if now()-at <= twinMemory {
 			twins = append(twins, twin)
 		}
 	}

@@ -91,6 +91,7 @@ func (s *session) arm(at time.Duration) {
 func (s *session) arrive(beat liveness.Beat, datagram bool) {
 	s.mu.Lock()
 	at := now()
+	s.ranAt = max(s.ranAt, beat.Echo)
 	if s.link.Arrive(at, beat, datagram); !datagram {
 		s.progressAt = s.socket.lastHeard()
 	}
