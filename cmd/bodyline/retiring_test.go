@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -187,4 +188,69 @@ func TestALoneHolderHandsOverOnlyToASoundState(t *testing.T) {
 	if got := b.do("recv", "out", "--count", "200"); got != strings.Join(values, "\n")+"\n" {
 		t.Error("the values differ")
 	}
+}
+
+// rotLog changes a byte of a text in a running host's log, where only a start would read it.
+func rotLog(t *testing.T, d *device, text string) {
+	eventually(t, "the text is in the log of "+d.name, func() bool {
+		segments, _ := filepath.Glob(filepath.Join(d.dir, "data/current/log/*.seg"))
+		return slices.ContainsFunc(segments, func(segment string) bool {
+			data, _ := os.ReadFile(segment)
+			at := strings.Index(string(data), text)
+			if at >= 0 {
+				file, err := os.OpenFile(segment, os.O_WRONLY|os.O_SYNC, 0)
+				must(t, err)
+				_, err = file.WriteAt([]byte{'!'}, int64(at))
+				must(t, errors.Join(err, file.Close()))
+			}
+			return at >= 0
+		})
+	})
+}
+
+func TestThreeHoldersShrinkOnlyToOneWithASoundLog(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
+	value := `"unread` + strings.Repeat(".", 10_000) + `"`
+	a.send("in", value)
+	rotLog(t, a, "unread")
+	b.do("remove", c.name, "--shrink")
+	b.do("remove", "b") // not through a, which drops its clients as it sets its store aside
+	a.host.stop()
+	if got := a.run().do("recv", "out", "--count", "1"); got != value+"\n" {
+		t.Error("the value differs")
+	}
+}
+
+func TestAStolenHubIsRemovedOnceAnotherMemberListens(t *testing.T) {
+	t.Parallel()
+	hub, p, q := newDevice(t, "hub").found("storage"), newDevice(t, "p"), newDevice(t, "q")
+	for _, d := range []*device{p, q} {
+		d.do("join", hub.invite(), "--name", d.name, "--offer", "storage", "--listen", "none")
+		d.run()
+	}
+	hub.heldBy("hub", "p", "q")
+	p.awaitUp("q")
+	expect(t, 1, "--listen", "", "remove", "hub", "--shrink", "--dir", p.dir)
+	p.host.stop()
+	p.run("--listen", p.listen)
+	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--shrink", "--dir", p.dir).status == 0 })
+	q.deploy(passOn(1))
+}
+
+func TestARemovalSaysThatItWaitsForAMissingLargeValue(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy(frames)
+	sendFrames(t, a.dir, 1)
+	rotLargeValue(t, a, b, c)
+	a.await("a majority", func(s bodyline.Status) bool { return s.Majority })
+	newDevice(t, "d").join(a, "storage")
+	expect(t, 1, "a large value is missing", "", "remove", "c", "--timeout", "50s", "--dir", a.dir)
+	a.do("label", "works=yes")
 }

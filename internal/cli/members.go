@@ -44,6 +44,10 @@ func (a *app) remove() *cobra.Command {
 		Use: "remove NAME", Short: "Retire a member, and end the tokens and invites that it issued", Args: takes(1, 1),
 		ValidArgsFunction: a.completeMembers(),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			before, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
 			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, KeepTokens: keep})
 			if err != nil {
 				if strings.Contains(err.Error(), "accept the shrink") {
@@ -51,12 +55,29 @@ func (a *app) remove() *cobra.Command {
 				}
 				return err
 			}
-			return a.sayEnded("removed", "Removed", args[0], ended)
+			if err := a.sayEnded("removed", "Removed", args[0], ended); err != nil || before.Host == args[0] {
+				return err
+			}
+			// The caller's own access may have ended with the member.
+			if after, err := c.Status(ctx); err == nil {
+				return checkHeirs(before, after)
+			}
+			return nil
 		}),
 	}
 	keepTokensFlag(cmd, &keep)
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "accept that fewer than three holders remain, so that the Body survives no loss")
 	return cmd
+}
+
+// checkHeirs fails if a removal ended with a new holder lost, which must not pass for a handover.
+func checkHeirs(before, after *protocol.Status) error {
+	for _, m := range after.Members {
+		if !m.Up && slices.Contains(after.Holders, m.Name) && !slices.Contains(before.Holders, m.Name) {
+			return fmt.Errorf("the new holder %s is away, and may lack the state; bring it back, or add a member", m.Name)
+		}
+	}
+	return nil
 }
 
 func (a *app) offer() *cobra.Command {

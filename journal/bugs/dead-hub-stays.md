@@ -10,6 +10,6 @@
 
 **What lost.** Letting a running hub go with `--shrink`, in case it is stolen. The Body would stop, and the remedy is the same before as after: another member needs an address. The refusal now says so.
 
-**Cost.** None to users. The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.
+**Cost.** A stolen hub keeps its rights until another member listens, as the manual says and `TestAStolenHubIsRemovedOnceAnotherMemberListens` plays. The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.
 
 **Test.** `TestADeadMemberIsRemovedThoughItHadTheLastAddress` failed before. `TestOnlyTheLastRunningHubIsKept` fails if the leader does not check, or overlooks a removal that is not yet saved.

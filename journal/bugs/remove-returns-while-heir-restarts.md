@@ -6,10 +6,11 @@
 
 **Cause.** A removal waited only for new holders that were in touch.
 
-**Fix.** It also waits for one that left before it had the data, until that counts as lost, after 10 s.
+**Fix.** It also waits for one that left before it had the data, until that counts as lost, after 10 s. A new leader does so for any holder that the last found unfit or had away.
+If the heir stays away, the removal ends, and the command says so and exits 1.
 
 **What lost.** Waiting for ever would let a dead heir keep a stolen device in the Body.
 
-**Cost.** A removal can take 10 s longer. After a longer absence, or one that spans an election, it ends, and `status` shows the holder as away.
+**Cost.** A removal can take 10 s longer. The command asks for the status before and after. The API, and a command whose own access ended, report only the removal.
 
-**Test.** `TestAnHeirThatRestartsDuringItsCopyIsAwaitedUntilItIsLost`, which failed before.
+**Test.** `TestAnHeirThatRestartsDuringItsCopyIsAwaitedUntilItIsLost` and `TestANewLeaderAwaitsAnHeirThatTheLastFoundUnfit`, which failed before, and `TestARemovalFailsOnlyForANewHolderThatIsAway`.

@@ -12,6 +12,7 @@ Until then the old holder works on alone, and the trouble `missing` names the re
 **What lost.** Raft cannot take a joint state back. Ending it, and keeping the old holder as a standby, would add a step to every removal.
 
 **Cost.** That heir's reading comes before the change, and is repeated in it for what was read over a minute earlier.
-Of three or more holders none reads first, so unread damage to every copy still keeps a change open. It ends once the removed host has been off for 10 s.
+Of three or more holders none reads first, so unread damage to every copy still keeps a change open. That is meant, since the leaving copy may yet be read.
+The Body works on, `remove` says why it waits (`TestARemovalSaysThatItWaitsForAMissingLargeValue`), and the change ends once the removed host has been off for 10 s.
 
 **Test.** `TestAHandoverThatCouldNotEndDoesNotBegin`, whose two cases failed before.

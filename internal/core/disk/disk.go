@@ -70,6 +70,8 @@ type Log interface {
 	// Trim allows the entries up to and including index to be dropped. It does not block,
 	// and a crash may bring some of them back, still consecutive with the rest.
 	Trim(index uint64)
+	// Prove reads back all of the log that a start would, trimmed entries included. It blocks.
+	Prove() error
 }
 
 // Reader reads ordered keys.

@@ -16,7 +16,7 @@ type fitness struct {
 	// absent says since when each replica has not been ready, and unseen the same of members without one.
 	absent map[uint64]time.Duration
 	unseen map[ledger.MemberID]time.Duration
-	// unfilled lists the absent that had yet to arrive when they left.
+	// unfilled lists the absent that had yet to arrive when they left, or that the last leader may have been waiting for.
 	unfilled []uint64
 	// ready has the others.
 	ready map[uint64]*standing
@@ -46,7 +46,7 @@ func (l *Leader) inheritDoubts() {
 	view, last := l.member.View(), l.peers.Unfit
 	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners) {
 		if id != l.member.Replica.ReplicaID() && (!l.peers.KnowsUnfit || last.Has(id) || slices.Contains(view.Plan.Away, id)) {
-			l.unfit = l.unfit.With(id)
+			l.unfit, l.unfilled = l.unfit.With(id), append(l.unfilled, id)
 		}
 	}
 }

@@ -20,3 +20,14 @@ func TestAnHeirThatRestartsDuringItsCopyIsAwaitedUntilItIsLost(t *testing.T) {
 		t.Error("a lost heir holds up a removal")
 	}
 }
+
+func TestANewLeaderAwaitsAnHeirThatTheLastFoundUnfit(t *testing.T) {
+	l := solo(t)
+	view := l.member.View()
+	view.Holders.Voters = []uint64{99}
+	l.peers.Unfit, l.peers.KnowsUnfit = l.peers.Unfit.With(99), true
+	l.inheritDoubts()
+	if l.noteAbsences(view); !l.awaitsArrival(view) {
+		t.Error("an heir that restarts during an election is not awaited")
+	}
+}

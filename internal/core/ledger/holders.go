@@ -107,11 +107,13 @@ func (v *View) LeastShare() (least *Member) {
 	return least
 }
 
-// AwaitsHeir reports whether the only holder is to give way, and to keep no copy.
+// AwaitsHeir reports whether a holder is to give way and keep no copy, so that the Body may come to rest on one other disk.
 func (v *View) AwaitsHeir() bool {
-	if len(v.Holders.Voters) != 1 {
-		return false
-	}
-	holder := v.MemberByReplica(v.Holders.Voters[0])
-	return holder != nil && !holder.Stores()
+	return slices.ContainsFunc(v.Holders.Voters, func(replicaID uint64) bool {
+		holder := v.MemberByReplica(replicaID)
+		if len(v.Holders.Voters) == 1 {
+			return holder != nil && !holder.Stores()
+		}
+		return holder != nil && !holder.MayHold() && (holder.Hasty || v.Eligible() < 3)
+	})
 }

@@ -23,13 +23,16 @@ func (r *Replica) Backup(done func(*Image)) {
 	r.afterCheckpoint(func() { r.give(awaited, r.image()) })
 }
 
-// Prove reads back everything applied so far, and calls sound unless that fails the replica. It needs a Ledger.
+// Prove reads back the log and everything applied so far, and calls sound unless that fails the replica. It needs a Ledger.
 func (r *Replica) Prove(sound func()) {
+	log := r.Storage.Log
 	r.Backup(func(image *Image) {
 		var err error
 		r.Owner.Go(func() {
 			defer image.Close()
-			err = image.Each(func(_, _ []byte) bool { return true })
+			if err = log.Prove(); err == nil {
+				err = image.Each(func(_, _ []byte) bool { return true })
+			}
 		}, func() {
 			if r.fail(err); err == nil {
 				sound()

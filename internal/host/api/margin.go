@@ -82,13 +82,17 @@ func margin(s body.Status) (survives int, advice string) {
 	case t.voting < 0 && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s; if one has a new address, say so with `bodyline locate`; "+
 			"if the Body replaced them while this host was away, join it again; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
-	case len(t.away) > 0 && slices.ContainsFunc(s.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Missing }):
+	case len(t.away) > 0 && missesValue(s):
 		return 0, fmt.Sprintf("bring back %s, which may have a large value that is missing; "+
 			"for a holder that is gone for good, add a member and run `bodyline remove`", english.WordSeries(t.away, "or"))
 	case len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or add a member", english.WordSeries(t.away, "or"))
 	}
 	return 0, moreHolders(s)
+}
+
+func missesValue(s body.Status) bool {
+	return slices.ContainsFunc(s.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Missing })
 }
 
 func makeRoom(names []string) string {

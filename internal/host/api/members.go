@@ -120,7 +120,7 @@ func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
 		view := r.Body.View()
 		return view.Member(member.ID) == nil && (len(view.Members) > 0 || slices.Contains(view.Former, member.Key))
 	}
-	for wantedAt := time.Now(); r.Context().Err() == nil; {
+	for wantedAt, wholeAt := time.Now(), time.Now(); r.Context().Err() == nil; {
 		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
 		err := until(ctx, r.Body, gone)
 		cancel()
@@ -136,6 +136,11 @@ func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
 		} else if status.Removed {
 			break
 		}
+		if !keptForMissing(status, member.ID) {
+			wholeAt = time.Now()
+		} else if time.Since(wholeAt) > timing.SwapAfter/2 {
+			return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but stays while it runs and a large value is missing; see `bodyline status`"}
+		}
 		switch small, away := wantingHeirs(status, name); {
 		case shrink || len(small)+len(away) == 0:
 			wantedAt = time.Now()
@@ -150,6 +155,12 @@ func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
 		}
 	}
 	return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
+}
+
+// keptForMissing reports whether a member is a running holder, whose copy of a missing large value may yet be read.
+func keptForMissing(s body.Status, id ledger.MemberID) bool {
+	member := s.View.Member(id)
+	return member != nil && s.View.Holders.Votes(member.ReplicaID) && slices.Contains(s.Up, id) && missesValue(s)
 }
 
 const acceptShrink = "or remove it again and accept the shrink"

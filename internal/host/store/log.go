@@ -108,6 +108,10 @@ func (l *logShare) Entries(lo, hi uint64, maxBytes int) (entries []disk.Entry, e
 	return entries, err
 }
 
+func (l *logShare) Prove() error {
+	return l.store.use(func() error { return l.store.log.prove() })
+}
+
 func (l *logShare) Trim(index uint64) {
 	l.store.appends.submit(logOp{kind: opTrim, id: l.id, index: index}, 0, nil)
 }

@@ -24,9 +24,10 @@ import (
 type segmentLog struct {
 	files segmentFiles
 
-	// mu guards index, which only the committer changes, and only after a sync.
+	// mu guards index and last, which only the committer changes, and only after a sync.
 	mu    sync.Mutex
 	index segmentIndex
+	last  frame // without its records
 
 	oldest, newest uint32   // as in the last frame
 	head           vfs.File // the last of the segments in used
@@ -215,6 +216,7 @@ func (l *segmentLog) adopt(f *frame) {
 	for _, r := range f.records {
 		l.index.apply(r, f.segment)
 	}
+	l.last = frame{frameHeader: f.frameHeader, offset: f.offset}
 	l.mu.Unlock()
 	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
 		l.direct.task.Aside(func() { l.files.retire(l.oldest) })

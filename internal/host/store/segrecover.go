@@ -31,6 +31,7 @@ func openSegmentLog(files *watchedFS, dir string, opts Options) (*segmentLog, st
 	if err != nil {
 		return nil, stamp{}, err
 	}
+	l.last = frame{frameHeader: last.frameHeader, offset: last.offset}
 	return l, last.stamp, nil
 }
 

@@ -82,6 +82,7 @@ type log struct {
 
 func (l *log) Load() ([]byte, []disk.Extent, error)  { return l.meta, nil, nil }
 func (l *log) Append(b disk.Batch, done func(error)) { l.meta = b.Meta; done(nil) }
+func (l *log) Prove() error                          { return nil }
 func (l *log) Trim(uint64)                           {}
 
 // Storage returns an empty disk for a member that never restarts.

@@ -238,6 +238,9 @@ func (d *drive) Entries(lo, hi uint64, maxBytes int) ([]disk.Entry, error) {
 // Trim implements disk.Log.
 func (d *drive) Trim(index uint64) { d.trimmed = max(d.trimmed, index) }
 
+// Prove finds nothing, since simulated damage is never in the log alone.
+func (d *drive) Prove() error { return nil }
+
 // Write implements disk.State.
 func (d *drive) Write(changes []disk.Change) error {
 	bytes := 0
