@@ -6,10 +6,10 @@
 
 **Cause.** An action ended once it was in the socket's buffer. The successor's connection overtook the old one, which was still draining.
 
-**Fix.** A ping follows each such publish, and the action ends at its answer. Without one it is in doubt, as at QoS 1.
+**Fix.** A ping follows each round of actions, which are confirmed only at its answer. Without one they are in doubt, or sent again if retained.
 
-**What lost.** One ping at the end of a tenure would be quicker, but its failure could no longer put the confirmed actions in doubt.
+**What lost.** A ping for each message [was too slow](mqtt-out-qos0-expires.md). The failure of one at the end of a tenure could no longer put the confirmed actions in doubt.
 
-**Cost.** Each message takes a round trip to the broker, so `qos = 0` is no longer quicker than 1. `parallel` overlaps them. The rate was not measured.
+**Cost.** Each round takes a round trip to the broker.
 
 **Test.** `TestAPublicationAtQoS0IsNotDoneUntilTheBrokerHasReadIt`, which failed before.

@@ -8,7 +8,7 @@
 
 **Fix.** A request has a second more for each 4 KiB.
 
-**What lost.** Watching the socket drain shows nothing of what a proxy or tunnel has buffered.
+**What lost.** Watching the socket drain shows nothing of what a proxy or tunnel has buffered. The longer wait alone [hung on a dead connection](mqtt-out-large-publish-hangs.md).
 
 **Cost.** A broker that freezes during a large message is noticed that much later: after 266 s for 1 MiB. A path below 4 KiB a second can still be too slow.
 

@@ -90,8 +90,9 @@ func (r *round) perform(ctx context.Context) {
 			break
 		}
 	}
+	r.took = r.clock() - start // without the flush, which a smaller window would not shorten
+	r.flush(ctx)
 	r.current.Store(nil)
-	r.took = r.clock() - start
 }
 
 // width is how many of a tenure's actions may be under way at once.
@@ -198,11 +199,18 @@ var errLapsed = component.NotDone(errors.New("the lease ran out before the devic
 
 // lease is an action's last check. A value that has expired meanwhile is not done, and its next attempt reports it.
 func (r *round) lease(handed time.Time) error {
-	if r.halt.Load() || r.clock() >= time.Duration(r.renewed.Load()) {
-		return errLapsed
+	if err := r.lapsed(); err != nil {
+		return err
 	}
 	if err := r.expired(handed); err != nil {
 		return component.NotDone(err)
+	}
+	return nil
+}
+
+func (r *round) lapsed() error {
+	if r.halt.Load() || r.clock() >= time.Duration(r.renewed.Load()) {
+		return errLapsed
 	}
 	return nil
 }

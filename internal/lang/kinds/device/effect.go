@@ -141,6 +141,16 @@ func (e *effect[O]) Release(site component.Site) {
 	}
 }
 
+// Flush follows each round of actions. Only a publisher leaves any unfinished.
+func (e *effect[O]) Flush(ctx context.Context, site component.Site, lease func() error) error {
+	if p, ok := e.actor.(interface {
+		flush(context.Context, component.Site, func() error) error
+	}); ok {
+		return p.flush(ctx, site, lease)
+	}
+	return nil
+}
+
 // answers reads what an effect gets back. Its emit expression sees the cause as request.
 type answers struct {
 	reader      *reader

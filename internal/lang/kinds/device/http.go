@@ -273,7 +273,7 @@ func (e *endpoint) act(ctx context.Context, site component.Site, action componen
 			_ = got.Conn.Close()
 		} else {
 			connected = true
-			answered.Store(new(recall(got.Conn, action.Lease)))
+			answered.Store(new(recall(got.Conn, action.Lease, e.timeout)))
 		}
 	}, GotFirstResponseByte: func() {
 		if stop := answered.Load(); stop != nil {

@@ -1,10 +1,10 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,12 +12,17 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
 )
 
+// A connection is dead once its path has been cut for deadCut, however long its message might take.
+const deadCut = 10 * time.Second
+
 // publisher publishes one message for each value.
 type publisher struct {
 	broker
 	retain bool
 	// unconfirmed allows a broker that cannot say whether it took a message.
 	unconfirmed bool
+	// unread has the connections that await flush, even if they have ended.
+	unread pool
 }
 
 // publication is one message to publish.
@@ -85,31 +90,74 @@ func (p *publisher) Probe(site component.Site) error {
 }
 
 func (p *publisher) act(ctx context.Context, site component.Site, action component.Action, order publication) (_ *message, err error) {
-	client := idle.take(p.account(site))
+	account := p.account(site)
+	client := p.unread.takeAny(account)
+	unread := client != nil
+	if client == nil {
+		client = idle.take(account)
+	}
 	if client == nil {
 		if client, err = p.dial(ctx, site); err != nil {
 			return nil, component.NotDone(err)
 		}
 	}
-	if err := action.Lease(); err != nil { // Connecting can outlast it.
+	if err = action.Lease(); err == nil { // Connecting can outlast it.
+		err = p.request(client, action.Lease, func() error {
+			return client.Publish(ctx, mqtt.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
+		})
+	}
+	switch {
+	case unread || err == nil && p.qos == 0:
+		p.unread.put(account, client)
+	case err == nil:
+		idle.put(account, client)
+	default:
 		client.Close()
-		return nil, err
-	}
-	answered := recall(client.Conn(), action.Lease)
-	err = client.Publish(ctx, mqtt.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
-	if err == nil {
-		answered()
-		idle.put(p.account(site), client)
-		return nil, nil
-	}
-	client.Close()
-	switch err = fmt.Errorf("%s: %w", p.url, err); {
-	case errors.Is(err, mqtt.ErrRejected):
-		return nil, component.Failed(err)
-	case errors.Is(err, mqtt.ErrNotNow):
-		return nil, component.NotDone(err)
 	}
 	return nil, err
+}
+
+// flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.
+func (p *publisher) flush(ctx context.Context, site component.Site, lease func() error) error {
+	account, failures := p.account(site), make(chan error)
+	count := 0
+	for ; ; count++ {
+		client := p.unread.takeAny(account)
+		if client == nil {
+			break
+		}
+		go func() {
+			err := p.request(client, lease, func() error { return client.Ping(ctx) })
+			if err == nil { // or else the connection has ended
+				idle.put(account, client)
+			}
+			failures <- err
+		}()
+	}
+	var err error
+	for range count {
+		err = cmp.Or(err, <-failures)
+	}
+	return err
+}
+
+// request runs ask, and says in its error what became of the action.
+func (p *publisher) request(client *mqtt.Client, lease, ask func() error) error {
+	answered := recall(client.Conn(), lease, deadCut)
+	err := ask()
+	if client.Err() == nil {
+		answered()
+	}
+	if err == nil {
+		return nil
+	}
+	switch err = fmt.Errorf("%s: %w", p.url, err); {
+	case errors.Is(err, mqtt.ErrRejected):
+		return component.Failed(err)
+	case errors.Is(err, mqtt.ErrNotNow):
+		return component.NotDone(err)
+	}
+	return err
 }
 
 // Release closes connections that other outputs may share. They dial again when they need to.
@@ -143,23 +191,35 @@ type pool struct {
 	clients map[account][]*mqtt.Client
 }
 
-var idle = pool{clients: map[account][]*mqtt.Client{}}
+var idle pool
 
 func (p *pool) put(a account, client *mqtt.Client) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.clients == nil {
+		p.clients = map[account][]*mqtt.Client{}
+	}
 	p.clients[a] = append(p.clients[a], client)
 }
 
 // take returns a connection that has not ended, or nil.
 func (p *pool) take(a account) *mqtt.Client {
+	for {
+		if client := p.takeAny(a); client == nil || client.Err() == nil {
+			return client
+		}
+	}
+}
+
+func (p *pool) takeAny(a account) *mqtt.Client {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	open := slices.DeleteFunc(p.clients[a], func(c *mqtt.Client) bool { return c.Err() != nil })
-	if len(open) == 0 {
-		delete(p.clients, a)
+	kept := p.clients[a]
+	if len(kept) == 0 {
 		return nil
 	}
-	p.clients[a] = open[:len(open)-1]
-	return open[len(open)-1]
+	if p.clients[a] = kept[:len(kept)-1]; len(kept) == 1 {
+		delete(p.clients, a)
+	}
+	return kept[len(kept)-1]
 }

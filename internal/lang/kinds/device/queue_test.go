@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -100,6 +101,24 @@ func TestAPublicationAtQoS0IsNotDoneUntilTheBrokerHasReadIt(t *testing.T) {
 	if broker.Stop(); receive(t, outcome) == nil {
 		t.Fatal("it was done, and a successor could overtake it")
 	}
+}
+
+func TestPublicationsAtQoS0ShareARoundTrip(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	r := newRig(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; qos = 0 ; }`, broker.URL)
+	must(t, r.act("on"))
+	broker.Freeze()
+	for range 20 {
+		_, err := r.Effect.Act(t.Context(), r, component.Action{Value: r.handed[0], Lease: func() error { return nil }})
+		must(t, err)
+	}
+	// A new connection must not vouch for what the old one took with it.
+	broker.Restart()
+	if r.act("off") == nil {
+		t.Fatal("all count as done")
+	}
+	must(t, r.act("off"))
 }
 
 func TestALargePublicationMayOutlastTheClientsPatience(t *testing.T) {

@@ -15,8 +15,8 @@ const (
 
 // recall keeps the kernel from delivering an action long after its host has been replaced, as it would once a cut
 // path has healed. Until answered is called, closing the connection discards what is unsent, and it is closed if
-// the path is cut and the lease is over.
-func recall(conn net.Conn, lease func() error) (answered func()) {
+// the path is cut and the lease is over, or if it stays cut for longestCut.
+func recall(conn net.Conn, lease func() error, longestCut time.Duration) (answered func()) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
@@ -28,13 +28,16 @@ func recall(conn net.Conn, lease func() error) (answered func()) {
 	var check *time.Timer
 	mu.Lock()
 	defer mu.Unlock()
-	over := tcp.SetLinger(0) != nil
+	over, worked := tcp.SetLinger(0) != nil, time.Now()
 	check = time.AfterFunc(recallCheck, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		switch count, err := resent(tcp); {
 		case over || err != nil:
-		case count >= cutAfter && lease() != nil:
+		case count < cutAfter:
+			worked = time.Now()
+			check.Reset(recallCheck)
+		case lease() != nil || time.Since(worked) > longestCut:
 			_ = tcp.Close()
 		default:
 			check.Reset(recallCheck)

@@ -84,3 +84,29 @@ func TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals(t *testing.T) {
 		})
 	}
 }
+
+func TestALargePublicationGivesUpOnADeadConnection(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 11 s")
+	}
+	t.Parallel()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer listener.Close()
+	r, ended := newRig(t, `mqtt_out "it" { ; from = in ; broker = "mqtt://%s" ; topic = "a" ; }`, listener.Addr()), make(chan error, 1)
+	go func() { ended <- r.act(strings.Repeat("x", 2<<20)) }()
+	server, err := listener.AcceptTCP()
+	must(t, err)
+	defer server.Close()
+	_, err = server.Read(make([]byte, 1000))
+	must(t, err)
+	cut(t, server, true)
+	_, err = server.Write([]byte{0x20, 3, 0, 0, 0}) // CONNACK
+	must(t, err)
+	select {
+	case err := <-ended:
+		equal(t, []string{fate(err)}, "unsure")
+	case <-time.After(40 * time.Second):
+		t.Fatal("it still waits, though no byte has been acknowledged")
+	}
+}

@@ -134,6 +134,12 @@ func (r *rig) carryOut() error {
 	results, err := r.Effect.Act(r.t.Context(), r, component.Action{
 		Value: r.handed[len(r.handed)-1], Token: "t0k", Epoch: 3, Seq: uint64(len(r.handed)), Lease: func() error { return r.lapsed },
 	})
+	flusher := r.Effect.(interface {
+		Flush(context.Context, component.Site, func() error) error
+	})
+	if lost := flusher.Flush(r.t.Context(), r, func() error { return r.lapsed }); err == nil {
+		err = lost
+	}
 	for _, result := range results {
 		err = errors.Join(err, r.Inbox.Check(result), r.Processor.Process(r, component.Inbox, result))
 	}

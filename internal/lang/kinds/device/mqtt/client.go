@@ -73,8 +73,8 @@ type Client struct {
 	listener  sync.WaitGroup
 	// pings counts those sent, and awaited is the one whose answer a request waits for.
 	pings, awaited atomic.Uint64
-	// extra is how much longer than usual the broker may take, for the size of the request under way.
-	extra atomic.Int64
+	// unread counts the bytes of requests since the broker last answered one.
+	unread atomic.Int64
 
 	lastID  uint16
 	answers chan *packets.ControlPacket
@@ -193,9 +193,12 @@ func (p patient) Read(b []byte) (int, error) {
 	return p.conn.Read(b)
 }
 
-func (c *Client) deadline(usual time.Duration) time.Time {
-	return time.Now().Add(usual + time.Duration(c.extra.Load()))
+// extra is how much longer than usual the broker may take, for what it has yet to read.
+func (c *Client) extra() time.Duration {
+	return time.Duration(c.unread.Load()/slowestRate) * time.Second
 }
+
+func (c *Client) deadline(usual time.Duration) time.Time { return time.Now().Add(usual + c.extra()) }
 
 func (c *Client) read() (*packets.ControlPacket, error) {
 	frame, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)

@@ -41,7 +41,7 @@ var (
 	ErrNotNow   = errors.New("the broker cannot take the message now")
 )
 
-// Publish returns once the broker has taken a message, or for QoS 0 once it has read it.
+// Publish returns once the broker has taken a message, or for QoS 0 once it is sent.
 func (c *Client) Publish(ctx context.Context, m Message) error {
 	m.PacketID = c.nextID()
 	frame, err := c.dialect.encode(&m)
@@ -59,32 +59,35 @@ func (c *Client) Publish(ctx context.Context, m Message) error {
 	}
 	taken := &packets.Puback{}
 	if m.QoS == 0 {
-		err = c.pingAfter(ctx, frame)
+		err = c.send(ctx, frame)
 	} else {
 		taken, err = ask[*packets.Puback](ctx, c, frame)
 	}
-	if why := Refusal(0); errors.As(err, &why) && lasting[why] != "" {
-		return fmt.Errorf("%w: %w", ErrRejected, why)
-	}
 	switch {
 	case err != nil || taken.ReasonCode < refused:
-		return err
+		return rejection(err)
 	case taken.ReasonCode == packets.PubackQuotaExceeded:
 		return fmt.Errorf("%w: %w", ErrNotNow, Refusal(taken.ReasonCode))
 	}
 	return fmt.Errorf("%w: %w", ErrRejected, Refusal(taken.ReasonCode))
 }
 
-// Ping returns once the broker has read all that was sent before.
-func (c *Client) Ping(ctx context.Context) error { return c.pingAfter(ctx, nil) }
+// rejection marks a hang-up that the same message would cause again.
+func rejection(err error) error {
+	if why := Refusal(0); errors.As(err, &why) && lasting[why] != "" {
+		return fmt.Errorf("%w: %w", ErrRejected, why)
+	}
+	return err
+}
 
-func (c *Client) pingAfter(ctx context.Context, frame []byte) error {
+// Ping returns once the broker has read all that was sent before. ErrRejected is about one of those messages.
+func (c *Client) Ping(ctx context.Context) error {
 	ping, err := c.dialect.encode(&packets.Pingreq{})
 	if err == nil {
 		c.awaited.Store(c.pings.Add(1))
-		_, err = ask[*packets.Pingresp](ctx, c, append(frame, ping...))
+		_, err = ask[*packets.Pingresp](ctx, c, ping)
 	}
-	return err
+	return rejection(err)
 }
 
 // Subscribe adds subscriptions or renews them, and so asks for their retained messages.
@@ -123,16 +126,25 @@ func (c *Client) nextID() uint16 {
 	return c.lastID
 }
 
+// send writes a request, or else ends the connection.
+func (c *Client) send(ctx context.Context, frame []byte) error {
+	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
+	if c.unread.Add(int64(len(frame))) >= slowestRate {
+		_ = c.conn.SetReadDeadline(c.deadline(c.silence)) // for the read that is under way
+	}
+	if c.writeFrame(frame) == nil {
+		return nil
+	}
+	<-c.Done()
+	return c.Err()
+}
+
 // ask sends a ping or the request numbered lastID, and ends the connection unless its answer comes.
 func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (answer Answer, err error) {
 	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
-	if extra := time.Duration(len(frame)/slowestRate) * time.Second; extra > 0 {
-		c.extra.Store(int64(extra))
-		defer c.extra.Store(0)
-		_ = c.conn.SetReadDeadline(c.deadline(c.silence)) // for the read that is under way
-	}
-	_ = c.writeFrame(frame) // a failure ends the connection
+	_ = c.send(ctx, frame) // a failure ends the connection
 	packet := c.await()
+	c.unread.Store(0)
 	if packet == nil {
 		return answer, c.Err()
 	}
@@ -156,7 +168,7 @@ func (c *Client) await() *packets.ControlPacket {
 		case <-tick.C:
 			if now := c.reads.Load(); now != reads || c.receiving.Load() {
 				reads, idle = now, 0
-			} else if idle += patience / checks; idle >= patience+time.Duration(c.extra.Load()) {
+			} else if idle += patience / checks; idle >= patience+c.extra() {
 				c.end(errSilent)
 			}
 		case <-c.Done():

@@ -1,0 +1,15 @@
+# A large publish on a dead connection held up `mqtt_out` for minutes
+
+**Found by** an independent tester (a model), on recent fixes.
+
+**How it showed.** A kept connection was silently dropped, and 2 MB went out on it. Nothing came in 75 s, though new connections worked.
+
+**Cause.** The [wait for a large message](mqtt-out-slow-message.md) went by its size, even if no byte was acknowledged.
+
+**Fix.** A publish ends once the kernel has been resending the same bytes for 10 s. The same case then took 11 s.
+
+**What lost.** `TCP_USER_TIMEOUT` would also end a slow connection whose receiver is merely full.
+
+**Cost.** A cut of over 10 s ends a publish that might have finished. The long wait remains on macOS, and where the path dies beyond a proxy.
+
+**Test.** `TestALargePublicationGivesUpOnADeadConnection`, which failed before.
