@@ -6,7 +6,12 @@
 
 **Cause.** Such a child carries no mark of the command that started it.
 
-**Fix.** Not attempted. The kernel kills the command with the host, so the child has lost its parent before the warden looks.
-To keep that tie, each command would need a cgroup, or a process that adopts its orphans.
+**The fix that failed.** The kernel kills the command with the host, so the child has lost its parent before the warden looks, and needs a mark that `setsid` and `env -i` both keep.
+A number in the unused limit on file locks is one, and `/proc` shows it. But Go can set a limit on a command alone only once it has started.
+Of 1,600 scripts that began such a child at once, the child lacked the mark in 175 when they ran one at a time, and in 1,193 when 16 ran together. It was not kept.
+
+**Not tried.** To stop the command with the host, instead of killing it, would keep the chain of parents. But if the warden died too, the command would hold its device for ever.
+To kill whoever holds the command's pipes would hit servers that were handed them, such as a shared `ssh` connection. A spare descriptor as the mark is closed by Python's `subprocess`.
+That leaves a cgroup for each command, or a process that adopts its orphans.
 
 **Test.** `TestAChildWithItsOwnSessionAndEnvironmentEndsWithTheHost`, marked as a known bug.
