@@ -254,3 +254,28 @@ func TestARemovalSaysThatItWaitsForAMissingLargeValue(t *testing.T) {
 	expect(t, 1, "a large value is missing", "", "remove", "c", "--timeout", "50s", "--dir", a.dir)
 	a.do("label", "works=yes")
 }
+
+func TestARetiringHolderSaysWhoCanInviteItsHeir(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	newDevice(t, "absent").enrol(a.invite(), "storage")
+	board := newDevice(t, "board").join(a, "sensor", "--hold=false")
+	a.await("that the board declines", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Declines && m.Up })
+	})
+	eventually(t, "its retirement", func() bool {
+		expect(t, 1, "", "", "remove", "a", "--timeout", "1s", "--dir", a.dir)
+		return someoneRetires(fetch[bodyline.Status](t, "status", "--dir", a.dir))
+	})
+	var refusal result
+	eventually(t, "a refused invite", func() bool {
+		refusal = attempt(t, "", "invite", "--dir", a.dir)
+		return refusal.status != 0
+	})
+	if !strings.Contains(refusal.stderr, "invite from another running member") {
+		t.Fatalf("it says %q", refusal.stderr)
+	}
+	heir := newDevice(t, "heir").join(board, "storage")
+	heir.await("the removal's end", func(s bodyline.Status) bool { return s.Leader == "heir" && !someoneRetires(s) })
+	heir.do("remove", "absent")
+}

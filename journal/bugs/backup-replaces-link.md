@@ -1,6 +1,6 @@
 # `backup --force` replaced a link, and left its target stale
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** the developers (models), following a lead.
 
 **How it showed.** With FILE a link to another drive, the command reported success, and the drive kept the old backup.
 

@@ -51,6 +51,9 @@ func (s *Server) invite(r *Request) (any, error) {
 		return nil, err
 	}
 	err = save(r.Context(), r.Body, ledger.Command{Invite: &record}, func(v *ledger.View) bool { return slices.Contains(v.Invites, record) })
+	if issuer := r.Body.View().Member(record.Issuer.Member); err != nil && asFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
+		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
+	}
 	return protocol.Invitation{ID: record.Secret.Short(), Issuer: issuerName(r.Body.View(), record.Issuer), Code: invite.Code(), Expires: time.Unix(0, record.Expires).UTC()}, err
 }
 
