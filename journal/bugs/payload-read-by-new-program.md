@@ -13,7 +13,7 @@ An edit of either alone keeps it, and so does an edit of `topics` that still tak
 **What lost.** A deploy that waits for the inbox to empty would ask whenever a source is busy or an action slow. It would also miss a source's last reading, which is read again to fill a `by` or field.
 To read with the old block would keep the value, but needs each earlier program to stay built.
 
-**Cost.** Up to 15 bytes for each payload, which `errors` shows in `request`. One goes to `errors` even if the two edits were unrelated, and a source then has no last value until its next.
+**Cost.** Up to 15 bytes for each payload, which `errors` shows in `request`. One goes to `errors` even if the two edits were unrelated, and a source then [may have no last value](new-gate-gets-no-last-value.md) until its next.
 Hosts of protocol 5 must not connect, since they take a stamped MQTT message for a notice. [Payloads that an earlier release saved](unstamped-payload.md) have no stamp.
 
 **Tests.** `TestAPayloadUnderWayIsNotReadByAProgramForAnotherAddress` and `TestASavedMessageIsNotReadByAProgramForAnotherTopic`, which fail without the check.

@@ -254,7 +254,11 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 		if s.is = component.Remembered; err != nil {
 			return err
 		}
-		return instance.Processor.Process(s, component.Inbox, v)
+		ctx := lastValue{s, described.Name}
+		if err = instance.Processor.Process(ctx, component.Inbox, v); err != nil {
+			ctx.Report(err.Error())
+		}
+		return err
 	case !part.New && described.Passes && len(described.From) == 1:
 		if got := p.read(s.Context, c, 0); !part.Timed && (!part.Busy || got.keyed) {
 			s.ports[0] = got

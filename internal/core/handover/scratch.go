@@ -89,3 +89,17 @@ func (s *scratch) Load(key string) (component.Value, bool) {
 	v, found := s.state[key]
 	return v, found
 }
+
+// lastValue is the Context in which an input or source reads its last value again.
+type lastValue struct {
+	*scratch
+	source string
+}
+
+// ReadsLastValue lets a kind tell this Context from a real one.
+func (lastValue) ReadsLastValue() {}
+
+// Report speaks for the component that is being primed, which would otherwise wait in silence.
+func (l lastValue) Report(cause string) {
+	l.Context.Report("it gets no present value from " + l.source + ", and waits for the next: " + cause)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // This file is the Processor of mqtt_in. It decides which of a broker's messages are new, and
@@ -38,7 +39,7 @@ const (
 	// These say whether what the broker drops leaves gaps in its packet numbers.
 	dropsNumbered   = "drops are numbered"
 	dropsUnnumbered = "drops are not numbered"
-	// A stray message is from a topic that an edit has dropped. The new program was not written for it.
+	// A stray message is followed by its topic, which an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
 	// Only the numbers of these count.
 	versionMessage = "version message"
@@ -56,6 +57,9 @@ func noticeOf(what, detail string) message {
 
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
 	m, taken := s.reader.open(v)
+	if topic, stray := strings.CutPrefix(string(orZero(m.Request)), strayMessage); stray && topic != "" {
+		m.Request, m.Topic = notice(strayMessage).Request, &topic
+	}
 	switch string(orZero(m.Request)) {
 	case sessionLost:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
@@ -90,6 +94,10 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	}
 	if m.Request != nil {
 		return nil
+	}
+	// A last value outlives many edits, and is still its topic's after the broker has got a new address.
+	if _, last := wrapped.As[interface{ ReadsLastValue() }](ctx); last {
+		taken.address = s.reader.address
 	}
 	if taken.reading != s.reader.reading && !matches(s.filters, orZero(m.Topic)) {
 		taken.address = ^s.reader.address // a dropped topic is another address on the same broker

@@ -212,7 +212,7 @@ func (l *listening) receive(received *mqtt.Message, ack func()) {
 			l.marked.Store(true)
 		}
 	default:
-		m.Request = notice(strayMessage).Request
+		m.Request, m.Topic = notice(strayMessage+received.Topic).Request, nil // with a Topic, it would be the last value
 	}
 	if l.gauge.add(time.Now(), received) {
 		select {

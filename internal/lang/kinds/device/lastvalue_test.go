@@ -1,0 +1,71 @@
+package device_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+type evaluating struct{ *rig }
+
+func (evaluating) Evaluator() *component.Evaluator { return new(component.Evaluator) }
+
+// gated deploys a source, whose last value is heard, with a new gate by it. It returns what one value then gives.
+func gated(t *testing.T, before, after string, heard component.Value) []string {
+	t.Helper()
+	old, err := compile(before)
+	must(t, err)
+	after += ` ; gate "it" { ; from = in ; by = source ; }`
+	p, err := compile(after)
+	must(t, err)
+	edit, err := program.Deployed{Components: old.Components, Instances: program.Load(old, kinds.Builtin())}.Edit(p, kinds.Builtin(), false)
+	must(t, err)
+	change := handover.Change{Before: old.Components, After: p.Components, Was: handover.Match(old.Components, p.Components, edit), Edit: edit}
+	primer := handover.Primer{Plan: change.Plan(), Components: p.Components, Instances: program.Load(p, kinds.Builtin())}
+	for c, part := range primer.Plan {
+		if p.Components[c].Name == "source" {
+			part.Heard = primer.Instances[c].Inbox.Append(nil, heard)
+		}
+	}
+	r := newRig(t, "%s", after)
+	must(t, primer.Prime(r, slices.IndexFunc(p.Components, func(c shape.Component) bool { return c.Name == "it" }), true))
+	must(t, r.Processor.Process(evaluating{r}, 0, value.String("open")))
+	return r.emitted
+}
+
+const is21 = `mqtt_in "source" { ; broker = %q ; topics = [%s] ; payload = int ; emit = value == 21 ; }`
+
+func TestALastMessageFillsAGateAfterEditsOfTheBrokerAndOfEmit(t *testing.T) {
+	t.Parallel()
+	broker, s := subscribed(t, "payload = int")
+	broker.Publish("home/hall", "21", false)
+	heard := s.next().value
+	moved := fmt.Sprintf(is21, "mqtt://hub.example", `"home/#"`)
+	equal(t, gated(t, moved, moved, heard), `"open"`)
+	other := fmt.Sprintf(is21, broker.URL, `"other"`)
+	equal(t, gated(t, other, other, heard), `error: it gets no present value from source, and waits for the next: `+
+		`the payload "21" is from before an edit that changed both where payloads come from and how they are read`)
+}
+
+func TestAMessageOfADroppedTopicIsNotTheLastValue(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	s.stop()
+	broker.Publish("a", "7", false)
+	s = s.edited(intInput, broker.URL, `"b"`).start()
+	for !slices.Contains(s.emitted, `error: the message "7" came on "a", which the edited input no longer reads`) {
+		next := receive(t, s.readings)
+		if s.keep(next); !shape.IsNotice(s.Inbox.Append(nil, next.value)) {
+			t.Fatalf("%s would replace the last value", s.Inbox.AppendJSON(nil, next.value))
+		}
+	}
+}
