@@ -112,7 +112,7 @@ type Action struct {
 	Seq   uint64
 	// Handed is the Body's time when the value that led to this one was saved, or its timer was due, and Now is the Body's time now.
 	Handed, Now time.Time
-	// Lease fails, with ErrNotDone, if another host may have taken over since Act was called, or the value has expired.
+	// Lease fails, with ErrNotDone, if another host may have taken over since Act was called, or the value expired before the first call.
 	// An effect that must first do something slow, such as connect, calls it just before it acts.
 	Lease func() error
 }

@@ -6,8 +6,11 @@
 
 **Cause.** Its age was checked only before the attempt. The check after connecting covered only the lease.
 
-**Fix.** `Action.Lease` also fails once the value has expired, so every kind that calls it is covered. The next attempt sends the value to `errors`.
+**Fix.** `Action.Lease` also fails if the value has expired before its first call, so every kind that calls it is covered. The next attempt sends the value to `errors`.
 
-**Cost.** A request that a cut holds up in the kernel is now also discarded once it has expired. It is then in doubt, where it might have arrived late.
+**A fix that failed.** At first every call checked the age. An independent tester (a model) showed that packet loss then closed the connection of a request that the server already had.
+Its answer was lost, and `errors` could say that it had expired.
 
-**Test.** `TestAValueThatExpiresDuringASlowConnectIsNotActedOn`, which failed before.
+**Cost.** None. A request that was sent in time can still arrive after its expiry.
+
+**Tests.** `TestAValueThatExpiresDuringASlowConnectIsNotActedOn` and `TestAValueDoesNotExpireOnceItsActionIsUnderWay`, which failed before.

@@ -185,6 +185,20 @@ func TestAValueThatExpiresDuringASlowConnectIsNotActedOn(t *testing.T) {
 	}
 }
 
+func TestAValueDoesNotExpireOnceItsActionIsUnderWay(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.expiry = 100 * time.Millisecond
+	l.during = func(uint64) error {
+		before := l.lease()
+		w.now += l.expiry // which the lease outlasts
+		return errors.Join(before, l.lease())
+	}
+	w.place()
+	w.hand(1)
+	w.run(time.Minute)
+	equal(t, "actions", l.acted, []int64{1})
+}
+
 func TestACorrectedTimeDoesNotAgeAnAction(t *testing.T) {
 	w, l := newLamp(t, false)
 	l.expiry = time.Hour

@@ -157,8 +157,7 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	}
 	handed := time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch))
 	action := component.Action{
-		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq, Handed: handed, Now: r.now(),
-		Lease: func() error { return r.lease(handed) },
+		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq, Handed: handed, Now: r.now(), Lease: r.leaseFor(handed),
 	}
 	if err := r.expired(handed); err != nil {
 		return over(r.failed(t, err))
@@ -197,15 +196,20 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 
 var errLapsed = component.NotDone(errors.New("the lease ran out before the device could be reached"))
 
-// lease is an action's last check. A value that has expired meanwhile is not done, and its next attempt reports it.
-func (r *round) lease(handed time.Time) error {
-	if err := r.lapsed(); err != nil {
-		return err
+// leaseFor gives an action's last check. A value that has expired meanwhile is not done, and its next attempt reports it.
+// Once the check has passed, the device may have the action, so only the lease still counts.
+func (r *round) leaseFor(handed time.Time) func() error {
+	var passed atomic.Bool
+	return func() error {
+		if err := r.lapsed(); err != nil || passed.Load() {
+			return err
+		}
+		if err := r.expired(handed); err != nil {
+			return component.NotDone(err)
+		}
+		passed.Store(true)
+		return nil
 	}
-	if err := r.expired(handed); err != nil {
-		return component.NotDone(err)
-	}
-	return nil
 }
 
 func (r *round) lapsed() error {
