@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -142,7 +143,7 @@ func (e *Election) Poll() (stood bool) {
 		e.standing = 0
 	case slices.ContainsFunc(e.peers.All, e.rival) && m.Due(e.stoodAt+e.patience(e.failed)/2): // the vote is split
 		e.standing = 0
-	case m.Due(e.stoodAt + e.patience(e.failed)):
+	case m.Due(e.stoodAt+e.patience(e.failed)) && !e.awaitsYielder(holders):
 		e.standing, e.failed = 0, e.failed+1
 	}
 	if !e.free() {
@@ -161,6 +162,16 @@ func (e *Election) Poll() (stood bool) {
 		e.stand()
 	}
 	return stood
+}
+
+// awaitsYielder gives a campaign the longest patience if it needs the vote of a holder that would rather not lead.
+// That one's disk may be far slower than this one's, and if it won instead it would only resign again.
+func (e *Election) awaitsYielder(holders ledger.Holders) bool {
+	least := min(e.Priority(), msg.Modest)
+	return !holders.Majority(func(replicaID uint64) bool {
+		p := e.peers.WithReplica(replicaID)
+		return e.peers.Ready(replicaID) && (p == nil || p.Greeting.Priority >= least)
+	}) && !e.member.Due(e.stoodAt+timing.Campaign(timing.MaxBackoff, e.peers.LongestTrip(holders)))
 }
 
 func (e *Election) rival(p *peers.Peer) bool { return p.Greeting.Standing == e.standing }
