@@ -69,6 +69,9 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 				return fresh
 			}),
 		}
+		if unknown, is := errors.AsType[zoneError](from.Instances[old].Err); is {
+			e.formerZone = unknown.name
+		}
 		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
 			state := e.state()
@@ -89,6 +92,9 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 
 // instance stands in for a component that this host cannot build, as far as the program tells of its state.
 func (from Deployed) instance(c int) *component.Instance {
+	if unknown, is := errors.AsType[zoneError](from.Instances[c].Err); is && unknown.standIns[c].Err == nil {
+		return &unknown.standIns[c]
+	}
 	if from.Instances[c].Err != nil {
 		if state, err := value.ParseType(from.Components[c].StateType); err == nil {
 			return &component.Instance{State: state, Slots: from.Components[c].Slots}
@@ -141,6 +147,8 @@ type editor struct {
 	back, recast bool
 	built        func() *declaration
 	sources      func() map[string]string
+	// formerZone is that of the deployed program, if it cannot be used.
+	formerZone string
 }
 
 // state looks at what the state means, and only then at its type.
@@ -153,7 +161,11 @@ func (e editor) state() shape.StateEdit {
 	migrates := newMigrate && !e.back && e.after.Migrate != ""
 	switch {
 	case retyped && e.onlyNamesZone():
-		edit.Type, edit.Converted = e.built().instance.State.String(), true
+		named := *e.before
+		named.State, e.before = e.after.State, &named
+		if edit = e.state(); !edit.Dropped {
+			edit.Type, edit.Converted = e.built().instance.State.String(), true
+		}
 	case e.running.Err != nil && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
 		edit.Note = "the type of its saved state was not recorded; to keep it, deploy once with the kind as it was"
 	case e.before.State == "" || e.running.Err != nil:
@@ -185,13 +197,12 @@ func (e editor) state() shape.StateEdit {
 
 // onlyNamesZone reports whether the state's fingerprint differs just by the name of a zone that cannot be used.
 func (e editor) onlyNamesZone() bool {
-	unknown, is := errors.AsType[zoneError](e.running.Err)
-	if !is || e.recast || e.before.Kind != e.after.Kind || e.built().instance.State == nil {
+	if e.formerZone == "" || e.recast || e.before.Kind != e.after.Kind || e.built().instance.State == nil {
 		return false
 	}
 	probe, named := e.built().again(), e.zone
 	defer func() { e.zone = named }()
-	e.zone = time.FixedZone(unknown.name, 0)
+	e.zone = time.FixedZone(e.formerZone, 0)
 	e.build(probe)
 	return probe.State == e.before.State
 }

@@ -30,3 +30,27 @@ func TestNamingTheZoneInPlaceOfLocaltimeKeepsState(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeployThatNamesTheZoneStillChecksKeys(t *testing.T) {
+	for _, key := range []string{`"${value}"`, `"${date(now)} ${value}"`} {
+		counter := func(fields string) *shape.Program {
+			const source = "zone = \"UTC\"\ninput \"in\" { type = { %s } }\nfold \"f\" {\nfrom = in\nkey = %s\nstart = 0\nnext = state + 1\n}"
+			p, err := program.Compile("p.hcl", fmt.Appendf(nil, source, fields, key), kinds.Builtin(), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return p
+		}
+		old := counter("a = int")
+		if old.Source = strings.Replace(old.Source, "UTC", "localtime", 1); strings.Contains(key, "now") {
+			old.Components[1].State = "fe0c093458dfb0b1" // under that zone
+		}
+		running := program.Deployed{Components: old.Components, Instances: program.Load(old, kinds.Builtin())}
+		for next, want := range map[*shape.Program]bool{counter("a = int"): true, counter("a = int, b = optional(int)"): false} {
+			edit, err := running.Edit(next, kinds.Builtin(), false)
+			if err != nil || handover.KeepsState(&old.Components[1], &next.Components[1], edit) != want {
+				t.Errorf("%s\ngives %+v: %v", next.Source, edit, err)
+			}
+		}
+	}
+}

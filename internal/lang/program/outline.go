@@ -30,6 +30,8 @@ type outline struct {
 	formerNames map[string]string
 	// unknownZone is the name of the program's zone, if that is not built in.
 	unknownZone string
+	// anyZone lets UTC stand in for that, in a program that will not run.
+	anyZone bool
 
 	name   string
 	zone   *time.Location
@@ -161,7 +163,9 @@ func (o *outline) setting(attribute *hclsyntax.Attribute) {
 		return
 	}
 	var err error
-	if o.zone, err = zone.Load(v.Text()); err != nil {
+	if o.zone, err = zone.Load(v.Text()); err != nil && o.anyZone {
+		o.zone = time.FixedZone(v.Text(), 0)
+	} else if err != nil {
 		o.unknownZone = v.Text()
 		reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
 	}

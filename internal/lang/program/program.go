@@ -124,11 +124,15 @@ func (o *outline) shapes() []shape.Component {
 // Load builds the components of a checked program, in the order of p.Components.
 // Processors keep nothing between calls, but a Source or Effect may hold a connection.
 func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
+	return load(p, kinds, false)
+}
+
+func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
-	o := &outline{source: []byte(p.Source), kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}}
+	o := &outline{source: []byte(p.Source), kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone}
 	declared, err := o.restore(p)
 	if o.unknownZone != "" {
-		err = zoneError{err, o.unknownZone}
+		err = zoneError{err, o.unknownZone, load(p, kinds, true)}
 	}
 	for i, deployed := range p.Components {
 		if err != nil {
@@ -144,6 +148,8 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 type zoneError struct {
 	error
 	name string
+	// standIns are its components under another zone, for a deploy to compare with.
+	standIns []component.Instance
 }
 
 // restore outlines the program, and gives each declaration the ports that it was deployed with.
