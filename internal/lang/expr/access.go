@@ -39,9 +39,8 @@ func (c *checker) variable(path hcl.Traversal) node {
 		return c.traverse(now, "", path[1:])
 	case (name == "const" || name == "param") && c.Constant != nil && len(path) > 1:
 		v, of := c.Constant(path.SourceRange(), name, stepName(path[1]))
-		if c.Budget.Spend(at, 2*v.Size()+of.Length()); c.Trace != nil {
-			c.trace(of, strconv.Quote(string(of.Append(nil, v))))
-		}
+		c.Budget.Spend(at, 2*v.Size()+of.Length())
+		traceValue(c.Trace, v, of)
 		return c.traverse(constant(v, of), "", path[2:])
 	}
 	panic(c.unknown(name, at))

@@ -34,6 +34,8 @@ type Env struct {
 	Constant func(at hcl.Range, family, name string) (value.Value, *value.Type)
 	// Trace, if set, receives a description of the expression that ignores layout and comments.
 	Trace io.Writer
+	// Gist, if set, receives the same without the zone, and of each constant only the part that a path selects.
+	Gist io.Writer
 	// Budget pays for the compiling. All the expressions of one file share it.
 	Budget *Budget
 }
@@ -106,8 +108,19 @@ type checker struct {
 func reject(at hcl.Range, format string, args ...any) { panic(Mistakef(at, format, args...)) }
 
 func (c *checker) trace(parts ...any) {
-	if c.Trace != nil {
-		_, _ = fmt.Fprintln(c.Trace, parts...) // it is a hash or a buffer
+	traceTo(c.Trace, parts...)
+	traceTo(c.Gist, parts...)
+}
+
+func traceTo(w io.Writer, parts ...any) {
+	if w != nil {
+		_, _ = fmt.Fprintln(w, parts...) // it is a hash or a buffer
+	}
+}
+
+func traceValue(w io.Writer, v value.Value, of *value.Type) {
+	if w != nil {
+		traceTo(w, of, strconv.Quote(string(of.Append(nil, v))))
 	}
 }
 
@@ -143,6 +156,9 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 	}
 	if !n.constant && c.outmost >= len(c.Vars) {
 		n = c.fold(n)
+	}
+	if _, isPath := e.(*hclsyntax.ScopeTraversalExpr); isPath && n.constant {
+		traceValue(c.Gist, n.known(), n.of)
 	}
 	c.trace(";")
 	c.outmost = min(c.outmost, outer)

@@ -94,19 +94,22 @@ func (b *builder) Constant(attribute string, want *value.Type) value.Value {
 
 func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
 	t := b.require(attribute)
-	trace := b.traceOf(attribute)
+	env := expr.Env{Label: attribute, Vars: vars, Trace: b.traceOf(attribute)}
 	if len(vars) > 0 {
 		for _, tracer := range b.tracers {
-			trace = io.MultiWriter(cmp.Or(trace, io.Discard), tracer(attribute))
+			trace, gist := tracer(attribute)
+			env.Trace, env.Gist = io.MultiWriter(cmp.Or(env.Trace, io.Discard), trace), io.MultiWriter(cmp.Or(env.Gist, io.Discard), gist)
 		}
 	}
-	compiled := b.compile(t, want, expr.Env{Label: attribute, Vars: vars, Trace: trace})
+	compiled := b.compile(t, want, env)
 	b.d.Timely = b.d.Timely || b.fingerprints && readsNow(t.Expression)
 	return compiled
 }
 
 // TraceExprs lets a standard effect fingerprint the expressions over variables that it compiles from now on.
-func (b *builder) TraceExprs(to func(attribute string) io.Writer) { b.tracers = append(b.tracers, to) }
+func (b *builder) TraceExprs(to func(attribute string) (trace, gist io.Writer)) {
+	b.tracers = append(b.tracers, to)
+}
 
 // traceOf returns where to describe an attribute, for the fingerprints.
 func (b *builder) traceOf(attribute string) io.Writer {

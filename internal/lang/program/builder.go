@@ -34,7 +34,7 @@ type builder struct {
 	config   hash.Hash // nil without fingerprints
 	layout   strings.Builder
 	start    strings.Builder // the trace of that attribute
-	tracers  []func(attribute string) io.Writer
+	tracers  []func(attribute string) (trace, gist io.Writer)
 	keyed    bool
 	stated   stated
 }

@@ -41,19 +41,27 @@ var errNoCause = errors.New("the value that asked for it was not kept")
 func frameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
 
 // exprTracer is a Builder that describes each expression that it goes on to compile.
-type exprTracer interface{ TraceExprs(func(string) io.Writer) }
+type exprTracer interface {
+	TraceExprs(func(string) (trace, gist io.Writer))
+}
 
-// recipeOf fingerprints the expressions that make an effect's orders, as b goes on to compile them.
-func recipeOf(b component.Builder) hash.Hash {
-	recipe := sha256.New()
-	b.(exprTracer).TraceExprs(func(attribute string) io.Writer {
+// recipe fingerprints the expressions that make an effect's orders. Its gist is for stamps.
+type recipe struct {
+	hash.Hash
+	gist hash.Hash
+}
+
+// recipeOf fills a recipe as b goes on to compile those.
+func recipeOf(b component.Builder) recipe {
+	r := recipe{sha256.New(), sha256.New()}
+	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute == "emit" {
-			return io.Discard
+			return io.Discard, io.Discard
 		}
-		_, _ = fmt.Fprintf(recipe, "%q\n", attribute) // a hash never fails
-		return recipe
+		_, _ = fmt.Fprintf(io.MultiWriter(r, r.gist), "%q\n", attribute) // a hash never fails
+		return r, r.gist
 	})
-	return recipe
+	return r
 }
 
 func (c cause) request() *[]byte {

@@ -169,7 +169,7 @@ func buildExec(b component.Builder) component.Processor {
 	}
 	options, recipe := component.Optional[[]string](b, "options", nil), recipeOf(b)
 	args, stdin, answers := words(b, "args", from), textOrBlank(b, "stdin", from), newAnswers(b, from)
-	answers.reader.address = frameOf(c.argv, c.secretEnv, recipe.Sum(nil))
+	answers.reader.address = frameOf(c.argv, c.secretEnv, recipe.gist.Sum(nil))
 	return (&effect[invocation]{actor: c, timeout: c.timeout, answers: answers, from: from, frame: frameOf(c.argv), prepare: func(now time.Time, v component.Value) (order invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err

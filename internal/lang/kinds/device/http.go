@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash"
 	"maps"
 	"mime"
 	"net"
@@ -28,7 +27,7 @@ import (
 // endpoint is a server that takes one request for each value. Values fill in the path's end,
 // the query and the body, each escaped, and so cannot send a request anywhere else.
 type endpoint struct {
-	recipe hash.Hash
+	recipe recipe
 	// Either url is set, or urlSecret names a secret that holds it.
 	url, urlSecret         string
 	method, contentType    string
@@ -166,7 +165,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 	_, _ = fmt.Fprint(e.recipe, e.contentType) // without a body, the method decides what is sent
 	frame := frameOf(e.url, e.urlSecret, e.method, e.contentType)
 	if answers != nil {
-		answers.reader.address = frameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.recipe.Sum(nil))
+		answers.reader.address = frameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.contentType, e.recipe.gist.Sum(nil))
 	}
 	return (&effect[call]{actor: e, timeout: e.timeout, parallel: parallel(b), answers: answers, from: from, frame: frame, recipe: e.recipe.Sum(nil), prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {

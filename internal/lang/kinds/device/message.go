@@ -93,11 +93,11 @@ func newReader(b component.Builder, vars ...component.Var) *reader {
 		r.typ = declared
 	}
 	emits, emit := r.typ, sha256.New()
-	b.(exprTracer).TraceExprs(func(attribute string) io.Writer {
+	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute != "emit" {
-			return io.Discard
+			return io.Discard, io.Discard
 		}
-		return emit
+		return io.Discard, emit
 	})
 	if b.Has("emit") {
 		r.emit = b.Expr("emit", b.Declared(), append([]component.Var{{Name: "value", Type: r.typ}}, vars...)...)

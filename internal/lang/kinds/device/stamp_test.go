@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
@@ -86,4 +87,31 @@ func TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic(t *testing
 	if r.hear(`{"payload":"21.5","topic":%q}`, "degrees"); slices.Contains(r.emitted, "0.0215") {
 		t.Error("degrees were read as millidegrees")
 	}
+}
+
+// atHome is a block whose address and reading share a constant.
+const atHome = `zone = "Europe/Berlin" ; const { home = { city = "a", mark = "!", greeting = "hello" } } ; ` +
+	`%s = [const.home.city, date(now)] ; emit = "${request}${const.home.mark}" ; }`
+
+func TestOneEditOfAConstantOrTheZoneKeepsAnAnswerUnderWay(t *testing.T) {
+	for _, head := range []string{`request "it" { ; from = in ; url = "` + echoPath(t) + `" ; url_path`, `exec "it" { ; from = in ; command = ["echo"] ; args`} {
+		block := fmt.Sprintf(atHome, head)
+		v := taken(t, block)
+		for _, edit := range [][3]string{{"hello", "hi", `"hall!"`}, {"Berlin", "Paris", `"hall!"`}, {`"a"`, `"b"`, `"hall!"`}, {"!", "?", `"hall?"`}} {
+			r := newRig(t, "%s", strings.Replace(block, edit[0], edit[1], 1))
+			must(t, r.Processor.Process(r, component.Inbox, v))
+			equal(t, r.emitted, edit[2])
+		}
+		r := newRig(t, "%s", strings.NewReplacer(`"a"`, `"b"`, "!", "?").Replace(block))
+		mentions(t, r.Processor.Process(r, component.Inbox, v), "is from before an edit")
+	}
+}
+
+func TestAnotherEntryInASharedTableKeepsAnAnswerUnderWay(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "is from before an edit") {
+		return
+	}
+	const block = `const { ids = tomap({ hall = "1"%s }) } ; exec "it" { ; from = in ; command = ["echo"] ; args = [const.ids[value]] ; emit = const.ids[request] ; }`
+	r := newRig(t, block, `, attic = "2"`)
+	must(t, r.Processor.Process(r, component.Inbox, taken(t, fmt.Sprintf(block, ""))))
 }
