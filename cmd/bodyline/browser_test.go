@@ -121,7 +121,7 @@ func (b *tab) send(input string, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		b.eval(fmt.Sprintf("document.getElementsByName(%s)[0].value = %s", quote("field."+fields[i]), quote(fields[i+1])))
 	}
-	b.click("#submit")
+	b.enter("#submit", "\r") // a click could miss, since the last value's tile may move the button
 }
 
 // follow clicks something that opens a tab, and returns that tab.
