@@ -8,7 +8,7 @@
 
 **Fix.** Every replica also reads its copy when a holder leaves and one may be left. The change begins once the one that is to stay has done so.
 
-**What lost.** Waiting for that when the leaving holder has been gone for 10 s. No copy that can be read is deleted then. Nor does the removal of a lone holder's standby wait, since the Body rests on that one disk already.
+**What lost.** Waiting for that when the leaving holder has been gone for 10 s. No copy that can be read is deleted then.
 
 **Cost.** A shrink waits for one reading of the Body's state.
 

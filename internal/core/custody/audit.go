@@ -9,7 +9,7 @@ import (
 // A blob that was written or read within proofLasts of a change of holders is not read again for it.
 const proofLasts = time.Minute
 
-// audit reads every blob during a change of holders. One that may become the only holder does so before it too, and reads its state.
+// audit reads every blob during a change of holders. One that may become the only holder, or have the only copy, does so before it too, and reads its state.
 // Nothing else reads them before they are used, so a damaged copy would let the last sound one leave.
 type audit struct {
 	// of is where the change began in the log, and since is the time from which proofs count.
@@ -23,7 +23,8 @@ type audit struct {
 
 func (c *Custody) pollAudit() {
 	a, view, store := &c.audit, c.saved.View, c.member.Blobs
-	heir := view.AwaitsHeir() && (len(view.Holders.Voters) > 1 || !view.Holders.Votes(c.member.Replica.ReplicaID()))
+	heir := c.member.Leads && c.member.SoonAlone ||
+		view.AwaitsHeir() && (len(view.Holders.Voters) > 1 || !view.Holders.Votes(c.member.Replica.ReplicaID()))
 	if !heir && len(view.Holders.Outgoing) == 0 {
 		*a = audit{}
 		return

@@ -70,7 +70,7 @@ type Log interface {
 	// Trim allows the entries up to and including index to be dropped. It does not block,
 	// and a crash may bring some of them back, still consecutive with the rest.
 	Trim(index uint64)
-	// Prove reads back all of the log that a start would, trimmed entries included. It blocks.
+	// Prove reads back the log, trimmed entries included, and whatever else on the disk would end it if damaged. It blocks.
 	Prove() error
 }
 

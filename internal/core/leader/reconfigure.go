@@ -43,6 +43,7 @@ func (l *Leader) pollReconfig() {
 	view := l.speculative.View
 	l.noteChasers(replicas)
 	l.watchClosers()
+	m.SoonAlone = l.losesLastStandby(view)
 	if holders := view.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.
 		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders) {
@@ -98,10 +99,37 @@ func (l *Leader) swapHolders(view *ledger.View, replicas []reconfig.Replica) boo
 func (l *Leader) dropLearner(view *ledger.View) bool {
 	learners := view.Holders.Learners
 	i := slices.IndexFunc(learners, func(id uint64) bool { return !l.wants(view.MemberByReplica(id)) })
+	if l.member.SoonAlone && !l.provenAlone(view) {
+		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
+		return false
+	}
 	if i >= 0 {
 		l.reconfigure(&ledger.Reconfiguration{Holders: ledger.Holders{Voters: view.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
 	}
 	return i >= 0
+}
+
+// losesLastStandby reports whether a lone holder has standbys in touch, and all of them are to go.
+func (l *Leader) losesLastStandby(view *ledger.View) (loses bool) {
+	if len(view.Holders.Voters) != 1 || len(view.Holders.Outgoing) > 0 {
+		return false
+	}
+	for _, id := range view.Holders.Learners {
+		if member := view.MemberByReplica(id); member != nil && l.ready[id] != nil {
+			if l.wants(member) && l.ready[id].arrived {
+				return false
+			}
+			loses = loses || !l.wants(member)
+		}
+	}
+	return loses
+}
+
+// provenAlone reports whether a lone holder has read its copy, and mended what blobs it can.
+func (l *Leader) provenAlone(view *ledger.View) bool {
+	return l.majority(view.Holders, func(h msg.Holdings) bool {
+		return h.Height != 0 && (h.LacksSince == 0 || h.LacksSince > max(l.mark, 1) || h.Missing.Only)
+	})
 }
 
 func (l *Leader) removeRetired(view *ledger.View) {

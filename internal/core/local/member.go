@@ -36,6 +36,8 @@ type Member struct {
 
 	// Leads is set while the member has a leader part.
 	Leads bool
+	// SoonAlone is set by a lone holder's leader part while the only other copy waits to be deleted.
+	SoonAlone bool
 	// Informed has the former members that know of a later view than this one.
 	Informed []ident.Key
 	// Outdone is set once another holder is known to have the right state, so that this one must not lead.

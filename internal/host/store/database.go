@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -46,6 +47,8 @@ type database struct {
 	*pebble.DB
 	fuse        *fuse
 	compactions *scheduler
+	receipts    receipts
+	reading     singleflight.Group
 	// startCompacting is left to the first commit, so that files are checked before they are used.
 	startCompacting func()
 	commits         uint64
@@ -97,7 +100,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebb
 	db.open, db.cancel = context.WithCancel(context.Background())
 	fail := func(err error) { files.fuse.blow(readFailure(err)) }
 	options := &pebble.Options{
-		FS:                    muffledFS{files, db.compactions},
+		FS:                    muffledFS{files, db.compactions, &db.receipts},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,

@@ -109,7 +109,8 @@ func (l *logShare) Entries(lo, hi uint64, maxBytes int) (entries []disk.Entry, e
 }
 
 func (l *logShare) Prove() error {
-	return l.store.use(func() error { return l.store.log.prove() })
+	s := l.store
+	return s.use(func() error { return inOrder(s.log.prove, func() error { return s.state.prove(s.fs) }) })
 }
 
 func (l *logShare) Trim(index uint64) {

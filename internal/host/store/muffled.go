@@ -19,6 +19,7 @@ import (
 type muffledFS struct {
 	*watchedFS
 	compactions *scheduler
+	receipts    *receipts
 }
 
 func muffle(file vfs.File, err error) (vfs.File, error) {
@@ -33,6 +34,8 @@ func (m muffledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	file, err := muffle(m.watchedFS.Create(path, category))
 	if strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob") {
 		file = bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+	} else {
+		file = m.receipts.keep(path, file)
 	}
 	if category == "pebble-compaction" {
 		file = rationedFile{file, m.compactions}
@@ -55,6 +58,7 @@ func (f rationedFile) Write(data []byte) (int, error) {
 
 func (m muffledFS) Remove(path string) error {
 	m.orderMarker(path)
+	m.receipts.forget(path)
 	return ignore(m.watchedFS.Remove(path))
 }
 
@@ -68,7 +72,14 @@ func (m muffledFS) orderMarker(path string) {
 }
 
 func (m muffledFS) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return muffle(m.watchedFS.ReuseForWrite(old, path, category))
+	m.receipts.forget(old)
+	file, err := muffle(m.watchedFS.ReuseForWrite(old, path, category))
+	return m.receipts.keep(path, file), err
+}
+
+func (m muffledFS) Rename(old, path string) error {
+	m.receipts.rename(old, path)
+	return ignore(m.watchedFS.Rename(old, path))
 }
 
 func (m muffledFS) OpenDir(path string) (vfs.File, error) {
@@ -115,9 +126,8 @@ func (m muffledFS) vetBlob(path string) error {
 	return err
 }
 
-func (m muffledFS) Link(old, path string) error   { return ignore(m.watchedFS.Link(old, path)) }
-func (m muffledFS) Rename(old, path string) error { return ignore(m.watchedFS.Rename(old, path)) }
-func (m muffledFS) RemoveAll(path string) error   { return ignore(m.watchedFS.RemoveAll(path)) }
+func (m muffledFS) Link(old, path string) error { return ignore(m.watchedFS.Link(old, path)) }
+func (m muffledFS) RemoveAll(path string) error { return ignore(m.watchedFS.RemoveAll(path)) }
 
 // MkdirAll does nothing: the folder is made with the store, and is missing only if damaged.
 func (muffledFS) MkdirAll(string, os.FileMode) error { return nil }

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAProofFindsDamageInAnyFrame(t *testing.T) {
@@ -49,9 +48,6 @@ func TestAProofPassesALogThatIsBeingWrittenAndTrimmed(t *testing.T) {
 }
 
 func TestAStoreThatWasProvenOpensAgain(t *testing.T) {
-	if known.Bug(t, "it was set aside") {
-		return
-	}
 	opts := Options{FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir()}
 	s := mustOpen(t, testDir, opts)
 	runAll(t, s, script(1, 20))
